@@ -1,0 +1,77 @@
+// Package bucket defines the object store that holds all long-term state, and resolves the
+// ambiguous outcomes of its conditional writes. It performs no I/O of its own.
+package bucket
+
+import (
+	"context"
+	"errors"
+)
+
+var (
+	// ErrNotFound reports that a GET found no object.
+	ErrNotFound = errors.New("object not found")
+	// ErrPreconditionFailed reports that the condition of a PUT did not hold. The object may still
+	// be the caller's own, written by an earlier or hedged attempt.
+	ErrPreconditionFailed = errors.New("precondition failed")
+)
+
+// Range selects bytes of an object. The zero Range is the whole object. A range that extends
+// beyond the object's end is cut there, and is empty if it also starts there or later.
+type Range struct{ Offset, Length int64 }
+
+// Object is the result of a GET. The caller owns Data.
+type Object struct {
+	Data []byte
+	ETag string
+}
+
+// ObjectInfo is one result of a LIST.
+type ObjectInfo struct {
+	Key       string
+	SizeBytes int64
+}
+
+// Store is an object store, with keys relative to the cluster's prefix. Every call returns within
+// a bounded time. Any error but the two above is transient and leaves the outcome unknown: a
+// failed PUT or DELETE may have been applied, or may be applied later.
+type Store interface {
+	Get(ctx context.Context, key string, byteRange Range) (Object, error)
+	// Put stores data if the object's ETag is expectedETag or, for an empty expectedETag, if no
+	// object exists. There is no unconditional write. Put does not read data after it returns.
+	Put(ctx context.Context, key string, data []byte, expectedETag string) (etag string, err error)
+	// List returns all objects under prefix in key order. It is not a snapshot.
+	List(ctx context.Context, prefix string) ([]ObjectInfo, error)
+	// Delete removes any number of objects. An absent key is not an error.
+	Delete(ctx context.Context, keys []string) error
+}
+
+// Priority orders a node's requests when the bucket limits them. Lower values go first.
+type Priority uint8
+
+// The priorities, from the most urgent.
+const (
+	PriorityMap Priority = iota
+	PriorityFlush
+	PriorityRecovery
+	PriorityRead
+	PriorityCheckpoint
+	PriorityCompaction
+	// PriorityBackground covers cache warming and garbage collection.
+	PriorityBackground
+	PriorityCount
+)
+
+type priorityKey struct{}
+
+// WithPriority returns a context whose requests have the given priority.
+func WithPriority(ctx context.Context, priority Priority) context.Context {
+	return context.WithValue(ctx, priorityKey{}, priority)
+}
+
+// GetPriority returns the priority of ctx, by default PriorityRead.
+func GetPriority(ctx context.Context) Priority {
+	if priority, ok := ctx.Value(priorityKey{}).(Priority); ok {
+		return priority
+	}
+	return PriorityRead
+}

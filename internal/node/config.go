@@ -1,0 +1,41 @@
+// Package node runs one qshard process: it connects the deterministic core to sockets, clocks,
+// the bucket and the HTTP API.
+package node
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Config configures a node. Zero limits and durations select the defaults.
+type Config struct {
+	ID, Rack, Feed string
+	// BucketURL is s3://name/prefix. An empty BucketEndpoint selects AWS.
+	BucketURL, BucketEndpoint string
+	// ListenAddress serves peers and Go clients. AdvertiseAddress is how they reach it.
+	ListenAddress, AdvertiseAddress string
+	HTTPListenAddress               string
+	// CacheDirectory is disposable. Empty disables the disk cache.
+	CacheDirectory                                      string
+	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64
+	// ShardCount is fixed when the first node creates the cluster.
+	ShardCount int
+	// InitialNodeCount is how many nodes a new cluster waits for before it places its shards.
+	// With 0 it waits until no node has joined for a moment.
+	InitialNodeCount int
+	// CommitPolicy is "quorum" or "in-sync".
+	CommitPolicy string
+	// DeclareDeadAfter is how long a node may be silent before it is declared dead. 0 is never.
+	DeclareDeadAfter time.Duration
+	// CheckpointAge is the longest that an entry stays outside the tables.
+	CheckpointAge time.Duration
+	// ErasureDelay is the longest that the tables keep the bytes of a deleted account.
+	ErasureDelay time.Duration
+	// CredentialsDirectory holds the certificates and tokens. Without it, listening off loopback
+	// requires Insecure.
+	CredentialsDirectory string
+	Insecure             bool
+	// Version is the build's version, shown in the cluster's status.
+	Version string
+	Logger  *slog.Logger
+}

@@ -1,0 +1,76 @@
+package record
+
+import "fmt"
+
+// Code classifies the outcome of a request. The values are part of the wire protocol.
+type Code uint8
+
+// Only CodeOK and CodeOutcomeUnknown permit that the attempt applied a write.
+const (
+	CodeOK Code = iota
+	CodeInvalidArgument
+	CodeTooLarge
+	CodeUnauthenticated
+	CodePermissionDenied
+	CodeNotFound
+	CodeConditionFailed
+	CodeBufferFull
+	CodeUnavailable
+	CodeOutcomeUnknown
+	CodeRequestExpired
+	CodeDataCorrupt
+	// CodeNotOwner tells a client to refresh its routes and retry. Applications never see it.
+	CodeNotOwner
+	// CodeCount is the number of codes.
+	CodeCount
+)
+
+var codeNames = [CodeCount]string{
+	"ok", "invalid_argument", "too_large", "unauthenticated", "permission_denied", "not_found", "condition_failed",
+	"buffer_full", "unavailable", "outcome_unknown", "request_expired", "data_corrupt", "not_owner",
+}
+
+// String returns the name used in the HTTP API and in metrics.
+func (c Code) String() string {
+	if c >= CodeCount {
+		return fmt.Sprintf("code_%d", uint8(c))
+	}
+	return codeNames[c]
+}
+
+// NoOperation is the OperationIndex of an error that concerns no single operation.
+const NoOperation = -1
+
+// Error is a failed request.
+type Error struct {
+	Code    Code
+	Message string
+	// OperationIndex is the operation whose condition failed, or NoOperation.
+	OperationIndex int
+}
+
+// Errorf returns an Error that concerns no single operation.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), OperationIndex: NoOperation}
+}
+
+// NewConditionError describes the failed condition of operationIndex, or of the account for NoOperation.
+func NewConditionError(operationIndex int) *Error {
+	if operationIndex == NoOperation {
+		return Errorf(CodeConditionFailed, "the account revision differs from if_account_revision")
+	}
+	return &Error{CodeConditionFailed, fmt.Sprintf("the condition of operation %d does not hold", operationIndex), operationIndex}
+}
+
+// NewCorruptionError reports that a bucket object is missing or damaged.
+func NewCorruptionError(objectKey string, cause error) *Error {
+	return Errorf(CodeDataCorrupt, "object %s: %v", objectKey, cause)
+}
+
+func (e *Error) Error() string { return e.Code.String() + ": " + e.Message }
+
+// Is matches any Error with the same code.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}

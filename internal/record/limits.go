@@ -1,0 +1,62 @@
+package record
+
+import (
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Limits of the data model.
+const (
+	MaxAccountBytes    = 2048
+	MaxCollectionBytes = 512
+	MaxKeyBytes        = 512
+	MaxValueBytes      = 1 << 20
+	MaxOperationCount  = 1000
+	MaxWriteValueBytes = 4 << 20
+	DefaultPageLimit   = 100
+	MaxPageLimit       = 1000
+	MaxPageBytes       = 4 << 20
+
+	// RequestIDLifetime is how long after its timestamp a request ID is accepted.
+	RequestIDLifetime = 60 * time.Second
+	// MaxRequestIDLead is how far a request ID's timestamp may be ahead of the cluster's clock.
+	MaxRequestIDLead = 60 * time.Second
+)
+
+// ValidateAccount checks an account name.
+func ValidateAccount(name []byte) error { return validateName("account", name, MaxAccountBytes) }
+
+// ValidateCollection checks a collection name.
+func ValidateCollection(name []byte) error {
+	return validateName("collection", name, MaxCollectionBytes)
+}
+
+// ValidateKey checks a record key.
+func ValidateKey(name []byte) error { return validateName("key", name, MaxKeyBytes) }
+
+func validateName(field string, name []byte, maxBytes int) error {
+	switch {
+	case len(name) == 0:
+		return Errorf(CodeInvalidArgument, "%s is empty", field)
+	case len(name) > maxBytes:
+		return Errorf(CodeTooLarge, "%s has %d bytes, the limit is %d", field, len(name), maxBytes)
+	case string(name) == "." || string(name) == "..":
+		return Errorf(CodeInvalidArgument, "%s must not be %q", field, string(name))
+	}
+	for offset := 0; offset < len(name); {
+		if ' ' <= name[offset] && name[offset] <= '~' {
+			offset++
+			continue
+		}
+		character, size := utf8.DecodeRune(name[offset:])
+		if character == utf8.RuneError && size == 1 {
+			return Errorf(CodeInvalidArgument, "%s is not valid UTF-8 at byte %d", field, offset)
+		}
+		if unicode.IsControl(character) {
+			return Errorf(CodeInvalidArgument, "%s has the control character %U at byte %d", field, character, offset)
+		}
+		offset += size
+	}
+	return nil
+}

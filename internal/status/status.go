@@ -1,0 +1,153 @@
+// Package status defines the administrative requests and the reports that they return.
+package status
+
+import "time"
+
+// Action selects an administrative request.
+type Action string
+
+const (
+	// ActionStatus returns a Cluster. Only the controller's answer has the nodes' own figures.
+	ActionStatus Action = "status"
+	// ActionShards returns Shards. Only the controller's answer has the owners' own states.
+	ActionShards Action = "shards"
+	// ActionPlacement returns the Shard of Request.Shard, from any node.
+	ActionPlacement Action = "placement"
+	// ActionDrain asks that Request.Node be relieved of all shards until it restarts, and returns
+	// an Impact. Any node accepts it. It is complete when the node's state is NodeDrained.
+	ActionDrain Action = "drain"
+	// ActionDeclareDead declares that the process of Request.Node has ended, and returns an Impact.
+	// Any node accepts it. A node that is visibly alive is refused with invalid_argument.
+	ActionDeclareDead Action = "declare-dead"
+)
+
+// Request is the body of an administrative frame.
+type Request struct {
+	Action Action `json:"action"`
+	Node   string `json:"node,omitempty"`
+	Shard  int    `json:"shard,omitempty"`
+	// DryRun returns the Impact and changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Impact describes the effect of a drain or a declaration of death.
+type Impact struct {
+	Node string `json:"node"`
+	// ShardCount counts the shards that have a replica on the node.
+	ShardCount int `json:"shard_count"`
+	// ShardsAtRisk are the shards that wait for the node, and will recover without its memory.
+	ShardsAtRisk []int `json:"shards_at_risk"`
+}
+
+// Node states.
+const (
+	NodeUp       = "up"
+	NodeDraining = "draining"
+	NodeDrained  = "drained"
+	// NodeDown is a silent node, which may still hold acknowledged writes.
+	NodeDown = "down"
+	// NodeDead is a node whose process is known or declared to have ended.
+	NodeDead = "dead"
+)
+
+// Shard states.
+const (
+	ShardServing    = "serving"
+	ShardRecovering = "recovering"
+	ShardWaiting    = "waiting"
+)
+
+// Cluster is the state of the whole cluster.
+type Cluster struct {
+	ClusterID    string `json:"cluster_id"`
+	Controller   string `json:"controller"`
+	MapVersion   uint64 `json:"map_version"`
+	CommitPolicy string `json:"commit_policy"`
+	// Ready is true when it is safe to stop one node.
+	Ready       bool         `json:"ready"`
+	Shards      ShardCounts  `json:"shard_counts"`
+	Nodes       []Node       `json:"nodes"`
+	Problems    []Problem    `json:"problems"`
+	LossReports []LossReport `json:"loss_reports"`
+}
+
+// ShardCounts classifies the shards. Serving, Recovering and Waiting add up to Total.
+type ShardCounts struct {
+	Total      int `json:"total"`
+	Serving    int `json:"serving"`
+	Recovering int `json:"recovering"`
+	Waiting    int `json:"waiting"`
+	// UnderReplicated shards have fewer than three current replicas.
+	UnderReplicated int `json:"under_replicated"`
+	// Exposed shards could not survive the death of any two nodes without waiting.
+	Exposed int `json:"exposed"`
+	// Misplaced shards have replicas that share a rack, or an acknowledging pair on one feed.
+	Misplaced int `json:"misplaced"`
+}
+
+// Problem says what is wrong and what an operator can do about it.
+type Problem struct {
+	Summary string `json:"summary"`
+	Action  string `json:"action"`
+}
+
+// Node is the newest incarnation of a node ID.
+type Node struct {
+	ID           string `json:"id"`
+	Rack         string `json:"rack"`
+	Feed         string `json:"feed"`
+	State        string `json:"state"`
+	Address      string `json:"address"`
+	Incarnation  string `json:"incarnation"`
+	Version      string `json:"version"`
+	OwnedShards  int    `json:"owned_shards"`
+	ReplicaCount int    `json:"replica_count"`
+	Figures
+}
+
+// Figures are the measurements that a node reports to the controller. Counts are cumulative since
+// the node started.
+type Figures struct {
+	UnflushedBytes    int64   `json:"unflushed_bytes"`
+	UnflushedAgeMs    int64   `json:"unflushed_age_ms"`
+	WriteCount        uint64  `json:"write_count"`
+	ReadCount         uint64  `json:"read_count"`
+	RefusedCount      uint64  `json:"refused_count"`
+	CommitP50Ms       float64 `json:"commit_p50_ms"`
+	CommitP99Ms       float64 `json:"commit_p99_ms"`
+	BucketWriteCount  uint64  `json:"bucket_write_count"`
+	BucketReadCount   uint64  `json:"bucket_read_count"`
+	StoredBytes       int64   `json:"stored_bytes"`
+	MarkCount         uint64  `json:"mark_count"`
+	MarkedFollowerMs  int64   `json:"marked_follower_ms"`
+	ProcessCPUSeconds float64 `json:"process_cpu_seconds"`
+}
+
+// LossReport records a recovery in which both holders of possibly acknowledged writes were dead.
+// Writes after LastRevision and before Epoch may be missing.
+type LossReport struct {
+	Shard        int       `json:"shard"`
+	Epoch        uint32    `json:"epoch"`
+	LastRevision string    `json:"last_revision"`
+	Time         time.Time `json:"time"`
+}
+
+// Shard is the placement and state of one shard, with node IDs.
+type Shard struct {
+	Shard     int      `json:"shard"`
+	Epoch     uint32   `json:"epoch"`
+	Owner     string   `json:"owner"`
+	Followers []string `json:"followers"`
+	Witnesses []string `json:"witnesses"`
+	State     string   `json:"state"`
+	// WaitingFor names the nodes whose return or declared death lets a waiting shard recover.
+	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Marked names the followers that are marked as lagging.
+	Marked []string `json:"marked,omitempty"`
+	Error  string   `json:"error,omitempty"`
+}
+
+// Shards lists every shard.
+type Shards struct {
+	Shards []Shard `json:"shards"`
+}
