@@ -1,0 +1,117 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"iter"
+	"sync"
+
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+const (
+	// A listing queries a window of consecutive shards at once. The window starts at one shard,
+	// which fills the page in a large cluster, and grows while shards turn out to be sparse.
+	windowGrowthFactor  = 8
+	maxWindowShardCount = 512
+	// minShardRowLimit is the fewest rows requested from each shard of a wide window.
+	minShardRowLimit = 16
+)
+
+// Account is an existing account with the revision of its last write.
+type Account struct {
+	Name     string
+	Revision Revision
+}
+
+// AccountPage is a part of the list of accounts, which is ordered by shard and then by name.
+type AccountPage struct {
+	Accounts []Account
+	// Cursor is opaque, and continues the listing. It is empty on the last page.
+	Cursor string
+}
+
+// ListAccounts returns up to limit accounts (100 for zero, at most 1,000) after cursor. A listing
+// returns exactly once each account that exists throughout it.
+func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (AccountPage, error) {
+	after, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil || cursor != "" && record.ValidateAccount(after) != nil {
+		return AccountPage{}, record.Errorf(record.CodeInvalidArgument, "cursor %.64q does not come from a list of accounts", cursor)
+	}
+	query := record.Query{Kind: record.QueryAccounts, Account: after, Limit: cmp.Or(limit, record.DefaultPageLimit)}
+	if err := query.Validate(); err != nil {
+		return AccountPage{}, err
+	}
+	table, err := c.waitForRoutes(ctx)
+	if err != nil {
+		return AccountPage{}, err
+	}
+	if cursor != "" {
+		query.Shard = table.selectShard(record.HashAccount(after))
+	}
+	// One account beyond the page tells whether it is the last.
+	accounts, err := c.collectAccounts(ctx, query, query.Limit+1, len(table.owners))
+	if err != nil || len(accounts) <= query.Limit {
+		return AccountPage{Accounts: accounts}, err
+	}
+	lastName := accounts[query.Limit-1].Name
+	return AccountPage{Accounts: accounts[:query.Limit], Cursor: base64.RawURLEncoding.EncodeToString([]byte(lastName))}, nil
+}
+
+// Accounts iterates over all accounts. An error ends the iteration.
+func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
+	return iteratePages("", func(cursor string) ([]Account, string, error) {
+		page, err := c.ListAccounts(ctx, record.MaxPageLimit, cursor)
+		return page.Accounts, page.Cursor, err
+	})
+}
+
+// collectAccounts reads from the position of next until it has at least count accounts or has passed
+// the last shard.
+func (c *Client) collectAccounts(ctx context.Context, next record.Query, count, shardCount int) ([]Account, error) {
+	var accounts []Account
+	for width := 1; int(next.Shard) < shardCount; {
+		missingCount := count - len(accounts)
+		next.Limit = min(missingCount, max(minShardRowLimit, 4*missingCount/width), record.MaxPageLimit)
+		window := c.queryWindow(ctx, next, min(width, shardCount-int(next.Shard)))
+		width = min(width*windowGrowthFactor, maxWindowShardCount)
+		for _, result := range window {
+			if result.err != nil {
+				return nil, result.err
+			}
+			for _, row := range result.page.Rows {
+				accounts = append(accounts, Account{Name: string(row.Key), Revision: Revision(row.Revision.String())})
+			}
+			if len(accounts) >= count {
+				return accounts, nil
+			}
+			if result.page.HasMore {
+				next.Account, width = []byte(accounts[len(accounts)-1].Name), 1
+				break
+			}
+			next.Shard, next.Account = next.Shard+1, nil
+		}
+	}
+	return accounts, nil
+}
+
+type shardResult struct {
+	page record.Page
+	err  error
+}
+
+// queryWindow runs first, and the same query without a cursor on the following shards, in parallel.
+func (c *Client) queryWindow(ctx context.Context, first record.Query, width int) []shardResult {
+	results := make([]shardResult, width)
+	var queries sync.WaitGroup
+	for index := range results {
+		query := first
+		if index > 0 {
+			query.Shard, query.Account = first.Shard+record.ShardID(index), nil
+		}
+		queries.Go(func() { results[index].page, results[index].err = c.query(ctx, &query) })
+	}
+	queries.Wait()
+	return results
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+const (
+	// reportHedgeDelay is how long a report waits for one node before it asks the next as well.
+	reportHedgeDelay = 500 * time.Millisecond
+	// changeHedgeDelay is longer, because a change may wait for the bucket.
+	changeHedgeDelay = time.Second
+	adminRetryDelay  = 100 * time.Millisecond
+)
+
+type (
+	// ClusterStatus is the state of the whole cluster.
+	ClusterStatus = status.Cluster
+	// NodeStatus is the state of one node.
+	NodeStatus = status.Node
+	// ShardStatus is the placement and state of one shard.
+	ShardStatus = status.Shard
+	// Impact describes the effect of a drain or a declaration of death.
+	Impact = status.Impact
+)
+
+// GetStatus returns the controller's report. If the controller does not answer it returns that of
+// another node, which lacks the nodes' own figures.
+func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
+	return administer[ClusterStatus](ctx, c, status.Request{Action: status.ActionStatus}, false)
+}
+
+// GetShards returns all shards, from the same source as GetStatus.
+func (c *Client) GetShards(ctx context.Context) ([]ShardStatus, error) {
+	report, err := administer[status.Shards](ctx, c, status.Request{Action: status.ActionShards}, false)
+	return report.Shards, err
+}
+
+// GetPlacement returns the shard of an account, which need not exist.
+func (c *Client) GetPlacement(ctx context.Context, account string) (ShardStatus, error) {
+	if err := record.ValidateAccount([]byte(account)); err != nil {
+		return ShardStatus{}, err
+	}
+	table, err := c.waitForRoutes(ctx)
+	if err != nil {
+		return ShardStatus{}, err
+	}
+	shard := table.selectShard(record.HashAccount([]byte(account)))
+	return administer[ShardStatus](ctx, c, status.Request{Action: status.ActionPlacement, Shard: int(shard)}, false)
+}
+
+// Drain starts to move all replicas off a node. It is complete when GetStatus shows the node as drained.
+func (c *Client) Drain(ctx context.Context, node string) (Impact, error) {
+	return administer[Impact](ctx, c, status.Request{Action: status.ActionDrain, Node: node}, true)
+}
+
+// DeclareDead declares that a node's process has ended. A false declaration can lose acknowledged
+// writes. With dryRun it only reports the impact.
+func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Impact, error) {
+	return administer[Impact](ctx, c, status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: dryRun}, !dryRun)
+}
+
+// administer repeats an idempotent request until some node answers it or ctx ends.
+func administer[Report any](ctx context.Context, c *Client, request status.Request, isMutation bool) (report Report, err error) {
+	payload, err := json.Marshal(request)
+	if err != nil {
+		return report, err
+	}
+	survey := nodeSurvey{frameType: wire.FrameAdmin, payload: payload, isMutation: isMutation, hedgeDelay: reportHedgeDelay}
+	if isMutation {
+		survey.hedgeDelay = changeHedgeDelay
+	}
+	table, err := c.waitForRoutes(ctx)
+	if err != nil {
+		return report, err
+	}
+	for ; ; table = c.routes.Load() {
+		body, failure := c.askNodes(ctx, &survey, c.rankNodes(table, func(node *link) bool { return node == table.controller }))
+		switch {
+		case failure == nil:
+			if err := json.Unmarshal(body, &report); err != nil {
+				return report, newMalformedReplyError(err)
+			}
+			return report, nil
+		case !isTransient(failure):
+			return report, failure
+		case c.lifetime.Err() != nil:
+			return report, attachCause(failure, ErrClosed)
+		}
+		c.refreshSignal.notify()
+		if !sleep(ctx, adminRetryDelay) {
+			return report, attachCause(failure, ctx.Err())
+		}
+	}
+}
+
+// nodeSurvey is a request that any node can answer.
+type nodeSurvey struct {
+	frameType  wire.FrameType
+	payload    []byte
+	isMutation bool
+	hedgeDelay time.Duration
+	// unknownOutcome is the failure of an attempt that may have been applied, or nil.
+	unknownOutcome *Error
+}
+
+// askNodes returns the first success or lasting refusal. It moves on to the next node when one fails
+// or hedgeDelay passes, without giving up on the earlier ones.
+func (c *Client) askNodes(ctx context.Context, survey *nodeSurvey, nodes []*link) (body []byte, failure *Error) {
+	type answer struct {
+		body    []byte
+		failure *Error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, len(nodes))
+	isSettled := false
+	for pendingCount := 0; pendingCount > 0 || len(nodes) > 0; {
+		var hedge <-chan time.Time
+		if len(nodes) > 0 {
+			go func(node *link) {
+				body, err := c.execute(ctx, newPinnedCall(survey.frameType, survey.payload, survey.isMutation), node)
+				failure, _ := errors.AsType[*Error](err)
+				answers <- answer{body, failure}
+			}(nodes[0])
+			nodes, pendingCount, hedge = nodes[1:], pendingCount+1, time.After(survey.hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case result := <-answers:
+			pendingCount--
+			if result.failure != nil && result.failure.Code == record.CodeOutcomeUnknown {
+				survey.unknownOutcome = result.failure
+			}
+			if !isSettled {
+				body, failure = result.body, result.failure
+			}
+			if isSettled = isSettled || failure == nil || !isTransient(failure) || ctx.Err() != nil; isSettled {
+				nodes = nil
+				cancel()
+			}
+		}
+	}
+	if failure != nil && survey.unknownOutcome != nil {
+		failure = survey.unknownOutcome
+	}
+	return body, failure
+}
+
+func newPinnedCall(frameType wire.FrameType, payload []byte, isMutation bool) *call {
+	k := newCall(frameType)
+	k.frame, k.isPinned, k.isMutation = wire.EndFrame(append(k.frame, payload...), 0), true, isMutation
+	return k
+}

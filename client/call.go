@@ -1,0 +1,231 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+const (
+	// requestHeaderBytes precede the body in a request frame: the frame header and the call ID.
+	requestHeaderBytes = wire.HeaderBytes + 8
+	// callOverheadBytes approximates the memory of a call without its frame.
+	callOverheadBytes = 320
+	// maxPooledFrameBytes keeps rare large frames out of the pool.
+	maxPooledFrameBytes = 64 << 10
+	// requestIDRenewalAge leaves most of an ID's lifetime for resolving an ambiguous attempt.
+	requestIDRenewalAge = record.RequestIDLifetime / 6
+)
+
+// noDeadline is later than any real deadline.
+var noDeadline = time.Now().AddDate(100, 0, 0)
+
+// call is one request with all its attempts.
+type call struct {
+	// frame is the encoded request. Each attempt sets its own call ID.
+	frame []byte
+	// shardHash selects the shard: an account's hash, or a shard's index.
+	shardHash uint64
+	// isPinned marks a call that makes one attempt on a chosen node, and has no shard.
+	isPinned bool
+	// isMutation marks a call whose unanswered attempt leaves the outcome unknown.
+	isMutation     bool
+	hasGeneratedID bool
+	deadline       time.Time
+
+	// These belong to the current holder of the call.
+	retryCount int
+	retryTime  time.Time
+	refusedBy  *link
+
+	// An asynchronous call has exactly one callback. A synchronous call has none, and receives
+	// body and err through finished.
+	onRevision      func(Revision, error)
+	onRecord        func(Record, error)
+	onPage          func(Page, error)
+	collection, key string
+	finished        chan struct{}
+	body            []byte
+	err             error
+
+	// mutex guards the history of attempts, which a synchronous caller reads when it gives up.
+	mutex       sync.Mutex
+	isAbandoned bool
+	isInFlight  bool
+	// isAmbiguous is set for good once an attempt of a mutation has ended with no definite reply.
+	isAmbiguous bool
+	lastFailure *Error
+}
+
+var callPool = sync.Pool{New: func() any { return &call{finished: make(chan struct{}, 1)} }}
+
+// newCall begins a request. The caller appends the body to frame and ends the frame.
+func newCall(frameType wire.FrameType) *call {
+	k := callPool.Get().(*call)
+	k.frame = wire.BeginRequest(k.frame[:0], frameType, 0)
+	return k
+}
+
+func (k *call) release() {
+	if cap(k.frame) <= maxPooledFrameBytes {
+		*k = call{frame: k.frame, finished: k.finished}
+		callPool.Put(k)
+	}
+}
+
+func (k *call) isAsynchronous() bool {
+	return k.onRevision != nil || k.onRecord != nil || k.onPage != nil
+}
+
+func (k *call) getMemoryBytes() int { return cap(k.frame) + callOverheadBytes }
+
+// beginAttempt must precede sending. It returns false if the caller has given up, in which case it
+// may have been told that the call was not applied.
+func (k *call) beginAttempt() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isInFlight = !k.isAbandoned
+	return k.isInFlight
+}
+
+// recordRefusal ends the current attempt with the node's reply, and reports whether any attempt so
+// far may have been applied.
+func (k *call) recordRefusal(failure *Error) (isAmbiguous bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isAmbiguous = k.isAmbiguous || k.isMutation && failure.Code == record.CodeOutcomeUnknown
+	k.isInFlight, k.lastFailure = false, failure
+	return k.isAmbiguous
+}
+
+// recordInterruption ends the current attempt, if there is one, without a reply. A nil reason keeps
+// the last failure.
+func (k *call) recordInterruption(reason *Error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isAmbiguous = k.isAmbiguous || k.isMutation && k.isInFlight
+	k.isInFlight, k.lastFailure = false, cmp.Or(reason, k.lastFailure)
+}
+
+func (k *call) hasCallerLeft() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.isAbandoned
+}
+
+// maybeRenewRequestID replaces a generated ID that has grown old, if no attempt can have used it.
+func (k *call) maybeRenewRequestID(now time.Time) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !k.hasGeneratedID || k.isAmbiguous || k.isInFlight {
+		return false
+	}
+	id := (*record.RequestID)(k.frame[requestHeaderBytes:])
+	if now.Sub(time.UnixMilli(id.TimeMs())) < requestIDRenewalAge {
+		return false
+	}
+	*id = record.RequestID(generateRequestID(now))
+	return true
+}
+
+// abandon forbids further attempts and returns the truthful error for the attempts made. The
+// fallback, which may be nil, explains a call that has no failure of its own.
+func (k *call) abandon(fallback *Error, cause error) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.isAbandoned = true
+	failure := cmp.Or(k.lastFailure, fallback)
+	if failure == nil {
+		failure = record.Errorf(record.CodeUnavailable, "no node has replied")
+	}
+	switch {
+	case k.isAmbiguous || k.isMutation && k.isInFlight:
+		failure = record.Errorf(record.CodeOutcomeUnknown, "the request may have been applied: %s", failure.Message)
+	case failure.Code == record.CodeNotOwner || failure.Code == record.CodeOutcomeUnknown:
+		failure = record.Errorf(record.CodeUnavailable, "%s", failure.Message)
+	default:
+		// One failure can end many calls, and each caller owns its error.
+		failure = new(*failure)
+	}
+	return attachCause(failure, cause)
+}
+
+// fail finishes a call that has no result. A non-nil reason replaces its last failure.
+func (k *call) fail(reason *Error, cause error) {
+	k.recordInterruption(reason)
+	k.finish(nil, k.abandon(nil, cause))
+}
+
+// finish delivers the result. It may alias a connection's buffer.
+func (k *call) finish(body []byte, err error) {
+	switch {
+	case k.onRevision != nil:
+		k.onRevision(decodeRevision(body, err))
+	case k.onRecord != nil:
+		k.onRecord(decodeRecord(k.collection, k.key, body, err))
+	case k.onPage != nil:
+		k.onPage(decodePage(k.collection, body, err))
+	default:
+		k.body, k.err = bytes.Clone(body), err
+		k.finished <- struct{}{}
+		return
+	}
+	k.release()
+}
+
+// execute runs a synchronous call on the owner of its shard, or on node if it is pinned.
+func (c *Client) execute(ctx context.Context, k *call, node *link) ([]byte, error) {
+	if ctx.Err() != nil {
+		return nil, k.abandon(nil, ctx.Err())
+	}
+	deadline, _ := ctx.Deadline()
+	k.deadline = cmp.Or(deadline, noDeadline)
+	if k.isPinned {
+		node.enqueue(k, nil)
+	} else {
+		c.dispatch(k)
+	}
+	select {
+	case <-k.finished:
+	case <-ctx.Done():
+		if len(k.finished) == 0 {
+			// The holder drops the call when it next looks at it, so it cannot return to the pool.
+			return nil, k.abandon(c.explainDelay(k, node), ctx.Err())
+		}
+		<-k.finished
+	}
+	defer k.release()
+	return k.body, k.err
+}
+
+// start runs an asynchronous call.
+func (c *Client) start(k *call, now, deadline time.Time) {
+	k.deadline = cmp.Or(deadline, noDeadline)
+	if now.Before(k.deadline) {
+		c.dispatch(k)
+	} else {
+		k.fail(nil, context.DeadlineExceeded)
+	}
+}
+
+// expire finishes a call whose deadline has passed while node, or the retry queue for nil, held it.
+func (c *Client) expire(k *call, node *link) {
+	k.finish(nil, k.abandon(c.explainDelay(k, node), context.DeadlineExceeded))
+}
+
+// explainDelay says why a call that no node has refused is still pending.
+func (c *Client) explainDelay(k *call, node *link) *Error {
+	table := c.routes.Load()
+	if node = cmp.Or(node, table.getOwner(k.shardHash)); node != nil {
+		return node.explainDelay()
+	}
+	if len(table.owners) == 0 {
+		return c.routeFailure.Load()
+	}
+	return record.Errorf(record.CodeUnavailable, "shard %d has no owner", table.selectShard(k.shardHash))
+}

@@ -1,0 +1,119 @@
+// Package client is the Go client of qshard.
+//
+// A Client sends each call straight to the owner of the account's shard, over one multiplexed
+// connection for each node. It follows changes of the cluster map, and retries a call until it has
+// a result or its context ends. All attempts of a write carry one request ID, so it applies once.
+//
+// A failed write was not applied, unless its error matches ErrOutcomeUnknown. To resolve an unknown
+// outcome, set Write.ID and repeat the same write within 60 seconds.
+//
+// The asynchronous methods need no goroutine, channel or timer for a call, and copy their arguments
+// before they return. Their callback runs exactly once: on a goroutine of the Client, or on the
+// caller's if the call is refused at once. It must not block or call Close, and the slices passed to
+// it are valid only until it returns. A zero deadline is no deadline. Calls that are pending at the
+// same time may apply in any order.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// DefaultMaxPendingBytes is the default of Options.MaxPendingBytes.
+const DefaultMaxPendingBytes = 256 << 20
+
+// Options configures a Client.
+type Options struct {
+	// Endpoints name one or more nodes, each by its HTTP URL or by the host:port of its binary
+	// protocol. The Client learns the other nodes from them.
+	Endpoints []string
+	// Token is the bearer token, if the cluster requires one.
+	Token string
+	// TLS secures all connections. Nil is plaintext.
+	TLS *tls.Config
+	// FailFastWhenFull returns ErrBufferFull at once instead of retrying.
+	FailFastWhenFull bool
+	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and
+	// separately of those that wait for a retry. A call beyond it fails at once.
+	MaxPendingBytes int
+}
+
+// Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.
+//
+// At any time a pending call is held by exactly one link or by the retry queue. Whoever removes it
+// from there must finish it or pass it on. No lock is held while a call finishes.
+type Client struct {
+	options Options
+	seeds   []*link
+	routes  atomic.Pointer[routeTable]
+	// clusterID is learned from the first node, and makes the nodes of another cluster refuse us.
+	clusterID atomic.Pointer[string]
+	// routeFailure is why the last fetch of routes failed, or nil.
+	routeFailure atomic.Pointer[Error]
+	retries      retryQueue
+
+	// refreshSignal requests a fetch of routes, and announcementSignal exempts it from pacing.
+	refreshSignal, announcementSignal signal
+	monitorSignal                     signal
+	isMonitorIdle                     atomic.Bool
+
+	// lifetime ends at Close, which then waits for goroutines.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// New returns a Client. It connects at the first call.
+func New(options Options) (*Client, error) {
+	if len(options.Endpoints) == 0 {
+		return nil, record.Errorf(record.CodeInvalidArgument, "Options.Endpoints is empty")
+	}
+	if options.MaxPendingBytes < 0 {
+		return nil, record.Errorf(record.CodeInvalidArgument, "Options.MaxPendingBytes is %d, expected 0 or more", options.MaxPendingBytes)
+	}
+	for _, endpoint := range options.Endpoints {
+		if err := validateEndpoint(endpoint, options.TLS != nil); err != nil {
+			return nil, err
+		}
+	}
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	c := &Client{options: options, refreshSignal: newSignal(), announcementSignal: newSignal(), monitorSignal: newSignal()}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.retries.changed = newSignal()
+	table := &routeTable{links: map[string]*link{}}
+	for _, endpoint := range options.Endpoints {
+		if table.links[endpoint] == nil {
+			table.links[endpoint] = c.startLink(endpoint)
+			c.seeds = append(c.seeds, table.links[endpoint])
+		}
+	}
+	c.routes.Store(table)
+	c.goroutines.Go(c.runRefresher)
+	c.goroutines.Go(c.runMonitor)
+	c.goroutines.Go(c.runRetries)
+	return c, nil
+}
+
+// Close fails all pending calls, closes the connections and waits for the Client's goroutines.
+func (c *Client) Close() error {
+	c.cancel()
+	c.goroutines.Wait()
+	return nil
+}
+
+// signal wakes one goroutine. Notifications that arrive while it is busy merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+const (
+	// dialTimeout covers discovery, TCP, TLS and the handshake.
+	dialTimeout       = 3 * time.Second
+	maxDiscoveryBytes = 4 << 10
+)
+
+func isURL(endpoint string) bool { return strings.Contains(endpoint, "://") }
+
+func validateEndpoint(endpoint string, hasTLS bool) error {
+	if !isURL(endpoint) {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
+			return record.Errorf(record.CodeInvalidArgument, "endpoint %q is neither an HTTP URL nor host:port", endpoint)
+		}
+		return nil
+	}
+	parsed, err := url.Parse(endpoint)
+	switch {
+	case err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+		return record.Errorf(record.CodeInvalidArgument, "endpoint %q is not a valid http or https URL", endpoint)
+	case hasTLS && parsed.Scheme == "http":
+		return record.Errorf(record.CodeInvalidArgument, "endpoint %q must use https, because TLS is configured", endpoint)
+	case !hasTLS && parsed.Scheme == "https":
+		// The binary connections would otherwise carry the token in plaintext.
+		return record.Errorf(record.CodeInvalidArgument, "endpoint %q uses https, but no TLS configuration (CA certificate) is given", endpoint)
+	}
+	return nil
+}
+
+// dial returns a connection that has completed the handshake. Only a credential failure is lasting:
+// any other refusal may come from a process that has taken over a departed node's address.
+func (c *Client) dial(ctx context.Context, endpoint string) (net.Conn, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := c.openConnection(ctx, endpoint)
+	if err == nil {
+		return connection, nil
+	}
+	code := record.CodeUnavailable
+	if refusal, ok := errors.AsType[*Error](err); ok && isCredentialFailure(refusal) {
+		code, err = refusal.Code, errors.New(refusal.Message)
+	} else if errors.As(err, new(*tls.CertificateVerificationError)) {
+		code = record.CodeUnauthenticated
+	}
+	return nil, record.Errorf(code, "connect to %s: %v", endpoint, err)
+}
+
+func (c *Client) openConnection(ctx context.Context, address string) (connection net.Conn, err error) {
+	if isURL(address) {
+		if address, err = c.discoverAddress(ctx, address); err != nil {
+			return nil, err
+		}
+	}
+	dial := new(net.Dialer).DialContext
+	if c.options.TLS != nil {
+		dial = (&tls.Dialer{Config: c.options.TLS}).DialContext
+	}
+	if connection, err = dial(ctx, "tcp", address); err != nil {
+		return nil, err
+	}
+	hello := wire.Hello{Token: c.options.Token}
+	if clusterID := c.clusterID.Load(); clusterID != nil {
+		hello.ClusterID = *clusterID
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	welcome, err := wire.Greet(connection, hello)
+	if !stopClosing() {
+		return nil, fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err == nil {
+		err = c.checkClusterID(welcome.ClusterID)
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return connection, nil
+}
+
+// checkClusterID binds the Client to the first cluster that it reaches. A node without a map has no ID.
+func (c *Client) checkClusterID(clusterID string) error {
+	if clusterID == "" || c.clusterID.CompareAndSwap(nil, &clusterID) || *c.clusterID.Load() == clusterID {
+		return nil
+	}
+	return fmt.Errorf("the node belongs to cluster %q, expected %q", clusterID, *c.clusterID.Load())
+}
+
+// discoverAddress asks a node's HTTP API for the address of its binary protocol.
+func (c *Client) discoverAddress(ctx context.Context, baseURL string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(baseURL, "/")+"/v1/discovery", nil)
+	if err != nil {
+		return "", err
+	}
+	if c.options.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	response, err := (&http.Transport{TLSClientConfig: c.options.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	var reply struct{ Address, Message string }
+	err = json.NewDecoder(io.LimitReader(response.Body, maxDiscoveryBytes)).Decode(&reply)
+	switch {
+	case response.StatusCode == http.StatusUnauthorized:
+		return "", record.Errorf(record.CodeUnauthenticated, "%s", reply.Message)
+	case response.StatusCode == http.StatusForbidden:
+		return "", record.Errorf(record.CodePermissionDenied, "%s", reply.Message)
+	case err != nil || response.StatusCode != http.StatusOK || reply.Address == "":
+		return "", fmt.Errorf("GET /v1/discovery returned status %d and no node address", response.StatusCode)
+	}
+	return reply.Address, nil
+}

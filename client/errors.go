@@ -1,0 +1,79 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// Error is a failed call, with a Code, a Message and, for a failed condition, an OperationIndex.
+// Every error of this package contains exactly one, for errors.As.
+type Error = record.Error
+
+// NoOperation is the OperationIndex of an error that concerns no single operation.
+const NoOperation = record.NoOperation
+
+// Targets for errors.Is. An error matches exactly one of them. If the call's context or deadline
+// ended, it also matches the context's error.
+var (
+	// ErrInvalidArgument reports a malformed name, revision, request ID, limit or write.
+	ErrInvalidArgument error = record.Errorf(record.CodeInvalidArgument, "an argument is invalid")
+	// ErrTooLarge reports a name, value or write over its limit.
+	ErrTooLarge error = record.Errorf(record.CodeTooLarge, "a limit is exceeded")
+	// ErrUnauthenticated reports a missing or wrong token, or an untrusted certificate.
+	ErrUnauthenticated error = record.Errorf(record.CodeUnauthenticated, "the credential is missing or wrong")
+	// ErrPermissionDenied reports a token that does not permit the call.
+	ErrPermissionDenied error = record.Errorf(record.CodePermissionDenied, "the credential does not permit the call")
+	// ErrNotFound reports an absent record or account.
+	ErrNotFound error = record.Errorf(record.CodeNotFound, "the record or account does not exist")
+	// ErrConditionFailed reports a write whose condition does not hold.
+	ErrConditionFailed error = record.Errorf(record.CodeConditionFailed, "a condition does not hold")
+	// ErrBufferFull reports backpressure, from the owner or from Options.MaxPendingBytes.
+	ErrBufferFull error = record.Errorf(record.CodeBufferFull, "the buffer is full")
+	// ErrUnavailable reports that no owner with a quorum served the call in time.
+	ErrUnavailable error = record.Errorf(record.CodeUnavailable, "no node served the call")
+	// ErrOutcomeUnknown reports a write that may have been applied, or may still be.
+	ErrOutcomeUnknown error = record.Errorf(record.CodeOutcomeUnknown, "the write may have been applied")
+	// ErrRequestExpired reports a request ID that is older than 60 seconds.
+	ErrRequestExpired error = record.Errorf(record.CodeRequestExpired, "the request ID has expired")
+	// ErrDataCorrupt reports a missing or damaged bucket object.
+	ErrDataCorrupt error = record.Errorf(record.CodeDataCorrupt, "a stored object is damaged")
+)
+
+// ErrClosed is matched, in addition to its code, by the error of a call that Close ended or preceded.
+var ErrClosed = errors.New("the client is closed")
+
+// interruptedError is the state in which a call was when cause ended it.
+type interruptedError struct {
+	failure *Error
+	cause   error
+}
+
+func (e *interruptedError) Error() string { return e.failure.Error() + " (" + e.cause.Error() + ")" }
+
+func (e *interruptedError) Unwrap() []error { return []error{e.failure, e.cause} }
+
+func attachCause(failure *Error, cause error) error {
+	if cause == nil {
+		return failure
+	}
+	return &interruptedError{failure, cause}
+}
+
+// isTransient reports whether the same request may succeed later or on another node.
+func isTransient(failure *Error) bool {
+	switch failure.Code {
+	case record.CodeNotOwner, record.CodeUnavailable, record.CodeBufferFull, record.CodeOutcomeUnknown:
+		return true
+	default:
+		return false
+	}
+}
+
+func isCredentialFailure(failure *Error) bool {
+	return failure.Code == record.CodeUnauthenticated || failure.Code == record.CodePermissionDenied
+}
+
+func newMalformedReplyError(cause error) *Error {
+	return record.Errorf(record.CodeUnavailable, "the node's reply is invalid: %v", cause)
+}
