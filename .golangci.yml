@@ -1,0 +1,71 @@
+version: "2"
+
+run:
+  tests: true
+  allow-parallel-runners: true
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errorlint
+    - forbidigo
+    - misspell
+    - nolintlint
+    - unconvert
+    - usestdlibvars
+    - wastedassign
+  settings:
+    depguard:
+      rules:
+        # The simulator runs these packages unchanged, so they must perform no I/O of their own.
+        deterministic-core:
+          files:
+            - "**/internal/clustermap/**"
+            - "**/internal/controller/**"
+            - "**/internal/core/**"
+            - "**/internal/logstream/**"
+            - "**/internal/peer/**"
+            - "**/internal/placement/**"
+            - "**/internal/replica/**"
+            - "!$test"
+          deny:
+            - { pkg: net$, desc: the deterministic core opens no sockets }
+            - { pkg: net/http, desc: the deterministic core opens no sockets }
+            - { pkg: crypto/tls, desc: the deterministic core opens no sockets }
+            - { pkg: os, desc: the deterministic core has no access to files or the process }
+            - { pkg: syscall, desc: the deterministic core makes no system calls }
+            - { pkg: golang.org/x/sys, desc: the deterministic core makes no system calls }
+            - { pkg: crypto/rand, desc: randomness comes from an injected seeded generator }
+            - { pkg: github.com/aws, desc: the bucket is reached through internal/bucket }
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$
+          msg: the deterministic core receives the time as an argument
+    errcheck:
+      exclude-functions:
+        - (io.Closer).Close
+    govet:
+      enable:
+        - nilness
+        - unusedwrite
+  exclusions:
+    presets:
+      - std-error-handling
+    rules:
+      - linters: [forbidigo]
+        path-except: internal/(clustermap|controller|core|logstream|peer|placement|replica)/
+      - linters: [forbidigo]
+        path: _test\.go$
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+
+formatters:
+  enable:
+    - gofmt

@@ -1,0 +1,97 @@
+// Package cli implements the qshard command, with one file for each subcommand.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"reflect"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/wuhollow/qshard/internal/devcluster"
+)
+
+// Exit codes other than 0.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// commands is the grammar of the command line.
+type commands struct {
+	Dev  DevCommand  `cmd:"" group:"Servers" help:"Run a cluster and an S3 stand-in on this machine."`
+	Node NodeCommand `cmd:"" group:"Servers" help:"Run one node."`
+
+	Version VersionCommand `cmd:"" group:"Operations" help:"Print the version."`
+}
+
+// Streams are a command's standard streams.
+type Streams struct {
+	Input         io.Reader
+	Output, Error io.Writer
+}
+
+// Main runs the process's command line and returns its exit code.
+func Main() int {
+	// Repeated signals stay caught, so that they cannot interrupt a node's last flush.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	return Run(ctx, os.Args[1:], &Streams{Input: os.Stdin, Output: os.Stdout, Error: os.Stderr})
+}
+
+// Run runs one command line and returns its exit code. --help exits the process.
+func Run(ctx context.Context, arguments []string, streams *Streams) int {
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	command, err := newParser(ctx, &commands{}, streams).Parse(arguments)
+	if err != nil {
+		printError(streams, err)
+		fmt.Fprintf(streams.Error, "Run '%s --help' for usage.\n", getCommandPath(err))
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		printError(streams, err)
+		return exitFailure
+	}
+	return 0
+}
+
+func newParser(ctx context.Context, grammar *commands, streams *Streams) *kong.Kong {
+	return kong.Must(grammar,
+		kong.Name("qshard"),
+		kong.Description("A sharded account-data store that acknowledges writes from replicated memory and keeps them in object storage."),
+		kong.DefaultEnvars("QSHARD"),
+		kong.Vars{"default_endpoint": defaultEndpoint, "default_bucket": devcluster.DefaultBucketURL},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Writers(streams.Output, streams.Error),
+		kong.TypeMapper(reflect.TypeFor[string](), kong.MapperFunc(decodeVerbatim)),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(streams))
+}
+
+// decodeVerbatim replaces kong's string mapper, which rewrites bytes that are not valid UTF-8.
+func decodeVerbatim(decoder *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoder.Scan.PopValue("string")
+	if err == nil {
+		target.SetString(token.String())
+	}
+	return err
+}
+
+// getCommandPath names the subcommand whose arguments caused err.
+func getCommandPath(err error) string {
+	if parseError, ok := errors.AsType[*kong.ParseError](err); ok && parseError.Context != nil && parseError.Context.Selected() != nil {
+		return "qshard " + parseError.Context.Selected().Name
+	}
+	return "qshard"
+}
+
+func printError(streams *Streams, err error) {
+	fmt.Fprintf(streams.Error, "qshard: %s\n", escapeLines(err.Error()))
+}

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/security"
+)
+
+const (
+	// defaultEndpoint is the first node of `qshard dev`.
+	defaultEndpoint = "http://127.0.0.1:7401"
+	// tokenVariable has no flag, because other users can read a process's arguments.
+	tokenVariable = "QSHARD_TOKEN"
+)
+
+// ClientFlags are the flags of every command that calls a cluster.
+type ClientFlags struct {
+	Endpoint  []string      `group:"Connection" default:"${default_endpoint}" placeholder:"URL" help:"HTTP URL of a node, or several separated by commas (default: ${default})."`
+	TokenFile string        `group:"Connection" placeholder:"FILE" help:"File that holds the token. Without it, the token is the value of QSHARD_TOKEN."`
+	CAFile    string        `group:"Connection" name:"ca-file" placeholder:"FILE" help:"CA certificate of the cluster. Turns on TLS."`
+	Timeout   time.Duration `group:"Connection" default:"20s" help:"How long each request is retried. The default outlasts a failover."`
+	JSON      bool          `name:"json" help:"Print JSON."`
+}
+
+// Options returns the client's options.
+func (f *ClientFlags) Options() (client.Options, error) {
+	options := client.Options{Endpoints: f.Endpoint, Token: strings.TrimSpace(os.Getenv(tokenVariable))}
+	if f.Timeout <= 0 {
+		return options, fmt.Errorf("--timeout is %v, but must be positive", f.Timeout)
+	}
+	var err error
+	if f.TokenFile != "" {
+		if options.Token, err = security.ReadTokenFile(f.TokenFile); err != nil {
+			return options, err
+		}
+	}
+	if f.CAFile != "" {
+		options.TLS, err = security.LoadClientTLS(f.CAFile)
+	}
+	return options, err
+}
+
+func (f *ClientFlags) newClient() (*client.Client, error) {
+	options, err := f.Options()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(options)
+}
+
+// callCluster makes one request within --timeout.
+func callCluster[Result any](ctx context.Context, flags *ClientFlags, call func(context.Context, *client.Client) (Result, error)) (Result, error) {
+	cluster, err := flags.newClient()
+	if err != nil {
+		var zero Result
+		return zero, err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(ctx, flags.Timeout)
+	defer cancel()
+	return call(ctx, cluster)
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/logging"
+	"github.com/wuhollow/qshard/internal/node"
+)
+
+// logFlushTimeout keeps a blocked log reader from delaying the exit.
+const logFlushTimeout = time.Second
+
+var runNode = func(context.Context, node.Config) error { return errors.New("this build has no node") }
+
+// NodeCommand runs one node.
+type NodeCommand struct {
+	ID   string `group:"Identity" required:"" help:"Name of the node, unique in the cluster and the same after a restart."`
+	Rack string `group:"Identity" required:"" help:"Rack of the machine. A shard's replicas are on three racks."`
+	Feed string `group:"Identity" required:"" help:"Power feed of the rack. Each acknowledged write is on two feeds."`
+
+	Bucket         string `group:"Bucket" required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. Credentials and region are the AWS SDK's standard ones."`
+	BucketEndpoint string `group:"Bucket" placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS."`
+
+	Listen         string `group:"Network" default:"127.0.0.1:7528" help:"Address for peers and Go clients."`
+	HTTPListen     string `group:"Network" name:"http-listen" default:"127.0.0.1:7401" help:"Address of the HTTP API, the metrics and the status page."`
+	Advertise      string `group:"Network" placeholder:"HOST:PORT" help:"Address at which peers and Go clients reach --listen (default: --listen)."`
+	CredentialsDir string `group:"Network" placeholder:"DIR" help:"The 'node' directory made by 'qshard credentials'. Turns on TLS and tokens."`
+	Insecure       bool   `group:"Network" help:"Listen off loopback without credentials. Anyone who can connect can read, write and act as a peer."`
+
+	CacheDir    string   `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache (default: no disk cache)."`
+	MemoryLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: derived from the machine or cgroup)."`
+	CacheLimit  ByteSize `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir."`
+	BufferLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
+
+	Shards           int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
+	InitialNodes     int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
+	CommitPolicy     string        `group:"Cluster" enum:"in-sync,quorum" default:"in-sync" help:"With in-sync, shards keep serving when any two nodes die together. With quorum, a shard that loses its owner and a follower waits for one of them."`
+	DeclareDeadAfter time.Duration `group:"Cluster" placeholder:"DURATION" help:"Declare a node dead after this much silence (default: never). Risk: if it was only paused or cut off, its unflushed acknowledged writes can be lost and reads can be stale. Use it only where a supervisor ends silent nodes sooner."`
+	CheckpointAge    time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table."`
+	ErasureDelay     time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables keep the bytes of a deleted account."`
+
+	LogLevel  slog.Level `group:"Logging" default:"info" help:"Lowest level to log: debug, info, warn or error."`
+	LogFormat string     `group:"Logging" enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
+}
+
+// Validate is called by the parser.
+func (c *NodeCommand) Validate() error {
+	switch {
+	case c.Shards < 1:
+		return fmt.Errorf("--shards is %d, but must be at least 1", c.Shards)
+	case c.InitialNodes < 0:
+		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
+	case min(c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay) < 0:
+		return fmt.Errorf("--declare-dead-after (%v), --checkpoint-age (%v) and --erasure-delay (%v) must not be negative",
+			c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay)
+	}
+	return nil
+}
+
+// Run implements the command. The end of ctx is the graceful stop.
+func (c *NodeCommand) Run(ctx context.Context, streams *Streams) error {
+	logger := logging.New(streams.Error, c.LogFormat, c.LogLevel)
+	err := runNode(ctx, c.buildConfig(logger))
+	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), logFlushTimeout)
+	defer cancel()
+	_ = logging.Flush(flushContext, logger) // A failure of the log has nowhere to be reported.
+	return err
+}
+
+func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
+	return node.Config{
+		ID: c.ID, Rack: c.Rack, Feed: c.Feed,
+		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint,
+		ListenAddress: c.Listen, AdvertiseAddress: c.Advertise, HTTPListenAddress: c.HTTPListen,
+		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
+		CacheDirectory:   c.CacheDir,
+		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
+		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
+		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay,
+		Version: getVersion(), Logger: logger,
+	}
+}

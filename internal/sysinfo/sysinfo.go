@@ -1,0 +1,29 @@
+// Package sysinfo reports the resources that the machine offers to this process.
+package sysinfo
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/pbnjay/memory"
+	"golang.org/x/sys/unix"
+)
+
+// GetMemoryBytes returns the machine's memory, or the limit of the process's cgroup if that is lower.
+func GetMemoryBytes() int64 {
+	memoryBytes := memory.TotalMemory()
+	// An error means that there is no readable limit.
+	if limitBytes, err := memlimit.FromCgroup(); err == nil {
+		memoryBytes = min(memoryBytes, limitBytes)
+	}
+	return int64(memoryBytes)
+}
+
+// GetFreeDiskBytes returns the space available to an unprivileged user on the file system of path.
+func GetFreeDiskBytes(path string) (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(path, &statistics); err != nil {
+		return 0, fmt.Errorf("read the free space of %s: %w", path, err)
+	}
+	return int64(statistics.Bavail) * statistics.Bsize, nil
+}
