@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+)
+
+// TimelineInterval is the resolution of a timeline.
+const TimelineInterval = 100 * time.Millisecond
+
+const (
+	measurementsVersion = 1
+	maxMismatchExamples = 10
+)
+
+// The groups whose write latency is reported apart.
+const (
+	GroupHot      = "hot"
+	GroupOwned    = "owned"
+	GroupFollowed = "followed"
+	GroupOther    = "other"
+)
+
+// Counts are the outcomes of a run. All but Wrong exclude the warm-up.
+type Counts struct {
+	Acknowledged int64 `json:"acknowledged"`
+	// Refused writes were certainly not applied. Unknown ones may have been.
+	Refused int64 `json:"refused"`
+	Unknown int64 `json:"unknown"`
+	// Unsent counts the refused writes and failed reads that exceeded the in-flight limit.
+	Unsent      int64 `json:"unsent"`
+	Gets        int64 `json:"gets"`
+	Lists       int64 `json:"lists"`
+	FailedReads int64 `json:"failed_reads"`
+	// Verified writes were read back correctly. The read-back of Unverified ones got no answer.
+	Verified   int64 `json:"verified"`
+	Unverified int64 `json:"unverified"`
+	Wrong      int64 `json:"wrong"`
+}
+
+func (c *Counts) add(other Counts) {
+	c.Acknowledged += other.Acknowledged
+	c.Refused += other.Refused
+	c.Unknown += other.Unknown
+	c.Unsent += other.Unsent
+	c.Gets += other.Gets
+	c.Lists += other.Lists
+	c.FailedReads += other.FailedReads
+	c.Verified += other.Verified
+	c.Unverified += other.Unverified
+	c.Wrong += other.Wrong
+}
+
+// Measurements are the raw results of a generator, a process, or several concurrent processes.
+// Unlike quantiles, they can be merged.
+type Measurements struct {
+	Version int `json:"version"`
+	Counts
+	Duration  time.Duration `json:"duration_ns"`
+	MaxOutage time.Duration `json:"max_outage_ns"`
+	Writes    *Histogram    `json:"writes"`
+	Reads     *Histogram    `json:"reads"`
+	// SendDelay is the generator's own part of each latency.
+	SendDelay *Histogram            `json:"send_delay"`
+	Groups    map[string]*Histogram `json:"groups"`
+	// Timeline holds the writes by scheduled Unix time divided by TimelineInterval.
+	Timeline   map[int64]*Histogram `json:"timeline"`
+	Cluster    *ClusterUsage        `json:"cluster"`
+	Mismatches []string             `json:"mismatches"`
+}
+
+// NewMeasurements returns empty measurements.
+func NewMeasurements() *Measurements {
+	return &Measurements{
+		Version: measurementsVersion, Writes: NewHistogram(), Reads: NewHistogram(), SendDelay: NewHistogram(),
+		Groups: map[string]*Histogram{}, Timeline: map[int64]*Histogram{},
+	}
+}
+
+// ReadMeasurements decodes the JSON form of Measurements.
+func ReadMeasurements(r io.Reader) (*Measurements, error) {
+	var m Measurements
+	if err := json.NewDecoder(r).Decode(&m); err != nil {
+		return nil, err
+	}
+	if m.Version != measurementsVersion {
+		return nil, fmt.Errorf("measurements version is %d, expected %d", m.Version, measurementsVersion)
+	}
+	histograms := slices.AppendSeq([]*Histogram{m.Writes, m.Reads, m.SendDelay}, maps.Values(m.Groups))
+	if slices.Contains(slices.AppendSeq(histograms, maps.Values(m.Timeline)), nil) {
+		return nil, errors.New("measurements lack a histogram")
+	}
+	return &m, nil
+}
+
+// Merge adds the measurements of load that ran at the same time.
+func (m *Measurements) Merge(other *Measurements) {
+	m.add(other.Counts)
+	m.Duration, m.MaxOutage = max(m.Duration, other.Duration), max(m.MaxOutage, other.MaxOutage)
+	m.Writes.merge(other.Writes)
+	m.Reads.merge(other.Reads)
+	m.SendDelay.merge(other.SendDelay)
+	for group, histogram := range other.Groups {
+		getHistogram(m.Groups, group, reportDigits).merge(histogram)
+	}
+	for interval, histogram := range other.Timeline {
+		getHistogram(m.Timeline, interval, timelineDigits).merge(histogram)
+	}
+	// Every process observes the whole cluster, so one observation suffices.
+	m.Cluster = cmp.Or(m.Cluster, other.Cluster)
+	m.Mismatches = append(m.Mismatches, other.Mismatches...)
+	m.Mismatches = m.Mismatches[:min(len(m.Mismatches), maxMismatchExamples)]
+}
+
+func (m *Measurements) recordMismatch(mismatch Mismatch) {
+	m.Wrong++
+	if len(m.Mismatches) < maxMismatchExamples {
+		m.Mismatches = append(m.Mismatches, mismatch.String())
+	}
+}
+
+func getHistogram[Key comparable](histograms map[Key]*Histogram, key Key, digitCount int) *Histogram {
+	histogram := histograms[key]
+	if histogram == nil {
+		histogram = newHistogram(digitCount)
+		histograms[key] = histogram
+	}
+	return histogram
+}
+
+// WriteTimeline writes one CSV row for each interval in which a write was scheduled.
+func (m *Measurements) WriteTimeline(w io.Writer) error {
+	buffered := bufio.NewWriter(w)
+	fmt.Fprintln(buffered, "time_s,unix_ms,writes_per_s,p50_ms,p99_ms,max_ms,failures")
+	intervals := slices.Sorted(maps.Keys(m.Timeline))
+	for _, interval := range intervals {
+		histogram := m.Timeline[interval]
+		latency := histogram.Summarize()
+		fmt.Fprintf(buffered, "%.1f,%d,%.0f,%.3f,%.3f,%.3f,%d\n",
+			float64(interval-intervals[0])*TimelineInterval.Seconds(), interval*TimelineInterval.Milliseconds(),
+			float64(histogram.countSuccesses())/TimelineInterval.Seconds(), latency.P50, latency.P99, latency.Max, histogram.failureCount)
+	}
+	return buffered.Flush()
+}
