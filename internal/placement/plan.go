@@ -1,12 +1,130 @@
 package placement
 
 // Plan returns at most one Change per shard, in shard order.
-func Plan(Input) []Change {
-	return nil
+//
+// Repairs and drains come first. A call that emits any makes no optional move,
+// which keeps failover fast. The caller applies the changes and calls again once
+// the shards have settled, until Plan returns nothing.
+func Plan(input Input) []Change {
+	p := planner{Input: input}
+	for _, node := range input.Nodes {
+		if node.State == Available {
+			p.availableCount++
+		}
+	}
+	hasRequiredChanges := p.beginRequiredChanges()
+	if !hasRequiredChanges && (input.MoveBudget <= 0 || p.availableCount < minimumReplicas) {
+		return nil
+	}
+	p.buildLayout()
+	if hasRequiredChanges {
+		p.finishRequiredChanges()
+	} else {
+		p.makeOptionalMoves()
+	}
+	return p.collectChanges()
 }
 
-// IsMisplaced reports whether two replicas share a rack, or the owner shares a
-// feed with a follower, although nodes spans several racks or feeds.
-func IsMisplaced(nodes []Node, a Assignment) bool {
-	return false
+// planner is the working state of one call of Plan.
+type planner struct {
+	Input
+	layout
+	ownership      ownership
+	availableCount int
+	// drafts is the next assignment of each shard. It is allocated on first use.
+	drafts []draft
+}
+
+// draft is the next assignment of a shard while it is being planned. Its slots
+// may hold NoNode in any position until collectChanges.
+type draft struct {
+	replicas  nodeSet
+	owner     int // a member of replicas, or NoNode while undecided
+	isChanged bool
+}
+
+func (p *planner) allocateDrafts() {
+	if p.drafts != nil {
+		return
+	}
+	p.drafts = make([]draft, len(p.Shards))
+	for shard := range p.Shards {
+		replicas := p.Shards[shard].Replicas
+		p.drafts[shard] = draft{replicas: replicas, owner: replicas[0]}
+	}
+}
+
+func (p *planner) hasState(node int, state NodeState) bool {
+	return node != NoNode && p.Nodes[node].State == state
+}
+
+func (p *planner) countInState(set nodeSet, state NodeState) int {
+	count := 0
+	for _, node := range set {
+		if p.hasState(node, state) {
+			count++
+		}
+	}
+	return count
+}
+
+// countSpareNodes returns the number of Available nodes outside set.
+func (p *planner) countSpareNodes(set nodeSet) int {
+	return p.availableCount - p.countInState(set, Available)
+}
+
+// buildLayout indexes the drafts. Frozen shards weigh on their nodes but belong
+// to no copyset, so no transfer includes them.
+func (p *planner) buildLayout() {
+	p.allocateDrafts()
+	p.layout = layout{
+		topology:     newTopology(p.Nodes),
+		usage:        make([]nodeUsage, len(p.Nodes)),
+		meanReplicas: max(1, float64(replicaCount*len(p.Shards))/float64(max(replicaCount, p.availableCount))),
+	}
+	for shard, d := range p.drafts {
+		if p.Shards[shard].IsFrozen {
+			p.addUsage(d.replicas, 1)
+		} else if d.replicas != emptySet {
+			p.addShards(d.replicas, shard)
+		}
+	}
+	p.measureOwnership()
+}
+
+// makeOptionalMoves spends MoveBudget in order of priority. Ownership is balanced
+// only once replicas are in place, because replica moves disturb it.
+func (p *planner) makeOptionalMoves() {
+	p.restoreEligibleOwners()
+	budgetBefore := p.MoveBudget
+	p.rebalanceReplicas()
+	if p.MoveBudget == budgetBefore {
+		p.rebalanceOwners()
+	}
+}
+
+// canMove reports whether an optional move may change shard now.
+func (p *planner) canMove(shard int) bool {
+	s := &p.Shards[shard]
+	return p.MoveBudget > 0 && s.IsSettled && !s.IsFrozen && !p.drafts[shard].isChanged
+}
+
+// chargeMove records an optional move of shard.
+func (p *planner) chargeMove(shard int) {
+	p.drafts[shard].isChanged = true
+	p.MoveBudget--
+}
+
+func (p *planner) collectChanges() []Change {
+	var changes []Change
+	for shard, d := range p.drafts {
+		if !d.isChanged {
+			continue
+		}
+		replicas := d.replicas.replace(d.owner, d.replicas[0])
+		replicas[0] = d.owner
+		changes = append(changes, Change{Shard: shard, Assignment: Assignment{Replicas: replicas.compact()}})
+	}
+	p.assignWitnesses(changes)
+	return changes
 }

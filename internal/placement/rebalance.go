@@ -1,0 +1,198 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// maximumRounds bounds the searches for transfers in one call.
+	maximumRounds = 64
+	// minimumGain keeps rounding errors from looking like improvements.
+	minimumGain = 1e-6
+	// candidatesPerDomain is the number of least loaded nodes, for each pair of rack
+	// and feed, that a search considers as new members.
+	candidatesPerDomain = 3
+)
+
+// transfer moves shards from one copyset to another.
+type transfer struct {
+	source      *copyset
+	destination nodeSet // sorted
+	// firstStep differs from the source in one member. If it is not the destination,
+	// a later call finds the second step, whose gain exceeds that of going back.
+	firstStep       nodeSet
+	shardCount      int
+	violationChange int
+	cost            float64
+}
+
+func compareTransfers(a, b transfer) int {
+	return cmp.Or(cmp.Compare(a.violationChange, b.violationChange), cmp.Compare(a.cost, b.cost))
+}
+
+// rebalanceReplicas makes the transfers that lower the layout's violations or cost
+// the most. A transfer that MoveBudget interrupts has an even higher gain in the
+// next call, so it is resumed without any record of it.
+func (p *planner) rebalanceReplicas() {
+	for round := 0; round < maximumRounds && p.MoveBudget > 0; round++ {
+		transfers := p.findTransfers()
+		if len(transfers) == 0 {
+			return
+		}
+		for _, t := range transfers {
+			p.startTransfer(t)
+		}
+	}
+}
+
+// startTransfer drafts the first step of t for the shards that can move. The layout
+// records all of t, so that other transfers do not compensate for the remainder.
+func (p *planner) startTransfer(t transfer) {
+	leaving, joining := findDifference(t.source.members, t.firstStep), findDifference(t.firstStep, t.source.members)
+	getReluctance := func(shard int) int {
+		switch {
+		case !p.canMove(shard):
+			return 2
+		case p.drafts[shard].owner == leaving:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(t.source.shards, func(a, b int) int { return getReluctance(a) - getReluctance(b) })
+	shards := p.takeShards(t.source, t.shardCount)
+	p.addShards(t.destination, shards...).hasNewShards = true
+	for _, shard := range shards {
+		if !p.canMove(shard) {
+			continue
+		}
+		p.chargeMove(shard)
+		d := &p.drafts[shard]
+		d.replicas = d.replicas.replace(leaving, joining)
+		if d.owner == leaving {
+			p.chooseOwner(shard)
+		}
+	}
+}
+
+// findDifference returns the first node of set that is not in other.
+func findDifference(set, other nodeSet) int {
+	return set[slices.IndexFunc(set[:], func(node int) bool { return !other.contains(node) })]
+}
+
+// findTransfers returns improving transfers, best first. No two involve the same
+// node, so their gains are independent.
+func (p *planner) findTransfers() []transfer {
+	var transfers []transfer
+	candidates := p.listCandidates()
+	for _, c := range p.copysets {
+		if len(c.shards) == 0 || c.hasNewShards || p.countInState(c.members, Available) < replicaCount {
+			continue
+		}
+		if t := p.findBestTransfer(c, candidates); t.shardCount > 0 {
+			transfers = append(transfers, t)
+		}
+	}
+	if len(transfers) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(transfers, compareTransfers)
+	// A transfer that is passed over still reserves its nodes: a worse transfer
+	// must not take what it would use in the next round.
+	isReserved := make([]bool, len(p.Nodes))
+	return slices.DeleteFunc(transfers, func(t transfer) bool {
+		hasConflict := false
+		for slot := range replicaCount {
+			hasConflict = hasConflict || isReserved[t.source.members[slot]] || isReserved[t.destination[slot]]
+		}
+		for slot := range replicaCount {
+			isReserved[t.source.members[slot]], isReserved[t.destination[slot]] = true, true
+		}
+		return hasConflict
+	})
+}
+
+// listCandidates returns the least loaded Available nodes of each rack and feed.
+func (p *planner) listCandidates() []int {
+	nodes := make([]int, 0, p.availableCount)
+	for node := range p.Nodes {
+		if p.Nodes[node].State == Available {
+			nodes = append(nodes, node)
+		}
+	}
+	compareDomains := func(a, b int) int { return cmp.Or(p.racks[a]-p.racks[b], p.feeds[a]-p.feeds[b]) }
+	getLoad := func(node int) float64 { return p.usage[node].replicas + replicaCount*p.usage[node].ownerShare }
+	slices.SortFunc(nodes, func(a, b int) int {
+		return cmp.Or(compareDomains(a, b), cmp.Compare(getLoad(a), getLoad(b)), a-b)
+	})
+	candidates := nodes[:0]
+	for _, node := range nodes {
+		if count := len(candidates); count < candidatesPerDomain || compareDomains(candidates[count-candidatesPerDomain], node) != 0 {
+			candidates = append(candidates, node)
+		}
+	}
+	return candidates
+}
+
+// findBestTransfer considers replacing each member of source with each candidate,
+// and moving shards to each copyset that shares a member with source. The result
+// has a shardCount of 0 if none is an improvement.
+func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
+	best := transfer{cost: -minimumGain}
+	violation := p.getViolation(source.members)
+	consider := func(destination nodeSet) {
+		violationChange := p.getViolation(destination) - violation
+		if violationChange > best.violationChange {
+			return
+		}
+		t := p.sizeTransfer(source, destination.sort(), violationChange)
+		if compareTransfers(t, best) < 0 && p.findFirstStep(&t) {
+			best = t
+		}
+	}
+	for _, member := range source.members {
+		for _, node := range candidates {
+			if !source.members.contains(node) {
+				consider(source.members.replace(member, node))
+			}
+		}
+		for _, other := range p.usage[member].copysets {
+			if other != source && p.countInState(other.members, Available) == replicaCount {
+				consider(other.members)
+			}
+		}
+	}
+	return best
+}
+
+// sizeTransfer returns the cheapest transfer from source to destination. One that
+// changes the violation always takes every shard.
+func (p *planner) sizeTransfer(source *copyset, destination nodeSet, violationChange int) transfer {
+	price := p.priceTransfer(source, destination)
+	size := len(source.shards)
+	t := transfer{source: source, destination: destination, shardCount: size, violationChange: violationChange, cost: price.getCost(size)}
+	optimum := min(size-1, int(math.Round(-price.linear/(2*price.quadratic))))
+	if violationChange == 0 && optimum > 0 && price.getCost(optimum) < t.cost {
+		t.shardCount, t.cost = optimum, price.getCost(optimum)
+	}
+	return t
+}
+
+// findFirstStep sets t.firstStep, and reports whether a step toward the destination
+// exists that is spread no worse than the source.
+func (p *planner) findFirstStep(t *transfer) bool {
+	members := t.source.members
+	for _, leaving := range members {
+		for _, joining := range t.destination {
+			if t.destination.contains(leaving) || members.contains(joining) {
+				continue
+			}
+			t.firstStep = members.replace(leaving, joining)
+			if p.getViolation(t.firstStep) <= p.getViolation(members) {
+				return true
+			}
+		}
+	}
+	return false
+}
