@@ -1,0 +1,83 @@
+// @ts-check
+// Polls the status, and asks for a token when the cluster requires one.
+
+import { getElement } from "./dom.js";
+import { History } from "./model.js";
+import { renderPlots } from "./plot.js";
+import { renderHealth, renderStatus } from "./view.js";
+
+const POLL_INTERVAL_MS = 1000;
+// The node itself waits up to 5 s for a controller, and its error is more precise than a timeout.
+const REQUEST_TIMEOUT_MS = 8000;
+// sessionStorage survives a reload, but is private to this tab and is never sent anywhere.
+const TOKEN_KEY = "qshard-token";
+
+const history = new History();
+
+/** @param {string} message The empty string hides the error. */
+function showError(message) {
+  getElement("error").hidden = message === "";
+  getElement("error").textContent = message;
+}
+
+/**
+ * Shows the login form and waits until it is submitted.
+ * @returns {Promise<void>}
+ */
+async function requestToken() {
+  showError(sessionStorage.getItem(TOKEN_KEY) ? "The cluster did not accept that token." : "");
+  sessionStorage.removeItem(TOKEN_KEY);
+  renderHealth("neutral", "Token required");
+  const form = getElement("login");
+  const input = /** @type {HTMLInputElement} */ (getElement("token"));
+  getElement("dashboard").hidden = true;
+  form.hidden = false;
+  input.focus();
+  await new Promise((resolve) => form.addEventListener("submit", (event) => resolve(event.preventDefault()), { once: true }));
+  sessionStorage.setItem(TOKEN_KEY, input.value.trim());
+  input.value = "";
+  form.hidden = true;
+}
+
+/** @returns {Promise<import("./model.js").ClusterStatus>} */
+async function fetchStatus() {
+  for (;;) {
+    const token = sessionStorage.getItem(TOKEN_KEY);
+    const response = await fetch("/v1/status", {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      cache: "no-store",
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    if (response.status !== 401) {
+      const body = await response.json();
+      if (!response.ok) throw new Error(body.message);
+      return body;
+    }
+    await requestToken();
+  }
+}
+
+/** @returns {Promise<void>} */
+async function refreshPage() {
+  const dashboard = getElement("dashboard");
+  try {
+    const status = await fetchStatus();
+    history.addSample(status, performance.now());
+    renderStatus(status, history);
+    showError("");
+    dashboard.hidden = false;
+    dashboard.classList.remove("stale");
+  } catch (error) {
+    renderHealth("bad", "No status");
+    showError(`${location.host} returned no status (${error instanceof Error ? error.message : error}). ` +
+      "Retrying; anything below is out of date. Every other node serves this page too.");
+    dashboard.classList.add("stale");
+  }
+  renderPlots(history.samples, performance.now());
+}
+
+for (;;) {
+  const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  await refreshPage();
+  await interval;
+}

@@ -1,0 +1,169 @@
+// @ts-check
+// Turns successive /v1/status reports into time series and a bill. It does not touch the DOM.
+
+/**
+ * @typedef {object} NodeStatus
+ * @property {string} id
+ * @property {string} rack
+ * @property {string} feed
+ * @property {string} state
+ * @property {string} address
+ * @property {string} incarnation
+ * @property {string} version
+ * @property {number} owned_shards
+ * @property {number} replica_count
+ * @property {number} unflushed_bytes
+ * @property {number} unflushed_age_ms
+ * @property {number} write_count
+ * @property {number} refused_count
+ * @property {number} commit_p50_ms
+ * @property {number} commit_p99_ms
+ * @property {number} bucket_write_count
+ * @property {number} bucket_read_count
+ * @property {number} stored_bytes
+ * @property {number} process_cpu_seconds
+ *
+ * @typedef {Record<"total" | "serving" | "recovering" | "waiting" | "under_replicated" | "exposed" | "misplaced", number>} ShardCounts
+ * @typedef {{shard: number, epoch: number, last_revision: string, time: string}} LossReport
+ *
+ * @typedef {object} ClusterStatus
+ * @property {string} cluster_id
+ * @property {string} controller
+ * @property {number} map_version
+ * @property {string} commit_policy
+ * @property {boolean} ready
+ * @property {ShardCounts} shard_counts
+ * @property {NodeStatus[]} nodes
+ * @property {{summary: string, action: string}[] | null} problems
+ * @property {LossReport[] | null} loss_reports
+ *
+ * @typedef {Record<typeof COUNTER_NAMES[number], number>} Counters
+ *
+ * @typedef {object} Sample
+ * @property {number} timeMs
+ * @property {Counters} totals The cluster's counts since the first sample.
+ * @property {Counters | null} rates Per second. The first sample has none.
+ * @property {number} commitP50Ms The median over the nodes.
+ * @property {number} commitP99Ms The maximum over the nodes.
+ * @property {number} unflushedAgeMs The maximum over the nodes.
+ *
+ * @typedef {{label: string, quantity: number, unit: string, dollars: number}} BillItem
+ */
+
+const COUNTER_NAMES = /** @type {const} */ (["write_count", "refused_count", "bucket_write_count", "bucket_read_count"]);
+// Ten minutes of samples span a checkpoint cycle, which the bill must average over.
+const MAX_SAMPLE_COUNT = 600;
+// Nodes report out of phase with the page's polls, so a rate over one interval would oscillate.
+const RATE_SAMPLE_COUNT = 4;
+
+// S3 Standard list prices.
+const DOLLARS_PER_WRITE = 0.005 / 1000;
+const DOLLARS_PER_READ = 0.0004 / 1000;
+const DOLLARS_PER_GIB_MONTH = 0.023;
+const SECONDS_PER_MONTH = 730 * 3600;
+
+/** @type {(getValue: (name: keyof Counters) => number) => Counters} */
+const buildCounters = (getValue) => /** @type {Counters} */ (Object.fromEntries(COUNTER_NAMES.map((name) => [name, getValue(name)])));
+
+/** @type {(earlier: Sample, timeMs: number, totals: Counters) => Counters} */
+const computeRates = (earlier, timeMs, totals) =>
+  buildCounters((name) => (1000 * (totals[name] - earlier.totals[name])) / (timeMs - earlier.timeMs));
+
+/** @type {(node: NodeStatus) => boolean} */
+export const isRunning = (node) => node.state !== "down" && node.state !== "dead";
+
+/**
+ * A new controller shows zeros for a node until that node reports to it.
+ * @type {(node: NodeStatus) => boolean}
+ */
+const hasFigures = (node) => isRunning(node) && node.process_cpu_seconds > 0;
+
+/** History is the recent samples of one cluster. */
+export class History {
+  /** @type {Sample[]} */
+  samples = [];
+  /** @type {Map<string, NodeStatus>} The last report with figures, by node ID. */
+  #reports = new Map();
+
+  /**
+   * @param {ClusterStatus} status
+   * @param {number} timeMs A monotonic time, later than that of the last call.
+   */
+  addSample(status, timeMs) {
+    const nodes = status.nodes.filter(hasFigures);
+    const totals = buildCounters((name) => this.samples.at(-1)?.totals[name] ?? 0);
+    for (const node of nodes) {
+      // Counts restart with each incarnation, whose first report is only a baseline.
+      const previous = this.#reports.get(node.id);
+      if (previous?.incarnation === node.incarnation) {
+        for (const name of COUNTER_NAMES) totals[name] += Math.max(node[name] - previous[name], 0);
+      }
+      this.#reports.set(node.id, node);
+    }
+    const earlier = this.samples.at(-RATE_SAMPLE_COUNT) ?? this.samples.at(0);
+    const medians = nodes.map((node) => node.commit_p50_ms).filter((value) => value > 0).sort((a, b) => a - b);
+    this.samples.push({
+      timeMs,
+      totals,
+      rates: earlier ? computeRates(earlier, timeMs, totals) : null,
+      commitP50Ms: medians[medians.length >> 1] ?? 0,
+      commitP99Ms: Math.max(0, ...nodes.map((node) => node.commit_p99_ms)),
+      unflushedAgeMs: Math.max(0, ...nodes.map((node) => node.unflushed_age_ms)),
+    });
+    if (this.samples.length > MAX_SAMPLE_COUNT) this.samples.shift();
+  }
+
+  /**
+   * Projects a month at the mean request rate of the samples. It needs two samples.
+   * @param {ClusterStatus} status
+   * @returns {{items: BillItem[], observedSeconds: number} | null}
+   */
+  projectBill(status) {
+    if (this.samples.length < 2) return null;
+    const first = this.samples[0];
+    const last = this.samples[this.samples.length - 1];
+    const { bucket_write_count: writeRate, bucket_read_count: readRate } = computeRates(first, last.timeMs, last.totals);
+    const storedGiB = status.nodes.filter(isRunning).reduce((sum, node) => sum + node.stored_bytes, 0) / 2 ** 30;
+    return {
+      observedSeconds: (last.timeMs - first.timeMs) / 1000,
+      items: [
+        { label: "PUT and LIST", quantity: writeRate, unit: "/s", dollars: writeRate * SECONDS_PER_MONTH * DOLLARS_PER_WRITE },
+        { label: "GET", quantity: readRate, unit: "/s", dollars: readRate * SECONDS_PER_MONTH * DOLLARS_PER_READ },
+        { label: "Tables stored now", quantity: storedGiB, unit: " GiB", dollars: storedGiB * DOLLARS_PER_GIB_MONTH },
+      ],
+    };
+  }
+}
+
+const collator = new Intl.Collator("en", { numeric: true });
+
+/**
+ * Groups nodes by one field, in natural order: n2 precedes n10.
+ * @param {NodeStatus[]} nodes
+ * @param {"feed" | "rack"} field
+ * @returns {[string, NodeStatus[]][]}
+ */
+export function groupNodes(nodes, field) {
+  /** @type {Map<string, NodeStatus[]>} */
+  const groups = new Map();
+  for (const node of nodes.toSorted((a, b) => collator.compare(a[field], b[field]) || collator.compare(a.id, b.id))) {
+    const group = groups.get(node[field]) ?? [];
+    group.push(node);
+    groups.set(node[field], group);
+  }
+  return [...groups];
+}
+
+/**
+ * @param {ClusterStatus} status
+ * @returns {{severity: "good" | "warning" | "bad", text: string}}
+ */
+export function summarizeHealth(status) {
+  const { total, serving, waiting } = status.shard_counts;
+  if (waiting > 0) return { severity: "bad", text: `${waiting} of ${total} shards are waiting and refuse requests` };
+  if (serving < total) return { severity: "warning", text: `${total - serving} of ${total} shards are recovering` };
+  if (!status.ready) return { severity: "warning", text: "Serving · do not stop a node now" };
+  if (status.loss_reports?.length) return { severity: "warning", text: "Serving · writes may have been lost" };
+  if (status.problems?.length) return { severity: "warning", text: "Serving · needs attention" };
+  return { severity: "good", text: "Healthy · safe to stop one node" };
+}

@@ -1,0 +1,147 @@
+// @ts-check
+// Renders everything but the plots.
+
+import { createElement, createHeading, formatBytes, formatDollars, formatNumber, updateChildren } from "./dom.js";
+import { groupNodes, isRunning, summarizeHealth } from "./model.js";
+
+/**
+ * @typedef {import("./model.js").ClusterStatus} ClusterStatus
+ * @typedef {import("./model.js").NodeStatus} NodeStatus
+ */
+
+const MAX_LISTED_LOSS_COUNT = 5;
+// Larger clusters get compact tiles, with the details in a tooltip.
+const MAX_DETAILED_NODE_COUNT = 18;
+
+/** @type {Record<string, string>} */
+const NODE_SEVERITIES = { up: "good", draining: "warning", drained: "neutral", down: "bad", dead: "bad" };
+
+/** @type {(severity: string, text: string) => void} */
+export const renderHealth = (severity, text) => updateChildren("health", createElement("span", `badge ${severity}`, text));
+
+/**
+ * @param {ClusterStatus} status
+ * @param {import("./model.js").History} history
+ */
+export function renderStatus(status, history) {
+  const health = summarizeHealth(status);
+  renderHealth(health.severity, health.text);
+  const identity = `cluster ${status.cluster_id} · controller ${status.controller} · ${status.commit_policy} policy · map ${status.map_version}`;
+  updateChildren("identity", createElement("span", "", identity));
+  renderProblems(status);
+  renderShards(status.shard_counts);
+  renderBill(history.projectBill(status));
+  renderNodes(status);
+}
+
+/** @param {ClusterStatus} status */
+function renderProblems(status) {
+  const notices = (status.problems ?? []).map((problem) =>
+    createElement("div", "notice warning", createElement("strong", "", problem.summary), createElement("div", "", problem.action)));
+  const losses = (status.loss_reports ?? []).toSorted((a, b) => Date.parse(b.time) - Date.parse(a.time));
+  if (losses.length > 0) {
+    const lines = losses.slice(0, MAX_LISTED_LOSS_COUNT).map((loss) =>
+      `${loss.time}: shard ${loss.shard} may lack writes after revision ${loss.last_revision} and before epoch ${loss.epoch}.`);
+    if (losses.length > lines.length) lines.push(`${losses.length - lines.length} more are in /v1/status.`);
+    notices.unshift(createElement("div", "notice bad",
+      createElement("strong", "", `Loss reports: ${losses.length}`), ...lines.map((line) => createElement("div", "", line))));
+  }
+  updateChildren("problems", ...notices);
+}
+
+/** @param {import("./model.js").ShardCounts} counts */
+function renderShards(counts) {
+  /** @type {[number, string, string, string][]} Count, label, severity and explanation. */
+  const rows = [
+    [counts.serving, "serving", "good", "Accept reads and writes."],
+    [counts.recovering, "recovering", "warning", "A new owner is collecting the log."],
+    [counts.waiting, "waiting", "bad", "Refuse requests until a silent node returns or is declared dead."],
+    [counts.under_replicated, "under-replicated", "warning", "Have fewer than three current replicas."],
+    [counts.exposed, "exposed", "warning", "The death of two nodes could make them wait."],
+    [counts.misplaced, "misplaced", "warning", "Replicas share a rack, or an acknowledging pair shares a feed."],
+  ];
+  const segments = rows.slice(0, 3).filter(([count]) => count > 0).map(([count, , severity]) => {
+    const segment = createElement("div", severity);
+    segment.style.flexGrow = String(count);
+    return segment;
+  });
+  const figures = rows.map(([count, label, severity, explanation]) => {
+    const figure = createElement("div", "figure",
+      createElement("strong", count > 0 ? "" : "muted", formatNumber(count)),
+      createElement("span", `key ${count > 0 ? severity : "neutral"}`, label));
+    figure.title = explanation;
+    return figure;
+  });
+  updateChildren("shards", createHeading("Shards", `${formatNumber(counts.total)} in total`),
+    createElement("div", "bar", ...segments), createElement("div", "figures spread", ...figures));
+}
+
+/** @param {ReturnType<import("./model.js").History["projectBill"]>} bill */
+function renderBill(bill) {
+  const heading = createHeading("Projected bucket bill", "S3 Standard prices");
+  if (!bill) {
+    updateChildren("bill", heading, createElement("p", "muted", "Measuring…"));
+    return;
+  }
+  const total = bill.items.reduce((sum, item) => sum + item.dollars, 0);
+  const rows = bill.items.map((item) => createElement("tr", "",
+    createElement("th", "", item.label),
+    createElement("td", "muted", formatNumber(item.quantity) + item.unit),
+    createElement("td", "", formatDollars(item.dollars))));
+  updateChildren("bill", heading,
+    createElement("div", "figures", createElement("div", "figure inline",
+      createElement("strong", "", formatDollars(total)),
+      createElement("span", "muted", `a month, at the rate of the last ${Math.round(bill.observedSeconds)} s`))),
+    createElement("table", "", ...rows));
+}
+
+/** @param {ClusterStatus} status */
+function renderNodes(status) {
+  const stateCounts = Object.keys(NODE_SEVERITIES)
+    .map((state) => ({ state, count: status.nodes.filter((node) => node.state === state).length }))
+    .filter(({ count }) => count > 0)
+    .map(({ state, count }) => `${count} ${state}`);
+  updateChildren("node-heading", createHeading("Nodes by power feed and rack", stateCounts.join(" · ")));
+  const createTile = status.nodes.length <= MAX_DETAILED_NODE_COUNT ? createDetailedTile : createCompactTile;
+  const feeds = groupNodes(status.nodes, "feed").map(([feed, feedNodes]) => {
+    const racks = groupNodes(feedNodes, "rack").map(([rack, rackNodes]) => createElement("div", "rack",
+      createElement("h4", "", `rack ${rack}`),
+      createElement("div", "tiles", ...rackNodes.map((node) => createTile(node, node.id === status.controller)))));
+    return createElement("div", "feed", createElement("h3", "", `feed ${feed}`), ...racks);
+  });
+  updateChildren("feeds", ...feeds);
+}
+
+/**
+ * @param {NodeStatus} node
+ * @param {boolean} isController
+ * @returns {HTMLElement}
+ */
+function createDetailedTile(node, isController) {
+  const lines = [`${node.address} · owns ${formatNumber(node.owned_shards)} shards · holds ${formatNumber(node.replica_count)}`];
+  lines.push(isRunning(node)
+    ? `p99 ${formatNumber(node.commit_p99_ms)} ms · ${formatBytes(node.unflushed_bytes)} unflushed for ${formatNumber(node.unflushed_age_ms / 1000)} s`
+    : "not reporting");
+  const tile = createElement("div", `node detailed ${NODE_SEVERITIES[node.state] ?? "neutral"}`,
+    createElement("div", "heading",
+      createElement("strong", "", node.id),
+      createElement("span", "state", isController ? `controller · ${node.state}` : node.state)),
+    ...lines.map((line) => createElement("div", "muted", line)));
+  tile.title = `version ${node.version}, incarnation ${node.incarnation}`;
+  return tile;
+}
+
+/**
+ * A compact tile omits the figures that change every second, so that its tooltip stays open.
+ * @param {NodeStatus} node
+ * @param {boolean} isController
+ * @returns {HTMLElement}
+ */
+function createCompactTile(node, isController) {
+  const tile = createElement("div", `node ${NODE_SEVERITIES[node.state] ?? "neutral"}`,
+    createElement("strong", "", isController ? `${node.id} ★` : node.id),
+    node.state === "up" ? createElement("div", "muted", `owns ${node.owned_shards}`) : createElement("div", "state", node.state));
+  tile.title = `${node.id}${isController ? " (controller)" : ""} at ${node.address}\n` +
+    `holds ${node.replica_count} replicas\nversion ${node.version}, incarnation ${node.incarnation}`;
+  return tile;
+}
