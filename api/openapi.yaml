@@ -1,0 +1,592 @@
+openapi: 3.0.3
+info:
+  title: qshard HTTP API
+  version: "1"
+  description: |
+    A record is an opaque byte string under (account, collection, key). Any node answers any request.
+
+    Each path segment is percent-encoded once, so `did:web:localhost%3A1234` travels as
+    `did:web:localhost%253A1234`. Names are case-sensitive, non-empty UTF-8 without control characters,
+    and not `.` or `..`.
+
+    A failed write was not applied, unless the code is `outcome_unknown`. Then repeat it with the same
+    `Idempotency-Key`.
+  license:
+    name: Apache-2.0
+servers:
+  - url: http://127.0.0.1:7401
+    description: The first node of `qshard dev`.
+security:
+  - token: []
+  - {}
+tags:
+  - name: data
+  - name: cluster
+paths:
+  /v1/accounts/{account}/records/{collection}/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+      - $ref: "#/components/parameters/Collection"
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Timeout"
+    put:
+      operationId: putRecord
+      tags: [data]
+      summary: Store a record
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      requestBody:
+        description: The value, from 0 bytes to 1 MiB. The Content-Type is ignored.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200": {$ref: "#/components/responses/Revision"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getRecord
+      tags: [data]
+      summary: Read a record
+      responses:
+        "200":
+          description: The value.
+          headers:
+            ETag:
+              description: The record's revision, in double quotes.
+              required: true
+              schema: {type: string}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRecord
+      tags: [data]
+      summary: Delete a record, which may be absent
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Revision"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/records/{collection}:
+    get:
+      operationId: listRecords
+      tags: [data]
+      summary: List a collection in bytewise key order
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Collection"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+        - name: reverse
+          in: query
+          description: List in descending order.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One page, cut at 4 MiB. An absent account or collection gives an empty page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RecordPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/writes:
+    post:
+      operationId: applyBatch
+      tags: [data]
+      summary: Apply puts and deletes atomically
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Batch"}
+      responses:
+        "200": {$ref: "#/components/responses/Revision"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getAccount
+      tags: [data]
+      summary: Read the revision of an account's last write
+      responses:
+        "200": {$ref: "#/components/responses/Revision"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteAccount
+      tags: [data]
+      summary: Delete all records of an account
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IfMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Revision"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/collections:
+    get:
+      operationId: listCollections
+      tags: [data]
+      summary: List an account's non-empty collections
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: All names, in bytewise order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [collections]
+                properties:
+                  collections: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/export:
+    get:
+      operationId: exportAccount
+      tags: [data]
+      summary: Export an account at one revision
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: |
+            One line for each record, with `account`, `collection`, `key`, and `value` or `value_base64`.
+            If the export fails midway, the last line is an Error and the connection is aborted.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts:
+    get:
+      operationId: listAccounts
+      tags: [data]
+      summary: List accounts, by shard and then by name
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AccountPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/placement:
+    get:
+      operationId: getPlacement
+      tags: [cluster]
+      summary: Find the shard of an account, which need not exist
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The shard.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Shard"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shards:
+    get:
+      operationId: listShards
+      tags: [cluster]
+      summary: List all shards
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The shards, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shards]
+                properties:
+                  shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [cluster]
+      summary: Report the state of the cluster
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The report. The nodes' figures are zero if the controller did not answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/discovery:
+    get:
+      operationId: getDiscovery
+      tags: [cluster]
+      summary: Find this node's address for the Go client
+      responses:
+        "200":
+          description: The host:port of the binary protocol.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [address]
+                properties:
+                  address: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      tags: [cluster]
+      summary: Start to move all replicas off a node
+      description: The drain is complete when /v1/status shows the node as `drained`.
+      parameters:
+        - $ref: "#/components/parameters/Node"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Impact"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/declare-dead:
+    post:
+      operationId: declareNodeDead
+      tags: [cluster]
+      summary: Declare that a node's process has ended
+      description: A false declaration can lose acknowledged writes. A node that is visibly alive is refused.
+      parameters:
+        - $ref: "#/components/parameters/Node"
+        - name: dry_run
+          in: query
+          description: Only report the impact.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Impact"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [cluster]
+      summary: Check that the process is alive
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [cluster]
+      summary: Check that it is safe to stop the next node
+      description: This gates deploys. Do not route traffic by it.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [cluster]
+      summary: Read this node's Prometheus metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      tags: [cluster]
+      summary: Read this document
+      security: []
+      responses:
+        "200":
+          description: The document.
+          content:
+            application/yaml:
+              schema: {type: object}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: Required if the nodes run with credentials.
+  parameters:
+    Account:
+      {name: account, in: path, required: true, description: "Up to 2,048 bytes.", schema: {type: string}}
+    Collection:
+      {name: collection, in: path, required: true, description: Up to 512 bytes., schema: {type: string}}
+    Key:
+      {name: key, in: path, required: true, description: Up to 512 bytes., schema: {type: string}}
+    Node:
+      {name: node, in: path, required: true, description: A node ID., schema: {type: string}}
+    Limit:
+      name: limit
+      in: query
+      description: The most elements in the page.
+      schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+    Cursor:
+      name: cursor
+      in: query
+      description: The cursor of the previous page. It is exclusive.
+      schema: {type: string}
+    Timeout:
+      name: timeout
+      in: query
+      description: How long to wait for the cluster, as a Go duration. More than 1m counts as 1m.
+      schema: {type: string, default: 5s}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A UUIDv7 at most 60 s old. A retry with the same key applies once and returns the first result.
+      schema: {type: string}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The revision that the record or account must have, in double quotes.
+      schema: {type: string}
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: Requires that the record is absent.
+      schema: {type: string, enum: ["*"]}
+  responses:
+    Revision:
+      description: The revision.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [revision]
+            properties:
+              revision: {$ref: "#/components/schemas/Revision"}
+    Impact:
+      description: The effect on the shards.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Impact"}
+    Healthy:
+      description: The check passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ok]}
+    Error:
+      description: |
+        | Status | Code |
+        |---|---|
+        | 400, 405 | `invalid_argument` |
+        | 401 | `unauthenticated` |
+        | 403 | `permission_denied` |
+        | 404 | `not_found` |
+        | 409 | `request_expired` |
+        | 412 | `condition_failed` |
+        | 413 | `too_large` |
+        | 429 | `buffer_full` |
+        | 500 | `data_corrupt` |
+        | 503 | `unavailable` |
+        | 504 | `outcome_unknown` |
+      headers:
+        Retry-After:
+          description: Seconds to wait, with 429 and 503.
+          schema: {type: integer}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Revision:
+      type: string
+      description: Opaque. The revisions of one account sort bytewise in write order.
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum:
+            - invalid_argument
+            - too_large
+            - unauthenticated
+            - permission_denied
+            - not_found
+            - condition_failed
+            - buffer_full
+            - unavailable
+            - outcome_unknown
+            - request_expired
+            - data_corrupt
+        message: {type: string}
+        operation_index:
+          type: integer
+          description: The zero-based operation whose condition failed. Absent if the account's condition failed.
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [operations]
+      properties:
+        if_account_revision: {$ref: "#/components/schemas/Revision"}
+        operations:
+          type: array
+          description: At most one operation for each key, and 4 MiB of values in all.
+          minItems: 1
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/Operation"}
+    Operation:
+      type: object
+      description: A put has exactly one of value and value_base64. A delete has neither.
+      additionalProperties: false
+      required: [op, collection, key]
+      properties:
+        op: {type: string, enum: [put, delete]}
+        collection: {type: string}
+        key: {type: string}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        if_revision: {$ref: "#/components/schemas/Revision"}
+        if_absent: {type: boolean}
+    Record:
+      type: object
+      description: It has value if the value is valid UTF-8, and value_base64 otherwise.
+      additionalProperties: false
+      required: [key, revision]
+      properties:
+        key: {type: string}
+        revision: {$ref: "#/components/schemas/Revision"}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+    RecordPage:
+      type: object
+      additionalProperties: false
+      required: [records]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        cursor: {type: string, description: Absent on the last page.}
+    AccountPage:
+      type: object
+      additionalProperties: false
+      required: [accounts]
+      properties:
+        accounts:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [account, revision]
+            properties:
+              account: {type: string}
+              revision: {$ref: "#/components/schemas/Revision"}
+        cursor: {type: string, description: "Opaque, and absent on the last page."}
+    Shard:
+      type: object
+      required: [shard, epoch, owner, followers, witnesses, state]
+      properties:
+        shard: {type: integer}
+        epoch: {type: integer, format: int64}
+        owner: {type: string}
+        followers: {type: array, items: {type: string}}
+        witnesses: {type: array, items: {type: string}}
+        state: {type: string, enum: [serving, recovering, waiting]}
+        waiting_for:
+          description: The nodes whose return or declared death lets a waiting shard recover.
+          type: array
+          items: {type: string}
+        marked:
+          description: The followers that are marked as lagging.
+          type: array
+          items: {type: string}
+        error: {type: string}
+    Impact:
+      type: object
+      required: [node, shard_count, shards_at_risk]
+      properties:
+        node: {type: string}
+        shard_count: {type: integer, description: The number of shards with a replica on the node.}
+        shards_at_risk:
+          description: The shards that wait for the node, and will recover without its memory.
+          type: array
+          items: {type: integer}
+    Cluster:
+      type: object
+      required: [cluster_id, controller, map_version, commit_policy, ready, shard_counts, nodes, problems, loss_reports]
+      properties:
+        cluster_id: {type: string}
+        controller: {type: string, description: A node ID.}
+        map_version: {type: integer, format: int64}
+        commit_policy: {type: string}
+        ready: {type: boolean, description: True when it is safe to stop one node.}
+        shard_counts:
+          type: object
+          required: [total, serving, recovering, waiting, under_replicated, exposed, misplaced]
+          properties:
+            total: {type: integer}
+            serving: {type: integer}
+            recovering: {type: integer}
+            waiting: {type: integer}
+            under_replicated: {type: integer}
+            exposed: {type: integer}
+            misplaced: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        problems:
+          type: array
+          items:
+            type: object
+            required: [summary, action]
+            properties:
+              summary: {type: string}
+              action: {type: string}
+        loss_reports:
+          type: array
+          items:
+            type: object
+            description: Writes after last_revision and before epoch may be missing.
+            required: [shard, epoch, last_revision, time]
+            properties:
+              shard: {type: integer}
+              epoch: {type: integer, format: int64}
+              last_revision: {$ref: "#/components/schemas/Revision"}
+              time: {type: string, format: date-time}
+    Node:
+      type: object
+      description: Counts are cumulative since the node started.
+      required: [id, rack, feed, state, unflushed_bytes, unflushed_age_ms]
+      properties:
+        id: {type: string}
+        rack: {type: string}
+        feed: {type: string}
+        state: {type: string, enum: [up, draining, drained, down, dead]}
+        address: {type: string}
+        incarnation: {type: string}
+        version: {type: string}
+        owned_shards: {type: integer}
+        replica_count: {type: integer}
+        unflushed_bytes: {type: integer, format: int64}
+        unflushed_age_ms: {type: integer, format: int64}
+        write_count: {type: integer, format: int64}
+        read_count: {type: integer, format: int64}
+        refused_count: {type: integer, format: int64}
+        commit_p50_ms: {type: number}
+        commit_p99_ms: {type: number}
+        bucket_write_count: {type: integer, format: int64}
+        bucket_read_count: {type: integer, format: int64}
+        stored_bytes: {type: integer, format: int64}
+        mark_count: {type: integer, format: int64}
+        marked_follower_ms: {type: integer, format: int64}
+        process_cpu_seconds: {type: number}
