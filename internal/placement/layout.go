@@ -22,9 +22,13 @@ const (
 type copyset struct {
 	members nodeSet // sorted
 	shards  []int
+	// ownerShares is the result of getOwnerShares for members.
+	ownerShares [replicaCount]float64
 	// hasNewShards is true once this call has transferred shards to the copyset.
 	// They cannot take a second step, so it is not a source of further transfers.
 	hasNewShards bool
+	// pinnedCount is the number of shards that only a violation may transfer.
+	pinnedCount int
 }
 
 // nodeUsage is one node's part of a layout.
@@ -33,7 +37,10 @@ type nodeUsage struct {
 	// ownerShare is the number of shards that the node would own if each copyset
 	// divided its shards evenly among its eligible owners.
 	ownerShare float64
-	copysets   []*copyset // those with at least one shard
+	// minimumHotShare and maximumHotShare bound the load of hot shards that counts
+	// toward ownerShare. Prices use the bound that makes a transfer less attractive.
+	minimumHotShare, maximumHotShare float64
+	copysets                         []*copyset // those with at least one shard
 }
 
 // layout groups the shards by replica set and prices transfers between the groups.
@@ -44,6 +51,10 @@ type layout struct {
 	copysets []*copyset
 	// meanReplicas is the number of replicas of an Available node at perfect balance.
 	meanReplicas float64
+}
+
+func (l *layout) newCopyset(members nodeSet) *copyset {
+	return &copyset{members: members, ownerShares: l.getOwnerShares(members)}
 }
 
 // findCopyset returns the copyset in use with the sorted members, or nil.
@@ -61,14 +72,14 @@ func (l *layout) addShards(members nodeSet, shards ...int) *copyset {
 	members = members.sort()
 	c := l.findCopyset(members)
 	if c == nil {
-		c = &copyset{members: members}
+		c = l.newCopyset(members)
 		l.copysets = append(l.copysets, c)
 		for _, node := range members[:members.count()] {
 			l.usage[node].copysets = append(l.usage[node].copysets, c)
 		}
 	}
 	c.shards = append(c.shards, shards...)
-	l.addUsage(members, len(shards))
+	l.addUsage(c, len(shards))
 	return c
 }
 
@@ -76,7 +87,7 @@ func (l *layout) addShards(members nodeSet, shards ...int) *copyset {
 func (l *layout) takeShards(c *copyset, count int) []int {
 	taken := c.shards[:count]
 	c.shards = c.shards[count:]
-	l.addUsage(c.members, -count)
+	l.addUsage(c, -count)
 	if len(c.shards) == 0 {
 		for _, node := range c.members[:c.members.count()] {
 			usage := &l.usage[node]
@@ -86,12 +97,11 @@ func (l *layout) takeShards(c *copyset, count int) []int {
 	return taken
 }
 
-func (l *layout) addUsage(members nodeSet, shardCount int) {
-	shares := l.getOwnerShares(members)
-	for slot, node := range members {
+func (l *layout) addUsage(c *copyset, shardCount int) {
+	for slot, node := range c.members {
 		if node != NoNode {
 			l.usage[node].replicas += float64(shardCount)
-			l.usage[node].ownerShare += float64(shardCount) * shares[slot]
+			l.usage[node].ownerShare += float64(shardCount) * c.ownerShares[slot]
 		}
 	}
 }
@@ -99,9 +109,10 @@ func (l *layout) addUsage(members nodeSet, shardCount int) {
 // getOwnerShares returns, by slot, the fraction of a copyset's shards that each member owns.
 func (l *layout) getOwnerShares(members nodeSet) (shares [replicaCount]float64) {
 	eligible := l.getEligibleOwners(members)
+	share := 1 / float64(eligible.count())
 	for slot, node := range eligible {
 		if node != NoNode {
-			shares[slot] = 1 / float64(eligible.count())
+			shares[slot] = share
 		}
 	}
 	return shares
@@ -138,7 +149,7 @@ func (l *layout) priceTransfer(source *copyset, destination nodeSet) transferPri
 	if l.findCopyset(destination) == nil {
 		joined = 1
 	}
-	sourceShares, destinationShares := l.getOwnerShares(source.members), l.getOwnerShares(destination)
+	sourceShares, destinationShares := source.ownerShares, l.getOwnerShares(destination)
 	for slot, node := range source.members {
 		if node != NoNode && !destination.contains(node) {
 			l.addNodePrice(&price, node, -1, -sourceShares[slot], 0, 1)
@@ -166,7 +177,11 @@ func (l *layout) addNodePrice(price *transferPrice, node int, replicas, ownerSha
 	// Replica and owner balance weigh half each, relative to their own means.
 	replicaWeight := 0.5 / (l.meanReplicas * l.meanReplicas)
 	ownerWeight := replicaWeight * replicaCount * replicaCount
-	price.linear += 2 * (replicaWeight*usage.replicas*replicas + ownerWeight*usage.ownerShare*ownerShare)
+	owned := usage.ownerShare + usage.minimumHotShare
+	if ownerShare > 0 {
+		owned = usage.ownerShare + usage.maximumHotShare
+	}
+	price.linear += 2 * (replicaWeight*usage.replicas*replicas + ownerWeight*owned*ownerShare)
 	price.quadratic += replicaWeight*replicas*replicas + ownerWeight*ownerShare*ownerShare
 
 	count := len(usage.copysets)

@@ -1,7 +1,5 @@
 package placement
 
-import "slices"
-
 // Ownership is balanced in units of one shard. Ordinary shards count as exactly
 // one whatever their Load, so that noise on them cannot move anything; only the
 // excess of hot shards adds to a node's weight.
@@ -87,23 +85,39 @@ func (p *planner) chooseOwner(shard int) {
 	replicas := p.drafts[shard].replicas
 	eligible := p.getEligibleOwners(replicas)
 	bestNode, best := NoNode, rank{}
-	for _, node := range p.getOwnerCandidates(&p.Shards[shard], replicas) {
+	for _, node := range getOwnerCandidates(&p.Shards[shard], replicas) {
 		if node == NoNode {
 			continue
 		}
 		r := rank{toPenalty(!p.hasState(node, Available)), toPenalty(!eligible.contains(node)), p.ownership.getWeight(node, 1, 0)}
-		if bestNode == NoNode || slices.Compare(r[:], best[:]) < 0 {
+		if bestNode == NoNode || r.compare(best) < 0 {
 			bestNode, best = node, r
 		}
 	}
 	p.setOwner(shard, bestNode)
 }
 
-func toPenalty(condition bool) float64 {
-	if condition {
-		return 1
+// addHotLoadToLayout makes replica transfers follow load. That is necessary with
+// two feeds, where a replica set has one eligible owner and so no swap is possible.
+// Hot shards are pinned, because the prices assume that their load stays put.
+func (p *planner) addHotLoadToLayout() {
+	o := &p.ownership
+	for node := range p.usage {
+		toMean := o.meanOwned - o.nodes[node].owned
+		p.usage[node].minimumHotShare = o.getWeight(node, toMean, -loadUncertainty) - o.getWeight(node, toMean, -1)
+		p.usage[node].maximumHotShare = o.getWeight(node, toMean, loadUncertainty) - o.getWeight(node, toMean, -1)
 	}
-	return 0
+	for _, c := range p.copysets {
+		for _, shard := range c.shards {
+			if p.isPinned(shard) {
+				c.pinnedCount++
+			}
+		}
+	}
+}
+
+func (p *planner) isPinned(shard int) bool {
+	return p.getExcess(shard) > 0 && p.usage[p.drafts[shard].owner].maximumHotShare > 0
 }
 
 // getSuccessors returns the followers of shard that an optional move may promote.

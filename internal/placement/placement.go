@@ -62,6 +62,11 @@ type Input struct {
 	Nodes        []Node
 	Shards       []Shard
 	UseWitnesses bool
+	// MayMoveWitnesses lets optional moves replace valid witnesses, to spread their
+	// duty and keep one set of them per copyset. Repairs and drains never do. It is
+	// off by default because it costs extra epochs. Turn it on for a cluster that
+	// grows or sees many failures: see "Witnesses" in journal/placement.md.
+	MayMoveWitnesses bool
 	// MoveBudget is the largest number of shards that optional moves may change
 	// in this call. Repairs and drains do not count against it.
 	MoveBudget int

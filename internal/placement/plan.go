@@ -8,8 +8,12 @@ package placement
 func Plan(input Input) []Change {
 	p := planner{Input: input}
 	for _, node := range input.Nodes {
-		if node.State == Available {
+		switch node.State {
+		case Available:
 			p.availableCount++
+		case Draining:
+			p.drainingCount++
+		case Unavailable:
 		}
 	}
 	hasRequiredChanges := p.beginRequiredChanges()
@@ -22,6 +26,7 @@ func Plan(input Input) []Change {
 	} else {
 		p.makeOptionalMoves()
 	}
+	p.assignWitnesses()
 	return p.collectChanges()
 }
 
@@ -31,6 +36,7 @@ type planner struct {
 	layout
 	ownership      ownership
 	availableCount int
+	drainingCount  int
 	// drafts is the next assignment of each shard. It is allocated on first use.
 	drafts []draft
 }
@@ -39,8 +45,13 @@ type planner struct {
 // may hold NoNode in any position until collectChanges.
 type draft struct {
 	replicas  nodeSet
+	witnesses nodeSet
 	owner     int // a member of replicas, or NoNode while undecided
 	isChanged bool
+}
+
+func newDraft(s *Shard) draft {
+	return draft{replicas: s.Replicas, witnesses: s.Witnesses, owner: s.Replicas[0]}
 }
 
 func (p *planner) allocateDrafts() {
@@ -49,8 +60,7 @@ func (p *planner) allocateDrafts() {
 	}
 	p.drafts = make([]draft, len(p.Shards))
 	for shard := range p.Shards {
-		replicas := p.Shards[shard].Replicas
-		p.drafts[shard] = draft{replicas: replicas, owner: replicas[0]}
+		p.drafts[shard] = newDraft(&p.Shards[shard])
 	}
 }
 
@@ -84,7 +94,7 @@ func (p *planner) buildLayout() {
 	}
 	for shard, d := range p.drafts {
 		if p.Shards[shard].IsFrozen {
-			p.addUsage(d.replicas, 1)
+			p.addUsage(p.newCopyset(d.replicas), 1)
 		} else if d.replicas != emptySet {
 			p.addShards(d.replicas, shard)
 		}
@@ -92,14 +102,15 @@ func (p *planner) buildLayout() {
 	p.measureOwnership()
 }
 
-// makeOptionalMoves spends MoveBudget in order of priority. Ownership is balanced
-// only once replicas are in place, because replica moves disturb it.
+// makeOptionalMoves spends MoveBudget in order of priority. Owners and witnesses
+// move only once replicas are in place, because replica moves disturb both.
 func (p *planner) makeOptionalMoves() {
 	p.restoreEligibleOwners()
 	budgetBefore := p.MoveBudget
 	p.rebalanceReplicas()
 	if p.MoveBudget == budgetBefore {
 		p.rebalanceOwners()
+		p.regroupWitnesses()
 	}
 }
 
@@ -123,8 +134,7 @@ func (p *planner) collectChanges() []Change {
 		}
 		replicas := d.replicas.replace(d.owner, d.replicas[0])
 		replicas[0] = d.owner
-		changes = append(changes, Change{Shard: shard, Assignment: Assignment{Replicas: replicas.compact()}})
+		changes = append(changes, Change{Shard: shard, Assignment: Assignment{Replicas: replicas.compact(), Witnesses: d.witnesses}})
 	}
-	p.assignWitnesses(changes)
 	return changes
 }

@@ -9,6 +9,9 @@ import (
 const (
 	// maximumRounds bounds the searches for transfers in one call.
 	maximumRounds = 64
+	// maximumSearchedCopysets ends the rounds of a call that already has moves to
+	// emit, which bounds its duration in a large cluster.
+	maximumSearchedCopysets = 400
 	// minimumGain keeps rounding errors from looking like improvements.
 	minimumGain = 1e-6
 	// candidatesPerDomain is the number of least loaded nodes, for each pair of rack
@@ -36,7 +39,14 @@ func compareTransfers(a, b transfer) int {
 // the most. A transfer that MoveBudget interrupts has an even higher gain in the
 // next call, so it is resumed without any record of it.
 func (p *planner) rebalanceReplicas() {
+	if p.usableFeedCount == 2 {
+		p.addHotLoadToLayout()
+	}
+	budgetBefore := p.MoveBudget
 	for round := 0; round < maximumRounds && p.MoveBudget > 0; round++ {
+		if p.MoveBudget < budgetBefore && round*len(p.copysets) > maximumSearchedCopysets {
+			return
+		}
 		transfers := p.findTransfers()
 		if len(transfers) == 0 {
 			return
@@ -53,6 +63,8 @@ func (p *planner) startTransfer(t transfer) {
 	leaving, joining := findDifference(t.source.members, t.firstStep), findDifference(t.firstStep, t.source.members)
 	getReluctance := func(shard int) int {
 		switch {
+		case p.isPinned(shard):
+			return 3
 		case !p.canMove(shard):
 			return 2
 		case p.drafts[shard].owner == leaving:
@@ -62,7 +74,8 @@ func (p *planner) startTransfer(t transfer) {
 	}
 	slices.SortStableFunc(t.source.shards, func(a, b int) int { return getReluctance(a) - getReluctance(b) })
 	shards := p.takeShards(t.source, t.shardCount)
-	p.addShards(t.destination, shards...).hasNewShards = true
+	destination := p.addShards(t.destination, shards...)
+	destination.hasNewShards = true
 	for _, shard := range shards {
 		if !p.canMove(shard) {
 			continue
@@ -70,6 +83,9 @@ func (p *planner) startTransfer(t transfer) {
 		p.chargeMove(shard)
 		d := &p.drafts[shard]
 		d.replicas = d.replicas.replace(leaving, joining)
+		if p.MayMoveWitnesses {
+			d.witnesses = p.drafts[destination.shards[0]].witnesses
+		}
 		if d.owner == leaving {
 			p.chooseOwner(shard)
 		}
@@ -85,9 +101,12 @@ func findDifference(set, other nodeSet) int {
 // node, so their gains are independent.
 func (p *planner) findTransfers() []transfer {
 	var transfers []transfer
-	candidates := p.listCandidates()
+	candidates := p.listCandidates(func(node int) float64 {
+		usage := &p.usage[node]
+		return usage.replicas + replicaCount*(usage.ownerShare+usage.maximumHotShare)
+	})
 	for _, c := range p.copysets {
-		if len(c.shards) == 0 || c.hasNewShards || p.countInState(c.members, Available) < replicaCount {
+		if !p.isTransferable(c) {
 			continue
 		}
 		if t := p.findBestTransfer(c, candidates); t.shardCount > 0 {
@@ -113,8 +132,13 @@ func (p *planner) findTransfers() []transfer {
 	})
 }
 
+// isTransferable reports whether optional moves may start from c.
+func (p *planner) isTransferable(c *copyset) bool {
+	return len(c.shards) > 0 && !c.hasNewShards && p.countInState(c.members, Available) == replicaCount
+}
+
 // listCandidates returns the least loaded Available nodes of each rack and feed.
-func (p *planner) listCandidates() []int {
+func (p *planner) listCandidates(getLoad func(node int) float64) []int {
 	nodes := make([]int, 0, p.availableCount)
 	for node := range p.Nodes {
 		if p.Nodes[node].State == Available {
@@ -122,7 +146,6 @@ func (p *planner) listCandidates() []int {
 		}
 	}
 	compareDomains := func(a, b int) int { return cmp.Or(p.racks[a]-p.racks[b], p.feeds[a]-p.feeds[b]) }
-	getLoad := func(node int) float64 { return p.usage[node].replicas + replicaCount*p.usage[node].ownerShare }
 	slices.SortFunc(nodes, func(a, b int) int {
 		return cmp.Or(compareDomains(a, b), cmp.Compare(getLoad(a), getLoad(b)), a-b)
 	})
@@ -172,8 +195,14 @@ func (p *planner) sizeTransfer(source *copyset, destination nodeSet, violationCh
 	price := p.priceTransfer(source, destination)
 	size := len(source.shards)
 	t := transfer{source: source, destination: destination, shardCount: size, violationChange: violationChange, cost: price.getCost(size)}
-	optimum := min(size-1, int(math.Round(-price.linear/(2*price.quadratic))))
-	if violationChange == 0 && optimum > 0 && price.getCost(optimum) < t.cost {
+	if violationChange != 0 {
+		return t
+	}
+	if source.pinnedCount > 0 {
+		t.shardCount, t.cost = 0, 0
+	}
+	optimum := min(size-max(1, source.pinnedCount), int(math.Round(-price.linear/(2*price.quadratic))))
+	if optimum > 0 && price.getCost(optimum) < t.cost {
 		t.shardCount, t.cost = optimum, price.getCost(optimum)
 	}
 	return t

@@ -1,10 +1,5 @@
 package placement
 
-import (
-	"math"
-	"slices"
-)
-
 const (
 	// minimumReplicas is the size of a write quorum.
 	minimumReplicas = 2
@@ -27,7 +22,7 @@ func (p *planner) beginRequiredChanges() bool {
 		case s.IsFrozen:
 		case p.needsRepair(s):
 			d = p.beginRepair(s)
-		case s.IsSettled:
+		case s.IsSettled && p.drainingCount > 0:
 			d = p.beginDrain(s)
 		}
 		if d.isChanged {
@@ -56,14 +51,14 @@ func (p *planner) needsRepair(s *Shard) bool {
 // beginRepair keeps every live replica. The draft is not marked as changed if the
 // shard cannot have minimumReplicas.
 func (p *planner) beginRepair(s *Shard) draft {
-	d := draft{replicas: s.Replicas, owner: NoNode}
+	d := newDraft(s)
 	for slot, node := range s.Replicas {
 		if p.hasState(node, Unavailable) {
 			d.replicas[slot] = NoNode
 		}
 	}
-	if p.getOwnerCandidates(s, d.replicas).contains(s.Replicas[0]) {
-		d.owner = s.Replicas[0]
+	if !getOwnerCandidates(s, d.replicas).contains(d.owner) {
+		d.owner = NoNode
 	}
 	d.isChanged = d.replicas.count()+p.countSpareNodes(d.replicas) >= minimumReplicas
 	return d
@@ -72,7 +67,7 @@ func (p *planner) beginRepair(s *Shard) draft {
 // beginDrain removes at most one Draining replica. The owner goes first, provided
 // that an Available follower can succeed it.
 func (p *planner) beginDrain(s *Shard) draft {
-	d := draft{replicas: s.Replicas, owner: s.Replicas[0]}
+	d := newDraft(s)
 	if p.availableCount == 0 {
 		return d
 	}
@@ -90,7 +85,7 @@ func (p *planner) beginDrain(s *Shard) draft {
 
 // getOwnerCandidates returns the members of replicas that hold the data of s. If
 // none does, it returns the previous members among them, or else all of them.
-func (p *planner) getOwnerCandidates(s *Shard, replicas nodeSet) nodeSet {
+func getOwnerCandidates(s *Shard, replicas nodeSet) nodeSet {
 	withData, previous := emptySet, emptySet
 	for slot, node := range s.Replicas {
 		if node != NoNode && replicas.contains(node) {
@@ -169,31 +164,4 @@ func (p *planner) chooseReplacement(c *copyset, shardCount int) int {
 		}
 		return rank{violation, p.priceTransfer(c, destination).getCost(shardCount), hashChoice(c.shards[0], node)}
 	})
-}
-
-// rank orders candidates lexicographically; the lowest is the best.
-type rank [6]float64
-
-// chooseNode returns the Available node outside excluded with the lowest rank, or
-// NoNode. getRank receives the best rank so far, so that it can reject a node cheaply.
-func (p *planner) chooseNode(excluded nodeSet, getRank func(node int, best rank) rank) int {
-	bestNode, best := NoNode, rank{math.Inf(1)}
-	for node := range p.Nodes {
-		if p.Nodes[node].State != Available || excluded.contains(node) {
-			continue
-		}
-		if candidate := getRank(node, best); slices.Compare(candidate[:], best[:]) < 0 {
-			bestNode, best = node, candidate
-		}
-	}
-	return bestNode
-}
-
-// hashChoice breaks ties without favouring low node indexes, which would
-// partition the cluster into isolated groups. It is the SplitMix64 finalizer.
-func hashChoice(salt, node int) float64 {
-	x := uint64(salt)<<32 + uint64(node) + 0x9e3779b97f4a7c15
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return float64((x ^ x>>31) >> 11)
 }

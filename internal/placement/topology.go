@@ -27,7 +27,14 @@ func (s nodeSet) count() int {
 // replace returns s with the first occurrence of previous set to next. With
 // NoNode as previous it adds a node, and with NoNode as next it removes one.
 func (s nodeSet) replace(previous, next int) nodeSet {
-	s[slices.Index(s[:], previous)] = next
+	switch previous {
+	case s[0]:
+		s[0] = next
+	case s[1]:
+		s[1] = next
+	case s[2]:
+		s[2] = next
+	}
 	return s
 }
 
@@ -103,12 +110,19 @@ func countSharing(labels []int, set nodeSet, node int) int {
 
 // countRepeats returns the size of set minus its number of distinct labels.
 func countRepeats(labels []int, set nodeSet) int {
-	repeats := 0
+	// An unused slot gets a negative label of its own.
+	found := [replicaCount]int{-1, -2, -3}
 	for slot, node := range set {
-		set[slot] = NoNode
-		if node != NoNode && countSharing(labels, set, node) > 0 {
-			repeats++
+		if node != NoNode {
+			found[slot] = labels[node]
 		}
+	}
+	repeats := 0
+	if found[1] == found[0] {
+		repeats++
+	}
+	if found[2] == found[0] || found[2] == found[1] {
+		repeats++
 	}
 	return repeats
 }
@@ -124,14 +138,14 @@ func (t *topology) getViolation(set nodeSet) int {
 // member, or all of set if there is none. In a set that spans two feeds, exactly
 // one member is eligible.
 func (t *topology) getEligibleOwners(set nodeSet) nodeSet {
+	if countRepeats(t.feeds, set) != 1 || set.count() < replicaCount {
+		return set
+	}
 	eligible := set
 	for slot, node := range set {
 		if node != NoNode && countSharing(t.feeds, set, node) > 0 {
 			eligible[slot] = NoNode
 		}
-	}
-	if eligible == emptySet {
-		return set
 	}
 	return eligible
 }
