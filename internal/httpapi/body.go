@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"sync"
@@ -26,7 +25,7 @@ const (
 var smallBodyPool = sync.Pool{New: func() any { return new([smallBodyBytes + 1]byte) }}
 
 // consumeBody passes the request's body to consume, which must not retain it.
-func (s *server) consumeBody(ctx context.Context, x *exchange, maxBytes int64, consume func(body []byte) error) error {
+func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []byte) error) error {
 	declaredBytes := x.request.ContentLength
 	if declaredBytes > maxBytes {
 		return record.Errorf(record.CodeTooLarge, "the body has %d bytes, the limit is %d", declaredBytes, maxBytes)
@@ -48,7 +47,7 @@ func (s *server) consumeBody(ctx context.Context, x *exchange, maxBytes int64, c
 	if declaredBytes < 0 {
 		reservedBytes = maxBytes
 	}
-	if s.bodyBudget.Acquire(ctx, reservedBytes) != nil {
+	if s.bodyBudget.Acquire(x.startTimeout(), reservedBytes) != nil {
 		return record.Errorf(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", bodyBudgetBytes)
 	}
 	defer s.bodyBudget.Release(reservedBytes)

@@ -10,27 +10,27 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 )
 
-func (s *server) putRecord(ctx context.Context, x *exchange) error {
-	return s.consumeBody(ctx, x, record.MaxValueBytes, func(value []byte) error {
-		return s.writeRecord(ctx, x, client.Operation{Value: value})
+func (s *server) putRecord(x *exchange) error {
+	return s.consumeBody(x, record.MaxValueBytes, func(value []byte) error {
+		return s.writeRecord(x, client.Operation{Value: value})
 	})
 }
 
-func (s *server) deleteRecord(ctx context.Context, x *exchange) error {
-	return s.writeRecord(ctx, x, client.Operation{Delete: true})
+func (s *server) deleteRecord(x *exchange) error {
+	return s.writeRecord(x, client.Operation{Delete: true})
 }
 
 // writeRecord completes operation from the path and the headers.
-func (s *server) writeRecord(ctx context.Context, x *exchange, operation client.Operation) error {
+func (s *server) writeRecord(x *exchange, operation client.Operation) error {
 	headers, err := parseWriteHeaders(x.request.Header)
 	if err != nil {
 		return err
 	}
 	operation.Collection, operation.Key, operation.IfRevision, operation.IfAbsent = x.collection, x.key, headers.ifRevision, headers.ifAbsent
-	return x.replyWithRevision(s.Client.Write(ctx, client.Write{Account: x.account, Operations: []client.Operation{operation}, ID: headers.id}))
+	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{Account: x.account, Operations: []client.Operation{operation}, ID: headers.id}))
 }
 
-func (s *server) applyBatch(ctx context.Context, x *exchange) error {
+func (s *server) applyBatch(x *exchange) error {
 	headers, err := parseWriteHeaders(x.request.Header)
 	if err != nil {
 		return err
@@ -38,17 +38,17 @@ func (s *server) applyBatch(ctx context.Context, x *exchange) error {
 	if headers.ifAbsent || headers.ifRevision != "" {
 		return newInvalidArgumentError("a batch takes its conditions in the body, not in If-Match or If-None-Match")
 	}
-	return s.consumeBody(ctx, x, maxBatchBodyBytes, func(body []byte) error {
+	return s.consumeBody(x, maxBatchBodyBytes, func(body []byte) error {
 		write, err := parseBatch(body)
 		if err != nil {
 			return err
 		}
 		write.Account, write.ID = x.account, headers.id
-		return x.replyWithRevision(s.Client.Write(ctx, write))
+		return x.replyWithRevision(s.Client.Write(x.startTimeout(), write))
 	})
 }
 
-func (s *server) deleteAccount(ctx context.Context, x *exchange) error {
+func (s *server) deleteAccount(x *exchange) error {
 	headers, err := parseWriteHeaders(x.request.Header)
 	if err != nil {
 		return err
@@ -56,13 +56,13 @@ func (s *server) deleteAccount(ctx context.Context, x *exchange) error {
 	if headers.ifAbsent {
 		return newInvalidArgumentError("an account deletion takes If-Match, not If-None-Match")
 	}
-	return x.replyWithRevision(s.Client.Write(ctx, client.Write{
+	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{
 		Account: x.account, DeleteAccount: true, IfAccountRevision: headers.ifRevision, ID: headers.id,
 	}))
 }
 
-func (s *server) getRecord(ctx context.Context, x *exchange) error {
-	stored, err := s.Client.Get(ctx, x.account, x.collection, x.key)
+func (s *server) getRecord(x *exchange) error {
+	stored, err := s.Client.Get(x.startTimeout(), x.account, x.collection, x.key)
 	if err != nil {
 		return err
 	}
@@ -72,11 +72,11 @@ func (s *server) getRecord(ctx context.Context, x *exchange) error {
 	return nil
 }
 
-func (s *server) getAccount(ctx context.Context, x *exchange) error {
-	return x.replyWithRevision(s.Client.GetAccountRevision(ctx, x.account))
+func (s *server) getAccount(x *exchange) error {
+	return x.replyWithRevision(s.Client.GetAccountRevision(x.startTimeout(), x.account))
 }
 
-func (s *server) listRecords(ctx context.Context, x *exchange) (err error) {
+func (s *server) listRecords(x *exchange) (err error) {
 	options := client.ListOptions{Cursor: x.query.Get("cursor")}
 	if options.Limit, err = x.parseLimit(); err != nil {
 		return err
@@ -84,7 +84,7 @@ func (s *server) listRecords(ctx context.Context, x *exchange) (err error) {
 	if options.Reverse, err = x.parseBoolean("reverse"); err != nil {
 		return err
 	}
-	page, err := s.Client.List(ctx, x.account, x.collection, options)
+	page, err := s.Client.List(x.startTimeout(), x.account, x.collection, options)
 	if err != nil {
 		return err
 	}
@@ -105,11 +105,11 @@ func (s *server) listRecords(ctx context.Context, x *exchange) (err error) {
 	return nil
 }
 
-func (s *server) listCollections(ctx context.Context, x *exchange) error {
+func (s *server) listCollections(x *exchange) error {
 	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"collections":[`)}
 	separator := ""
 	open := func(ctx context.Context) iter.Seq2[string, error] { return s.Client.Collections(ctx, x.account) }
-	err := streamSequence(ctx, s, &reply, open, func(dst []byte, name string) []byte {
+	err := streamSequence(s, &reply, open, func(dst []byte, name string) []byte {
 		dst, separator = append(dst, separator...), ","
 		return jsonl.AppendString(dst, name)
 	})
@@ -120,10 +120,10 @@ func (s *server) listCollections(ctx context.Context, x *exchange) error {
 	return err
 }
 
-func (s *server) exportAccount(ctx context.Context, x *exchange) error {
+func (s *server) exportAccount(x *exchange) error {
 	reply := chunkedReply{exchange: x, contentType: jsonLinesType}
 	open := func(ctx context.Context) iter.Seq2[client.Record, error] { return s.Client.Export(ctx, x.account) }
-	err := streamSequence(ctx, s, &reply, open, func(dst []byte, stored client.Record) []byte {
+	err := streamSequence(s, &reply, open, func(dst []byte, stored client.Record) []byte {
 		return jsonl.AppendRecord(dst, x.account, stored)
 	})
 	if err == nil {
@@ -132,7 +132,7 @@ func (s *server) exportAccount(ctx context.Context, x *exchange) error {
 	return err
 }
 
-func (s *server) listAccounts(ctx context.Context, x *exchange) error {
+func (s *server) listAccounts(x *exchange) error {
 	type account struct {
 		Name     string          `json:"account"`
 		Revision client.Revision `json:"revision"`
@@ -141,7 +141,7 @@ func (s *server) listAccounts(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
-	page, err := s.Client.ListAccounts(ctx, limit, x.query.Get("cursor"))
+	page, err := s.Client.ListAccounts(x.startTimeout(), limit, x.query.Get("cursor"))
 	body := struct {
 		Accounts []account `json:"accounts"`
 		Cursor   string    `json:"cursor,omitempty"`

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,6 +23,21 @@ type exchange struct {
 	timeout                        time.Duration
 	// errorStatus, unless zero, replaces the status that an error's code implies.
 	errorStatus int
+	cancel      context.CancelFunc
+}
+
+// startTimeout returns the context for one wait, and ends that of the previous one. The timeout
+// starts here, so that a slow upload does not use it up.
+func (x *exchange) startTimeout() (ctx context.Context) {
+	x.stopTimeout()
+	ctx, x.cancel = context.WithTimeout(x.request.Context(), x.timeout)
+	return ctx
+}
+
+func (x *exchange) stopTimeout() {
+	if x.cancel != nil {
+		x.cancel()
+	}
 }
 
 func newInvalidArgumentError(format string, arguments ...any) error {

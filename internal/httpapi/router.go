@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -23,7 +22,7 @@ type route struct {
 	permission security.Permission
 	// parameters are the query parameters that the route accepts besides `timeout`.
 	parameters []string
-	handle     func(context.Context, *exchange) error
+	handle     func(*exchange) error
 }
 
 func (s *server) buildRoutes() []route {
@@ -37,7 +36,7 @@ func (s *server) buildRoutes() []route {
 		admin       = security.PermissionAdmin
 	)
 	var routes []route
-	add := func(method, pattern string, permission security.Permission, handle func(context.Context, *exchange) error, parameters ...string) {
+	add := func(method, pattern string, permission security.Permission, handle func(*exchange) error, parameters ...string) {
 		routes = append(routes, route{method, strings.Split(pattern[1:], "/"), permission, parameters, handle})
 	}
 	add(http.MethodPut, recordPath, write, s.putRecord)
@@ -105,9 +104,8 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(x.request.Context(), x.timeout)
-	defer cancel()
-	return route.handle(ctx, x)
+	defer x.stopTimeout()
+	return route.handle(x)
 }
 
 // findRoute splits the escaped path and then decodes each variable exactly once, into x.

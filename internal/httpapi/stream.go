@@ -44,11 +44,9 @@ func (r *chunkedReply) finish() {
 
 // streamSequence appends each element of a paged call to reply. The request's timeout limits each
 // wait for the cluster, not the whole reply.
-func streamSequence[T any](
-	ctx context.Context, s *server, reply *chunkedReply, open func(context.Context) iter.Seq2[T, error], appendElement func([]byte, T) []byte,
-) error {
+func streamSequence[T any](s *server, reply *chunkedReply, open func(context.Context) iter.Seq2[T, error], appendElement func([]byte, T) []byte) error {
 	x := reply.exchange
-	if s.streamSlots.Acquire(ctx, 1) != nil {
+	if s.streamSlots.Acquire(x.startTimeout(), 1) != nil {
 		return record.Errorf(record.CodeUnavailable, "this node is already streaming %d replies, which is the limit", maxStreamCount)
 	}
 	defer s.streamSlots.Release(1)

@@ -1,0 +1,127 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire/wiretest"
+)
+
+const scriptedShardCount = 2
+
+var scriptedRevision = record.Position{Epoch: 2, Index: 7}
+
+func newClient(t testing.TB, options client.Options) *client.Client {
+	t.Helper()
+	c, err := client.New(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+// startScripted returns three scripted nodes, and a client that knows only node 0.
+func startScripted(t *testing.T, options client.Options) (*wiretest.Cluster, *client.Client) {
+	t.Parallel()
+	cluster := wiretest.Start(t, 3, scriptedShardCount)
+	options.Endpoints = []string{cluster.Nodes[0].Address}
+	return cluster, newClient(t, options)
+}
+
+// findAccount returns an account of the given shard of a scripted cluster.
+func findAccount(shard record.ShardID) string {
+	for index := 0; ; index++ {
+		if account := fmt.Sprint("account", index); record.SelectShard(record.HashAccount([]byte(account)), scriptedShardCount) == shard {
+			return account
+		}
+	}
+}
+
+func newPut(account string) client.Write {
+	return client.Write{Account: account, Operations: []client.Operation{{Collection: "posts", Key: "1", Value: []byte("text")}}}
+}
+
+// pendingCall is a call that runs while the test scripts the nodes.
+type pendingCall struct {
+	t      *testing.T
+	cancel context.CancelFunc
+	result chan error
+}
+
+func startCall(t *testing.T, call func(context.Context) error) *pendingCall {
+	ctx, cancel := context.WithCancel(t.Context())
+	pending := &pendingCall{t: t, cancel: cancel, result: make(chan error, 1)}
+	go func() { pending.result <- call(ctx) }()
+	return pending
+}
+
+func startWrite(t *testing.T, c *client.Client, write client.Write) *pendingCall {
+	return startCall(t, func(ctx context.Context) error { return checkRevision(c.Write(ctx, write)) })
+}
+
+func startAsyncWrite(t *testing.T, c *client.Client, write client.Write, deadline time.Time) *pendingCall {
+	pending := &pendingCall{t: t, result: make(chan error, 1)}
+	c.WriteAsync(write, deadline, func(revision client.Revision, err error) { pending.result <- checkRevision(revision, err) })
+	return pending
+}
+
+func checkRevision(revision client.Revision, err error) error {
+	if err == nil && string(revision) != scriptedRevision.String() {
+		return fmt.Errorf("revision is %q, expected %s", revision, scriptedRevision)
+	}
+	return err
+}
+
+// expect waits for the call to end, and checks its error like expectError.
+func (p *pendingCall) expect(expected ...error) error {
+	p.t.Helper()
+	select {
+	case err := <-p.result:
+		expectError(p.t, err, expected...)
+		return err
+	case <-time.After(wiretest.Timeout):
+		p.t.Fatalf("the call did not end within %v", wiretest.Timeout)
+		return nil
+	}
+}
+
+// expectError checks that err matches all of expected and exactly one code, or is nil if expected is empty.
+func expectError(t *testing.T, err error, expected ...error) {
+	t.Helper()
+	if len(expected) == 0 {
+		if err != nil {
+			t.Fatalf("error is %v, expected none", err)
+		}
+		return
+	}
+	for _, target := range expected {
+		if !errors.Is(err, target) {
+			t.Fatalf("error is %v, expected a match for %q", err, target)
+		}
+	}
+	matchCount := 0
+	for code := range record.CodeCount {
+		if errors.Is(err, record.Errorf(code, "")) {
+			matchCount++
+		}
+	}
+	if matchCount != 1 {
+		t.Fatalf("error %v matches %d codes, expected 1", err, matchCount)
+	}
+}
+
+func acknowledge(request *wiretest.Request) { request.Acknowledge(scriptedRevision) }
+
+// loadRoutes completes one write on owner, after which the client has routes.
+func loadRoutes(t *testing.T, c *client.Client, account string, owner *wiretest.Node) {
+	t.Helper()
+	pending := startWrite(t, c, newPut(account))
+	acknowledge(owner.Receive())
+	pending.expect()
+}
