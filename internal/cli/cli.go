@@ -27,7 +27,19 @@ type commands struct {
 	Dev  DevCommand  `cmd:"" group:"Servers" help:"Run a cluster and an S3 stand-in on this machine."`
 	Node NodeCommand `cmd:"" group:"Servers" help:"Run one node."`
 
-	Version VersionCommand `cmd:"" group:"Operations" help:"Print the version."`
+	Put    PutCommand    `cmd:"" group:"Data" help:"Store a record and print its revision."`
+	Get    GetCommand    `cmd:"" group:"Data" help:"Print a record's value."`
+	Delete DeleteCommand `cmd:"" group:"Data" help:"Delete a record."`
+	List   ListCommand   `cmd:"" group:"Data" help:"Print the records of a collection."`
+	Import ImportCommand `cmd:"" group:"Data" help:"Store the records in a JSON Lines file."`
+	Export ExportCommand `cmd:"" group:"Data" help:"Print an account at one revision, as JSON Lines."`
+
+	Status      StatusCommand      `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
+	Drain       DrainCommand       `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
+	DeclareDead DeclareDeadCommand `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
+	Credentials CredentialsCommand `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
+	Bench       BenchCommand       `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
+	Version     VersionCommand     `cmd:"" group:"Operations" help:"Print the version."`
 }
 
 // Streams are a command's standard streams.

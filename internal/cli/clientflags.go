@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -64,4 +65,17 @@ func callCluster[Result any](ctx context.Context, flags *ClientFlags, call func(
 	ctx, cancel := context.WithTimeout(ctx, flags.Timeout)
 	defer cancel()
 	return call(ctx, cluster)
+}
+
+// printReport prints report with --json, and otherwise the line text.
+func (f *ClientFlags) printReport(output io.Writer, report any, text string) error {
+	if f.JSON {
+		return printJSON(output, report)
+	}
+	_, err := fmt.Fprintln(output, text)
+	return err
+}
+
+func (f *ClientFlags) printRevision(output io.Writer, revision client.Revision) error {
+	return f.printReport(output, map[string]client.Revision{"revision": revision}, string(revision))
 }

@@ -1,0 +1,35 @@
+SEED ?=
+ARCH ?= $(shell go env GOARCH)
+# A package's version is that of the newest v* tag, or 0.0.0, followed by the commit's time and hash.
+VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
+	TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=%cd.%h)
+
+.PHONY: build test lint sim bench deb ci
+
+# A static binary.
+build:
+	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o dist/qshard ./cmd/qshard
+
+test:
+	go test ./...
+
+lint: bin/golangci-lint
+	go vet ./...
+	bin/golangci-lint run ./...
+
+# SEED=N replays one seed.
+sim:
+	go test -count=1 ./internal/sim/... $(if $(SEED),-seed=$(SEED) -v)
+
+bench:
+	go test -run='^$$' -bench=. -benchmem ./...
+
+deb: build bin/nfpm
+	ARCH=$(ARCH) VERSION=$(VERSION) bin/nfpm package --config packaging/debian/nfpm.yaml --packager deb --target dist/
+
+ci:
+	.ci/run
+
+# Each tool has its own module, which keeps its dependencies out of go.mod.
+bin/golangci-lint bin/nfpm: bin/%: tools/%/go.mod tools/%/go.sum
+	go build -C tools/$* -o ../../bin/ tool

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/wuhollow/qshard/client"
+)
+
+// DeleteCommand removes one record.
+type DeleteCommand struct {
+	ClientFlags
+	IfRevision string `placeholder:"REVISION" help:"Fail unless the record has this revision."`
+
+	RecordArguments
+}
+
+// Run implements the command.
+func (c *DeleteCommand) Run(ctx context.Context, streams *Streams) error {
+	return c.applyOperation(ctx, &c.ClientFlags, streams, client.Operation{Delete: true, IfRevision: client.Revision(c.IfRevision)})
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/importer"
+)
+
+const maxImportConcurrency = 4096
+
+// ImportCommand writes a file of JSON Lines to the cluster.
+type ImportCommand struct {
+	ClientFlags
+	Concurrency int     `default:"64" help:"Most writes in flight. Each account has at most one."`
+	Rate        float64 `placeholder:"N" help:"Most records written in a second (default: no limit)."`
+	KeepGoing   bool    `help:"Report each bad line and import the others. The exit code is still 1."`
+
+	File string `arg:"" help:"JSON Lines file of records or Jetstream events, or - for standard input."`
+}
+
+// Validate is called by the parser.
+func (c *ImportCommand) Validate() error {
+	if c.Concurrency < 1 || c.Concurrency > maxImportConcurrency {
+		return fmt.Errorf("--concurrency is %d, but must be from 1 to %d", c.Concurrency, maxImportConcurrency)
+	}
+	if !(c.Rate >= 0) {
+		return fmt.Errorf("--rate is %v, but must not be negative", c.Rate)
+	}
+	return nil
+}
+
+// Run implements the command.
+func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
+	options, err := c.Options()
+	if err != nil {
+		return err
+	}
+	options.FailFastWhenFull = true
+	cluster, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	input, err := c.openInput(ctx, streams)
+	if err != nil {
+		return err
+	}
+
+	progress := newProgressLine(streams.Error)
+	config := importer.Config{Writer: cluster, Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout}
+	if c.KeepGoing {
+		config.OnBadLine = func(err *importer.LineError) { progress.printAbove("qshard: " + escapeText(err.Error())) }
+	}
+	job, startTime := importer.New(config), time.Now()
+	stopProgress := progress.start(func() string { return formatImportCounts(job.GetCounts(), time.Since(startTime)) })
+	err = job.Run(ctx, input)
+	stopProgress()
+
+	counts := job.GetCounts()
+	if err == nil && counts.Bad > 0 {
+		err = fmt.Errorf("bad lines that were not imported: %d", counts.Bad)
+	}
+	return errors.Join(err, c.printReport(streams.Output, counts, formatImportCounts(counts, time.Since(startTime))))
+}
+
+func (c *ImportCommand) openInput(ctx context.Context, streams *Streams) (io.ReadCloser, error) {
+	if c.File == standardInputName {
+		return openStandardInput(ctx, streams), nil
+	}
+	return os.Open(c.File)
+}
+
+func formatImportCounts(counts importer.Counts, elapsed time.Duration) string {
+	return fmt.Sprintf("%s put, %s deleted, %s skipped, %s bad in %.1fs (%s/s)",
+		humanize.Comma(counts.Put), humanize.Comma(counts.Deleted), humanize.Comma(counts.Skipped), humanize.Comma(counts.Bad),
+		elapsed.Seconds(), humanize.Comma(int64(float64(counts.Put+counts.Deleted)/elapsed.Seconds())))
+}

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/jsonl"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// ListCommand prints the records of a collection, one a line.
+type ListCommand struct {
+	ClientFlags
+	Limit   int    `placeholder:"N" help:"Most records to print (default: all)."`
+	Reverse bool   `help:"List in descending key order."`
+	Cursor  string `placeholder:"KEY" help:"Start after this key."`
+
+	Account    string `arg:"" help:"Name of the account."`
+	Collection string `arg:"" help:"Name of the collection."`
+}
+
+// Validate is called by the parser.
+func (c *ListCommand) Validate() error {
+	if c.Limit < 0 {
+		return fmt.Errorf("--limit is %d, but must not be negative", c.Limit)
+	}
+	return nil
+}
+
+// Run implements the command.
+func (c *ListCommand) Run(ctx context.Context, streams *Streams) error {
+	options := client.ListOptions{Limit: min(cmp.Or(c.Limit, record.MaxPageLimit), record.MaxPageLimit), Cursor: c.Cursor, Reverse: c.Reverse}
+	source := func(ctx context.Context, cluster *client.Client) iter.Seq2[client.Record, error] {
+		return cluster.Records(ctx, c.Account, c.Collection, options)
+	}
+	return printRecords(ctx, &c.ClientFlags, streams.Output, c.Limit, source, c.appendLine)
+}
+
+func (c *ListCommand) appendLine(line []byte, found client.Record) []byte {
+	if c.JSON {
+		return jsonl.AppendRecord(line, c.Account, found)
+	}
+	return fmt.Appendf(line, "%s\t%s\t%s\n", escapeText(found.Key), found.Revision, escapeText(string(found.Value)))
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// RecordArguments name one record.
+type RecordArguments struct {
+	Account    string `arg:"" help:"Name of the account."`
+	Collection string `arg:"" help:"Name of the collection."`
+	Key        string `arg:"" help:"Key of the record."`
+}
+
+// applyOperation applies operation to the named record, and prints the revision.
+func (a *RecordArguments) applyOperation(ctx context.Context, flags *ClientFlags, streams *Streams, operation client.Operation) error {
+	operation.Collection, operation.Key = a.Collection, a.Key
+	revision, err := callCluster(ctx, flags, func(ctx context.Context, cluster *client.Client) (client.Revision, error) {
+		return cluster.Write(ctx, client.Write{Account: a.Account, Operations: []client.Operation{operation}})
+	})
+	if err != nil {
+		return err
+	}
+	return flags.printRevision(streams.Output, revision)
+}
+
+// PutCommand stores one record.
+type PutCommand struct {
+	ClientFlags
+	IfRevision string `xor:"condition" placeholder:"REVISION" help:"Fail unless the record has this revision."`
+	IfAbsent   bool   `xor:"condition" help:"Fail if the record exists."`
+
+	RecordArguments
+	Value string `arg:"" help:"Value of the record, or - to read it from standard input."`
+}
+
+// Run implements the command.
+func (c *PutCommand) Run(ctx context.Context, streams *Streams) error {
+	value, err := c.readValue(ctx, streams)
+	if err != nil {
+		return err
+	}
+	operation := client.Operation{Value: value, IfAbsent: c.IfAbsent, IfRevision: client.Revision(c.IfRevision)}
+	return c.applyOperation(ctx, &c.ClientFlags, streams, operation)
+}
+
+func (c *PutCommand) readValue(ctx context.Context, streams *Streams) ([]byte, error) {
+	if c.Value != standardInputName {
+		return []byte(c.Value), nil
+	}
+	input := openStandardInput(ctx, streams)
+	defer input.Close()
+	value, err := io.ReadAll(io.LimitReader(input, record.MaxValueBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read the value from standard input: %w", err)
+	}
+	if len(value) > record.MaxValueBytes {
+		return nil, record.Errorf(record.CodeTooLarge, "the value on standard input exceeds the limit of %d bytes", record.MaxValueBytes)
+	}
+	return value, nil
+}

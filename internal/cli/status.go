@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/status"
+)
+
+// maxListedCount is how many loss reports or shard numbers a text report shows.
+const maxListedCount = 10
+
+// StatusCommand prints the state of the cluster.
+type StatusCommand struct {
+	ClientFlags
+}
+
+// Run implements the command.
+func (c *StatusCommand) Run(ctx context.Context, streams *Streams) error {
+	report, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (status.Cluster, error) {
+		return cluster.GetStatus(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return c.printReport(streams.Output, report, formatStatus(&report))
+}
+
+// formatStatus puts the verdict last, where it stays on the screen below a long table.
+func formatStatus(report *status.Cluster) string {
+	var text strings.Builder
+	printNodeTable(&text, report.Nodes)
+	shards := report.Shards
+	fmt.Fprintf(&text, "\nCluster %s: controller %s, map version %d, commit policy %s\n",
+		escapeText(report.ClusterID), escapeText(report.Controller), report.MapVersion, escapeText(report.CommitPolicy))
+	fmt.Fprintf(&text, "Shards: %d of %d serving", shards.Serving, shards.Total)
+	for _, class := range []struct {
+		count int
+		name  string
+	}{
+		{shards.Recovering, "recovering"}, {shards.Waiting, "waiting"}, {shards.UnderReplicated, "under-replicated"},
+		{shards.Exposed, "exposed to a double failure"}, {shards.Misplaced, "misplaced"},
+	} {
+		if class.count > 0 {
+			fmt.Fprintf(&text, ", %d %s", class.count, class.name)
+		}
+	}
+	text.WriteString("\n")
+	printLossReports(&text, report.LossReports)
+	for _, problem := range report.Problems {
+		fmt.Fprintf(&text, "\nProblem: %s\n Action: %s\n", escapeText(problem.Summary), escapeText(problem.Action))
+	}
+	if report.Ready {
+		return text.String() + "\nReady: it is safe to stop one node."
+	}
+	return text.String() + "\nNot ready: do not stop a node now."
+}
+
+func printNodeTable(text io.Writer, nodes []status.Node) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT P99\tVERSION")
+	for _, node := range nodes {
+		figures := "-\t-\t-" // The last figures of a silent node would mislead.
+		if node.State != status.NodeDown && node.State != status.NodeDead {
+			figures = fmt.Sprintf("%s\t%d ms\t%.1f ms", humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
+			escapeText(node.ID), escapeText(node.State), escapeText(node.Rack), escapeText(node.Feed), escapeText(node.Address),
+			node.OwnedShards, node.ReplicaCount, figures, escapeText(node.Version))
+	}
+	table.Flush()
+}
+
+func printLossReports(text io.Writer, reports []status.LossReport) {
+	if len(reports) == 0 {
+		return
+	}
+	fmt.Fprintf(text, "\nLoss reports (%d): acknowledged writes after these revisions may be missing.\n", len(reports))
+	for _, report := range reports[:min(len(reports), maxListedCount)] {
+		fmt.Fprintf(text, "  %s  shard %d, epoch %d, last recovered revision %s\n",
+			report.Time.UTC().Format(time.RFC3339), report.Shard, report.Epoch, escapeText(report.LastRevision))
+	}
+	if len(reports) > maxListedCount {
+		fmt.Fprintf(text, "  and %d more; --json prints all\n", len(reports)-maxListedCount)
+	}
+}

@@ -1,0 +1,205 @@
+// Package importer writes a stream of JSON Lines to a cluster in bounded memory. Each account's
+// lines apply in order, and different accounts proceed concurrently.
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/time/rate"
+
+	"github.com/wuhollow/qshard/client"
+)
+
+const (
+	// maxLineBytes admits the largest value with every byte written as a six-byte escape.
+	maxLineBytes       = 8 << 20
+	readBufferBytes    = 256 << 10
+	firstBackoff       = 50 * time.Millisecond
+	maxBackoff         = 2 * time.Second
+	maxBackpressure    = 10 * time.Minute
+	defaultTimeout     = 20 * time.Second
+	defaultWriterCount = 64
+)
+
+// Writer is the part of client.Client that an import uses. It should have FailFastWhenFull, so that
+// the import backs off for longer than the applications with which it shares the cluster.
+type Writer interface {
+	Write(ctx context.Context, write client.Write) (client.Revision, error)
+}
+
+// Config configures an import. Zero values select the defaults.
+type Config struct {
+	Writer Writer
+	// Concurrency is the most writes in flight.
+	Concurrency int
+	// Rate is the most lines written in a second. The default is no limit.
+	Rate float64
+	// Timeout bounds each write, apart from its waits under backpressure.
+	Timeout time.Duration
+	// OnBadLine, if set, is told of each bad line, and the import continues after it.
+	OnBadLine func(*LineError)
+}
+
+// Counts classifies the lines handled so far. Blank lines are not counted.
+type Counts struct {
+	// Put and Deleted count acknowledged lines.
+	Put     int64 `json:"put"`
+	Deleted int64 `json:"deleted"`
+	// Skipped counts Jetstream events without a commit.
+	Skipped int64 `json:"skipped"`
+	Bad     int64 `json:"bad"`
+}
+
+// LineError reports a line that cannot be imported. Lines are numbered from 1.
+type LineError struct {
+	Line  int64
+	Cause error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
+func (e *LineError) Unwrap() error { return e.Cause }
+
+// IncompleteError reports an import that stopped before the end of its input.
+type IncompleteError struct {
+	// ResumeLine is the first line that is not known to be imported. Importing again from it
+	// gives the same records as an uninterrupted import.
+	ResumeLine int64
+	Cause      error
+}
+
+func (e *IncompleteError) Error() string {
+	return fmt.Sprintf("%v\nthe import is incomplete; run it again from line %d or earlier", e.Cause, e.ResumeLine)
+}
+func (e *IncompleteError) Unwrap() error { return e.Cause }
+
+// Importer runs one import.
+type Importer struct {
+	config  Config
+	queue   *queue
+	limiter *rate.Limiter
+	// lineNumber is the line being read. All earlier lines are queued or counted.
+	lineNumber int64
+
+	putCount, deleteCount, skipCount, badCount atomic.Int64
+}
+
+// New returns an Importer that has not started.
+func New(config Config) *Importer {
+	config.Concurrency = cmp.Or(config.Concurrency, defaultWriterCount)
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	limiter := rate.NewLimiter(cmp.Or(rate.Limit(config.Rate), rate.Inf), maxBatchLineCount)
+	return &Importer{config: config, queue: newQueue(), limiter: limiter}
+}
+
+// GetCounts may be called during Run.
+func (i *Importer) GetCounts() Counts {
+	return Counts{Put: i.putCount.Load(), Deleted: i.deleteCount.Load(), Skipped: i.skipCount.Load(), Bad: i.badCount.Load()}
+}
+
+// Run imports input and closes it. Closing must interrupt a blocked Read. Any error is an
+// *IncompleteError. If its cause is a bad line, exactly the lines before it are imported.
+func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		<-ctx.Done()
+		input.Close()
+	})
+	for range i.config.Concurrency {
+		workers.Go(func() { cancel(i.writeBatches(ctx)) })
+	}
+	err := i.readLines(ctx, input)
+	if i.queue.waitUntilEmpty(ctx) != nil {
+		err = context.Cause(ctx)
+	}
+	cancel(nil)
+	workers.Wait()
+	if err != nil {
+		return &IncompleteError{ResumeLine: i.queue.findFirstPendingLine(i.lineNumber), Cause: err}
+	}
+	return nil
+}
+
+func (i *Importer) readLines(ctx context.Context, input io.Reader) error {
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(make([]byte, readBufferBytes), maxLineBytes)
+	// After a read error the scanner returns the partial line, which must not be taken for a bad one.
+	for i.lineNumber = 1; scanner.Scan() && scanner.Err() == nil; i.lineNumber++ {
+		if err := i.handleLine(ctx, scanner.Bytes()); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		i.badCount.Add(1)
+		return &LineError{Line: i.lineNumber, Cause: fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes)}
+	}
+	return scanner.Err()
+}
+
+func (i *Importer) handleLine(ctx context.Context, text []byte) error {
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil
+	}
+	parsed, err := parseLine(text)
+	if err == nil {
+		return i.queue.push(ctx, parsed, i.lineNumber)
+	}
+	if errors.Is(err, errNoCommit) {
+		i.skipCount.Add(1)
+		return nil
+	}
+	i.badCount.Add(1)
+	lineError := &LineError{Line: i.lineNumber, Cause: err}
+	if i.config.OnBadLine == nil {
+		return lineError
+	}
+	i.config.OnBadLine(lineError)
+	return nil
+}
+
+// writeBatches returns when ctx ends or a write fails.
+func (i *Importer) writeBatches(ctx context.Context) error {
+	for b := i.queue.take(ctx); b != nil; b = i.queue.take(ctx) {
+		if err := i.writeBatch(ctx, b); err != nil {
+			return fmt.Errorf("write account %q from line %d: %w", b.account, b.firstLine, err)
+		}
+		i.putCount.Add(b.lineCount - b.deleteCount)
+		i.deleteCount.Add(b.deleteCount)
+		i.queue.complete(b)
+	}
+	return nil
+}
+
+// writeBatch repeats only a write that was refused. One with an unknown outcome could still apply
+// after its successor, so it ends the import.
+func (i *Importer) writeBatch(ctx context.Context, b *batch) error {
+	if err := i.limiter.WaitN(ctx, int(b.lineCount)); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(maxBackpressure)
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		attemptContext, cancel := context.WithTimeout(ctx, i.config.Timeout)
+		_, err := i.config.Writer.Write(attemptContext, client.Write{Account: b.account, Operations: b.operations})
+		cancel()
+		if !errors.Is(err, client.ErrBufferFull) || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
