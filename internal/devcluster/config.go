@@ -45,6 +45,8 @@ type Config struct {
 	MemoryLimitBytes, CacheLimitBytes int64
 	// NodeArguments follow, and so override, the flags that each node is given.
 	NodeArguments []string
+	// GetNodeArguments, if set, returns one node's flags, which follow NodeArguments.
+	GetNodeArguments func(nodeIndex int) []string
 	// CredentialsDirectory, made by `qshard credentials`, turns on TLS and tokens.
 	CredentialsDirectory string
 

@@ -101,6 +101,9 @@ func (c *Config) describeNode(index int) NodeDescription {
 		node.Argv = append(node.Argv, "--credentials-dir", security.Layout{Directory: c.CredentialsDirectory}.NodeDirectory())
 	}
 	node.Argv = append(node.Argv, c.NodeArguments...)
+	if c.GetNodeArguments != nil {
+		node.Argv = append(node.Argv, c.GetNodeArguments(index)...)
+	}
 	return node
 }
 
@@ -111,6 +114,11 @@ func formatSize(byteCount int64) string {
 	return strconv.FormatInt(byteCount, 10)
 }
 
+// StandInEnvironment gives the AWS SDK static credentials, which the stand-in ignores.
+var StandInEnvironment = []string{
+	"AWS_ACCESS_KEY_ID=qshard", "AWS_SECRET_ACCESS_KEY=qshard", "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
+}
+
 // buildEnvironment omits the QSHARD_* variables, so that argv alone configures a process. With
 // the stand-in it also replaces the AWS variables, so that no real credential is looked up.
 func (c *Config) buildEnvironment() []string {
@@ -118,8 +126,7 @@ func (c *Config) buildEnvironment() []string {
 		return strings.HasPrefix(variable, "QSHARD_") || c.hasStandIn() && strings.HasPrefix(variable, "AWS_")
 	})
 	if c.hasStandIn() {
-		environment = append(environment,
-			"AWS_ACCESS_KEY_ID=qshard", "AWS_SECRET_ACCESS_KEY=qshard", "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true")
+		environment = append(environment, StandInEnvironment...)
 	}
 	return append(environment, c.Environment...)
 }

@@ -88,7 +88,7 @@ spec:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
-            # The PodTopologyLabelsAdmission feature copies this label from the machine.
+            # Kubernetes 1.35 and later copy this label from the machine.
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
           envFrom:
             - secretRef: { name: qshard-bucket }
