@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/security"
@@ -9,25 +8,25 @@ import (
 
 // CredentialsCommand generates a cluster's certificates and tokens.
 type CredentialsCommand struct {
-	Directory string   `name:"dir" required:"" type:"path" help:"Directory for the credentials. Existing credentials are never overwritten."`
-	Hosts     []string `name:"host" help:"DNS name (wildcards allowed) or IP address at which HTTPS clients reach the nodes. Repeatable. Loopback is always included."`
+	Directory string   `name:"dir" required:"" placeholder:"DIR" help:"Directory for the credentials. Existing credentials are never overwritten."`
+	Hosts     []string `name:"host" placeholder:"HOST" help:"DNS name (wildcards allowed) or IP address at which HTTPS clients reach the nodes. Repeatable. Loopback is always included."`
 	Renew     bool     `help:"Replace only the node certificate in --dir: extend its validity, and add any --host."`
 }
 
 // Run writes the files and prints their paths, never their contents.
-func (c *CredentialsCommand) Run(context.Context) error {
+func (c *CredentialsCommand) Run(streams *Streams) error {
 	layout := security.Layout{Directory: c.Directory}
 	if c.Renew {
 		if err := security.Renew(c.Directory, c.Hosts); err != nil {
 			return err
 		}
-		_, err := fmt.Printf("Renewed the node certificate. Copy %s to every node, then restart the nodes one at a time.\n", layout.NodeDirectory())
+		_, err := fmt.Fprintf(streams.Output, "Renewed the node certificate. Copy %s to every node, then restart the nodes one at a time.\n", layout.NodeDirectory())
 		return err
 	}
 	if err := security.Generate(c.Directory, c.Hosts); err != nil {
 		return err
 	}
-	_, err := fmt.Printf(`%s
+	_, err := fmt.Fprintf(streams.Output, `%s
     Copy to every node, and pass as --credentials-dir.
 %s
     Give each client ca.crt and one token: read, write, admin or monitor.

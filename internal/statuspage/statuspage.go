@@ -3,10 +3,11 @@
 package statuspage
 
 import (
+	"bytes"
 	"cmp"
 	"embed"
 	"net/http"
-	"path"
+	"time"
 )
 
 //go:embed assets
@@ -27,11 +28,17 @@ func NewHandler() http.Handler {
 }
 
 func serveAsset(w http.ResponseWriter, r *http.Request) {
+	name := "assets/" + cmp.Or(r.PathValue("name"), "index.html")
+	content, err := assets.ReadFile(name)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
 	header := w.Header()
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	// The files change with the binary, and embedded files have no modification time to validate.
 	header.Set("Cache-Control", "no-cache")
-	http.ServeFileFS(w, r, assets, path.Join("assets", cmp.Or(r.PathValue("name"), "index.html")))
+	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
 }
