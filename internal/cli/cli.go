@@ -24,8 +24,9 @@ const (
 
 // commands is the grammar of the command line.
 type commands struct {
-	Dev  DevCommand  `cmd:"" group:"Servers" help:"Run a cluster and an S3 stand-in on this machine."`
-	Node NodeCommand `cmd:"" group:"Servers" help:"Run one node."`
+	Dev          DevCommand          `cmd:"" group:"Servers" help:"Run a cluster and an S3 stand-in on this machine."`
+	Node         NodeCommand         `cmd:"" group:"Servers" help:"Run one node."`
+	BucketServer BucketServerCommand `cmd:"" group:"Servers" help:"Run the S3 stand-in."`
 
 	Put    PutCommand    `cmd:"" group:"Data" help:"Store a record and print its revision."`
 	Get    GetCommand    `cmd:"" group:"Data" help:"Print a record's value."`

@@ -35,7 +35,7 @@ type DevCommand struct {
 	Bucket         string   `group:"Bucket" default:"${default_bucket}" help:"Bucket and prefix of the cluster."`
 	BucketEndpoint string   `group:"Bucket" placeholder:"URL" help:"Use this S3 endpoint, with the AWS SDK's standard credentials, and start no stand-in."`
 	BucketInMemory bool     `group:"Bucket" help:"Keep the stand-in's objects in memory. All data is lost when dev stops."`
-	BucketFlag     []string `group:"Bucket" sep:"none" placeholder:"FLAG" help:"Pass a flag to 'qshard bucket-server', as in --bucket-flag=--name=value. Repeatable."`
+	BucketFlag     []string `group:"Bucket" sep:"none" placeholder:"FLAG" help:"Pass a flag to 'qshard bucket-server', as in --bucket-flag=--put-latency-ms=5,20. Repeatable."`
 
 	NodeFlags []string `arg:"" optional:"" help:"Flags for every 'qshard node', after --."`
 }

@@ -73,7 +73,7 @@ func (c *Config) describeBucket() BucketDescription {
 		storage = "--in-memory"
 	}
 	bucket.URL, bucket.LogFile = "http://"+address, c.getLogPath("bucket")
-	bucket.Argv = append([]string{c.Binary, "bucket-server", "--listen=" + address, storage}, c.BucketArguments...)
+	bucket.Argv = append([]string{c.Binary, "bucket-server", "--listen=" + address, "--bucket=" + bucket.Name, storage}, c.BucketArguments...)
 	return bucket
 }
 

@@ -58,7 +58,7 @@ func Start(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 }
 
 // FastBucketArguments give the stand-in a latency of a few milliseconds.
-var FastBucketArguments = []string{"--put-latency=2ms,10ms", "--get-latency=2ms,10ms"}
+var FastBucketArguments = []string{"--put-latency-ms=2,10", "--get-latency-ms=2,10"}
 
 func logNodeOutput(t testing.TB, nodes []devcluster.NodeDescription) {
 	for _, node := range nodes {
