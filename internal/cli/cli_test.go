@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/wuhollow/qshard/internal/node"
+)
+
+var nodeArguments = []string{"node", "--id=n", "--rack=r", "--feed=f", "--bucket=s3://b/p"}
+
+func parseArguments(t *testing.T, arguments ...string) *commands {
+	t.Helper()
+	var grammar commands
+	if _, err := newParser(t.Context(), &grammar, &Streams{}).Parse(arguments); err != nil {
+		t.Fatal(err)
+	}
+	return &grammar
+}
+
+func runArguments(t *testing.T, arguments ...string) (exitCode int, output, errorOutput string) {
+	var outputText, errorText strings.Builder
+	exitCode = Run(t.Context(), arguments, &Streams{Input: strings.NewReader(""), Output: &outputText, Error: &errorText})
+	return exitCode, outputText.String(), errorText.String()
+}
+
+func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
+	t.Setenv("QSHARD_MEMORY_LIMIT", "1.5GiB")
+	t.Setenv("QSHARD_CACHE_LIMIT", "1GiB")
+	t.Setenv("QSHARD_HTTP_LISTEN", "127.0.0.1:1")
+	t.Setenv("QSHARD_LOG_LEVEL", "warn")
+	command := parseArguments(t, append(nodeArguments, "--cache-limit=2MiB", "--cache-limit", "256MiB", "--erasure-delay=1h")...).Node
+	expected := node.Config{
+		ID: "n", Rack: "r", Feed: "f", BucketURL: "s3://b/p", ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1",
+		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20, ShardCount: 4096, CommitPolicy: "in-sync", ErasureDelay: time.Hour,
+		Version: getVersion(),
+	}
+	if config := command.buildConfig(nil); !reflect.DeepEqual(config, expected) || command.LogLevel != slog.LevelWarn {
+		t.Errorf("the configuration is %+v at level %v, expected %+v at WARN", config, command.LogLevel, expected)
+	}
+}
+
+func TestEveryFlagHasItsVariable(t *testing.T) {
+	// A node's flags of the same names mean something else.
+	renamed := map[string]string{"bucket-server bucket": "QSHARD_BUCKET_NAME", "bucket-server memory-limit": "QSHARD_BUCKET_MEMORY_LIMIT"}
+	for _, command := range newParser(t.Context(), &commands{}, &Streams{}).Model.Leaves(false) {
+		for _, flag := range command.Flags {
+			expected := "QSHARD_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+			expected = cmp.Or(renamed[command.Name+" "+flag.Name], expected)
+			if !slices.Equal(flag.Envs, []string{expected}) {
+				t.Errorf("%s --%s has the variables %v, expected %s", command.Name, flag.Name, flag.Envs, expected)
+			}
+		}
+		if slices.ContainsFunc(command.Flags, func(flag *kong.Flag) bool { return flag.Name == "token" }) {
+			t.Errorf("%s takes a secret as an argument", command.Name)
+		}
+	}
+}
+
+func TestArgumentsAreVerbatim(t *testing.T) {
+	put := parseArguments(t, "put", "--", "a,b", "${c}", "-k", "\xff<").Put
+	if actual, expected := []string{put.Account, put.Collection, put.Key, put.Value}, []string{"a,b", "${c}", "-k", "\xff<"}; !slices.Equal(actual, expected) {
+		t.Errorf("the arguments are %q, expected %q", actual, expected)
+	}
+	dev := parseArguments(t, "dev", "--bucket-flag=--a=1,2", "--nodes", "3", "--", "--b", "x,y", "--nodes").Dev
+	if dev.Nodes != 3 || !slices.Equal(dev.BucketFlag, []string{"--a=1,2"}) || !slices.Equal(dev.NodeFlags, []string{"--b", "x,y", "--nodes"}) {
+		t.Errorf("dev's arguments are %+v", dev)
+	}
+}
+
+func TestBadArgumentsNameTheCause(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, test := range []struct {
+		arguments []string
+		exitCode  int
+		cause     string
+	}{
+		{[]string{"node"}, exitUsage, "--id"},
+		{append(nodeArguments, "--memory-limit=1,5GiB"), exitUsage, `"1,5GiB"`},
+		{append(nodeArguments, "--memory-limit=9EiB"), exitUsage, `"9EiB"`},
+		{append(nodeArguments, "--buffer-limit=-1"), exitUsage, `"-1"`},
+		{append(nodeArguments, "--commit-policy=all"), exitUsage, `"quorum"`},
+		{append(nodeArguments, "--shards=0"), exitUsage, "--shards is 0"},
+		{append(nodeArguments, "--declare-dead-after=-1s"), exitUsage, "must not be negative"},
+		{[]string{"get", "a", "c"}, exitUsage, "qshard get --help"},
+		{[]string{"list", "a", "c", "--limit=-1"}, exitUsage, "--limit is -1"},
+		{[]string{"import", "-", "--concurrency=0"}, exitUsage, "--concurrency is 0"},
+		{[]string{"import", "-", "--rate=NaN"}, exitUsage, "--rate is NaN"},
+		{[]string{"import", "missing\x1b.jsonl"}, exitFailure, `missing\x1b.jsonl`},
+		{[]string{"status", "--timeout=0"}, exitFailure, "--timeout is 0s"},
+		{[]string{"status", "--token-file=missing"}, exitFailure, "missing"},
+		{[]string{"dev", "--nodes=128"}, exitFailure, "at most 127 nodes"},
+		{[]string{"dev", "--nodes=2"}, exitFailure, "at least 3 nodes"},
+		{[]string{"dev", "--racks=0"}, exitFailure, "rack count 0"},
+		{[]string{"dev", "--base-port=65500"}, exitFailure, "base port is 65500"},
+		{[]string{"dev", "--base-port=0"}, exitFailure, "--base-port is 0"},
+		{[]string{"dev", "--bucket=qshard"}, exitFailure, "s3://name/prefix"},
+	} {
+		if exitCode, _, errorOutput := runArguments(t, test.arguments...); exitCode != test.exitCode || !strings.Contains(errorOutput, test.cause) {
+			t.Errorf("%q exited with %d and printed %q, expected %d and %q", test.arguments, exitCode, errorOutput, test.exitCode, test.cause)
+		}
+	}
+}
+
+func TestVersion(t *testing.T) {
+	if exitCode, output, _ := runArguments(t, "version"); exitCode != 0 || !strings.HasPrefix(output, "qshard "+getVersion()) {
+		t.Errorf("version exited with %d and printed %q", exitCode, output)
+	}
+}
