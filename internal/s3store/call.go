@@ -1,0 +1,210 @@
+package s3store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	// admissionTimeout bounds the time that a call spends queued or throttled.
+	admissionTimeout = 10 * time.Second
+	// An urgent request that was throttled is sent again after a delay that doubles between these.
+	initialUrgentRetryDelay = 20 * time.Millisecond
+	maxUrgentRetryDelay     = 200 * time.Millisecond
+
+	minHedgeDelay = 50 * time.Millisecond
+	// minRescueDelay leaves a flush that starts after 1 s, and whose PUT hangs, time for another.
+	minRescueDelay = 2 * time.Second
+	minTimeout     = 8 * time.Second
+)
+
+var errAdmissionTimeout = fmt.Errorf("the request was queued or throttled for %v", admissionTimeout)
+
+// call is one S3 request, which is safe to send more than once and concurrently.
+type call[Result any] struct {
+	lane *lane
+	// requestCount is 1, or the number of keys of a batch delete.
+	requestCount int
+	attemptCount *atomic.Uint64
+	// send makes one attempt, and returns an error of classifyError. It returns soon after ctx ends.
+	send func(ctx context.Context, progress *progress) (Result, error)
+}
+
+// run sends c when its lane admits it, and again for as long as the bucket throttles it.
+func run[Result any](ctx context.Context, s *Store, c call[Result]) (result Result, err error) {
+	needed := demand{priority: bucket.GetPriority(ctx), requestCount: c.requestCount}
+	admissionContext, cancel := context.WithTimeoutCause(ctx, admissionTimeout, errAdmissionTimeout)
+	defer cancel()
+	for retryDelay := initialUrgentRetryDelay; ; retryDelay = min(2*retryDelay, maxUrgentRetryDelay) {
+		if admissionContext.Err() != nil {
+			return result, context.Cause(admissionContext)
+		}
+		if err := c.lane.acquire(admissionContext, needed); err != nil {
+			return result, err
+		}
+		result, err = runHedged(ctx, s, c, needed)
+		if throttled, ok := errors.AsType[*throttledError](err); !ok || throttled.isPartial {
+			return result, err
+		}
+		if isUrgent(needed.priority) {
+			_ = task.Goroutines{}.Sleep(admissionContext, task.Goroutines{}.Jitter(retryDelay))
+		}
+	}
+}
+
+// thresholds are the stalls at which runHedged acts.
+type thresholds struct {
+	// hedge starts a second attempt, if the budget allows.
+	hedge time.Duration
+	// rescue starts another attempt whatever the budget. It is for requests with a deadline to meet.
+	rescue time.Duration
+	// timeout fails the call.
+	timeout time.Duration
+}
+
+func getThresholds(tail time.Duration, priority bucket.Priority) thresholds {
+	timeout := max(minTimeout, 3*tail)
+	result := thresholds{hedge: timeout, rescue: timeout, timeout: timeout}
+	if priority <= bucket.PriorityRead {
+		result.hedge = max(minHedgeDelay, tail+tail/8)
+	}
+	if priority <= bucket.PriorityRecovery {
+		result.rescue = max(minRescueDelay, 2*tail)
+	}
+	return result
+}
+
+type outcome[Result any] struct {
+	result Result
+	err    error
+}
+
+// runHedged sends an attempt that the lane has admitted, and more while the newest one stalls. All
+// attempts have ended when it returns.
+func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed demand) (Result, error) {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	outcomes := make(chan outcome[Result])
+	pendingCount := 0
+	hedger := hedger{lane: c.lane, needed: needed}
+	startAttempt := func() {
+		observed := hedger.addAttempt()
+		pendingCount++
+		attempts.Go(func() {
+			result, err := sendAttempt(ctx, s, c, needed, observed)
+			select {
+			case outcomes <- outcome[Result]{result, err}:
+			case <-ctx.Done():
+			}
+		})
+	}
+	startAttempt()
+	timer := time.NewTimer(getThresholds(c.lane.latency.getTail(), needed.priority).hedge)
+	defer timer.Stop()
+	var last outcome[Result]
+	for {
+		select {
+		case <-ctx.Done():
+			return last.result, context.Cause(ctx)
+		case last = <-outcomes:
+			pendingCount--
+			if errors.Is(last.err, bucket.ErrPreconditionFailed) && pendingCount > 0 {
+				return awaitOwnWrite(ctx, outcomes, pendingCount, c.lane.latency.getTail())
+			}
+			if isDefinite(last.err) || pendingCount == 0 {
+				return last.result, last.err
+			}
+		case <-timer.C:
+			isAdmitted, wait, err := hedger.decide()
+			if err != nil {
+				s.counters.failed.Add(1)
+				return last.result, err
+			}
+			if isAdmitted {
+				s.counters.hedged.Add(1)
+				startAttempt()
+			}
+			timer.Reset(wait)
+		}
+	}
+}
+
+// awaitOwnWrite follows a failed condition, whose cause may be the success of a pending attempt. It
+// gives up after timeout, because that attempt's response may be lost.
+func awaitOwnWrite[Result any](ctx context.Context, outcomes <-chan outcome[Result], pendingCount int, timeout time.Duration) (none Result, err error) {
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, minHedgeDelay))
+	defer cancel()
+	for ; pendingCount > 0 && ctx.Err() == nil; pendingCount-- {
+		select {
+		case other := <-outcomes:
+			if other.err == nil {
+				return other.result, nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	return none, bucket.ErrPreconditionFailed
+}
+
+// hedger decides when a call needs another attempt, and when it has timed out.
+type hedger struct {
+	lane           *lane
+	needed         demand
+	oldest, newest *progress
+}
+
+func (h *hedger) addAttempt() *progress {
+	h.newest = &progress{lastTime: time.Now()}
+	if h.oldest == nil {
+		h.oldest = h.newest
+	}
+	return h.newest
+}
+
+// decide reports whether it has acquired the lane for another attempt, and when to call it again.
+func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
+	limits := getThresholds(h.lane.latency.getTail(), h.needed.priority)
+	oldestStall, _ := h.oldest.getStalls()
+	stall, _ := h.newest.getStalls()
+	// Past the timeout, only an attempt that is still transferring data keeps the call alive.
+	isOverdue := oldestStall >= limits.timeout
+	switch {
+	case isOverdue && stall >= limits.hedge:
+		return false, 0, fmt.Errorf("no response for %v", oldestStall.Round(time.Millisecond))
+	case stall < limits.hedge:
+		return false, limits.hedge - stall, nil
+	case stall >= limits.rescue || h.oldest == h.newest && h.lane.latency.spendHedge():
+		return h.lane.tryAcquire(h.needed), limits.hedge, nil
+	}
+	return false, min(limits.rescue-stall, limits.timeout-oldestStall), nil
+}
+
+// sendAttempt sends an admitted attempt and accounts for its outcome.
+func sendAttempt[Result any](ctx context.Context, s *Store, c call[Result], held demand, observed *progress) (Result, error) {
+	sendTime := time.Now()
+	c.attemptCount.Add(1)
+	result, err := c.send(ctx, observed)
+	throttledCount := 0
+	if throttled, ok := errors.AsType[*throttledError](err); ok {
+		throttledCount = throttled.requestCount
+		s.counters.throttled.Add(1)
+	} else if isDefinite(err) {
+		_, latency := observed.getStalls()
+		c.lane.latency.record(latency)
+	} else if ctx.Err() == nil {
+		s.counters.failed.Add(1)
+		s.logger.Warn("bucket request failed", "error", err)
+	}
+	c.lane.release(held, sendTime, throttledCount)
+	return result, err
+}

@@ -1,0 +1,94 @@
+package s3store
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	latencySampleCount = 128
+	// tailRank selects the third slowest sample: about the 98th percentile, and a figure that follows
+	// a slowdown after three requests.
+	tailRank = 3
+	// initialTail stands in for the samples that have not been taken yet.
+	initialTail = 750 * time.Millisecond
+	// initialTailLifetime is the number of samples after which the initial ones are gone.
+	initialTailLifetime = 16
+
+	hedgesPerRequest = 0.03
+	maxHedgeBudget   = 3
+)
+
+// latencyTracker holds a lane's recent latencies, and the budget for its hedges.
+type latencyTracker struct {
+	mutex       sync.Mutex
+	samples     [latencySampleCount]time.Duration
+	sampleCount int
+	tail        time.Duration
+	// hedgeDebt is the part of maxHedgeBudget that is used.
+	hedgeDebt float64
+}
+
+// record takes the latency of an attempt that was answered. An attempt that hangs leaves no sample,
+// so that an outage does not delay the hedges after it.
+func (t *latencyTracker) record(latency time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.samples[t.sampleCount%latencySampleCount] = latency
+	t.sampleCount++
+	t.hedgeDebt = max(0, t.hedgeDebt-hedgesPerRequest)
+	var slowest [tailRank]time.Duration // In ascending order.
+	for _, sample := range t.samples {
+		if sample > slowest[0] {
+			slowest[0] = sample
+			slices.Sort(slowest[:])
+		}
+	}
+	t.tail = slowest[0]
+}
+
+func (t *latencyTracker) getTail() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sampleCount < initialTailLifetime {
+		return max(t.tail, initialTail)
+	}
+	return t.tail
+}
+
+// spendHedge reports whether the budget allows one more hedge, and charges it.
+func (t *latencyTracker) spendHedge() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.hedgeDebt+1 > maxHedgeBudget {
+		return false
+	}
+	t.hedgeDebt++
+	return true
+}
+
+// progress observes an attempt. Latencies, hedge delays and timeouts all refer to a stall, which is
+// a period without progress, so they hold for every size of object and every speed of link.
+type progress struct {
+	mutex        sync.Mutex
+	lastTime     time.Time
+	longestStall time.Duration
+}
+
+// advance notes that a part of the request was sent or a part of the response was received.
+func (p *progress) advance() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	p.longestStall = max(p.longestStall, now.Sub(p.lastTime))
+	p.lastTime = now
+}
+
+// getStalls returns the duration of the current stall, and of the longest including that one.
+func (p *progress) getStalls() (current, longest time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current = time.Since(p.lastTime)
+	return current, max(current, p.longestStall)
+}

@@ -1,0 +1,134 @@
+// Package s3store implements bucket.Store over the AWS SDK.
+//
+// A call passes through three layers. The lane of its class (read or write) admits it by priority,
+// under a concurrency limit and an adaptive rate limit. runHedged sends one or more attempts and
+// bounds their time. The SDK sends each attempt once: its own retries are off, because they would
+// bypass the first two layers.
+package s3store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	// placeholderCredential signs the requests to a local stand-in, which checks no signatures.
+	placeholderCredential = "qshard"
+	defaultEndpointRegion = "us-east-1"
+	// userAgentKey tells the stand-in that this client follows redirects.
+	userAgentKey = "qshard"
+	// continueThresholdBytes is the size from which a PUT waits for "100 Continue", so that a
+	// throttled or redirected one sends no body.
+	continueThresholdBytes = 128 << 10
+)
+
+// Config describes a bucket and how to reach it.
+type Config struct {
+	// URL is s3://name or s3://name/prefix.
+	URL string
+	// Endpoint is the URL of an S3-compatible server, which is addressed in path style. Empty selects AWS.
+	Endpoint string
+	// ClientName is the application ID in User-Agent, and so in access logs. A node passes its ID.
+	ClientName string
+	// AccessKeyID and SecretAccessKey replace the SDK's standard credentials, if set.
+	AccessKeyID, SecretAccessKey string
+	// Logger defaults to none.
+	Logger *slog.Logger
+}
+
+// Open returns a Store without making a request.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	bucketName, prefix, err := parseBucketURL(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	sdkConfig, err := loadSDKConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	httpClient := newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport())
+	client := s3.NewFromConfig(sdkConfig, func(options *s3.Options) {
+		if config.Endpoint != "" {
+			options.BaseEndpoint, options.UsePathStyle = &config.Endpoint, true
+		}
+		options.HTTPClient = httpClient
+		options.Retryer = aws.NopRetryer{}
+		options.AppID = config.ClientName
+		options.APIOptions = append(options.APIOptions, awsmiddleware.AddUserAgentKey(userAgentKey))
+		options.ContinueHeaderThresholdBytes = continueThresholdBytes
+		// Put computes its checksum once for all attempts, and readers verify their own.
+		options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		options.Logger = logging.Nop{}
+	})
+	return &Store{
+		client: client, httpClient: httpClient, url: config.URL, bucketName: bucketName, prefix: prefix,
+		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		readLane: newLane(), writeLane: newLane(),
+	}, nil
+}
+
+// parseBucketURL returns a prefix that is empty or ends with a slash.
+func parseBucketURL(text string) (bucketName, prefix string, err error) {
+	path, hasScheme := strings.CutPrefix(text, "s3://")
+	bucketName, prefix, _ = strings.Cut(path, "/")
+	if !hasScheme || bucketName == "" || strings.ContainsAny(bucketName, ":@?# ") {
+		return "", "", errors.New("the bucket URL must have the form s3://name or s3://name/prefix")
+	}
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	return bucketName, prefix, nil
+}
+
+func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
+	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithHTTPClient(awshttp.NewBuildableClient())}
+	if config.Endpoint != "" {
+		endpoint, err := url.Parse(config.Endpoint)
+		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil {
+			return aws.Config{}, errors.New("the bucket endpoint must have the form http://host:port or https://host:port")
+		}
+		options = append(options, awsconfig.WithDefaultRegion(defaultEndpointRegion))
+		if !strings.Contains(endpoint.Hostname(), ".amazonaws.com") {
+			// An instance role is valid only at AWS.
+			options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
+		}
+		hasCredentials := config.AccessKeyID != "" || os.Getenv("AWS_ACCESS_KEY_ID") != "" || os.Getenv("AWS_PROFILE") != ""
+		if isLoopback(endpoint.Hostname()) && !hasCredentials {
+			config.AccessKeyID, config.SecretAccessKey = placeholderCredential, placeholderCredential
+		}
+	}
+	if config.AccessKeyID != "" {
+		options = append(options, awsconfig.WithCredentialsProvider(
+			credentials.NewStaticCredentialsProvider(config.AccessKeyID, config.SecretAccessKey, "")))
+	}
+	sdkConfig, err := awsconfig.LoadDefaultConfig(ctx, options...)
+	if err != nil {
+		return aws.Config{}, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	if sdkConfig.Region == "" {
+		return aws.Config{}, fmt.Errorf("the region of %s is unknown: set AWS_REGION, or --bucket-endpoint for another store than AWS", config.URL)
+	}
+	return sdkConfig, nil
+}
+
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}

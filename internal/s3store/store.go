@@ -1,0 +1,240 @@
+package s3store
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+)
+
+const (
+	// maxGetBytes bounds the memory that one response can demand.
+	maxGetBytes = 2 << 30
+	// maxDeleteBatchKeys is below S3's 1,000, because every key counts toward the request rate.
+	maxDeleteBatchKeys = 250
+)
+
+// Store is the bucket.Store of a node. It is safe for concurrent use, and makes no request of its
+// own accord.
+type Store struct {
+	client     *s3.Client
+	httpClient *httpClient
+	logger     *slog.Logger
+	// prefix is empty or ends with a slash.
+	url, bucketName, prefix string
+	// writeLane also carries LIST and DELETE.
+	readLane, writeLane *lane
+	counters            counters
+}
+
+var _ bucket.Store = (*Store)(nil)
+
+// Counts are cumulative. Put, Get, List and Delete count the requests sent, whatever their outcome.
+type Counts struct {
+	Put, Get, List, Delete uint64
+	// Throttled requests got 503. Failed ones got another transient error or timed out. Hedged ones
+	// duplicated a slow request.
+	Throttled, Failed, Hedged uint64
+	// BytesIn were read from objects, and BytesOut were written to them.
+	BytesIn, BytesOut uint64
+}
+
+type counters struct {
+	put, get, list, delete, throttled, failed, hedged, bytesIn, bytesOut atomic.Uint64
+}
+
+// GetCounts returns the Store's request counts.
+func (s *Store) GetCounts() Counts {
+	c := &s.counters
+	return Counts{
+		Put: c.put.Load(), Get: c.get.Load(), List: c.list.Load(), Delete: c.delete.Load(),
+		Throttled: c.throttled.Load(), Failed: c.failed.Load(), Hedged: c.hedged.Load(),
+		BytesIn: c.bytesIn.Load(), BytesOut: c.bytesOut.Load(),
+	}
+}
+
+// Close closes the idle connections.
+func (s *Store) Close() { s.httpClient.CloseIdleConnections() }
+
+// Get implements bucket.Store. The ETag is empty if byteRange starts at or after the object's end.
+func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	input := s3.GetObjectInput{Bucket: &s.bucketName, Key: new(s.prefix + key)}
+	if byteRange != (bucket.Range{}) {
+		// HTTP has no empty range, and none beyond maxGetBytes can be read.
+		lastOffset := byteRange.Offset + min(max(byteRange.Length, 1), maxGetBytes+1) - 1
+		input.Range = new(fmt.Sprintf("bytes=%d-%d", byteRange.Offset, lastOffset))
+	}
+	send := func(ctx context.Context, progress *progress) (bucket.Object, error) {
+		output, err := s.client.GetObject(ctx, new(input))
+		switch {
+		case getCode(err) == "NoSuchKey":
+			return bucket.Object{}, bucket.ErrNotFound
+		case getStatus(err) == http.StatusRequestedRangeNotSatisfiable:
+			return bucket.Object{}, nil
+		case err != nil:
+			return bucket.Object{}, s.classifyError(err, 1)
+		}
+		defer output.Body.Close()
+		data, err := readBody(output, byteRange, progress)
+		s.counters.bytesIn.Add(uint64(len(data)))
+		return bucket.Object{Data: data, ETag: aws.ToString(output.ETag)}, err
+	}
+	return run(ctx, s, call[bucket.Object]{s.readLane, 1, &s.counters.get, send})
+}
+
+// readBody returns all of byteRange or an error, never a part.
+func readBody(output *s3.GetObjectOutput, byteRange bucket.Range, progress *progress) ([]byte, error) {
+	if output.ContentLength == nil || *output.ContentLength < 0 || *output.ContentLength > maxGetBytes {
+		return nil, fmt.Errorf("the response has no Content-Length from 0 to %d", int64(maxGetBytes))
+	}
+	// A store may answer a range from offset 0 with the whole object and no Content-Range.
+	contentRange := aws.ToString(output.ContentRange)
+	if !strings.HasPrefix(cmp.Or(contentRange, "bytes 0-"), fmt.Sprintf("bytes %d-", byteRange.Offset)) {
+		return nil, fmt.Errorf("the response has Content-Range %q, expected offset %d", contentRange, byteRange.Offset)
+	}
+	sizeBytes := *output.ContentLength
+	if byteRange != (bucket.Range{}) {
+		sizeBytes = min(sizeBytes, max(byteRange.Length, 0))
+	}
+	data := make([]byte, sizeBytes)
+	for offset := 0; offset < len(data); offset += transferBytes {
+		progress.advance()
+		if _, err := io.ReadFull(output.Body, data[offset:min(offset+transferBytes, len(data))]); err != nil {
+			return nil, fmt.Errorf("read a body of %d bytes: %w", len(data), err)
+		}
+	}
+	return data, nil
+}
+
+// Put implements bucket.Store.
+func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	// The CRC protects the data in transit, at a tenth of the cost of signing its SHA-256.
+	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
+	send := func(ctx context.Context, progress *progress) (string, error) {
+		body := &payload{data: data, progress: progress}
+		defer body.revoke()
+		input := &s3.PutObjectInput{Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(), ChecksumCRC32: &checksum}
+		if expectedETag == "" {
+			input.IfNoneMatch = new("*")
+		} else {
+			input.IfMatch = &expectedETag
+		}
+		output, err := s.client.PutObject(context.WithValue(ctx, payloadKey{}, body), input,
+			s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+		switch {
+		case getStatus(err) == http.StatusPreconditionFailed, getCode(err) == "NoSuchKey":
+			return "", bucket.ErrPreconditionFailed
+		case err != nil:
+			return "", s.classifyError(err, 1)
+		case aws.ToString(output.ETag) == "":
+			return "", errors.New("the response has no ETag")
+		}
+		s.counters.bytesOut.Add(uint64(len(data)))
+		return *output.ETag, nil
+	}
+	return run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
+}
+
+// List implements bucket.Store.
+func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, error) {
+	var objects []bucket.ObjectInfo
+	var token *string
+	send := func(ctx context.Context, _ *progress) (*s3.ListObjectsV2Output, error) {
+		page, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+			Bucket: &s.bucketName, Prefix: new(s.prefix + prefix), ContinuationToken: token,
+		})
+		return page, s.classifyError(err, 1)
+	}
+	for {
+		page, err := run(ctx, s, call[*s3.ListObjectsV2Output]{s.writeLane, 1, &s.counters.list, send})
+		if err != nil {
+			return nil, err
+		}
+		for _, listed := range page.Contents {
+			key := strings.TrimPrefix(aws.ToString(listed.Key), s.prefix)
+			if len(objects) > 0 && key <= objects[len(objects)-1].Key {
+				return nil, fmt.Errorf("%w: %s lists key %q out of order", errMisconfigured, s.url, key)
+			}
+			objects = append(objects, bucket.ObjectInfo{Key: key, SizeBytes: aws.ToInt64(listed.Size)})
+		}
+		// Only IsTruncated marks the end: a page may be short or empty. The SDK accepts an empty
+		// response body as a page without it.
+		switch nextToken := aws.ToString(page.NextContinuationToken); {
+		case page.IsTruncated == nil:
+			return nil, errors.New("the LIST response has no IsTruncated")
+		case !*page.IsTruncated:
+			return objects, nil
+		case nextToken == "" || nextToken == aws.ToString(token):
+			return nil, errors.New("the LIST response is truncated and has no new continuation token")
+		}
+		token = page.NextContinuationToken
+	}
+}
+
+// Delete implements bucket.Store. It sends again the keys that fail within a batch, for as long as
+// each batch deletes at least one.
+func (s *Store) Delete(ctx context.Context, keys []string) error {
+	pending := make([]types.ObjectIdentifier, len(keys))
+	for index, key := range keys {
+		pending[index].Key = new(s.prefix + key)
+	}
+	for len(pending) > 0 {
+		// While the bucket throttles, a batch is at most one second of this node's share.
+		batchSize := min(len(pending), int(max(1, min(maxDeleteBatchKeys, s.writeLane.getRate(bucket.GetPriority(ctx))))))
+		failures, err := s.deleteBatch(ctx, pending[:batchSize])
+		if len(failures) == 0 && err != nil {
+			return err
+		}
+		if len(failures) >= batchSize {
+			return fmt.Errorf("delete %s: %s: %s", aws.ToString(failures[0].Key), aws.ToString(failures[0].Code), aws.ToString(failures[0].Message))
+		}
+		pending = pending[batchSize:]
+		for _, failure := range failures {
+			pending = append(pending, types.ObjectIdentifier{Key: failure.Key})
+		}
+	}
+	return nil
+}
+
+// deleteBatch returns the keys that failed within a 200 response, or else the request's error.
+func (s *Store) deleteBatch(ctx context.Context, batch []types.ObjectIdentifier) ([]types.Error, error) {
+	send := func(ctx context.Context, _ *progress) ([]types.Error, error) {
+		output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+			Bucket: &s.bucketName, Delete: &types.Delete{Objects: batch, Quiet: new(true)},
+		})
+		if err != nil {
+			return nil, s.classifyError(err, len(batch))
+		}
+		var failures []types.Error
+		throttledCount := 0
+		for _, failure := range output.Errors {
+			switch aws.ToString(failure.Code) {
+			case "NoSuchKey":
+				continue
+			case "SlowDown":
+				throttledCount++
+			}
+			failures = append(failures, failure)
+		}
+		if throttledCount > 0 {
+			return failures, &throttledError{requestCount: throttledCount, isPartial: throttledCount < len(batch)}
+		}
+		return failures, nil
+	}
+	return run(ctx, s, call[[]types.Error]{s.writeLane, len(batch), &s.counters.delete, send})
+}
