@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,7 @@ type outcome[Result any] struct {
 	err    error
 }
 
-// runHedged sends an attempt that the lane has admitted, and more while the newest one stalls. All
+// runHedged sends an attempt that the lane has admitted, and more while all of them stall. All
 // attempts have ended when it returns.
 func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed demand) (Result, error) {
 	var attempts sync.WaitGroup
@@ -158,35 +159,33 @@ func awaitOwnWrite[Result any](ctx context.Context, outcomes <-chan outcome[Resu
 
 // hedger decides when a call needs another attempt, and when it has timed out.
 type hedger struct {
-	lane           *lane
-	needed         demand
-	oldest, newest *progress
+	lane     *lane
+	needed   demand
+	attempts []*progress
 }
 
 func (h *hedger) addAttempt() *progress {
-	h.newest = &progress{lastTime: time.Now()}
-	if h.oldest == nil {
-		h.oldest = h.newest
-	}
-	return h.newest
+	h.attempts = append(h.attempts, &progress{lastTime: time.Now()})
+	return h.attempts[len(h.attempts)-1]
 }
 
 // decide reports whether it has acquired the lane for another attempt, and when to call it again.
 func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 	limits := getThresholds(h.lane.latency.getTail(), h.needed.priority)
-	oldestStall, _ := h.oldest.getStalls()
-	stall, _ := h.newest.getStalls()
-	// Past the timeout, only an attempt that is still transferring data keeps the call alive.
-	isOverdue := oldestStall >= limits.timeout
+	stalls := make([]time.Duration, len(h.attempts))
+	for index, attempt := range h.attempts {
+		stalls[index], _ = attempt.getStalls()
+	}
+	shortest, longest := slices.Min(stalls), slices.Max(stalls)
 	switch {
-	case isOverdue && stall >= limits.hedge:
-		return false, 0, fmt.Errorf("no response for %v", oldestStall.Round(time.Millisecond))
-	case stall < limits.hedge:
-		return false, limits.hedge - stall, nil
-	case stall >= limits.rescue || h.oldest == h.newest && h.lane.latency.spendHedge():
+	case shortest < limits.hedge: // One attempt is new, or is transferring data.
+		return false, limits.hedge - shortest, nil
+	case longest >= limits.timeout:
+		return false, 0, fmt.Errorf("no response for %v", longest.Round(time.Millisecond))
+	case shortest >= limits.rescue || len(h.attempts) == 1 && h.lane.latency.spendHedge():
 		return h.lane.tryAcquire(h.needed), limits.hedge, nil
 	}
-	return false, min(limits.rescue-stall, limits.timeout-oldestStall), nil
+	return false, min(limits.rescue-shortest, limits.timeout-longest), nil
 }
 
 // sendAttempt sends an admitted attempt and accounts for its outcome.

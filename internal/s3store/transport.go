@@ -31,9 +31,12 @@ func newHTTPClient(transport *http.Transport) *httpClient {
 	return &httpClient{http.Client{Transport: transport, CheckRedirect: checkRedirect}}
 }
 
-// Do gives a PUT the means to resend its body. Without it net/http neither follows a redirect nor
-// replaces an idle connection that the server has closed.
+// Do sets two fields that the SDK leaves empty.
 func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
+	// Without a version, net/http sends the body without waiting for "100 Continue". An early 503 or
+	// 307 then reaches the caller as a connection reset.
+	request.ProtoMajor, request.ProtoMinor = 1, 1
+	// Without GetBody, net/http neither follows a redirect nor replaces a stale idle connection.
 	if body, ok := request.Context().Value(payloadKey{}).(*payload); ok && request.Body != nil {
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(body.newReader()), nil }
 	}
