@@ -91,6 +91,8 @@ export class History {
    */
   addSample(status, timeMs) {
     const nodes = status.nodes.filter(hasFigures);
+    // Between controllers no figures are known, which must not be plotted as an idle cluster.
+    if (nodes.length === 0) return;
     const totals = buildCounters((name) => this.samples.at(-1)?.totals[name] ?? 0);
     for (const node of nodes) {
       // Counts restart with each incarnation, whose first report is only a baseline.

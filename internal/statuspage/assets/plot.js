@@ -21,6 +21,8 @@ import { createElement, createHeading, createSvgElement, formatNumber, getElemen
 const WINDOW_MS = 120_000;
 // Samples further apart than this are not joined: nothing is known about the time between them.
 const MAX_GAP_MS = 5000;
+// The axis exceeds the highest value by at least this factor.
+const HEADROOM = 1.05;
 const HEIGHT = 140;
 const MARGIN = { top: 8, right: 2, bottom: 20, left: 44 };
 
@@ -95,7 +97,7 @@ function createChart(plot, samples, nowMs) {
   const width = getElement(plot.id).firstElementChild?.clientWidth ?? 400;
   const right = width - MARGIN.right;
   const values = plot.series.flatMap((series) => samples.map((sample) => series.getValue(sample) ?? 0));
-  const scale = roundScaleUp(Math.max(plot.minScale, ...values));
+  const scale = roundScaleUp(Math.max(plot.minScale, HEADROOM * Math.max(...values)));
   /** @type {Projection} */
   const projection = {
     getX: (timeMs) => right - ((nowMs - timeMs) / WINDOW_MS) * (right - MARGIN.left),

@@ -1,0 +1,67 @@
+import assert from "node:assert/strict";
+import test from "node:test";
+
+import { groupNodes, History, summarizeHealth } from "../assets/model.js";
+import { createNode, createStatus } from "./fixtures.js";
+
+/**
+ * Records one report of a single node each second.
+ * @param {Partial<import("./fixtures.js").NodeStatus>[]} reports
+ * @returns {History}
+ */
+function recordReports(reports) {
+  const history = new History();
+  reports.forEach((fields, index) => history.addSample(createStatus({ nodes: [createNode(fields)] }), index * 1000));
+  return history;
+}
+
+/** @type {(history: History) => number[]} */
+const getWriteTotals = (history) => history.samples.map((sample) => sample.totals.write_count);
+
+test("the rate excludes what a node counted before the page opened", () => {
+  const history = recordReports([{ write_count: 9000 }, { write_count: 9100 }, { write_count: 9300 }]);
+  assert.deepEqual(history.samples.map((sample) => sample.rates?.write_count), [undefined, 100, 150]);
+});
+
+test("a restart resets a node's counts without a negative rate or a spike", () => {
+  const history = recordReports([
+    { write_count: 9000 }, { write_count: 9100 }, { state: "down" }, { incarnation: "2", write_count: 5 }, { incarnation: "2", write_count: 25 },
+  ]);
+  assert.deepEqual(getWriteTotals(history), [0, 100, 100, 120]);
+});
+
+test("a new controller's missing figures add no sample and cause no spike", () => {
+  const history = recordReports([{ process_cpu_seconds: 0 }, { write_count: 9000 }, { process_cpu_seconds: 0 }, { write_count: 9200 }]);
+  assert.deepEqual(getWriteTotals(history), [0, 200]);
+});
+
+test("a silent node's last figures are not plotted", () => {
+  const history = new History();
+  const nodes = [createNode({ unflushed_age_ms: 200 }), createNode({ id: "n1", state: "down", unflushed_age_ms: 900 })];
+  history.addSample(createStatus({ nodes }), 0);
+  assert.equal(history.samples[0].unflushedAgeMs, 200);
+});
+
+test("the bill prices requests and storage for 730 hours", () => {
+  const history = recordReports([{}, { bucket_write_count: 60, bucket_read_count: 100 }]);
+  const bill = history.projectBill(createStatus({ nodes: [createNode({ stored_bytes: 2 ** 40 })] }));
+  assert.deepEqual(bill?.items.map((item) => item.dollars.toFixed(2)), ["788.40", "105.12", "23.55"]);
+});
+
+test("the history is bounded", () => {
+  assert.equal(recordReports(Array(1000).fill({})).samples.length, 600);
+});
+
+test("nodes are grouped in natural order", () => {
+  const nodes = [["n10", "r2"], ["n1", "r10"], ["n2", "r2"]].map(([id, rack]) => createNode({ id, rack }));
+  const groups = groupNodes(nodes, "rack").map(([rack, members]) => `${rack}: ${members.map((node) => node.id)}`);
+  assert.deepEqual(groups, ["r2: n2,n10", "r10: n1"]);
+});
+
+test("only a ready cluster without problems or losses is healthy", () => {
+  const waitingCounts = { ...createStatus({}).shard_counts, serving: 7, waiting: 1 };
+  const loss = { shard: 1, epoch: 2, last_revision: "r", time: "2027-01-01T00:00:00Z" };
+  const severities = [{}, { ready: false }, { loss_reports: [loss] }, { shard_counts: waitingCounts }]
+    .map((fields) => summarizeHealth(createStatus(fields)).severity);
+  assert.deepEqual(severities, ["good", "warning", "warning", "bad"]);
+});
