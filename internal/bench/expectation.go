@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/record"
@@ -17,8 +18,9 @@ type Receipt struct {
 // Mismatch is a wrong answer.
 type Mismatch struct {
 	Account, Key string
-	// Position is the revision of the write that the read was aimed at.
-	Position record.Position
+	// Position and Scheduled belong to the write that the read was aimed at.
+	Position  record.Position
+	Scheduled time.Time
 	// IsMissing distinguishes a lost write or a stale read from wrong content.
 	IsMissing bool
 	Cause     string
@@ -50,7 +52,7 @@ func newExpectation(shape Shape, receipt Receipt) expectation {
 func isAnswer(err error) bool { return err == nil || errors.Is(err, client.ErrNotFound) }
 
 func (e *expectation) newMismatch(isMissing bool, format string, arguments ...any) *Mismatch {
-	return &Mismatch{e.account, e.key, e.Position, isMissing, fmt.Sprintf(format, arguments...)}
+	return &Mismatch{e.account, e.key, e.Position, time.Unix(0, int64(e.Version)), isMissing, fmt.Sprintf(format, arguments...)}
 }
 
 // checkGet checks the answer to a point read.

@@ -1,0 +1,52 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Scenario is a named sequence of faults with the bounds that must hold through them.
+type Scenario struct {
+	Name, Summary string
+	// cutsLinks routes all traffic to nodes through proxies.
+	cutsLinks bool
+	configure func(*Config)
+	play      func(*harness)
+}
+
+// Scenarios lists every scenario.
+var Scenarios = []Scenario{
+	{Name: "backlog", Summary: "2 s PUTs, a bucket outage, and one flooding account", configure: limitBuffers, play: playBacklog},
+	{Name: "correlated-loss", Summary: "two racks on one feed die silently", play: playCorrelatedLoss},
+	{
+		Name: "correlated-loss-two-feeds", Summary: "the same with two feeds",
+		configure: func(c *Config) { c.FeedCount = 2 }, play: playCorrelatedLoss,
+	},
+	{Name: "recovery-storm", Summary: "five nodes and the controller die, the bucket is limited, and an old owner wakes", play: playRecoveryStorm},
+	{Name: "last-holder", Summary: "an owner and a follower die, and the third replica 5 s later", play: playLastHolder},
+	{Name: "isolated-owner", Summary: "an owner loses only the bucket, its followers, or the controller", cutsLinks: true, play: playIsolatedOwner},
+	{Name: "cache-faults", Summary: "a corrupt, full or unwritable cache disk", configure: checkpointOften, play: playCacheFaults},
+	{Name: "false-death", Summary: "paused nodes are declared dead and resume", play: playFalseDeath},
+	{Name: "pair-death", Summary: "trials: an owner and a follower die silently", play: playPairDeath},
+	{Name: "pair-return", Summary: "trials: an owner and a follower are paused or cut off, and return", cutsLinks: true, play: playPairReturn},
+	{Name: "five-deaths", Summary: "trials: five random nodes die silently", play: playFiveDeaths},
+	{Name: "follower-fault", Summary: "trials: one follower is paused or killed", play: playFollowerFault},
+	{Name: "dead-witnesses", Summary: "trials: a shard's witnesses die, and then a follower is paused", play: playDeadWitnesses},
+	{Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back", play: playPolicyChange},
+	{Name: "random", Summary: "seeded random faults for a given duration", cutsLinks: true, configure: checkpointOften, play: playRandom},
+}
+
+// prependArguments lets the user's arguments override the scenario's.
+func (c *Config) prependArguments(arguments ...string) {
+	c.NodeArguments = slices.Concat(arguments, c.NodeArguments)
+}
+
+// checkpointOften makes checkpoints, cached tables and garbage collection part of a short run.
+func checkpointOften(c *Config) { c.prependArguments("--checkpoint-age=10s") }
+
+// limitBuffers leaves room for four times the data of one flush deadline, which one account can fill.
+func limitBuffers(c *Config) {
+	const replicaCount, minBufferBytes = 3, 32 << 20
+	nodeBytesPerSecond := c.Load.Rate * float64(c.Load.ValueBytes*replicaCount) / float64(max(c.NodeCount, 1))
+	c.prependArguments(fmt.Sprintf("--buffer-limit=%.0f", max(4*nodeBytesPerSecond*flushDeadline.Seconds(), minBufferBytes)))
+}
