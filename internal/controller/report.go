@@ -1,0 +1,95 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/replica"
+	"github.com/wuhollow/qshard/internal/status"
+)
+
+const (
+	// ReportInterval is how often a node reports when it has no news.
+	ReportInterval = 500 * time.Millisecond
+	reportLifetime = 4 * ReportInterval
+)
+
+// Report is everything that a node asks of the controller. Each one is complete, so a lost report
+// needs no retry and a new controller needs no state from the old one.
+type Report struct {
+	// Join is set until the node finds itself in the map.
+	Join *clustermap.Identity `json:",omitzero"`
+	// Replaces names the members with the sender's node ID and endpoint, in a map that the sender
+	// held while it held that endpoint. They are provably dead.
+	Replaces []clustermap.Incarnation `json:",omitzero"`
+	// MapController is the controller in the sender's map.
+	MapController clustermap.Incarnation
+
+	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
+	IsBucketStalled      bool                     `json:",omitzero"`
+	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
+	IsStopping, IsStopped bool `json:",omitzero"`
+	// Drain and DeclareDead relay an operator's requests.
+	Drain, DeclareDead []clustermap.Incarnation `json:",omitzero"`
+
+	Shards []replica.ShardReport `json:",omitzero"`
+	// RequestCounts has pairs of a shard ID and its requests since the previous report.
+	RequestCounts [][2]uint32 `json:",omitzero"`
+	Figures       status.Figures
+}
+
+// receivedReport is immutable, so a task may read it.
+type receivedReport struct {
+	*Report
+	sender     clustermap.Incarnation
+	receivedAt time.Duration
+}
+
+// HandleReport replaces the sender's previous report.
+func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report) {
+	received := receivedReport{report, sender, c.executor.Now()}
+	index, found := slices.BinarySearchFunc(c.reports, sender, compareSender)
+	if found {
+		c.isDue = c.isDue || !slices.Equal(c.reports[index].Suspected, report.Suspected)
+		c.reports[index] = received
+	} else {
+		c.reports = slices.Insert(c.reports, index, received)
+	}
+	c.isDue = c.isDue || !found || len(report.Shards) > 0
+	for _, count := range report.RequestCounts {
+		if int(count[0]) < len(c.loads) {
+			c.loads[count[0]] += float64(count[1]) / loadWindow.Seconds()
+		}
+	}
+}
+
+func compareSender(report receivedReport, sender clustermap.Incarnation) int {
+	return cmp.Compare(report.sender, sender)
+}
+
+// findReport returns the report of sender in reports, which is sorted by sender, or nil.
+func findReport(reports []receivedReport, sender clustermap.Incarnation) *Report {
+	if index, found := slices.BinarySearchFunc(reports, sender, compareSender); found {
+		return reports[index].Report
+	}
+	return nil
+}
+
+// indexShardReports returns, for each shard, its current owner's report about its current epoch, or nil.
+func indexShardReports(m *clustermap.Map, reports []receivedReport) []*replica.ShardReport {
+	indexed := make([]*replica.ShardReport, len(m.Shards))
+	for _, received := range reports {
+		for index := range received.Shards {
+			report := &received.Shards[index]
+			if int(report.Shard) >= len(m.Shards) {
+				continue
+			}
+			if config := m.Shards[report.Shard].Current(); config.Epoch == report.Epoch && config.Owner() == received.sender {
+				indexed[report.Shard] = report
+			}
+		}
+	}
+	return indexed
+}

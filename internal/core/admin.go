@@ -1,0 +1,162 @@
+package core
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/controller"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/replica"
+	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+const (
+	// operatorRequestLifetime keeps a declaration that could not be applied from surprising anyone later.
+	operatorRequestLifetime = 30 * time.Second
+	maxPendingAdminCount    = 256
+	// minRemainingNodeCount is the fewest nodes that a drain must leave, for three replicas.
+	minRemainingNodeCount = 3
+)
+
+// operatorRequest travels to the controller in this node's reports until the map shows its effect.
+type operatorRequest struct {
+	action    status.Action
+	member    clustermap.Incarnation
+	expiresAt time.Duration
+}
+
+// handleAdmin builds the reply in a task, because a description of every shard takes milliseconds.
+func (c *Core) handleAdmin(call replica.Call, body []byte) {
+	describe, failure := c.acceptAdmin(body)
+	if failure != nil {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
+		return
+	}
+	c.pendingAdminCount++
+	c.config.Executor.Spawn(func(context.Context) func() {
+		encoded, err := json.Marshal(describe())
+		return func() {
+			c.pendingAdminCount--
+			if err != nil {
+				call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "%v", err)))
+				return
+			}
+			call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, encoded))
+		}
+	})
+}
+
+func (c *Core) acceptAdmin(body []byte) (describe func() any, failure *record.Error) {
+	var request status.Request
+	if err := json.Unmarshal(body, &request); err != nil {
+		return nil, record.Errorf(record.CodeInvalidArgument, "the request is malformed: %v", err)
+	}
+	if c.pendingAdminCount >= maxPendingAdminCount {
+		return nil, record.Errorf(record.CodeUnavailable, "%d administrative requests are in progress", c.pendingAdminCount)
+	}
+	view := c.controller.GetView()
+	switch request.Action {
+	case status.ActionStatus:
+		return func() any { return view.GetCluster() }, nil
+	case status.ActionShards:
+		return func() any { return status.Shards{Shards: view.ListShards()} }, nil
+	case status.ActionPlacement:
+		if request.Shard < 0 || request.Shard >= len(c.current.Shards) {
+			return nil, record.Errorf(record.CodeInvalidArgument, "shard is %d, expected 0 to %d", request.Shard, len(c.current.Shards)-1)
+		}
+		return func() any { return view.GetShard(record.ShardID(request.Shard)) }, nil
+	case status.ActionDrain, status.ActionDeclareDead:
+		member, failure := c.acceptOperatorRequest(request, view)
+		return func() any { return view.GetImpact(member) }, failure
+	}
+	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)
+}
+
+func (c *Core) acceptOperatorRequest(request status.Request, view controller.View) (*clustermap.Member, *record.Error) {
+	member := c.current.FindNode(request.Node)
+	if member == nil {
+		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", request.Node)
+	}
+	var failure *record.Error
+	if request.Action == status.ActionDrain {
+		failure = c.checkDrain(member)
+	} else {
+		member, failure = c.findDeclarable(member, view)
+	}
+	if failure == nil && !request.DryRun {
+		c.reporter.requests = slices.DeleteFunc(c.reporter.requests, func(earlier operatorRequest) bool {
+			return earlier.action == request.Action && earlier.member == member.Incarnation
+		})
+		c.reporter.requests = append(c.reporter.requests, operatorRequest{request.Action, member.Incarnation, c.config.Executor.Now() + operatorRequestLifetime})
+		c.reporter.hasNews = true
+	}
+	return member, failure
+}
+
+func (c *Core) countOtherAvailable(excluded clustermap.Incarnation) (count int) {
+	for index := range c.current.Members {
+		if member := &c.current.Members[index]; member.IsAvailable() && member.Incarnation != excluded {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Core) checkDrain(member *clustermap.Member) *record.Error {
+	if count := c.countOtherAvailable(member.Incarnation); member.IsAvailable() && count < minRemainingNodeCount {
+		return record.Errorf(record.CodeInvalidArgument, "draining %s would leave %d nodes, and three replicas need %d", member.ID, count, minRemainingNodeCount)
+	}
+	return nil
+}
+
+// findDeclarable returns the incarnation that a declaration of newest's node applies to. That is
+// an earlier one if the node has restarted elsewhere without proof of its death.
+func (c *Core) findDeclarable(newest *clustermap.Member, view controller.View) (*clustermap.Member, *record.Error) {
+	member := newest
+	for index := range c.current.Members {
+		if earlier := &c.current.Members[index]; earlier.ID == newest.ID && earlier.State == clustermap.Down {
+			member = earlier
+			break
+		}
+	}
+	id := member.Incarnation
+	isAlive := id == c.self || view.IsReporting(id) || c.peers.IsRecentlyHeard(id) || member.State == clustermap.Up && !c.peers.Get(id).IsSuspected()
+	if isAlive && member.State != clustermap.Dead {
+		return nil, record.Errorf(record.CodeInvalidArgument, "node %s is visibly alive; stop its process first, or use drain", member.ID)
+	}
+	return member, nil
+}
+
+func (c *Core) listOperatorRequests() (drain, declareDead []clustermap.Incarnation) {
+	c.reporter.requests = slices.DeleteFunc(c.reporter.requests, func(request operatorRequest) bool {
+		member := c.current.FindMember(request.member)
+		switch {
+		case member == nil || c.config.Executor.Now() > request.expiresAt:
+			return true
+		case request.action == status.ActionDrain && !member.IsDecommissioned:
+			drain = append(drain, request.member)
+		case request.action == status.ActionDeclareDead && member.State != clustermap.Dead && !c.peers.IsRecentlyHeard(request.member):
+			declareDead = append(declareDead, request.member)
+		default:
+			return true
+		}
+		return false
+	})
+	return drain, declareDead
+}
+
+// CheckReady returns an error unless this process is a working member of the cluster.
+func (c *Core) CheckReady() error {
+	switch {
+	case c.shutdown.phase != phaseRunning:
+		return errors.New("this node is stopping")
+	case c.current.GetState(c.self) != clustermap.Up:
+		return errors.New("this node has not joined the cluster, or is marked down")
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+// Package core is a whole node as a deterministic state machine: it joins the peer table, the
+// replication protocol, the storage engine and the controller. It performs no I/O. Package node
+// drives it with sockets and goroutines, and package sim with a seeded scheduler.
+//
+// The driver calls the Handle methods and the completions of tasks from one goroutine, and calls
+// Advance after each batch of them and at the time that Advance last returned.
+package core
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/controller"
+	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/peer"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/replica"
+	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+const tickInterval = 50 * time.Millisecond
+
+// ErrDeclaredDead ends a process that the cluster no longer counts as alive.
+var ErrDeclaredDead = errors.New("the cluster has declared this process dead; restart the node")
+
+// Config configures a Core.
+type Config struct {
+	Identity clustermap.Identity
+	Limits   replica.Limits
+	Storage  storage.Config
+	// TrimInterval is the least time between two deletions of this node's log segments.
+	TrimInterval time.Duration
+	// See controller.Config.
+	IsInSync         bool
+	InitialNodeCount int
+	DeclareDeadAfter time.Duration
+
+	Executor      task.Executor
+	Store         bucket.Store
+	Network       peer.Network
+	GetWallTimeMs func() int64
+	// AddFigures, unless nil, adds the driver's measurements to a report.
+	AddFigures func(*status.Figures)
+	// OnRoutesChanged receives the version of each map that clients should hear of.
+	OnRoutesChanged func(mapVersion uint64)
+	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.
+	// The driver must then deliver no more events.
+	OnExit func(error)
+	Logger *slog.Logger
+}
+
+// Core is the state of one process.
+type Core struct {
+	config  Config
+	self    clustermap.Incarnation
+	bucket  bucket.Client
+	current clustermap.Stored
+	routes  []byte
+
+	peers      *peer.Table
+	stream     *logstream.Writer
+	engine     *storage.Engine
+	host       *replica.Host
+	controller *controller.Controller
+
+	succession succession
+	reporter   reporter
+	shutdown   shutdown
+
+	nextTickAt        time.Duration
+	pendingAdminCount int
+	isAdmitted        bool
+	hasExited         bool
+}
+
+// New returns the Core of a new process. initial is the result of clustermap.LoadOrCreate.
+func New(config Config, initial clustermap.Stored) *Core {
+	c := &Core{config: config, self: config.Identity.Incarnation, bucket: bucket.Client{Store: config.Store, Runtime: config.Executor}}
+	executor, logger, shardCount := config.Executor, config.Logger, len(initial.Shards)
+	c.peers = peer.NewTable(peer.Config{Network: config.Network, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
+	c.stream = logstream.NewWriter(logstream.WriterConfig{
+		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval,
+		OnFatal: c.exit, Logger: logger,
+	}, executor)
+	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
+	c.host = replica.NewHost(replica.Config{
+		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
+	}, shardCount)
+	c.controller = controller.New(controller.Config{
+		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
+		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
+	}, executor, initial)
+	c.adoptMap(initial)
+	c.tick()
+	return c
+}
+
+// GetMap returns the newest map that this process has adopted.
+func (c *Core) GetMap() *clustermap.Map { return c.current.Map }
+
+func (c *Core) exit(err error) {
+	if !c.hasExited {
+		c.hasExited = true
+		c.host.Stop()
+		c.config.OnExit(err)
+	}
+}
+
+func (c *Core) adoptMap(next clustermap.Stored) {
+	previous := c.current.Map
+	if previous != nil && next.ClusterID != previous.ClusterID {
+		c.exit(fmt.Errorf("the bucket now holds cluster %s, but this node belongs to cluster %s", next.ClusterID, previous.ClusterID))
+		return
+	}
+	if previous != nil && next.Version <= previous.Version {
+		return
+	}
+	c.current, c.routes = next, nil
+	c.isAdmitted = c.isAdmitted || next.FindMember(c.self) != nil
+	c.peers.SetMap(next)
+	if c.isAdmitted && next.GetState(c.self) == clustermap.Dead {
+		c.exitAsDead()
+		return
+	}
+	if previous == nil || haveRoutesChanged(previous, next.Map) {
+		c.config.OnRoutesChanged(next.Version)
+	}
+	c.controller.SetMap(next)
+	c.findNeighbors()
+	c.host.AdoptMap(next.Map)
+}
+
+// HandleConnected installs the connection on which frames to a peer are sent from now on.
+func (c *Core) HandleConnected(from clustermap.Incarnation, sender wire.Sender) {
+	c.host.HandleConnected(c.peers.HandleConnected(from, sender))
+}
+
+// HandleDisconnected reports that no connection to a peer is left.
+func (c *Core) HandleDisconnected(from clustermap.Incarnation) { c.peers.HandleDisconnected(from) }
+
+// HandleDialResult ends a peer.Network.Dial. See peer.Table.HandleDialResult.
+func (c *Core) HandleDialResult(to clustermap.Incarnation, isRefused bool, successor clustermap.Incarnation) {
+	c.peers.HandleDialResult(to, isRefused, successor)
+}
+
+// HandlePeerFrame processes a frame from a peer. After an error the driver closes the connection.
+// payload is valid only during the call.
+func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.FrameType, payload []byte) error {
+	link := c.peers.Get(from)
+	c.peers.RecordFrame(link)
+	switch frameType {
+	case wire.FrameHeartbeat:
+		return c.peers.HandleHeartbeat(link, payload)
+	case wire.FrameMap:
+		newer, err := c.peers.HandleMap(link, payload)
+		if newer.Map != nil {
+			c.adoptMap(newer)
+		}
+		return err
+	case wire.FrameReport:
+		report := new(controller.Report)
+		if err := json.Unmarshal(payload, report); err != nil {
+			return err
+		}
+		c.controller.HandleReport(from, report)
+		return nil
+	default:
+		return c.host.HandleFrame(link, frameType, payload)
+	}
+}
+
+// HandleClientFrame processes a request that the driver has authorized. After an error the driver
+// closes the connection. payload is valid only during the call.
+func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, payload []byte) error {
+	d := codec.NewDecoder(payload)
+	call, body := replica.Call{Client: client, ID: d.ReadUint64(), IsWrite: frameType == wire.FrameWrite}, d.ReadRest()
+	if err := d.Finish(); err != nil {
+		return err
+	}
+	switch frameType {
+	case wire.FrameWrite, wire.FrameQuery:
+		c.host.HandleRequest(call, body)
+	case wire.FrameRoutes:
+		client.Commit(wire.AppendReply(client.Buffer(), call.ID, c.getRoutes()))
+	case wire.FrameAdmin:
+		c.handleAdmin(call, body)
+	default:
+		return fmt.Errorf("frame type %d is not a request", frameType)
+	}
+	return nil
+}
+
+// Advance runs timers and sends what the preceding events produced. It returns the time by which
+// it must be called again.
+func (c *Core) Advance() time.Duration {
+	if c.config.Executor.Now() >= c.nextTickAt {
+		c.tick()
+	}
+	if c.peers.TakeChange() {
+		c.chooseTarget()
+		c.reporter.hasNews = true
+	}
+	deadline := c.host.Advance(c.nextTickAt)
+	c.maybeReport()
+	c.controller.Advance(c.succession.target == c.self)
+	return deadline
+}
+
+func (c *Core) tick() {
+	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
+	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
+	_, putAge := c.stream.GetPendingAges()
+	if isStalled := putAge > controller.StallTimeout || c.controller.IsStalled(); isStalled != c.peers.IsBucketStalled {
+		c.peers.IsBucketStalled = isStalled
+		c.chooseTarget()
+	}
+	c.peers.Tick()
+	clusterTimeMs := c.peers.GetClusterTimeMs()
+	c.host.Tick(clusterTimeMs)
+	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
+	c.stream.Tick()
+	c.controller.Tick()
+	c.maybePollMap()
+	c.tickShutdown()
+}

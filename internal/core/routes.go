@@ -1,0 +1,36 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+// getRoutes returns the encoded routes of the current map.
+func (c *Core) getRoutes() []byte {
+	if c.routes != nil {
+		return c.routes
+	}
+	m := c.current.Map
+	routes := wire.Routes{MapVersion: m.Version, Owners: make([]int, len(m.Shards))}
+	// An absent key gives 0, which is wire.NoNode plus 1.
+	references := map[clustermap.Incarnation]int{}
+	for _, member := range m.Members {
+		if member.State == clustermap.Up {
+			routes.Nodes = append(routes.Nodes, wire.RouteNode{ID: member.ID, Address: member.Address})
+			references[member.Incarnation] = len(routes.Nodes)
+		}
+	}
+	routes.Controller = references[m.Controller] - 1
+	for index := range m.Shards {
+		routes.Owners[index] = references[m.Shards[index].Current().Owner()] - 1
+	}
+	c.routes = wire.AppendRoutes(nil, &routes)
+	return c.routes
+}
+
+func haveRoutesChanged(previous, next *clustermap.Map) bool {
+	return previous.Controller != next.Controller || !slices.Equal(previous.Members, next.Members) ||
+		!slices.EqualFunc(previous.Shards, next.Shards, func(a, b clustermap.Shard) bool { return a.Current().Owner() == b.Current().Owner() })
+}

@@ -1,0 +1,97 @@
+package core
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/controller"
+)
+
+const (
+	// drainTimeout bounds the handoff. The flush that follows has no bound, because giving up on
+	// it would lose acknowledged writes.
+	drainTimeout = 20 * time.Second
+	// farewellTimeout bounds the wait for the map to record the clean stop.
+	farewellTimeout = 1500 * time.Millisecond
+	// minHandoffNodeCount is the fewest other nodes that can keep a shard writable.
+	minHandoffNodeCount = 2
+)
+
+type shutdownPhase uint8
+
+const (
+	phaseRunning shutdownPhase = iota
+	// phaseDraining serves as usual while the controller moves this node's roles to others.
+	phaseDraining
+	// phaseFlushing takes no part in any epoch, and writes all that it holds to the bucket.
+	phaseFlushing
+	phaseSealing
+	// phaseSealed tells the controller that this process has ended without loss.
+	phaseSealed
+)
+
+type shutdown struct {
+	phase          shutdownPhase
+	phaseStartedAt time.Duration
+}
+
+func (c *Core) enterPhase(phase shutdownPhase) {
+	c.shutdown = shutdown{phase, c.config.Executor.Now()}
+	c.reporter.hasNews = true
+}
+
+// BeginStop starts a clean stop, which ends with Config.OnExit.
+func (c *Core) BeginStop() {
+	if c.shutdown.phase == phaseRunning {
+		c.config.Logger.Info("stopping: handing shards over")
+		c.enterPhase(phaseDraining)
+	}
+}
+
+func (c *Core) tickShutdown() {
+	elapsed := c.config.Executor.Now() - c.shutdown.phaseStartedAt
+	switch c.shutdown.phase {
+	case phaseDraining:
+		if c.isDrained() || elapsed > drainTimeout {
+			c.config.Logger.Info("stopping: flushing", "is_drained", !controller.IsNeeded(c.current.Map, c.self))
+			c.host.Stop()
+			c.enterPhase(phaseFlushing)
+		}
+	case phaseFlushing:
+		if c.host.IsFlushed() {
+			c.enterPhase(phaseSealing)
+			c.stream.SealCleanly(c.completeSeal)
+		}
+	case phaseSealed:
+		if elapsed > farewellTimeout || !c.isAdmitted {
+			c.exit(nil)
+		}
+	case phaseRunning, phaseSealing:
+	}
+}
+
+// isDrained reports whether the handoff is complete, or has nowhere to go.
+func (c *Core) isDrained() bool {
+	member := c.current.FindMember(c.self)
+	if member == nil || c.countOtherAvailable(c.self) < minHandoffNodeCount {
+		return true
+	}
+	return (member.IsDraining || member.State == clustermap.Down) && !c.controller.IsActing() && !controller.IsNeeded(c.current.Map, c.self)
+}
+
+func (c *Core) completeSeal(err error) {
+	if err != nil {
+		c.exit(err)
+		return
+	}
+	c.enterPhase(phaseSealed)
+}
+
+// exitAsDead ends a process that the map shows as dead.
+func (c *Core) exitAsDead() {
+	if c.shutdown.phase >= phaseSealing {
+		c.exit(nil)
+		return
+	}
+	c.exit(ErrDeclaredDead)
+}

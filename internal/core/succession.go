@@ -1,0 +1,175 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/peer"
+)
+
+const (
+	// standbyCount members after the controller are watched in advance, so that reports can go to
+	// the next one without a dial. Each one found unreachable adds standbyGrowth more, so even a
+	// cluster that has lost half its nodes finds a live one within a few timeouts.
+	standbyCount  = 2
+	standbyGrowth = 4
+
+	pollInterval           = time.Second
+	controllerPollInterval = 4 * time.Second
+)
+
+// succession decides whom this node watches, and to whom it reports.
+type succession struct {
+	// neighbors share an unsuperseded configuration with this process.
+	neighbors map[clustermap.Incarnation]bool
+	// order lists the members in the order in which they would become the controller.
+	order []*clustermap.Member
+	// target is the first process in order that is reachable, which may be this one.
+	target clustermap.Incarnation
+
+	isPolling  bool
+	nextPollAt time.Duration
+}
+
+// findNeighbors recomputes the succession for a new map.
+func (c *Core) findNeighbors() {
+	m, s := c.current.Map, &c.succession
+	s.neighbors = map[clustermap.Incarnation]bool{}
+	for index := range m.Shards {
+		shard := &m.Shards[index]
+		owner := shard.Current().Owner()
+		for _, config := range shard.Unsuperseded() {
+			participants := config.Participants()
+			if owner == c.self {
+				for _, participant := range participants {
+					s.neighbors[participant] = true
+				}
+			} else if slices.Contains(participants[:], c.self) {
+				s.neighbors[owner] = true
+			}
+		}
+	}
+	getRank := func(member *clustermap.Member) int {
+		switch {
+		case member.Incarnation == m.Controller && member.State != clustermap.Dead:
+			return 0
+		case member.IsAvailable():
+			return 1
+		}
+		return 2 + int(member.State)
+	}
+	s.order = s.order[:0]
+	for index := range m.Members {
+		s.order = append(s.order, &m.Members[index])
+	}
+	slices.SortStableFunc(s.order, func(a, b *clustermap.Member) int { return getRank(a) - getRank(b) })
+	c.chooseTarget()
+}
+
+// chooseTarget finds the process to report to, and watches exactly the peers that this node needs.
+func (c *Core) chooseTarget() {
+	s := &c.succession
+	watched := map[clustermap.Incarnation]bool{}
+	watch := func(process clustermap.Incarnation, address string) *peer.Link {
+		watched[process] = true
+		return c.peers.Watch(process, address)
+	}
+	s.target = c.findLiveMember(watch)
+	if s.target == 0 {
+		s.target = c.findRestartedMember(watch)
+	}
+	for _, member := range s.order {
+		isRival := !c.isAdmitted && member.ID == c.config.Identity.ID && member.State == clustermap.Up
+		isNeeded := s.neighbors[member.Incarnation] || s.target == c.self || isRival
+		if isNeeded && member.Incarnation != c.self && member.State != clustermap.Dead && !c.isPredecessor(member) {
+			if link := watch(member.Incarnation, member.Address); isRival && link.IsConnected() {
+				c.exit(fmt.Errorf("node ID %q is in use by the live process at %s", member.ID, member.Address))
+			}
+		}
+	}
+	// A suspected member stays watched, so that it is taken back only when this link works again.
+	c.peers.Unwatch(func(link *peer.Link) bool {
+		return !watched[link.Incarnation] && (!link.IsSuspected() || c.current.GetState(link.Incarnation) == clustermap.Dead)
+	})
+}
+
+type watchFunc func(process clustermap.Incarnation, address string) *peer.Link
+
+// findLiveMember returns the first member in the order that can act as the controller, or 0.
+func (c *Core) findLiveMember(watch watchFunc) (found clustermap.Incarnation) {
+	remainingCount := 1 + standbyCount
+	for _, member := range c.succession.order {
+		if remainingCount == 0 && found != 0 || member.State == clustermap.Dead {
+			break
+		}
+		remainingCount = max(remainingCount-1, 0)
+		isEligible := member.Incarnation == c.self
+		if !isEligible && !c.isPredecessor(member) {
+			link := watch(member.Incarnation, member.Address)
+			isEligible = !link.IsSuspected() && (!link.IsBucketStalled() || c.peers.IsBucketStalled)
+		}
+		switch {
+		case found != 0:
+		case isEligible:
+			found = member.Incarnation
+		default:
+			remainingCount += standbyGrowth
+		}
+	}
+	return found
+}
+
+// findRestartedMember returns the first new process at a member's address, or else this process.
+// After a restart of the whole cluster, that is how the new processes find each other.
+func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
+	for _, member := range c.succession.order {
+		if c.isPredecessor(member) {
+			return c.self
+		}
+		link := watch(member.Incarnation, member.Address)
+		for hopCount := 0; link.Successor != 0 && link.Successor != c.self && hopCount < len(c.succession.order); hopCount++ {
+			if link = watch(link.Successor, member.Address); !link.IsSuspected() && c.current.FindMember(link.Incarnation) == nil {
+				return link.Incarnation
+			}
+		}
+	}
+	return c.self
+}
+
+// isPredecessor reports whether member had this process's node ID and endpoint, and so has ended.
+func (c *Core) isPredecessor(member *clustermap.Member) bool {
+	identity := &c.config.Identity
+	return member.Incarnation != c.self && member.ID == identity.ID && member.Endpoint == identity.Endpoint
+}
+
+// maybePollMap reads the map from the bucket while peers may be unable to deliver it.
+func (c *Core) maybePollMap() {
+	s, now := &c.succession, c.config.Executor.Now()
+	if s.isPolling || now < s.nextPollAt {
+		return
+	}
+	interval := pollInterval
+	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() {
+		// A controller that misses some nodes may have been replaced on their side.
+		if s.target != c.self || c.reporter.suspectedCount == 0 {
+			return
+		}
+		interval = controllerPollInterval
+	}
+	s.isPolling = true
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
+		return func() {
+			s.isPolling, s.nextPollAt = false, c.config.Executor.Now()+c.config.Executor.Jitter(interval)
+			if err != nil {
+				c.config.Logger.Warn("reading the cluster map failed", "error", err)
+				return
+			}
+			c.controller.RecordBucketAccess()
+			c.adoptMap(stored)
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package logstream
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+const maxParallelReads = 64
+
+// ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
+type ShardLog struct {
+	// Runs is in the order written.
+	Runs         []record.Run
+	End, Durable record.Position
+}
+
+// Contents is the result of reading a stream.
+type Contents struct {
+	IsSealed, IsClean bool
+	// Logs has an element for each requested shard that the stream holds.
+	Logs map[record.ShardID]*ShardLog
+}
+
+// Read returns the stream's entries of shards, in one pass, holding about bufferBytes of other
+// data at a time. With shouldSeal, which is only for the stream of a dead process, it seals the
+// stream first. A missing or damaged object gives a *record.Error.
+func (s Stream) Read(ctx context.Context, shards []record.ShardID, shouldSeal bool, bufferBytes int64) (Contents, error) {
+	found, extents, err := s.open(ctx, shouldSeal)
+	if err != nil {
+		return Contents{}, err
+	}
+	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}}
+	firstSequences := map[record.ShardID]Sequence{}
+	isNeeded := make([]bool, found.end-found.bound)
+	for _, extent := range extents {
+		if slices.Contains(shards, extent.Shard) {
+			contents.Logs[extent.Shard] = &ShardLog{End: extent.End, Durable: extent.Durable}
+			firstSequences[extent.Shard] = extent.First
+			for sequence := max(extent.First, found.bound); sequence <= extent.Last; sequence++ {
+				isNeeded[sequence-found.bound] = true
+			}
+		}
+	}
+	runs := make([][]ShardRun, len(isNeeded))
+	limit := int(min(max(bufferBytes/(found.maxSegmentBytes+1), 2), maxParallelReads))
+	err = s.Client.Runtime.RunParallel(ctx, len(runs), limit, func(ctx context.Context, index int) (err error) {
+		if isNeeded[index] {
+			runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
+		}
+		return err
+	})
+	for _, run := range slices.Concat(runs...) {
+		contents.Logs[run.Shard].Runs = append(contents.Logs[run.Shard].Runs, run.Run)
+	}
+	return contents, err
+}
+
+// readRuns copies the needed runs out of a segment, so that the segment's buffer can be freed.
+func (s Stream) readRuns(ctx context.Context, sequence Sequence, firstSequences map[record.ShardID]Sequence) ([]ShardRun, error) {
+	segment, err := s.readSegment(ctx, sequence)
+	if errors.Is(err, errCollected) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	runs := slices.DeleteFunc(segment.Runs, func(run ShardRun) bool {
+		first, isRequested := firstSequences[run.Shard]
+		return !isRequested || sequence < first
+	})
+	for _, run := range runs {
+		for index, entry := range run.Entries {
+			run.Entries[index] = bytes.Clone(entry)
+		}
+	}
+	return runs, nil
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// usageSlotCount is the number of counters over which accounts are hashed.
+const usageSlotCount = 4096
+
+var (
+	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
+	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
+	errOverShare  = record.Errorf(record.CodeBufferFull, "the account has used its share of the node's unflushed buffer")
+	errBufferOld  = record.Errorf(record.CodeBufferFull, "the bucket is too slow to flush a write within %v", logstream.FlushDeadline)
+)
+
+// admission decides whether a write may be appended. Refusal is the only backpressure.
+type admission struct {
+	clusterTimeMs int64
+	// unflushedBytes counts the entries of owned shards beyond their durable points.
+	unflushedBytes int64
+	unflushedAge   time.Duration
+	// usage estimates the unflushed bytes of each account: it is halved at each flush.
+	usage    [usageSlotCount]int64
+	hasUsage bool
+}
+
+func (a *admission) checkRequestID(id record.RequestID) *record.Error {
+	switch age := time.Duration(max(min(a.clusterTimeMs-id.TimeMs(), 1<<40), -1<<40)) * time.Millisecond; {
+	case age > record.RequestIDLifetime:
+		return record.Errorf(record.CodeRequestExpired, "the request ID is %v old, the limit is %v", age, record.RequestIDLifetime)
+	case -age > record.MaxRequestIDLead:
+		return record.Errorf(record.CodeInvalidArgument, "the request ID is %v ahead of the cluster's clock, the limit is %v", -age, record.MaxRequestIDLead)
+	}
+	return nil
+}
+
+// admit lets an account use at most as much as is still free. One flooding account therefore
+// stops at about half of the buffer, and the others are refused only when it is full.
+func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
+	a := &h.admission
+	freeBufferBytes, freeMemoryBytes := h.Limits.BufferBytes-a.unflushedBytes, h.Engine.FreeBytes()
+	// The low bits of the hash select the shard, and so vary little on one node.
+	usage := &a.usage[accountHash>>32%usageSlotCount]
+	switch {
+	case a.unflushedAge > logstream.MaxUnflushedAge || h.Stream.IsTooSlow():
+		return errBufferOld
+	case freeBufferBytes <= 0:
+		return errBufferFull
+	case freeMemoryBytes <= 0:
+		return errMemoryFull
+	case *usage > min(freeBufferBytes, freeMemoryBytes):
+		return errOverShare
+	}
+	*usage += int64(sizeBytes)
+	a.hasUsage = true
+	return nil
+}
+
+func (a *admission) decayUsage() {
+	var remaining int64
+	for slot := range a.usage {
+		a.usage[slot] /= 2
+		remaining |= a.usage[slot]
+	}
+	a.hasUsage = remaining != 0
+}

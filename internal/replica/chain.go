@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/peer"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+// chain is the log that leads to end, assembled backward. Each run names its predecessor, so
+// whatever a stale owner flushed is either a duplicate or never reached.
+type chain struct {
+	end record.Position
+	// pieces holds the entries in (missing.Index, end.Index], newest piece first.
+	pieces  [][]record.Entry
+	missing record.Position
+	// searchIndex is where in the recovery's runs the last piece was found.
+	searchIndex  int
+	fetchingFrom *peer.Link
+	isComplete   bool
+}
+
+// maybePrepend takes the part of run that ends at c.missing.
+func (c *chain) maybePrepend(run record.Run) bool {
+	count := c.missing.Index - run.Previous.Index
+	if c.missing.Index <= run.Previous.Index || count > uint64(len(run.Entries)) || run.Entries[count-1].Position() != c.missing {
+		return false
+	}
+	c.pieces, c.missing = append(c.pieces, run.Entries[:count]), run.Previous
+	return true
+}
+
+// maybePrependAny searches backward from the last match, where a stream has the predecessor.
+func (c *chain) maybePrependAny(runs []record.Run) bool {
+	for range runs {
+		c.searchIndex = (c.searchIndex + len(runs) - 1) % len(runs)
+		if c.maybePrepend(runs[c.searchIndex]) {
+			return true
+		}
+	}
+	return false
+}
+
+// assembleChain extends the chain back to the checkpoint: from this process's log, then from other
+// replicas' memory, then from the bucket. It never settles for a lower chain.
+func (h *Host) assembleChain(s *shard) bool {
+	r, c := s.recovery, s.recovery.chain
+	for c.missing.Index > r.checkpoint.Position.Index {
+		if c.maybePrepend(s.log.getRun(s.log.base.Index, s.log.end.Index)) || c.maybePrependAny(r.runs) {
+			continue
+		}
+		if !h.maybeFetch(s) && h.areStreamsRead(s) && h.isManifestCurrent(s) {
+			h.failRecovery(s, record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", c.missing, s.id))
+		}
+		return false
+	}
+	// A later epoch has made progress if the durable point is beyond the end.
+	return !r.checkpoint.Position.IsAfter(c.end) && !r.durable.IsAfter(c.end)
+}
+
+// maybeFetch reports whether a replica is being asked for the missing entries.
+func (h *Host) maybeFetch(s *shard) bool {
+	r, c := s.recovery, s.recovery.chain
+	if c.fetchingFrom != nil {
+		return true
+	}
+	for _, source := range r.answers {
+		if source.cannotFetch || !source.link.IsConnected() || source.link.IsSuspected() ||
+			c.missing.Index <= source.base.Index || c.missing.Index > source.end.Index {
+			continue
+		}
+		request := fetchMessage{header: s.getHeader(), last: c.missing, afterIndex: r.checkpoint.Position.Index}
+		if c.missing.Index > s.log.end.Index {
+			request.afterIndex = max(request.afterIndex, s.log.end.Index)
+		}
+		source.link.Send(wire.FrameFetch, request.appendTo)
+		c.fetchingFrom, r.retryAt = source.link, h.Executor.Now()+probeInterval
+		return true
+	}
+	return false
+}
+
+func (h *Host) handleFetchReply(s *shard, from *peer.Link, reply *fetchMessage) {
+	c, source := s.recovery.chain, s.recovery.findAnswer(from.Incarnation)
+	if c == nil || source == nil || reply.last != c.missing {
+		return
+	}
+	for index, entry := range reply.run.Entries {
+		reply.run.Entries[index] = bytes.Clone(entry)
+	}
+	source.cannotFetch, c.fetchingFrom = !c.maybePrepend(reply.run), nil
+	h.advanceRecovery(s)
+}
+
+// areStreamsRead reports whether the streams of all replicas of the kept configurations have been
+// read, and requests those that have not.
+func (h *Host) areStreamsRead(s *shard) bool {
+	configs := h.current.Shards[s.id].Configs
+	for _, config := range configs[:len(configs)-1] {
+		for _, process := range config.Replicas {
+			if process != 0 {
+				h.requestStream(s, process, false)
+			}
+		}
+	}
+	return !slices.ContainsFunc(s.recovery.streams, func(result streamResult) bool { return !result.isRead })
+}
+
+// installChain replaces the log with the chain. Entries beyond the durable point will be flushed
+// again, because only this process's own stream can make its start entry durable.
+func (h *Host) installChain(s *shard) {
+	r := s.recovery
+	s.resetLog(r.checkpoint.Position)
+	for _, piece := range slices.Backward(r.chain.pieces) {
+		for _, entry := range piece {
+			if entry.Position().Index > s.log.base.Index {
+				s.log.append(entry, h.Executor.Now())
+			}
+		}
+	}
+	s.setDurable(record.MaxPosition(r.durable, s.durable))
+	h.setCheckpoint(s, r.checkpoint)
+}

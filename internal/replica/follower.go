@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/peer"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+// handleAppend accepts entries that continue the log. It acknowledges only what it holds or knows
+// to be durable.
+func (h *Host) handleAppend(s *shard, from *peer.Link, message *appendMessage) {
+	if h.isStopped || from.Incarnation != s.config.Owner() || !s.config.HasReplica(h.Self) {
+		return
+	}
+	run := message.run
+	if run.Previous == message.durable && run.Previous.Index > s.durable.Index && !s.log.contains(run.Previous) {
+		// The log ends or diverges before the durable point, so its committed entries are flushed.
+		s.resetLog(message.durable)
+	}
+	h.learnProgress(s, message)
+	if h.flusher.isFollowerBufferFull && run.End().Index > s.log.end.Index {
+		// Silence makes the owner treat this follower as late, and probe it again.
+		return
+	}
+	reply := appendReply{header: s.getHeader(), round: message.round, end: s.log.end, floorIndex: s.durable.Index}
+	// The base is durable, so every owner's log agrees with this one up to it.
+	if run.Previous.Index < s.log.base.Index || s.log.contains(run.Previous) {
+		h.appendRun(s, run)
+		h.learnProgress(s, message)
+		reply.isAccepted, reply.end, reply.floorIndex = true, run.End(), s.log.base.Index
+	}
+	from.Send(wire.FrameAppendReply, reply.appendTo)
+}
+
+// appendRun truncates only at an entry that conflicts. Dropping a longer matching suffix could
+// drop acknowledged entries that the new owner has not resent yet.
+func (h *Host) appendRun(s *shard, run record.Run) {
+	for _, entry := range run.Entries {
+		position := entry.Position()
+		if position.Index <= s.log.end.Index {
+			if position.Index <= s.log.base.Index || s.log.contains(position) {
+				continue
+			}
+			s.log.truncate(position.Index - 1)
+			s.submittedIndex = min(s.submittedIndex, position.Index-1)
+		}
+		s.log.append(bytes.Clone(entry), h.Executor.Now())
+	}
+}
+
+// learnProgress adopts the owner's durable point and checkpoint, once the log is known to match.
+func (h *Host) learnProgress(s *shard, message *appendMessage) {
+	if message.durable.IsAfter(s.durable) && s.log.contains(message.durable) {
+		s.setDurable(message.durable)
+	}
+	if message.checkpoint.Position.IsAfter(s.checkpoint.Position) && message.checkpoint.Position.Index <= s.durable.Index {
+		h.setCheckpoint(s, message.checkpoint)
+	}
+}
+
+func (s *shard) setDurable(durable record.Position) {
+	s.durable, s.submittedIndex = durable, max(s.submittedIndex, durable.Index)
+}
+
+func (h *Host) setCheckpoint(s *shard, checkpoint record.Checkpoint) {
+	s.checkpoint = checkpoint
+	s.log.trim(checkpoint.Position.Index)
+	h.Stream.Release(s.id, checkpoint.Position)
+}
+
+// limitFollowerLogs drops the durable entries of the largest logs until the rest fit the limit.
+func (h *Host) limitFollowerLogs() {
+	excessBytes := -h.Limits.FollowerLogBytes
+	for _, s := range h.held {
+		if s.owner == nil {
+			excessBytes += s.log.countBytesAfter(0)
+		}
+	}
+	if excessBytes <= 0 {
+		return
+	}
+	countDurableBytes := func(s *shard) int64 { return s.log.countBytes(0, s.durable.Index) }
+	candidates := slices.DeleteFunc(slices.Clone(h.held), func(s *shard) bool {
+		return s.owner != nil || s.recovery != nil || countDurableBytes(s) == 0
+	})
+	slices.SortStableFunc(candidates, func(a, b *shard) int { return cmp.Compare(countDurableBytes(b), countDurableBytes(a)) })
+	for _, s := range candidates {
+		excessBytes -= countDurableBytes(s)
+		s.log.trim(s.durable.Index)
+		if excessBytes <= 0 {
+			return
+		}
+	}
+}
+
+func (s *shard) describeLog() *logAnswer {
+	return &logAnswer{s.getHeader(), s.log.base, s.log.end, s.durable, s.checkpoint, s.marks}
+}
+
+func (h *Host) handleFetch(s *shard, from *peer.Link, message *fetchMessage) {
+	reply := fetchMessage{header: s.getHeader(), last: message.last}
+	if s.log.contains(message.last) {
+		last := message.last.Index
+		after := last
+		for after > max(s.log.base.Index, message.afterIndex) && s.log.countBytes(after, last) < h.Limits.TransferBytes {
+			after--
+		}
+		reply.run = s.log.getRun(after, last)
+	}
+	from.Send(wire.FrameFetchReply, reply.appendTo)
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+type streamReader struct {
+	*shard
+	// attempt is obsolete once it is no longer the shard's recovery.
+	attempt *recovery
+}
+
+// streamRead is one pass over a stream, for all recoveries that asked for it in time.
+type streamRead struct {
+	stream     clustermap.Incarnation
+	shouldSeal bool
+	readers    []streamReader
+	isStarted  bool
+}
+
+// requestStream asks, once, for the shard's entries in a stream. Only the stream of a dead process
+// may be sealed.
+func (h *Host) requestStream(s *shard, stream clustermap.Incarnation, shouldSeal bool) {
+	if s.recovery.findStream(stream) != nil {
+		return
+	}
+	s.recovery.streams = append(s.recovery.streams, streamResult{stream: stream})
+	index := slices.IndexFunc(h.streamReads, func(read *streamRead) bool {
+		return read.stream == stream && read.shouldSeal == shouldSeal && !read.isStarted
+	})
+	if index < 0 {
+		index, h.streamReads = len(h.streamReads), append(h.streamReads, &streamRead{stream: stream, shouldSeal: shouldSeal})
+	}
+	h.streamReads[index].readers = append(h.streamReads[index].readers, streamReader{s, s.recovery})
+}
+
+// startStreamReads runs one pass over a stream at a time, so that later requests share the next.
+func (h *Host) startStreamReads() {
+	for _, read := range h.streamReads {
+		isBusy := slices.ContainsFunc(h.streamReads, func(other *streamRead) bool { return other.stream == read.stream && other.isStarted })
+		if isBusy {
+			continue
+		}
+		read.isStarted = true
+		shards := make([]record.ShardID, len(read.readers))
+		for index, reader := range read.readers {
+			shards[index] = reader.id
+		}
+		h.Executor.Spawn(func(ctx context.Context) func() {
+			stream := logstream.Stream{Client: h.Bucket, ID: read.stream}
+			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), shards, read.shouldSeal, h.Limits.BufferBytes/2)
+			return func() { h.completeStreamRead(read, contents, err) }
+		})
+	}
+}
+
+func (h *Host) completeStreamRead(read *streamRead, contents logstream.Contents, err error) {
+	h.streamReads = slices.DeleteFunc(h.streamReads, func(other *streamRead) bool { return other == read })
+	for _, reader := range read.readers {
+		switch {
+		case reader.recovery != reader.attempt:
+		case err != nil:
+			h.failRecovery(reader.shard, toFailure(err))
+		default:
+			h.handleStreamContents(reader.shard, read.stream, contents)
+		}
+	}
+}

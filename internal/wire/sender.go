@@ -1,0 +1,28 @@
+package wire
+
+// Sender is the outgoing half of a connection, as code on a node's event loop sees it. Frames are
+// encoded straight into its buffer, which is written once at the end of the loop iteration. A
+// closed Sender discards frames.
+type Sender interface {
+	// Buffer returns the send buffer. The caller appends whole frames and passes the result to
+	// Commit before any other call.
+	Buffer() []byte
+	Commit(buffer []byte)
+	// Backlog returns the number of committed bytes that are not yet written.
+	Backlog() int
+}
+
+// The frames between peers. Packages peer, controller and replica define their payloads.
+const (
+	FrameHeartbeat FrameType = FramePeerBase + iota
+	FrameMap
+	FrameReport
+	FrameAppend
+	FrameAppendReply
+	FrameLogQuery
+	FrameLogAnswer
+	FrameFetch
+	FrameFetchReply
+	FrameMark
+	FrameMarkReply
+)
