@@ -38,7 +38,7 @@ const (
 	maxZipfExponent   = 10
 	maxAccountCount   = 1 << 31
 	maxGeneratorCount = 256
-	// requestsPerGenerator is the rate that leaves a generator's goroutine more than half idle.
+	// requestsPerGenerator is the rate that leaves a generator's goroutine about half idle.
 	requestsPerGenerator = 200_000
 	// requestOverheadBytes estimates the memory of a pending request, without its value.
 	requestOverheadBytes = 512

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/record"
 )
@@ -31,24 +33,28 @@ var errInFlightLimit = errors.New("the request was not sent: the in-flight limit
 // generator sends one share of the load through its own connections.
 type generator struct {
 	*runner
-	target        target
-	maxInFlight   int64
-	inFlightCount atomic.Int64
-	pending       sync.WaitGroup
-	requests      sync.Pool
+	target      target
+	maxInFlight int64
+	requests    sync.Pool
 
-	// Only the sending goroutine uses these.
-	id         uint32
-	random     *rand.Rand
-	schedule   schedule
-	operations [1]client.Operation
+	// Only the sending goroutine writes these. It rereads completedCount only near maxInFlight, so
+	// that sending a write shares no cache line of the generator with the connections' goroutines.
+	_                   cpu.CacheLinePad
+	sentCount           atomic.Int64
+	knownCompletedCount int64
+	id                  uint32
+	random              *rand.Rand
+	schedule            schedule
+	operations          [1]client.Operation
 
+	_              cpu.CacheLinePad
+	completedCount atomic.Int64
 	// mutex guards the rest, which the connections' goroutines update.
 	mutex        sync.Mutex
 	measurements *Measurements
 	receipts     receiptStore
-	recent       [recentReceiptCount]Receipt
 	recentCount  int
+	recent       [recentReceiptCount]Receipt
 }
 
 // request is reused together with its callbacks, so that sending allocates only the names.
@@ -119,8 +125,11 @@ func (g *generator) sendRequest(offset time.Duration, kind requestKind) {
 	}
 	q := g.requests.Get().(*request)
 	q.expectation, q.kind, q.offset = newExpectation(g.shape, receipt), kind, offset
-	g.pending.Add(1)
-	isOverLimit := g.inFlightCount.Add(1) > g.maxInFlight
+	sentCount := g.sentCount.Add(1)
+	if sentCount-g.knownCompletedCount > g.maxInFlight {
+		g.knownCompletedCount = g.completedCount.Load()
+	}
+	isOverLimit := sentCount-g.knownCompletedCount > g.maxInFlight
 	deadline := g.start.Add(offset + g.config.Timeout)
 	operation := &g.operations[0]
 	switch {
@@ -204,7 +213,7 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err == nil {
+	if err == nil && g.config.ReadRatio > 0 {
 		g.recent[g.recentCount%recentReceiptCount] = q.Receipt
 		g.recentCount++
 	}
@@ -219,6 +228,8 @@ func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency
 	switch {
 	case !isFailed:
 		m.Acknowledged++
+		// A backlog that drains after the schedule's end lowers the reported rate.
+		m.Duration = max(m.Duration, outcome.Completed.Sub(g.start)-g.config.Warmup)
 		g.receipts.add(receipt)
 	case errors.Is(outcome.Err, errInFlightLimit):
 		m.Refused++
@@ -298,6 +309,17 @@ func (g *generator) reportMismatch(mismatch *Mismatch) {
 
 func (g *generator) releaseRequest(q *request) {
 	g.requests.Put(q)
-	g.inFlightCount.Add(-1)
-	g.pending.Done()
+	g.completedCount.Add(1)
+}
+
+func (g *generator) countInFlight() int64 {
+	completedCount := g.completedCount.Load()
+	return g.sentCount.Load() - completedCount
+}
+
+// waitForReplies requires that sending has ended. Every request completes by its deadline.
+func (g *generator) waitForReplies() {
+	for g.countInFlight() > 0 {
+		time.Sleep(time.Millisecond)
+	}
 }

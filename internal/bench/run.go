@@ -177,7 +177,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Measurements, error) {
 	measurements.Duration = min(time.Since(r.start)-r.config.Warmup, r.config.Duration)
 	err := group.Wait()
 	for _, g := range r.generators {
-		g.pending.Wait()
+		g.waitForReplies()
 		measurements.Merge(g.measurements)
 	}
 	measurements.MaxOutage = max(measurements.MaxOutage, r.outages.finish())
@@ -207,7 +207,7 @@ func (r *runner) reportProgress(loadEnded <-chan struct{}) bool {
 			progress.Acknowledged += counts.Acknowledged
 			progress.Failed += counts.Refused + counts.Unknown + counts.FailedReads
 			progress.Wrong += counts.Wrong
-			progress.InFlight += g.inFlightCount.Load()
+			progress.InFlight += g.countInFlight()
 		}
 		r.config.OnProgress(progress)
 	}
