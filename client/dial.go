@@ -63,8 +63,9 @@ func (c *Client) dial(ctx context.Context, endpoint string) (net.Conn, *Error) {
 	return nil, record.Errorf(code, "connect to %s: %v", endpoint, err)
 }
 
-func (c *Client) openConnection(ctx context.Context, address string) (connection net.Conn, err error) {
+func (c *Client) openConnection(ctx context.Context, address string) (net.Conn, error) {
 	if isURL(address) {
+		var err error
 		if address, err = c.discoverAddress(ctx, address); err != nil {
 			return nil, err
 		}
@@ -73,7 +74,8 @@ func (c *Client) openConnection(ctx context.Context, address string) (connection
 	if c.options.TLS != nil {
 		dial = (&tls.Dialer{Config: c.options.TLS}).DialContext
 	}
-	if connection, err = dial(ctx, "tcp", address); err != nil {
+	connection, err := dial(ctx, "tcp", address)
+	if err != nil {
 		return nil, err
 	}
 	hello := wire.Hello{Token: c.options.Token}
