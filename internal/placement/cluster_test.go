@@ -15,7 +15,7 @@ type cluster struct {
 	testing.TB
 	Input
 	// Counters since the last resetCounters.
-	copiedReplicas, ownerChanges, callCount int
+	copiedReplicas, ownerChanges, changeCount, callCount int
 }
 
 // newNode returns node index of a development cluster.
@@ -50,7 +50,7 @@ func newConvergedCluster(tb testing.TB, nodes []Node, shardCount int) *cluster {
 }
 
 func (c *cluster) resetCounters() {
-	c.copiedReplicas, c.ownerChanges, c.callCount = 0, 0, 0
+	c.copiedReplicas, c.ownerChanges, c.changeCount, c.callCount = 0, 0, 0, 0
 }
 
 // addNodes keeps Nodes sorted by ID, which renumbers the nodes in every assignment.
@@ -102,6 +102,7 @@ func (c *cluster) applyPlan() []Change {
 		*s = Shard{Assignment: change.Assignment, Load: s.Load}
 	}
 	if len(changes) > 0 {
+		c.changeCount += len(changes)
 		c.callCount++
 	}
 	return changes
@@ -128,13 +129,14 @@ func (c *cluster) converge() {
 
 func (c *cluster) requireDeterminism() {
 	c.Helper()
-	before := Input{slices.Clone(c.Nodes), slices.Clone(c.Shards), c.UseWitnesses, c.MoveBudget}
+	before := c.Input
+	before.Nodes, before.Shards = slices.Clone(c.Nodes), slices.Clone(c.Shards)
 	if !reflect.DeepEqual(Plan(c.Input), Plan(c.Input)) || !reflect.DeepEqual(before, c.Input) {
 		c.Fatal("Plan is not a pure function of its input")
 	}
 }
 
-// summary holds statistics over the Available nodes, by node index order.
+// summary holds statistics over the Available nodes.
 type summary struct {
 	replicas, owned, witnessed, peers, distinctWitnesses, load series
 	copysetCount, misplacedCount                               int
@@ -240,8 +242,8 @@ func (c *cluster) logSummary(event string) summary {
 		allReplicas, witnessQuorum := c.estimateRisk(100_000)
 		risk = fmt.Sprintf(" risk %.2f%% %.2f%%", 100*allReplicas, 100*witnessQuorum)
 	}
-	c.Logf("%s: copies %d swaps %d calls %d; copysets %d peers %v replicas %v owned %v witnessed %v witnesses %v%s", event,
-		c.copiedReplicas, c.ownerChanges, c.callCount, s.copysetCount, s.peers, s.replicas, s.owned, s.witnessed, s.distinctWitnesses, risk)
+	c.Logf("%s: copies %d owners %d epochs %d calls %d; copysets %d peers %v replicas %v owned %v witnessed %v witnesses %v%s", event,
+		c.copiedReplicas, c.ownerChanges, c.changeCount, c.callCount, s.copysetCount, s.peers, s.replicas, s.owned, s.witnessed, s.distinctWitnesses, risk)
 	return s
 }
 

@@ -15,7 +15,7 @@ const (
 	membershipDeviationCost = 0.001
 	// movementCost is the gain required for copying one node's share of the
 	// replicas. It is the hysteresis of replica moves.
-	movementCost = 0.1
+	movementCost = 0.06
 )
 
 // copyset is a replica set and the shards that use it.

@@ -2,6 +2,12 @@
 //
 // Plan is a pure function of its input: it keeps no state between calls, so any
 // controller continues exactly where its predecessor stopped.
+//
+// The current assignment is the only memory. Shards with the same replica set form
+// a copyset, and there are about four copysets per node, because few distinct sets
+// make it unlikely that several deaths take all replicas of some shard. Every
+// optional move lowers a cost that later calls compute in the same way, which is
+// why repeated calls converge.
 package placement
 
 // NoNode marks an unused slot of an Assignment.

@@ -19,13 +19,10 @@ const (
 	candidatesPerDomain = 3
 )
 
-// transfer moves shards from one copyset to another.
+// transfer moves shards to a copyset that differs in one member, so it is one step.
 type transfer struct {
-	source      *copyset
-	destination nodeSet // sorted
-	// firstStep differs from the source in one member. If it is not the destination,
-	// a later call finds the second step, whose gain exceeds that of going back.
-	firstStep       nodeSet
+	source          *copyset
+	destination     nodeSet // sorted
 	shardCount      int
 	violationChange int
 	cost            float64
@@ -57,10 +54,10 @@ func (p *planner) rebalanceReplicas() {
 	}
 }
 
-// startTransfer drafts the first step of t for the shards that can move. The layout
+// startTransfer drafts t for the shards that can move. The layout
 // records all of t, so that other transfers do not compensate for the remainder.
 func (p *planner) startTransfer(t transfer) {
-	leaving, joining := findDifference(t.source.members, t.firstStep), findDifference(t.firstStep, t.source.members)
+	leaving, joining := findDifference(t.source.members, t.destination), findDifference(t.destination, t.source.members)
 	getReluctance := func(shard int) int {
 		switch {
 		case p.isPinned(shard):
@@ -95,6 +92,11 @@ func (p *planner) startTransfer(t transfer) {
 // findDifference returns the first node of set that is not in other.
 func findDifference(set, other nodeSet) int {
 	return set[slices.IndexFunc(set[:], func(node int) bool { return !other.contains(node) })]
+}
+
+// isOneStep reports whether two different complete sets differ in a single member.
+func isOneStep(set, other nodeSet) bool {
+	return set.replace(findDifference(set, other), findDifference(other, set)).sort() == other
 }
 
 // findTransfers returns improving transfers, best first. No two involve the same
@@ -159,8 +161,8 @@ func (p *planner) listCandidates(getLoad func(node int) float64) []int {
 }
 
 // findBestTransfer considers replacing each member of source with each candidate,
-// and moving shards to each copyset that shares a member with source. The result
-// has a shardCount of 0 if none is an improvement.
+// and moving shards to each copyset that shares two members with source. The
+// result has a shardCount of 0 if none is an improvement.
 func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 	best := transfer{cost: -minimumGain}
 	violation := p.getViolation(source.members)
@@ -170,7 +172,7 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 			return
 		}
 		t := p.sizeTransfer(source, destination.sort(), violationChange)
-		if compareTransfers(t, best) < 0 && p.findFirstStep(&t) {
+		if compareTransfers(t, best) < 0 {
 			best = t
 		}
 	}
@@ -181,7 +183,7 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 			}
 		}
 		for _, other := range p.usage[member].copysets {
-			if other != source && p.countInState(other.members, Available) == replicaCount {
+			if other != source && isOneStep(source.members, other.members) && p.countInState(other.members, Available) == replicaCount {
 				consider(other.members)
 			}
 		}
@@ -206,22 +208,4 @@ func (p *planner) sizeTransfer(source *copyset, destination nodeSet, violationCh
 		t.shardCount, t.cost = optimum, price.getCost(optimum)
 	}
 	return t
-}
-
-// findFirstStep sets t.firstStep, and reports whether a step toward the destination
-// exists that is spread no worse than the source.
-func (p *planner) findFirstStep(t *transfer) bool {
-	members := t.source.members
-	for _, leaving := range members {
-		for _, joining := range t.destination {
-			if t.destination.contains(leaving) || members.contains(joining) {
-				continue
-			}
-			t.firstStep = members.replace(leaving, joining)
-			if p.getViolation(t.firstStep) <= p.getViolation(members) {
-				return true
-			}
-		}
-	}
-	return false
 }

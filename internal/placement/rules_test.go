@@ -43,7 +43,8 @@ func checkPlan(input Input, changes []Change) error {
 		}
 		next := changes[0].Assignment
 		changes = changes[1:]
-		err := errors.Join(r.checkReplicas(s, next), r.checkWitnesses(s, next))
+		isOptional := !isRepair && len(selectNodes(input, s.Replicas, Draining))+len(selectNodes(input, s.Witnesses, Draining)) == 0
+		err := errors.Join(r.checkReplicas(s, next), r.checkWitnesses(s, next, isOptional))
 		if isRepair {
 			err = errors.Join(err, r.checkRepair(s, next))
 		} else {
@@ -52,7 +53,7 @@ func checkPlan(input Input, changes []Change) error {
 		if err != nil {
 			return fmt.Errorf("shard %d from %+v to %v: %w; nodes %v", shard, s, next, err, input.Nodes)
 		}
-		if !isRepair && len(selectNodes(input, s.Replicas, Draining))+len(selectNodes(input, s.Witnesses, Draining)) == 0 {
+		if isOptional {
 			optionalCount++
 		}
 	}
@@ -95,7 +96,7 @@ func (r ruleChecker) checkReplicas(s Shard, next Assignment) error {
 	return nil
 }
 
-func (r ruleChecker) checkWitnesses(s Shard, next Assignment) error {
+func (r ruleChecker) checkWitnesses(s Shard, next Assignment, isOptional bool) error {
 	if !r.UseWitnesses || r.countSpare(next.Replicas) < 3 {
 		isClusterDraining := r.UseWitnesses && len(r.available) == 0 && len(selectNodes(r.Input, s.Witnesses, Draining)) == 3
 		if next.Witnesses != emptySet && (!isClusterDraining || next.Witnesses != s.Witnesses) {
@@ -105,6 +106,9 @@ func (r ruleChecker) checkWitnesses(s Shard, next Assignment) error {
 	}
 	if len(selectNodes(r.Input, next.Witnesses, Available)) != 3 {
 		return errors.New("witnesses are not three Available nodes")
+	}
+	if isOptional && r.MayMoveWitnesses {
+		return nil
 	}
 	valid := selectNodes(r.Input, s.Witnesses, Available)
 	if countCommon(valid, next.Witnesses[:])+countCommon(valid, next.Replicas[:]) != len(valid) {
@@ -146,6 +150,41 @@ func (r ruleChecker) checkStep(s Shard, next Assignment) error {
 	return nil
 }
 
+// requireBestSpread checks a converged cluster: no shard could have more racks, or
+// as many racks and more feeds, and with two feeds the owner is alone on its feed.
+func (c *cluster) requireBestSpread() {
+	c.Helper()
+	countDomains := func(set ...int) (rackCount, feedCount int) {
+		racks, feeds := map[string]bool{}, map[string]bool{}
+		for _, node := range set {
+			racks[c.Nodes[node].Rack], feeds[c.Nodes[node].Feed] = true, true
+		}
+		return len(racks), len(feeds)
+	}
+	var available []int
+	feedsByRack := map[string]string{}
+	for i, node := range c.Nodes {
+		if feed, isKnown := feedsByRack[node.Rack]; isKnown && feed != node.Feed || c.MoveBudget == 0 {
+			return // Where a rack spans feeds, the best spread can be several steps away.
+		}
+		feedsByRack[node.Rack] = node.Feed
+		if node.State == Available {
+			available = append(available, i)
+		}
+	}
+	rackLimit, feedLimit := countDomains(available...)
+	for shard, s := range c.Shards {
+		if s.IsFrozen || len(available) < 3 {
+			continue
+		}
+		rackCount, feedCount := countDomains(s.Replicas[:]...)
+		_, followerFeedCount := countDomains(s.Replicas[1:]...)
+		if rackCount < min(3, rackLimit) || feedCount < min(3, feedLimit) || feedCount == 2 && followerFeedCount != 1 {
+			c.Fatalf("shard %d: %v is not spread as well as possible; nodes %v", shard, s.Replicas, c.Nodes)
+		}
+	}
+}
+
 // injectEvent changes the cluster in one of the ways that a controller can observe.
 func (c *cluster) injectEvent(random *rand.Rand) {
 	node, s := random.IntN(len(c.Nodes)), &c.Shards[random.IntN(len(c.Shards))]
@@ -185,6 +224,7 @@ func TestRulesHoldAndPlansConvergeUnderRandomEvents(t *testing.T) {
 			t.Run(fmt.Sprintf("nodes=%d/seed=%d", size.maximumNodes, seed), func(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(seed), uint64(size.maximumNodes)))
 				c := newRandomCluster(t, random, size.maximumNodes, size.maximumShards)
+				c.MayMoveWitnesses = seed%2 == 0
 				for range 30 {
 					for range random.IntN(3) {
 						c.injectEvent(random)
@@ -198,6 +238,7 @@ func TestRulesHoldAndPlansConvergeUnderRandomEvents(t *testing.T) {
 					if random.IntN(8) == 0 {
 						c.requireDeterminism()
 						c.converge()
+						c.requireBestSpread()
 					}
 				}
 			})
