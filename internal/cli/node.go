@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -13,8 +12,6 @@ import (
 
 // logFlushTimeout keeps a blocked log reader from delaying the exit.
 const logFlushTimeout = time.Second
-
-var runNode = func(context.Context, node.Config) error { return errors.New("this build has no node") }
 
 // NodeCommand runs one node.
 type NodeCommand struct {
@@ -64,7 +61,7 @@ func (c *NodeCommand) Validate() error {
 // Run implements the command. The end of ctx is the graceful stop.
 func (c *NodeCommand) Run(ctx context.Context, streams *Streams) error {
 	logger := logging.New(streams.Error, c.LogFormat, c.LogLevel)
-	err := runNode(ctx, c.buildConfig(logger))
+	err := node.Run(ctx, c.buildConfig(logger))
 	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), logFlushTimeout)
 	defer cancel()
 	_ = logging.Flush(flushContext, logger) // A failure of the log has nowhere to be reported.

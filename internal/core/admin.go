@@ -52,6 +52,9 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 }
 
 func (c *Core) acceptAdmin(body []byte) (describe func() any, failure *record.Error) {
+	if len(body) > status.MaxRequestBytes {
+		return nil, record.Errorf(record.CodeTooLarge, "the request has %d bytes, the limit is %d", len(body), status.MaxRequestBytes)
+	}
 	var request status.Request
 	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the request is malformed: %v", err)

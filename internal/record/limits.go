@@ -25,17 +25,18 @@ const (
 )
 
 // ValidateAccount checks an account name.
-func ValidateAccount(name []byte) error { return validateName("account", name, MaxAccountBytes) }
+func ValidateAccount(name []byte) error { return ValidateName("account", name, MaxAccountBytes) }
 
 // ValidateCollection checks a collection name.
 func ValidateCollection(name []byte) error {
-	return validateName("collection", name, MaxCollectionBytes)
+	return ValidateName("collection", name, MaxCollectionBytes)
 }
 
 // ValidateKey checks a record key.
-func ValidateKey(name []byte) error { return validateName("key", name, MaxKeyBytes) }
+func ValidateKey(name []byte) error { return ValidateName("key", name, MaxKeyBytes) }
 
-func validateName(field string, name []byte, maxBytes int) error {
+// ValidateName checks that name is non-empty UTF-8 of at most maxBytes, without control characters.
+func ValidateName(field string, name []byte, maxBytes int) error {
 	switch {
 	case len(name) == 0:
 		return Errorf(CodeInvalidArgument, "%s is empty", field)

@@ -81,7 +81,7 @@ func validateCursor(cursor []byte, maxBytes int) error {
 	if len(cursor) == 0 {
 		return nil
 	}
-	return validateName("cursor", cursor, maxBytes)
+	return ValidateName("cursor", cursor, maxBytes)
 }
 
 func (q *Query) validateLimit() error {

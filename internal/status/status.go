@@ -21,6 +21,14 @@ const (
 	ActionDeclareDead Action = "declare-dead"
 )
 
+// IsReadOnly reports whether the action changes nothing.
+func (a Action) IsReadOnly() bool {
+	return a == ActionStatus || a == ActionShards || a == ActionPlacement
+}
+
+// MaxRequestBytes bounds an encoded Request.
+const MaxRequestBytes = 4 << 10
+
 // Request is the body of an administrative frame.
 type Request struct {
 	Action Action `json:"action"`

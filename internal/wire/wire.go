@@ -120,6 +120,8 @@ type Hello struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Incarnation is nonzero exactly when the dialer is a peer.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// Target is the incarnation that a peer means to reach. Another one only introduces itself.
+	Target uint64 `json:"target,omitempty"`
 }
 
 // Welcome answers Hello. After a refusal the node closes the connection.

@@ -1,0 +1,216 @@
+// Package transport is a node's event loop and its connections.
+//
+// One goroutine waits on epoll, reads every ready socket, runs the state machine, and then writes
+// each connection's output once. Batches therefore form by themselves under load, across shards
+// and clients, and a request crosses no goroutine or lock. See journal/transport.md.
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	maxEventCount = 256
+	// readBytes is the most that one connection contributes to an iteration.
+	readBytes = 256 << 10
+	// yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine. Each
+	// preemption in a system call sets its monitor thread polling every 20 µs.
+	yieldInterval = 8 * time.Millisecond
+)
+
+// Loop is an event loop. It implements task.Executor. Unless noted, its methods and those of its
+// connections may be called only on the loop.
+type Loop struct {
+	task.Goroutines
+
+	epollFD, wakeFD int
+	ctx             context.Context
+	cancel          context.CancelFunc
+	tasks           sync.WaitGroup
+	startedAt       time.Time
+	now             time.Duration
+	isStopping      bool
+	stopped         chan struct{}
+
+	connections map[int32]*Connection
+	// dirty connections have output to write in this iteration. congested ones could not write all of it.
+	dirty, congested      []*Connection
+	maxClientBacklogBytes int
+	readBuffer            []byte
+	cipherBuffer          []byte
+
+	// mutex guards posted and isClosed.
+	mutex    sync.Mutex
+	posted   []func()
+	isClosed bool
+}
+
+// NewLoop returns a Loop that lets all clients together leave maxClientBacklogBytes unread.
+func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
+	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	wakeFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err == nil {
+		err = unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(wakeFD)})
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(epollFD))
+	}
+	l := &Loop{
+		epollFD: epollFD, wakeFD: wakeFD, startedAt: time.Now(), stopped: make(chan struct{}), connections: map[int32]*Connection{},
+		maxClientBacklogBytes: maxClientBacklogBytes, readBuffer: make([]byte, 0, 2*readBytes),
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l, nil
+}
+
+// Now implements task.Executor.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// Spawn implements task.Executor.
+func (l *Loop) Spawn(work func(ctx context.Context) (completion func())) {
+	l.tasks.Go(func() {
+		if completion := work(l.ctx); completion != nil {
+			l.Post(completion)
+		}
+	})
+}
+
+// Post runs function on the loop. It may be called from any goroutine, and reports false if the
+// loop has ended.
+func (l *Loop) Post(function func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return false
+	}
+	if l.posted = append(l.posted, function); len(l.posted) == 1 {
+		// The write fails only if the counter is about to overflow, and then the loop wakes anyway.
+		_, _ = unix.Write(l.wakeFD, binary.NativeEndian.AppendUint64(nil, 1))
+	}
+	return true
+}
+
+// Call runs function on the loop and waits for it. It may be called from any other goroutine, and
+// reports false if the loop ended first.
+func (l *Loop) Call(function func()) bool {
+	done := make(chan struct{})
+	l.Post(func() {
+		function()
+		close(done)
+	})
+	select {
+	case <-done:
+		return true
+	case <-l.stopped:
+		return false
+	}
+}
+
+// Stop makes Run return without delivering another event.
+func (l *Loop) Stop() { l.isStopping = true }
+
+// Run delivers events until Stop. It calls advance after each batch of events, and by the time that
+// advance last returned. It then closes all connections, and cancels and awaits all tasks.
+func (l *Loop) Run(advance func() (deadline time.Duration)) error {
+	defer l.close()
+	events := make([]unix.EpollEvent, maxEventCount)
+	var deadline, yieldAt time.Duration
+	for !l.isStopping {
+		if l.now >= yieldAt {
+			runtime.Gosched()
+			yieldAt = l.now + yieldInterval
+		}
+		timeoutMs := max(deadline-l.now+time.Millisecond-1, 0) / time.Millisecond
+		count, err := unix.EpollWait(l.epollFD, events, int(timeoutMs))
+		if errors.Is(err, unix.EINTR) {
+			// Sockets must be read before timers run, or a pause of this process looks like one of its peers.
+			deadline = 0
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("wait for events: %w", err)
+		}
+		l.now = time.Since(l.startedAt)
+		for _, event := range events[:count] {
+			l.dispatch(event)
+		}
+		if !l.isStopping {
+			deadline = advance()
+		}
+		l.writeDirty()
+	}
+	return nil
+}
+
+func (l *Loop) dispatch(event unix.EpollEvent) {
+	if int(event.Fd) == l.wakeFD {
+		l.runPosted()
+		return
+	}
+	connection := l.connections[event.Fd]
+	if connection == nil || l.isStopping {
+		return
+	}
+	if event.Events&unix.EPOLLOUT != 0 {
+		connection.markDirty()
+	}
+	if event.Events&^unix.EPOLLOUT != 0 {
+		connection.read()
+	}
+}
+
+func (l *Loop) runPosted() {
+	var counter [8]byte
+	// The read only resets the counter, and fails only if that is already 0.
+	_, _ = unix.Read(l.wakeFD, counter[:])
+	l.mutex.Lock()
+	posted := l.posted
+	l.posted = nil
+	l.mutex.Unlock()
+	for _, function := range posted {
+		if !l.isStopping {
+			function()
+		}
+	}
+}
+
+func (l *Loop) writeDirty() {
+	// A failed write runs a handler, which may add connections to the list.
+	for index := 0; index < len(l.dirty); index++ {
+		l.dirty[index].write()
+	}
+	clear(l.dirty)
+	l.dirty = l.dirty[:0]
+	if len(l.congested) > 0 {
+		l.limitBacklogs()
+	}
+}
+
+// CountConnections returns the number of open connections.
+func (l *Loop) CountConnections() int { return len(l.connections) }
+
+func (l *Loop) close() {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	close(l.stopped)
+	for _, connection := range l.connections {
+		connection.Close()
+	}
+	l.cancel()
+	l.tasks.Wait()
+	_, _ = unix.Close(l.wakeFD), unix.Close(l.epollFD)
+}
