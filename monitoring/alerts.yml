@@ -106,9 +106,11 @@ groups:
   # A shard whose owner dies accepts writes again within 15 s.
   - name: qshard-failover
     rules:
-      # The owners' figures, unlike the controller's, do not depend on an election.
+      # Only the controller knows of shards that have no running owner. Without one, the owners' counts remain.
       - alert: QshardShardsWaiting
-        expr: sum by (job) (qshard_owned_shards{state="waiting"}) > 0
+        expr: |
+          max by (job) (qshard_cluster_shards{state="waiting"}) > 0
+          or sum by (job) (qshard_owned_shards{state="waiting"}) > 0
         for: 15s
         labels: { severity: critical }
         annotations:

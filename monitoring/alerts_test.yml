@@ -188,6 +188,20 @@ tests:
               summary: "Shards that refuse requests while they wait for a silent node: 6."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
 
+  - name: QshardShardsWaiting includes shards that no running node owns
+    interval: 15s
+    input_series:
+      - { series: 'qshard_cluster_shards{job="qshard", instance="n0", state="waiting"}', values: 0 4 0 4x3 }
+    alert_rule_test:
+      - { alertname: QshardShardsWaiting, eval_time: 15s, exp_alerts: [] }
+      - alertname: QshardShardsWaiting
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Shards that refuse requests while they wait for a silent node: 4."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
+
   - name: QshardShardsRecovering ignores an ordinary failover
     interval: 15s
     input_series:

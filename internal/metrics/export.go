@@ -64,8 +64,8 @@ func (e exporter) exportBucket(b *BucketCounts) {
 	e.sendCounter("bucket_throttled_requests_total", "Requests that the bucket refused for their rate.", float64(b.Throttled))
 	e.sendCounter("bucket_failed_requests_total", "Bucket requests that failed.", float64(b.Failed))
 	e.sendCounter("bucket_hedged_requests_total", "Bucket requests that duplicated a slow one.", float64(b.Hedged))
-	e.sendCounter("bucket_uploaded_bytes_total", "Bytes sent to the bucket.", float64(b.BytesIn))
-	e.sendCounter("bucket_downloaded_bytes_total", "Bytes received from the bucket.", float64(b.BytesOut))
+	e.sendCounter("bucket_uploaded_bytes_total", "Bytes sent to the bucket.", float64(b.BytesOut))
+	e.sendCounter("bucket_downloaded_bytes_total", "Bytes received from the bucket.", float64(b.BytesIn))
 }
 
 func (e exporter) exportStorage(s *Snapshot) {

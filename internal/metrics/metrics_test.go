@@ -20,7 +20,7 @@ func newControllerSnapshot() Snapshot {
 		NodeID: "n\"0\n\xff", Rack: "r0", Feed: "f0", Version: "v1", CertificateExpiry: time.Unix(2000, 0),
 		Figures:     status.Figures{UnflushedAgeMs: 1500},
 		OwnedShards: 10, RecoveringShards: 3, WaitingShards: 2,
-		Bucket:       BucketCounts{Put: 5, List: 6},
+		Bucket:       BucketCounts{Put: 5, List: 6, BytesOut: 7},
 		IsController: true,
 		Cluster: &status.Cluster{
 			Nodes:       []status.Node{{State: status.NodeUp}, {State: status.NodeUp}, {State: status.NodeDown}},
@@ -73,6 +73,7 @@ func TestSnapshotIsExported(t *testing.T) {
 		`qshard_commit_duration_seconds_bucket{le="0.02"} 1`,
 		`qshard_commit_duration_seconds_bucket{le="0.05"} 2`,
 		`qshard_bucket_requests_total{kind="list"} 6`,
+		`qshard_bucket_uploaded_bytes_total 7`,
 		`qshard_cluster_nodes{state="up"} 2`,
 		`qshard_cluster_nodes{state="dead"} 0`,
 		`qshard_cluster_last_loss_timestamp_seconds 900`,

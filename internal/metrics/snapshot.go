@@ -58,5 +58,6 @@ type Snapshot struct {
 type BucketCounts struct {
 	Put, Get, List, Delete    uint64
 	Throttled, Failed, Hedged uint64
-	BytesIn, BytesOut         uint64
+	// BytesIn are downloaded, and BytesOut uploaded.
+	BytesIn, BytesOut uint64
 }
