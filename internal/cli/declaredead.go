@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/status"
 )
 
 // DeclareDeadCommand declares that a silent node's process has ended.
@@ -33,24 +34,38 @@ func (c *DeclareDeadCommand) Run(ctx context.Context, streams *Streams) error {
 	if err != nil {
 		return err
 	}
-	return c.printReport(streams.Output, impact, c.formatImpact(impact))
+	outcome, err := c.awaitOutcome(ctx)
+	if err != nil {
+		return err
+	}
+	return c.printReport(streams.Output, impact, escapeText(outcome)+"\n"+formatRisk(impact))
 }
 
-func (c *DeclareDeadCommand) formatImpact(impact client.Impact) string {
-	outcome := fmt.Sprintf("%s is declared dead.", escapeText(c.Node))
+// awaitOutcome waits until the controller has applied the declaration, which a node only forwards.
+func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 	if c.DryRun {
-		outcome = fmt.Sprintf("Dry run: %s can be declared dead. Nothing has changed.", escapeText(c.Node))
+		return fmt.Sprintf("Dry run: %s can be declared dead. Nothing has changed.", c.Node), nil
 	}
+	node, err := c.waitForNode(ctx, c.Node, c.Timeout, func(node status.Node) bool { return node.State == status.NodeDown })
+	if err != nil {
+		return "", fmt.Errorf("the declaration was sent and may still take effect; see 'qshard status': %w", err)
+	}
+	if node.State != status.NodeDead {
+		return fmt.Sprintf("The declaration was sent. It applies only to a silent process of %s; the newest one is %s.", c.Node, node.State), nil
+	}
+	return fmt.Sprintf("%s is declared dead.", c.Node), nil
+}
+
+func formatRisk(impact client.Impact) string {
 	atRisk := impact.ShardsAtRisk
 	if len(atRisk) == 0 {
-		return outcome + "\nNo shard waits for it, so no acknowledged write is at risk, provided that its process has ended."
+		return "No shard waits for it, so no acknowledged write is at risk, provided that its process has ended."
 	}
 	shardList := strings.Trim(fmt.Sprint(atRisk[:min(len(atRisk), maxListedCount)]), "[]")
 	if len(atRisk) > maxListedCount {
 		shardList += " ..."
 	}
-	return fmt.Sprintf(`%s
-Shards at risk (%d): %s
+	return fmt.Sprintf(`Shards at risk (%d): %s
 They recover without its memory, so acknowledged writes that were not flushed may be lost;
-'qshard status' then shows a loss report. If its process still runs, reads may be stale.`, outcome, len(atRisk), shardList)
+'qshard status' then shows a loss report. If its process still runs, reads may be stale.`, len(atRisk), shardList)
 }

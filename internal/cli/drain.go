@@ -3,15 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/status"
 )
-
-const drainPollInterval = 200 * time.Millisecond
 
 // DrainCommand moves all replicas off a node.
 type DrainCommand struct {
@@ -39,53 +36,17 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	stopProgress := newProgressLine(streams.Error).start(func() string {
 		return fmt.Sprintf("draining %s: %d of %d replicas remain", name, replicaCount.Load(), impact.ShardCount)
 	})
-	err = c.waitUntilDrained(ctx, &replicaCount)
+	node, err := c.waitForNode(ctx, c.Node, c.WaitTimeout, func(node status.Node) bool {
+		replicaCount.Store(int64(node.ReplicaCount))
+		return node.State == status.NodeUp || node.State == status.NodeDraining
+	})
 	stopProgress()
 	if err != nil {
-		return err
+		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
+	}
+	if node.State != status.NodeDrained {
+		return fmt.Errorf("%s is %s, not drained; see 'qshard status'", c.Node, node.State)
 	}
 	return c.printReport(streams.Output, impact,
 		fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and takes shards again if restarted.", name, impact.ShardCount))
-}
-
-func (c *DrainCommand) waitUntilDrained(ctx context.Context, replicaCount *atomic.Int64) error {
-	cluster, err := c.newClient()
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	deadline := time.Now().Add(c.WaitTimeout)
-	for {
-		node, err := c.getNodeStatus(ctx, cluster)
-		switch {
-		case err != nil:
-			return fmt.Errorf("the drain of %s was requested, but its progress is unknown: %w", c.Node, err)
-		case node.State == status.NodeDrained:
-			return nil
-		case node.State == status.NodeDown || node.State == status.NodeDead:
-			return fmt.Errorf("%s became %s before it was drained; see 'qshard status'", c.Node, node.State)
-		case time.Now().After(deadline):
-			return fmt.Errorf("%s is %s with %d replicas after --wait-timeout (%v); see 'qshard status'", c.Node, node.State, node.ReplicaCount, c.WaitTimeout)
-		}
-		replicaCount.Store(int64(node.ReplicaCount))
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting, but %s continues to drain: %w", c.Node, context.Cause(ctx))
-		}
-	}
-}
-
-func (c *DrainCommand) getNodeStatus(ctx context.Context, cluster *client.Client) (status.Node, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	report, err := cluster.GetStatus(ctx)
-	if err != nil {
-		return status.Node{}, err
-	}
-	index := slices.IndexFunc(report.Nodes, func(node status.Node) bool { return node.ID == c.Node })
-	if index < 0 {
-		return status.Node{}, fmt.Errorf("the cluster no longer lists node %s", c.Node)
-	}
-	return report.Nodes[index], nil
 }

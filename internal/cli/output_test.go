@@ -54,9 +54,8 @@ Not ready: do not stop a node now.`
 }
 
 func TestDeclareDeadStatesTheRisk(t *testing.T) {
-	command := DeclareDeadCommand{Node: "n1", DryRun: true}
-	text := command.formatImpact(client.Impact{ShardsAtRisk: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
-	for _, expected := range []string{"Nothing has changed", "Shards at risk (11): 0 1 2 3 4 5 6 7 8 9 ...", "may be lost"} {
+	text := formatRisk(client.Impact{ShardsAtRisk: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}})
+	for _, expected := range []string{"Shards at risk (11): 0 1 2 3 4 5 6 7 8 9 ...", "may be lost"} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("the report %q lacks %q", text, expected)
 		}
