@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -31,6 +32,8 @@ const (
 	minNodeCount = 6
 	scanInterval = 500 * time.Millisecond
 )
+
+var traceStartPattern = regexp.MustCompile(`(?m)^(panic|fatal error): (.*\n){1,12}`)
 
 // Config describes a run on local processes.
 type Config struct {
@@ -147,7 +150,7 @@ func (h *harness) startCluster(ctx context.Context) error {
 		StopTimeout:     time.Second,
 		OnExit: func(exit *devcluster.ExitError) {
 			if _, mayExit := h.mayExit.LoadAndDelete(exit.Name); !mayExit {
-				h.addViolation(Safety, "a process crashed: %v", exit)
+				h.addViolation(Safety, "a process crashed: %s", describeCrash(exit))
 			}
 		},
 	}
@@ -171,6 +174,16 @@ func (h *harness) startCluster(ctx context.Context) error {
 		h.cluster.Kill()
 	}
 	return err
+}
+
+// describeCrash prefers the top of a stack trace to the end of the log, which shows only its bottom.
+func describeCrash(exit *devcluster.ExitError) string {
+	content, _ := os.ReadFile(exit.LogFile) // Without the log, exit still has its tail.
+	traces := traceStartPattern.FindAll(content, -1)
+	if len(traces) == 0 {
+		return exit.Error()
+	}
+	return fmt.Sprintf("%s ended (%v); from %s:\n%s", exit.Name, exit.State, exit.LogFile, traces[len(traces)-1])
 }
 
 func (h *harness) getClientOptions() client.Options {

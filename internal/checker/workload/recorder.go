@@ -25,6 +25,7 @@ const (
 	operationsPerLane = 30
 	// A lane starts up to maxBurstSize operations at once, so that they overlap.
 	maxBurstSize         = 3
+	maxRate              = 10_000
 	maxPendingOperations = 20_000
 	ownerPollInterval    = time.Second
 	// directTimeout lets a request wait in a paused node's socket until the node resumes.
@@ -70,6 +71,9 @@ type Recorder struct {
 
 // Start begins a recording.
 func Start(ctx context.Context, config Config) (*Recorder, error) {
+	if isValid := config.Rate > 0 && config.Rate <= maxRate; !isValid {
+		return nil, fmt.Errorf("the history rate is %v, expected more than 0 and at most %d", config.Rate, maxRate)
+	}
 	httpClient, err := httpclient.New(config.Client)
 	if err != nil {
 		return nil, err
