@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -18,18 +19,22 @@ const (
 	maxWaitersPerPriority = 1 << 16
 	// maxDispatchDelay makes waiters notice that the rate limit has grown.
 	maxDispatchDelay = 100 * time.Millisecond
+
+	foregroundDoublingTime = 900 * time.Millisecond
+	// backgroundDoublingTime is longer, so that compaction and background work also yield to the more
+	// urgent requests of other nodes.
+	backgroundDoublingTime = 4 * foregroundDoublingTime
+	readFairnessGain       = 6
+	// writeFairnessGain is zero because every extra 503 in this class may delay a flush.
+	writeFairnessGain = 0
 )
 
 var errQueueFull = errors.New("too many bucket requests are queued")
 
-// priorityWeights make a node that has only background work use a fraction of its share of a
-// throttled bucket, which leaves the rest to the more urgent work of other nodes.
-var priorityWeights = [bucket.PriorityCount]float64{
-	bucket.PriorityRecovery:   1,
-	bucket.PriorityRead:       1,
-	bucket.PriorityCheckpoint: 1,
-	bucket.PriorityCompaction: 2,
-	bucket.PriorityBackground: 4,
+// tier is a rate limit on the requests of firstPriority and all less urgent ones.
+type tier struct {
+	firstPriority bucket.Priority
+	rateLimit
 }
 
 // isUrgent reports whether priority is exempt from the rate limit. Such requests are few, and their
@@ -56,12 +61,15 @@ type lane struct {
 	mutex                              sync.Mutex
 	queues                             [bucket.PriorityCount]list.List // Of *waiter.
 	urgentInFlight, deferrableInFlight int
-	rateLimit                          rateLimit
+	tiers                              []tier
 	timer                              *time.Timer
 }
 
-func newLane() *lane {
-	l := &lane{}
+func newLane(fairnessGain float64) *lane {
+	l := &lane{tiers: []tier{
+		{bucket.PriorityRecovery, rateLimit{meanDoublingTime: foregroundDoublingTime, fairnessGain: fairnessGain}},
+		{bucket.PriorityCompaction, rateLimit{meanDoublingTime: backgroundDoublingTime}},
+	}}
 	l.timer = time.AfterFunc(maxDispatchDelay, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -132,11 +140,26 @@ func (l *lane) admit(needed demand) (isAdmitted bool, wait time.Duration) {
 	if l.deferrableInFlight == maxDeferrableInFlight {
 		return false, 0
 	}
-	if wait = l.rateLimit.take(time.Now(), float64(needed.requestCount), priorityWeights[needed.priority]); wait > 0 {
-		return false, wait
+	now, tiers := time.Now(), l.getTiers(needed.priority)
+	for index := range tiers {
+		if wait = tiers[index].getWait(now); wait > 0 {
+			return false, wait
+		}
+	}
+	for index := range tiers {
+		tiers[index].charge(float64(needed.requestCount))
 	}
 	l.deferrableInFlight++
 	return true, 0
+}
+
+// getTiers returns the tiers that limit priority.
+func (l *lane) getTiers(priority bucket.Priority) []tier {
+	count := 0
+	for count < len(l.tiers) && l.tiers[count].firstPriority <= priority {
+		count++
+	}
+	return l.tiers[:count]
 }
 
 // dispatch admits waiters until one does not fit.
@@ -160,15 +183,17 @@ func (l *lane) dispatch() {
 func (l *lane) release(held demand, sendTime time.Time, throttledCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	chargedCount := throttledCount
 	if isUrgent(held.priority) {
 		l.urgentInFlight--
-		chargedCount = 0
 	} else {
 		l.deferrableInFlight--
 	}
-	if throttledCount > 0 {
-		l.rateLimit.recordThrottle(time.Now(), sendTime, float64(chargedCount))
+	for index := 0; throttledCount > 0 && index < len(l.tiers); index++ {
+		chargedCount := 0
+		if l.tiers[index].firstPriority <= held.priority {
+			chargedCount = throttledCount
+		}
+		l.tiers[index].recordThrottle(time.Now(), sendTime, float64(chargedCount))
 	}
 	l.dispatch()
 }
@@ -177,5 +202,9 @@ func (l *lane) release(held demand, sendTime time.Time, throttledCount int) {
 func (l *lane) getRate(priority bucket.Priority) float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.rateLimit.getRate(time.Now()) / priorityWeights[priority]
+	rate := math.Inf(1)
+	for _, limit := range l.getTiers(priority) {
+		rate = min(rate, limit.getRate(time.Now()))
+	}
+	return rate
 }

@@ -80,7 +80,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	return &Store{
 		client: client, httpClient: httpClient, url: config.URL, bucketName: bucketName, prefix: prefix,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		readLane: newLane(), writeLane: newLane(),
+		readLane: newLane(readFairnessGain), writeLane: newLane(writeFairnessGain),
 	}, nil
 }
 

@@ -10,8 +10,6 @@ const (
 	// A throttled request multiplies the rate by decreaseFactor.
 	decreaseFactor = 0.6
 	minRatePerS    = 2.0
-	// doublingTime is how long the rate takes to double after a decrease, on average.
-	doublingTime = 1100 * time.Millisecond
 	// unlimitedAfter is the number of doubling times after which the limit is lifted.
 	unlimitedAfter = 2.2
 	// usageTimeConstant is the period over which the rate of accepted requests is averaged.
@@ -23,13 +21,17 @@ const (
 // rateLimit finds one node's share of a bucket's request rate, from 503 responses alone.
 //
 // There is no limit until the first 503. Each one sets the limit to a fraction of the rate that the
-// bucket has recently accepted. The limit then grows as 2^(t³), for t in doubling times: it stays
-// nearly flat at first, which keeps a node to about one 503 a second however many nodes share the
-// bucket, and it is gone 2 to 3 s after the last 503. A node that sends more gets more of the 503s,
-// which evens out the shares. journal/bucket-scheduler.md has the alternatives.
+// bucket has recently accepted. The limit then grows as 2^(t³), for t in doubling times. That is
+// nearly flat at first, so a node gets few 503s however many nodes share the bucket, and steep
+// later, so an outage leaves no trace. journal/bucket-scheduler.md has the alternatives.
 //
-// The zero value is ready to use. It reads no clock and takes no lock.
+// It reads no clock and takes no lock.
 type rateLimit struct {
+	meanDoublingTime time.Duration
+	// fairnessGain scales a term of the growth that favours slow senders, and so evens out the nodes'
+	// shares at the cost of more 503s.
+	fairnessGain float64
+
 	// baseRate is the limit per second at decreaseTime.
 	baseRate     float64
 	decreaseTime time.Time
@@ -47,7 +49,7 @@ func (r *rateLimit) getRate(now time.Time) float64 {
 	if elapsed > unlimitedAfter {
 		return math.Inf(1)
 	}
-	return r.baseRate * math.Exp2(elapsed*elapsed*elapsed)
+	return r.baseRate*math.Exp2(elapsed*elapsed*elapsed) + r.fairnessGain*math.Sqrt(r.baseRate)*elapsed
 }
 
 func (r *rateLimit) advance(now time.Time) {
@@ -61,20 +63,23 @@ func (r *rateLimit) advance(now time.Time) {
 	}
 }
 
-// take admits a request that counts as requestCount at the bucket, and that delays the next one by
-// weight times as much. Otherwise it returns the time to wait at the current rate.
-func (r *rateLimit) take(now time.Time, requestCount, weight float64) (wait time.Duration) {
+// getWait returns 0 if a request may be sent, or else the time to wait at the current rate.
+func (r *rateLimit) getWait(now time.Time) time.Duration {
 	r.advance(now)
-	if r.tokens < 0 {
-		return time.Duration(-r.tokens/r.getRate(now)*float64(time.Second)) + 1
+	if r.tokens >= 0 {
+		return 0
 	}
-	r.tokens -= requestCount * weight
-	r.acceptedRate += requestCount / usageTimeConstant.Seconds()
-	return 0
+	return time.Duration(-r.tokens/r.getRate(now)*float64(time.Second)) + 1
 }
 
-// recordThrottle lowers the limit after a 503. chargedCount is the part of the request's
-// requestCount that was refused, or 0 if it bypassed take.
+// charge follows a getWait that returned 0. The next request waits until the debt is repaid.
+func (r *rateLimit) charge(requestCount float64) {
+	r.tokens -= requestCount
+	r.acceptedRate += requestCount / usageTimeConstant.Seconds()
+}
+
+// recordThrottle lowers the limit after a 503. chargedCount is how many of the refused requests
+// were charged to this limit.
 func (r *rateLimit) recordThrottle(now, sendTime time.Time, chargedCount float64) {
 	r.advance(now)
 	r.acceptedRate = max(0, r.acceptedRate-chargedCount/usageTimeConstant.Seconds())
@@ -82,7 +87,7 @@ func (r *rateLimit) recordThrottle(now, sendTime time.Time, chargedCount float64
 	if !sendTime.Before(r.decreaseTime) { // Requests that were in flight together cause one decrease.
 		rate = decreaseFactor * r.getRate(now)
 		r.decreaseTime = now
-		r.doublingTime = doublingTime*3/4 + rand.N(doublingTime/2)
+		r.doublingTime = r.meanDoublingTime*3/4 + rand.N(r.meanDoublingTime/2)
 	}
 	r.baseRate = max(minRatePerS, min(rate, decreaseFactor*r.acceptedRate))
 }

@@ -11,9 +11,16 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/wuhollow/qshard/internal/bucketserver"
 	"github.com/wuhollow/qshard/internal/s3store"
 )
+
+// Credential is both the access key ID and the secret key of every client.
+const Credential = "test"
 
 // Server is a stand-in on a free loopback port.
 type Server struct {
@@ -63,13 +70,21 @@ func (s *Server) OpenStore(clientName string) *s3store.Store {
 // OpenStore opens config with static credentials, until the end of the test.
 func OpenStore(test testing.TB, config s3store.Config) *s3store.Store {
 	test.Helper()
-	config.AccessKeyID, config.SecretAccessKey = "test", "test"
+	config.AccessKeyID, config.SecretAccessKey = Credential, Credential
 	store, err := s3store.Open(test.Context(), config)
 	if err != nil {
 		test.Fatal(err)
 	}
 	test.Cleanup(store.Close)
 	return store
+}
+
+// NewSDKClient returns a plain SDK client with static credentials and no retries.
+func NewSDKClient(endpoint string) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(Credential, Credential, ""),
+	})
 }
 
 // Send makes one request. headers alternate names and values.
