@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // Reserved ranges lie below Linux's ephemeral ports (32768 and up), so an outgoing connection
@@ -42,12 +43,17 @@ func (c *Config) checkPorts() error {
 	return nil
 }
 
+// checkPort binds without listening. A child that another goroutine is starting inherits the socket
+// until its exec, and a listening one would keep the port busy for that time.
 func checkPort(port int) error {
-	listener, err := net.Listen("tcp", formatAddress(port))
+	descriptor, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer syscall.Close(descriptor)
+	return errors.Join(
+		syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(descriptor, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: port}))
 }
 
 // PortRange is a range of free loopback ports that no other PortRange on this machine overlaps.
