@@ -7,14 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 )
 
 const (
-	logTailBytes     = 4096
-	logTailLineCount = 10
+	logTailBytes     = 64 << 10
+	logTailLineCount = 20
 )
 
 // ExitError reports that a process of the cluster has ended.
@@ -23,12 +24,12 @@ type ExitError struct {
 	Name    string
 	State   *os.ProcessState
 	LogFile string
-	// LogTail is the last lines that the process logged.
+	// LogTail is the last lines that the process logged, or the start of its panic.
 	LogTail string
 }
 
 func (e *ExitError) Error() string {
-	return fmt.Sprintf("%s ended (%v); the end of %s:\n%s", e.Name, e.State, e.LogFile, e.LogTail)
+	return fmt.Sprintf("%s ended (%v); from %s:\n%s", e.Name, e.State, e.LogFile, e.LogTail)
 }
 
 // process is one run of a node or of the stand-in.
@@ -112,7 +113,8 @@ func (p *process) sendSignal(signal syscall.Signal) error {
 	return nil
 }
 
-// readLogTail returns the last lines after offset, or the reason why it cannot.
+// readLogTail returns the first lines of a panic or else the last lines, from after offset. If the
+// file cannot be read it returns the reason.
 func readLogTail(path string, offset int64) string {
 	file, err := os.Open(path)
 	if err != nil {
@@ -128,5 +130,11 @@ func readLogTail(path string, offset int64) string {
 		return err.Error()
 	}
 	lines := strings.Split(strings.TrimSpace(string(tail)), "\n")
-	return strings.Join(lines[max(len(lines)-logTailLineCount, 0):], "\n")
+	first := slices.IndexFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+	})
+	if first < 0 {
+		first = max(len(lines)-logTailLineCount, 0)
+	}
+	return strings.Join(lines[first:min(first+logTailLineCount, len(lines))], "\n")
 }
