@@ -131,6 +131,17 @@ func (n *Node) SetPaused(isPaused bool) {
 	n.isPaused = isPaused
 }
 
+// FreezeConnections makes the current connections drop all replies. Later ones are not affected.
+func (n *Node) FreezeConnections() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for s := range n.sessions {
+		s.mutex.Lock()
+		s.writer.Reset(io.Discard)
+		s.mutex.Unlock()
+	}
+}
+
 // Receive waits for the next request.
 func (n *Node) Receive() *Request {
 	n.t.Helper()

@@ -1,0 +1,207 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/wire/wiretest"
+)
+
+// acknowledgeRepeat acknowledges a request that must repeat first.
+func acknowledgeRepeat(t *testing.T, request, first *wiretest.Request) {
+	t.Helper()
+	if request.Write().ID != first.Write().ID {
+		t.Fatalf("the request ID is %x, expected %x", request.Write().ID, first.Write().ID)
+	}
+	acknowledge(request)
+}
+
+func TestCallsLeaveAPausedOwner(t *testing.T) {
+	for name, publish := range map[string]func(*wiretest.Cluster, *wire.Routes){
+		"announced": (*wiretest.Cluster).Announce,
+		// Node 1 keeps the old map, and only a poll of node 2 finds the new one.
+		"polled": func(cluster *wiretest.Cluster, routes *wire.Routes) { cluster.Nodes[2].Adopt(routes) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, c := startScripted(t, client.Options{})
+			pending := startWrite(t, c, newPut("alice"))
+			first := cluster.Nodes[0].Receive()
+			cluster.Nodes[0].SetPaused(true)
+			publish(cluster, cluster.AssignShards(1))
+			second := cluster.Nodes[1].Receive()
+			first.Refuse(record.CodeInvalidArgument) // A late reply from the old owner must be ignored.
+			acknowledgeRepeat(t, second, first)
+			pending.expect()
+		})
+	}
+}
+
+func TestCallsLeaveANodeThatLeftTheMap(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	cluster.Announce(cluster.AssignShards(2))
+	pending := startWrite(t, c, newPut("alice"))
+	first := cluster.Nodes[2].Receive()
+	cluster.Announce(cluster.ChangeRoutes(func(routes *wire.Routes) {
+		routes.Nodes, routes.Owners = routes.Nodes[:2], []int{wire.NoNode, wire.NoNode}
+	}))
+	cluster.Nodes[2].Stop()
+	cluster.Announce(cluster.AssignShards(1))
+	acknowledgeRepeat(t, cluster.Nodes[1].Receive(), first)
+	pending.expect()
+}
+
+func TestOlderMapIsNeverAdopted(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	older := cluster.AssignShards(2)
+	cluster.Announce(cluster.AssignShards(1))
+	loadRoutes(t, c, "alice", cluster.Nodes[1])
+	cluster.Announce(older)
+	pending := startWrite(t, c, newPut("alice"))
+	for range 8 {
+		cluster.Nodes[1].Receive().Refuse(record.CodeNotOwner)
+	}
+	acknowledge(cluster.Nodes[1].Receive())
+	pending.expect()
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	owner := cluster.Nodes[0]
+	pending := startWrite(t, c, newPut("alice"))
+	first := owner.Receive()
+	owner.FreezeConnections()
+	acknowledgeRepeat(t, owner.Receive(), first)
+	pending.expect()
+}
+
+func TestSlowCallOnALiveConnectionIsNotRepeated(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	pending := startWrite(t, c, newPut("alice"))
+	request := cluster.Nodes[0].Receive()
+	// This call marks the passing of more than the silence timeout.
+	startAsyncWrite(t, c, newPut("bob"), time.Now().Add(4*time.Second)).expect(client.ErrOutcomeUnknown, context.DeadlineExceeded)
+	acknowledge(request)
+	pending.expect()
+}
+
+func TestStalledNodeAffectsOnlyItsOwnCalls(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{MaxPendingBytes: 32 << 20})
+	cluster.Announce(cluster.AssignShards(0, 1))
+	loadRoutes(t, c, findAccount(1), cluster.Nodes[1])
+	cluster.Nodes[1].SetHandler(func(*wiretest.Request) { <-t.Context().Done() })
+	large := newPut(findAccount(1))
+	large.Operations[0].Value = make([]byte, record.MaxValueBytes)
+	for range 32 {
+		c.WriteAsync(large, time.Time{}, func(client.Revision, error) {})
+	}
+	startAsyncWrite(t, c, large, time.Time{}).expect(client.ErrBufferFull)
+	cluster.Nodes[0].SetHandler(acknowledge)
+	startAsyncWrite(t, c, newPut(findAccount(0)), time.Time{}).expect()
+}
+
+func TestRetryQueueIsBounded(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{MaxPendingBytes: 1})
+	cluster.Nodes[0].Adopt(nil)
+	// The first call leaves the queue for a moment at each retry, so some later call may enter instead.
+	refusedCount := 0
+	for range 100 {
+		if pending := startAsyncWrite(t, c, newPut("alice"), time.Time{}); len(pending.result) > 0 {
+			pending.expect(client.ErrBufferFull)
+			refusedCount++
+		}
+	}
+	if refusedCount == 0 {
+		t.Error("no call was refused")
+	}
+}
+
+func TestClientSurvivesRestartOfAllNodes(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	pending := startWrite(t, c, newPut("alice"))
+	first := cluster.Nodes[0].Receive()
+	for _, node := range cluster.Nodes {
+		node.Stop()
+		node.Adopt(nil)
+	}
+	for _, node := range cluster.Nodes {
+		node.Restart()
+	}
+	cluster.Nodes[0].Receive().Refuse(record.CodeUnavailable)
+	cluster.Nodes[0].SetHandler(refuseWith(record.CodeNotOwner))
+	cluster.Announce(cluster.AssignShards(2))
+	acknowledgeRepeat(t, cluster.Nodes[2].Receive(), first)
+	pending.expect()
+}
+
+func TestBootstrapSkipsUnusableEndpoints(t *testing.T) {
+	t.Parallel()
+	cluster := wiretest.Start(t, 4, scriptedShardCount)
+	cluster.Announce(cluster.AssignShards(3))
+	cluster.Nodes[0].Stop()
+	cluster.Nodes[1].SetPaused(true)
+	cluster.Nodes[2].Adopt(nil)
+	discovery := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/discovery" && r.Header.Get("Authorization") == "Bearer secret" {
+			_, _ = w.Write([]byte(`{"address": "` + cluster.Nodes[3].Address + `"}`))
+		}
+	}))
+	defer discovery.Close()
+	endpoints := []string{cluster.Nodes[0].Address, cluster.Nodes[1].Address, cluster.Nodes[2].Address, discovery.URL + "/"}
+	loadRoutes(t, newClient(t, client.Options{Endpoints: endpoints, Token: "secret"}), "alice", cluster.Nodes[3])
+}
+
+func TestRefusedCredentialIsNotRetried(t *testing.T) {
+	for name, refusingNode := range map[string]int{"by the endpoint": 0, "by the owner": 1} {
+		t.Run(name, func(t *testing.T) {
+			cluster, c := startScripted(t, client.Options{})
+			cluster.Announce(cluster.AssignShards(1))
+			cluster.Nodes[refusingNode].SetWelcome(wire.Welcome{Code: record.CodeUnauthenticated, Message: "wrong token"})
+			for range 2 {
+				startWrite(t, c, newPut("alice")).expect(client.ErrUnauthenticated)
+			}
+		})
+	}
+}
+
+func TestNodeOfAnotherClusterReceivesNoCall(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	cluster.Announce(cluster.AssignShards(1))
+	cluster.Nodes[1].SetWelcome(wire.Welcome{ClusterID: "other"})
+	err := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable)
+	if !strings.Contains(err.Error(), `cluster "other"`) {
+		t.Errorf("error %q does not name the other cluster", err)
+	}
+}
+
+func TestReportsFallBackFromASilentController(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	for _, node := range cluster.Nodes[1:] {
+		node.SetHandler(func(request *wiretest.Request) { request.Reply([]byte(`{"controller": "fallback"}`)) })
+	}
+	var report client.ClusterStatus
+	pending := startCall(t, func(ctx context.Context) (err error) { report, err = c.GetStatus(ctx); return err })
+	cluster.Nodes[0].Receive()
+	if pending.expect(); report.Controller != "fallback" {
+		t.Errorf("the report is %+v, expected that of another node", report)
+	}
+}
+
+func TestAdministrativeChangeReportsItsOutcome(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	declareDead := func(ctx context.Context) error { _, err := c.DeclareDead(ctx, "n1", false); return err }
+	pending := startCall(t, declareDead)
+	cluster.Nodes[0].Receive().Refuse(record.CodeInvalidArgument)
+	pending.expect(client.ErrInvalidArgument)
+
+	pending = startCall(t, declareDead)
+	cluster.Nodes[0].Receive()
+	pending.cancel()
+	pending.expect(client.ErrOutcomeUnknown, context.Canceled)
+}
