@@ -1,0 +1,39 @@
+# What a new owner needs before it serves
+
+## Problem
+
+A GET takes 50 to 500 ms, and a node owns 68 shards, so any GET on the failover path adds about half a second to the
+worst shard. A cold start must read the logs of all shards within the bucket's 5,500 reads a second.
+
+## Decisions
+
+The figures here are arithmetic. The measured failover and cold start times are in `docs/performance.md`.
+
+**Request IDs.** The starting design has followers index the IDs of the last 60 s, or the new owner load them. Both are
+avoidable. A checkpoint records the highest ID timestamp that it covers. A request with a later ID cannot duplicate
+anything in the tables, so only older ones wait for a load, and a retry in flight is almost never that old. Followers
+then only append bytes. The same argument moves the horizon from the log to the manifest: only tables forget IDs durably.
+
+**A new follower's gap.** Options:
+
+| Option | Cost |
+|---|---|
+| Send the whole log since the checkpoint | Up to the memtable limit for each node. After the loss of a feed, half the cluster does that at once, on the links that carry writes. |
+| Send the unflushed part, then backfill at low priority | A second replication mechanism. |
+| Send up to 256 KiB; beyond that skip to the durable point and checkpoint the shard | 2 PUTs for each large shard. Chosen. |
+
+The same path lets a follower drop durable entries when it is short of memory, which gives its memory a bound that does
+not depend on its owners.
+
+**Reading streams.** A cold start that reads every segment of each replica's stream needs about 60 nodes x 9 streams x
+300 segments = 162,000 GETs, or 30 s. So each segment lists, for each shard, the range of segments that hold its
+uncheckpointed entries, and the controller gives a restarted node its predecessor's shards. A node then reads one whole
+stream, and about five objects of each other one. The list also has the durable point, so that only the last second or
+two is flushed and replicated again.
+
+**One memtable.** Conditions must see uncommitted entries and reads must not. We apply entries when they are appended,
+and hold each read's result until the log has committed that far. A read waits for a confirmation round trip anyway,
+and the link is ordered, so the wait is free. There is no second index and no versioning.
+
+**An owner that stays.** Replacing a follower or a witness is a new epoch, but the owner's own log is a sufficient
+answer. It keeps its memtable and its waiting requests, and only appends a start entry.
