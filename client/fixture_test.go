@@ -78,16 +78,16 @@ func checkRevision(revision client.Revision, err error) error {
 	return err
 }
 
-// expect waits for the call to end, and checks its error like expectError.
-func (p *pendingCall) expect(expected ...error) error {
+// expect waits for the call to end, and checks its error like expectError. It returns the message.
+func (p *pendingCall) expect(expected ...error) string {
 	p.t.Helper()
 	select {
 	case err := <-p.result:
 		expectError(p.t, err, expected...)
-		return err
+		return fmt.Sprint(err)
 	case <-time.After(wiretest.Timeout):
 		p.t.Fatalf("the call did not end within %v", wiretest.Timeout)
-		return nil
+		return ""
 	}
 }
 

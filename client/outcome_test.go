@@ -107,9 +107,9 @@ func TestEndOfUnansweredCall(t *testing.T) {
 	t.Run("unreachable cluster", func(t *testing.T) {
 		cluster, c := startScripted(t, client.Options{})
 		cluster.Nodes[0].Stop()
-		err := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable, context.DeadlineExceeded)
-		if !strings.Contains(err.Error(), cluster.Nodes[0].Address) {
-			t.Errorf("error %q does not name the endpoint", err)
+		message := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable, context.DeadlineExceeded)
+		if !strings.Contains(message, cluster.Nodes[0].Address) {
+			t.Errorf("error %q does not name the endpoint", message)
 		}
 	})
 	t.Run("past deadline", func(t *testing.T) {

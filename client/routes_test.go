@@ -174,9 +174,9 @@ func TestNodeOfAnotherClusterReceivesNoCall(t *testing.T) {
 	cluster, c := startScripted(t, client.Options{})
 	cluster.Announce(cluster.AssignShards(1))
 	cluster.Nodes[1].SetWelcome(wire.Welcome{ClusterID: "other"})
-	err := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable)
-	if !strings.Contains(err.Error(), `cluster "other"`) {
-		t.Errorf("error %q does not name the other cluster", err)
+	message := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable)
+	if !strings.Contains(message, `cluster "other"`) {
+		t.Errorf("error %q does not name the other cluster", message)
 	}
 }
 

@@ -67,7 +67,7 @@ func (s *server) getRecord(x *exchange) error {
 		return err
 	}
 	// Header.Set would send the name as "Etag".
-	x.writer.Header()["ETag"] = []string{`"` + string(stored.Revision) + `"`} //nolint:staticcheck // deliberately not canonical
+	x.writer.Header()["ETag"] = []string{`"` + string(stored.Revision) + `"`}
 	x.reply(http.StatusOK, binaryType, stored.Value)
 	return nil
 }
