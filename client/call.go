@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/wire"
@@ -14,8 +15,6 @@ import (
 const (
 	// requestHeaderBytes precede the body in a request frame: the frame header and the call ID.
 	requestHeaderBytes = wire.HeaderBytes + 8
-	// callOverheadBytes approximates the memory of a call without its frame.
-	callOverheadBytes = 320
 	// maxPooledFrameBytes keeps rare large frames out of the pool.
 	maxPooledFrameBytes = 64 << 10
 	// requestIDRenewalAge leaves most of an ID's lifetime for resolving an ambiguous attempt.
@@ -25,33 +24,55 @@ const (
 // noDeadline is later than any real deadline.
 var noDeadline = time.Now().AddDate(100, 0, 0)
 
-// call is one request with all its attempts.
-type call struct {
-	// frame is the encoded request. Each attempt sets its own call ID.
-	frame []byte
+// request is the part of a call that is the same for all attempts.
+type request struct {
 	// shardHash selects the shard: an account's hash, or a shard's index.
 	shardHash uint64
+	deadline  time.Time
+	// An asynchronous call has exactly one callback, and a synchronous call has none.
+	onRevision      func(Revision, error)
+	onRecord        func(Record, error)
+	onPage          func(Page, error)
+	collection, key string
 	// isPinned marks a call that makes one attempt on a chosen node, and has no shard.
 	isPinned bool
 	// isMutation marks a call whose unanswered attempt leaves the outcome unknown.
 	isMutation     bool
 	hasGeneratedID bool
-	deadline       time.Time
+}
 
-	// These belong to the current holder of the call.
+func (r *request) isAsynchronous() bool {
+	return r.onRevision != nil || r.onRecord != nil || r.onPage != nil
+}
+
+// invokeCallback does nothing if there is none.
+func (r *request) invokeCallback(body []byte, err error) {
+	switch {
+	case r.onRevision != nil:
+		r.onRevision(decodeRevision(body, err))
+	case r.onRecord != nil:
+		r.onRecord(decodeRecord(r.collection, r.key, body, err))
+	case r.onPage != nil:
+		r.onPage(decodePage(r.collection, body, err))
+	}
+}
+
+// call is one request with all its attempts.
+type call struct {
+	request
+	// frame is the encoded request. Each attempt sets its own call ID.
+	frame []byte
+
+	// These belong to the current holder of the call. hasHistory is set once a link has held it.
+	hasHistory bool
 	retryCount int
 	retryTime  time.Time
 	refusedBy  *link
 
-	// An asynchronous call has exactly one callback. A synchronous call has none, and receives
-	// body and err through finished.
-	onRevision      func(Revision, error)
-	onRecord        func(Record, error)
-	onPage          func(Page, error)
-	collection, key string
-	finished        chan struct{}
-	body            []byte
-	err             error
+	// A synchronous call receives body and err through finished.
+	finished chan struct{}
+	body     []byte
+	err      error
 
 	// mutex guards the history of attempts, which a synchronous caller reads when it gives up.
 	mutex       sync.Mutex
@@ -78,11 +99,7 @@ func (k *call) release() {
 	}
 }
 
-func (k *call) isAsynchronous() bool {
-	return k.onRevision != nil || k.onRecord != nil || k.onPage != nil
-}
-
-func (k *call) getMemoryBytes() int { return cap(k.frame) + callOverheadBytes }
+func (k *call) getMemoryBytes() int { return cap(k.frame) + int(unsafe.Sizeof(*k)) }
 
 // beginAttempt must precede sending. It returns false if the caller has given up, in which case it
 // may have been told that the call was not applied.
@@ -163,19 +180,13 @@ func (k *call) fail(reason *Error, cause error) {
 
 // finish delivers the result. It may alias a connection's buffer.
 func (k *call) finish(body []byte, err error) {
-	switch {
-	case k.onRevision != nil:
-		k.onRevision(decodeRevision(body, err))
-	case k.onRecord != nil:
-		k.onRecord(decodeRecord(k.collection, k.key, body, err))
-	case k.onPage != nil:
-		k.onPage(decodePage(k.collection, body, err))
-	default:
+	if k.isAsynchronous() {
+		k.invokeCallback(body, err)
+		k.release()
+	} else {
 		k.body, k.err = bytes.Clone(body), err
 		k.finished <- struct{}{}
-		return
 	}
-	k.release()
 }
 
 // execute runs a synchronous call on the owner of its shard, or on node if it is pinned.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"time"
@@ -13,8 +12,11 @@ import (
 )
 
 const (
-	// maxBatchBytes ends a batch of requests. Only its last frame may exceed it.
-	maxBatchBytes      = 128 << 10
+	// A link with busyCallCount calls in flight writes at most once in minBatchInterval, unless it has
+	// a full chunk. Any other link writes at once. See journal/client-batching.md.
+	busyCallCount    = 8
+	minBatchInterval = 250 * time.Microsecond
+
 	receiveBufferBytes = 64 << 10
 )
 
@@ -25,7 +27,7 @@ func (l *link) serve(connection net.Conn) *Error {
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 
 	l.mutex.Lock()
-	l.disconnect, l.failure, l.largestFrameBytes = cancel, nil, 0
+	l.disconnect, l.failure, l.largestBatchBytes = cancel, nil, 0
 	l.recordProgress()
 	l.mutex.Unlock()
 
@@ -42,60 +44,71 @@ func (l *link) serve(connection net.Conn) *Error {
 // recordProgress notes that the node has responded. It requires the mutex.
 func (l *link) recordProgress() {
 	l.silentSince, l.isProbed = time.Time{}, false
-	if len(l.inFlight) > 0 || len(l.queued) > 0 {
+	if l.calls.hasCalls() {
 		l.silentSince = time.Now()
 	}
 }
 
-// send writes whatever has been queued since the previous write. An idle link therefore adds no
-// delay, and a busy one batches.
+// send writes whatever has been queued since the previous write.
 func (l *link) send(connection net.Conn, received <-chan struct{}) error {
-	var batch []byte
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
-		if batch = l.takeBatch(batch[:0]); len(batch) > 0 {
-			if _, err := connection.Write(batch); err != nil {
+		source, batch, delay := l.takeBatch()
+		if source != nil {
+			_, err := connection.Write(batch)
+			l.mutex.Lock()
+			l.calls.unreference(source)
+			l.mutex.Unlock()
+			if err != nil {
 				return err
 			}
-			if cap(batch) > 2*maxBatchBytes {
-				batch = nil
-			}
 			continue
+		}
+		if delay > 0 {
+			timer.Reset(delay)
 		}
 		select {
 		case <-l.sendSignal:
+		case <-timer.C:
 		case <-received:
 			return nil
 		}
+		timer.Stop()
 	}
 }
 
-// takeBatch moves calls from the queue into flight, and appends their frames. The frames are copied
-// because a call may expire and be reused while the write blocks.
-func (l *link) takeBatch(batch []byte) []byte {
+// takeBatch returns the frames to write and their chunk, or else how long to wait for more calls.
+func (l *link) takeBatch() (source *chunk, batch []byte, delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for ; l.queueStart < len(l.queued) && len(batch) < maxBatchBytes; l.queueStart++ {
-		k := l.queued[l.queueStart]
-		if !k.beginAttempt() {
-			l.memoryBytes -= k.getMemoryBytes()
-			continue
-		}
-		l.lastCallID++
-		l.inFlight[l.lastCallID] = k
-		l.largestFrameBytes = max(l.largestFrameBytes, len(k.frame))
-		binary.LittleEndian.PutUint64(k.frame[wire.HeaderBytes:], l.lastCallID)
-		batch = append(batch, k.frame...)
+	if l.isDelayed = false; l.calls.unsentBytes == 0 {
+		return nil, nil, 0
 	}
-	if l.queueStart >= len(l.queued)/2 {
-		l.compactQueue()
+	now := time.Now()
+	delay = l.lastBatchTime.Add(minBatchInterval).Sub(now)
+	if l.isDelayed = delay > 0 && l.isBatchWorthWaitingFor(); l.isDelayed {
+		return nil, nil, delay
 	}
-	return batch
+	source, batch = l.calls.takeBatch()
+	l.largestBatchBytes = max(l.largestBatchBytes, len(batch))
+	if l.calls.unsentBytes == 0 {
+		l.lastBatchTime = now
+	}
+	return source, batch, 0
 }
 
-// answeredCall pairs a reply with its call.
+// isBatchWorthWaitingFor requires the mutex.
+func (l *link) isBatchWorthWaitingFor() bool {
+	return l.calls.inFlightCount >= busyCallCount && l.calls.unsentBytes < chunkBytes
+}
+
+// answeredCall is a reply with either its call, or only the request if the call needs no more than
+// its callback. It has neither if the reply is late.
 type answeredCall struct {
 	wire.Reply
-	call *call
+	call    *call
+	request request
 }
 
 // receive delivers replies until the connection fails.
@@ -156,17 +169,17 @@ func (l *link) parseFrame(answers []answeredCall, frameType wire.FrameType, payl
 func (l *link) deliver(answers []answeredCall) {
 	l.mutex.Lock()
 	for index := range answers {
-		if k := l.inFlight[answers[index].CallID]; k != nil {
-			delete(l.inFlight, answers[index].CallID)
-			l.memoryBytes -= k.getMemoryBytes()
-			answers[index].call = k
-		}
+		l.calls.answer(&answers[index])
 	}
 	l.recordProgress()
+	if l.isDelayed && !l.isBatchWorthWaitingFor() {
+		l.sendSignal.notify()
+	}
 	l.mutex.Unlock()
-	for _, answer := range answers {
-		switch {
+	for index := range answers {
+		switch answer := &answers[index]; {
 		case answer.call == nil:
+			answer.request.invokeCallback(answer.Body, nil)
 		case answer.Failure == nil:
 			answer.call.finish(answer.Body, nil)
 		default:

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +10,7 @@ import (
 )
 
 // link holds the calls for one node, across any number of connections to it. Callers only append to
-// its queue, and its own goroutines do all I/O, so a stalled node blocks nobody.
+// its log, and its own goroutines do all I/O, so a stalled node blocks nobody.
 type link struct {
 	client   *Client
 	endpoint string
@@ -24,13 +22,10 @@ type link struct {
 	announcedVersion atomic.Uint64
 
 	mutex sync.Mutex
-	// queued[queueStart:] have not been sent on the current connection.
-	queued     []*call
-	queueStart int
-	// inFlight have been, by call ID.
-	inFlight    map[uint64]*call
-	lastCallID  uint64
-	memoryBytes int
+	calls callLog
+	// isDelayed is set while the sender waits for a larger batch.
+	isDelayed     bool
+	lastBatchTime time.Time
 	// earliestDeadline is a lower bound, which spares the monitor a scan on most ticks.
 	earliestDeadline time.Time
 	// silentSince is when the node last sent a byte or began to owe one, or zero if it owes none.
@@ -39,15 +34,16 @@ type link struct {
 	isProbed    bool
 	// disconnect ends the current connection, and is nil if there is none.
 	disconnect context.CancelCauseFunc
-	// largestFrameBytes is the longest request sent on the current connection.
-	largestFrameBytes int
+	// largestBatchBytes is the longest write on the current connection.
+	largestBatchBytes int
 	// failure is why the link is not connected, or nil.
 	failure  *Error
 	isClosed bool
 }
 
 func (c *Client) startLink(endpoint string) *link {
-	l := &link{client: c, endpoint: endpoint, sendSignal: newSignal(), inFlight: map[uint64]*call{}, earliestDeadline: noDeadline}
+	l := &link{client: c, endpoint: endpoint, sendSignal: newSignal(), earliestDeadline: noDeadline}
+	l.calls.chunks = map[uint64]*chunk{}
 	l.lifetime, l.retire = context.WithCancel(c.lifetime)
 	c.goroutines.Go(l.run)
 	return l
@@ -63,24 +59,24 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	case l.isClosed:
 		l.mutex.Unlock()
 		l.failAfterClose(k)
-	case l.memoryBytes >= limit && k.isAsynchronous():
+	case l.calls.memoryBytes >= limit && k.isAsynchronous():
 		l.mutex.Unlock()
 		k.fail(record.Errorf(record.CodeBufferFull, "calls pending on %s exceed MaxPendingBytes (%d)", l.endpoint, limit), nil)
 	default:
-		isFirst := len(l.queued) == 0
-		l.hold(k)
+		isSenderNeeded := l.calls.unsentBytes == 0
+		if l.hold(k); l.isDelayed && !l.isBatchWorthWaitingFor() {
+			isSenderNeeded, l.isDelayed = true, false
+		}
 		l.mutex.Unlock()
-		if isFirst {
+		if isSenderNeeded {
 			l.sendSignal.notify()
 		}
 	}
 	return true
 }
 
-// hold appends a call to the queue. It requires the mutex.
+// hold takes over a call. It requires the mutex.
 func (l *link) hold(k *call) {
-	l.queued = append(l.queued, k)
-	l.memoryBytes += k.getMemoryBytes()
 	if k.deadline.Before(l.earliestDeadline) {
 		l.earliestDeadline = k.deadline
 	}
@@ -88,37 +84,21 @@ func (l *link) hold(k *call) {
 		l.silentSince = time.Now()
 		l.client.wakeMonitor()
 	}
+	l.calls.append(k)
 }
 
-// extract removes and returns the calls that match. It drops those whose caller has
-// left. A late reply to any of them is ignored.
-func (l *link) extract(matches func(*call) bool) (extracted []*call) {
+// extract removes and returns the calls that match. A late reply to any of them is ignored.
+func (l *link) extract(matches func(r *request, isSent bool) bool) []*call {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.earliestDeadline = noDeadline
-	remove := func(k *call) bool {
-		switch {
-		case k.hasCallerLeft():
-		case matches(k):
-			extracted = append(extracted, k)
-		default:
-			if k.deadline.Before(l.earliestDeadline) {
-				l.earliestDeadline = k.deadline
-			}
-			return false
+	return l.calls.extract(func(r *request, isSent bool) bool {
+		isMatch := matches(r, isSent)
+		if !isMatch && r.deadline.Before(l.earliestDeadline) {
+			l.earliestDeadline = r.deadline
 		}
-		l.memoryBytes -= k.getMemoryBytes()
-		return true
-	}
-	maps.DeleteFunc(l.inFlight, func(_ uint64, k *call) bool { return remove(k) })
-	l.compactQueue()
-	l.queued = slices.DeleteFunc(l.queued, remove)
-	return extracted
-}
-
-// compactQueue discards the sent prefix of the queue. It requires the mutex.
-func (l *link) compactQueue() {
-	l.queued, l.queueStart = slices.Delete(l.queued, 0, l.queueStart), 0
+		return isMatch
+	})
 }
 
 // connect dials the node even if no call is waiting.
@@ -170,29 +150,24 @@ func (l *link) run() {
 // routes name another owner.
 func (l *link) handleDisconnect(failure *Error) {
 	isLasting := isCredentialFailure(failure)
-	failed := l.extract(func(k *call) bool { return k.isPinned || isLasting })
 	l.mutex.Lock()
 	l.failure, l.disconnect = failure, nil
-	for _, callID := range slices.Sorted(maps.Keys(l.inFlight)) {
-		l.inFlight[callID].recordInterruption(nil)
-		l.queued = append(l.queued, l.inFlight[callID])
-	}
-	clear(l.inFlight)
-	now := time.Now()
-	for _, k := range l.queued {
-		k.maybeRenewRequestID(now)
-	}
-	hasCalls := len(l.queued) > 0
-	if !hasCalls {
-		l.silentSince = time.Time{}
-	}
 	l.mutex.Unlock()
-	if hasCalls {
+	for _, k := range l.extract(func(r *request, isSent bool) bool { return isSent || r.isPinned || isLasting }) {
+		if k.isPinned || isLasting {
+			k.fail(failure, nil)
+		} else {
+			k.recordInterruption(nil)
+			l.client.resend(k)
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.calls.hasCalls() {
 		l.sendSignal.notify()
 		l.client.refreshSignal.notify()
-	}
-	for _, k := range failed {
-		k.fail(failure, nil)
+	} else {
+		l.silentSince = time.Time{}
 	}
 }
 
@@ -200,7 +175,7 @@ func (l *link) close() {
 	l.mutex.Lock()
 	l.isClosed, l.disconnect, l.silentSince = true, nil, time.Time{}
 	l.mutex.Unlock()
-	for _, k := range l.extract(func(*call) bool { return true }) {
+	for _, k := range l.extract(func(*request, bool) bool { return true }) {
 		l.failAfterClose(k)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	unresponsiveDelay = 250 * time.Millisecond
 	// After probeDelay, a request that needs no work tells a slow call from a dead connection.
 	probeDelay = time.Second
-	// After silenceTimeout, plus the time to upload the largest request, the connection is replaced.
+	// After silenceTimeout, plus the time to upload the largest batch, the connection is replaced.
 	silenceTimeout          = 3 * time.Second
 	minUploadBytesPerSecond = 256 << 10
 )
@@ -55,8 +55,8 @@ func (l *link) inspect(now time.Time) bool {
 		l.mutex.Unlock()
 		return false
 	}
-	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.memoryBytes > 0, !now.Before(l.earliestDeadline)
-	switch uploadTime := time.Duration(l.largestFrameBytes) * time.Second / minUploadBytesPerSecond; {
+	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.hasCalls(), !now.Before(l.earliestDeadline)
+	switch uploadTime := time.Duration(l.largestBatchBytes) * time.Second / minUploadBytesPerSecond; {
 	case l.disconnect == nil:
 	case silence > silenceTimeout+uploadTime:
 		l.disconnect(fmt.Errorf("no reply for %v", silence.Round(time.Millisecond)))
@@ -72,7 +72,7 @@ func (l *link) inspect(now time.Time) bool {
 		l.client.refreshSignal.notify()
 	}
 	if hasExpiredCalls {
-		for _, k := range l.extract(func(k *call) bool { return !now.Before(k.deadline) }) {
+		for _, k := range l.extract(func(r *request, _ bool) bool { return !now.Before(r.deadline) }) {
 			l.client.expire(k, l)
 		}
 	}

@@ -145,7 +145,7 @@ func (c *Client) adoptRoutes(previous *routeTable, routes *wire.Routes) {
 	table := c.buildRouteTable(previous, routes)
 	c.routes.Store(table)
 	for endpoint, node := range previous.links {
-		moved := node.extract(func(k *call) bool { return !k.isPinned && table.getOwner(k.shardHash) != node })
+		moved := node.extract(func(r *request, _ bool) bool { return !r.isPinned && table.getOwner(r.shardHash) != node })
 		for _, k := range moved {
 			k.recordInterruption(nil)
 			c.dispatch(k)
