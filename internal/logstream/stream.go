@@ -97,13 +97,13 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 		return layout{}, err
 	}
 	found := layout{bound: bound, end: bound}
-	var lastListed Sequence
+	var lastListed, lastSeal Sequence
 	for _, object := range objects {
 		_, sequence, ok := ParseSlotKey(object.Key)
 		switch {
 		case !ok || sequence < bound:
 		case IsSeal(int(object.SizeBytes)):
-			found.isSealed = found.isSealed || sequence == found.end
+			found.isSealed, lastSeal = found.isSealed || sequence == found.end, sequence
 		case sequence == found.end:
 			found.end++
 			found.maxSegmentBytes = max(found.maxSegmentBytes, object.SizeBytes)
@@ -113,6 +113,11 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 	}
 	if found.isSealed {
 		return found, s.readSeal(ctx, &found)
+	}
+	if lastSeal > found.end {
+		// A seal takes the first free slot, so the gap before it was written and must still exist.
+		_, err := s.readSlot(ctx, found.end)
+		return found, err
 	}
 	if lastListed > found.end {
 		return found, s.checkGap(ctx, found.end, lastListed)
