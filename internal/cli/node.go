@@ -29,16 +29,16 @@ type NodeCommand struct {
 	Insecure       bool   `group:"Network" help:"Listen off loopback without credentials. Anyone who can connect can read, write and act as a peer."`
 
 	CacheDir    string   `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache (default: no disk cache)."`
-	MemoryLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: derived from the machine or cgroup)."`
-	CacheLimit  ByteSize `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir."`
+	MemoryLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
+	CacheLimit  ByteSize `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: 8GiB)."`
 	BufferLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
 
 	Shards           int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
 	InitialNodes     int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
 	CommitPolicy     string        `group:"Cluster" enum:"in-sync,quorum" default:"in-sync" help:"With in-sync, shards keep serving when any two nodes die together. With quorum, a shard that loses its owner and a follower waits for one of them."`
 	DeclareDeadAfter time.Duration `group:"Cluster" placeholder:"DURATION" help:"Declare a node dead after this much silence (default: never). Risk: if it was only paused or cut off, its unflushed acknowledged writes can be lost and reads can be stale. Use it only where a supervisor ends silent nodes sooner."`
-	CheckpointAge    time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table."`
-	ErasureDelay     time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables keep the bytes of a deleted account."`
+	CheckpointAge    time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table (default: 10m)."`
+	ErasureDelay     time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables keep the bytes of a deleted account (default: 30m)."`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"Lowest level to log: debug, info, warn or error."`
 	LogFormat string     `group:"Logging" enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
