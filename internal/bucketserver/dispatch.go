@@ -85,6 +85,10 @@ func findOperation(r *request) (operation, error) {
 
 // serveS3 admits, executes and answers one request.
 func (s *server) serveS3(w http.ResponseWriter, r *request) {
+	if r.ContentLength == 0 && r.isExpectingContinue() {
+		// net/http omits this for an empty body. The AWS CLI then hangs in its next request.
+		w.WriteHeader(http.StatusContinue)
+	}
 	found, err := findOperation(r)
 	if err == nil {
 		err = s.admit(found, r)

@@ -1,11 +1,13 @@
 package bucketserver_test
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -111,6 +113,17 @@ func TestChecksumsAndChunkedBodies(t *testing.T) {
 	server.Expect(404, "GET", "/qshard/key", "")
 	server.Expect(200, "PUT", "/qshard/key", chunks+trailer, headers...)
 	expectText(t, server.Expect(200, "GET", "/qshard/key", "", "If-Match", etag).Body, "123456789")
+}
+
+func TestEmptyPutGetsContinue(t *testing.T) {
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(startInMemory(t).URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	fmt.Fprint(connection, "PUT /qshard/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n")
+	statusLine, _ := bufio.NewReader(connection).ReadString('\n')
+	expectText(t, statusLine, "100 Continue")
 }
 
 func TestMultipartUpload(t *testing.T) {

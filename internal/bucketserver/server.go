@@ -136,10 +136,12 @@ func (s *server) close() error {
 }
 
 func (s *server) trackConnection(_ net.Conn, state http.ConnState) {
-	if state == http.StateNew {
+	switch state {
+	case http.StateNew:
 		s.activity.Add(1)
-	} else if state == http.StateClosed {
+	case http.StateClosed:
 		s.activity.Done()
+	default:
 	}
 }
 

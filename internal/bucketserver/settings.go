@@ -19,16 +19,16 @@ type Settings struct {
 	PutLimitPerS float64   `json:"put_limit_per_s" default:"3500" help:"PUTs, LISTs and deleted keys a second before 503 SlowDown; 0 is no limit."`
 	GetLimitPerS float64   `json:"get_limit_per_s" default:"5500" help:"GETs and HEADs a second before 503 SlowDown; 0 is no limit."`
 
-	PutErrorRatio        float64   `json:"put_error_ratio" help:"Ratio of PUT, LIST and DELETE that get 500 and are not applied."`
-	GetErrorRatio        float64   `json:"get_error_ratio" help:"Ratio of GET and HEAD that get 500."`
-	PutHangRatio         float64   `json:"put_hang_ratio" help:"Ratio of PUT, LIST and DELETE that are neither applied nor answered."`
-	GetHangRatio         float64   `json:"get_hang_ratio" help:"Ratio of GET and HEAD that are never answered."`
-	PutLostResponseRatio float64   `json:"put_lost_response_ratio" help:"Ratio of PUT, LIST and DELETE that are applied before the connection closes without a response."`
-	PutConflictRatio     float64   `json:"put_conflict_ratio" help:"Ratio of conditional PUTs that get 409 and are not applied."`
-	PutLateRatio         float64   `json:"put_late_ratio" help:"Ratio of PUTs that get 500 and are committed later."`
+	PutErrorRatio        float64   `json:"put_error_ratio" placeholder:"RATIO" help:"Ratio of PUT, LIST and DELETE that get 500 and are not applied."`
+	GetErrorRatio        float64   `json:"get_error_ratio" placeholder:"RATIO" help:"Ratio of GET and HEAD that get 500."`
+	PutHangRatio         float64   `json:"put_hang_ratio" placeholder:"RATIO" help:"Ratio of PUT, LIST and DELETE that are neither applied nor answered."`
+	GetHangRatio         float64   `json:"get_hang_ratio" placeholder:"RATIO" help:"Ratio of GET and HEAD that are never answered."`
+	PutLostResponseRatio float64   `json:"put_lost_response_ratio" placeholder:"RATIO" help:"Ratio of PUT, LIST and DELETE that are applied before the connection closes without a response."`
+	PutConflictRatio     float64   `json:"put_conflict_ratio" placeholder:"RATIO" help:"Ratio of conditional PUTs that get 409 and are not applied."`
+	PutLateRatio         float64   `json:"put_late_ratio" placeholder:"RATIO" help:"Ratio of PUTs that get 500 and are committed later."`
 	PutLateDelayMs       []float64 `json:"put_late_delay_ms" default:"1000,10000" placeholder:"MIN,MAX" help:"Time from the response to the commit of a late PUT (default: ${default})."`
-	GetTruncatedRatio    float64   `json:"get_truncated_ratio" help:"Ratio of GETs whose connection closes after half of the body."`
-	DeleteKeyErrorRatio  float64   `json:"delete_key_error_ratio" help:"Ratio of the keys of a batch delete that fail."`
+	GetTruncatedRatio    float64   `json:"get_truncated_ratio" placeholder:"RATIO" help:"Ratio of GETs whose connection closes after half of the body."`
+	DeleteKeyErrorRatio  float64   `json:"delete_key_error_ratio" placeholder:"RATIO" help:"Ratio of the keys of a batch delete that fail."`
 	ListPageLimit        int       `json:"list_page_limit" help:"Maximum entries in a LIST page; 0 is S3's 1,000."`
 	FaultClients         []string  `json:"fault_clients" help:"Apply the ratios only to these access key IDs or SDK application IDs (node IDs)."`
 }

@@ -20,7 +20,8 @@ const (
 	initialUrgentRetryDelay = 20 * time.Millisecond
 	maxUrgentRetryDelay     = 200 * time.Millisecond
 
-	minHedgeDelay = 50 * time.Millisecond
+	// minHedgeDelay keeps scheduling noise from causing hedges on a fast store.
+	minHedgeDelay = 200 * time.Millisecond
 	// minRescueDelay leaves a flush that starts after 1 s, and whose PUT hangs, time for another.
 	minRescueDelay = 2 * time.Second
 	minTimeout     = 8 * time.Second
