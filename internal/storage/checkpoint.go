@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+)
+
+// checkpointState tracks a shard's checkpoints. One is first scheduled, which freezes the active
+// memtable, and starts when that is durable. At most one runs and one more is scheduled.
+type checkpointState struct {
+	// dirtyAt is when the oldest entry after target was applied, and dueAt when it must be written.
+	dirtyAt, dueAt time.Duration
+	// requestedIndex is the highest argument of RequestCheckpoint.
+	requestedIndex uint64
+
+	// target is the end of the last checkpoint that was scheduled or started.
+	target      record.Position
+	scheduledAt time.Duration
+	// scheduledBytes is the size of the memtables through target.
+	scheduledBytes int64
+	// isScheduled is true until a checkpoint through target starts. An urgent one is not paced.
+	isScheduled, isUrgent, isRunning bool
+	retryAt                          time.Duration
+}
+
+// RequestCheckpoint asks for a checkpoint through the given log index soon.
+func (s *Shard) RequestCheckpoint(throughIndex uint64) {
+	s.checkpoints.requestedIndex = max(s.checkpoints.requestedIndex, throughIndex)
+}
+
+// noteDirty starts the age of the unscheduled entries, if there were none.
+func (s *Shard) noteDirty() {
+	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {
+		// Jitter in the last quarter separates shards that were opened together.
+		state.dirtyAt = e.executor.Now()
+		state.dueAt = state.dirtyAt + e.config.CheckpointAge/2 + e.executor.Jitter(e.config.CheckpointAge/2)
+	}
+}
+
+// noteCheckpointed updates the state after memtables were retired or the target has moved.
+func (s *Shard) noteCheckpointed() {
+	state := &s.checkpoints
+	state.scheduledBytes = 0
+	for _, frozen := range s.frozen {
+		if frozen.GetCheckpoint().Position.Index <= state.target.Index {
+			state.scheduledBytes += frozen.SizeBytes()
+		}
+	}
+	if state.scheduledBytes == 0 {
+		state.isScheduled, state.isUrgent = false, false
+	}
+}
+
+func (s *Shard) maybeScheduleCheckpoint(now time.Duration) {
+	state := &s.checkpoints
+	if state.isScheduled || s.memtableBytes == state.scheduledBytes {
+		return
+	}
+	isRequested := max(s.getCoveredIndex(), state.target.Index) < state.requestedIndex && state.requestedIndex <= s.applied.Index
+	if isRequested || now >= state.dueAt || s.engine.isIdle(now) {
+		s.scheduleCheckpoint(now)
+	}
+}
+
+func (s *Shard) scheduleCheckpoint(now time.Duration) {
+	s.freezeActive()
+	state := &s.checkpoints
+	state.target, state.scheduledAt, state.scheduledBytes, state.isScheduled = s.applied, now, s.memtableBytes, true
+}
+
+// getRelievableBytes returns the additional memory that scheduleUrgentCheckpoint would free. The
+// target of a waiting checkpoint stays, or under constant writes it would never become durable.
+func (s *Shard) getRelievableBytes() int64 {
+	switch state := &s.checkpoints; {
+	case !state.isScheduled:
+		return s.memtableBytes - state.scheduledBytes
+	case !state.isUrgent:
+		return state.scheduledBytes
+	}
+	return 0
+}
+
+func (s *Shard) scheduleUrgentCheckpoint(now time.Duration) {
+	if !s.checkpoints.isScheduled {
+		s.scheduleCheckpoint(now)
+	}
+	s.checkpoints.isUrgent, s.checkpoints.scheduledAt = true, now
+	s.maybeStartCheckpoint(now)
+}
+
+func (s *Shard) maybeStartCheckpoint(now time.Duration) {
+	e, state := s.engine, &s.checkpoints
+	if !state.isScheduled || state.isRunning || s.manifest == nil || state.target.IsAfter(s.durable) || now < state.retryAt ||
+		!state.isUrgent && e.checkpointCount >= maxPacedCheckpointCount ||
+		len(s.manifest.Runs) >= stallRunCount && s.compactions.runningCount > 0 {
+		return
+	}
+	count, end := 0, s.manifest.Checkpoint
+	for ; count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable); count++ {
+		last := s.frozen[count].GetCheckpoint()
+		end = record.Checkpoint{Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs)}
+	}
+	state.target, state.isScheduled, state.isRunning = end.Position, false, true
+	s.noteCheckpointed()
+	e.checkpointCount++
+	s.newCheckpointJob(count, end).start()
+}
+
+// newCheckpointJob returns the job that writes the first count frozen memtables, which reach end.
+func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
+	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
+	rules := compaction.Rules{
+		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0,
+		HorizonMs: min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
+	}
+	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent
+	j := &job{shard: s, isCheckpoint: true}
+	j.plan = func(*reader.Source) ([]*compaction.Step, error) {
+		return compaction.PlanCheckpoint(memtables, rules, int64(e.config.TableBytes)), nil
+	}
+	j.edit = func(next *manifest.Manifest) bool {
+		if next.Checkpoint.Position.Index != rules.CoveredIndex {
+			return false
+		}
+		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
+		if run := j.getRun(); len(run) > 0 {
+			next.Runs = slices.Insert(next.Runs, 0, run)
+		}
+		return true
+	}
+	j.finish = func(err error) {
+		e.checkpointCount--
+		state.isRunning = false
+		if err != nil {
+			state.isScheduled = state.scheduledBytes > 0
+			if !errors.Is(err, errSuperseded) {
+				state.retryAt = s.noteBackgroundFailure("checkpoint", err)
+			}
+			return
+		}
+		e.stats.CheckpointCount++
+		e.stats.CheckpointBytes += j.getRun().SizeBytes()
+		if isUrgent {
+			e.pressure.observeCheckpoint(e.executor.Now() - scheduledAt)
+		}
+	}
+	return j
+}

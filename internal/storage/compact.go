@@ -1,0 +1,213 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// The fractions of garbage at which all runs of a shard are merged. A shard that is being written
+// tolerates more, because it would soon have as much again.
+const (
+	maxQuietGarbage = 0.12
+	maxBusyGarbage  = 0.4
+)
+
+// compactionState tracks the jobs that rewrite a shard's tables. Merges of disjoint runs may run
+// together, so that a long one does not hold up the newest runs. An erasure runs alone.
+type compactionState struct {
+	// busyRuns has the first table of each run in a running merge.
+	busyRuns     []table.ID
+	runningCount int
+	retryAt      time.Duration
+	// needsReview is true if the policy has not seen the current runs.
+	needsReview bool
+
+	needsFullMerge, isEstimating bool
+	// estimated has the totals at the last estimate of garbage, or lower ones since.
+	estimated manifest.Totals
+	// maxRequestTimeMs covers the request rows in the tables.
+	maxRequestTimeMs int64
+	// quietEstimate identifies the input of the last estimate on a quiet shard.
+	quietEstimate estimateInput
+
+	erasure erasureState
+}
+
+type estimateInput struct {
+	sequence            uint64
+	haveRequestsExpired bool
+}
+
+func (s *Shard) noteTablesChanged() {
+	state := &s.compactions
+	state.needsReview, state.maxRequestTimeMs = true, 0
+	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
+	state.estimated.RowCount = min(state.estimated.RowCount, s.totals.RowCount)
+	for info := range s.manifest.Tables() {
+		state.maxRequestTimeMs = max(state.maxRequestTimeMs, info.MaxRequestTimeMs)
+	}
+}
+
+func (s *Shard) maybeCompact(now time.Duration) {
+	state := &s.compactions
+	if s.maybeErase(now) || now < state.retryAt || s.engine.compactionCount >= maxCompactionCount {
+		return
+	}
+	if state.needsFullMerge {
+		if state.runningCount == 0 {
+			state.needsFullMerge = false
+			s.startMerge(0, len(s.manifest.Runs))
+		}
+		return
+	}
+	if state.needsReview {
+		runBytes := make([]int64, len(s.manifest.Runs))
+		for index, run := range s.manifest.Runs {
+			if runBytes[index] = run.SizeBytes(); slices.Contains(state.busyRuns, run[0].ID) {
+				runBytes[index] = compaction.Busy
+			}
+		}
+		start, end := s.engine.config.CompactionPolicy.SelectRuns(runBytes)
+		state.needsReview = start < end
+		s.startMerge(start, end)
+	}
+	if state.runningCount == 0 && !state.isEstimating {
+		s.maybeEstimateGarbage(now)
+	}
+}
+
+// selectHorizon returns the timestamp before which a merge of runs drops requests. It is at most
+// one above a request that has really expired.
+func (s *Shard) selectHorizon(runs []manifest.Run) (horizonMs int64) {
+	requests := &s.engine.requests
+	for _, info := range slices.Concat(runs...) {
+		switch {
+		case info.RequestBytes == 0:
+		case info.MaxRequestTimeMs < requests.HorizonMs():
+			horizonMs = max(horizonMs, info.MaxRequestTimeMs+1)
+		default:
+			horizonMs = max(horizonMs, min(requests.ForgottenBeforeMs(), info.MaxRequestTimeMs+1))
+		}
+	}
+	return horizonMs
+}
+
+// startMerge merges the runs [start, end), if there are any.
+func (s *Shard) startMerge(start, end int) {
+	if start == end {
+		return
+	}
+	state, runs := &s.compactions, s.manifest.Runs[start:end]
+	rules := compaction.Rules{HorizonMs: s.selectHorizon(runs), IsOldest: end == len(s.manifest.Runs)}
+	for _, run := range runs {
+		state.busyRuns = append(state.busyRuns, run[0].ID)
+	}
+	j := &job{shard: s}
+	j.plan = func(source *reader.Source) ([]*compaction.Step, error) {
+		return compaction.PlanMerge(source, runs, rules, int64(s.engine.config.TableBytes))
+	}
+	j.edit = func(next *manifest.Manifest) bool {
+		index := slices.IndexFunc(next.Runs, runs[0].Equal)
+		if index < 0 || !slices.EqualFunc(next.Runs[index:min(index+len(runs), len(next.Runs))], runs, manifest.Run.Equal) {
+			return false
+		}
+		next.Runs = slices.Delete(next.Runs, index, index+len(runs))
+		if run := j.getRun(); len(run) > 0 {
+			next.Runs = slices.Insert(next.Runs, index, run)
+		}
+		next.HorizonMs = max(next.HorizonMs, rules.HorizonMs)
+		return true
+	}
+	s.startCompaction(j, "compaction", func(error) {
+		state.busyRuns = slices.DeleteFunc(state.busyRuns, func(id table.ID) bool {
+			return slices.ContainsFunc(runs, func(run manifest.Run) bool { return run[0].ID == id })
+		})
+	})
+}
+
+// startCompaction runs a job that reads tables, and calls finish when it has ended.
+func (s *Shard) startCompaction(j *job, operation string, finish func(error)) {
+	e, state := s.engine, &s.compactions
+	e.compactionCount++
+	state.runningCount++
+	j.finish = func(err error) {
+		e.compactionCount--
+		state.runningCount--
+		state.needsReview = true
+		if err == nil {
+			e.stats.CompactionCount++
+			e.stats.CompactionBytes += j.getRun().SizeBytes()
+		} else {
+			s.noteCompactionFailure(operation, err)
+		}
+		finish(err)
+	}
+	j.start()
+}
+
+func (s *Shard) noteCompactionFailure(operation string, err error) {
+	state := &s.compactions
+	state.quietEstimate = estimateInput{}
+	if !errors.Is(err, errSuperseded) {
+		state.retryAt = s.noteBackgroundFailure(operation, err)
+	}
+}
+
+// maybeEstimateGarbage estimates after the tables have grown by a tenth, and after any change to
+// those of a quiet shard.
+func (s *Shard) maybeEstimateGarbage(now time.Duration) {
+	e, state := s.engine, &s.compactions
+	m, horizonMs, isQuiet, maxGarbage := s.manifest, e.requests.HorizonMs(), s.isQuiet(now), maxBusyGarbage
+	input := estimateInput{m.Sequence, state.maxRequestTimeMs < horizonMs}
+	switch {
+	case len(m.Runs) == 0:
+		return
+	case isQuiet && input != state.quietEstimate:
+		state.quietEstimate, maxGarbage = input, maxQuietGarbage
+	case s.totals.SizeBytes <= state.estimated.SizeBytes/10*11+10 && s.totals.RowCount <= state.estimated.RowCount*11/10:
+		return
+	}
+	state.isEstimating, state.estimated = true, s.totals
+	s.inspect(func(ctx context.Context) (func(), error) {
+		garbage, err := compaction.EstimateGarbage(e.newBackgroundSource(ctx, bucket.PriorityBackground), m, horizonMs, e.config.BlockBytes, isQuiet)
+		return func() {
+			// A merge that has ended since then may have removed the garbage.
+			isCurrent := len(s.manifest.Runs) > 0 && s.manifest.Runs[len(s.manifest.Runs)-1].Equal(m.Runs[len(m.Runs)-1])
+			state.needsFullMerge = garbage > maxGarbage && isCurrent
+		}, err
+	}, func(err error) {
+		if state.isEstimating = false; err != nil {
+			s.noteCompactionFailure("estimating garbage", err)
+		}
+	})
+}
+
+// inspect runs a low-priority task when the node has room for it. If the task succeeds and the
+// shard is still open, its result runs on the loop. finish runs after that in any case.
+func (s *Shard) inspect(work func(context.Context) (result func(), err error), finish func(error)) {
+	e := s.engine
+	e.inspections.acquire(0, func() {
+		isOpen := s.failure == nil
+		e.executor.Spawn(func(ctx context.Context) func() {
+			result, err := func() {}, error(nil)
+			if isOpen {
+				result, err = work(ctx)
+			}
+			return func() {
+				e.inspections.release(0)
+				if err == nil && s.failure == nil {
+					result()
+				}
+				s.explainFailure(err, finish)
+			}
+		})
+	})
+}

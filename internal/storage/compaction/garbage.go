@@ -1,0 +1,129 @@
+package compaction
+
+import (
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// sampleCount gives the estimate of hidden rows a standard error of at most 3%.
+const sampleCount = 256
+
+// EstimateGarbage returns the fraction of the bytes of m that a merge of all its runs would drop:
+// tombstones, requests before horizonMs, and records with a newer version.
+//
+// It finds the last kind by probing the filters of newer runs for the last keys of blocks. Those
+// are a sample weighted by size, and cost no data GET. A small shard has too few blocks for that;
+// with mayReadBlocks, its rows are sampled instead.
+func EstimateGarbage(source *reader.Source, m *manifest.Manifest, horizonMs int64, blockBytes int, mayReadBlocks bool) (float64, error) {
+	var totalBytes, garbageBytes, olderBytes int64
+	for index, run := range m.Runs {
+		for _, info := range run {
+			totalBytes += info.DataBytes
+			garbageBytes += info.TombstoneBytes
+			if info.MaxRequestTimeMs < horizonMs {
+				garbageBytes += info.RequestBytes
+			}
+			if index > 0 {
+				olderBytes += info.DataBytes
+			}
+		}
+	}
+	if totalBytes == 0 {
+		return 0, nil
+	}
+	s := sampler{source: source, intervalBytes: olderBytes/sampleCount + 1}
+	s.readsBlocks = mayReadBlocks && s.intervalBytes < int64(blockBytes)/2
+	// keys holds the samples of the runs that are older than index and that no run has hidden yet.
+	var keys []sample
+	for index := len(m.Runs) - 1; index >= 0; index-- {
+		hiddenBytes, visible, err := probeRun(source, m.Runs[index], keys)
+		if err == nil && index > 0 {
+			keys, err = s.appendSamples(visible, m.Runs[index])
+		}
+		if err != nil {
+			return 0, err
+		}
+		garbageBytes += hiddenBytes
+	}
+	return float64(garbageBytes) / float64(totalBytes), nil
+}
+
+// probeRun divides keys into the size of those that run has a version of, and the others.
+func probeRun(source *reader.Source, run manifest.Run, keys []sample) (hiddenBytes int64, visible []sample, err error) {
+	keysByTable := map[table.ID][]sample{}
+	var tables []*table.Info
+	for _, next := range keys {
+		info := run.FindTable(&next.key)
+		if info == nil {
+			visible = append(visible, next)
+			continue
+		}
+		if keysByTable[info.ID] == nil {
+			tables = append(tables, info)
+		}
+		keysByTable[info.ID] = append(keysByTable[info.ID], next)
+	}
+	err = visitMetadata(source, tables, func(metadata *table.Metadata) {
+		for _, next := range keysByTable[metadata.Info.ID] {
+			if metadata.MayContain(next.key.Hash()) {
+				hiddenBytes += next.sizeBytes
+			} else {
+				visible = append(visible, next)
+			}
+		}
+	})
+	return hiddenBytes, visible, err
+}
+
+// sampler takes a key after every intervalBytes of stored records.
+type sampler struct {
+	source        *reader.Source
+	intervalBytes int64
+	readsBlocks   bool
+	pendingBytes  int64
+}
+
+func (s *sampler) appendSample(keys []sample, key *row.Key, sizeBytes int64) []sample {
+	if key.IsRequest() {
+		return keys
+	}
+	if s.pendingBytes += sizeBytes; s.pendingBytes >= s.intervalBytes {
+		keys, s.pendingBytes = append(keys, sample{key.Clone(), s.pendingBytes}), 0
+	}
+	return keys
+}
+
+func (s *sampler) appendSamples(keys []sample, run manifest.Run) ([]sample, error) {
+	var spans []reader.Span
+	err := visitMetadata(s.source, run, func(metadata *table.Metadata) {
+		if s.readsBlocks {
+			spans = append(spans, reader.NewSpan(metadata, &row.Everything))
+			return
+		}
+		for index := range metadata.BlockCount() {
+			key := metadata.GetLastKey(index)
+			keys = s.appendSample(keys, &key, int64(metadata.GetLocation(index).StoredBytes))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.source.FetchSpans(spans)
+	for index := 0; index < len(stored) && err == nil; index++ {
+		keys, err = s.appendRowSamples(keys, &stored[index])
+	}
+	return keys, err
+}
+
+func (s *sampler) appendRowSamples(keys []sample, span *reader.StoredSpan) ([]sample, error) {
+	storedFraction := float64(span.StoredBytes()) / float64(max(1, span.DecodedBytes()))
+	for rows := span.IterateRows(&row.Everything); ; {
+		next, err := rows.Next()
+		if next == nil {
+			return keys, err
+		}
+		keys = s.appendSample(keys, &next.Key, int64(float64(estimateRowBytes(next))*storedFraction)+1)
+	}
+}

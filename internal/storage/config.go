@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+)
+
+// Config configures an Engine. Zero values select the defaults.
+type Config struct {
+	// MemtableLimitBytes bounds the entries, indexes and request IDs of all shards; see
+	// Engine.FreeBytes. The buffers of checkpoints, compactions and reads take at most about as
+	// much again. The default is 256 MiB.
+	MemtableLimitBytes int64
+	// CheckpointAge is the longest that an entry stays outside the tables. The default is 10 minutes.
+	CheckpointAge time.Duration
+	// ErasureDelay is the longest that a table holds bytes of a deleted account, provided that the
+	// bucket is available. The default is 30 minutes.
+	ErasureDelay time.Duration
+	// IdleDelay is the time without a write after which the node finishes all background work, and
+	// then makes no request. The default is 30 seconds.
+	IdleDelay time.Duration
+	// CollectionDelay is how long replaced tables wait for a shared DELETE. The default is 30 seconds.
+	CollectionDelay time.Duration
+	// SnapshotTimeout is the longest pause between two pages of an export. The default is 1 minute.
+	SnapshotTimeout time.Duration
+	// BlockBytes is the unit of compression and of a point read. The default is 32 KiB.
+	BlockBytes int
+	// TableBytes is the approximate limit of a table. The default follows MemtableLimitBytes.
+	TableBytes int
+	// CompactionPolicy defaults to compaction.DefaultPolicy.
+	CompactionPolicy compaction.Policy
+	// BackgroundParallelism is the number of tables that are sorted or encoded at once. The default is 2.
+	BackgroundParallelism int
+	// Cache is nil in the simulator. The engine is then deterministic and reads the bucket directly.
+	Cache  *cache.Cache
+	Logger *slog.Logger
+}
+
+func (c Config) withDefaults() Config {
+	c.MemtableLimitBytes = cmp.Or(c.MemtableLimitBytes, 256<<20)
+	c.CheckpointAge = cmp.Or(c.CheckpointAge, 10*time.Minute)
+	c.ErasureDelay = cmp.Or(c.ErasureDelay, 30*time.Minute)
+	c.IdleDelay = cmp.Or(c.IdleDelay, 30*time.Second)
+	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), c.getErasurePhase()/2)
+	c.SnapshotTimeout = cmp.Or(c.SnapshotTimeout, time.Minute)
+	c.BlockBytes = cmp.Or(c.BlockBytes, 32<<10)
+	c.TableBytes = cmp.Or(c.TableBytes, int(min(max(c.MemtableLimitBytes/12, 1<<20), 64<<20)))
+	c.CompactionPolicy = cmp.Or(c.CompactionPolicy, compaction.DefaultPolicy)
+	c.BackgroundParallelism = cmp.Or(c.BackgroundParallelism, 2)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return c
+}
+
+// getErasurePhase divides ErasureDelay among gathering deletions, finishing a running compaction,
+// rewriting tables, and waiting for exports and the DELETE.
+func (c Config) getErasurePhase() time.Duration { return c.ErasureDelay / 4 }
+
+// Limits of a node.
+const (
+	// maxAttemptCount bounds the attempts of a GET that a client waits for.
+	maxAttemptCount = 4
+	// maxBackgroundAttemptCount bounds the attempts of a background request, which is redone later.
+	maxBackgroundAttemptCount = 8
+	// failureDelay separates a failed background task from its next attempt, and corruptionDelay
+	// does so when only an operator can help.
+	failureDelay    = time.Second
+	corruptionDelay = time.Minute
+
+	// maxPendingCount bounds the reads and lookups that wait for tables.
+	maxPendingCount = 4096
+	// maxRestartCount bounds how often a read starts again because its tables were replaced.
+	maxRestartCount  = 4
+	maxSnapshotCount = 256
+	// minReadBudgetBytes lets a few of the largest pages load at once on the smallest node.
+	minReadBudgetBytes = 32 << 20
+
+	// maxPacedCheckpointCount bounds the running checkpoints, except under memory pressure.
+	maxPacedCheckpointCount = 32
+	maxCompactionCount      = 32
+	// maxStepCount bounds the steps in flight of each kind, and maxJobStepCount those of one job.
+	maxStepCount    = 256
+	maxJobStepCount = 8
+	// maxInspectionCount bounds the tasks that warm metadata, estimate garbage or list orphans.
+	maxInspectionCount = 16
+	// stallRunCount is the number of runs at which a shard's checkpoints wait for its compactions.
+	stallRunCount = 96
+	// sweepShardCount is the number of shards whose timers one Tick checks.
+	sweepShardCount = 128
+)

@@ -1,0 +1,98 @@
+package dedupe
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// windowMs is the span of timestamps that share a hash table. Requests arrive roughly in
+	// timestamp order, so a short span keeps the table that is being filled in the CPU cache.
+	windowMs = 64
+	// requestBytes is the memory of one request at a hash table's average load.
+	requestBytes = 56
+)
+
+// Scope separates the requests of one ownership of a shard from all others in an Index. The
+// entries of an ended ownership may be truncated from the log, so they must never match again.
+type Scope uint64
+
+func (s Scope) apply(key Key) Key {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	key.low ^= uint64(s) * oddMultiplier
+	return key
+}
+
+type window struct {
+	number    int64
+	maxTimeMs int64
+	outcomes  map[Key]Outcome
+}
+
+// Index holds the requests of all shards of a node. The zero Index is empty.
+type Index struct {
+	// windows is sorted by number.
+	windows      []window
+	requestCount int64
+	horizonMs    int64
+	// forgottenBeforeMs follows the requests that were dropped and not the horizon, so that a clock
+	// that jumps ahead and returns leaves no range of unused timestamps expired.
+	forgottenBeforeMs int64
+}
+
+func (x *Index) findWindow(key Key) (index int, isPresent bool) {
+	number := key.TimeMs() / windowMs
+	if last := len(x.windows) - 1; last >= 0 && x.windows[last].number == number {
+		return last, true
+	}
+	return slices.BinarySearchFunc(x.windows, number, func(w window, number int64) int { return cmp.Compare(w.number, number) })
+}
+
+// Add records a request, or forgets it at once if it is below the horizon.
+func (x *Index) Add(scope Scope, key Key, outcome Outcome) {
+	if key.TimeMs() < x.horizonMs {
+		x.forgottenBeforeMs = max(x.forgottenBeforeMs, key.TimeMs()+1)
+		return
+	}
+	index, isPresent := x.findWindow(key)
+	if !isPresent {
+		number, expectedCount := key.TimeMs()/windowMs, 0
+		if index > 0 && x.windows[index-1].number == number-1 {
+			expectedCount = len(x.windows[index-1].outcomes)
+		}
+		x.windows = slices.Insert(x.windows, index, window{number: number, outcomes: make(map[Key]Outcome, expectedCount)})
+	}
+	w := &x.windows[index]
+	x.requestCount -= int64(len(w.outcomes))
+	w.outcomes[scope.apply(key)] = outcome
+	x.requestCount += int64(len(w.outcomes))
+	w.maxTimeMs = max(w.maxTimeMs, key.TimeMs())
+}
+
+// Find returns the outcome of a request.
+func (x *Index) Find(scope Scope, key Key) (outcome Outcome, isPresent bool) {
+	if index, hasWindow := x.findWindow(key); hasWindow {
+		outcome, isPresent = x.windows[index].outcomes[scope.apply(key)]
+	}
+	return outcome, isPresent
+}
+
+// Expire permits the Index to forget the requests before horizonMs.
+func (x *Index) Expire(horizonMs int64) {
+	x.horizonMs = horizonMs
+	for len(x.windows) > 0 && x.windows[0].maxTimeMs < horizonMs {
+		x.forgottenBeforeMs = max(x.forgottenBeforeMs, x.windows[0].maxTimeMs+1)
+		x.requestCount -= int64(len(x.windows[0].outcomes))
+		x.windows[0] = window{}
+		x.windows = x.windows[1:]
+	}
+}
+
+// HorizonMs returns the argument of the last Expire.
+func (x *Index) HorizonMs() int64 { return x.horizonMs }
+
+// ForgottenBeforeMs returns the lowest timestamp above those of all forgotten requests.
+func (x *Index) ForgottenBeforeMs() int64 { return x.forgottenBeforeMs }
+
+// SizeBytes estimates the memory in use.
+func (x *Index) SizeBytes() int64 { return x.requestCount * requestBytes }

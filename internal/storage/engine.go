@@ -1,0 +1,128 @@
+// Package storage holds the records of the shards that a node owns.
+//
+// A shard's state is its manifest's tables, overlaid with memtables that index the log entries
+// after them. Three kinds of job change the tables, each by writing new ones and then swapping the
+// manifest: a checkpoint writes frozen memtables as a run, a compaction merges adjacent runs, and
+// an erasure rewrites the tables that hold a deleted account.
+//
+// All methods belong to the node's event loop, and none blocks. Tasks see only immutable values:
+// manifests, frozen memtables and detached views. See package task for the rules that keep the
+// engine deterministic in the simulator.
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+// Stats is a snapshot of an Engine's gauges and cumulative counters.
+type Stats struct {
+	// MemtableBytes is what counts against MemtableLimitBytes. RequestBytes is part of it.
+	MemtableBytes, RequestBytes int64
+	// TableCount, RunCount and StoredBytes cover the open shards whose manifests are loaded.
+	TableCount, RunCount, StoredBytes int64
+	PendingReadCount, SnapshotCount   int64
+
+	// The bytes are those of the tables written. Erasures count as compactions too.
+	CheckpointCount, CheckpointBytes int64
+	CompactionCount, CompactionBytes int64
+	ErasureCount                     int64
+	DeletedTableCount                int64
+	// FailureCount counts failed background tasks, and CorruptionCount damaged objects that any task met.
+	FailureCount, CorruptionCount int64
+	// CacheHits and CacheMisses count lookups in the memory cache.
+	CacheHits, CacheMisses int64
+}
+
+// Engine is the storage of one node.
+type Engine struct {
+	config   Config
+	executor task.Executor
+	client   bucket.Client
+	stats    Stats
+
+	// shards are those that are open and not fenced, in the order of opening.
+	shards     []*Shard
+	sweepIndex int
+	openCount  uint64
+	// tableCount numbers the tables, so that none shares its key with one of an earlier Open.
+	tableCount uint64
+
+	requests      dedupe.Index
+	memtableBytes int64
+	pressure      pressure
+
+	// cachedSource and viewScratch serve the reads that finish on the loop.
+	cachedSource *reader.Source
+	viewScratch  []memtable.Account
+	readBudget   reader.Budget
+	snapshots    snapshotSet
+
+	checkpointCount, compactionCount   int
+	checkpointMemory, compactionMemory limiter
+	processors, inspections            limiter
+	garbage                            garbageQueue
+}
+
+// NewEngine returns an engine with no open shard.
+func NewEngine(config Config, executor task.Executor, client bucket.Client) *Engine {
+	config = config.withDefaults()
+	limitBytes := config.MemtableLimitBytes
+	return &Engine{
+		config: config, executor: executor, client: client,
+		pressure:         newPressure(executor.Now()),
+		cachedSource:     reader.NewCachedSource(config.Cache),
+		readBudget:       reader.Budget{LimitBytes: max(limitBytes/4, minReadBudgetBytes)},
+		checkpointMemory: limiter{maxCount: maxStepCount, maxBytes: limitBytes / 4},
+		compactionMemory: limiter{maxCount: maxStepCount, maxBytes: limitBytes / 3},
+		processors:       limiter{maxCount: config.BackgroundParallelism},
+		inspections:      limiter{maxCount: maxInspectionCount},
+	}
+}
+
+// Tick starts the background work that is due. Call it about every 50 ms. Request IDs with a
+// timestamp before horizonMs may be forgotten.
+func (e *Engine) Tick(horizonMs int64) {
+	now := e.executor.Now()
+	e.requests.Expire(horizonMs)
+	e.pressure.observe(now)
+	e.expireSnapshots(now)
+	e.relievePressure(now)
+	// A shard's onCheckpoint may open or close shards.
+	for count := min(len(e.shards), sweepShardCount); count > 0 && len(e.shards) > 0; count-- {
+		e.sweepIndex = (e.sweepIndex + 1) % len(e.shards)
+		e.shards[e.sweepIndex].schedule(now)
+	}
+	e.maybeDeleteGarbage(now)
+}
+
+func (e *Engine) getUsedBytes() int64 {
+	return e.memtableBytes + e.requests.SizeBytes() + e.snapshots.pinnedBytes
+}
+
+// FreeBytes returns the unused part of MemtableLimitBytes. The caller must refuse writes as it
+// nears 0, because Apply never does.
+func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getUsedBytes() }
+
+// GetStats returns the current statistics.
+func (e *Engine) GetStats() Stats {
+	stats := e.stats
+	stats.MemtableBytes, stats.RequestBytes = e.getUsedBytes(), e.requests.SizeBytes()
+	stats.SnapshotCount = int64(len(e.snapshots.all))
+	stats.CacheHits, stats.CacheMisses = e.config.Cache.GetCounts()
+	return stats
+}
+
+func (e *Engine) isIdle(now time.Duration) bool {
+	return now-e.pressure.lastWriteAt >= e.config.IdleDelay
+}
+
+func (e *Engine) removeShard(shard *Shard) {
+	e.shards = slices.DeleteFunc(e.shards, func(other *Shard) bool { return other == shard })
+}

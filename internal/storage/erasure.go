@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// erasureState tracks account deletions. Those that this ownership applies wait for one phase of
+// ErasureDelay, so that many share a rewrite. Those of an earlier owner have an unknown age, so
+// they do not wait.
+type erasureState struct {
+	// waitingIndex is the log index of the last waiting deletion, or 0. They all wait until dueAt.
+	waitingIndex uint64
+	dueAt        time.Duration
+	// The deletions through dueIndex need a checkpoint, and those through coveredIndex have had it.
+	dueIndex, coveredIndex uint64
+	isRunning              bool
+}
+
+// requireErasure records the deletion that was just applied, whose ID has the timestamp requestTimeMs.
+func (s *Shard) requireErasure(requestTimeMs int64) {
+	e, state := s.engine, &s.compactions.erasure
+	if state.waitingIndex == 0 {
+		state.dueAt = e.executor.Now() + e.config.getErasurePhase()
+	}
+	if requestTimeMs < e.requests.HorizonMs() {
+		// The entry is replayed after a takeover, and may have waited for long already.
+		state.dueAt = 0
+	}
+	state.waitingIndex = s.applied.Index
+}
+
+// maybeErase advances an erasure, and reports whether one is running or waits for merges to end.
+func (s *Shard) maybeErase(now time.Duration) bool {
+	e, state := s.engine, &s.compactions.erasure
+	if state.waitingIndex != 0 && (now >= state.dueAt || s.isQuiet(now)) {
+		state.dueIndex, state.waitingIndex = state.waitingIndex, 0
+		s.RequestCheckpoint(state.dueIndex)
+	}
+	if state.coveredIndex < state.dueIndex && state.dueIndex <= s.getCoveredIndex() {
+		state.coveredIndex = state.dueIndex
+		// A merge may already have dropped the account, which leaves nothing to rewrite.
+		s.noteErased(now)
+	}
+	if !s.totals.HasUnerasedDeletion || s.manifest.ErasedIndex >= max(state.coveredIndex, s.base.Position.Index) {
+		return state.isRunning
+	}
+	// Erasures have a higher limit, so that long merges of other shards do not delay them.
+	if s.compactions.runningCount == 0 && now >= s.compactions.retryAt && e.compactionCount < 2*maxCompactionCount {
+		s.startErasure()
+	}
+	return true
+}
+
+// noteErased ends what else keeps replaced tables in the bucket: exports, and orphans of earlier owners.
+func (s *Shard) noteErased(now time.Duration) {
+	s.limitSnapshots(now + s.engine.config.getErasurePhase()/2)
+	if s.collection.hasPredecessor {
+		s.requireCollection(now)
+	}
+}
+
+func (s *Shard) startErasure() {
+	e, state, m := s.engine, &s.compactions.erasure, s.manifest
+	state.isRunning = true
+	j := &job{shard: s}
+	j.plan = func(source *reader.Source) ([]*compaction.Step, error) { return compaction.PlanErasure(source, m) }
+	j.edit = func(next *manifest.Manifest) bool {
+		live, replacements := next.CollectTableIDs(), map[table.ID]*table.Info{}
+		for index, step := range j.steps {
+			if !live[step.Replaces] {
+				return false
+			}
+			replacements[step.Replaces] = j.outputs[index]
+		}
+		for index, run := range next.Runs {
+			next.Runs[index] = replaceTables(run, replacements)
+		}
+		next.Runs = slices.DeleteFunc(next.Runs, func(run manifest.Run) bool { return len(run) == 0 })
+		next.ErasedIndex = max(next.ErasedIndex, m.Checkpoint.Position.Index)
+		return true
+	}
+	s.startCompaction(j, "erasure", func(err error) {
+		if state.isRunning = false; err == nil {
+			e.stats.ErasureCount++
+			s.noteErased(e.executor.Now())
+		}
+	})
+}
+
+// replaceTables returns a copy of run with replacements applied. A nil replacement removes its table.
+func replaceTables(run manifest.Run, replacements map[table.ID]*table.Info) (result manifest.Run) {
+	for _, info := range run {
+		if replacement, isReplaced := replacements[info.ID]; !isReplaced {
+			result = append(result, info)
+		} else if replacement != nil {
+			result = append(result, replacement)
+		}
+	}
+	return result
+}

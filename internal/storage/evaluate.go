@@ -1,0 +1,189 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// VerdictKind says what to do with a write.
+type VerdictKind uint8
+
+const (
+	// VerdictAccept says to append the write.
+	VerdictAccept VerdictKind = iota
+	// VerdictConditionFailed says to append an EntryRejection for OperationIndex.
+	VerdictConditionFailed
+	// VerdictDuplicate says that the log has the request already, at Position.
+	VerdictDuplicate
+	// VerdictRefused says to reply with Failure and append nothing.
+	VerdictRefused
+	// VerdictPending says to call Prefetch, and then Evaluate again with its Lookup.
+	VerdictPending
+)
+
+// Verdict is the result of Evaluate.
+type Verdict struct {
+	Kind VerdictKind
+	// Position is that of the first entry of a duplicate, and IsRejection is true if that is an
+	// EntryRejection.
+	Position    record.Position
+	IsRejection bool
+	// OperationIndex is the failed condition of a rejection, or record.NoOperation for the account's.
+	OperationIndex int
+	Failure        *record.Error
+}
+
+// maxInlineConditionCount bounds the conditions of a write that are looked up in tables on the loop.
+const maxInlineConditionCount = 32
+
+var (
+	errRequestExpired = record.Errorf(record.CodeRequestExpired, "the request ID is older than those that the shard remembers")
+	errRequestReused  = record.Errorf(record.CodeInvalidArgument, "the request ID was already used for a different write to this account")
+)
+
+// Evaluate checks a write against the end of the log: first for a duplicate, then its conditions.
+// lookup is nil, or the result of a Prefetch of the same write.
+func (s *Shard) Evaluate(write *record.Write, lookup *Lookup) Verdict {
+	if s.failure != nil {
+		return Verdict{Kind: VerdictRefused, Failure: s.failure}
+	}
+	if lookup != nil && lookup.shard != s {
+		lookup = nil
+	}
+	request, err := s.findRequest(dedupe.NewKey(write.ID, record.HashAccount(write.Account)), lookup)
+	switch {
+	case err != nil:
+		return s.describeError(err)
+	case request.isFound && request.outcome.Digest != write.Digest():
+		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
+	case request.isFound:
+		operationIndex, isRejection := request.outcome.GetRejection()
+		return Verdict{Kind: VerdictDuplicate, Position: request.outcome.Position(), IsRejection: isRejection, OperationIndex: operationIndex}
+	case !hasCondition(write):
+		return Verdict{Kind: VerdictAccept}
+	}
+	defer s.releaseView()
+	return s.checkConditions(write, lookup)
+}
+
+func (s *Shard) describeError(err error) Verdict {
+	if errors.Is(err, reader.ErrWouldBlock) {
+		return Verdict{Kind: VerdictPending}
+	}
+	return Verdict{Kind: VerdictRefused, Failure: s.describeFailure(err)}
+}
+
+// requestResult is the outcome of a request, if the log has one.
+type requestResult struct {
+	outcome dedupe.Outcome
+	isFound bool
+}
+
+func (s *Shard) findRequest(key dedupe.Key, lookup *Lookup) (result requestResult, err error) {
+	requests := &s.engine.requests
+	if key.TimeMs() <= s.maxRequestTimeMs {
+		if result.outcome, result.isFound = requests.Find(s.scope, key); result.isFound {
+			return result, nil
+		}
+		if key.TimeMs() < requests.ForgottenBeforeMs() {
+			return result, errRequestExpired
+		}
+	}
+	switch {
+	case !s.mayPrecedeBase(key):
+		return result, nil
+	case lookup != nil:
+		// The entries through base never change, so this part of a lookup is never stale.
+		return lookup.request, nil
+	case s.manifest == nil:
+		return result, reader.ErrWouldBlock
+	}
+	return findStoredRequest(s.engine.cachedSource, s.manifest, key)
+}
+
+// mayPrecedeBase reports whether the request may be among the entries that were never applied here.
+func (s *Shard) mayPrecedeBase(key dedupe.Key) bool {
+	return key.TimeMs() <= s.base.MaxRequestTimeMs && !s.base.Position.IsZero()
+}
+
+func findStoredRequest(source *reader.Source, m *manifest.Manifest, key dedupe.Key) (result requestResult, err error) {
+	if key.TimeMs() < m.HorizonMs {
+		return result, errRequestExpired
+	}
+	result.outcome, result.isFound, err = reader.FindRequest(source, m, key)
+	return result, err
+}
+
+func isConditional(operation *record.Operation) bool {
+	return operation.IfAbsent || operation.HasIfRevision
+}
+
+func hasCondition(write *record.Write) bool {
+	for _, operation := range write.Operations() {
+		if isConditional(&operation) {
+			return true
+		}
+	}
+	return write.HasIfAccountRevision
+}
+
+// matchesRevision reports whether an account or record exists with the expected revision.
+func matchesRevision(actual, expected record.Position) bool {
+	return !actual.IsZero() && actual == expected
+}
+
+func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
+	source, view := s.engine.cachedSource, s.getView(write.Account)
+	hasLookup := lookup != nil && lookup.coveredIndex == s.getCoveredIndex()
+	if hasLookup {
+		// What the memtables do not decide has not changed since the lookup.
+		for _, retired := range slices.Backward(lookup.retired) {
+			view.AddMemtable(retired, write.Account, record.HashAccount(write.Account))
+		}
+		view.Manifest, s.engine.viewScratch = nil, view.Memtables
+	}
+	if write.HasIfAccountRevision {
+		revision, err := view.FindRevision(source, write.Account)
+		if err != nil && !hasLookup {
+			return s.describeError(err)
+		} else if err != nil {
+			revision = lookup.accountRevision
+		}
+		if !matchesRevision(revision, write.IfAccountRevision) {
+			return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
+		}
+	}
+	conditionCount := 0
+	for index, operation := range write.Operations() {
+		if !isConditional(&operation) {
+			continue
+		}
+		if conditionCount++; conditionCount > maxInlineConditionCount {
+			view.Manifest = withoutTables(view.Manifest)
+		}
+		found, err := view.FindRecord(source, &row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key})
+		if err != nil && !hasLookup {
+			return s.describeError(err)
+		} else if err != nil {
+			found.Revision = lookup.revisions[index]
+		}
+		if operation.IfAbsent && !found.Revision.IsZero() || operation.HasIfRevision && !matchesRevision(found.Revision, operation.IfRevision) {
+			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index}
+		}
+	}
+	return Verdict{Kind: VerdictAccept}
+}
+
+// withoutTables returns m if reading it costs nothing, and otherwise nil.
+func withoutTables(m *manifest.Manifest) *manifest.Manifest {
+	if m != nil && len(m.Runs) == 0 {
+		return m
+	}
+	return nil
+}

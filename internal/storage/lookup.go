@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// maxLookupParallelism bounds the tasks among which a lookup divides its conditions.
+const maxLookupParallelism = 16
+
+// Lookup is what Evaluate needs from the tables for one write, as of the instant of Prefetch.
+//
+// Writes since then are in the memtables. While the lookup runs it keeps those that a checkpoint
+// retires, so it is never stale when it arrives, however often the shard is checkpointed.
+type Lookup struct {
+	shard *Shard
+	write *record.Write
+
+	request         requestResult
+	accountRevision record.Position
+	// revisions has the record revision, or zero, of each conditional operation.
+	revisions []record.Position
+
+	// retired has, in log order, the account's memtables from the lookup's instant to coveredIndex.
+	retired      []*memtable.Memtable
+	coveredIndex uint64
+}
+
+// Prefetch reads what Evaluate needs for write, and calls done later, on the loop. write must stay
+// valid until then.
+func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error)) {
+	lookup := &Lookup{shard: s, write: write}
+	s.lookups = append(s.lookups, lookup)
+	s.runPending(lookup.prepare, func(failure *record.Error) {
+		s.lookups = slices.DeleteFunc(s.lookups, func(other *Lookup) bool { return other == lookup })
+		if lookup.write = nil; failure != nil {
+			done(nil, failure)
+		} else {
+			done(lookup, nil)
+		}
+	})
+}
+
+func (l *Lookup) prepare() (tableRead, *record.Error) {
+	s, write := l.shard, l.write
+	l.retired, l.coveredIndex = nil, s.getCoveredIndex()
+	view, key := s.getDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
+	needsRequest := s.mayPrecedeBase(key)
+	return func(ctx context.Context, source *reader.Source) (err error) {
+		if needsRequest {
+			l.request, err = findStoredRequest(source, view.Manifest, key)
+		}
+		if err == nil && write.HasIfAccountRevision {
+			l.accountRevision, err = view.FindRevision(source, write.Account)
+		}
+		if err == nil {
+			err = l.findRevisions(ctx, &view)
+		}
+		return err
+	}, nil
+}
+
+func (l *Lookup) findRevisions(ctx context.Context, view *reader.View) error {
+	type condition struct {
+		operationIndex int
+		key            row.Key
+	}
+	var conditions []condition
+	for index, operation := range l.write.Operations() {
+		if isConditional(&operation) {
+			conditions = append(conditions, condition{index, row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key}})
+		}
+	}
+	if len(conditions) == 0 {
+		return nil
+	}
+	l.revisions = make([]record.Position, l.write.OperationCount)
+	// Adjacent keys go to one task, since they tend to share blocks.
+	slices.SortFunc(conditions, func(a, b condition) int { return a.key.Compare(&b.key) })
+	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
+	e := l.shard.engine
+	return e.client.Runtime.RunParallel(ctx, len(groups), len(groups), func(ctx context.Context, groupIndex int) error {
+		source := e.newReadSource(ctx)
+		defer source.Close()
+		for _, next := range groups[groupIndex] {
+			found, err := view.FindRecord(source, &next.key)
+			if err != nil {
+				return err
+			}
+			l.revisions[next.operationIndex] = found.Revision
+		}
+		return nil
+	})
+}
+
+// rebaseLookups hands the running lookups the memtables that a manifest through coveredIndex retires.
+func (s *Shard) rebaseLookups(retired []*memtable.Memtable, coveredIndex uint64) {
+	// Entries that the manifest covers before they are applied never reach a memtable.
+	if coveredIndex > s.applied.Index {
+		return
+	}
+	for _, lookup := range s.lookups {
+		if lookup.coveredIndex != s.getCoveredIndex() {
+			continue
+		}
+		lookup.coveredIndex = coveredIndex
+		for _, frozen := range retired {
+			if _, isPresent := frozen.FindAccount(lookup.write.Account, record.HashAccount(lookup.write.Account)); isPresent {
+				lookup.retired = append(lookup.retired, frozen)
+			}
+		}
+	}
+}

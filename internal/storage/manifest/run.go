@@ -1,0 +1,66 @@
+package manifest
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// Run is a non-empty sequence of tables with disjoint, ascending key ranges. It holds at most one
+// version of a record, and none that is older than its account's deletion in the same run.
+type Run []*table.Info
+
+func readRun(d *codec.Decoder, shard record.ShardID) (run Run) {
+	for tableCount := d.ReadCount(); tableCount > 0 && !d.Failed(); tableCount-- {
+		info := table.ReadInfo(d, shard)
+		if len(run) > 0 && run[len(run)-1].Last.Compare(&info.First) >= 0 {
+			d.Fail()
+		}
+		run = append(run, info)
+	}
+	if len(run) == 0 {
+		d.Fail()
+	}
+	return run
+}
+
+// search returns the index of the first table that does not end before key.
+func (r Run) search(key *row.Key) int {
+	return sort.Search(len(r), func(index int) bool { return r[index].Last.Compare(key) >= 0 })
+}
+
+// FindTable returns the table that has the row of key if the run does, and the account row of
+// key.Account if the run does. It returns nil if the bounds show that the run has neither.
+func (r Run) FindTable(key *row.Key) *table.Info {
+	index := r.search(key)
+	if index < len(r) && r[index].CoversAccount(key.Account) {
+		return r[index]
+	}
+	if index > 0 && r[index-1].CoversAccount(key.Account) {
+		return r[index-1]
+	}
+	return nil
+}
+
+// FindTables returns the tables that overlap bounds.
+func (r Run) FindTables(bounds *row.Range) Run {
+	rest := r[r.search(&bounds.Start):]
+	return rest[:sort.Search(len(rest), func(index int) bool { return rest[index].First.Compare(&bounds.End) >= 0 })]
+}
+
+// SizeBytes returns the total size of the tables.
+func (r Run) SizeBytes() (sizeBytes int64) {
+	for _, info := range r {
+		sizeBytes += info.SizeBytes()
+	}
+	return sizeBytes
+}
+
+// Equal reports whether two runs have the same tables.
+func (r Run) Equal(other Run) bool {
+	return slices.EqualFunc(r, other, func(a, b *table.Info) bool { return a.ID == b.ID })
+}

@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// rateWindow is the time constant of the write rate's moving average.
+	rateWindow = time.Second
+	// minCheckpointDuration is what a checkpoint is assumed to take at least: one log flush, the
+	// table's PUT and the manifest's.
+	minCheckpointDuration = 2 * time.Second
+	// stallTimeout is how long a checkpoint may wait for its entries to become durable before its
+	// memory no longer counts as about to be freed.
+	stallTimeout = 5 * time.Second
+)
+
+// pressure predicts how much memory is written while a checkpoint runs.
+type pressure struct {
+	// appliedBytes counts since observedAt.
+	appliedBytes            int64
+	observedAt, lastWriteAt time.Duration
+	bytesPerSecond          float64
+	// checkpointDuration follows the slowest recent checkpoints.
+	checkpointDuration time.Duration
+}
+
+func newPressure(now time.Duration) pressure {
+	return pressure{observedAt: now, lastWriteAt: now, checkpointDuration: minCheckpointDuration}
+}
+
+func (p *pressure) observe(now time.Duration) {
+	if p.appliedBytes > 0 {
+		p.lastWriteAt = now
+	}
+	elapsed := now - p.observedAt
+	p.bytesPerSecond = (p.bytesPerSecond*rateWindow.Seconds() + float64(p.appliedBytes)) / (rateWindow + elapsed).Seconds()
+	p.appliedBytes, p.observedAt = 0, now
+}
+
+func (p *pressure) observeCheckpoint(duration time.Duration) {
+	p.checkpointDuration = max(minCheckpointDuration, duration, p.checkpointDuration-p.checkpointDuration/16)
+}
+
+// getReserveBytes returns the memory to keep free: twice the writes of one checkpoint's duration,
+// and enough for a burst when the rate has been low.
+func (p *pressure) getReserveBytes(limitBytes int64) int64 {
+	return min(max(int64(2*p.bytesPerSecond*p.checkpointDuration.Seconds()), limitBytes/8), limitBytes/4*3)
+}
+
+// relievePressure schedules checkpoints until the memory that none will free leaves the reserve.
+//
+// It prefers the highest bytes x age. A shard that writes at rate r is then checkpointed at a
+// frequency proportional to the square root of r, which minimises the PUTs for a given memory.
+func (e *Engine) relievePressure(now time.Duration) {
+	limitBytes := e.config.MemtableLimitBytes
+	excessBytes := e.getUsedBytes() - (limitBytes - e.pressure.getReserveBytes(limitBytes))
+	// When request IDs fill the memory, ever smaller checkpoints would cost PUTs and free nothing.
+	excessBytes = min(excessBytes, e.memtableBytes-limitBytes/16)
+	if excessBytes <= 0 {
+		return
+	}
+	type candidate struct {
+		shard     *Shard
+		sizeBytes int64
+		score     float64
+	}
+	var candidates []candidate
+	for _, s := range e.shards {
+		state := &s.checkpoints
+		isStalled := now < state.retryAt || !state.isRunning && now-state.scheduledAt >= stallTimeout
+		if !isStalled && (state.isUrgent || !state.isScheduled) {
+			excessBytes -= state.scheduledBytes
+		}
+		if sizeBytes := s.getRelievableBytes(); sizeBytes > 0 {
+			candidates = append(candidates, candidate{s, sizeBytes, float64(sizeBytes) * (now - state.dirtyAt + time.Millisecond).Seconds()})
+		}
+	}
+	if excessBytes <= 0 {
+		return
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	for index := 0; index < len(candidates) && excessBytes > 0; index++ {
+		excessBytes -= candidates[index].sizeBytes
+		candidates[index].shard.scheduleUrgentCheckpoint(now)
+	}
+}

@@ -1,0 +1,136 @@
+package reader
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+const (
+	// defaultReadAheadBytes is the size of a GET that a scan did not plan.
+	defaultReadAheadBytes = 256 << 10
+	// maxReadAheadBytes is the limit for a scan that keeps needing more, and for an export.
+	maxReadAheadBytes = 2 << 20
+)
+
+// scan is a pass over a range of one account's records.
+type scan struct {
+	source    *Source
+	bounds    row.Range
+	isReverse bool
+	// expectedRowCount is how many rows the caller will take, unless their bytes fill a page.
+	expectedRowCount int
+	// isSequential says that the caller will ask for the following rows next.
+	isSequential bool
+}
+
+// open returns the account's records and tombstones within the bounds.
+func (c *scan) open(v *View) (row.Iterator, error) {
+	inputs := make([]row.Iterator, 0, len(v.Memtables)+4)
+	for index := range v.Memtables {
+		inputs = append(inputs, v.Memtables[index].IterateRows(&c.bounds, c.isReverse))
+	}
+	origin := &c.bounds.Start
+	if c.isReverse {
+		origin = &c.bounds.End
+	}
+	var spans []Span
+	err := v.visitRuns(c.source, origin, func(run manifest.Run, metadata *table.Metadata, _ row.Row) (bool, error) {
+		inputs = append(inputs, c.iterateTables(run.FindTables(&c.bounds)))
+		if c.source.canBlock() {
+			spans = append(spans, NewSpan(metadata, &c.bounds))
+		}
+		return false, nil
+	})
+	if err == nil && len(spans) > 0 {
+		err = c.prefetch(spans)
+	}
+	return row.Merge(inputs, c.isReverse), err
+}
+
+func (c *scan) iterateTables(tables manifest.Run) row.Iterator {
+	return row.Concatenate(len(tables), func(index int) (row.Iterator, error) {
+		if c.isReverse {
+			index = len(tables) - 1 - index
+		}
+		loaded, err := c.source.LoadMetadata(tables[index])
+		if err != nil {
+			return nil, err
+		}
+		rest, blockCount := NewSpan(loaded[0], &c.bounds), 0
+		return loaded[0].IterateRows(&c.bounds, c.isReverse, func(blockIndex int) (table.Block, error) {
+			if c.isReverse {
+				rest.End = blockIndex + 1
+			} else {
+				rest.Start = blockIndex
+			}
+			// A scan through many tombstones needs fewer rounds as its GETs grow.
+			blockCount++
+			block, err := c.source.loadBlock(rest, c.isReverse, min(defaultReadAheadBytes*(1+blockCount/8), maxReadAheadBytes))
+			if err != nil {
+				return table.Block{}, err
+			}
+			return *block, nil
+		}), nil
+	})
+}
+
+// prefetch loads, in one round, the blocks of spans that the expected rows are in.
+func (c *scan) prefetch(spans []Span) error {
+	spans = slices.DeleteFunc(spans, func(span Span) bool { return span.Start == span.End })
+	var missing []Span
+	for index, blockCount := range c.planBlockCounts(spans) {
+		span := c.source.trimCached(spans[index].limitCount(blockCount, c.isReverse))
+		if span.Start == span.End {
+			continue
+		}
+		if c.isSequential && c.source.cache != nil && blockCount > 1 {
+			span.End = max(span.End, Span{span.Metadata, span.Start, spans[index].End}.limitBytes(maxReadAheadBytes, false).End)
+		}
+		missing = append(missing, span)
+	}
+	return c.source.loadSpans(missing...)
+}
+
+// planBlockCounts simulates the merge on the block indexes, and returns how many blocks it takes
+// from each span. The span whose blocks run out first gets another, until the blocks that are
+// certainly consumed hold the expected rows.
+func (c *scan) planBlockCounts(spans []Span) []int {
+	blockCounts := slices.Repeat([]int{1}, len(spans))
+	for rowCount, sizeBytes := 0, 0; ; {
+		next := c.findFirstExhausted(spans, blockCounts)
+		if next < 0 {
+			return blockCounts
+		}
+		// A span's first block may lie mostly outside the bounds, so it does not count.
+		if consumedCount := blockCounts[next]; consumedCount > 1 {
+			location := spans[next].Metadata.GetLocation(spans[next].getBlockIndex(consumedCount-1, c.isReverse))
+			rowCount, sizeBytes = rowCount+location.RowCount, sizeBytes+location.DecodedBytes
+		}
+		if rowCount >= c.expectedRowCount || sizeBytes > record.MaxPageBytes {
+			return blockCounts
+		}
+		blockCounts[next]++
+	}
+}
+
+// findFirstExhausted returns the span that the merge would need another block of first, or -1.
+func (c *scan) findFirstExhausted(spans []Span, blockCounts []int) int {
+	first, firstKey := -1, row.Key{}
+	for index, span := range spans {
+		if blockCounts[index] == span.End-span.Start {
+			continue
+		}
+		boundary := span.Start + blockCounts[index] - 1
+		if c.isReverse {
+			boundary = span.End - blockCounts[index] - 1
+		}
+		if key := span.Metadata.GetLastKey(boundary); first < 0 || key.Compare(&firstKey) < 0 != c.isReverse {
+			first, firstKey = index, key
+		}
+	}
+	return first
+}

@@ -1,0 +1,95 @@
+// Package row defines the sorted key space that memtables and tables share.
+//
+// It holds three kinds of row, told apart by which names are empty:
+//
+//	("", "", request key)        the outcome of a recent request; see package dedupe
+//	(account, "", "")            an account's revision and last deletion
+//	(account, collection, name)  a record or its tombstone
+//
+// Among rows with one key, the highest revision wins.
+package row
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// MaxName sorts after every valid name, because 0xff never occurs in UTF-8.
+var MaxName = []byte{0xff}
+
+// GetSuccessor returns the lowest byte string that sorts after name.
+func GetSuccessor(name []byte) []byte { return slices.Concat(name, []byte{0}) }
+
+// Key identifies a row. The zero Key precedes every row.
+type Key struct{ Account, Collection, Name []byte }
+
+// Compare orders keys by account, collection and name.
+func (k *Key) Compare(other *Key) int {
+	if order := bytes.Compare(k.Account, other.Account); order != 0 {
+		return order
+	}
+	if order := bytes.Compare(k.Collection, other.Collection); order != 0 {
+		return order
+	}
+	return bytes.Compare(k.Name, other.Name)
+}
+
+// IsRequest reports whether k is the key of a request row.
+func (k *Key) IsRequest() bool { return len(k.Account) == 0 }
+
+// IsAccount reports whether k is the key of an account row.
+func (k *Key) IsAccount() bool { return len(k.Account) > 0 && len(k.Collection) == 0 }
+
+// Hash returns the hash that table filters hold. It is part of the stored format.
+func (k *Key) Hash() uint64 {
+	return bits.RotateLeft64(xxhash.Sum64(k.Account), 42) ^ bits.RotateLeft64(xxhash.Sum64(k.Collection), 21) ^ xxhash.Sum64(k.Name)
+}
+
+// Clone returns a key that shares no memory with k.
+func (k *Key) Clone() Key {
+	return Key{bytes.Clone(k.Account), bytes.Clone(k.Collection), bytes.Clone(k.Name)}
+}
+
+// Set copies other into the buffers of k.
+func (k *Key) Set(other *Key) {
+	k.Account = append(k.Account[:0], other.Account...)
+	k.Collection = append(k.Collection[:0], other.Collection...)
+	k.Name = append(k.Name[:0], other.Name...)
+}
+
+// AppendKey appends the encoding of key.
+func AppendKey(dst []byte, key *Key) []byte {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, key.Account), key.Collection), key.Name)
+}
+
+// ReadKey is the inverse of AppendKey.
+func ReadKey(d *codec.Decoder) Key { return Key{d.ReadBytes(), d.ReadBytes(), d.ReadBytes()} }
+
+// Range is the keys from Start up to, but excluding, End.
+type Range struct{ Start, End Key }
+
+// Everything contains every row.
+var Everything = Range{End: Key{Account: MaxName}}
+
+// Row is one version of a key.
+type Row struct {
+	Key
+	Value    []byte
+	Revision record.Position
+	// DeletionIndex, in an account row, is the log index of the account's last deletion, or 0. It
+	// hides the account's rows with a lower index.
+	DeletionIndex uint64
+	IsTombstone   bool
+}
+
+// IsDeletedAccount reports whether the last write of an account row's account deleted it.
+func (r *Row) IsDeletedAccount() bool { return r.DeletionIndex == r.Revision.Index }
+
+// SizeBytes returns the total length of the names and the value.
+func (r *Row) SizeBytes() int { return len(r.Account) + len(r.Collection) + len(r.Name) + len(r.Value) }

@@ -1,0 +1,213 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+)
+
+// Shard is one ownership of a shard, from Open to Close.
+//
+// Invariant: the memtables hold every applied entry after the manifest's position, without gaps.
+// They may also hold entries before it, when an earlier owner has checkpointed beyond base. That
+// is harmless: a key's newest version in the memtables is its newest overall.
+type Shard struct {
+	engine *Engine
+	id     record.ShardID
+	epoch  record.Epoch
+	// failure is set once the shard is closed or fenced. It then holds no memory and starts no task.
+	failure *record.Error
+
+	applied, durable record.Position
+	// active takes the next entry. It is nil until then.
+	active *memtable.Memtable
+	// frozen is in log order.
+	frozen        []*memtable.Memtable
+	memtableBytes int64
+
+	scope dedupe.Scope
+	// maxRequestTimeMs covers the applied entries, and base covers those before them.
+	maxRequestTimeMs int64
+	base             record.Checkpoint
+
+	// manifest is nil until it is loaded.
+	manifest *manifest.Manifest
+	totals   manifest.Totals
+	// reported is the last checkpoint that the caller knows.
+	reported     record.Position
+	onCheckpoint func(record.Checkpoint)
+
+	loads       loadState
+	commits     commitState
+	checkpoints checkpointState
+	compactions compactionState
+	collection  collectionState
+	lookups     []*Lookup
+}
+
+// Open makes this node the owner of a shard. base is a checkpoint that is in the bucket, and the
+// caller must Apply every entry after it. Writes are accepted at once; the manifest loads in the
+// background. onCheckpoint reports each higher checkpoint that is in the bucket and within the
+// applied entries. It runs in Tick or in a task's completion, never in a method of Shard.
+func (e *Engine) Open(shard record.ShardID, epoch record.Epoch, base record.Checkpoint, onCheckpoint func(record.Checkpoint)) *Shard {
+	e.openCount++
+	s := &Shard{
+		engine: e, id: shard, epoch: epoch, applied: base.Position, durable: base.Position, scope: dedupe.Scope(e.openCount),
+		base: base, reported: base.Position, onCheckpoint: onCheckpoint,
+	}
+	e.shards = append(e.shards, s)
+	if base.Position.IsZero() {
+		// The memtables will hold the whole log, so reads need no stored manifest.
+		s.manifest = &manifest.Manifest{Shard: shard}
+	}
+	if epoch > 1 || !base.Position.IsZero() {
+		s.collection.hasPredecessor, s.loads.isNeeded = true, true
+		s.requireCollection(e.executor.Now())
+		s.maybeLoadManifest()
+	}
+	return s
+}
+
+// SetEpoch continues the ownership in a higher epoch.
+func (s *Shard) SetEpoch(epoch record.Epoch) { s.epoch = max(s.epoch, epoch) }
+
+// Close ends the ownership and frees its memory. Pending callbacks run later, with CodeNotOwner.
+func (s *Shard) Close() {
+	s.stop(record.Errorf(record.CodeNotOwner, "this node no longer owns shard %d", s.id))
+}
+
+func (s *Shard) stop(failure *record.Error) {
+	if s.failure != nil {
+		return
+	}
+	s.failure = failure
+	s.engine.removeShard(s)
+	s.engine.releaseSnapshots(func(held *snapshot) bool { return held.shard == s })
+	s.addMemtableBytes(-s.memtableBytes)
+	s.active, s.frozen = nil, nil
+	s.setManifest(&manifest.Manifest{Shard: s.id})
+	s.maybeCommit()
+}
+
+func (s *Shard) addMemtableBytes(sizeBytes int64) {
+	s.memtableBytes += sizeBytes
+	s.engine.memtableBytes += sizeBytes
+}
+
+// Apply adds the next entry of the log. The shard keeps a reference to it.
+func (s *Shard) Apply(entry record.Entry) {
+	if s.failure != nil {
+		return
+	}
+	s.applied = entry.Position()
+	s.engine.pressure.appliedBytes += int64(len(entry))
+	switch entry.Kind() {
+	case record.EntryWrite:
+		write := entry.Write()
+		accountHash := record.HashAccount(write.Account)
+		s.addRequest(dedupe.DescribeWrite(s.applied, &write, accountHash))
+		s.addToMemtable(entry, write.ID.TimeMs(), &write, accountHash)
+		if write.DeleteAccount {
+			s.requireErasure(write.ID.TimeMs())
+		}
+	case record.EntryRejection:
+		key, outcome := dedupe.DescribeRejection(entry)
+		s.addRequest(key, outcome)
+		s.addToMemtable(entry, key.TimeMs(), nil, 0)
+	default:
+		s.addToMemtable(entry, 0, nil, 0)
+	}
+}
+
+func (s *Shard) addRequest(key dedupe.Key, outcome dedupe.Outcome) {
+	s.engine.requests.Add(s.scope, key, outcome)
+	s.maxRequestTimeMs = max(s.maxRequestTimeMs, key.TimeMs())
+}
+
+func (s *Shard) addToMemtable(entry record.Entry, requestTimeMs int64, write *record.Write, accountHash uint64) {
+	if s.active == nil {
+		if s.applied.Index <= s.getCoveredIndex() {
+			return
+		}
+		s.active = new(memtable.Memtable)
+		s.noteDirty()
+	}
+	sizeBefore := s.active.SizeBytes()
+	s.active.Add(entry, requestTimeMs, write, accountHash)
+	s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
+	if s.active.IsFull() || s.active.SizeBytes() >= int64(s.engine.config.TableBytes) {
+		s.freezeActive()
+	}
+}
+
+func (s *Shard) freezeActive() {
+	if s.active != nil {
+		s.frozen, s.active = append(s.frozen, s.active), nil
+	}
+}
+
+// getCoveredIndex returns the last log index that the tables are known to hold.
+func (s *Shard) getCoveredIndex() uint64 {
+	if s.manifest == nil {
+		return s.base.Position.Index
+	}
+	return s.manifest.Checkpoint.Position.Index
+}
+
+// retireMemtables drops the memtables that next covers entirely.
+func (s *Shard) retireMemtables(next *manifest.Manifest) {
+	coveredIndex := next.Checkpoint.Position.Index
+	if s.active != nil && s.active.Entries()[0].Position().Index <= coveredIndex {
+		s.freezeActive()
+	}
+	count := 0
+	for count < len(s.frozen) && s.frozen[count].GetCheckpoint().Position.Index <= coveredIndex {
+		count++
+	}
+	s.rebaseSnapshots(next)
+	s.rebaseLookups(s.frozen[:count], coveredIndex)
+	for _, retired := range s.frozen[:count] {
+		s.addMemtableBytes(-retired.SizeBytes())
+	}
+	s.frozen = slices.Delete(s.frozen, 0, count)
+}
+
+// SetDurable reports that the entries through position are committed and flushed, which permits
+// checkpointing them.
+func (s *Shard) SetDurable(position record.Position) {
+	s.durable = record.MaxPosition(s.durable, position)
+	if s.checkpoints.isScheduled && s.failure == nil {
+		s.maybeStartCheckpoint(s.engine.executor.Now())
+	}
+}
+
+// schedule starts whatever background work is due, and reports a new checkpoint.
+func (s *Shard) schedule(now time.Duration) {
+	if s.failure != nil {
+		return
+	}
+	if now >= s.loads.retryAt {
+		s.maybeLoadManifest()
+	}
+	if s.manifest == nil {
+		return
+	}
+	s.maybeCommit()
+	s.maybeScheduleCheckpoint(now)
+	s.maybeStartCheckpoint(now)
+	s.maybeCompact(now)
+	s.maybeCollectOrphans(now)
+	if checkpoint := s.manifest.Checkpoint; checkpoint.Position.IsAfter(s.reported) && checkpoint.Position.Index <= s.applied.Index {
+		s.reported = checkpoint.Position
+		s.onCheckpoint(checkpoint)
+	}
+}
+
+// isQuiet reports whether all entries are in tables and no more are expected soon.
+func (s *Shard) isQuiet(now time.Duration) bool {
+	return s.memtableBytes == 0 && (s.engine.isIdle(now) || now-s.checkpoints.dirtyAt >= 2*s.engine.config.CheckpointAge)
+}

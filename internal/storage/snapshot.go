@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// finishedSnapshotTimeout is how long a snapshot outlives its last page, for a client that retries it.
+const finishedSnapshotTimeout = 5 * time.Second
+
+// snapshot is one account as of a log index, for the pages of an export.
+//
+// While the tables have no later write to the account, the snapshot follows the shard's manifest
+// and pins nothing. After that it is detached: it keeps its manifest's tables in the bucket and its
+// memtables in memory.
+type snapshot struct {
+	id      uint64
+	shard   *Shard
+	account []byte
+	index   uint64
+	view    reader.View
+
+	isDetached  bool
+	pinnedBytes int64
+	// expiresAt moves with each page, but never beyond deadline.
+	expiresAt, deadline time.Duration
+}
+
+// snapshotSet holds the snapshots of all shards.
+type snapshotSet struct {
+	all          []*snapshot
+	createdCount uint32
+	pinnedBytes  int64
+}
+
+// createSnapshot returns nil if the node has too many.
+func (s *Shard) createSnapshot(account []byte) *snapshot {
+	set := &s.engine.snapshots
+	if len(set.all) == maxSnapshotCount {
+		return nil
+	}
+	set.createdCount++
+	created := &snapshot{
+		// The epoch keeps another owner from mistaking the ID for one of its own.
+		id: uint64(s.epoch)<<32 | uint64(set.createdCount), shard: s, account: bytes.Clone(account),
+		index: max(s.applied.Index, s.getCoveredIndex()), view: s.getDetachedView(account), deadline: math.MaxInt64,
+	}
+	set.all = append(set.all, created)
+	return created
+}
+
+func (s *Shard) findSnapshot(query *record.Query) *snapshot {
+	for _, held := range s.engine.snapshots.all {
+		if held.id == query.Snapshot && held.shard == s && bytes.Equal(held.account, query.Account) {
+			return held
+		}
+	}
+	return nil
+}
+
+func (e *Engine) releaseSnapshots(isReleased func(*snapshot) bool) {
+	var released []*snapshot
+	e.snapshots.all = slices.DeleteFunc(e.snapshots.all, func(held *snapshot) bool {
+		if !isReleased(held) {
+			return false
+		}
+		released = append(released, held)
+		return true
+	})
+	for _, held := range released {
+		e.snapshots.pinnedBytes -= held.pinnedBytes
+		held.shard.deleteUnpinnedTables()
+	}
+}
+
+func (e *Engine) expireSnapshots(now time.Duration) {
+	e.releaseSnapshots(func(held *snapshot) bool { return now >= min(held.expiresAt, held.deadline) })
+}
+
+// limitSnapshots gives the shard's detached snapshots a deadline.
+func (s *Shard) limitSnapshots(deadline time.Duration) {
+	for _, held := range s.engine.snapshots.all {
+		if held.shard == s && held.isDetached {
+			held.deadline = min(held.deadline, deadline)
+		}
+	}
+}
+
+// collectPinnedTables returns the tables that the shard's snapshots read.
+func (s *Shard) collectPinnedTables() (pinned map[table.ID]bool) {
+	for _, held := range s.engine.snapshots.all {
+		if held.shard != s {
+			continue
+		}
+		if pinned == nil {
+			pinned = map[table.ID]bool{}
+		}
+		for info := range held.view.Manifest.Tables() {
+			pinned[info.ID] = pinned[info.ID] || info.CoversAccount(held.account)
+		}
+	}
+	return pinned
+}
+
+// rebaseSnapshots moves the shard's snapshots to next, or detaches them. It runs while the
+// memtables that next covers are still there, and frozen.
+func (s *Shard) rebaseSnapshots(next *manifest.Manifest) {
+	e, coveredIndex := s.engine, next.Checkpoint.Position.Index
+	for _, held := range e.snapshots.all {
+		if held.shard != s || held.isDetached {
+			continue
+		}
+		if !s.hasWriteBetween(held.account, held.index, coveredIndex) {
+			// A running page may still use the old slice.
+			held.view = reader.View{Manifest: next, Memtables: slices.DeleteFunc(slices.Clone(held.view.Memtables),
+				func(part memtable.Account) bool { return part.Revision.Index <= coveredIndex })}
+			continue
+		}
+		held.isDetached = true
+		for _, part := range held.view.Memtables {
+			held.pinnedBytes += part.PinnedBytes
+		}
+		// An export must not take the memory that writes need, so it fails instead.
+		if e.snapshots.pinnedBytes += held.pinnedBytes; e.snapshots.pinnedBytes > e.config.MemtableLimitBytes/4 && held.pinnedBytes > 0 {
+			held.deadline = 0
+		}
+	}
+}
+
+// hasWriteBetween reports whether account may have a write after firstIndex and through lastIndex.
+func (s *Shard) hasWriteBetween(account []byte, firstIndex, lastIndex uint64) bool {
+	if lastIndex <= firstIndex || lastIndex > s.applied.Index {
+		return lastIndex > firstIndex
+	}
+	accountHash := record.HashAccount(account)
+	return slices.ContainsFunc(s.frozen, func(frozen *memtable.Memtable) bool {
+		part, isPresent := frozen.FindAccount(account, accountHash)
+		return isPresent && part.Revision.Index > firstIndex && frozen.Entries()[0].Position().Index <= lastIndex
+	})
+}

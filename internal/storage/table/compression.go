@@ -1,0 +1,127 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wuhollow/qshard/internal/codec"
+)
+
+// A stored block is its content, one of these bytes, and a checksum.
+const (
+	encodingRaw  = 0
+	encodingZstd = 1
+
+	blockTrailerBytes = 1 + 4
+)
+
+const (
+	// maxBlockBytes bounds a decoded block: the largest block size setting plus the largest row.
+	maxBlockBytes = 4 << 20
+	// minCompressedBytes is the block size below which the zstd frame costs more than it saves.
+	minCompressedBytes = 256
+	// minSavingDivisor keeps a block raw unless compression saves an eighth of it.
+	minSavingDivisor = 8
+	// maxSkippedBlockCount bounds the random-looking blocks between two attempts to compress.
+	maxSkippedBlockCount = 64
+	encoderWindowBytes   = 128 << 10
+)
+
+var (
+	encoders = sync.Pool{New: func() any {
+		return mustSucceed(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(encoderWindowBytes), zstd.WithAllLitEntropyCompression(true)))
+	}}
+	decoders = sync.Pool{New: func() any {
+		return mustSucceed(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes)))
+	}}
+)
+
+// mustSucceed unwraps the result of a constructor whose options are constants.
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// compressor spends almost no time on incompressible data. A byte sample cannot see repetitions of
+// random-looking values, so it only permits skipping blocks after an attempt has failed.
+type compressor struct {
+	buffer                       []byte
+	skipCount, previousSkipCount int
+}
+
+// compress returns the compressed block, valid until the next call, or nil to store it raw.
+func (c *compressor) compress(block []byte) []byte {
+	if len(block) < minCompressedBytes {
+		return nil
+	}
+	if c.skipCount > 0 && isRandom(block) {
+		c.skipCount--
+		return nil
+	}
+	encoder, _ := encoders.Get().(*zstd.Encoder)
+	c.buffer = encoder.EncodeAll(block, c.buffer[:0])
+	encoders.Put(encoder)
+	if len(c.buffer) > len(block)-len(block)/minSavingDivisor {
+		c.skipCount = min(4*c.previousSkipCount+4, maxSkippedBlockCount)
+		c.previousSkipCount = c.skipCount
+		return nil
+	}
+	c.skipCount, c.previousSkipCount = 0, 0
+	return c.buffer
+}
+
+// isRandom counts the distinct values in a sample. Uniform bytes give about 162, text under 80.
+func isRandom(block []byte) bool {
+	const sampleCount, minDistinctCount = 256, 128
+	var seen [256]uint8
+	for index := range sampleCount {
+		seen[block[index*len(block)/sampleCount]] = 1
+	}
+	distinctCount := 0
+	for _, isSeen := range seen {
+		distinctCount += int(isSeen)
+	}
+	return distinctCount >= minDistinctCount
+}
+
+// VerifyBlock checks the length and checksum of the stored bytes of the block at location.
+func VerifyBlock(id ID, location BlockLocation, stored []byte) error {
+	if len(stored) != location.StoredBytes {
+		return fmt.Errorf("%w: the block at offset %d has %d bytes, expected %d", codec.ErrMalformed, location.Offset, len(stored), location.StoredBytes)
+	}
+	if end := len(stored) - 4; id.computeChecksum(location.Offset, stored[:end]) != binary.LittleEndian.Uint32(stored[end:]) {
+		return fmt.Errorf("%w: the block at offset %d fails its checksum", codec.ErrMalformed, location.Offset)
+	}
+	return nil
+}
+
+// DecodeBlock verifies and decodes the stored bytes of the block at location. The result aliases
+// *scratch, which grows as needed, if the block was compressed, and otherwise stored.
+func DecodeBlock(id ID, location BlockLocation, stored []byte, scratch *[]byte) (Block, error) {
+	if err := VerifyBlock(id, location, stored); err != nil {
+		return Block{}, err
+	}
+	end := len(stored) - blockTrailerBytes
+	switch stored[end] {
+	case encodingRaw:
+		return parseBlock(stored[:end])
+	case encodingZstd:
+		decoder, _ := decoders.Get().(*zstd.Decoder)
+		defer decoders.Put(decoder)
+		// The decoder's fast path writes up to 16 bytes beyond the content.
+		content, err := decoder.DecodeAll(stored[:end], slices.Grow((*scratch)[:0], location.DecodedBytes+16))
+		if err != nil {
+			return Block{}, fmt.Errorf("%w: the block at offset %d: %w", codec.ErrMalformed, location.Offset, err)
+		}
+		*scratch = content
+		return parseBlock(content)
+	}
+	return Block{}, fmt.Errorf("%w: the block at offset %d has the unknown encoding %d", codec.ErrMalformed, location.Offset, stored[end])
+}

@@ -1,0 +1,119 @@
+package table
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// restartInterval is the number of accounts from one full name to the next. The names between
+// them omit the prefix that they share with their predecessor.
+const restartInterval = 16
+
+// directoryWriter encodes account rows.
+type directoryWriter struct {
+	data, restarts []byte
+	lastName       []byte
+	accountCount   int
+}
+
+func (w *directoryWriter) add(account *row.Row) {
+	sharedLength := 0
+	if w.accountCount%restartInterval == 0 {
+		w.restarts = codec.AppendUint32(w.restarts, uint32(len(w.data)))
+	} else {
+		for limit := min(len(w.lastName), len(account.Account)); sharedLength < limit && w.lastName[sharedLength] == account.Account[sharedLength]; {
+			sharedLength++
+		}
+	}
+	w.data = codec.AppendBytes(codec.AppendUvarint(w.data, uint64(sharedLength)), account.Account[sharedLength:])
+	w.data = codec.AppendUvarint(appendRevision(w.data, account.Revision), account.DeletionIndex)
+	w.lastName = append(w.lastName[:0], account.Account...)
+	w.accountCount++
+}
+
+// directory is the account rows of a table. It is an exact filter of accounts, and answers for an
+// account's revision without a data block.
+type directory struct{ restarts offsetArray }
+
+// parseDirectory checks that every account decodes and that each restart is at a full name.
+func parseDirectory(encoded []byte) (directory, error) {
+	restarts, err := parseOffsetArray(encoded)
+	d, restartCount, nameLength := codec.NewDecoder(restarts.data), 0, 0
+	var scratch row.Row
+	for index := 0; d.Len() > 0; index++ {
+		if index%restartInterval == 0 {
+			if restartCount == restarts.getCount() {
+				return directory{}, codec.ErrMalformed
+			}
+			if restart := restarts.decodeElement(restartCount); restart.Len() != d.Len() {
+				return directory{}, codec.ErrMalformed
+			}
+			restartCount, nameLength = restartCount+1, 0
+		}
+		sharedLength, suffix := readAccount(&d, &scratch)
+		if sharedLength > uint64(nameLength) || len(suffix) == 0 {
+			d.Fail()
+		}
+		nameLength = int(sharedLength) + len(suffix)
+	}
+	if d.Failed() || restartCount != restarts.getCount() {
+		return directory{}, codec.ErrMalformed
+	}
+	return directory{restarts}, err
+}
+
+// readAccount decodes all of an account row but its name, and returns the parts of that.
+func readAccount(d *codec.Decoder, dst *row.Row) (sharedLength uint64, suffix []byte) {
+	sharedLength, suffix = d.ReadUvarint(), d.ReadBytes()
+	dst.Revision, dst.DeletionIndex = readRevision(d), d.ReadUvarint()
+	return sharedLength, suffix
+}
+
+// seek returns a decoder at the last restart that is not after name, or else at the first.
+func (r *directory) seek(name []byte) codec.Decoder {
+	next := sort.Search(r.restarts.getCount(), func(index int) bool {
+		d := r.restarts.decodeElement(index)
+		d.ReadUvarint()
+		return bytes.Compare(d.ReadBytes(), name) > 0
+	})
+	if next == 0 {
+		return r.restarts.decodeAt(0)
+	}
+	return r.restarts.decodeElement(next - 1)
+}
+
+func (r *directory) find(name []byte, dst *row.Row) bool {
+	var buffer [128]byte
+	candidate := buffer[:0]
+	for d := r.seek(name); d.Len() > 0; {
+		sharedLength, suffix := readAccount(&d, dst)
+		candidate = append(candidate[:sharedLength], suffix...)
+		if order := bytes.Compare(candidate, name); order >= 0 {
+			return order == 0
+		}
+	}
+	return false
+}
+
+type directoryIterator struct {
+	decoder codec.Decoder
+	bounds  *row.Range
+	current row.Row
+}
+
+func (i *directoryIterator) Next() (*row.Row, error) {
+	for i.decoder.Len() > 0 {
+		sharedLength, suffix := readAccount(&i.decoder, &i.current)
+		i.current.Account = append(i.current.Account[:sharedLength], suffix...)
+		if i.current.Compare(&i.bounds.End) >= 0 {
+			break
+		}
+		if bytes.Compare(i.current.Account, i.bounds.Start.Account) >= 0 {
+			return &i.current, nil
+		}
+	}
+	return nil, nil
+}

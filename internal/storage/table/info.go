@@ -1,0 +1,113 @@
+// Package table encodes the immutable sorted objects that hold a shard's rows. A table is a
+// sequence of data blocks followed by its metadata: a block index, an account directory and a row
+// filter. The manifest locates the metadata, so it costs one GET, and each block one more.
+// docs/formats-tables.md has the byte layout. The package performs no I/O.
+package table
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// ID names a table. An epoch has one owner, which never reuses a Number.
+type ID struct {
+	Shard  record.ShardID
+	Epoch  record.Epoch
+	Number uint64
+}
+
+// GetKeyPrefix returns the prefix of the object keys of a shard's tables.
+func GetKeyPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/tables/", shard) }
+
+// ObjectKey returns the table's key in the bucket.
+func (id ID) ObjectKey() string {
+	return fmt.Sprintf("%s%d-%d", GetKeyPrefix(id.Shard), id.Epoch, id.Number)
+}
+
+// ParseObjectKey is the inverse of ID.ObjectKey.
+func ParseObjectKey(key string) (id ID, isTable bool) {
+	_, err := fmt.Sscanf(key, "shards/%d/tables/%d-%d", &id.Shard, &id.Epoch, &id.Number)
+	return id, err == nil && id.ObjectKey() == key
+}
+
+// computeChecksum returns the checksum of data at offset in the table. It depends on the location,
+// so intact bytes of another table or offset fail verification.
+func (id ID) computeChecksum(offset int64, data []byte) uint32 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	location := (uint64(id.Shard)<<32 | uint64(id.Epoch)) * oddMultiplier
+	location = ((location+id.Number)*oddMultiplier + uint64(offset)) * oddMultiplier
+	return codec.Checksum(data) ^ uint32(location>>32)
+}
+
+// Info is what a manifest records about a table.
+type Info struct {
+	ID ID
+	// First and Last are the inclusive bounds of the table's keys. A table that continues an
+	// account repeats its account row, which does not count for First.
+	First, Last row.Key
+	// DataBytes is the size of the blocks, and so the offset of the metadata.
+	DataBytes, MetadataBytes int64
+	// MetadataChecksum ties the manifest to the content of the table.
+	MetadataChecksum uint32
+	// RowCount excludes account rows and request rows.
+	RowCount int64
+	// TombstoneBytes and RequestBytes estimate the share of those rows in DataBytes.
+	TombstoneBytes, RequestBytes int64
+	// MaxRequestTimeMs is meaningful if RequestBytes is positive.
+	MaxRequestTimeMs int64
+	MaxDeletionIndex uint64
+}
+
+// SizeBytes returns the size of the object.
+func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footerBytes }
+
+// CoversAccount reports whether account is within the table's bounds.
+func (i *Info) CoversAccount(account []byte) bool {
+	return bytes.Compare(i.First.Account, account) <= 0 && bytes.Compare(account, i.Last.Account) <= 0
+}
+
+// GetRange returns the lowest range that contains the table's keys.
+func (i *Info) GetRange() row.Range {
+	end := i.Last
+	end.Name = row.GetSuccessor(end.Name)
+	return row.Range{Start: i.First, End: end}
+}
+
+// AppendInfo appends the encoding of info, without its shard.
+func AppendInfo(dst []byte, info *Info) []byte {
+	for _, value := range [...]uint64{
+		uint64(info.ID.Epoch), info.ID.Number, uint64(info.DataBytes), uint64(info.MetadataBytes), uint64(info.RowCount),
+		uint64(info.TombstoneBytes), uint64(info.RequestBytes), uint64(info.MaxRequestTimeMs), info.MaxDeletionIndex,
+	} {
+		dst = codec.AppendUvarint(dst, value)
+	}
+	return row.AppendKey(row.AppendKey(codec.AppendUint32(dst, info.MetadataChecksum), &info.First), &info.Last)
+}
+
+// maxTableBytes bounds the sizes that a decoder accepts.
+const maxTableBytes = 1 << 30
+
+// ReadInfo is the inverse of AppendInfo. The keys alias the decoder's buffer.
+func ReadInfo(d *codec.Decoder, shard record.ShardID) *Info {
+	readSize := func() int64 {
+		size := d.ReadUvarint()
+		if size > maxTableBytes {
+			d.Fail()
+		}
+		return int64(size)
+	}
+	info := &Info{
+		ID:        ID{shard, record.Epoch(d.ReadUvarint()), d.ReadUvarint()},
+		DataBytes: readSize(), MetadataBytes: readSize(), RowCount: readSize(), TombstoneBytes: readSize(), RequestBytes: readSize(),
+		MaxRequestTimeMs: int64(d.ReadUvarint()), MaxDeletionIndex: d.ReadUvarint(),
+		MetadataChecksum: d.ReadUint32(), First: row.ReadKey(d), Last: row.ReadKey(d),
+	}
+	if info.First.Compare(&info.Last) > 0 || info.MetadataBytes == 0 {
+		d.Fail()
+	}
+	return info
+}
