@@ -32,6 +32,9 @@ const tickInterval = 50 * time.Millisecond
 // ErrDeclaredDead ends a process that the cluster no longer counts as alive.
 var ErrDeclaredDead = errors.New("the cluster has declared this process dead; restart the node")
 
+// ErrNodeIDInUse ends a process that was started with the ID of a running member.
+var ErrNodeIDInUse = errors.New("the node ID is in use by a live process")
+
 // Config configures a Core.
 type Config struct {
 	Identity clustermap.Identity

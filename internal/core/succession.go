@@ -86,7 +86,7 @@ func (c *Core) chooseTarget() {
 		isNeeded := s.neighbors[member.Incarnation] || s.target == c.self || isRival
 		if isNeeded && member.Incarnation != c.self && member.State != clustermap.Dead && !c.isPredecessor(member) {
 			if link := watch(member.Incarnation, member.Address); isRival && link.IsConnected() {
-				c.exit(fmt.Errorf("node ID %q is in use by the live process at %s", member.ID, member.Address))
+				c.exit(fmt.Errorf("%w: %q runs at %s", ErrNodeIDInUse, member.ID, member.Address))
 			}
 		}
 	}

@@ -1,0 +1,92 @@
+// Command qshard-sim runs seeds of the deterministic simulator. See docs/simulation.md.
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/wuhollow/qshard/internal/sim"
+)
+
+// gcPercent trades memory for speed: a seed's live heap is a few megabytes.
+const gcPercent = 1000
+
+type commands struct {
+	CPUProfile string `placeholder:"FILE" help:"Write a CPU profile."`
+
+	Seeds seedsCommand `cmd:"" default:"withargs" help:"Run seeds (the default)."`
+}
+
+type seedsCommand struct {
+	FirstSeed   uint64 `default:"1" help:"First seed."`
+	Count       uint64 `default:"1" help:"Number of seeds."`
+	Parallel    uint   `help:"Seeds to run at once (default: the number of CPUs)."`
+	MaxFailures int    `default:"10" help:"Stop after this many failed seeds."`
+	Trace       bool   `help:"Print the events of the first seed, and run no other."`
+}
+
+func (c *seedsCommand) Run() error {
+	if c.Trace {
+		output := bufio.NewWriter(os.Stdout)
+		return errors.Join(sim.RunSeed(c.FirstSeed, output).Err, output.Flush())
+	}
+	debug.SetGCPercent(gcPercent)
+	parallelism := int(c.Parallel)
+	if parallelism == 0 {
+		parallelism = runtime.GOMAXPROCS(0)
+	}
+	var total, seedCounts sim.Coverage
+	var simulatedTime time.Duration
+	startedAt, runCount, failureCount := time.Now(), 0, 0
+	for result := range sim.RunSeeds(c.FirstSeed, c.Count, parallelism) {
+		runCount, simulatedTime = runCount+1, simulatedTime+result.SimulatedTime
+		for path, count := range result.Coverage {
+			total[path], seedCounts[path] = total[path]+count, seedCounts[path]+min(count, 1)
+		}
+		if result.Err != nil {
+			fmt.Println(result.Err)
+			if failureCount++; failureCount >= c.MaxFailures {
+				break
+			}
+		}
+	}
+	fmt.Printf("%12s %9s  path\n", "count", "seeds")
+	for path := range sim.PathCount {
+		fmt.Printf("%12d %9d  %v\n", total[path], seedCounts[path], path)
+	}
+	fmt.Printf("%d seeds simulated %v in %v\n", runCount, simulatedTime.Round(time.Second), time.Since(startedAt).Round(time.Millisecond))
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
+	}
+	return nil
+}
+
+func runCommand(parsed *kong.Context, profilePath string) error {
+	if profilePath == "" {
+		return parsed.Run()
+	}
+	file, err := os.Create(profilePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	return parsed.Run()
+}
+
+func main() {
+	var flags commands
+	parsed := kong.Parse(&flags, kong.Name("qshard-sim"), kong.Description("Simulate qshard clusters under faults, deterministically."))
+	parsed.FatalIfErrorf(runCommand(parsed, flags.CPUProfile))
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+const (
+	// restartDelay is how long a supervisor takes to replace a process that has exited.
+	restartDelay = 500 * time.Millisecond
+	// quietPeriod is longer than any interval at which a node may have background work.
+	quietPeriod  = 25 * time.Second
+	quietTimeout = 5 * time.Minute
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Err is nil if every check passed. Its text ends with the command that replays the seed.
+	Err       error
+	TraceHash uint64
+	Coverage  Coverage
+	// SimulatedTime is the virtual time that the run took.
+	SimulatedTime time.Duration
+}
+
+// run is the sequence of phases that every seed goes through.
+type run struct {
+	*Cluster
+	load *workload
+	// silent processes are neither restarted nor declared dead.
+	silent []*Process
+}
+
+// RunSeed simulates the cluster, workload and faults that seed selects. A readable trace goes to
+// traceOutput unless it is nil.
+func RunSeed(seed uint64, traceOutput io.Writer) Result {
+	c := NewCluster(drawSettings(seed), traceOutput)
+	defer c.Close()
+	c.tracef("settings %+v", c.Settings)
+	r := &run{Cluster: c, load: startWorkload(c)}
+	for _, phase := range []func(){r.injectFaults, r.recover, r.maybeSilenceNodes, r.maybeQuiesce, r.coldStart} {
+		if c.violation == nil {
+			phase()
+		}
+	}
+	result := Result{TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
+	if err := c.Err(); err != nil {
+		result.Err = fmt.Errorf("seed %d: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace", seed, err, seed)
+	}
+	return result
+}
+
+func (r *run) injectFaults() {
+	if r.drawChance(0.9) {
+		r.RequireWritable()
+	}
+	i := startInjector(r.Cluster)
+	r.onExit = i.scheduleReplacement
+	r.RunFor(r.drawDuration(4*time.Second, 24*time.Second))
+	i.repairAll()
+}
+
+// recover does what an operator must do after the faults, and then demands P5.
+func (r *run) recover() {
+	r.onExit = func(p *Process) { r.After(restartDelay, func() { r.replace(p) }) }
+	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool { return p.isEnded || p.isStopRequested || p.isDeclared || p.Node.port > 0 })
+	isIntact = isIntact && r.GetConfig(0).Epoch > 0 && !slices.ContainsFunc(r.GetMap().Members, func(member clustermap.Member) bool { return member.IsDraining })
+	if isIntact && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
+		r.silence(PathSilentNode, r.GetOwner(0))
+	}
+	for _, p := range slices.Clone(r.processes) {
+		switch member := r.GetMap().FindMember(p.Incarnation); {
+		case slices.Contains(r.silent, p):
+		case p.isEnded:
+			r.replace(p)
+		case p != p.Node.Process, member != nil && member.IsDecommissioned:
+			p.Stop()
+		}
+	}
+	r.RequireWritable()
+	r.endSilence()
+	r.RequireReady()
+}
+
+// replace gets an ended process counted as dead, and its node running.
+func (r *run) replace(p *Process) {
+	isNewest := p == p.Node.Process
+	if isNewest && r.drawChance(0.8) {
+		p.Node.Restart()
+	} else if isNewest {
+		p.Node.RestartElsewhere()
+	}
+	if p.address != p.Node.Process.address {
+		r.DeclareDead(p, readyTimeout)
+	}
+}
+
+func (r *run) silence(path Path, victims ...*Process) {
+	r.Coverage[path]++
+	for _, p := range victims {
+		p.CrashSilently()
+	}
+	r.silent = victims
+}
+
+// endSilence replaces the silent processes, after checking that the others need no help.
+func (r *run) endSilence() {
+	if len(r.silent) > 0 && len(r.Nodes)-len(r.silent) >= 3 {
+		r.RequireReady()
+	}
+	for _, p := range r.silent {
+		r.replace(p)
+	}
+	r.silent = nil
+}
+
+// maybeSilenceNodes demands P5 without any operator: after one death, or after two under in-sync.
+func (r *run) maybeSilenceNodes() {
+	if !r.drawChance(0.4) {
+		return
+	}
+	r.RunFor(r.drawDuration(0, time.Second))
+	m := r.GetMap()
+	isSettled, survivesTwo := true, true
+	for index, shard := range m.Shards {
+		config := shard.Current()
+		isSettled = isSettled && shard.DurableEpoch == config.Epoch &&
+			!slices.ContainsFunc(r.findProcesses(config.Replicas[:]), func(p *Process) bool { return !p.isServing() || p.isStopRequested })
+		survivesTwo = survivesTwo && config.IsInSync() && !r.HasMark(record.ShardID(index)) &&
+			!slices.ContainsFunc(r.findProcesses(config.Witnesses[:]), (*Process).IsEnded)
+	}
+	switch first := drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()); {
+	case !isSettled:
+		return
+	case survivesTwo:
+		second := drawOne(r.random, append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)...)
+		r.silence(PathSilentPair, slices.Compact([]*Process{first, second})...)
+	default:
+		r.silence(PathSilentNode, first)
+	}
+	r.RequireWritable()
+	r.endSilence()
+	r.RequireReady()
+}
+
+// maybeQuiesce demands that an idle cluster collects its garbage and then leaves the bucket alone.
+func (r *run) maybeQuiesce() {
+	if !r.drawChance(0.1) {
+		return
+	}
+	r.load.isPaused = true
+	if !r.pollUntil(quietTimeout, func() bool { return r.now-r.bucket.lastRequestAt > quietPeriod }) {
+		r.failf("P5", "the cluster still uses the bucket %v after the last write", quietTimeout)
+	}
+	for index, shard := range r.GetMap().Shards {
+		if len(shard.Configs) > 1 {
+			r.failf("P5", "the quiet cluster keeps %d configurations of shard %d", len(shard.Configs), index)
+		}
+	}
+	for _, key := range r.ListKeys(logstream.KeyPrefix) {
+		// A PUT that lands after the deletion of its segment is found only by a later listing.
+		if id, sequence, isSlot := parseSlotKey(key); isSlot && r.checker.getStream(id).isUncollected(sequence) {
+			r.failf("P5", "the quiet cluster keeps the segment %s of %v", key, r.byIncarnation[id])
+		}
+	}
+	r.Coverage[PathQuiet]++
+	r.load.isPaused = false
+	r.RunFor(r.drawDuration(0, 2*time.Second))
+}
+
+// coldStart kills everything one flush deadline after the last write, and audits from the bucket alone.
+func (r *run) coldStart() {
+	r.load.isPaused = true
+	r.RunUntil(readyTimeout, func() bool { return r.load.pendingCount == 0 })
+	r.RunFor(logstream.FlushDeadline)
+	r.tracef("cold start")
+	r.onExit = nil
+	lossCount := r.Coverage[PathPermittedLoss]
+	for _, p := range r.processes {
+		p.Crash()
+	}
+	for _, p := range slices.Clone(r.processes) {
+		if p == p.Node.Process {
+			r.After(r.drawDuration(0, time.Second), func() { p.Node.Restart() })
+		} else if p.address != p.Node.Process.address {
+			r.DeclareDead(p, readyTimeout)
+		}
+	}
+	r.load.audit()
+	if r.Coverage[PathPermittedLoss] > lossCount {
+		r.failf("P1", "the cold start lost committed entries")
+	}
+}

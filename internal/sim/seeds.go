@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+)
+
+// RunSeeds runs count seeds from firstSeed on, parallelism at a time, and yields their results in
+// any order.
+func RunSeeds(firstSeed, count uint64, parallelism int) iter.Seq[Result] {
+	return func(yield func(Result) bool) {
+		var startedCount atomic.Uint64
+		var workers sync.WaitGroup
+		results := make(chan Result)
+		for range parallelism {
+			workers.Go(func() {
+				for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
+					results <- RunSeed(firstSeed+offset, nil)
+				}
+			})
+		}
+		go func() {
+			workers.Wait()
+			close(results)
+		}()
+		shouldContinue := true
+		for result := range results {
+			if shouldContinue = shouldContinue && yield(result); !shouldContinue {
+				startedCount.Store(count)
+			}
+		}
+	}
+}
