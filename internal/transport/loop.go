@@ -10,9 +10,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -23,9 +23,6 @@ const (
 	maxEventCount = 256
 	// readBytes is the most that one connection contributes to an iteration.
 	readBytes = 256 << 10
-	// yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine. Each
-	// preemption in a system call sets its monitor thread polling every 20 µs.
-	yieldInterval = 8 * time.Millisecond
 )
 
 // Loop is an event loop. It implements task.Executor. Unless noted, its methods and those of its
@@ -127,17 +124,12 @@ func (l *Loop) Stop() { l.isStopping = true }
 func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 	defer l.close()
 	events := make([]unix.EpollEvent, maxEventCount)
-	var deadline, yieldAt time.Duration
+	var deadline time.Duration
 	for !l.isStopping {
-		if l.now >= yieldAt {
-			runtime.Gosched()
-			yieldAt = l.now + yieldInterval
-		}
-		timeoutMs := max(deadline-l.now+time.Millisecond-1, 0) / time.Millisecond
-		count, err := unix.EpollWait(l.epollFD, events, int(timeoutMs))
+		count, err := l.wait(events, deadline-l.now)
 		if errors.Is(err, unix.EINTR) {
 			// Sockets must be read before timers run, or a pause of this process looks like one of its peers.
-			deadline = 0
+			l.now = time.Since(l.startedAt)
 			continue
 		}
 		if err != nil {
@@ -153,6 +145,18 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		l.writeDirty()
 	}
 	return nil
+}
+
+// wait blocks without telling the scheduler, so the loop keeps its processor. After an ordinary
+// system call the runtime's monitor takes the processor back and then polls every 20 µs, which
+// costs more than the loop itself at low load. The runtime can still preempt the loop, by a signal.
+func (l *Loop) wait(events []unix.EpollEvent, timeout time.Duration) (eventCount int, err error) {
+	timeoutMs := max(timeout+time.Millisecond-1, 0) / time.Millisecond
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epollFD), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeoutMs), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 func (l *Loop) dispatch(event unix.EpollEvent) {
