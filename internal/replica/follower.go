@@ -17,7 +17,9 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *appendMessage) {
 		return
 	}
 	run := message.run
-	if run.Previous == message.durable && run.Previous.Index > s.durable.Index && !s.log.contains(run.Previous) {
+	// A full buffer refuses the entries that lead to the durable point, so only a skip can free it.
+	shouldSkip := run.Previous == message.durable || h.flusher.isFollowerBufferFull
+	if shouldSkip && message.durable.Index > s.durable.Index && !s.log.contains(message.durable) {
 		// The log ends or diverges before the durable point, so its committed entries are flushed.
 		s.resetLog(message.durable)
 	}
