@@ -193,7 +193,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameWrite, wire.FrameQuery:
 		c.host.HandleRequest(call, body)
 	case wire.FrameRoutes:
-		client.Commit(wire.AppendReply(client.Buffer(), call.ID, c.getRoutes()))
+		c.handleRoutes(call)
 	case wire.FrameAdmin:
 		c.handleAdmin(call, body)
 	default:

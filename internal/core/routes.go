@@ -4,8 +4,24 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/replica"
 	"github.com/wuhollow/qshard/internal/wire"
 )
+
+// maxRoutesBacklogBytes bounds the replies to pipelined requests, each of which is 13 bytes and
+// is answered before the transport can pause the client.
+const maxRoutesBacklogBytes = wire.MaxPayloadBytes
+
+var errRoutesBacklog = record.Errorf(record.CodeUnavailable, "the connection has more than %d bytes of unread replies", maxRoutesBacklogBytes)
+
+func (c *Core) handleRoutes(call replica.Call) {
+	if call.Client.Backlog() > maxRoutesBacklogBytes {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, errRoutesBacklog))
+		return
+	}
+	call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, c.getRoutes()))
+}
 
 // getRoutes returns the encoded routes of the current map.
 func (c *Core) getRoutes() []byte {

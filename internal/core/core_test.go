@@ -1,0 +1,91 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+func TestAdminRequests(t *testing.T) {
+	for body, expected := range map[string]record.Code{
+		`{"action":"status"}`:                         record.CodeOK,
+		`{"action":"placement","shard":3}`:            record.CodeOK,
+		`{"action":"placement","shard":4}`:            record.CodeInvalidArgument,
+		`{"action":"placement","shard":-1}`:           record.CodeInvalidArgument,
+		`{"action":"drain","node":"n2"}`:              record.CodeOK,
+		`{"action":"drain","node":"absent"}`:          record.CodeNotFound,
+		`{"action":"declare-dead","node":"n1"}`:       record.CodeInvalidArgument,
+		`{"action":"declare-dead","node":"n2"}`:       record.CodeInvalidArgument,
+		`{"action":"unknown"}`:                        record.CodeInvalidArgument,
+		`{`:                                           record.CodeInvalidArgument,
+		strings.Repeat(" ", status.MaxRequestBytes+1): record.CodeTooLarge,
+	} {
+		f := newFixture(t)
+		err := f.sendRequest(wire.FrameAdmin, []byte(body))
+		f.advance(0)
+		if actual := f.takeCodes(); err != nil || !slices.Equal(actual, []record.Code{expected}) {
+			t.Errorf("%.50s: got %v, %v; expected %v", body, actual, err, expected)
+		}
+	}
+}
+
+// One read from a socket can hold 20,000 such requests, and all are answered before the next write.
+func TestPipelinedRoutesRequestsAreRefusedAtBacklogLimit(t *testing.T) {
+	f := newFixture(t)
+	if err := f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[1].Address = strings.Repeat("a", 5000) })); err != nil {
+		t.Fatal(err)
+	}
+	for range 20_000 {
+		if err := f.sendRequest(wire.FrameRoutes, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if f.client.Backlog() > 2*wire.MaxPayloadBytes {
+		t.Fatalf("the replies take %d bytes", f.client.Backlog())
+	}
+	if codes := f.takeCodes(); !slices.Equal(slices.Compact(codes), []record.Code{record.CodeOK, record.CodeUnavailable}) {
+		t.Errorf("got %v, expected routes and then refusals", slices.Compact(codes))
+	}
+}
+
+func TestProcessExitsOnceMapExcludesIt(t *testing.T) {
+	for name, change := range map[string]func(*clustermap.Map){
+		"dead":          func(m *clustermap.Map) { m.Members[0].State = clustermap.Dead },
+		"removed":       func(m *clustermap.Map) { m.Members = m.Members[1:]; m.IndexMembers() },
+		"other cluster": func(m *clustermap.Map) { m.ClusterID = "other" },
+	} {
+		f := newFixture(t)
+		err := errors.Join(f.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)), f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(change)))
+		if err != nil || len(f.exitErrs) != 1 || f.exitErrs[0] == nil {
+			t.Errorf("%s: got error %v and exits %v, expected one exit with an error", name, err, f.exitErrs)
+		}
+		if codes := f.takeCodes(); !slices.Equal(codes, []record.Code{record.CodeOutcomeUnknown}) {
+			t.Errorf("%s: the waiting write got %v", name, codes)
+		}
+	}
+}
+
+func TestIsolatedProcessStopsWithCleanSeal(t *testing.T) {
+	f := newFixture(t)
+	if err := f.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)); err != nil {
+		t.Fatal(err)
+	}
+	f.core.BeginStop()
+	if f.core.CheckReady() == nil {
+		t.Error("a stopping node is ready")
+	}
+	if f.advance(2 * drainTimeout); len(f.exitErrs) != 1 || f.exitErrs[0] != nil {
+		t.Fatalf("got exits %v, expected one clean exit", f.exitErrs)
+	}
+	contents, err := logstream.Stream{Client: f.core.bucket, ID: 1}.Read(t.Context(), []record.ShardID{ownedShard}, false, 0)
+	if err != nil || !contents.IsClean || contents.Logs[ownedShard] == nil {
+		t.Errorf("the stream holds %+v, %v; expected the write and a clean seal", contents, err)
+	}
+}

@@ -1,0 +1,112 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
+)
+
+// FuzzHandleClientFrame checks that a request either closes its connection or gets exactly one reply.
+func FuzzHandleClientFrame(f *testing.F) {
+	for shard := range record.ShardID(testShardCount) {
+		f.Add(uint8(wire.FrameWrite), encodeWrite(shard))
+	}
+	for kind := range record.QueryExport + 1 {
+		query := record.Query{Kind: kind, Account: findAccount(ownedShard), Collection: []byte("c"), Key: []byte("k"), Limit: 10}
+		f.Add(uint8(wire.FrameQuery), record.AppendQuery(nil, &query))
+	}
+	for _, action := range []string{"status", "shards", "placement", "drain", "declare-dead"} {
+		f.Add(uint8(wire.FrameAdmin), []byte(`{"action":"`+action+`","node":"n2","shard":1,"dry_run":false}`))
+	}
+	f.Add(uint8(wire.FrameRoutes), []byte{})
+	f.Add(uint8(wire.FrameAppend), []byte{})
+	f.Fuzz(func(t *testing.T, frameType uint8, body []byte) {
+		node, expectedCount := newFixture(t), 1
+		if err := node.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)); err != nil {
+			t.Fatal(err)
+		}
+		// The second copy meets the state that the first has left.
+		for range 2 {
+			if node.sendRequest(wire.FrameType(frameType), body) == nil {
+				expectedCount++
+			}
+		}
+		node.advance(0)
+		node.executor.Time += time.Minute
+		node.advance(0)
+		if codes := node.takeCodes(); len(codes) != expectedCount {
+			t.Fatalf("got replies %v, expected %d", codes, expectedCount)
+		}
+	})
+}
+
+// encodeStep returns one step of FuzzHandlePeerFrame's input: a sender, a frame type and a payload.
+func encodeStep(from byte, frameType wire.FrameType, payloadParts ...[]byte) []byte {
+	return codec.AppendBytes([]byte{from - 2, byte(frameType)}, slices.Concat(payloadParts...))
+}
+
+func listPeerSeeds() [][]byte {
+	header := func(shard, epoch uint32) []byte { return codec.AppendUint32(codec.AppendUint32(nil, shard), epoch) }
+	run := func(shard record.ShardID) []byte {
+		return record.AppendRun(nil, record.Run{Entries: []record.Entry{record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite, encodeWrite(shard))}})
+	}
+	first, zero := record.AppendPosition(nil, record.Position{Epoch: 1, Index: 1}), record.AppendPosition(nil, record.Position{})
+	round, index, checkpoint := codec.AppendUint64(nil, 1), codec.AppendUint64(nil, 0), record.AppendCheckpoint(nil, record.Checkpoint{})
+	accepted := encodeStep(2, wire.FrameAppendReply, header(ownedShard, 1), round, []byte{1}, first, index)
+	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, run(followedShard))
+	mark := []byte{1, 1, 0, 0, 0}
+	return [][]byte{
+		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), []byte{1, 0, 0}),
+		encodeStep(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[5].State = clustermap.Down })),
+		encodeStep(2, wire.FrameReport, []byte(`{"MapController":1,"Replaces":[3],"Suspected":[4],"Drain":[5],"DeclareDead":[4],"RequestCounts":[[1,9]],`+
+			`"Join":{"Incarnation":2,"ID":"n2"},"Shards":[{"Shard":1,"Epoch":1,"DurableEpoch":1,"CheckpointEpoch":1,"CanStart":true,"LossAfter":{"Index":1}}]}`)),
+		slices.Concat(appended, appended, encodeStep(3, wire.FrameLogQuery, header(followedShard, 1)),
+			encodeStep(3, wire.FrameFetch, header(followedShard, 1), first, index, zero, []byte{0})),
+		slices.Concat(accepted, encodeStep(4, wire.FrameMarkReply, header(ownedShard, 1), mark), encodeStep(5, wire.FrameMarkReply, header(ownedShard, 1), mark)),
+		slices.Concat(encodeStep(2, wire.FrameLogAnswer, header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
+			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, run(recoveringShard))),
+		encodeStep(2, wire.FrameMark, header(witnessedShard, 1), mark),
+	}
+}
+
+// runPeerSteps returns the number of frames that the process refused.
+func runPeerSteps(t testing.TB, steps []byte) (refusedCount int) {
+	node := newFixture(t)
+	if err := node.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)); err != nil {
+		t.Fatal(err)
+	}
+	for d := codec.NewDecoder(steps); d.Len() > 0 && len(node.exitErrs) == 0; node.advance(tickInterval) {
+		from, frameType, payload := 2+clustermap.Incarnation(d.ReadUint8()%processCount), wire.FrameType(d.ReadUint8()), d.ReadBytes()
+		if node.core.HandlePeerFrame(from, frameType, payload) != nil {
+			refusedCount++
+		}
+	}
+	node.executor.Time += time.Minute
+	node.advance(tickInterval)
+	node.core.GetSnapshot().View.GetCluster()
+	for index := range node.senders {
+		node.senders[index].TakeFrames()
+	}
+	return refusedCount
+}
+
+func TestPeerSeedsAreWellFormed(t *testing.T) {
+	for index, seed := range listPeerSeeds() {
+		if refusedCount := runPeerSteps(t, seed); refusedCount > 0 {
+			t.Errorf("seed %d has %d malformed frames", index, refusedCount)
+		}
+	}
+}
+
+// FuzzHandlePeerFrame checks that no sequence of frames panics a process in any of its roles.
+func FuzzHandlePeerFrame(f *testing.F) {
+	for _, seed := range listPeerSeeds() {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, steps []byte) { runPeerSteps(t, steps) })
+}
