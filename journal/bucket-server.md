@@ -58,3 +58,8 @@ upstream executes the delay, so that the condition is still checked after it.
   time changed that. Its verbose log gave the cause: once a volume exists, the master refuses assignments until it has warmed up. The
   contract suite waits for two writes. Four rounds of four racing writers take 19 to 31 s there, and 27 s with hedging off, so hedges are
   not the cause.
+
+## A cluster on SeaweedFS
+
+One run, without load: six nodes and 64 shards were ready 18 s after SeaweedFS started. After 60 writes to 60 accounts, one node was
+killed. Another write and a read of the first value for each account all succeeded, within 3 s in total.
