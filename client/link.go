@@ -37,8 +37,9 @@ type link struct {
 	// largestBatchBytes is the longest write on the current connection.
 	largestBatchBytes int
 	// failure is why the link is not connected, or nil.
-	failure  *Error
-	isClosed bool
+	failure     *Error
+	failureTime time.Time
+	isClosed    bool
 }
 
 func (c *Client) startLink(endpoint string) *link {
@@ -110,10 +111,11 @@ func (l *link) isConnected() bool {
 	return l.disconnect != nil
 }
 
+// isUnresponsive ignores an old failure, because a link that is avoided would never redial.
 func (l *link) isUnresponsive(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.failure != nil || !l.silentSince.IsZero() && now.Sub(l.silentSince) > unresponsiveDelay
+	return l.failure != nil && now.Sub(l.failureTime) < probeDelay || !l.silentSince.IsZero() && now.Sub(l.silentSince) > unresponsiveDelay
 }
 
 func (l *link) explainDelay() *Error {
@@ -151,7 +153,7 @@ func (l *link) run() {
 func (l *link) handleDisconnect(failure *Error) {
 	isLasting := isCredentialFailure(failure)
 	l.mutex.Lock()
-	l.failure, l.disconnect = failure, nil
+	l.failure, l.failureTime, l.disconnect = failure, time.Now(), nil
 	l.mutex.Unlock()
 	for _, k := range l.extract(func(r *request, isSent bool) bool { return isSent || r.isPinned || isLasting }) {
 		if k.isPinned || isLasting {

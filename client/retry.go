@@ -17,7 +17,7 @@ type backoff struct{ first, limit time.Duration }
 var (
 	// A change of owner cuts these delays short, so they matter only while the routes stay the same.
 	notOwnerBackoff    = backoff{time.Millisecond, 25 * time.Millisecond}
-	unavailableBackoff = backoff{2 * time.Millisecond, 100 * time.Millisecond}
+	unavailableBackoff = backoff{2 * time.Millisecond, 50 * time.Millisecond}
 	bufferFullBackoff  = backoff{20 * time.Millisecond, 500 * time.Millisecond}
 	dialBackoff        = backoff{5 * time.Millisecond, 100 * time.Millisecond}
 )
@@ -65,6 +65,9 @@ func (c *Client) handleRefusal(k *call, node *link, failure *Error) {
 // scheduleRetry holds a call until a delay passes or its owner is no longer refusedBy, which is nil
 // for a shard that has no owner.
 func (c *Client) scheduleRetry(k *call, refusedBy *link, policy backoff) {
+	if refusedBy != k.refusedBy {
+		k.retryCount = 0
+	}
 	k.refusedBy, k.retryTime = refusedBy, time.Now().Add(policy.getDelay(k.retryCount))
 	k.retryCount++
 	if k.deadline.Before(k.retryTime) {

@@ -43,6 +43,25 @@ func TestCallsLeaveAPausedOwner(t *testing.T) {
 	}
 }
 
+// BenchmarkOwnerChange measures the time from an announcement to the reply of the new owner.
+func BenchmarkOwnerChange(b *testing.B) {
+	cluster := wiretest.Start(b, 3, 4096)
+	c := newClient(b, client.Options{Endpoints: []string{cluster.Nodes[0].Address}})
+	result := make(chan error, 1)
+	for owner := 0; b.Loop(); owner = 1 - owner {
+		b.StopTimer()
+		c.WriteAsync(newPut("alice"), time.Time{}, func(_ client.Revision, err error) { result <- err })
+		cluster.Nodes[owner].Receive()
+		routes := cluster.AssignShards(1 - owner)
+		b.StartTimer()
+		cluster.Announce(routes)
+		acknowledge(cluster.Nodes[1-owner].Receive())
+		if err := <-result; err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 func TestCallsLeaveANodeThatLeftTheMap(t *testing.T) {
 	cluster, c := startScripted(t, client.Options{})
 	cluster.Announce(cluster.AssignShards(2))

@@ -64,9 +64,7 @@ func TestTruncatedBodyIsNotStored(t *testing.T) {
 	for _, size := range []int{10, 2 * smallBodyBytes} {
 		connection := e.open(e.formatHead(http.MethodPut, recordPath, fmt.Sprint("Content-Length: ", size)) + strings.Repeat("a", size-1))
 		_ = connection.CloseWrite()
-		if r := e.receive(connection, http.MethodPut, recordPath); r.status == http.StatusOK {
-			t.Errorf("%d of %d bytes were accepted", size-1, size)
-		}
+		e.receive(connection, http.MethodPut, recordPath).expectInvalid("unexpected EOF")
 	}
 	expectNoWrite(t, writes)
 }

@@ -62,7 +62,11 @@ func (s *server) deleteAccount(x *exchange) error {
 }
 
 func (s *server) getRecord(x *exchange) error {
-	stored, err := s.Client.Get(x.startTimeout(), x.account, x.collection, x.key)
+	stored, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Record, int, error) {
+		stored, err := s.Client.Get(ctx, x.account, x.collection, x.key)
+		return stored, len(stored.Value), err
+	})
+	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err
 	}
@@ -84,7 +88,14 @@ func (s *server) listRecords(x *exchange) (err error) {
 	if options.Reverse, err = x.parseBoolean("reverse"); err != nil {
 		return err
 	}
-	page, err := s.Client.List(x.startTimeout(), x.account, x.collection, options)
+	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (page client.Page, sizeBytes int, err error) {
+		page, err = s.Client.List(ctx, x.account, x.collection, options)
+		for _, stored := range page.Records {
+			sizeBytes += len(stored.Key) + len(stored.Value)
+		}
+		return page, sizeBytes, err
+	})
+	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err
 	}
@@ -121,6 +132,10 @@ func (s *server) listCollections(x *exchange) error {
 }
 
 func (s *server) exportAccount(x *exchange) error {
+	if s.exportSlots.Acquire(x.startTimeout(), 1) != nil {
+		return record.Errorf(record.CodeUnavailable, "this node has %d exports in progress, which is the limit", maxExportCount)
+	}
+	defer s.exportSlots.Release(1)
 	reply := chunkedReply{exchange: x, contentType: jsonLinesType}
 	open := func(ctx context.Context) iter.Seq2[client.Record, error] { return s.Client.Export(ctx, x.account) }
 	err := streamSequence(s, &reply, open, func(dst []byte, stored client.Record) []byte {

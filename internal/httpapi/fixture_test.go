@@ -68,10 +68,14 @@ func startScripted(t *testing.T, adjustments ...func(*Config)) (endpoint, *wiret
 		adjust(&config)
 	}
 	httpServer := NewServer(config)
+	return serve(t, httpServer), node, httpServer.Handler.(*server)
+}
+
+func serve(t *testing.T, httpServer *http.Server) endpoint {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = httpServer.Serve(listener) }()
-	t.Cleanup(func() { _, _ = httpServer.Close(), config.Client.Close() })
-	return endpoint{t, listener.Addr().String()}, node, httpServer.Handler.(*server)
+	t.Cleanup(func() { _, _ = httpServer.Close(), httpServer.Handler.(*server).Client.Close() })
+	return endpoint{t, listener.Addr().String()}
 }
 
 // recordWrites makes node acknowledge all writes, and passes them on.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strconv"
@@ -13,8 +14,13 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 )
 
-// chunkBytes is the unit in which a long reply is sent, and the size above which a reply may block.
-const chunkBytes = 64 << 10
+const (
+	// chunkBytes is the unit in which a long reply is sent. A result up to this size needs no share of
+	// the budget, because the socket's buffer takes it at once.
+	chunkBytes = 64 << 10
+	// resultBudgetBytes bounds the large values and pages that wait for slow clients.
+	resultBudgetBytes = 64 << 20
+)
 
 // Values of Content-Type.
 var (
@@ -38,6 +44,31 @@ var errorStatuses = map[record.Code]int{
 	record.CodeDataCorrupt:      http.StatusInternalServerError,
 }
 
+// readWithinBudget returns the result of read with its share of the budget, which the caller passes to
+// releaseResult even after an error. The size is known only after the read. If the budget is exhausted
+// then, the result is dropped and read again later, since waiting with it would bound nothing.
+func readWithinBudget[T any](s *server, x *exchange, read func(context.Context) (T, int, error)) (_ T, reservedBytes int64, _ error) {
+	ctx := x.startTimeout()
+	result, sizeBytes, err := read(ctx)
+	if sizeBytes <= chunkBytes {
+		return result, 0, err
+	}
+	if s.resultBudget.TryAcquire(int64(sizeBytes)) {
+		return result, int64(sizeBytes), err
+	}
+	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
+		return *new(T), 0, record.Errorf(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", resultBudgetBytes)
+	}
+	result, _, err = read(ctx)
+	return result, record.MaxPageBytes, err
+}
+
+func (s *server) releaseResult(reservedBytes int64) {
+	if reservedBytes > 0 {
+		s.resultBudget.Release(reservedBytes)
+	}
+}
+
 // reply sends a whole body. If that fails the client is gone, and nobody is left to tell.
 func (x *exchange) reply(status int, contentType []string, body []byte) {
 	header := x.writer.Header()
@@ -46,12 +77,10 @@ func (x *exchange) reply(status int, contentType []string, body []byte) {
 	_ = x.send(body)
 }
 
-// send gives the client transferTimeout to take a large part of the body.
+// send gives the client transferTimeout to take data, however long the request has run.
 func (x *exchange) send(data []byte) error {
-	if len(data) >= chunkBytes {
-		if err := http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
-			return err
-		}
+	if err := http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return err
 	}
 	_, err := x.writer.Write(data)
 	return err

@@ -3,10 +3,14 @@ package httpapi
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/wire/wiretest"
@@ -86,16 +90,57 @@ func TestFailedExportCannotPassForComplete(t *testing.T) {
 	}
 }
 
-func TestStreamsAreBounded(t *testing.T) {
+func TestServerTimeoutsCutSlowClientsButNotLongExports(t *testing.T) {
+	t.Parallel()
+	const timeout = 500 * time.Millisecond
+	node := wiretest.Start(t, 1, 1).Nodes[0]
+	httpServer := NewServer(newConfig(node.Address))
+	httpServer.ReadHeaderTimeout, httpServer.ReadTimeout, httpServer.WriteTimeout = timeout, timeout, timeout
+	e := serve(t, httpServer)
+	export := e.open(e.formatHead(http.MethodGet, exportPath+"?timeout=1m"))
+	query := node.Receive()
+
+	// The timeouts of these two begin after that of the export, so it has passed when they end.
+	slowHead := e.open("GET /healthz HTTP/1.1\r\n")
+	slowBody := e.open(e.formatHead(http.MethodPut, recordPath, "Content-Length: 2") + "a")
+	e.receive(slowBody, http.MethodPut, recordPath).expectInvalid("timeout")
+	if _, err := io.ReadAll(slowHead); err != nil {
+		t.Errorf("a connection with an incomplete head gave %v, expected that it is closed", err)
+	}
+	query.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, chunkBytes)}}})
+	e.receive(export, http.MethodGet, exportPath).expectOK()
+}
+
+func TestExhaustedResultBudgetRefusesOnlyLargeResults(t *testing.T) {
+	e, node, s := startScripted(t)
+	node.SetHandler(func(request *wiretest.Request) {
+		sizeBytes := must(strconv.Atoi(string(request.Query().Collection)))
+		request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, sizeBytes)}}})
+	})
+	large, small := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes+1), fmt.Sprint("/v1/accounts/alice/records/", chunkBytes)
+	for _, key := range []string{"", "/k"} {
+		e.send(http.MethodGet, large+key, "").expectOK()
+		if err := s.resultBudget.Acquire(t.Context(), resultBudgetBytes); err != nil {
+			t.Fatal(err)
+		}
+		waiting := e.open(e.formatHead(http.MethodGet, large+key+"?timeout=1m"))
+		e.send(http.MethodGet, large+key+"?timeout=100ms", "").expectError(http.StatusServiceUnavailable, "unavailable")
+		e.send(http.MethodGet, small+key, "").expectOK()
+		s.resultBudget.Release(resultBudgetBytes)
+		e.receive(waiting, http.MethodGet, large+key).expectOK()
+	}
+}
+
+func TestExportsAreBounded(t *testing.T) {
 	e, node, s := startScripted(t)
 	serveExport(node, 3, chunkBytes, func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
-	s.streamSlots.TryAcquire(maxStreamCount - 1)
+	s.exportSlots.TryAcquire(maxExportCount - 1)
 	for range 2 {
 		if lineCount := strings.Count(e.send(http.MethodGet, exportPath, "").expectOK(), "\n"); lineCount != 3 {
 			t.Errorf("the export has %d lines, expected 3", lineCount)
 		}
 	}
-	if err := s.streamSlots.Acquire(t.Context(), 1); err != nil {
+	if err := s.exportSlots.Acquire(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
 	e.send(http.MethodGet, exportPath+"?timeout=10ms", "").expectError(http.StatusServiceUnavailable, "unavailable", "limit")

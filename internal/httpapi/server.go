@@ -31,8 +31,8 @@ const (
 	// maxHeaderBytes leaves room for the longest names with every byte percent-encoded.
 	maxHeaderBytes     = 32 << 10
 	maxConnectionCount = 8192
-	// maxStreamCount bounds the concurrent streamed replies, each of which holds a page.
-	maxStreamCount = 16
+	// maxExportCount bounds the exports in progress, each of which holds a page.
+	maxExportCount = 16
 )
 
 // Config configures the server.
@@ -52,9 +52,10 @@ type Config struct {
 type server struct {
 	Config
 	routes []route
-	// bodyBudget counts the bytes of large request bodies, and streamSlots the streamed replies.
-	bodyBudget, streamSlots *semaphore.Weighted
-	connectionCount         atomic.Int64
+	// The budgets count the bytes of large request bodies and of large results. Each kind has its own,
+	// so that slow clients of one kind leave the others working.
+	bodyBudget, resultBudget, exportSlots *semaphore.Weighted
+	connectionCount                       atomic.Int64
 }
 
 // NewServer returns a server that bounds connections, headers, bodies and slow clients. The caller
@@ -63,7 +64,10 @@ func NewServer(config Config) *http.Server {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	s := &server{Config: config, bodyBudget: semaphore.NewWeighted(bodyBudgetBytes), streamSlots: semaphore.NewWeighted(maxStreamCount)}
+	s := &server{
+		Config: config, bodyBudget: semaphore.NewWeighted(bodyBudgetBytes), resultBudget: semaphore.NewWeighted(resultBudgetBytes),
+		exportSlots: semaphore.NewWeighted(maxExportCount),
+	}
 	s.routes = s.buildRoutes()
 	// With HTTP/2, one connection would carry many requests past maxConnectionCount.
 	var protocols http.Protocols
@@ -74,8 +78,8 @@ func NewServer(config Config) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,
 		IdleTimeout:       idleTimeout,
-		// This covers small replies, which the socket's buffer takes. Larger ones set their own deadline.
-		WriteTimeout:   2*transferTimeout + maxRequestTimeout,
+		// This covers the mounted handlers. The API's replies renew the deadline when they are ready.
+		WriteTimeout:   transferTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ConnState:      s.limitConnections,
 		ErrorLog:       log.New(errorLogWriter{config.Logger}, "", 0),

@@ -5,8 +5,6 @@ import (
 	"iter"
 	"net/http"
 	"time"
-
-	"github.com/wuhollow/qshard/internal/record"
 )
 
 // chunkedReply sends a body that is too long to build in memory. Until its first chunk is full, the
@@ -46,10 +44,6 @@ func (r *chunkedReply) finish() {
 // wait for the cluster, not the whole reply.
 func streamSequence[T any](s *server, reply *chunkedReply, open func(context.Context) iter.Seq2[T, error], appendElement func([]byte, T) []byte) error {
 	x := reply.exchange
-	if s.streamSlots.Acquire(x.startTimeout(), 1) != nil {
-		return record.Errorf(record.CodeUnavailable, "this node is already streaming %d replies, which is the limit", maxStreamCount)
-	}
-	defer s.streamSlots.Release(1)
 	ctx, cancel := context.WithCancel(x.request.Context())
 	defer cancel()
 	timer := time.AfterFunc(x.timeout, cancel)
