@@ -19,9 +19,9 @@ type ShardReport struct {
 	WaitingFor   []clustermap.Incarnation `json:",omitzero"`
 	Failure      string                   `json:",omitzero"`
 	// CanStart asks the controller to activate the epoch, and to record a loss after LossAfter if
-	// that is set.
+	// that is set. The zero position is a valid LossAfter, which omitzero would drop.
 	CanStart  bool             `json:",omitzero"`
-	LossAfter *record.Position `json:",omitzero"`
+	LossAfter *record.Position `json:",omitempty"`
 
 	// HasLaggingFollower says that a follower is unreachable or lacks durable entries.
 	HasLaggingFollower bool `json:",omitzero"`
