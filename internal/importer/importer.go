@@ -80,7 +80,7 @@ type IncompleteError struct {
 }
 
 func (e *IncompleteError) Error() string {
-	return fmt.Sprintf("%v\nthe import is incomplete; run it again from line %d or earlier", e.Cause, e.ResumeLine)
+	return fmt.Sprintf("%v (the import is incomplete; resume from line %d)", e.Cause, e.ResumeLine)
 }
 func (e *IncompleteError) Unwrap() error { return e.Cause }
 
