@@ -210,9 +210,13 @@ func (client *Client) Start(call *Call, timeout time.Duration) *Call {
 
 func (client *Client) dispatch(call *Call, deadline time.Duration) {
 	c := client.cluster
+	if call.IsDone {
+		return
+	}
 	isSettled := false
 	settle := func(reply wire.Reply) {
-		if !isSettled {
+		// A result counts even after its attempt has timed out: a read of cold tables takes seconds.
+		if !call.IsDone && (!isSettled || isResult(&reply)) {
 			isSettled = true
 			client.handleReply(call, deadline, reply)
 		}
@@ -234,9 +238,14 @@ var (
 	errNoReply = record.Errorf(record.CodeOutcomeUnknown, "the attempt timed out")
 )
 
+// isResult reports whether reply says something about the shard's content.
+func isResult(reply *wire.Reply) bool {
+	return reply.Failure == nil || reply.Failure.Code == record.CodeNotFound || reply.Failure.Code == record.CodeConditionFailed
+}
+
 func (client *Client) handleReply(call *Call, deadline time.Duration, reply wire.Reply) {
 	c := client.cluster
-	if reply.Failure == nil {
+	if isResult(&reply) {
 		call.finish(reply)
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/quorum"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/wire"
 )
@@ -77,11 +76,6 @@ func (k *checker) coverReply(code record.Code) {
 	k.Coverage.countIf(PathResult, code == record.CodeOK)
 	k.Coverage.countIf(PathBackpressure, code == record.CodeBufferFull)
 	k.Coverage.countIf(PathExpiredRequest, code == record.CodeRequestExpired)
-}
-
-func (k *checker) coverMark(frame *Frame, previousCounter uint32) {
-	k.Coverage.countIf(PathMark, frame.Counter > previousCounter && quorum.IsMark(frame.Counter))
-	k.Coverage.countIf(PathClear, frame.Counter > previousCounter && !quorum.IsMark(frame.Counter))
 }
 
 func (k *checker) coverFrame(s *shardHistory, frame *Frame) {

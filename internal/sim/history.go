@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/quorum"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/wire"
@@ -29,7 +30,7 @@ type shardHistory struct {
 	entries map[record.Position]*logEntry
 	// epochs is indexed by epoch.
 	epochs []*epochHistory
-	// committed is the highest position that a reply or a checkpoint has relied on.
+	// committed is the highest position that a reply has relied on.
 	committed    record.Position
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
@@ -45,8 +46,11 @@ type epochHistory struct {
 	isStarted, hasAppend bool
 	// acceptedIndexes has what the owner has heard each follower accept.
 	acceptedIndexes [2]uint64
-	markCounters    [2]uint32
-	committedIndex  uint64
+	// markCounters has the last counter sent for each follower, and markStores who has confirmed it.
+	markCounters [2]uint32
+	markStores   [2][]*Process
+	// quorumIndex is what the commit rule lets the owner commit, and committedIndex what replies rely on.
+	quorumIndex, committedIndex uint64
 	// storedIndex is the epoch's last entry in a checkpoint or the gap-free prefix of a stream.
 	// flushedIndex counts only the streams of the epoch's replicas, which a recovery must read.
 	storedIndex, flushedIndex uint64
@@ -116,11 +120,35 @@ func (k *checker) observeSent(frame *Frame) {
 	case wire.FrameFetchReply:
 		k.observeRun(s, frame.Run)
 	case wire.FrameMark:
-		counter := &s.getEpoch(frame.Epoch).markCounters[frame.Follower]
-		k.coverMark(frame, *counter)
-		*counter = max(*counter, frame.Counter)
+		k.observeMark(s.getEpoch(frame.Epoch), frame)
 	}
 	k.coverFrame(s, frame)
+}
+
+func (k *checker) observeMark(epoch *epochHistory, frame *Frame) {
+	if frame.Counter <= epoch.markCounters[frame.Follower] {
+		return
+	}
+	epoch.markCounters[frame.Follower], epoch.markStores[frame.Follower] = frame.Counter, nil
+	if quorum.IsMark(frame.Counter) {
+		k.Coverage[PathMark]++
+		return
+	}
+	k.Coverage[PathClear]++
+	// A clear says that nothing which the follower lacks has been committed.
+	epoch.quorumIndex = min(epoch.quorumIndex, epoch.acceptedIndexes[frame.Follower])
+}
+
+// applyCommitRule restates the rule of package quorum, so that a change there cannot hide itself.
+func (e *epochHistory) applyCommitRule() {
+	index := slices.Max(e.acceptedIndexes[:])
+	for slot, follower := range e.config.Followers() {
+		isMarked := e.markCounters[slot]%2 == 1 && len(e.markStores[slot]) >= 2
+		if e.config.IsInSync() && follower != 0 && !isMarked {
+			index = min(index, e.acceptedIndexes[slot])
+		}
+	}
+	e.quorumIndex = max(e.quorumIndex, index)
 }
 
 func (k *checker) observeReceived(frame *Frame) {
@@ -129,6 +157,13 @@ func (k *checker) observeReceived(frame *Frame) {
 		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
 		if slot := slices.Index(epoch.config.Replicas[1:], frame.From.Incarnation); slot >= 0 {
 			epoch.acceptedIndexes[slot] = max(epoch.acceptedIndexes[slot], frame.End.Index)
+			epoch.applyCommitRule()
+		}
+	case frame.Type == wire.FrameMarkReply:
+		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
+		if stores := &epoch.markStores[frame.Follower]; frame.Counter == epoch.markCounters[frame.Follower] && !slices.Contains(*stores, frame.From) {
+			*stores = append(*stores, frame.From)
+			epoch.applyCommitRule()
 		}
 	case frame.Type == wire.FrameLogAnswer:
 		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
@@ -166,9 +201,28 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	for earlier := record.Epoch(1); earlier < s.startedEpoch; earlier++ {
 		k.checkRetained(s, earlier, position.Epoch)
 	}
+	k.checkCheckpointRetained(s)
 }
 
-// commit records that a reply or a checkpoint relies on position and all before it in its epoch.
+// findCommit returns the entry whose commit has committed position: position itself, or the start
+// of a later epoch that inherits it. It looks in the epochs of owner, or in all for nil.
+func (s *shardHistory) findCommit(position record.Position, owner *Process) (_ record.Position, isCommitted bool) {
+	for _, epoch := range slices.Backward(s.epochs) {
+		if !epoch.isStarted || owner != nil && epoch.config.Owner() != owner.Incarnation {
+			continue
+		}
+		candidate := position
+		if epoch.config.Epoch > max(position.Epoch, 1) {
+			candidate = record.Position{Epoch: epoch.config.Epoch, Index: epoch.base.Index + 1}
+		}
+		if epoch.config.Epoch >= position.Epoch && candidate.Index <= epoch.quorumIndex && s.contains(candidate, position) {
+			return candidate, true
+		}
+	}
+	return record.Position{}, false
+}
+
+// commit records that a reply relies on position and all before it in its epoch.
 func (k *checker) commit(s *shardHistory, position record.Position) {
 	epoch := s.getEpoch(position.Epoch)
 	if position.Index <= epoch.committedIndex {
@@ -181,15 +235,9 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 				holders = append(holders, k.byIncarnation[follower])
 			}
 		}
-		entry := s.entries[record.Position{Epoch: position.Epoch, Index: index}]
-		if entry == nil || len(holders) < 2 {
-			k.failf("P3", "entry %d/%d of shard %d counts as committed, but only %v holds it", position.Epoch, index, s.id, holders)
-			return
-		}
-		entry.holders = holders
+		s.entries[record.Position{Epoch: position.Epoch, Index: index}].holders = holders
 	}
 	epoch.committedIndex, s.committed = position.Index, record.MaxPosition(s.committed, position)
-	k.evaluateLog(s, position)
 	k.checkRetained(s, position.Epoch, position.Epoch)
 	committedAt := k.now
 	k.After(logstream.FlushDeadline, func() { k.checkFlushed(s, position, committedAt) })

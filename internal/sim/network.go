@@ -19,7 +19,6 @@ type network struct {
 	listeners map[string]*Process
 	// stalled sockets wait for a partition to heal or a process to resume.
 	stalled    []*socket
-	partitions []*Partition
 	freeChunks [][]byte
 }
 
@@ -67,9 +66,7 @@ func (c *Cluster) blockLinks(links [][2]*Node) *Partition {
 		link[0].blockCounts[link[1].index]++
 	}
 	c.tracef("partition blocks %v", links)
-	partition := &Partition{c, links}
-	c.network.partitions = append(c.network.partitions, partition)
-	return partition
+	return &Partition{c, links}
 }
 
 // Heal ends the partition.

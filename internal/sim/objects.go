@@ -190,9 +190,22 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 		epoch := s.getEpoch(end.Epoch)
 		epoch.storedIndex, epoch.flushedIndex = max(epoch.storedIndex, end.Index), max(epoch.flushedIndex, end.Index)
 	}
-	k.commit(s, position)
+	if _, isCommitted := s.findCommit(position, nil); !isCommitted {
+		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed", request.Process, id, tracePosition(position))
+	}
+	k.checkCheckpointRetained(s)
 	k.Coverage[PathCheckpoint]++
 	return nil
+}
+
+// checkCheckpointRetained checks that every epoch after the manifest's inherits its checkpoint.
+func (k *checker) checkCheckpointRetained(s *shardHistory) {
+	position := s.manifest.Checkpoint.Position
+	for later := s.manifest.Epoch + 1; later <= s.startedEpoch; later++ {
+		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, s.manifest.Epoch); isKnown && !s.contains(kept, position) {
+			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v", later, s.id, tracePosition(position))
+		}
+	}
 }
 
 // observeDeletion runs before the bucket deletes an object that exists.

@@ -67,7 +67,7 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 	switch {
 	case code == record.CodeDataCorrupt:
 		k.failf("P4", "%v replied %v", p, reply.Failure)
-	case code == record.CodeOK, code == record.CodeNotFound, code == record.CodeConditionFailed:
+	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)
 	case call.frameType == wire.FrameWrite && code != record.CodeOutcomeUnknown:
 		k.writes[call.write.ID].unrefusedCount--
@@ -78,48 +78,43 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 // checkResult checks a reply that says something about the shard's content.
 func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wire.Reply) {
 	s := k.shards[call.shard]
-	epoch := s.findServingEpoch(p)
-	if epoch == nil {
-		k.failf("P3", "%v served shard %d without ever sending to a follower", p, s.id)
-		return
-	}
-	if arrived.startedEpoch > epoch.config.Epoch {
+	newest, end := s.findReplicatedEnd(p)
+	if arrived.startedEpoch > newest {
 		if !k.isDead(p) {
-			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived",
-				p, s.id, epoch.config.Epoch, arrived.startedEpoch)
+			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived", p, s.id, newest, arrived.startedEpoch)
 		}
 		k.Coverage[PathServiceAfterFalseDeath]++
-		arrived.committed = epoch.base
+		arrived.committed = s.getEpoch(end.Epoch).base
 	}
-	// start is the first position on which a reply of this epoch may rely, and end the last.
-	var start, end record.Position
-	if epoch.config.Epoch > 1 {
-		start = record.Position{Epoch: epoch.config.Epoch, Index: epoch.base.Index + 1}
-	}
-	if index := slices.Max(epoch.acceptedIndexes[:]); index > epoch.base.Index {
-		end = record.Position{Epoch: epoch.config.Epoch, Index: index}
-	}
-	if start.IsAfter(end) {
-		k.failf("P3", "%v served shard %d before a follower held the start of epoch %d", p, s.id, epoch.config.Epoch)
-		return
-	}
+	k.evaluateLog(s, end)
 	var revealed record.Position
 	if call.frameType == wire.FrameWrite {
 		revealed = k.findWriteResult(s, call, end, reply)
 	} else {
 		revealed = k.findQueryResult(s, call, arrived.committed, end, reply)
 	}
-	k.commit(s, record.MaxPosition(revealed, start))
+	position, isCommitted := s.findCommit(revealed, p)
+	if !isCommitted {
+		k.failf("P3", "%v revealed entry %v of shard %d, which the commit rule has not committed", p, tracePosition(revealed), s.id)
+	}
+	if k.violation == nil {
+		k.commit(s, position)
+	}
 }
 
-// findServingEpoch returns the newest epoch in which p has acted as the owner, or nil.
-func (s *shardHistory) findServingEpoch(p *Process) *epochHistory {
+// findReplicatedEnd returns the newest epoch in which p has acted as the owner, and the highest
+// entry of its own that a follower has accepted.
+func (s *shardHistory) findReplicatedEnd(p *Process) (newest record.Epoch, end record.Position) {
 	for _, epoch := range slices.Backward(s.epochs) {
-		if epoch.hasAppend && epoch.config.Owner() == p.Incarnation {
-			return epoch
+		if !epoch.hasAppend || epoch.config.Owner() != p.Incarnation {
+			continue
+		}
+		newest = max(newest, epoch.config.Epoch)
+		if index := slices.Max(epoch.acceptedIndexes[:]); epoch.isStarted && index > epoch.base.Index {
+			return newest, record.Position{Epoch: epoch.config.Epoch, Index: index}
 		}
 	}
-	return nil
+	return newest, end
 }
 
 // findWriteResult returns the entry of the log through end that justifies reply.
@@ -139,7 +134,6 @@ func (k *checker) findWriteResult(s *shardHistory, call *Call, end record.Positi
 // findQueryResult returns the oldest version of the account that justifies reply, among those
 // between committed and end.
 func (k *checker) findQueryResult(s *shardHistory, call *Call, committed, end record.Position, reply *wire.Reply) (revealed record.Position) {
-	k.evaluateLog(s, end)
 	isFound := false
 	for position := end; k.violation == nil; {
 		version := s.findVersion(call.query.Account, position)

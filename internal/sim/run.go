@@ -74,7 +74,7 @@ func (r *run) recover() {
 	if isIntact && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
 		r.silence(PathSilentNode, r.GetOwner(0))
 	}
-	for _, p := range slices.Clone(r.processes) {
+	for _, p := range slices.Backward(slices.Clone(r.processes)) {
 		switch member := r.GetMap().FindMember(p.Incarnation); {
 		case slices.Contains(r.silent, p):
 		case p.isEnded:

@@ -112,32 +112,28 @@ func (c *Cluster) SendAdmin(p *Process, request status.Request) *Call {
 	return call
 }
 
-// drawServingProcess returns a process that can take a request, or nil.
-func (c *Cluster) drawServingProcess() *Process {
-	serving := slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !p.isServing() })
-	if len(serving) == 0 {
-		return nil
+// sendOperatorRequest sends request to a random process that can take it, if there is one.
+func (c *Cluster) sendOperatorRequest(request status.Request) {
+	if serving := slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !p.isServing() }); len(serving) > 0 {
+		c.SendAdmin(drawOne(c.random, serving...), request)
 	}
-	return drawOne(c.random, serving...)
 }
 
-// DeclareDead asks random nodes to declare p dead, until the map shows it or timeout has passed.
-// It does not advance time. If p is still running, the declaration is false.
+// DeclareDead asks random nodes to declare p dead, whenever the map shows it as alive, until
+// timeout has passed. It does not advance time. If p is still running, the declaration is false.
 func (c *Cluster) DeclareDead(p *Process, timeout time.Duration) {
-	if c.checker.isDead(p) || timeout < 0 {
+	if timeout < 0 {
 		return
 	}
-	if relay := c.drawServingProcess(); relay != nil {
-		c.SendAdmin(relay, status.Request{Action: status.ActionDeclareDead, Node: p.Node.ID})
+	if !c.checker.isDead(p) {
+		c.sendOperatorRequest(status.Request{Action: status.ActionDeclareDead, Node: p.Node.ID})
 	}
 	c.After(2*pollInterval, func() { c.DeclareDead(p, timeout-2*pollInterval) })
 }
 
 // Drain asks a random node, once, to drain n. It does not advance time.
 func (c *Cluster) Drain(n *Node) {
-	if relay := c.drawServingProcess(); relay != nil {
-		c.SendAdmin(relay, status.Request{Action: status.ActionDrain, Node: n.ID})
-	}
+	c.sendOperatorRequest(status.Request{Action: status.ActionDrain, Node: n.ID})
 }
 
 // GetStatus returns the controller's view of the cluster, which is empty while none is running.
@@ -175,12 +171,13 @@ func (c *Cluster) RequireReady() bool {
 // time that took. It records a violation if that is longer than FailoverDeadline.
 func (c *Cluster) RequireWritable() time.Duration {
 	startedAt, pendingCount := c.now, c.Settings.ShardCount
-	probes := make([]*Call, pendingCount)
+	// failures has the last failure of each shard that has not acknowledged a write.
+	failures := slices.Repeat([]*record.Error{errNoReply}, pendingCount)
 	var startProbe func(shard record.ShardID)
 	startProbe = func(shard record.ShardID) {
 		probe := c.NewPut(c.FindAccount(shard, 0), "probe", "")
-		probes[shard], probe.onDone = probe, func() {
-			if probe.IsOK() {
+		probe.onDone = func() {
+			if failures[shard] = probe.Failure; probe.IsOK() {
 				pendingCount--
 			} else {
 				c.After(pollInterval/4, func() { startProbe(shard) })
@@ -188,12 +185,12 @@ func (c *Cluster) RequireWritable() time.Duration {
 		}
 		c.client.Start(probe, time.Second)
 	}
-	for shard := range record.ShardID(len(probes)) {
+	for shard := range record.ShardID(len(failures)) {
 		startProbe(shard)
 	}
 	if !c.RunUntil(FailoverDeadline, func() bool { return pendingCount == 0 }) {
-		probe := probes[max(slices.IndexFunc(probes, func(probe *Call) bool { return !probe.IsOK() }), 0)]
-		c.failf("P5", "shard %d is not writable after %v: %v", probe.shard, FailoverDeadline, c.Wait(probe).Failure)
+		shard := slices.IndexFunc(failures, func(failure *record.Error) bool { return failure != nil })
+		c.failf("P5", "shard %d is not writable after %v: %v", shard, FailoverDeadline, failures[max(shard, 0)])
 	}
 	return c.now - startedAt
 }
