@@ -112,6 +112,12 @@ func (l *Loop) Call(function func()) bool {
 	case <-done:
 		return true
 	case <-l.stopped:
+	}
+	// select picks at random if function ran just before the loop ended.
+	select {
+	case <-done:
+		return true
+	default:
 		return false
 	}
 }
