@@ -17,7 +17,8 @@ const (
 	pollTimeout  = 3 * time.Second
 	// settledMapAge is how long the map must be unchanged before a trial, so that a snapshot of the
 	// placement still holds when the fault strikes.
-	settledMapAge = 1500 * time.Millisecond
+	settledMapAge    = 1500 * time.Millisecond
+	maxRebalanceWait = 10 * time.Second
 )
 
 // waitUntil aborts the scenario if check has not succeeded within recoveryTimeout.
@@ -80,9 +81,10 @@ func (h *harness) waitUntilReady() {
 	})
 }
 
-// waitUntilSettled also waits for rebalancing to end, and returns the placement.
+// waitUntilSettled also gives rebalancing up to maxRebalanceWait to end, and returns the placement.
 func (h *harness) waitUntilSettled() placement {
 	h.waitUntilReady()
+	start := time.Now()
 	var version uint64
 	var changed time.Time
 	h.waitUntil("wait until the map stops changing", func(ctx context.Context) error {
@@ -90,7 +92,9 @@ func (h *harness) waitUntilSettled() placement {
 		if err != nil || cluster.MapVersion != version || !cluster.Ready {
 			version, changed = cluster.MapVersion, time.Now()
 		}
-		if time.Since(changed) < settledMapAge {
+		if cluster.Ready && time.Since(start) > maxRebalanceWait {
+			h.logEvent("continuing while the map still changes")
+		} else if time.Since(changed) < settledMapAge {
 			return errors.Join(err, fmt.Errorf("map version %d is new", version))
 		}
 		return nil

@@ -117,7 +117,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer h.cluster.Kill()
-	defer h.client.Close()
+	defer func() { h.client.Close() }()
 	err := h.playAndAudit(ctx, scenario)
 	return h.getResult(), errors.Join(err, ctx.Err())
 }
@@ -270,6 +270,13 @@ func (h *harness) restartFromBucket() {
 		h.abortOnError("empty a cache", os.RemoveAll(node.CacheDirectory))
 	}
 	h.restartNodes(h.listNodes()...)
+	// Nothing but the bucket carries over, not even a client's routes.
+	if fresh, err := client.New(h.getClientOptions()); err == nil {
+		h.client.Close()
+		h.client = fresh
+	} else {
+		h.abortOnError("create a client", err)
+	}
 	h.waitUntilReady()
 	h.addFigure("restart from the bucket alone", "%v", roundDuration(time.Since(start)))
 	// The audit reads far more cold data than any user would, and does not measure the bucket.

@@ -244,7 +244,7 @@ func playPairDeath(h *harness) {
 	var markedMs, elapsedMs int64
 	waitingTrialCount := 0
 	h.repeatTrials(func(name string, _ int) {
-		h.waitUntilSettled()
+		h.waitUntilReady()
 		start, before := time.Now(), h.sumMarkedMs()
 		_, replicas := h.chooseShard()
 		markedMs, elapsedMs = markedMs+h.sumMarkedMs()-before, elapsedMs+time.Since(start).Milliseconds()
