@@ -24,7 +24,7 @@ const MAX_GAP_MS = 5000;
 // The axis exceeds the highest value by at least this factor.
 const HEADROOM = 1.05;
 const HEIGHT = 140;
-const MARGIN = { top: 8, right: 2, bottom: 20, left: 44 };
+const MARGIN = { top: 14, right: 2, bottom: 20, left: 44 };
 
 /** @type {Plot[]} */
 const PLOTS = [
@@ -119,7 +119,7 @@ function createChart(plot, samples, nowMs) {
   addLabel("now", right, HEIGHT - 4, "end");
   if (plot.limit && plot.limit.value <= scale) {
     addRule(plot.limit.value, "limit");
-    addLabel(plot.limit.label, MARGIN.left + 4, projection.getY(plot.limit.value) + 13, "start");
+    addLabel(plot.limit.label, MARGIN.left + 4, projection.getY(plot.limit.value) - 4, "start");
   }
   chart.append(...plot.series.map((series) => createLine(series, samples, projection)).reverse());
   return chart;

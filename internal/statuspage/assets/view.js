@@ -34,10 +34,16 @@ export function renderStatus(status, history) {
   renderNodes(status);
 }
 
+/**
+ * Shows the parts of text between backticks as code.
+ * @type {(text: string) => import("./dom.js").Child[]}
+ */
+const formatCommands = (text) => text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", "", part) : part));
+
 /** @param {ClusterStatus} status */
 function renderProblems(status) {
   const notices = (status.problems ?? []).map((problem) =>
-    createElement("div", "notice warning", createElement("strong", "", problem.summary), createElement("div", "", problem.action)));
+    createElement("div", "notice warning", createElement("strong", "", problem.summary), createElement("div", "", ...formatCommands(problem.action))));
   const losses = (status.loss_reports ?? []).toSorted((a, b) => Date.parse(b.time) - Date.parse(a.time));
   if (losses.length > 0) {
     const lines = losses.slice(0, MAX_LISTED_LOSS_COUNT).map((loss) =>

@@ -1,4 +1,5 @@
-// Starts Chromium and real clusters. CHROMIUM names the browser if it is not `chromium` on PATH.
+// Starts Chromium and real clusters. CHROMIUM names the browser if it is not `chromium` on PATH, and
+// BROWSER_TEST_BASE_PORT moves the cluster's ports.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
