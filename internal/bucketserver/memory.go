@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -37,17 +39,39 @@ func (m *memoryMedium) allocateChunk() ([]byte, error) {
 			return nil, newError(http.StatusInsufficientStorage, "InsufficientStorage",
 				"the objects fill the memory limit of %d bytes", m.limitBytes)
 		}
-		slab, err := unix.Mmap(-1, 0, slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-		if err != nil {
-			return nil, fmt.Errorf("map %d bytes: %w", slabBytes, err)
+		if err := m.addSlab(); err != nil {
+			return nil, err
 		}
-		_ = unix.Madvise(slab, unix.MADV_HUGEPAGE) // Only a hint.
-		m.slabs = append(m.slabs, slab)
-		m.freeChunks = slices.AppendSeq(m.freeChunks, slices.Chunk(slab, chunkBytes))
 	}
 	chunk := m.freeChunks[len(m.freeChunks)-1]
 	m.freeChunks = m.freeChunks[:len(m.freeChunks)-1]
 	return chunk, nil
+}
+
+func (m *memoryMedium) addSlab() error {
+	slab, err := unix.Mmap(-1, 0, slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return fmt.Errorf("map %d bytes: %w", slabBytes, err)
+	}
+	_ = unix.Madvise(slab, unix.MADV_HUGEPAGE) // Only a hint.
+	m.slabs = append(m.slabs, slab)
+	m.freeChunks = slices.AppendSeq(m.freeChunks, slices.Chunk(slab, chunkBytes))
+	return nil
+}
+
+// preallocate touches sizeBytes of memory. In a virtual machine the first touch of a page can be
+// slower than the load that a benchmark sends.
+func (m *memoryMedium) preallocate(sizeBytes int64) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for int64(len(m.slabs))*slabBytes < sizeBytes {
+		if err := m.addSlab(); err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		slab := m.slabs[len(m.slabs)-1]
+		group.Go(func() error { return unix.Madvise(slab, unix.MADV_POPULATE_WRITE) })
+	}
+	return group.Wait()
 }
 
 func (m *memoryMedium) releaseChunks(chunks [][]byte) {

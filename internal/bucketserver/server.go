@@ -43,7 +43,9 @@ type Config struct {
 	InMemory  bool
 	// MemoryLimitBytes bounds the objects of an InMemory server. Zero is no limit.
 	MemoryLimitBytes int64
-	Directory        string
+	// PreallocatedBytes of memory are touched at the start, with InMemory.
+	PreallocatedBytes int64
+	Directory         string
 	// Bucket exists at start. It defaults to DefaultBucket.
 	Bucket string
 	// Insecure allows a listener that is not on loopback.
@@ -113,7 +115,8 @@ func newServer(config Config) (s *server, err error) {
 		s.router, err = newRouter(config.Upstreams)
 		s.catalog, s.store.medium = s.router, &memoryMedium{}
 	case config.InMemory:
-		s.store.medium = &memoryMedium{limitBytes: config.MemoryLimitBytes}
+		medium := &memoryMedium{limitBytes: config.MemoryLimitBytes}
+		s.store.medium, err = medium, medium.preallocate(config.PreallocatedBytes)
 	case config.Directory != "":
 		s.store.medium, err = openDiskMedium(config.Directory, s.store.restore)
 	default:

@@ -17,6 +17,7 @@ type BucketServerCommand struct {
 	Dir         string   `group:"Storage" type:"path" help:"Keep the objects in this directory."`
 	InMemory    bool     `group:"Storage" help:"Keep the objects in memory instead, and lose them at exit."`
 	MemoryLimit ByteSize `group:"Storage" placeholder:"SIZE" env:"QSHARD_BUCKET_MEMORY_LIMIT" help:"With --in-memory, refuse PUTs once the objects take this much (default: no limit)."`
+	Preallocate ByteSize `group:"Storage" placeholder:"SIZE" help:"With --in-memory, touch this much memory before serving, for benchmarks."`
 	Upstream    []string `group:"Storage" placeholder:"URL" help:"Spread the objects over these bucket servers instead. Their order decides which one holds a key."`
 
 	Settings bucketserver.Settings `embed:"" group:"Latency, limits and faults"`
@@ -29,12 +30,13 @@ func (c *BucketServerCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	return bucketserver.Run(ctx, listener, bucketserver.Config{
-		Upstreams:        c.Upstream,
-		InMemory:         c.InMemory,
-		MemoryLimitBytes: int64(c.MemoryLimit),
-		Directory:        c.Dir,
-		Bucket:           c.Bucket,
-		Insecure:         c.Insecure,
-		Settings:         c.Settings,
+		Upstreams:         c.Upstream,
+		InMemory:          c.InMemory,
+		MemoryLimitBytes:  int64(c.MemoryLimit),
+		PreallocatedBytes: int64(c.Preallocate),
+		Directory:         c.Dir,
+		Bucket:            c.Bucket,
+		Insecure:          c.Insecure,
+		Settings:          c.Settings,
 	})
 }

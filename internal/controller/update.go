@@ -15,7 +15,7 @@ const (
 	minInSyncNodeCount = 6
 	// One round of rebalancing moves at most this share of the shards.
 	moveBudgetDivisor = 32
-	minMoveBudget     = 8
+	minMoveBudget     = 64
 	// maxLossReportsPerShard bounds the map's size. The oldest report gives way.
 	maxLossReportsPerShard = 4
 )
@@ -125,7 +125,8 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 	// A follower with a gap would make a slow owner, but a drain cannot wait for checkpoints.
 	described.IsSettled = isCurrent(shard, report) && findReport(u.reports, config.Owner()) != nil &&
 		(report == nil || !report.HasFollowerGap || isDraining)
-	isRecovering := !config.IsActive && upCount == replicaCount
+	// A new epoch would start a recovery again from nothing. An owner without a follower needs one to finish.
+	isRecovering := upCount == replicaCount && (!config.IsActive || replicaCount > 1 && report != nil && report.IsRecovering)
 	isColdStart := upCount == 0 && lacksNode && u.areNodesJoining
 	described.IsFrozen = isRecovering || isColdStart ||
 		(upCount < replicaCount || !config.IsActive) && !quorum.IsSufficient(shard.LastActive(), expectedEvidence{u.next, u.reports})

@@ -18,8 +18,10 @@ import (
 const (
 	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
 	maxPendingSegments = 16
-	// DefaultTrimInterval is the least time between two deletions of a stream's own segments.
+	// DefaultTrimInterval is the usual time between two deletions of a stream's own segments.
 	DefaultTrimInterval = time.Minute
+	// earlyTrimBytes of new segments bring the next deletion forward, to bound a busy node's garbage.
+	earlyTrimBytes = 256 << 20
 )
 
 // ErrSealed reports that the cluster has declared this process dead and sealed its stream.
@@ -80,9 +82,10 @@ type Writer struct {
 	flushedCount Sequence
 	histories    []shardHistory
 
-	bound      Sequence
-	isTrimming bool
-	nextTrimAt time.Duration
+	bound          Sequence
+	isTrimming     bool
+	nextTrimAt     time.Duration
+	bytesSinceTrim int64
 }
 
 // NewWriter returns the Writer of an empty stream.
@@ -124,7 +127,7 @@ func (w *Writer) Submit(batch Batch) {
 		}
 	}
 	pending := &pendingSegment{oldestArrival: batch.OldestArrival, submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
-	w.pending = append(w.pending, pending)
+	w.pending, w.bytesSinceTrim = append(w.pending, pending), w.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		buffer := bufferPool.Get().(*[]byte)
 		*buffer = AppendSegment(slices.Grow((*buffer)[:0], int(batch.SizeBytes)), segment)
@@ -179,10 +182,10 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 
 // Tick deletes the prefix of the stream whose runs are all released.
 func (w *Writer) Tick() {
-	if w.isTrimming || w.bound == w.flushedCount || w.executor.Now() < w.nextTrimAt {
+	if w.isTrimming || w.bound == w.flushedCount || w.executor.Now() < w.nextTrimAt && w.bytesSinceTrim < earlyTrimBytes {
 		return
 	}
-	w.nextTrimAt = w.executor.Now() + w.executor.Jitter(w.config.TrimInterval)
+	w.nextTrimAt, w.bytesSinceTrim = w.executor.Now()+w.executor.Jitter(w.config.TrimInterval), 0
 	bound := w.flushedCount
 	for shard := range w.histories {
 		if runs := w.histories[shard].runs; len(runs) > 0 {

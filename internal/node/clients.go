@@ -30,6 +30,7 @@ func (n *node) attachClient(socket *transport.Socket, permission security.Permis
 	handler := &clientHandler{n, connection, permission}
 	n.clients[handler] = struct{}{}
 	n.admissionCount.Add(1)
+	handler.sendMapVersion(n.core.GetMap().Version)
 	connection.Start(handler)
 }
 
@@ -70,7 +71,11 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 
 func (n *node) announceMapVersion(version uint64) {
 	for handler := range n.clients {
-		buffer := handler.connection.Buffer()
-		handler.connection.Commit(wire.EndFrame(codec.AppendUint64(wire.BeginFrame(buffer, wire.FrameMapVersion), version), len(buffer)))
+		handler.sendMapVersion(version)
 	}
+}
+
+func (h *clientHandler) sendMapVersion(version uint64) {
+	buffer := h.connection.Buffer()
+	h.connection.Commit(wire.EndFrame(codec.AppendUint64(wire.BeginFrame(buffer, wire.FrameMapVersion), version), len(buffer)))
 }

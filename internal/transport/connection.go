@@ -14,13 +14,15 @@ import (
 const (
 	// pauseBacklogBytes is the unread output at which a client's requests are no longer read.
 	pauseBacklogBytes = 4 << 20
-	// writeTimeout ends a client that reads nothing.
-	writeTimeout = 30 * time.Second
-	// maxIdleBufferBytes is the largest buffer that a connection keeps while it is empty.
-	maxIdleBufferBytes = 1 << 20
+	// progressTimeout ends a client that reads none of its replies, or does not finish a frame.
+	progressTimeout = 30 * time.Second
+	// Empty send buffers return to the loop, so an idle connection holds no memory and a busy one
+	// gets a buffer that is in the CPU's cache.
+	maxFreeBufferCount = 32
+	maxFreeBufferBytes = 1 << 20
 )
 
-var errSlowClient = errors.New("the client does not read its replies")
+var errSlowClient = errors.New("the client does not read its replies or finish its request")
 
 // Handler receives the events of a Connection.
 type Handler interface {
@@ -43,10 +45,11 @@ type Connection struct {
 	// output[writtenBytes:] is unwritten.
 	output       []byte
 	writtenBytes int
-	lastWriteAt  time.Duration
-	events       uint32
+	// progressAt is when output was last written or a frame was last completed or begun.
+	progressAt time.Duration
+	events     uint32
 
-	isDirty, isCongested, isClosed bool
+	isDirty, isCongested, isHolding, isClosed bool
 }
 
 // Attach adds socket to the loop. The caller then calls Start.
@@ -67,7 +70,12 @@ func (c *Connection) Start(handler Handler) {
 }
 
 // Buffer implements wire.Sender.
-func (c *Connection) Buffer() []byte { return c.output }
+func (c *Connection) Buffer() []byte {
+	if free := c.loop.freeBuffers; c.output == nil && len(free) > 0 && !c.isClosed {
+		c.output, c.loop.freeBuffers = free[len(free)-1], free[:len(free)-1]
+	}
+	return c.output
+}
 
 // Commit implements wire.Sender.
 func (c *Connection) Commit(buffer []byte) {
@@ -88,7 +96,7 @@ func (c *Connection) Close() {
 	if c.isClosed {
 		return
 	}
-	c.isClosed, c.output, c.writtenBytes = true, nil, 0
+	c.isClosed, c.partial, c.output, c.writtenBytes = true, nil, nil, 0
 	delete(c.loop.connections, int32(c.socket.fd))
 	// Closing alone leaves the registration in place while a duplicate of the descriptor exists.
 	_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, c.socket.fd, nil)
@@ -121,15 +129,28 @@ func (c *Connection) read() {
 	}
 	buffer, readErr := c.socket.read(buffer, &c.loop.cipherBuffer)
 	rest, err := c.deliverFrames(buffer)
+	if len(c.partial) == 0 || len(rest) < len(buffer) {
+		c.progressAt = c.loop.now
+	}
 	switch {
 	case err != nil || readErr != nil:
 		c.fail(errors.Join(err, readErr))
+	case len(rest) == 0:
+		c.partial = nil
 	case !isShared && len(rest) == len(buffer):
 		c.partial = buffer
-	case isShared && cap(c.partial) < readBytes:
-		c.partial = append(c.partial[:0], rest...)
 	default:
 		c.partial = slices.Clone(rest)
+	}
+	c.trackHeldBytes()
+}
+
+// countHeldBytes returns the memory that waits for the other side.
+func (c *Connection) countHeldBytes() int { return cap(c.partial) + c.Backlog() }
+
+func (c *Connection) trackHeldBytes() {
+	if c.isClient && !c.isHolding && (c.isCongested || c.partial != nil) {
+		c.isHolding, c.loop.holding = true, append(c.loop.holding, c)
 	}
 }
 
@@ -158,18 +179,18 @@ func (c *Connection) write() {
 		c.fail(err)
 		return
 	}
-	c.writtenBytes, c.lastWriteAt = c.writtenBytes+count, c.loop.now
+	c.writtenBytes, c.progressAt = c.writtenBytes+count, c.loop.now
 	switch unwritten := c.output[c.writtenBytes:]; {
-	case len(unwritten) == 0 && cap(c.output) > maxIdleBufferBytes:
+	case len(unwritten) == 0:
+		if c.output != nil && cap(c.output) <= maxFreeBufferBytes && len(c.loop.freeBuffers) < maxFreeBufferCount {
+			c.loop.freeBuffers = append(c.loop.freeBuffers, c.output[:0])
+		}
 		c.output, c.writtenBytes = nil, 0
 	case len(unwritten) <= c.writtenBytes:
 		c.output, c.writtenBytes = append(c.output[:0], unwritten...), 0
 	}
-	isCongested := c.Backlog() > 0
-	if isCongested && !c.isCongested && c.isClient && !slices.Contains(c.loop.congested, c) {
-		c.loop.congested = append(c.loop.congested, c)
-	}
-	c.isCongested = isCongested
+	c.isCongested = c.Backlog() > 0
+	c.trackHeldBytes()
 	c.updateEvents()
 }
 
@@ -190,20 +211,23 @@ func (c *Connection) updateEvents() {
 	}
 }
 
-// limitBacklogs pauses the clients that have much to read, and ends those that read nothing or,
+// limitClients pauses the clients that have much to read, and ends those that make no progress or,
 // when all together hold too much, the one that holds most.
-func (l *Loop) limitBacklogs() {
-	l.congested = slices.DeleteFunc(l.congested, func(c *Connection) bool { return c.isClosed || !c.isCongested })
+func (l *Loop) limitClients() {
+	l.holding = slices.DeleteFunc(l.holding, func(c *Connection) bool {
+		c.isHolding = !c.isClosed && c.countHeldBytes() > 0
+		return !c.isHolding
+	})
 	var largest *Connection
 	totalBytes := 0
-	for _, c := range l.congested {
-		if l.now-c.lastWriteAt > writeTimeout {
+	for _, c := range l.holding {
+		if l.now-c.progressAt > progressTimeout {
 			c.fail(errSlowClient)
 			continue
 		}
 		c.updateEvents()
-		totalBytes += c.Backlog()
-		if largest == nil || c.Backlog() > largest.Backlog() {
+		totalBytes += c.countHeldBytes()
+		if largest == nil || c.countHeldBytes() > largest.countHeldBytes() {
 			largest = c
 		}
 	}

@@ -59,8 +59,8 @@ func TestFramesOfAllSizesEchoAndFreeTheirBuffers(t *testing.T) {
 		}()
 		f.expectBytes(s, frames)
 		f.check(<-written)
-		f.waitUntil("the large input buffer is freed", func() bool { return cap(s.connection.partial) <= maxIdleBufferBytes })
-		f.waitUntil("the large output buffer is freed", func() bool { return cap(s.connection.output) <= maxIdleBufferBytes })
+		f.waitUntil("the large input buffer is freed", func() bool { return s.connection.partial == nil })
+		f.waitUntil("the large output buffer is freed", func() bool { return s.connection.output == nil })
 	})
 }
 
@@ -144,7 +144,7 @@ func TestClientThatReadsNothingTimesOut(t *testing.T) {
 		s := f.connect(true, nil, echoFrame)
 		f.loop.Call(func() { s.send(make([]byte, 2<<20)) })
 		f.waitUntil("the client is closed", func() bool {
-			f.loop.startedAt = f.loop.startedAt.Add(-writeTimeout)
+			f.loop.startedAt = f.loop.startedAt.Add(-progressTimeout)
 			return len(s.closed) == 1
 		})
 		if cause := <-s.closed; !errors.Is(cause, errSlowClient) {

@@ -40,8 +40,10 @@ type Loop struct {
 	stopped         chan struct{}
 
 	connections map[int32]*Connection
-	// dirty connections have output to write in this iteration. congested ones could not write all of it.
-	dirty, congested      []*Connection
+	// dirty connections have output to write in this iteration. holding lists the clients with
+	// unwritten output or an incomplete frame.
+	dirty, holding        []*Connection
+	freeBuffers           [][]byte
 	maxClientBacklogBytes int
 	readBuffer            []byte
 	cipherBuffer          []byte
@@ -52,7 +54,8 @@ type Loop struct {
 	isClosed bool
 }
 
-// NewLoop returns a Loop that lets all clients together leave maxClientBacklogBytes unread.
+// NewLoop returns a Loop that lets all clients together hold maxClientBacklogBytes in unread
+// replies and incomplete requests.
 func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
@@ -204,8 +207,8 @@ func (l *Loop) writeDirty() {
 	}
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
-	if len(l.congested) > 0 {
-		l.limitBacklogs()
+	if len(l.holding) > 0 {
+		l.limitClients()
 	}
 }
 

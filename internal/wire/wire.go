@@ -45,8 +45,8 @@ const (
 	FrameAdmin
 	// FrameReply carries a call ID, a record.Code, and the body or the error.
 	FrameReply
-	// FrameMapVersion carries an 8-byte version. A node sends it to all its clients when it adopts
-	// a map that changes an owner or a node, before any reply that the change causes.
+	// FrameMapVersion carries an 8-byte version. A node sends it to a new client, and to all when it
+	// adopts a map that changes an owner or a node, before any reply that the change causes.
 	FrameMapVersion
 	// FramePeerBase is the first of the types that only peers may send.
 	FramePeerBase FrameType = 32
