@@ -220,10 +220,22 @@ func (h *Host) pursuePairs(s *shard, config *clustermap.Config) {
 		for index, process := range pair {
 			switch {
 			case slices.Min(states) == clustermap.Dead:
-				h.requestStream(s, process, true)
+				h.requestDeadStreams(s)
 			case slices.Min(states) == clustermap.Down && states[index] == clustermap.Down &&
 				h.Executor.Now()-r.startedAt >= probeInterval && !slices.Contains(r.waitingFor, process):
 				r.waitingFor = append(r.waitingFor, process)
+			}
+		}
+	}
+}
+
+// requestDeadStreams seals and reads the streams of all dead replicas of the kept configurations.
+// A read takes several round trips, so one configuration after another could exceed the failover deadline.
+func (h *Host) requestDeadStreams(s *shard) {
+	for _, config := range h.current.Shards[s.id].Configs {
+		for _, process := range config.Replicas {
+			if process != 0 && h.current.GetState(process) == clustermap.Dead {
+				h.requestStream(s, process, true)
 			}
 		}
 	}
