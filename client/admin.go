@@ -76,11 +76,13 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 	if isMutation {
 		survey.hedgeDelay = changeHedgeDelay
 	}
-	table, err := c.waitForRoutes(ctx)
-	if err != nil {
+	if _, err := c.waitForRoutes(ctx); err != nil {
 		return report, err
 	}
-	for ; ; table = c.routes.Load() {
+	for {
+		// A former controller answers instead of refusing, so nothing else would reveal stale routes.
+		c.waitForFetch(ctx)
+		table := c.routes.Load()
 		body, failure := c.askNodes(ctx, &survey, c.rankNodes(table, func(node *link) bool { return node == table.controller }))
 		switch {
 		case failure == nil:
@@ -93,7 +95,6 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 		case c.lifetime.Err() != nil:
 			return report, attachCause(failure, ErrClosed)
 		}
-		c.refreshSignal.notify()
 		if !sleep(ctx, adminRetryDelay) {
 			return report, attachCause(failure, ctx.Err())
 		}

@@ -55,12 +55,14 @@ type Client struct {
 	clusterID atomic.Pointer[string]
 	// routeFailure is why the last fetch of routes failed, or nil.
 	routeFailure atomic.Pointer[Error]
-	retries      retryQueue
+	// nextFetch is closed when the next fetch of routes to begin has ended.
+	nextFetch atomic.Pointer[chan struct{}]
+	retries   retryQueue
 
-	// refreshSignal requests a fetch of routes, and announcementSignal exempts it from pacing.
-	refreshSignal, announcementSignal signal
-	monitorSignal                     signal
-	isMonitorIdle                     atomic.Bool
+	// refreshSignal requests a fetch of routes, and urgencySignal exempts it from pacing.
+	refreshSignal, urgencySignal signal
+	monitorSignal                signal
+	isMonitorIdle                atomic.Bool
 
 	// lifetime ends at Close, which then waits for goroutines.
 	lifetime   context.Context
@@ -82,7 +84,7 @@ func New(options Options) (*Client, error) {
 		}
 	}
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
-	c := &Client{options: options, refreshSignal: newSignal(), announcementSignal: newSignal(), monitorSignal: newSignal()}
+	c := &Client{options: options, refreshSignal: newSignal(), urgencySignal: newSignal(), monitorSignal: newSignal()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.retries.changed = newSignal()
 	table := &routeTable{links: map[string]*link{}}
@@ -93,6 +95,7 @@ func New(options Options) (*Client, error) {
 		}
 	}
 	c.routes.Store(table)
+	c.nextFetch.Store(new(make(chan struct{})))
 	c.goroutines.Go(c.runRefresher)
 	c.goroutines.Go(c.runMonitor)
 	c.goroutines.Go(c.runRetries)

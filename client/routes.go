@@ -13,8 +13,7 @@ import (
 const (
 	routeFetchTimeout = time.Second
 	routeHedgeDelay   = 20 * time.Millisecond
-	// After a fetch that brings nothing new, the next waits between these bounds, unless a node
-	// announces a newer map.
+	// After a fetch that brings nothing new, the next waits between these bounds, unless it is urgent.
 	minRefreshDelay = time.Millisecond
 	maxRefreshDelay = 50 * time.Millisecond
 	// watchedNodeCount nodes are connected even without calls, so that when one falls silent
@@ -84,17 +83,20 @@ func (c *Client) runRefresher() {
 			return
 		}
 		select {
-		case <-c.announcementSignal:
+		case <-c.urgencySignal:
 		default:
 		}
-		if c.refreshRoutes() {
+		fetch := c.nextFetch.Swap(new(make(chan struct{})))
+		isAdopted := c.refreshRoutes()
+		close(*fetch)
+		if isAdopted {
 			delay = minRefreshDelay
 			continue
 		}
 		select {
 		case <-time.After(delay):
 			delay = min(2*delay, maxRefreshDelay)
-		case <-c.announcementSignal:
+		case <-c.urgencySignal:
 		case <-c.lifetime.Done():
 		}
 	}
@@ -104,8 +106,23 @@ func (c *Client) runRefresher() {
 func (c *Client) handleAnnouncement(node *link, version uint64) {
 	node.announcedVersion.Store(version)
 	if version > c.routes.Load().version {
-		c.announcementSignal.notify()
-		c.refreshSignal.notify()
+		c.refreshUrgently()
+	}
+}
+
+func (c *Client) refreshUrgently() {
+	c.urgencySignal.notify()
+	c.refreshSignal.notify()
+}
+
+// waitForFetch returns after a new fetch of routes, whether or not it has succeeded.
+func (c *Client) waitForFetch(ctx context.Context) {
+	fetch := c.nextFetch.Load()
+	c.refreshUrgently()
+	select {
+	case <-*fetch:
+	case <-ctx.Done():
+	case <-c.lifetime.Done():
 	}
 }
 

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -209,6 +210,22 @@ func TestReportsFallBackFromASilentController(t *testing.T) {
 	cluster.Nodes[0].Receive()
 	if pending.expect(); report.Controller != "fallback" {
 		t.Errorf("the report is %+v, expected that of another node", report)
+	}
+}
+
+func TestReportsFollowAnUnannouncedChangeOfController(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	for index, node := range cluster.Nodes {
+		node.SetHandler(func(request *wiretest.Request) { request.Reply(fmt.Appendf(nil, `{"map_version": %d}`, index)) })
+	}
+	for controller := range cluster.Nodes {
+		routes := cluster.ChangeRoutes(func(routes *wire.Routes) { routes.Controller = controller })
+		for _, node := range cluster.Nodes {
+			node.Adopt(routes)
+		}
+		if report, err := c.GetStatus(t.Context()); err != nil || int(report.MapVersion) != controller {
+			t.Errorf("node %d answered with error %v, expected node %d", report.MapVersion, err, controller)
+		}
 	}
 }
 

@@ -1,0 +1,42 @@
+# The HTTP API as an adapter over the Go client
+
+## Problem
+
+Any node must answer any request, within 2x of the throughput per core of a bare `net/http` handler that proxies one
+hop. No input may be changed silently on its way to a record.
+
+## Throughput
+
+`go test ./internal/httpapi -run '^$' -bench PerCore -cpu 3` runs each server on one thread of a child process, in front
+of a backend that answers at once, with 30 connections and 1 KB values. Requests per CPU-second on a shared AMD EPYC
+virtual machine, in three alternating runs:
+
+| | Bare proxy | API |
+|---|---|---|
+| PUT | 10,745; 11,153; 10,868 | 19,055; 16,453; 18,820 |
+| GET | 11,185; 11,051; 11,862 | 20,028; 17,785; 16,321 |
+
+The API is 1.4 to 1.8 times as fast. Its hop is one multiplexed binary connection, and the proxy's is a second HTTP
+exchange. The owner's work is in neither figure. Calling the local node directly when it is the owner was not built: with
+60 nodes it would help one request in 60, and needs a second implementation of the retry rules.
+
+## Libraries
+
+| Need | Rejected | Why | Chosen |
+|---|---|---|---|
+| routing | `http.ServeMux` | It redirects paths with `..` or `//`, which can turn a record's DELETE into another's, and its errors are not JSON. | A table of routes, which a test compares with the OpenAPI document |
+| the escaped path | `URL.EscapedPath` alone | If any byte was sent unescaped, it re-encodes the decoded path, and `%2F` becomes a separator. | `URL.RawPath` first |
+| JSON | `encoding/json` | It replaces invalid UTF-8 and lone surrogates, and accepts repeated and wrongly cased names. | `go-json-experiment/json`, the module form of `encoding/json/v2` |
+
+An empty `If-Match` or `if_revision` is an error. Passed on, it would mean "no condition" to the client.
+
+## Bounds
+
+- Bodies up to 16 KiB and results up to 64 KiB use no shared state. Larger ones draw on separate budgets, so slow
+  uploads, slow readers and exports cannot block ordinary requests. A result's size is known only after the read, so
+  one that finds no budget is dropped and read again. Results in transit from the owner are not counted.
+- A 413 is sent before the body is read, and the body is then discarded. Closing instead resets clients that read only
+  after their upload.
+- The first version started `timeout` when the headers arrived, so a slow upload would have used it up. It now starts
+  after the body.
+- A failed export aborts the connection. HTTP/1.0 cannot show that, so it first sends an error line that no import accepts.
