@@ -24,7 +24,9 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *appendMessage) {
 		s.resetLog(message.durable)
 	}
 	h.learnProgress(s, message)
-	if h.flusher.isFollowerBufferFull && run.End().Index > s.log.end.Index {
+	// The buffer drains only as durable points move, and none can before its epoch's start commits.
+	hasStart := s.log.end.Epoch == s.config.Epoch
+	if h.flusher.isFollowerBufferFull && hasStart && run.End().Index > s.log.end.Index {
 		// Silence makes the owner treat this follower as late, and probe it again.
 		return
 	}
