@@ -153,8 +153,9 @@ func (c *Core) maybePollMap() {
 	}
 	interval := pollInterval
 	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() {
-		// A controller that misses some nodes may have been replaced on their side.
-		if s.target != c.self || c.reporter.suspectedCount == 0 {
+		// A controller that misses some nodes may have been replaced on their side, or declared dead
+		// by the successors of the dead ones, which then never dial it.
+		if s.target != c.self || c.reporter.suspectedCount == 0 && c.countOtherAvailable(c.self) >= minHandoffNodeCount {
 			return
 		}
 		interval = controllerPollInterval
