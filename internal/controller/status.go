@@ -232,15 +232,19 @@ func (v View) listProblems(cluster *status.Cluster, awaited, failures []string) 
 	return problems
 }
 
-// GetImpact describes what draining member, or declaring it dead, would affect.
-func (v View) GetImpact(member *clustermap.Member) status.Impact {
-	impact := status.Impact{Node: member.ID, ShardsAtRisk: []int{}}
+// GetImpact describes what draining members, or declaring them dead, would affect. They are one or
+// more incarnations of one node.
+func (v View) GetImpact(members []*clustermap.Member) status.Impact {
+	impact := status.Impact{Node: members[0].ID, ShardsAtRisk: []int{}}
+	hasMember := func(incarnations []clustermap.Incarnation) bool {
+		return slices.ContainsFunc(members, func(member *clustermap.Member) bool { return slices.Contains(incarnations, member.Incarnation) })
+	}
 	for index, report := range indexShardReports(v.current, v.reports) {
 		shard := &v.current.Shards[index]
-		if shard.Current().HasReplica(member.Incarnation) {
+		if hasMember(shard.Current().Replicas[:]) {
 			impact.ShardCount++
 		}
-		if _, waitingFor := v.getShardState(shard, report); slices.Contains(waitingFor, member.Incarnation) {
+		if _, waitingFor := v.getShardState(shard, report); hasMember(waitingFor) {
 			impact.ShardsAtRisk = append(impact.ShardsAtRisk, index)
 		}
 	}

@@ -74,31 +74,35 @@ func (c *Core) acceptAdmin(body []byte) (describe func() any, failure *record.Er
 		}
 		return func() any { return view.GetShard(record.ShardID(request.Shard)) }, nil
 	case status.ActionDrain, status.ActionDeclareDead:
-		member, failure := c.acceptOperatorRequest(request, view)
-		return func() any { return view.GetImpact(member) }, failure
+		members, failure := c.acceptOperatorRequest(request, view)
+		return func() any { return view.GetImpact(members) }, failure
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)
 }
 
-func (c *Core) acceptOperatorRequest(request status.Request, view controller.View) (*clustermap.Member, *record.Error) {
-	member := c.current.FindNode(request.Node)
-	if member == nil {
+func (c *Core) acceptOperatorRequest(request status.Request, view controller.View) ([]*clustermap.Member, *record.Error) {
+	newest := c.current.FindNode(request.Node)
+	if newest == nil {
 		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", request.Node)
 	}
+	members := []*clustermap.Member{newest}
 	var failure *record.Error
 	if request.Action == status.ActionDrain {
-		failure = c.checkDrain(member)
+		failure = c.checkDrain(newest)
 	} else {
-		member, failure = c.findDeclarable(member, view)
+		members, failure = c.listDeclarable(newest, view)
 	}
-	if failure == nil && !request.DryRun {
+	if failure != nil || request.DryRun {
+		return members, failure
+	}
+	for _, member := range members {
 		c.reporter.requests = slices.DeleteFunc(c.reporter.requests, func(earlier operatorRequest) bool {
 			return earlier.action == request.Action && earlier.member == member.Incarnation
 		})
 		c.reporter.requests = append(c.reporter.requests, operatorRequest{request.Action, member.Incarnation, c.config.Executor.Now() + operatorRequestLifetime})
-		c.reporter.hasNews = true
 	}
-	return member, failure
+	c.reporter.hasNews = true
+	return members, nil
 }
 
 func (c *Core) countOtherAvailable(excluded clustermap.Incarnation) (count int) {
@@ -117,22 +121,26 @@ func (c *Core) checkDrain(member *clustermap.Member) *record.Error {
 	return nil
 }
 
-// findDeclarable returns the incarnation that a declaration of newest's node applies to. That is
-// an earlier one if the node has restarted elsewhere without proof of its death.
-func (c *Core) findDeclarable(newest *clustermap.Member, view controller.View) (*clustermap.Member, *record.Error) {
-	member := newest
+// listDeclarable returns the incarnations that a declaration of newest's node applies to: all that
+// are silent. There are several if the node has restarted elsewhere without proof of its death.
+func (c *Core) listDeclarable(newest *clustermap.Member, view controller.View) (members []*clustermap.Member, failure *record.Error) {
 	for index := range c.current.Members {
-		if earlier := &c.current.Members[index]; earlier.ID == newest.ID && earlier.State == clustermap.Down {
-			member = earlier
-			break
+		member := &c.current.Members[index]
+		id := member.Incarnation
+		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self || view.IsReporting(id) || c.peers.IsRecentlyHeard(id) {
+			continue
+		}
+		if member.State == clustermap.Down || len(members) == 0 && c.peers.Get(id).IsSuspected() {
+			members = append(members, member)
 		}
 	}
-	id := member.Incarnation
-	isAlive := id == c.self || view.IsReporting(id) || c.peers.IsRecentlyHeard(id) || member.State == clustermap.Up && !c.peers.Get(id).IsSuspected()
-	if isAlive && member.State != clustermap.Dead {
-		return nil, record.Errorf(record.CodeInvalidArgument, "node %s is visibly alive; stop its process first, or use drain", member.ID)
+	switch {
+	case len(members) > 0:
+		return members, nil
+	case newest.State == clustermap.Dead:
+		return []*clustermap.Member{newest}, nil
 	}
-	return member, nil
+	return nil, record.Errorf(record.CodeInvalidArgument, "node %s is visibly alive; stop its process first, or use drain", newest.ID)
 }
 
 func (c *Core) listOperatorRequests() (drain, declareDead []clustermap.Incarnation) {
