@@ -202,7 +202,7 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 func (k *checker) checkCheckpointRetained(s *shardHistory) {
 	position := s.manifest.Checkpoint.Position
 	for later := s.manifest.Epoch + 1; later <= s.startedEpoch; later++ {
-		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, s.manifest.Epoch); isKnown && !s.contains(kept, position) {
+		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, position.Epoch); isKnown && !s.contains(kept, position) {
 			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v", later, s.id, tracePosition(position))
 		}
 	}

@@ -53,8 +53,8 @@ type Process struct {
 
 	isEnded, isExiting, isPaused bool
 	// isSilent means that the machine answers no packet for the ended process.
-	isSilent        bool
-	isStopRequested bool
+	isSilent                          bool
+	isStopRequested, isDrainRequested bool
 	// isDeclared is set once an operator's declaration of death may apply to this process.
 	isDeclared bool
 	// deferred holds the events that fell due during a pause.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
 )
@@ -69,23 +68,34 @@ func (r *run) injectFaults() {
 // recover does what an operator must do after the faults, and then demands P5.
 func (r *run) recover() {
 	r.onExit = func(p *Process) { r.After(restartDelay, func() { r.replace(p) }) }
-	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool { return p.isEnded || p.isStopRequested || p.isDeclared || p.Node.port > 0 })
-	isIntact = isIntact && r.GetConfig(0).Epoch > 0 && !slices.ContainsFunc(r.GetMap().Members, func(member clustermap.Member) bool { return member.IsDraining })
-	if isIntact && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
+	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool {
+		return p.isEnded || p.isStopRequested || p.isDrainRequested || p.isDeclared || p.Node.port > 0
+	})
+	if isIntact && r.GetOwner(0) != nil && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
 		r.silence(PathSilentNode, r.GetOwner(0))
 	}
 	for _, p := range slices.Backward(slices.Clone(r.processes)) {
-		switch member := r.GetMap().FindMember(p.Incarnation); {
-		case slices.Contains(r.silent, p):
-		case p.isEnded:
+		if p.isEnded && !slices.Contains(r.silent, p) {
 			r.replace(p)
-		case p != p.Node.Process, member != nil && member.IsDecommissioned:
+		} else if p != p.Node.Process {
 			p.Stop()
 		}
 	}
+	r.stopDrained()
 	r.RequireWritable()
 	r.endSilence()
 	r.RequireReady()
+}
+
+// stopDrained restarts each drained node, because only that gives it shards again. A drain that
+// was requested during the faults can take effect at any later time.
+func (r *run) stopDrained() {
+	for _, member := range r.GetMap().Members {
+		if p := r.byIncarnation[member.Incarnation]; member.IsDecommissioned && !p.isEnded && !p.isStopRequested {
+			p.Stop()
+		}
+	}
+	r.After(restartDelay, r.stopDrained)
 }
 
 // replace gets an ended process counted as dead, and its node running.

@@ -56,9 +56,15 @@ func (c *Cluster) GetWitnesses(shard record.ShardID) []*Process {
 // GetController returns the controller in the bucket's map, or nil.
 func (c *Cluster) GetController() *Process { return c.byIncarnation[c.GetMap().Controller] }
 
-// HasMark reports whether the owner's last message about either follower of shard was a mark.
+// HasMark reports whether any witness of shard may hold a mark.
 func (c *Cluster) HasMark(shard record.ShardID) bool {
-	return slices.ContainsFunc(c.checker.shards[shard].getEpoch(c.GetConfig(shard).Epoch).markCounters[:], quorum.IsMark)
+	epoch := c.checker.shards[shard].getEpoch(c.GetConfig(shard).Epoch)
+	for slot, counter := range epoch.markCounters {
+		if quorum.IsMark(counter) || counter > 0 && len(epoch.markStores[slot]) < len(epoch.config.Witnesses) {
+			return true
+		}
+	}
+	return false
 }
 
 // FindAccount returns the name of the shard's account number index.
@@ -133,6 +139,7 @@ func (c *Cluster) DeclareDead(p *Process, timeout time.Duration) {
 
 // Drain asks a random node, once, to drain n. It does not advance time.
 func (c *Cluster) Drain(n *Node) {
+	n.Process.isDrainRequested = true
 	c.sendOperatorRequest(status.Request{Action: status.ActionDrain, Node: n.ID})
 }
 

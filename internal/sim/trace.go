@@ -87,6 +87,9 @@ func (c *Cluster) traceMap(previous, next *clustermap.Map) {
 	}
 	var members []string
 	for _, member := range next.Members {
+		if earlier := previous.FindMember(member.Incarnation); earlier != nil && *earlier == member && member.State == clustermap.Dead {
+			continue
+		}
 		members = append(members, fmt.Sprintf("%v=%v%s", c.byIncarnation[member.Incarnation], member.State, map[bool]string{true: ",draining"}[member.IsDraining]))
 	}
 	c.tracef("map %d: controller %v, in-sync %t, %v, %d loss reports", next.Version, c.byIncarnation[next.Controller], next.IsInSync, members, len(next.LossReports))
