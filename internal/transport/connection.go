@@ -212,13 +212,12 @@ func (c *Connection) updateEvents() {
 }
 
 // limitClients pauses the clients that have much to read, and ends those that make no progress or,
-// when all together hold too much, the one that holds most.
+// when all together hold too much, those that hold most.
 func (l *Loop) limitClients() {
 	l.holding = slices.DeleteFunc(l.holding, func(c *Connection) bool {
 		c.isHolding = !c.isClosed && c.countHeldBytes() > 0
 		return !c.isHolding
 	})
-	var largest *Connection
 	totalBytes := 0
 	for _, c := range l.holding {
 		if l.now-c.progressAt > progressTimeout {
@@ -227,11 +226,15 @@ func (l *Loop) limitClients() {
 		}
 		c.updateEvents()
 		totalBytes += c.countHeldBytes()
-		if largest == nil || c.countHeldBytes() > largest.countHeldBytes() {
-			largest = c
-		}
 	}
-	if totalBytes > l.maxClientBacklogBytes {
-		largest.fail(errSlowClient)
+	if totalBytes <= l.maxClientBacklogBytes {
+		return
+	}
+	slices.SortFunc(l.holding, func(a, b *Connection) int { return b.countHeldBytes() - a.countHeldBytes() })
+	for _, c := range l.holding {
+		if !c.isClosed && totalBytes > l.maxClientBacklogBytes {
+			totalBytes -= c.countHeldBytes()
+			c.fail(errSlowClient)
+		}
 	}
 }

@@ -152,3 +152,45 @@ func TestClientThatReadsNothingTimesOut(t *testing.T) {
 		}
 	})
 }
+
+// One iteration can add to every client's memory, so one closure in each would not keep up.
+func TestTotalLimitHoldsAfterEachIteration(t *testing.T) {
+	const limitBytes = 3 << 20
+	f := newFixture(t, limitBytes)
+	var sessions []*session
+	for range 8 {
+		sessions = append(sessions, f.connect(true, nil, echoFrame))
+	}
+	heldBytes := make(chan int, 1)
+	f.loop.Call(func() {
+		for _, s := range sessions {
+			s.send(make([]byte, 2<<20))
+		}
+		f.loop.Post(func() {
+			totalBytes := 0
+			for _, s := range sessions {
+				totalBytes += s.connection.countHeldBytes()
+			}
+			heldBytes <- totalBytes
+		})
+	})
+	if totalBytes := <-heldBytes; totalBytes == 0 || totalBytes > limitBytes {
+		t.Errorf("the clients hold %d bytes, expected 1 to %d", totalBytes, limitBytes)
+	}
+}
+
+func TestIncompleteFramesAreBoundedInSizeAndTime(t *testing.T) {
+	runWithAndWithoutTLS(t, 2<<20, func(f *fixture) {
+		frame := generateFrames(wire.MaxPayloadBytes)
+		small, large := f.connect(true, frame[:100], echoFrame), f.connect(true, nil, echoFrame)
+		written := f.writeAsync(large, frame[:len(frame)-1])
+		if cause := f.waitForClose(large); !errors.Is(cause, errSlowClient) || len(small.closed) > 0 {
+			f.Errorf("got %v, expected %v for only the larger frame", cause, errSlowClient)
+		}
+		<-written
+		f.waitUntil("the stalled client is closed", func() bool {
+			f.loop.startedAt = f.loop.startedAt.Add(-progressTimeout)
+			return len(small.closed) == 1
+		})
+	})
+}
