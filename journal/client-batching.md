@@ -51,6 +51,6 @@ writes a second unless it fills chunks faster. Alternating with the first versio
 | first | 8.1, 8.1, 7.4 | 7.6, 7.3, 6.6 |
 | chosen | 5.2, 5.1, 4.1 | 4.0, 3.7, 3.2 |
 
-With `-cpu 1` or `-cpu 2` the chosen version takes 2.2 to 2.3 µs with no pause, so the target is missed. Idle threads that
-spin and wake each other cost the difference: give a load generator few more threads than it needs. An asynchronous
+With `-cpu 1` or `-cpu 2` the chosen version takes 2.2 to 2.3 µs with no pause, so the target is missed. Fewer threads cost
+less, so a load generator should have few more than it needs. An asynchronous
 write makes one allocation, its revision.

@@ -32,13 +32,13 @@ type Cluster struct {
 type Node struct {
 	Address string
 
-	t          testing.TB
-	requests   chan *Request
-	goroutines sync.WaitGroup
+	t        testing.TB
+	requests chan *Request
 
-	mutex               sync.Mutex
-	listener            net.Listener
+	mutex sync.Mutex
+	// sessions has true for those that have been welcomed.
 	sessions            map[*session]bool
+	sessionEnded        sync.Cond
 	routes              []byte
 	welcome             wire.Welcome
 	handler             func(*Request)
@@ -49,12 +49,7 @@ type Node struct {
 func Start(t testing.TB, nodeCount, shardCount int) *Cluster {
 	cluster := &Cluster{routes: wire.Routes{Owners: make([]int, shardCount)}}
 	for index := range nodeCount {
-		node := &Node{
-			Address: "127.0.0.1:0", t: t, requests: make(chan *Request, 1<<12), sessions: map[*session]bool{},
-			welcome: wire.Welcome{ClusterID: "scripted"},
-		}
-		node.Restart()
-		t.Cleanup(node.Stop)
+		node := startNode(t)
 		cluster.Nodes = append(cluster.Nodes, node)
 		cluster.routes.Nodes = append(cluster.routes.Nodes, wire.RouteNode{ID: fmt.Sprintf("n%d", index), Address: node.Address})
 	}
@@ -154,40 +149,63 @@ func (n *Node) Receive() *Request {
 	}
 }
 
-// Stop closes the listener and all connections.
+// Stop closes all connections, and each later one until Restart. The node keeps its port, which
+// another process could otherwise take.
 func (n *Node) Stop() {
 	n.mutex.Lock()
-	_ = n.listener.Close()
+	defer n.mutex.Unlock()
 	n.isStopped = true
 	for s := range n.sessions {
 		_ = s.connection.Close()
 	}
-	n.mutex.Unlock()
-	n.goroutines.Wait()
+	for len(n.sessions) > 0 {
+		n.sessionEnded.Wait()
+	}
 }
 
-// Restart listens again on the address of a stopped node.
+// Restart makes a stopped node serve again.
 func (n *Node) Restart() {
-	listener, err := net.Listen("tcp", n.Address)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStopped = false
+}
+
+func startNode(t testing.TB) *Node {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		n.t.Fatal(err)
+		t.Fatal(err)
 	}
-	n.listener, n.Address, n.isStopped = listener, listener.Addr().String(), false
-	n.goroutines.Go(func() {
-		for {
-			connection, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			s := &session{connection: connection, writer: bufio.NewWriter(connection)}
-			n.mutex.Lock()
-			if n.sessions[s] = false; n.isStopped {
-				_ = connection.Close()
-			}
-			n.mutex.Unlock()
-			n.goroutines.Go(func() { n.serve(s) })
-		}
+	n := &Node{
+		Address: listener.Addr().String(), t: t, requests: make(chan *Request, 1<<12), sessions: map[*session]bool{},
+		welcome: wire.Welcome{ClusterID: "scripted"},
+	}
+	n.sessionEnded.L = &n.mutex
+	var acceptor sync.WaitGroup
+	acceptor.Go(func() { n.accept(listener) })
+	t.Cleanup(func() {
+		_ = listener.Close()
+		acceptor.Wait()
+		n.Stop()
 	})
+	return n
+}
+
+func (n *Node) accept(listener net.Listener) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		n.mutex.Lock()
+		if n.isStopped {
+			_ = connection.Close()
+		} else {
+			s := &session{connection: connection, writer: bufio.NewWriter(connection)}
+			n.sessions[s] = false
+			go n.serve(s)
+		}
+		n.mutex.Unlock()
+	}
 }
 
 func (n *Node) serve(s *session) {
@@ -196,6 +214,7 @@ func (n *Node) serve(s *session) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		delete(n.sessions, s)
+		n.sessionEnded.Broadcast()
 	}()
 	reader := bufio.NewReaderSize(s, 256<<10)
 	if wire.ReadHandshake(reader, wire.FrameHello, new(wire.Hello)) != nil {
