@@ -8,7 +8,7 @@ VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match '
 
 # A static binary.
 build:
-	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o dist/qshard ./cmd/qshard
+	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -buildvcs=auto -o dist/qshard ./cmd/qshard
 
 test:
 	go test ./...

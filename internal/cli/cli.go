@@ -38,6 +38,7 @@ type commands struct {
 	Status      StatusCommand      `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
 	Drain       DrainCommand       `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
 	DeclareDead DeclareDeadCommand `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
+	Verify      VerifyCommand      `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
 	Credentials CredentialsCommand `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
 	Bench       BenchCommand       `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
 	Version     VersionCommand     `cmd:"" group:"Operations" help:"Print the version."`

@@ -36,17 +36,24 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	stopProgress := newProgressLine(streams.Error).start(func() string {
 		return fmt.Sprintf("draining %s: %d of %d replicas remain", name, replicaCount.Load(), impact.ShardCount)
 	})
+	wasRunning := false
 	node, err := c.waitForNode(ctx, c.Node, c.WaitTimeout, func(node status.Node) bool {
 		replicaCount.Store(int64(node.ReplicaCount))
-		return node.State == status.NodeUp || node.State == status.NodeDraining
+		isRunning := node.State == status.NodeUp || node.State == status.NodeDraining
+		wasRunning = wasRunning || isRunning
+		return isRunning
 	})
 	stopProgress()
-	if err != nil {
+	switch {
+	case err != nil:
 		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
+	case node.State == status.NodeDrained:
+		return c.printReport(streams.Output, impact,
+			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and takes shards again if restarted.", name, impact.ShardCount))
+	case wasRunning:
+		return fmt.Errorf("%s became %s before it was drained; see 'qshard status'", c.Node, node.State)
+	default:
+		return c.printReport(streams.Output, impact,
+			fmt.Sprintf("%s is %s. It leaves the cluster once no shard waits for it and its log is checkpointed.", name, node.State))
 	}
-	if node.State != status.NodeDrained {
-		return fmt.Errorf("%s is %s, not drained; see 'qshard status'", c.Node, node.State)
-	}
-	return c.printReport(streams.Output, impact,
-		fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and takes shards again if restarted.", name, impact.ShardCount))
 }

@@ -33,7 +33,7 @@ func printRecords(ctx context.Context, flags *ClientFlags, output io.Writer, lim
 	writer, recordCount := bufio.NewWriter(output), 0
 	for found, err := range source(ctx, cluster) {
 		if err != nil {
-			return errors.Join(context.Cause(ctx), err, writer.Flush())
+			return errors.Join(err, context.Cause(ctx), writer.Flush())
 		}
 		timer.Stop()
 		if _, err := writer.Write(appendLine(writer.AvailableBuffer(), found)); err != nil {

@@ -61,6 +61,9 @@ func TestKilledControllerIsReplaced(t *testing.T) {
 	if report := f.getStatus(); report.Controller == controller || report.CommitPolicy != "quorum" {
 		t.Errorf("after the death of %s the controller is %s with policy %s", controller, report.Controller, report.CommitPolicy)
 	}
+	if output := f.runCommand("", "drain", controller).expectSuccess(); !strings.Contains(output, "leaves the cluster") {
+		t.Errorf("the drain of a node that is down printed %q", output)
+	}
 	load.verify()
 	f.checkNoLossReport()
 }
@@ -127,6 +130,7 @@ func TestFlushedWritesSurviveTheDeathOfAllNodes(t *testing.T) {
 	f.waitUntilFlushed(load.countWrites())
 	f.restartAllWithEmptyDisks(syscall.SIGKILL)
 	load.verify()
+	f.runCommand("", "verify", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL).expectSuccess()
 }
 
 func TestDeclareDeadReleasesWaitingShards(t *testing.T) {
