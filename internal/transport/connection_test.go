@@ -187,7 +187,7 @@ func TestIncompleteFramesAreBoundedInSizeAndTime(t *testing.T) {
 		if cause := f.waitForClose(large); !errors.Is(cause, errSlowClient) || len(small.closed) > 0 {
 			f.Errorf("got %v, expected %v for only the larger frame", cause, errSlowClient)
 		}
-		<-written
+		f.Log("the write of the larger frame ended with", <-written)
 		f.waitUntil("the stalled client is closed", func() bool {
 			f.loop.startedAt = f.loop.startedAt.Add(-progressTimeout)
 			return len(small.closed) == 1
