@@ -155,6 +155,10 @@ func (r *runner) measureLoad(ctx context.Context) (*Measurements, error) {
 	r.outages = newOutageTracker(ctx, r.config, r.generators[0].target, r.shardCount)
 	r.start = time.Now()
 	r.start = r.start.Add(max(0, r.config.StartAt.Sub(r.start)))
+	if r.config.RecordTimeline {
+		// A partial first or last interval would show as a dip in the rate.
+		r.start = r.start.Add((TimelineInterval - time.Duration(r.start.UnixNano())%TimelineInterval) % TimelineInterval)
+	}
 	loadCtx, stopLoad := context.WithDeadline(ctx, r.start.Add(r.config.Warmup+r.config.Duration))
 	defer stopLoad()
 	// The deadline does not stop the generators: one that is behind must still send its backlog.

@@ -30,7 +30,7 @@ type window struct {
 	// outages has the longest time that each shard kept a write waiting or failing.
 	outages             map[int]time.Duration
 	failureCount        int
-	firstFailure        time.Time
+	firstFailure        bench.WriteOutcome
 	lastAcknowledgement time.Time
 }
 
@@ -73,7 +73,7 @@ func (o *observer) observeWrite(outcome bench.WriteOutcome) {
 		w.latency.Record(duration, outcome.Err != nil)
 		if outcome.Err != nil {
 			if w.failureCount++; w.failureCount == 1 {
-				w.firstFailure = outcome.Completed
+				w.firstFailure = outcome
 			}
 		}
 	}

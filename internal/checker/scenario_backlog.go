@@ -40,13 +40,14 @@ func (h *harness) measurePutRate() float64 {
 func (h *harness) checkSlowBucket() {
 	normalRate := h.measurePutRate()
 	closeWindow := h.traffic.openWindow(nil)
-	h.impairBucket("2 s PUTs", setSlowPuts)
+	faultTime := h.impairBucket("2 s PUTs", setSlowPuts)
 	slowRate := h.measurePutRate()
 	w := closeWindow()
 	h.healLinksAndBucket()
 	h.addFigure("2 s PUTs", "%.1f PUT/s against %.1f; %d writes failed; %v", slowRate, normalRate, w.failureCount, w.latency.Summarize())
 	if w.failureCount > 0 {
-		h.addViolation(Timing, "%d writes of normal traffic failed with 2 s PUTs", w.failureCount)
+		h.addViolation(Timing, "%d writes of normal traffic failed with 2 s PUTs, the first %v after the change: %v",
+			w.failureCount, roundDuration(w.firstFailure.Completed.Sub(faultTime)), w.firstFailure.Err)
 	}
 	if slowRate > maxPutRateFactor*normalRate {
 		h.addViolation(Timing, "the PUT rate rose from %.1f to %.1f/s, the limit is %v times", normalRate, slowRate, maxPutRateFactor)
@@ -156,7 +157,7 @@ func (h *harness) checkFlood() {
 	w := closeWindow()
 	h.healLinksAndBucket()
 	h.addFigure("flood", "%d writes of 256 KiB acknowledged and %d refused; %d writes of other accounts failed", acknowledgedCount.Load(), refusedCount.Load(), w.failureCount)
-	if h.isRunning() && (refusedCount.Load() == 0 || w.failureCount > 0 && w.firstFailure.Before(getFirstRefusal())) {
+	if h.isRunning() && (refusedCount.Load() == 0 || w.failureCount > 0 && w.firstFailure.Completed.Before(getFirstRefusal())) {
 		h.addViolation(Timing, "the flooding account was not refused before its neighbours")
 	}
 	h.checkMemory("flood")
