@@ -83,9 +83,11 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 	case frame.Type == wire.FrameFetchReply && len(frame.Run.Entries) > 0:
 		k.Coverage[PathFetch]++
 		k.Coverage.countIf(PathChunkedFetch, frame.Run.Previous.Index > max(frame.FloorIndex, s.manifest.Checkpoint.Position.Index))
+	case frame.Type == wire.FrameAppend, frame.Type == wire.FrameLogAnswer:
+		s.logEnds[frame.From] = frame.End
 	case frame.Type == wire.FrameAppendReply && frame.IsAccepted:
-		previous := s.acceptedEnds[frame.From]
-		s.acceptedEnds[frame.From] = frame.End
+		previous := s.logEnds[frame.From]
+		s.logEnds[frame.From] = frame.End
 		hasGap := frame.FloorIndex > s.manifest.Checkpoint.Position.Index
 		k.Coverage.countIf(PathTruncation, frame.End.Epoch > previous.Epoch && !s.contains(frame.End, previous) && frame.FloorIndex < previous.Index)
 		k.Coverage.countIf(PathBackfillSkip, hasGap && frame.FloorIndex > previous.Index)

@@ -36,7 +36,7 @@ type injector struct {
 func startInjector(c *Cluster) *injector {
 	i := &injector{Cluster: c, meanInterval: drawOne[time.Duration](c.random, 500, 1500, 1500, 4000) * time.Millisecond}
 	kinds := []fault{
-		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.moveWhileRunning,
+		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
 		i.partition, i.partitionOneWay, i.partitionPartially, i.resetConnections, i.disturbFrames, i.disturbFrameType,
 		i.jumpClock, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
@@ -44,7 +44,40 @@ func startInjector(c *Cluster) *injector {
 		i.faults = slices.DeleteFunc(slices.Clone(kinds), func(fault) bool { return !c.drawChance(enabledRatio) })
 	}
 	i.scheduleFault()
+	if c.drawChance(0.3) {
+		i.delayRequests(drawOne(c.random, bucket.PriorityFlush, bucket.PriorityFlush, bucket.PriorityRecovery, bucket.PriorityCheckpoint, bucket.PriorityBackground))
+	}
+	if c.drawChance(0.2) {
+		i.delayReplication()
+	}
 	return i
+}
+
+// delayRequests slows one kind of request until all faults end, so that other faults strike while
+// it is in progress.
+func (i *injector) delayRequests(priority bucket.Priority) {
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Priority == priority {
+			return drawOne(i.random, Hold, HoldReply, Pass)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxHangTime) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// delayReplication reorders the frames of the replication protocol until all faults end, so that
+// replicas differ whenever another fault strikes.
+func (i *injector) delayReplication() {
+	ratio := drawOne(i.random, 0.05, 0.3)
+	rule := i.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type >= wire.FrameAppend && i.drawChance(ratio) {
+			return drawOne(i.random, Hold, Hold, Duplicate)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawSkewedDuration(2 * time.Second) }
+	i.repairs = append(i.repairs, rule.Remove)
 }
 
 // repairAll injects no more faults, and ends those in progress. Ended processes stay as they are.
@@ -201,6 +234,32 @@ func (i *injector) declareFalsely(victims []*Process) {
 	}
 	for _, p := range victims {
 		i.schedule(i.drawDuration(time.Second, 3*time.Second), func() { i.DeclareDead(p, maxFaultDuration/4) })
+	}
+}
+
+// splitBrain declares an owner and a follower dead while they go on committing and flushing,
+// because they reach each other and the bucket, but get no map.
+func (i *injector) splitBrain([]*Process) {
+	replicas := i.findProcesses(i.GetConfig(0).Replicas[:])
+	pair := replicas[:min(len(replicas), 2)]
+	partition, delaysSeal := i.Isolate(listNodes(pair)...), i.drawChance(0.7)
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		switch {
+		case request.Key == clustermap.Key && slices.Contains(pair, request.Process):
+			return Drop
+		case delaysSeal && request.Method == MethodPut && request.Priority == bucket.PriorityRecovery:
+			return Hold
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxHangTime) }
+	duration := i.drawDuration(maxFaultDuration/2, maxFaultDuration)
+	for _, repair := range []func(){partition.Heal, rule.Remove} {
+		i.repairs = append(i.repairs, repair)
+		i.schedule(duration, repair)
+	}
+	for _, p := range pair {
+		i.DeclareDead(p, maxFaultDuration/4)
 	}
 }
 

@@ -35,8 +35,8 @@ type shardHistory struct {
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
-	// acceptedEnds has the end of the last run that each follower accepted.
-	acceptedEnds map[*Process]record.Position
+	// logEnds has the last position that each process has shown to be in its log.
+	logEnds map[*Process]record.Position
 }
 
 type epochHistory struct {
@@ -77,7 +77,7 @@ func newChecker(c *Cluster) checker {
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{
-			id: id, entries: map[record.Position]*logEntry{}, manifest: &manifest.Manifest{}, acceptedEnds: map[*Process]record.Position{},
+			id: id, entries: map[record.Position]*logEntry{}, manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
 			epochs: []*epochHistory{{isStarted: true}, {isStarted: true}},
 		})
 	}

@@ -74,40 +74,37 @@ func (r *run) recover() {
 	if isIntact && r.GetOwner(0) != nil && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
 		r.silence(PathSilentNode, r.GetOwner(0))
 	}
-	for _, p := range slices.Backward(slices.Clone(r.processes)) {
-		if p.isEnded && !slices.Contains(r.silent, p) {
-			r.replace(p)
-		} else if p != p.Node.Process {
+	for _, p := range slices.Clone(r.processes) {
+		if !p.isEnded && p != p.Node.Process {
 			p.Stop()
+		} else if p.isEnded && !slices.Contains(r.silent, p) {
+			r.replace(p)
 		}
 	}
-	r.stopDrained()
+	r.operate()
 	r.RequireWritable()
 	r.endSilence()
 	r.RequireReady()
 }
 
-// stopDrained restarts each drained node, because only that gives it shards again. A drain that
-// was requested during the faults can take effect at any later time.
-func (r *run) stopDrained() {
+// operate is an operator who watches the map. It declares an ended process dead unless its
+// successor proves that, and restarts a drained node, because only that gives it shards again.
+func (r *run) operate() {
 	for _, member := range r.GetMap().Members {
-		if p := r.byIncarnation[member.Incarnation]; member.IsDecommissioned && !p.isEnded && !p.isStopRequested {
+		switch p := r.byIncarnation[member.Incarnation]; {
+		case p.isEnded && p.address != p.Node.Process.address:
+			r.DeclareDead(p, 0)
+		case member.IsDecommissioned && !p.isEnded && !p.isStopRequested:
 			p.Stop()
 		}
 	}
-	r.After(restartDelay, r.stopDrained)
+	r.After(restartDelay, r.operate)
 }
 
-// replace gets an ended process counted as dead, and its node running.
+// replace gives the node of an ended process a running one.
 func (r *run) replace(p *Process) {
-	isNewest := p == p.Node.Process
-	if isNewest && r.drawChance(0.8) {
-		p.Node.Restart()
-	} else if isNewest {
-		p.Node.RestartElsewhere()
-	}
-	if p.address != p.Node.Process.address {
-		r.DeclareDead(p, readyTimeout)
+	if p == p.Node.Process {
+		drawOne(r.random, p.Node.Restart, p.Node.Restart, p.Node.Restart, p.Node.RestartElsewhere)()
 	}
 }
 
@@ -190,17 +187,12 @@ func (r *run) coldStart() {
 	r.RunUntil(readyTimeout, func() bool { return r.load.pendingCount == 0 })
 	r.RunFor(logstream.FlushDeadline)
 	r.tracef("cold start")
-	r.onExit = nil
 	lossCount := r.Coverage[PathPermittedLoss]
 	for _, p := range r.processes {
 		p.Crash()
 	}
-	for _, p := range slices.Clone(r.processes) {
-		if p == p.Node.Process {
-			r.After(r.drawDuration(0, time.Second), func() { p.Node.Restart() })
-		} else if p.address != p.Node.Process.address {
-			r.DeclareDead(p, readyTimeout)
-		}
+	for _, n := range r.Nodes {
+		r.After(r.drawDuration(0, time.Second), func() { n.Restart() })
 	}
 	r.load.audit()
 	if r.Coverage[PathPermittedLoss] > lossCount {
