@@ -39,3 +39,17 @@ on 32 AMD EPYC cores that other work had overloaded. Every answer was right.
 
 The difference in CPU is smaller than the spread between runs. Latency was higher with TLS in all three pairs, by 0.1 to
 1.0 ms at p50, but at this load the runs can't separate TLS from waiting for a core.
+
+A second series, on a later build and a less loaded machine:
+
+| Run | Load average | Cluster CPU a write | p50 | p99 |
+|---|---|---|---|---|
+| plaintext 1 | 27 | 181.5 µs | 0.66 ms | 10.30 ms |
+| TLS 1 | 28 | 205.8 µs | 0.62 ms | 6.90 ms |
+| plaintext 2 | 31 | 189.8 µs | 0.66 ms | 9.21 ms |
+| TLS 2 | 33 | 208.3 µs | 0.77 ms | 9.78 ms |
+| plaintext 3 | 35 | 188.7 µs | 0.57 ms | 8.01 ms |
+| TLS 3 | 34 | 217.5 µs | 0.59 ms | 7.55 ms |
+
+Here TLS costs 10 to 15% more CPU in each pair, and the difference in latency did not recur. Neither series ran on an
+idle machine.
