@@ -1,4 +1,5 @@
 SEED ?=
+SEED_COUNT ?= 200
 ARCH ?= $(shell go env GOARCH)
 # A package's version is that of the newest v* tag, or 0.0.0, followed by the commit's time and hash.
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
@@ -17,9 +18,9 @@ lint: bin/golangci-lint
 	go vet ./...
 	bin/golangci-lint run ./...
 
-# SEED=N replays one seed.
+# SEED=N replays one seed and prints its events.
 sim:
-	go test -count=1 ./internal/sim/... $(if $(SEED),-seed=$(SEED) -v)
+	go run ./cmd/qshard-sim $(if $(SEED),--first-seed $(SEED) --trace,--count $(SEED_COUNT))
 
 bench:
 	go test -run='^$$' -bench=. -benchmem ./...
