@@ -57,10 +57,11 @@ type runCommand struct {
 	Dir             string    `group:"Cluster" placeholder:"DIR" help:"Parent of the runs' directories (default: the temporary directory)."`
 	Keep            bool      `group:"Cluster" help:"Keep the logs and the bucket of a run that passes."`
 
-	Load     loadFlags     `embed:""`
-	Trials   int           `default:"3" help:"Trials of each scenario that has them."`
-	Duration time.Duration `default:"1m" help:"Length of the random scenario."`
-	JSON     bool          `name:"json" help:"Print each result as a line of JSON, and events on standard error."`
+	Load          loadFlags     `embed:""`
+	Trials        int           `default:"3" help:"Trials of each scenario that has them."`
+	Duration      time.Duration `default:"1m" help:"Length of the random scenario."`
+	RebalanceWait time.Duration `default:"10s" help:"Longest wait for rebalancing to end before a fault. After it, the fault strikes while shards move."`
+	JSON          bool          `name:"json" help:"Print each result as a line of JSON, and events on standard error."`
 }
 
 // Validate is called by the parser.
@@ -105,7 +106,7 @@ func (c *runCommand) runScenario(ctx context.Context, scenario string) error {
 		Scenario: scenario, Binary: c.Binary, Directory: directory, BasePort: c.BasePort,
 		NodeCount: c.Nodes, RackCount: c.Racks, FeedCount: c.Feeds, ShardCount: c.Shards,
 		CommitPolicy: c.CommitPolicy, NodeArguments: c.NodeFlag, BucketLatencyMs: [2]float64(c.BucketLatencyMs),
-		Load: c.Load.getLoad(), TrialCount: c.Trials, Duration: c.Duration, Output: selectEventOutput(c.JSON),
+		Load: c.Load.getLoad(), TrialCount: c.Trials, Duration: c.Duration, RebalanceWait: c.RebalanceWait, Output: selectEventOutput(c.JSON),
 	})
 	if err := printVerdict(scenario, result, err, c.JSON); err != nil {
 		return fmt.Errorf("%w; its files are in %s", err, directory)

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,8 +16,7 @@ const (
 	pollTimeout  = 3 * time.Second
 	// settledMapAge is how long the map must be unchanged before a trial, so that a snapshot of the
 	// placement still holds when the fault strikes.
-	settledMapAge    = 1500 * time.Millisecond
-	maxRebalanceWait = 10 * time.Second
+	settledMapAge = 2 * time.Second
 )
 
 // waitUntil aborts the scenario if check has not succeeded within recoveryTimeout.
@@ -81,24 +79,20 @@ func (h *harness) waitUntilReady() {
 	})
 }
 
-// waitUntilSettled also gives rebalancing up to maxRebalanceWait to end, and returns the placement.
+// waitUntilSettled also gives rebalancing up to Config.RebalanceWait to end, and returns the placement.
 func (h *harness) waitUntilSettled() placement {
 	h.waitUntilReady()
-	start := time.Now()
-	var version uint64
-	var changed time.Time
-	h.waitUntil("wait until the map stops changing", func(ctx context.Context) error {
-		cluster, err := h.client.GetStatus(ctx)
-		if err != nil || cluster.MapVersion != version || !cluster.Ready {
-			version, changed = cluster.MapVersion, time.Now()
+	version, start := h.getStatus().MapVersion, time.Now()
+	for changed := start; h.isRunning() && time.Since(changed) < settledMapAge; h.sleep(pollInterval) {
+		if time.Since(start) > h.config.RebalanceWait {
+			h.logEvent("continuing although the map may still change")
+			break
 		}
-		if cluster.Ready && time.Since(start) > maxRebalanceWait {
-			h.logEvent("continuing while the map still changes")
-		} else if time.Since(changed) < settledMapAge {
-			return errors.Join(err, fmt.Errorf("map version %d is new", version))
+		if current := h.getStatus().MapVersion; current != version {
+			version, changed = current, time.Now()
 		}
-		return nil
-	})
+	}
+	h.waitUntilReady()
 	return h.getShards()
 }
 

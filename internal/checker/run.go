@@ -53,6 +53,8 @@ type Config struct {
 	// TrialCount applies to the scenarios with trials, and Duration to the random one.
 	TrialCount int
 	Duration   time.Duration
+	// RebalanceWait bounds the wait for a stable placement before a fault.
+	RebalanceWait time.Duration
 	// Output receives events and figures as they occur.
 	Output io.Writer
 }

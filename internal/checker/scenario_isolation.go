@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -139,17 +140,21 @@ func playFollowerFault(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		_, replicas := h.chooseShard()
 		follower, signal := replicas[1], []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL}[index%2]
-		followed := h.getShards().selectShards(func(shard status.Shard) bool {
+		before := h.getShards()
+		followed := before.selectShards(func(shard status.Shard) bool {
 			return slices.Contains(shard.Followers, h.cluster.Nodes[follower].ID)
 		})
 		closeWindow := h.traffic.openWindow(followed)
 		h.signalNodes(signal, follower)
 		h.sleep(faultHoldDuration)
 		h.waitUntilWritable(time.Now(), followed)
-		latency := closeWindow().latency.Summarize()
+		w := closeWindow()
+		latency := w.latency.Summarize()
 		h.addFigure(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes", latency, latency.Count)
 		if latency.P999 > maxFollowerFaultMs {
-			h.addViolation(Timing, "%s: p99.9 is %.2f ms while a follower is %v, the limit is %d ms", name, latency.P999, signal, maxFollowerFaultMs)
+			slowest := slices.MaxFunc(followed, func(a, b int) int { return cmp.Compare(w.outages[a], w.outages[b]) })
+			h.addViolation(Timing, "%s: p99.9 is %.2f ms while a follower is %v, the limit is %d ms; the slowest shard was %+v and is %+v",
+				name, latency.P999, signal, maxFollowerFaultMs, before[slowest], h.getShards()[slowest])
 		}
 		if signal == syscall.SIGSTOP {
 			h.signalNodes(syscall.SIGCONT, follower)
