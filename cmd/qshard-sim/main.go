@@ -23,6 +23,7 @@ type commands struct {
 	CPUProfile string `placeholder:"FILE" help:"Write a CPU profile."`
 
 	Seeds seedsCommand `cmd:"" default:"withargs" help:"Run seeds (the default)."`
+	Scale scaleCommand `cmd:"" help:"Measure control traffic, controller CPU and failover time of large clusters."`
 }
 
 type seedsCommand struct {
@@ -48,8 +49,9 @@ func (c *seedsCommand) Run() error {
 	startedAt, runCount, failureCount := time.Now(), 0, 0
 	for result := range sim.RunSeeds(c.FirstSeed, c.Count, parallelism) {
 		runCount, simulatedTime = runCount+1, simulatedTime+result.SimulatedTime
+		total.Add(&result.Coverage)
 		for path, count := range result.Coverage {
-			total[path], seedCounts[path] = total[path]+count, seedCounts[path]+min(count, 1)
+			seedCounts[path] += min(count, 1)
 		}
 		if result.Err != nil {
 			fmt.Println(result.Err)
@@ -67,6 +69,34 @@ func (c *seedsCommand) Run() error {
 		return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
 	}
 	return nil
+}
+
+type scaleCommand struct {
+	Nodes  []int  `default:"60,600" help:"Cluster sizes, each at least 9."`
+	Shards int    `default:"4096" help:"Number of shards."`
+	Seed   uint64 `default:"1" help:"Seed of delays and incarnations."`
+}
+
+func (c *scaleCommand) Run() error {
+	for _, nodeCount := range c.Nodes {
+		report, err := sim.MeasureScale(c.Seed, nodeCount, c.Shards)
+		if err != nil {
+			return fmt.Errorf("%d nodes: %w", nodeCount, err)
+		}
+		fmt.Printf("%d nodes, %d shards: ready after %v, map of %d bytes\n", nodeCount, c.Shards, report.StartTime.Round(time.Millisecond), report.MapBytes)
+		printUsage("median node", report.Median)
+		printUsage("controller", report.Controller)
+		for _, failover := range report.Failovers {
+			fmt.Printf("  %s: %d shards serve again after %v\n", failover.Fault, failover.ShardCount, failover.Time.Round(time.Millisecond))
+			printUsage("  median node", failover.Median)
+			printUsage("  controller", failover.Controller)
+		}
+	}
+	return nil
+}
+
+func printUsage(name string, usage sim.UsageRate) {
+	fmt.Printf("  %-14s %6.0f control frames/s %9.0f bytes/s %6.1f ms of CPU/s\n", name, usage.ControlFrames, usage.ControlBytes, usage.CPUSeconds*1000)
 }
 
 func runCommand(parsed *kong.Context, profilePath string) error {

@@ -53,6 +53,13 @@ type objectStore struct {
 	lastRequestAt time.Duration
 }
 
+// remove requires that the object exists.
+func (s *objectStore) remove(key string) {
+	index, _ := slices.BinarySearch(s.keys, key)
+	s.keys = slices.Delete(s.keys, index, index+1)
+	delete(s.objects, key)
+}
+
 // ListKeys returns the keys in the bucket that start with prefix.
 func (c *Cluster) ListKeys(prefix string) []string {
 	start, _ := slices.BinarySearch(c.bucket.keys, prefix)
@@ -193,11 +200,10 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 	c, keys := s.cluster, slices.Clone(keys)
 	_, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodDelete, Key: keys[0]}, func() (struct{}, error) {
 		for _, key := range keys {
-			if index, exists := slices.BinarySearch(c.bucket.keys, key); exists {
+			if _, exists := c.bucket.objects[key]; exists {
 				c.tracef("bucket deletes %s for %v", key, s.Process)
 				c.checker.observeDeletion(s.Process, key)
-				c.bucket.keys = slices.Delete(c.bucket.keys, index, index+1)
-				delete(c.bucket.objects, key)
+				c.bucket.remove(key)
 			}
 		}
 		return struct{}{}, nil

@@ -49,15 +49,18 @@ type Cluster struct {
 	rules   []*Rule
 	checker checker
 	client  *Client
+	// accountNames sorts the first accountCount names by shard.
+	accountNames [][]string
+	accountCount int
 }
 
 // NewCluster starts the nodes of a new cluster. A readable trace goes to traceOutput unless it is nil.
 func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 	c := &Cluster{
 		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)), trace: trace{output: traceOutput, lastReports: map[*Process]string{}},
-		byIncarnation: map[clustermap.Incarnation]*Process{},
-		network:       network{listeners: map[string]*Process{}},
-		bucket:        objectStore{objects: map[string]storedObject{}},
+		byIncarnation: map[clustermap.Incarnation]*Process{}, accountNames: make([][]string, settings.ShardCount),
+		network: network{listeners: map[string]*Process{}},
+		bucket:  objectStore{objects: map[string]storedObject{}},
 	}
 	c.checker = newChecker(c)
 	c.client = c.NewClient(nil)
@@ -141,3 +144,7 @@ func (c *Cluster) drawSkewedDuration(high time.Duration) time.Duration {
 }
 
 func drawOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func drawMilliseconds(random *rand.Rand, choices ...float64) time.Duration {
+	return time.Duration(drawOne(random, choices...) * float64(time.Millisecond))
+}

@@ -105,7 +105,7 @@ func (k *checker) coverStart(s *shardHistory, epoch *epochHistory) {
 			silent = append(silent, p)
 		}
 	}
-	k.Coverage.countIf(PathWitnessRecovery, len(silent) == 2 && silent[0].Incarnation == previous.Owner() && !(k.isDead(silent[0]) && k.isDead(silent[1])))
+	k.Coverage.countIf(PathWitnessRecovery, len(silent) == 2 && silent[0].Incarnation == previous.Owner() && (!k.isDead(silent[0]) || !k.isDead(silent[1])))
 }
 
 func (k *checker) observeRequest(request *BucketRequest) {

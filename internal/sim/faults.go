@@ -34,7 +34,7 @@ type injector struct {
 }
 
 func startInjector(c *Cluster) *injector {
-	i := &injector{Cluster: c, meanInterval: drawOne[time.Duration](c.random, 500, 1500, 1500, 4000) * time.Millisecond}
+	i := &injector{Cluster: c, meanInterval: drawMilliseconds(c.random, 500, 1500, 1500, 4000)}
 	kinds := []fault{
 		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
 		i.partition, i.partitionOneWay, i.partitionPartially, i.resetConnections, i.disturbFrames, i.disturbFrameType,

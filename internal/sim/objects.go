@@ -132,10 +132,22 @@ func (k *checker) observeMap(data []byte) error {
 	for _, report := range next.LossReports {
 		if s := k.shards[report.Shard]; !slices.Contains(s.lossReports, report) {
 			s.lossReports = append(s.lossReports, report)
-			k.Coverage[PathLossReport]++
+			k.checkLossReport(s, report)
 		}
 	}
 	return nil
+}
+
+// checkLossReport checks that some owner and follower have both died without a clean seal.
+func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport) {
+	k.Coverage[PathLossReport]++
+	mayHaveLost := func(p *Process) bool { return k.isDead(p) && !k.getStream(p.Incarnation).isClean }
+	if !slices.ContainsFunc(s.epochs[:report.Epoch], func(epoch *epochHistory) bool {
+		replicas := k.findProcesses(epoch.config.Replicas[:])
+		return len(replicas) > 1 && mayHaveLost(replicas[0]) && slices.ContainsFunc(replicas[1:], mayHaveLost)
+	}) {
+		k.failf("P1", "epoch %d of shard %d has a loss report, but no two holders have died", report.Epoch, s.id)
+	}
 }
 
 // checkDeath checks that only an operator's choice makes a running process dead while shards need it.

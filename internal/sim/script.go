@@ -69,11 +69,13 @@ func (c *Cluster) HasMark(shard record.ShardID) bool {
 
 // FindAccount returns the name of the shard's account number index.
 func (c *Cluster) FindAccount(shard record.ShardID, index int) string {
-	for suffix := 0; ; suffix++ {
-		if name := fmt.Sprintf("a%d-%d", index, suffix); c.selectShard([]byte(name)) == shard {
-			return name
-		}
+	for len(c.accountNames[shard]) <= index {
+		c.accountCount++
+		name := fmt.Sprintf("a%d", c.accountCount)
+		found := c.selectShard([]byte(name))
+		c.accountNames[found] = append(c.accountNames[found], name)
 	}
+	return c.accountNames[shard][index]
 }
 
 // NewPut returns an unconditional write of one record.

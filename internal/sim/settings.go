@@ -52,16 +52,13 @@ func NewSettings(nodeCount int) Settings {
 // drawSettings varies everything by seed, with limits so small that every mechanism runs within seconds.
 func drawSettings(seed uint64) Settings {
 	random := rand.New(rand.NewPCG(seed, 0))
-	drawTime := func(choicesMs ...time.Duration) time.Duration {
-		return drawOne(random, choicesMs...) * time.Millisecond
-	}
 	s := NewSettings(drawOne(random, 3, 3, 4, 4, 5, 6, 6, 7, 7, 8, 9))
 	s.Seed, s.ShardCount = seed, drawOne(random, 1, 1, 2, 2, 3, 4)
 	s.RackCount = drawOne(random, 1, 2, 3, s.NodeCount, s.NodeCount)
 	s.FeedCount = min(drawOne(random, 1, 2, 3), s.RackCount)
 	s.InSyncRatio, s.InitialNodeCount = drawOne(random, 0, 0.6, 1, 1), drawOne(random, 0, 3, s.NodeCount, s.NodeCount)
 	if random.IntN(10) == 0 {
-		s.DeclareDeadAfter = drawTime(500, 2000, 5000)
+		s.DeclareDeadAfter = drawMilliseconds(random, 500, 2000, 5000)
 	}
 	s.Limits = replica.Limits{
 		BufferBytes: drawOne[int64](random, 3000, 20_000, 1<<20), FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
@@ -69,13 +66,13 @@ func drawSettings(seed uint64) Settings {
 		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
 	}
 	s.Storage = storage.Config{
-		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawTime(1000, 3000, 8000, 20_000),
-		ErasureDelay: drawTime(2000, 10_000), IdleDelay: drawTime(1000, 5000), CollectionDelay: drawTime(100, 1000, 4000),
+		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
+		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
 		BlockBytes: drawOne(random, 128, 1024), TableBytes: drawOne(random, 1000, 1<<16), BackgroundParallelism: drawOne(random, 1, 2),
 	}
-	s.TrimInterval = drawTime(200, 1000, 4000)
-	s.NetworkDelay, s.TaskDelay = drawTime(1, 5, 30, 100)/10, drawTime(1, 1, 10, 100)/10
-	s.BucketLatency, s.DelaySpikeRatio = drawTime(10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
+	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
+	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
+	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	return s
 }

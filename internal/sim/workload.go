@@ -41,7 +41,7 @@ type workload struct {
 func startWorkload(c *Cluster) *workload {
 	w := &workload{
 		Cluster: c, clients: []*Client{c.NewClient(nil), c.NewClient(drawOne(c.random, c.Nodes...))}, revisions: map[[3]string]record.Position{},
-		meanInterval:  drawOne[time.Duration](c.random, 25, 60, 60, 150, 1000) * time.Millisecond,
+		meanInterval:  drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
 	for shard := range record.ShardID(c.Settings.ShardCount) {
