@@ -141,6 +141,8 @@ type testBucket struct {
 	failureRatio                   float64
 	isDown                         bool
 	getCount, putCount, otherCount int
+	// hasInstantGets keeps a GET from suspending its coroutine, which a shared load in the cache forbids.
+	hasInstantGets bool
 	// traceHash digests the time and key of every request.
 	traceHash uint64
 	// checkWrite runs before each change of the bucket is attempted.
@@ -181,6 +183,10 @@ func (s store) request(ctx context.Context, key string, count *int, apply func()
 }
 
 func (s store) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	if s.hasInstantGets {
+		s.getCount++
+		return s.objects.Get(ctx, key, byteRange)
+	}
 	var object bucket.Object
 	err := s.request(ctx, key, &s.getCount, func() (err error) {
 		object, err = s.objects.Get(ctx, key, byteRange)

@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -26,6 +27,8 @@ type fixture struct {
 	tb     testing.TB
 	config storage.Config
 	bucket *testBucket
+	// newCache, if set, gives each new node its cache.
+	newCache func() *cache.Cache
 	// requestLifetime is the distance from the wall clock to the horizon.
 	requestLifetime time.Duration
 
@@ -66,6 +69,9 @@ func (f *fixture) getWallTimeMs() int64 { return startTimeMs + f.now.Millisecond
 
 func (f *fixture) startNode() *node {
 	n := &node{process: &process{scheduler: f.scheduler}}
+	if f.newCache != nil {
+		f.config.Cache = f.newCache()
+	}
 	n.engine = storage.NewEngine(f.config, n.process, bucket.Client{Store: store{f.bucket, n.process}, Runtime: n.process})
 	var tick func()
 	tick = func() {

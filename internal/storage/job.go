@@ -126,9 +126,10 @@ func (j *job) advance() {
 
 func (j *job) runStep(index int) {
 	e, step := j.shard.engine, j.steps[index]
-	memory, fetchedBytes := &e.compactionMemory, step.InputBytes
+	// A step waits with its input and then with its output, and has both only during the short merge.
+	memory := &e.compactionMemory
 	if j.isCheckpoint {
-		memory, fetchedBytes = &e.checkpointMemory, 0
+		memory = &e.checkpointMemory
 	}
 	var output stepOutput
 	finishStep := func() {
@@ -142,11 +143,10 @@ func (j *job) runStep(index int) {
 		id := table.ID{Shard: j.shard.id, Epoch: j.shard.epoch, Number: e.tableCount}
 		j.shard.commits.uncommitted = append(j.shard.commits.uncommitted, uncommittedTable{id, j})
 		j.runOnProcessor(func(context.Context) error { return output.build(step, id, e.config.BlockBytes) }, func() {
-			memory.shrink(fetchedBytes)
 			j.run(func(ctx context.Context) error { return j.upload(ctx, &output) }, finishStep)
 		})
 	}
-	memory.acquire(step.InputBytes+fetchedBytes, func() {
+	memory.acquire(step.InputBytes, func() {
 		if j.isCheckpoint {
 			merge()
 			return

@@ -22,15 +22,10 @@ func (l *limiter) acquire(sizeBytes int64, start func()) {
 	l.startQueued()
 }
 
-// shrink returns a part of a holder's bytes.
-func (l *limiter) shrink(sizeBytes int64) {
-	l.usedBytes -= sizeBytes
-	l.startQueued()
-}
-
 func (l *limiter) release(sizeBytes int64) {
 	l.count--
-	l.shrink(sizeBytes)
+	l.usedBytes -= sizeBytes
+	l.startQueued()
 }
 
 func (l *limiter) startQueued() {

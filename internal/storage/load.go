@@ -70,6 +70,8 @@ func (s *Shard) finishLoad(err error) {
 	state := &s.loads
 	waiters, failure := state.waiters, s.describeFailure(err)
 	if failure == nil && state.isNeeded {
+		// A takeover alone is no reason to estimate garbage, which reads much of the metadata.
+		s.compactions.estimated = s.totals
 		s.warmMetadata()
 	}
 	if err != nil {

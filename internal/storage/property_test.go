@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -46,6 +47,15 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 		BlockBytes: pick(random, 1, 200, 4096), TableBytes: pick(random, 700, 3000, 1<<20), SnapshotTimeout: 5 * time.Second,
 		CompactionPolicy: pick(random, compaction.DefaultPolicy, compaction.Policy{GrowthFactor: 1.3, MaxRunCount: 3}),
 	})
+	if seed%3 == 2 {
+		// Each node has a cache of its own.
+		r.bucket.hasInstantGets = true
+		r.newCache = func() *cache.Cache {
+			return newCache(t, cache.Config{MemoryLimitBytes: pick[int64](random, 16<<10, 1<<20)})
+		}
+		r.owner.isDead, r.nodes, r.epoch = true, nil, 0
+		r.open(r.startNode(), record.Checkpoint{})
+	}
 	r.requestLifetime = pick(random, time.Second, 5*time.Second, time.Minute)
 	r.bucket.failureRatio, r.bucket.checkWrite = pick(random, 0, 0.02, 0.2), r.checkManifestWrite
 	return r

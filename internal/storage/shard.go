@@ -109,26 +109,24 @@ func (s *Shard) Apply(entry record.Entry) {
 	case record.EntryWrite:
 		write := entry.Write()
 		accountHash := record.HashAccount(write.Account)
-		s.addRequest(dedupe.DescribeWrite(s.applied, &write, accountHash))
-		s.addToMemtable(entry, write.ID.TimeMs(), &write, accountHash)
+		request := dedupe.DescribeWrite(s.applied, &write, accountHash)
+		s.addEntry(entry, &request, &write, accountHash)
 		if write.DeleteAccount {
 			s.requireErasure(write.ID.TimeMs())
 		}
 	case record.EntryRejection:
-		key, outcome := dedupe.DescribeRejection(entry)
-		s.addRequest(key, outcome)
-		s.addToMemtable(entry, key.TimeMs(), nil, 0)
+		request := dedupe.DescribeRejection(entry)
+		s.addEntry(entry, &request, nil, 0)
 	default:
-		s.addToMemtable(entry, 0, nil, 0)
+		s.addEntry(entry, nil, nil, 0)
 	}
 }
 
-func (s *Shard) addRequest(key dedupe.Key, outcome dedupe.Outcome) {
-	s.engine.requests.Add(s.scope, key, outcome)
-	s.maxRequestTimeMs = max(s.maxRequestTimeMs, key.TimeMs())
-}
-
-func (s *Shard) addToMemtable(entry record.Entry, requestTimeMs int64, write *record.Write, accountHash uint64) {
+func (s *Shard) addEntry(entry record.Entry, request *dedupe.Request, write *record.Write, accountHash uint64) {
+	if request != nil {
+		s.engine.requests.Add(s.scope, request)
+		s.maxRequestTimeMs = max(s.maxRequestTimeMs, request.Key.TimeMs())
+	}
 	if s.active == nil {
 		if s.applied.Index <= s.getCoveredIndex() {
 			return
@@ -137,7 +135,7 @@ func (s *Shard) addToMemtable(entry record.Entry, requestTimeMs int64, write *re
 		s.noteDirty()
 	}
 	sizeBefore := s.active.SizeBytes()
-	s.active.Add(entry, requestTimeMs, write, accountHash)
+	s.active.Add(entry, request, write, accountHash)
 	s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
 	if s.active.IsFull() || s.active.SizeBytes() >= int64(s.engine.config.TableBytes) {
 		s.freezeActive()
@@ -161,7 +159,7 @@ func (s *Shard) getCoveredIndex() uint64 {
 // retireMemtables drops the memtables that next covers entirely.
 func (s *Shard) retireMemtables(next *manifest.Manifest) {
 	coveredIndex := next.Checkpoint.Position.Index
-	if s.active != nil && s.active.Entries()[0].Position().Index <= coveredIndex {
+	if s.active != nil && s.active.FirstIndex() <= coveredIndex {
 		s.freezeActive()
 	}
 	count := 0

@@ -143,6 +143,6 @@ func (s *Shard) hasWriteBetween(account []byte, firstIndex, lastIndex uint64) bo
 	accountHash := record.HashAccount(account)
 	return slices.ContainsFunc(s.frozen, func(frozen *memtable.Memtable) bool {
 		part, isPresent := frozen.FindAccount(account, accountHash)
-		return isPresent && part.Revision.Index > firstIndex && frozen.Entries()[0].Position().Index <= lastIndex
+		return isPresent && part.Revision.Index > firstIndex && frozen.FirstIndex() <= lastIndex
 	})
 }

@@ -32,8 +32,9 @@ type Report struct {
 	// Orphans are listed tables that no manifest names. They are garbage or about to be committed.
 	OrphanCount int
 	OrphanBytes int64
-	// Checkpoints has the checkpoint of each shard with a readable manifest.
-	Checkpoints map[record.ShardID]record.Checkpoint
+	// ShardsWithoutManifest have tables but no manifest: it is lost, or their first checkpoint has
+	// not ended. Only the log streams tell which.
+	ShardsWithoutManifest []record.ShardID
 	// Problems are the missing and damaged objects, as *record.Error with CodeDataCorrupt.
 	Problems []error
 }
@@ -59,14 +60,19 @@ func Verify(ctx context.Context, client bucket.Client) (Report, error) {
 	err = client.Runtime.RunParallel(ctx, len(shards), verifyParallelism, func(ctx context.Context, index int) error {
 		return results[index].verify(ctx, client, shards[index])
 	})
-	report := Report{Checkpoints: map[record.ShardID]record.Checkpoint{}}
+	var report Report
 	for _, result := range results {
 		report.add(result, listedBytes)
 	}
-	for _, sizeBytes := range listedBytes {
+	for id, sizeBytes := range listedBytes {
 		report.OrphanCount++
 		report.OrphanBytes += sizeBytes
+		if _, hasManifest := slices.BinarySearch(shards, id.Shard); !hasManifest {
+			report.ShardsWithoutManifest = append(report.ShardsWithoutManifest, id.Shard)
+		}
 	}
+	slices.Sort(report.ShardsWithoutManifest)
+	report.ShardsWithoutManifest = slices.Compact(report.ShardsWithoutManifest)
 	return report, err
 }
 
@@ -77,7 +83,6 @@ func (r *Report) add(result shardReport, listedBytes map[table.ID]int64) {
 		return
 	}
 	r.ManifestCount++
-	r.Checkpoints[result.manifest.Shard] = result.manifest.Checkpoint
 	for info := range result.manifest.Tables() {
 		r.TableCount++
 		r.RowCount += info.RowCount

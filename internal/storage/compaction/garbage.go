@@ -97,14 +97,21 @@ func (s *sampler) appendSample(keys []sample, key *row.Key, sizeBytes int64) []s
 
 func (s *sampler) appendSamples(keys []sample, run manifest.Run) ([]sample, error) {
 	var spans []reader.Span
-	err := visitMetadata(s.source, run, func(metadata *table.Metadata) {
+	// Of tables far smaller than the interval, every stride-th stands for the others.
+	stride := max(1, s.intervalBytes*int64(len(run))/run.SizeBytes())
+	var tables []*table.Info
+	for index := 0; index < len(run); index += int(stride) {
+		tables = append(tables, run[index])
+	}
+	weight := float64(len(run)) / float64(len(tables))
+	err := visitMetadata(s.source, tables, func(metadata *table.Metadata) {
 		if s.readsBlocks {
 			spans = append(spans, reader.NewSpan(metadata, &row.Everything))
 			return
 		}
 		for index := range metadata.BlockCount() {
 			key := metadata.GetLastKey(index)
-			keys = s.appendSample(keys, &key, int64(metadata.GetLocation(index).StoredBytes))
+			keys = s.appendSample(keys, &key, int64(weight*float64(metadata.GetLocation(index).StoredBytes)))
 		}
 	})
 	if err != nil {

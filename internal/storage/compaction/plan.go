@@ -98,7 +98,7 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 	var totalBytes int64
 	for _, frozen := range memtables {
 		source.memtables = append(source.memtables, frozen.Sort())
-		source.requests = append(source.requests, dedupe.CollectRows(frozen.Entries(), rules.HorizonMs))
+		source.requests = append(source.requests, dedupe.NewRows(frozen.Requests(), rules.HorizonMs))
 		totalBytes += frozen.SizeBytes()
 	}
 	if totalBytes <= tableBytes {

@@ -81,15 +81,21 @@ func (o Outcome) GetRejection() (operationIndex int, isRejection bool) {
 	return max(result-rejectionBias, record.NoOperation), result != 0
 }
 
+// Request is a request with its outcome.
+type Request struct {
+	Key     Key
+	Outcome Outcome
+}
+
 // DescribeWrite returns the request of an EntryWrite at position.
-func DescribeWrite(position record.Position, write *record.Write, accountHash uint64) (Key, Outcome) {
-	return NewKey(write.ID, accountHash), newOutcome(position, write.Digest(), 0)
+func DescribeWrite(position record.Position, write *record.Write, accountHash uint64) Request {
+	return Request{NewKey(write.ID, accountHash), newOutcome(position, write.Digest(), 0)}
 }
 
 // DescribeRejection returns the request of an EntryRejection.
-func DescribeRejection(entry record.Entry) (Key, Outcome) {
+func DescribeRejection(entry record.Entry) Request {
 	rejection := entry.Rejection()
-	return NewKey(rejection.ID, rejection.AccountHash), newOutcome(entry.Position(), rejection.Digest, rejection.OperationIndex+rejectionBias)
+	return Request{NewKey(rejection.ID, rejection.AccountHash), newOutcome(entry.Position(), rejection.Digest, rejection.OperationIndex+rejectionBias)}
 }
 
 func (o Outcome) appendValue(dst []byte) []byte {

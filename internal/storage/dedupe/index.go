@@ -49,7 +49,8 @@ func (x *Index) findWindow(key Key) (index int, isPresent bool) {
 }
 
 // Add records a request, or forgets it at once if it is below the horizon.
-func (x *Index) Add(scope Scope, key Key, outcome Outcome) {
+func (x *Index) Add(scope Scope, request *Request) {
+	key := request.Key
 	if key.TimeMs() < x.horizonMs {
 		x.forgottenBeforeMs = max(x.forgottenBeforeMs, key.TimeMs()+1)
 		return
@@ -64,7 +65,7 @@ func (x *Index) Add(scope Scope, key Key, outcome Outcome) {
 	}
 	w := &x.windows[index]
 	x.requestCount -= int64(len(w.outcomes))
-	w.outcomes[scope.apply(key)] = outcome
+	w.outcomes[scope.apply(key)] = request.Outcome
 	x.requestCount += int64(len(w.outcomes))
 	w.maxTimeMs = max(w.maxTimeMs, key.TimeMs())
 }

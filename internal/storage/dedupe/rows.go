@@ -6,50 +6,26 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-type request struct {
-	key     Key
-	outcome Outcome
-}
-
 // Rows is a set of requests on their way into a table.
-type Rows struct{ requests []request }
+type Rows struct{ requests []Request }
 
-// CollectRows returns the requests in entries that have a timestamp of at least horizonMs.
-func CollectRows(entries []record.Entry, horizonMs int64) *Rows {
-	var requests []request
-	for index, entry := range entries {
-		var next request
-		switch entry.Kind() {
-		case record.EntryWrite:
-			write := entry.Write()
-			if write.ID.TimeMs() < horizonMs {
-				continue
-			}
-			next.key, next.outcome = DescribeWrite(entry.Position(), &write, record.HashAccount(write.Account))
-		case record.EntryRejection:
-			if next.key, next.outcome = DescribeRejection(entry); next.key.TimeMs() < horizonMs {
-				continue
-			}
-		default:
-			continue
-		}
-		requests = append(slices.Grow(requests, len(entries)-index), next)
-	}
-	slices.SortFunc(requests, func(a, b request) int {
-		return cmp.Or(cmp.Compare(a.key.high, b.key.high), cmp.Compare(a.key.low, b.key.low))
+// NewRows sorts a copy of the requests that have a timestamp of at least horizonMs.
+func NewRows(requests []Request, horizonMs int64) *Rows {
+	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool { return request.Key.TimeMs() < horizonMs })
+	slices.SortFunc(requests, func(a, b Request) int {
+		return cmp.Or(cmp.Compare(a.Key.high, b.Key.high), cmp.Compare(a.Key.low, b.Key.low))
 	})
-	return &Rows{slices.CompactFunc(requests, func(a, b request) bool { return a.key == b.key })}
+	return &Rows{slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key })}
 }
 
 // search returns the index of the first request at or after key.
 func (r *Rows) search(key *row.Key) int {
 	var name [keyBytes]byte
 	return sort.Search(len(r.requests), func(index int) bool {
-		return key.IsRequest() && bytes.Compare(r.requests[index].key.appendTo(name[:0]), key.Name) >= 0
+		return key.IsRequest() && bytes.Compare(r.requests[index].Key.appendTo(name[:0]), key.Name) >= 0
 	})
 }
 
@@ -60,7 +36,7 @@ func (r *Rows) Iterate(bounds *row.Range) row.Iterator {
 }
 
 type rowIterator struct {
-	requests []request
+	requests []Request
 	current  row.Row
 }
 
@@ -70,8 +46,8 @@ func (i *rowIterator) Next() (*row.Row, error) {
 	}
 	next := &i.requests[0]
 	i.requests = i.requests[1:]
-	i.current.Name = next.key.appendTo(i.current.Name[:0])
-	i.current.Value = next.outcome.appendValue(i.current.Value[:0])
-	i.current.Revision = next.outcome.Position()
+	i.current.Name = next.Key.appendTo(i.current.Name[:0])
+	i.current.Value = next.Outcome.appendValue(i.current.Value[:0])
+	i.current.Revision = next.Outcome.Position()
 	return &i.current, nil
 }

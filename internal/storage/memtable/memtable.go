@@ -3,16 +3,16 @@
 // The index refers to entries by number and offset, so it copies no names or values and gives the
 // garbage collector one pointer an entry to follow. A hash table finds an account, and each account
 // has a sorted array of row numbers. A write that is the first of its account, or has its highest
-// key, costs at most one key comparison. Any other shifts part of the array, which MaxRowCount
-// keeps short.
+// key, reads no earlier entry, each of which would be a cache miss. Any other searches and shifts
+// the array, which MaxRowCount keeps short.
 package memtable
 
 import (
-	"bytes"
 	"slices"
 	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
 )
 
 // MaxRowCount is the number of rows or entries at which a memtable is full.
@@ -21,9 +21,9 @@ const MaxRowCount = 1 << 14
 // Memory use, including the average slack of growing slices and maps.
 const (
 	memtableOverheadBytes = 512
-	entryOverheadBytes    = 32
+	entryOverheadBytes    = 72
 	rowOverheadBytes      = 44
-	accountOverheadBytes  = 60
+	accountOverheadBytes  = 92
 	// allocatorSlackDivisor estimates the rounding of an entry to its size class.
 	allocatorSlackDivisor = 16
 )
@@ -31,24 +31,17 @@ const (
 // Memtable holds consecutive entries of one shard. Once its owner stops calling Add, it is safe
 // for concurrent use. The zero Memtable is empty.
 type Memtable struct {
-	// entries and rows only grow, so a copy of their slice headers is a snapshot.
-	entries []record.Entry
-	rows    []rowLocation
-	// accountNumbers maps an account's hash, or the next free value after a collision, to accounts.
-	accountNumbers map[uint64]uint32
-	accounts       []accountState
+	// entries, requests and rows only grow, so a copy of their slice headers is a snapshot.
+	entries  []record.Entry
+	requests []dedupe.Request
+	rows     []rowLocation
+	accounts accountTable
 	// orders holds the sorted row numbers of every account. An array that outgrows its capacity
 	// moves to the end.
 	orders []uint32
 
 	sizeBytes        int64
 	maxRequestTimeMs int64
-}
-
-type accountState struct {
-	deletionIndex                          uint64
-	lastEntry, nameOffset, nameLength      uint32
-	orderOffset, orderCount, orderCapacity uint32
 }
 
 // rowLocation finds the parts of one operation in its entry.
@@ -68,29 +61,23 @@ func getOffset(entry record.Entry, part []byte) uint32 {
 	return uint32(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&entry[0]))) //nolint:gosec // The addresses are only subtracted.
 }
 
-// Add appends an entry whose request ID, if it has one, has the timestamp requestTimeMs. For an
-// EntryWrite, write is entry.Write() and accountHash is its account's hash; otherwise write is nil.
-func (m *Memtable) Add(entry record.Entry, requestTimeMs int64, write *record.Write, accountHash uint64) {
-	if m.entries == nil {
-		m.accountNumbers, m.sizeBytes = map[uint64]uint32{}, memtableOverheadBytes
-	}
+// Add appends an entry with its request, which is nil for an EntryStart. For an EntryWrite, write
+// is entry.Write() and accountHash is its account's hash; otherwise write is nil.
+func (m *Memtable) Add(entry record.Entry, request *dedupe.Request, write *record.Write, accountHash uint64) {
 	entryNumber := uint32(len(m.entries))
 	m.entries = append(m.entries, entry)
 	m.sizeBytes += int64(len(entry) + len(entry)/allocatorSlackDivisor + entryOverheadBytes)
-	m.maxRequestTimeMs = max(m.maxRequestTimeMs, requestTimeMs)
+	if request != nil {
+		m.requests = append(m.requests, *request)
+		m.maxRequestTimeMs = max(m.maxRequestTimeMs, request.Key.TimeMs())
+	}
 	if write == nil {
 		return
 	}
-	state, freeHash := m.findState(write.Account, accountHash)
-	if state == nil {
-		m.accountNumbers[freeHash] = uint32(len(m.accounts))
-		m.accounts = append(m.accounts, accountState{})
-		m.sizeBytes += accountOverheadBytes
-		state = &m.accounts[len(m.accounts)-1]
-	}
-	state.lastEntry, state.nameOffset, state.nameLength = entryNumber, getOffset(entry, write.Account), uint32(len(write.Account))
+	state := m.accounts.findOrAdd(newAccountID(write.Account, accountHash))
+	state.lastEntry, state.nameOffset, state.nameLength = entryNumber, uint16(getOffset(entry, write.Account)), uint16(len(write.Account))
 	if write.DeleteAccount {
-		state.deletionIndex, state.orderCount = entry.Position().Index, 0
+		state.deletionEntryPlusOne, state.orderCount = entryNumber+1, 0
 	}
 	for _, operation := range write.Operations() {
 		location := rowLocation{
@@ -108,18 +95,6 @@ func (m *Memtable) Add(entry record.Entry, requestTimeMs int64, write *record.Wr
 	}
 }
 
-func (m *Memtable) findState(name []byte, hash uint64) (state *accountState, freeHash uint64) {
-	for ; ; hash++ {
-		number, isPresent := m.accountNumbers[hash]
-		if !isPresent {
-			return nil, hash
-		}
-		if state = &m.accounts[number]; bytes.Equal(m.getName(state), name) {
-			return state, 0
-		}
-	}
-}
-
 func (m *Memtable) getName(state *accountState) []byte {
 	return m.entries[state.lastEntry][state.nameOffset:][:state.nameLength]
 }
@@ -130,12 +105,14 @@ func (m *Memtable) getRows(state *accountState) sortedRows {
 
 func (m *Memtable) insertLastRow(state *accountState, collection, name []byte) {
 	rowNumber, rows := uint32(len(m.rows)-1), m.getRows(state)
-	index := len(rows.order)
-	if index > 0 && rows.compare(index-1, collection, name) >= 0 {
+	index, summary := len(rows.order), summarizeKey(collection, name)
+	if index > 0 && !summary.isCertainlyAfter(&state.lastKey) && rows.compare(index-1, collection, name) >= 0 {
 		if index = rows.search(collection, name); rows.compare(index, collection, name) == 0 {
 			rows.order[index] = rowNumber
 			return
 		}
+	} else {
+		state.lastKey = summary
 	}
 	if state.orderCount == state.orderCapacity {
 		state.orderOffset, state.orderCapacity = uint32(len(m.orders)), max(1, 2*state.orderCapacity)
@@ -151,7 +128,7 @@ func (m *Memtable) insertLastRow(state *accountState, collection, name []byte) {
 // FindAccount returns the memtable's part of an account. It is valid until the next Add, unless
 // it is detached.
 func (m *Memtable) FindAccount(name []byte, hash uint64) (Account, bool) {
-	state, _ := m.findState(name, hash)
+	state := m.accounts.find(newAccountID(name, hash))
 	if state == nil {
 		return Account{}, false
 	}
@@ -159,25 +136,34 @@ func (m *Memtable) FindAccount(name []byte, hash uint64) (Account, bool) {
 }
 
 func (m *Memtable) getAccount(state *accountState) Account {
-	return Account{
-		Name: m.getName(state), Revision: m.entries[state.lastEntry].Position(), DeletionIndex: state.deletionIndex,
-		PinnedBytes: m.sizeBytes, rows: m.getRows(state),
+	account := Account{Name: m.getName(state), Revision: m.entries[state.lastEntry].Position(), PinnedBytes: m.SizeBytes(), rows: m.getRows(state)}
+	if state.deletionEntryPlusOne > 0 {
+		account.DeletionIndex = m.entries[state.deletionEntryPlusOne-1].Position().Index
 	}
+	return account
 }
 
 // Snapshot returns a copy that supports Sort and is unaffected by later calls of m.Add.
 func (m *Memtable) Snapshot() *Memtable {
-	return &Memtable{entries: m.entries, rows: m.rows, accounts: slices.Clone(m.accounts), orders: slices.Clone(m.orders)}
+	return &Memtable{entries: m.entries, rows: m.rows, accounts: accountTable{states: slices.Clone(m.accounts.states)}, orders: slices.Clone(m.orders)}
 }
 
 // IsFull reports whether the memtable has reached MaxRowCount.
 func (m *Memtable) IsFull() bool { return max(len(m.rows), len(m.entries)) >= MaxRowCount }
 
 // SizeBytes estimates the memory of the entries and the index.
-func (m *Memtable) SizeBytes() int64 { return m.sizeBytes }
+func (m *Memtable) SizeBytes() int64 {
+	if len(m.entries) == 0 {
+		return 0
+	}
+	return memtableOverheadBytes + m.sizeBytes + int64(len(m.accounts.states))*accountOverheadBytes
+}
 
-// Entries returns the entries in log order.
-func (m *Memtable) Entries() []record.Entry { return m.entries }
+// Requests returns the requests of the entries.
+func (m *Memtable) Requests() []dedupe.Request { return m.requests }
+
+// FirstIndex returns the log index of the first entry of a non-empty memtable.
+func (m *Memtable) FirstIndex() uint64 { return m.entries[0].Position().Index }
 
 // GetCheckpoint returns the last position and the highest request timestamp of a non-empty memtable.
 func (m *Memtable) GetCheckpoint() record.Checkpoint {

@@ -24,13 +24,13 @@ type namedAccount struct {
 func (m *Memtable) Sort() *Sorted {
 	// Contiguous copies of the names spare each comparison two cache misses in the entries.
 	nameBytes := 0
-	for number := range m.accounts {
-		nameBytes += int(m.accounts[number].nameLength)
+	for number := range m.accounts.states {
+		nameBytes += int(m.accounts.states[number].nameLength)
 	}
-	names, accounts := make([]byte, 0, nameBytes), make([]namedAccount, len(m.accounts))
+	names, accounts := make([]byte, 0, nameBytes), make([]namedAccount, len(m.accounts.states))
 	for number := range accounts {
 		start := len(names)
-		names = append(names, m.getName(&m.accounts[number])...)
+		names = append(names, m.getName(&m.accounts.states[number])...)
 		accounts[number] = namedAccount{names[start:], uint32(number)}
 	}
 	slices.SortFunc(accounts, func(a, b namedAccount) int { return bytes.Compare(a.name, b.name) })
@@ -58,7 +58,7 @@ func (i *sortedIterator) Next() (*row.Row, error) {
 	if records.start < records.end || len(i.accounts) == 0 {
 		return records.Next()
 	}
-	records.account = i.memtable.getAccount(&i.memtable.accounts[i.accounts[0].number])
+	records.account = i.memtable.getAccount(&i.memtable.accounts.states[i.accounts[0].number])
 	i.accounts = i.accounts[1:]
 	if i.includeRecords {
 		records.start, records.end = records.account.searchKey(&i.bounds.Start), records.account.searchKey(&i.bounds.End)

@@ -38,7 +38,7 @@ func (c *scan) open(v *View) (row.Iterator, error) {
 		origin = &c.bounds.End
 	}
 	var spans []Span
-	err := v.visitRuns(c.source, origin, func(run manifest.Run, metadata *table.Metadata, _ row.Row) (bool, error) {
+	err := v.visitRuns(c.source, origin, nil, func(run manifest.Run, metadata *table.Metadata, _ row.Row) (bool, error) {
 		inputs = append(inputs, c.iterateTables(run.FindTables(&c.bounds)))
 		if c.source.canBlock() {
 			spans = append(spans, NewSpan(metadata, &c.bounds))

@@ -80,10 +80,13 @@ func cacheBlocks(c *cache.Cache, span Span, stored []byte, shouldCopy bool) ([]*
 	blocks := make([]*table.Block, 0, span.End-span.Start)
 	for index := span.Start; index < span.End; index++ {
 		location, part := span.locateBlock(stored, index)
+		if err := table.VerifyBlock(span.Metadata.Info.ID, location, part); err != nil {
+			return nil, err
+		}
 		if shouldCopy {
 			part = bytes.Clone(part)
 		}
-		block, err := table.DecodeBlock(span.Metadata.Info.ID, location, part, new([]byte))
+		block, err := table.DecodeBlock(location, part, new([]byte))
 		if err != nil {
 			return nil, err
 		}
@@ -197,7 +200,7 @@ func (s *StoredSpan) IterateRows(bounds *row.Range) row.Iterator {
 // decodeBlock returns a block that is valid until the next call.
 func (s *StoredSpan) decodeBlock(blockIndex int) (table.Block, error) {
 	location, part := s.locateBlock(s.stored, blockIndex)
-	block, err := table.DecodeBlock(s.Metadata.Info.ID, location, part, &s.scratch)
+	block, err := table.DecodeBlock(location, part, &s.scratch)
 	if err != nil {
 		return block, record.NewCorruptionError(s.Metadata.Info.ID.ObjectKey(), err)
 	}

@@ -33,8 +33,9 @@ func (v *View) hidesTables() bool {
 }
 
 // visitRuns calls visit, the newest run first, for each run with visible rows of key.Account,
-// until it returns true. The metadata is that of run.FindTable(key).
-func (v *View) visitRuns(s *Source, key *row.Key, visit func(manifest.Run, *table.Metadata, row.Row) (isDone bool, err error)) error {
+// until it returns true. The metadata is that of run.FindTable(key). With a keyHash, which must be
+// that of key, it may also skip runs that lack key.
+func (v *View) visitRuns(s *Source, key *row.Key, keyHash *uint64, visit func(manifest.Run, *table.Metadata, row.Row) (isDone bool, err error)) error {
 	if v.hidesTables() {
 		return nil
 	}
@@ -46,8 +47,12 @@ func (v *View) visitRuns(s *Source, key *row.Key, visit func(manifest.Run, *tabl
 		if err != nil {
 			return err
 		}
+		// The filter is faster than the directory, but says nothing about deletions.
+		if metadata == nil || keyHash != nil && metadata.Info.MaxDeletionIndex == 0 && !metadata.MayContain(*keyHash) {
+			continue
+		}
 		var account row.Row
-		if metadata == nil || !metadata.FindAccount(key.Account, &account) {
+		if !metadata.FindAccount(key.Account, &account) {
 			continue
 		}
 		if isDone, err := visit(run, metadata, account); isDone || err != nil || account.DeletionIndex != 0 {
@@ -90,7 +95,7 @@ func (v *View) FindRevision(s *Source, account []byte) (record.Position, error) 
 	if len(v.Memtables) > 0 {
 		newest = v.Memtables[0].GetAccountRow()
 	} else {
-		err = v.visitRuns(s, &row.Key{Account: account}, func(_ manifest.Run, _ *table.Metadata, found row.Row) (bool, error) {
+		err = v.visitRuns(s, &row.Key{Account: account}, nil, func(_ manifest.Run, _ *table.Metadata, found row.Row) (bool, error) {
 			newest = found
 			return true, nil
 		})
@@ -109,7 +114,7 @@ func (v *View) FindRecord(s *Source, key *row.Key) (found row.Row, err error) {
 	}
 	if !isFound {
 		keyHash := key.Hash()
-		err = v.visitRuns(s, key, func(_ manifest.Run, metadata *table.Metadata, _ row.Row) (_ bool, err error) {
+		err = v.visitRuns(s, key, &keyHash, func(_ manifest.Run, metadata *table.Metadata, _ row.Row) (_ bool, err error) {
 			isFound, err = s.findRow(metadata, key, keyHash, &found)
 			return isFound, err
 		})

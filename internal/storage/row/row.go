@@ -90,6 +90,3 @@ type Row struct {
 
 // IsDeletedAccount reports whether the last write of an account row's account deleted it.
 func (r *Row) IsDeletedAccount() bool { return r.DeletionIndex == r.Revision.Index }
-
-// SizeBytes returns the total length of the names and the value.
-func (r *Row) SizeBytes() int { return len(r.Account) + len(r.Collection) + len(r.Name) + len(r.Value) }

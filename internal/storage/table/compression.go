@@ -102,12 +102,9 @@ func VerifyBlock(id ID, location BlockLocation, stored []byte) error {
 	return nil
 }
 
-// DecodeBlock verifies and decodes the stored bytes of the block at location. The result aliases
+// DecodeBlock decodes the stored bytes of a block that VerifyBlock has accepted. The result aliases
 // *scratch, which grows as needed, if the block was compressed, and otherwise stored.
-func DecodeBlock(id ID, location BlockLocation, stored []byte, scratch *[]byte) (Block, error) {
-	if err := VerifyBlock(id, location, stored); err != nil {
-		return Block{}, err
-	}
+func DecodeBlock(location BlockLocation, stored []byte, scratch *[]byte) (Block, error) {
 	end := len(stored) - blockTrailerBytes
 	switch stored[end] {
 	case encodingRaw:

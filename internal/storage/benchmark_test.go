@@ -1,0 +1,210 @@
+package storage_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const benchmarkValueBytes = 1000
+
+// workload generates puts of new keys to accounts with a Zipf distribution of exponent 0.99.
+type workload struct {
+	random       *rand.Rand
+	accountCount float64
+	sequence     uint64
+	isText       bool
+}
+
+func newWorkload(accountCount float64) *workload {
+	return &workload{random: rand.New(rand.NewPCG(1, 2)), accountCount: accountCount}
+}
+
+// selectAccount inverts the continuous approximation of the distribution.
+func (w *workload) selectAccount() []byte {
+	const exponent = 1 - 0.99
+	rank := uint64(math.Pow(1+w.random.Float64()*(math.Pow(w.accountCount, exponent)-1), 1/exponent))
+	return fmt.Appendf(nil, "did:plc:%016x%08x", rank*0x9e3779b97f4a7c15, uint32(rank))
+}
+
+func (w *workload) generateWrite(tb testing.TB, account []byte, timeMs int64) *record.Write {
+	w.sequence++
+	value := generateBytes(w.random, benchmarkValueBytes)
+	if w.isText {
+		for offset := 0; offset < len(value); {
+			offset += copy(value[offset:], pick(w.random, `"text":"`, "the ", "record ", `"createdAt":"2027-01-`, "bucket ", fmt.Sprint(w.random.Uint32())))
+		}
+	}
+	return encodeWrite(tb, record.WriteHeader{ID: newRequestID(timeMs, w.random), Account: account}, newPut(fmt.Sprintf("%013d", w.sequence), value))
+}
+
+// BenchmarkWrite measures Evaluate and Apply on a node that owns shardCount of 4,096 shards, with
+// 100,000 writes in its memtables on average. Each write is in the CPU cache, as after a read from a socket.
+func BenchmarkWrite(b *testing.B) {
+	const batchCount, batchSize = 1000, 200
+	for _, shardCount := range []int{1, 68, 683} {
+		b.Run(fmt.Sprint("shards_", shardCount), func(b *testing.B) {
+			w, p := newWorkload(40e6*float64(shardCount)/4096), &process{scheduler: &scheduler{random: rand.New(rand.NewPCG(1, 1))}}
+			var elapsed time.Duration
+			for b.Loop() {
+				engine := storage.NewEngine(storage.Config{MemtableLimitBytes: 1 << 30}, p, bucket.Client{})
+				shards, indexes := make([]*storage.Shard, shardCount), make([]uint64, shardCount)
+				for id := range shards {
+					shards[id] = engine.Open(record.ShardID(id), 1, record.Checkpoint{}, nil)
+				}
+				for batch := range int64(batchCount) {
+					var entries [batchSize]record.Entry
+					var writes [batchSize]record.Write
+					var owners [batchSize]*storage.Shard
+					for index := range entries {
+						write := w.generateWrite(b, w.selectAccount(), startTimeMs+batch)
+						id := record.SelectShard(record.HashAccount(write.Account), shardCount)
+						indexes[id]++
+						entries[index] = record.NewEntry(record.Position{Epoch: 1, Index: indexes[id]}, record.EntryWrite, write.Encoded)
+						writes[index], owners[index] = entries[index].Write(), shards[id]
+					}
+					start := time.Now()
+					for index, entry := range entries {
+						if owners[index].Evaluate(&writes[index], nil).Kind == storage.VerdictAccept {
+							owners[index].Apply(entry)
+						}
+					}
+					elapsed += time.Since(start)
+				}
+			}
+			b.ReportMetric(float64(elapsed.Nanoseconds())/float64(b.N*batchCount*batchSize), "ns/write")
+		})
+	}
+}
+
+// fillMemtable returns recordCount writes of one shard, starting after firstIndex.
+func fillMemtable(tb testing.TB, w *workload, firstIndex, recordCount int) []*memtable.Memtable {
+	filled := new(memtable.Memtable)
+	for index := firstIndex + 1; index <= firstIndex+recordCount; index++ {
+		encoded := w.generateWrite(tb, w.selectAccount(), startTimeMs+int64(index)).Encoded
+		entry := record.NewEntry(record.Position{Epoch: 1, Index: uint64(index)}, record.EntryWrite, encoded)
+		write := entry.Write()
+		accountHash := record.HashAccount(write.Account)
+		request := dedupe.DescribeWrite(entry.Position(), &write, accountHash)
+		filled.Add(entry, &request, &write, accountHash)
+	}
+	return []*memtable.Memtable{filled}
+}
+
+// sliceStore serves ranges of objects without a copy, so that a benchmark times only the engine.
+type sliceStore struct {
+	bucket.Store
+	objects map[string][]byte
+}
+
+func (s sliceStore) Get(_ context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	return bucket.Object{Data: s.objects[key][byteRange.Offset:][:byteRange.Length]}, nil
+}
+
+// BenchmarkRewrite measures the CPU time for each record of a checkpoint of 7,000 records with
+// their request IDs, and of a merge of four such runs.
+func BenchmarkRewrite(b *testing.B) {
+	const recordCount, runCount, tableBytes = 7000, 4, 20 << 20
+	for _, values := range []string{"random", "text"} {
+		w, objects := newWorkload(10_000), sliceStore{objects: map[string][]byte{}}
+		w.isText = values == "text"
+		client := bucket.Client{Store: objects, Runtime: task.Goroutines{}}
+		runStep := func(step *compaction.Step, number int) (*table.Builder, *table.Info, []byte) {
+			builder := table.NewBuilder(table.ID{Number: uint64(number)}, 32<<10, step.InputBytes)
+			if err := errors.Join(step.Fetch(reader.NewSource(b.Context(), client, nil, nil)), step.Merge(builder)); err != nil {
+				b.Fatal(err)
+			}
+			info, object := builder.Finish()
+			return builder, info, object
+		}
+		var memtables [][]*memtable.Memtable
+		var runs []manifest.Run
+		for index := range runCount {
+			memtables = append(memtables, fillMemtable(b, w, index*recordCount, recordCount))
+			_, info, object := runStep(compaction.PlanCheckpoint(memtables[index], compaction.Rules{}, tableBytes)[0], index)
+			runs, objects.objects[info.ID.ObjectKey()] = append(runs, manifest.Run{info}), object
+		}
+		measure := func(name string, plan func() []*compaction.Step) {
+			b.Run(name+"_"+values, func(b *testing.B) {
+				for b.Loop() {
+					for _, step := range plan() {
+						builder, _, _ := runStep(step, runCount)
+						builder.Release()
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*runCount*recordCount), "ns/record")
+				b.ReportMetric(float64(runs[0][0].SizeBytes())/recordCount, "stored-B/record")
+				b.ReportMetric(float64(runs[0][0].MetadataBytes)/recordCount, "metadata-B/record")
+			})
+		}
+		measure("checkpoint", func() (steps []*compaction.Step) {
+			for _, frozen := range memtables {
+				steps = append(steps, compaction.PlanCheckpoint(frozen, compaction.Rules{}, tableBytes)...)
+			}
+			return steps
+		})
+		measure("merge", func() []*compaction.Step {
+			steps, err := compaction.PlanMerge(reader.NewSource(b.Context(), client, nil, nil), runs, compaction.Rules{HorizonMs: 2 * startTimeMs}, tableBytes)
+			if err != nil {
+				b.Fatal(err)
+			}
+			return steps
+		})
+	}
+}
+
+// BenchmarkBill simulates one of 60 nodes for two hours at 60,000 writes/s, with the rate and the
+// memory both scaled down by 10, and reports the whole cluster's requests in the second hour.
+func BenchmarkBill(b *testing.B) {
+	const nodeCount, shardCount, writesPerSecond, scale = 60, 68, 1000, 10
+	for _, limitMiB := range []int64{128, 192, 256, 300, 512} {
+		b.Run(fmt.Sprint(limitMiB, "MiB"), func(b *testing.B) {
+			limitBytes := limitMiB << 20 / scale
+			f, w := newFixture(b, 1, storage.Config{MemtableLimitBytes: limitBytes, TableBytes: int(limitBytes / 12)}), newWorkload(10_000)
+			f.bucket.maxLatency = 180 * time.Millisecond
+			shards, positions := make([]*storage.Shard, shardCount), make([]record.Position, shardCount)
+			for id := range shards {
+				shards[id] = f.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {})
+			}
+			minFreeBytes := limitBytes
+			runForOneHour := func() {
+				for range 3600 {
+					for range writesPerSecond / scale {
+						id := f.random.IntN(shardCount)
+						positions[id] = record.Position{Epoch: 1, Index: positions[id].Index + 1}
+						shards[id].Apply(record.NewEntry(positions[id], record.EntryWrite, w.generateWrite(b, w.selectAccount(), f.getWallTimeMs()).Encoded))
+					}
+					minFreeBytes = min(minFreeBytes, f.owner.engine.FreeBytes())
+					f.advance(time.Second)
+					for id, shard := range shards {
+						shard.SetDurable(positions[id])
+					}
+				}
+			}
+			runForOneHour()
+			before, statsBefore := *f.bucket, f.owner.engine.GetStats()
+			runForOneHour()
+			stats := f.owner.engine.GetStats()
+			b.ReportMetric(float64(f.bucket.putCount+f.bucket.otherCount-before.putCount-before.otherCount)*nodeCount/3600, "write-class/s")
+			b.ReportMetric(float64(f.bucket.getCount-before.getCount)*nodeCount/3600, "uncached-GET/s")
+			b.ReportMetric(float64(stats.CheckpointCount-statsBefore.CheckpointCount)*nodeCount/3600, "checkpoints/s")
+			b.ReportMetric(float64(stats.CompactionBytes+stats.CheckpointBytes)/float64(stats.CheckpointBytes), "amplification")
+			b.ReportMetric(float64(minFreeBytes)/float64(limitBytes), "min-free")
+		})
+	}
+}

@@ -1,0 +1,50 @@
+package compaction
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// simulatePolicy applies a policy to checkpoints whose sizes vary by the factor spread, and returns
+// the bytes written for each byte checkpointed, the merges for each checkpoint, and the run counts.
+func simulatePolicy(p Policy, checkpointCount int, spread int64) (amplification, mergeRatio, meanRunCount float64, maxRunCount int) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var runBytes []int64
+	var addedBytes, writtenBytes int64
+	for range checkpointCount {
+		runBytes = slices.Insert(runBytes, 0, 1000+random.Int64N(1000*(spread-1)+1))
+		addedBytes += runBytes[0]
+		for start, end := p.SelectRuns(runBytes); start < end; start, end = p.SelectRuns(runBytes) {
+			var mergedBytes int64
+			for _, sizeBytes := range runBytes[start:end] {
+				mergedBytes += sizeBytes
+			}
+			runBytes = slices.Replace(runBytes, start, end, mergedBytes)
+			writtenBytes += mergedBytes
+			mergeRatio += 1 / float64(checkpointCount)
+		}
+		meanRunCount += float64(len(runBytes)) / float64(checkpointCount)
+		maxRunCount = max(maxRunCount, len(runBytes))
+	}
+	return 1 + float64(writtenBytes)/float64(addedBytes), mergeRatio, meanRunCount, maxRunCount
+}
+
+// TestPolicyBoundsRunsAndRewrites logs, with -v, the table in journal/compaction-policy.md.
+func TestPolicyBoundsRunsAndRewrites(t *testing.T) {
+	for _, p := range []Policy{{1.1, 64}, {1.5, 64}, {2.5, 64}, {3.5, 64}, {5, 64}, {8, 64}, {3.5, 12}, DefaultPolicy} {
+		for _, spread := range []int64{2, 20} {
+			amplification, mergeRatio, meanRunCount, maxRunCount := simulatePolicy(p, 4000, spread)
+			t.Logf("%v, spread %2d: amplification %.1f, merges %.2f, runs %.1f, at most %d", p, spread, amplification, mergeRatio, meanRunCount, maxRunCount)
+			if maxRunCount > p.MaxRunCount || p == DefaultPolicy && amplification > 7 {
+				t.Errorf("%v has up to %d runs and an amplification of %.1f", p, maxRunCount, amplification)
+			}
+		}
+	}
+}
+
+func TestPolicySkipsBusyRuns(t *testing.T) {
+	if start, end := DefaultPolicy.SelectRuns([]int64{1, 1, Busy, 5, 5, 5, 5, 100}); start != 3 || end != 7 {
+		t.Errorf("the selection is [%d, %d), expected [3, 7)", start, end)
+	}
+}

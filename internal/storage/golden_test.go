@@ -1,0 +1,88 @@
+package storage_test
+
+import (
+	"errors"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+var createGolden = flag.Bool("create-golden", false, "write the golden bucket of a new format version")
+
+const goldenDirectory = "testdata/bucket-v1"
+
+// writeGoldenLog makes two runs with raw and compressed blocks, an account that spans tables, a
+// tombstone, a deleted account and request rows.
+func writeGoldenLog(f *fixture) {
+	f.fill("alice", 0, 6)
+	f.write("bob", newPut("text", []byte(strings.Repeat("compressible ", 100))), newPut("empty", nil))
+	f.write("carol", newPut("1", []byte("deleted with its account")))
+	f.checkpoint()
+	f.write("alice", record.Operation{Collection: []byte("posts"), Key: []byte("0000002"), Delete: true})
+	f.write("carol")
+	f.checkpoint()
+}
+
+func saveGoldenBucket(t *testing.T, f *fixture) {
+	objects, _ := f.bucket.objects.List(t.Context(), "")
+	for _, object := range objects {
+		path := filepath.Join(goldenDirectory, object.Key)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, f.getObject(object.Key).Data, 0o644)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.WriteFile(goldenDirectory+".entries", record.AppendRun(nil, record.Run{Entries: f.log}), 0o644); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestOpensGoldenBucket reads objects that the first release wrote. They must never be regenerated.
+func TestOpensGoldenBucket(t *testing.T) {
+	if *createGolden {
+		f := newFixture(t, 1, storage.Config{BlockBytes: 1500, TableBytes: 4000, CollectionDelay: time.Hour})
+		writeGoldenLog(f)
+		saveGoldenBucket(t, f)
+	}
+	f := newFixture(t, 1, storage.Config{})
+	err := fs.WalkDir(os.DirFS(goldenDirectory), ".", func(key string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var data []byte
+			data, err = os.ReadFile(filepath.Join(goldenDirectory, key))
+			f.replaceObject(key, data)
+		}
+		return err
+	})
+	encodedLog, logErr := os.ReadFile(goldenDirectory + ".entries")
+	base, manifestErr := storage.ReadCheckpoint(t.Context(), f.getAuditClient(), 0)
+	if err := errors.Join(err, logErr, manifestErr, errors.Join(f.verify().Problems...)); err != nil {
+		t.Fatal(err)
+	}
+	decoder, state := codec.NewDecoder(encodedLog), model{}
+	f.log = record.ReadRun(&decoder, nil).Entries
+	for _, entry := range f.log {
+		state = state.apply(entry)
+	}
+	first := f.log[0].Write()
+	f.open(f.startNode(), base)
+	queries := []record.Query{newGet("alice", "0000005"), newGet("alice", "0000002"), newGet("bob", "text"), {Kind: record.QueryAccounts}}
+	for _, account := range []string{"alice", "bob", "carol"} {
+		queries = append(queries, record.Query{Kind: record.QueryExport, Account: []byte(account)})
+	}
+	for _, query := range queries {
+		query.Limit = 100
+		if actual := describeResult(f.read(query)); actual != state.answer(query) {
+			t.Errorf("query %+v returned %s, expected %s", query, actual, state.answer(query))
+		}
+	}
+	if verdict := f.evaluate(&first); verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[0].Position() {
+		t.Errorf("the verdict on a stored request is %+v, expected a duplicate", verdict)
+	}
+}
