@@ -80,7 +80,7 @@ func (f *fixture) submit(shard record.ShardID) {
 	run := record.Run{Previous: newPosition(index - 1), Entries: []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, nil)}}
 	f.writer.Submit(Batch{
 		Runs: []ShardRun{{shard, run}}, DurablePoints: []record.Position{newPosition(f.flushed[shard])},
-		OldestArrival: f.executor.Time, OnFlushed: func() { f.flushed[shard] = index },
+		OnFlushed: func() { f.flushed[shard] = index },
 	})
 }
 

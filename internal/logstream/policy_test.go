@@ -47,8 +47,8 @@ func TestWriterBoundsPendingSegments(t *testing.T) {
 		f.submit(0)
 		f.executor.Time += time.Second
 	}
-	if entryAge, putAge := f.writer.GetPendingAges(); entryAge != maxPendingSegments*time.Second || putAge != entryAge {
-		t.Errorf("the pending ages are %v and %v, expected %d s", entryAge, putAge, maxPendingSegments)
+	if age := f.writer.GetPendingAge(); age != maxPendingSegments*time.Second {
+		t.Errorf("the pending age is %v, expected %d s", age, maxPendingSegments)
 	}
 	if f.executor.RunTask(0); !f.writer.CanSubmit() || !f.writer.IsTooSlow() {
 		t.Error("after the oldest PUT ended, expected a free slot and a latency that is too slow")

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -105,5 +106,42 @@ func TestChainFollowsPredecessorsAndSkipsStaleRuns(t *testing.T) {
 		if actual, expected := slices.Concat(c.pieces...), newRun(at(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: the chain is %v, expected %v", seed, actual, expected)
 		}
+	}
+}
+
+func TestChunkReuseNeverOverwritesLiveOrSharedEntries(t *testing.T) {
+	random, pool := rand.New(rand.NewPCG(1, 0)), &chunkPool{maxCount: 8}
+	var logs [2]shardLog
+	var shared []record.Entry
+	reuseCount := 0
+	newEntry := func(position record.Position) record.Entry {
+		return record.NewEntry(position, record.EntryWrite, bytes.Repeat([]byte{byte(position.Index)}, int(position.Index*997%5000)))
+	}
+	checkEntries := func(entries []record.Entry) {
+		for _, entry := range entries {
+			if !bytes.Equal(entry, newEntry(entry.Position())) {
+				t.Fatalf("entry %v was overwritten", entry.Position())
+			}
+		}
+	}
+	for step := range record.Epoch(20_000) {
+		log := &logs[random.IntN(len(logs))]
+		switch index := log.base.Index + random.Uint64N(log.end.Index-log.base.Index+1); random.IntN(200) {
+		case 0:
+			log.truncate(index)
+		case 1:
+			log.shareEntries()
+			shared = append(shared, log.entries...)
+		case 2, 3, 4, 5:
+			checkEntries(log.entries)
+			log.trim(index)
+			log.releaseChunks(pool)
+			reuseCount += len(pool.free)
+		default:
+			log.append(log.copyEntry(newEntry(at(step, log.end.Index+1)), pool), 0)
+		}
+	}
+	if checkEntries(shared); reuseCount == 0 {
+		t.Error("no chunk was released")
 	}
 }

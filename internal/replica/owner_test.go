@@ -105,7 +105,9 @@ func TestNewOwnerServesOnlyAfterSufficientAnswersAndStartEntry(t *testing.T) {
 	f.expectLogEnd(at(2, 4))
 	round := f.host.shards[0].owner.round
 	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: round, isAccepted: true, end: at(1, 3)})
-	f.expectReplies()
+	if f.expectReplies(); f.host.shards[0].owner.commitIndex != 0 {
+		t.Error("inherited entries committed before the start entry")
+	}
 	f.acknowledge(3)
 	f.expectReplies(record.CodeNotFound)
 }
