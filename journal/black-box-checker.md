@@ -42,9 +42,11 @@ or an unreported loss. Silent pair deaths were writable again after 1.3 to 1.9 s
 unflushed write was 3.5 s. Three runs failed:
 
 - `backlog`: with 2 s PUTs a quarter of normal writes were refused, from 3 s after the change, in two runs of two.
+  A later build refused none.
 - `follower-fault`: in one trial of three, p99.9 was 950 ms against 7 ms. Shards were being moved at the time.
+  Four trials on a still map, with 32 shards and a faster bucket, gave 6 to 14 ms. The cause is not established.
 - `pair-death`: after the final restart an idle client kept asking a former controller, and never saw the cluster
-  ready. The audit now uses a new client, so the checker no longer covers that case.
+  ready. The client now fetches routes before administrative calls.
 
 Wrong guess: a trial was to wait until rebalancing had ended. That took 70 s after two of nine nodes restarted, so the
 wait is now bounded by `--rebalance-wait`, and faults may strike while shards move.

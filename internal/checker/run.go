@@ -119,7 +119,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer h.cluster.Kill()
-	defer func() { h.client.Close() }()
+	defer h.client.Close()
 	err := h.playAndAudit(ctx, scenario)
 	return h.getResult(), errors.Join(err, ctx.Err())
 }
@@ -272,13 +272,6 @@ func (h *harness) restartFromBucket() {
 		h.abortOnError("empty a cache", os.RemoveAll(node.CacheDirectory))
 	}
 	h.restartNodes(h.listNodes()...)
-	// Nothing but the bucket carries over, not even a client's routes.
-	if fresh, err := client.New(h.getClientOptions()); err == nil {
-		h.client.Close()
-		h.client = fresh
-	} else {
-		h.abortOnError("create a client", err)
-	}
 	h.waitUntilReady()
 	h.addFigure("restart from the bucket alone", "%v", roundDuration(time.Since(start)))
 	// The audit reads far more cold data than any user would, and does not measure the bucket.
