@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -74,12 +75,12 @@ func (s *devSetup) start(flags ...string) (*exec.Cmd, devcluster.Description) {
 	return command, description
 }
 
-// stopWith sends signal to the command's process group, as a terminal does.
-func stopWith(t *testing.T, command *exec.Cmd, signal syscall.Signal) {
+// stopWith sends stopSignal to the command's process group, as a terminal does.
+func stopWith(t *testing.T, command *exec.Cmd, stopSignal syscall.Signal) {
 	t.Helper()
-	requireSuccess(t, syscall.Kill(-command.Process.Pid, signal))
+	requireSuccess(t, syscall.Kill(-command.Process.Pid, stopSignal))
 	if exitCode := waitForExitCode(t, command); exitCode != 0 {
-		t.Fatalf("%q exited with %d on %v", command.Args, exitCode, signal)
+		t.Fatalf("%q exited with %d on %v", command.Args, exitCode, stopSignal)
 	}
 }
 
@@ -96,9 +97,13 @@ func checkPortsClosed(description devcluster.Description) error {
 
 func TestDevKeepsAllDataAcrossStops(t *testing.T) {
 	s := newDevSetup(t)
+	// Under nohup a child inherits an ignored SIGHUP. A caught signal is reset to its default.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	ctx := t.Context()
 	var keys []string
-	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
+	for _, stopSignal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
 		dev, description := s.start()
 		cluster := newClient(t, description.GetEndpoints())
 		for _, key := range keys {
@@ -107,13 +112,13 @@ func TestDevKeepsAllDataAcrossStops(t *testing.T) {
 			}
 		}
 		for index := range 20 {
-			key := fmt.Sprint(signal, index)
+			key := fmt.Sprint(stopSignal, index)
 			_, err := cluster.Put(ctx, key, "c", key, []byte(key))
 			requireSuccess(t, err)
 			keys = append(keys, key)
 		}
 		requireSuccess(t, syscall.Kill(description.Nodes[3].PID, syscall.SIGSTOP))
-		stopWith(t, dev, signal)
+		stopWith(t, dev, stopSignal)
 		requireSuccess(t, checkPortsClosed(description))
 	}
 	runToEnd(t, s.newCommand("--shards=8")).expectFailure("16 shards, not 8")
