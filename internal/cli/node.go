@@ -32,6 +32,7 @@ type NodeCommand struct {
 	MemoryLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
 	CacheLimit  ByteSize `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: 8GiB)."`
 	BufferLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
+	Processors  int      `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
 
 	Shards           int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
 	InitialNodes     int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
@@ -76,7 +77,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
 		CacheDirectory:   c.CacheDir,
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
-		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
+		ProcessorCount: c.Processors, ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
 		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay,
 		Version: getVersion(), Logger: logger,
 	}

@@ -221,8 +221,7 @@ func (c *Core) Advance() time.Duration {
 func (c *Core) tick() {
 	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
 	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
-	_, putAge := c.stream.GetPendingAges()
-	if isStalled := putAge > controller.StallTimeout || c.controller.IsStalled(); isStalled != c.peers.IsBucketStalled {
+	if isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.controller.IsStalled(); isStalled != c.peers.IsBucketStalled {
 		c.peers.IsBucketStalled = isStalled
 		c.chooseTarget()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,6 +96,7 @@ func (c *Config) describeNode(index int) NodeDescription {
 		"--listen", node.Address, "--http-listen", httpAddress, "--cache-dir", node.CacheDirectory,
 		"--memory-limit", formatSize(c.MemoryLimitBytes), "--cache-limit", formatSize(c.CacheLimitBytes),
 		"--shards", strconv.Itoa(c.ShardCount), "--initial-nodes", strconv.Itoa(c.NodeCount),
+		"--processors", strconv.Itoa(max(runtime.NumCPU()/c.NodeCount, 1)),
 	}
 	if c.CredentialsDirectory != "" {
 		node.HTTPURL = "https://" + httpAddress

@@ -46,16 +46,14 @@ type Batch struct {
 	// DurablePoints has the durable point of the shard of each run.
 	DurablePoints []record.Position
 	SizeBytes     int64
-	// OldestArrival is when this node received the oldest entry.
-	OldestArrival time.Duration
 	// OnFlushed runs once the segment and all before it are stored.
 	OnFlushed func()
 }
 
 type pendingSegment struct {
-	oldestArrival, submittedAt time.Duration
-	onFlushed                  func()
-	isStored                   bool
+	submittedAt time.Duration
+	onFlushed   func()
+	isStored    bool
 }
 
 type writtenRun struct {
@@ -99,13 +97,12 @@ func (w *Writer) CanSubmit() bool { return len(w.pending) < maxPendingSegments }
 // IsIdle reports whether every submitted segment is flushed.
 func (w *Writer) IsIdle() bool { return len(w.pending) == 0 }
 
-// GetPendingAges returns the ages of the oldest entry and of the oldest PUT that are not flushed.
-func (w *Writer) GetPendingAges() (entryAge, putAge time.Duration) {
-	for _, segment := range w.pending {
-		entryAge = max(entryAge, w.executor.Now()-segment.oldestArrival)
-		putAge = max(putAge, w.executor.Now()-segment.submittedAt)
+// GetPendingAge returns the age of the oldest PUT that is not flushed, or 0.
+func (w *Writer) GetPendingAge() time.Duration {
+	if w.IsIdle() {
+		return 0
 	}
-	return entryAge, putAge
+	return w.executor.Now() - w.pending[0].submittedAt
 }
 
 // Submit starts the PUT of the next segment. It never gives up on it, because a gap would hide
@@ -126,7 +123,7 @@ func (w *Writer) Submit(batch Batch) {
 			segment.Extents = append(segment.Extents, Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
-	pending := &pendingSegment{oldestArrival: batch.OldestArrival, submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
+	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
 	w.pending, w.bytesSinceTrim = append(w.pending, pending), w.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		buffer := bufferPool.Get().(*[]byte)

@@ -18,6 +18,8 @@ type Config struct {
 	// CacheDirectory is disposable. Empty disables the disk cache.
 	CacheDirectory                                      string
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64
+	// ProcessorCount bounds the threads that run at once. 0 is the Go runtime's default.
+	ProcessorCount int
 	// ShardCount is fixed when the first node creates the cluster.
 	ShardCount int
 	// InitialNodeCount is how many nodes a new cluster waits for before it places its shards.

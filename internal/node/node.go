@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +26,6 @@ import (
 )
 
 const (
-	// minProcessorCount leaves the event loop a processor while tasks and the collector run.
-	minProcessorCount  = 4
 	maxLabelBytes      = 128
 	startAttemptCount  = 4
 	startRetryInterval = time.Second
@@ -69,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
 		return err
 	}
-	tuneRuntime(n.budget)
+	tuneRuntime(n.budget, config.ProcessorCount)
 	// The port is held from before the map is read until the process ends, which is what proves
 	// that any other incarnation with this endpoint is dead.
 	listener, err := net.Listen("tcp", config.ListenAddress)
@@ -105,18 +101,6 @@ func validateConfig(config *Config) error {
 	}
 	return cmp.Or(record.ValidateName("the node ID", []byte(config.ID), maxLabelBytes),
 		record.ValidateName("the rack", []byte(config.Rack), maxLabelBytes), record.ValidateName("the feed", []byte(config.Feed), maxLabelBytes))
-}
-
-// tuneRuntime makes the collector work against the memory limit. The heap is mostly entries, which
-// hold no pointers, so a cycle is cheap; but each one disturbs latency, so they should be rare.
-func tuneRuntime(budget memoryBudget) {
-	debug.SetMemoryLimit(budget.runtimeBytes)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
-	}
-	if runtime.GOMAXPROCS(0) < minProcessorCount {
-		runtime.GOMAXPROCS(minProcessorCount)
-	}
 }
 
 func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, error) {

@@ -43,20 +43,23 @@ func (h *Host) mustFlushAsFollower(s *shard, age time.Duration) bool {
 func (h *Host) tickFlush() {
 	f, now := &h.flusher, h.Executor.Now()
 	var ownedAge time.Duration
+	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
+	h.admission.unflushedAge = h.Stream.GetPendingAge()
 	var followerBytes int64
 	isFollowerFlushDue := false
 	for _, s := range h.held {
 		age, exists := h.getUnsubmittedAge(s)
 		if s.owner != nil {
 			ownedAge = max(ownedAge, age)
+			if index := max(s.owner.flushedIndex, s.durable.Index); index < s.log.end.Index {
+				h.admission.unflushedAge = max(h.admission.unflushedAge, now-s.log.getArrival(index+1))
+			}
 			continue
 		}
 		followerBytes += s.log.countBytesAfter(s.durable.Index)
 		isFollowerFlushDue = isFollowerFlushDue || exists && h.mustFlushAsFollower(s, age)
 	}
 	f.isFollowerBufferFull = followerBytes > 2*h.Limits.BufferBytes
-	pendingAge, _ := h.Stream.GetPendingAges()
-	h.admission.unflushedAge = max(ownedAge, pendingAge)
 
 	switch {
 	case ownedAge >= h.Stream.GetOwnerDelay(),
@@ -85,7 +88,7 @@ func (h *Host) submitSegment(isProbe bool) {
 		return
 	}
 	now := h.Executor.Now()
-	batch := logstream.Batch{OldestArrival: now}
+	var batch logstream.Batch
 	type flushedOwner struct {
 		*owner
 		index uint64
@@ -96,10 +99,10 @@ func (h *Host) submitSegment(isProbe bool) {
 		if !exists || s.owner == nil && !h.mustFlushAsFollower(s, age) {
 			continue
 		}
+		s.log.shareEntries()
 		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.getRun(s.submittedIndex, s.log.end.Index)})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
 		batch.SizeBytes += s.log.countBytesAfter(s.submittedIndex)
-		batch.OldestArrival = min(batch.OldestArrival, now-age)
 		s.submittedIndex = s.log.end.Index
 		if s.owner != nil {
 			owners = append(owners, flushedOwner{s.owner, s.submittedIndex})
@@ -136,7 +139,7 @@ func (h *Host) IsFlushed() bool {
 }
 
 // GetUnflushed returns the size of the unflushed entries of owned shards, and the age of the oldest
-// entry that this process is due to flush.
+// of them or of the oldest PUT in flight.
 func (h *Host) GetUnflushed() (sizeBytes int64, age time.Duration) {
 	return h.admission.unflushedBytes, h.admission.unflushedAge
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -52,7 +51,7 @@ func (h *Host) appendRun(s *shard, run record.Run) {
 			s.log.truncate(position.Index - 1)
 			s.submittedIndex = min(s.submittedIndex, position.Index-1)
 		}
-		s.log.append(bytes.Clone(entry), h.Executor.Now())
+		s.log.append(s.log.copyEntry(entry, &h.chunks), h.Executor.Now())
 	}
 }
 
@@ -72,8 +71,13 @@ func (s *shard) setDurable(durable record.Position) {
 
 func (h *Host) setCheckpoint(s *shard, checkpoint record.Checkpoint) {
 	s.checkpoint = checkpoint
-	s.log.trim(checkpoint.Position.Index)
+	h.trimLog(s, checkpoint.Position.Index)
 	h.Stream.Release(s.id, checkpoint.Position)
+}
+
+func (h *Host) trimLog(s *shard, index uint64) {
+	s.log.trim(index)
+	s.log.releaseChunks(&h.chunks)
 }
 
 // limitFollowerLogs drops the durable entries of the largest logs until the rest fit the limit.
@@ -94,7 +98,7 @@ func (h *Host) limitFollowerLogs() {
 	slices.SortStableFunc(candidates, func(a, b *shard) int { return cmp.Compare(countDurableBytes(b), countDurableBytes(a)) })
 	for _, s := range candidates {
 		excessBytes -= countDurableBytes(s)
-		s.log.trim(s.durable.Index)
+		h.trimLog(s, s.durable.Index)
 		if excessBytes <= 0 {
 			return
 		}

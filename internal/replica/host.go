@@ -98,6 +98,7 @@ type Host struct {
 
 	admission admission
 	flusher   flusher
+	chunks    chunkPool
 	// dirty owners have something to send, and blocked ones wait for a link's backlog to drain.
 	dirty   []*owner
 	blocked []blockedLink
@@ -115,7 +116,7 @@ type Host struct {
 
 // NewHost returns a Host that holds nothing. The caller then passes it the map with AdoptMap.
 func NewHost(config Config, shardCount int) *Host {
-	return &Host{Config: config, shards: make([]*shard, shardCount)}
+	return &Host{Config: config, shards: make([]*shard, shardCount), chunks: chunkPool{maxCount: int(config.Limits.FollowerLogBytes / 8 / chunkBytes)}}
 }
 
 // AdoptMap moves every shard to its configuration in current. From here on the process takes no

@@ -25,6 +25,8 @@ type shardLog struct {
 	entries   []record.Entry
 	infos     []entryInfo
 	end       record.Position
+	// chunks are the reusable buffers of the entries, in log order.
+	chunks []chunk
 }
 
 func newShardLog(base record.Position) shardLog { return shardLog{base: base, end: base} }
@@ -93,6 +95,7 @@ func (l *shardLog) getRunAfter(index uint64, maxBytes int64) record.Run {
 func (l *shardLog) truncate(index uint64) {
 	offset := l.getOffset(index)
 	l.end = l.getPosition(index)
+	l.shareEntries()
 	l.entries, l.infos = slices.Clone(l.entries[:offset]), l.infos[:offset]
 }
 

@@ -16,12 +16,13 @@ import (
 // the shard alone. See journal/commit-policy.md.
 
 const (
-	// latenessTimeout is how long a commit waits for the second follower before it is marked.
-	latenessTimeout = 5 * time.Millisecond
-	// A follower that is late again within its first probationCount replies stays marked for twice
-	// as long as before, so that a slow one delays few writes.
+	// latenessTimeout is how long a commit waits for the second follower before it is marked. With
+	// the event loop's resolution of 1 ms, the wait is at most 10 ms.
+	latenessTimeout = 9 * time.Millisecond
+	// A mark is cleared as soon as the follower has caught up. One that is late again within its
+	// next probationCount replies is held, twice as long each time, so that it delays few writes.
 	probationCount  = 4
-	initialMarkHold = 5 * time.Millisecond
+	initialMarkHold = 10 * time.Millisecond
 	maxMarkHold     = 5 * time.Second
 )
 
@@ -88,7 +89,7 @@ func (h *Host) updateMarks(o *owner, f *follower) {
 		f.lateAt = 0
 		f.timelyCount++
 	}
-	if f.phase == phaseCatchingUp || f.phase == phaseMarked && h.Executor.Now() >= f.markedAt+f.hold {
+	if f.phase == phaseCatchingUp || quorum.IsMark(f.counter) && h.Executor.Now() >= f.markedAt+f.hold {
 		h.maybeClear(o, f)
 	}
 	h.watchLateness(o, f)
@@ -129,25 +130,27 @@ func (h *Host) runLatenessChecks(limit time.Duration) time.Duration {
 func (h *Host) handleLateness(o *owner, f *follower) {
 	switch f.phase {
 	case phaseInSync:
-		if f.timelyCount > probationCount {
+		if f.extendHold(); f.counter == 0 || f.timelyCount > probationCount {
 			f.hold = 0
 		}
-		f.hold = min(max(2*f.hold, initialMarkHold), maxMarkHold)
 		f.markedAt = h.Executor.Now()
 		h.Stats.MarkCount++
 		h.storeNextCounter(o, f, phaseMarking)
 	case phaseCatchingUp:
 		h.Stats.MarkedTime += h.Executor.Now() - f.markedAt
-		f.phase, f.markedAt, f.hold = phaseMarked, h.Executor.Now(), min(2*f.hold, maxMarkHold)
+		f.phase, f.markedAt = phaseMarked, h.Executor.Now()
+		f.extendHold()
 		h.advanceCommit(o)
 	case phaseMarking, phaseMarked, phaseClearing:
 	}
 }
 
+func (m *markState) extendHold() { m.hold = min(max(2*m.hold, initialMarkHold), maxMarkHold) }
+
 // maybeClear clears the mark if the follower holds every committed entry. It is required from
 // that instant, so the clear stays true.
 func (h *Host) maybeClear(o *owner, f *follower) {
-	if f.isReachable() && f.matchIndex >= o.commitIndex && f.confirmedRound >= o.confirmedRound {
+	if f.isReachable() && f.matchIndex >= max(o.commitIndex, f.targetIndex) && f.confirmedRound >= max(o.confirmedRound, f.targetRound) {
 		h.endMark(f)
 		f.timelyCount = 0
 		h.storeNextCounter(o, f, phaseClearing)

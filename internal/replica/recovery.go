@@ -113,6 +113,7 @@ func (h *Host) getEarlierConfigs(s *shard) []clustermap.Config {
 }
 
 func (h *Host) beginRecovery(s *shard) {
+	s.log.shareEntries()
 	previous := s.recovery
 	s.recovery = &recovery{startedAt: h.Executor.Now(), retryAt: h.Executor.Now() + probeInterval}
 	if previous != nil {
