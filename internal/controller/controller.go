@@ -65,6 +65,9 @@ type Controller struct {
 	loads     []float64
 
 	isDue, isUpdating bool
+	// failedVersion is that of the last swap that failed. It may still be applied, with nobody
+	// hearing of it, until another swap takes that version.
+	failedVersion uint64
 	// Each time below is 0 while its condition does not hold.
 	inMinoritySince, failingSince time.Duration
 	lastJoinAt, lastPlanAt        time.Duration
@@ -220,7 +223,7 @@ func (c *Controller) startUpdate(members []clustermap.Member, hasMemberChanges b
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, members, c.config.IsInSync
 	u.next.IndexMembers()
 	u.next.Controller = c.chooseController(u.next, supporters)
-	u.hasChanges = hasMemberChanges || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync
+	u.hasChanges = hasMemberChanges || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
 	if u.mayMove {
 		c.lastMoveAt = now
 	}
@@ -254,6 +257,7 @@ func (c *Controller) completeUpdate(u *update, stored clustermap.Stored, err err
 	}
 	c.track(&c.failingSince, err != nil)
 	if err != nil {
+		c.failedVersion = u.next.Version
 		c.config.Logger.Warn("updating the cluster map failed", "version", u.next.Version, "error", err)
 		return
 	}
