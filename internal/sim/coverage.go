@@ -41,6 +41,7 @@ const (
 	PathSegmentDeletion
 	PathSilentNode
 	PathSilentPair
+	PathCutOffOwner
 	PathQuiet
 	PathCount
 )
@@ -51,7 +52,7 @@ var pathNames = [PathCount]string{
 	"follower drops durable entries", "fetch", "fetch in several chunks", "follower flushes first", "recovery reads an unsealed stream",
 	"seal", "clean seal", "void seal", "loss report", "committed entry lost as P1 permits", "false declaration of death",
 	"stale owner serves after a false declaration", "manifest swap", "compaction request", "table deletion", "segment deletion",
-	"one node stays silent", "two nodes stay silent", "cluster becomes quiet",
+	"one node stays silent", "two nodes stay silent", "an owner stays cut off", "cluster becomes quiet",
 }
 
 func (p Path) String() string { return pathNames[p] }

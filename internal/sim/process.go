@@ -81,6 +81,8 @@ func (p *Process) String() string { return p.name }
 // IsEnded reports whether the process has crashed or exited.
 func (p *Process) IsEnded() bool { return p.isEnded }
 
+func (p *Process) isTargeted() bool { return p.isStopRequested || p.isDrainRequested || p.isDeclared }
+
 func (p *Process) isServing() bool { return p.Core != nil && !p.isEnded && !p.isPaused }
 
 // Restart starts a process at the node's endpoint, which proves that earlier ones there are dead.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
 )
@@ -43,7 +44,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	defer c.Close()
 	c.tracef("settings %+v", c.Settings)
 	r := &run{Cluster: c, load: startWorkload(c)}
-	for _, phase := range []func(){r.injectFaults, r.recover, r.maybeSilenceNodes, r.maybeQuiesce, r.coldStart} {
+	for _, phase := range []func(){r.injectFaults, r.recover, r.maybeSilenceNodes, r.maybeCutOffOwner, r.maybeQuiesce, r.coldStart} {
 		if c.violation == nil {
 			phase()
 		}
@@ -68,9 +69,7 @@ func (r *run) injectFaults() {
 // recover does what an operator must do after the faults, and then demands P5.
 func (r *run) recover() {
 	r.onExit = func(p *Process) { r.After(restartDelay, func() { r.replace(p) }) }
-	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool {
-		return p.isEnded || p.isStopRequested || p.isDrainRequested || p.isDeclared || p.Node.port > 0
-	})
+	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool { return p.isEnded || p.isTargeted() || p.Node.port > 0 })
 	if isIntact && r.GetOwner(0) != nil && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
 		r.silence(PathSilentNode, r.GetOwner(0))
 	}
@@ -127,23 +126,67 @@ func (r *run) endSilence() {
 	r.silent = nil
 }
 
+// isSettled reports whether every shard depends only on processes that serve, and that no
+// operator's request in flight can take away.
+func (r *run) isSettled() bool {
+	return r.GetStatus().MapVersion == r.GetMap().Version && !slices.ContainsFunc(r.GetMap().Shards, func(shard clustermap.Shard) bool {
+		participants := shard.Current().Participants()
+		return shard.DurableEpoch != shard.Current().Epoch ||
+			slices.ContainsFunc(r.findProcesses(participants[:]), func(p *Process) bool { return !p.isServing() || p.isTargeted() })
+	})
+}
+
+// maybeCutOffOwner demands P5 while one owner runs on with a fault that does not end.
+func (r *run) maybeCutOffOwner() {
+	if !r.drawChance(0.25) || !r.isSettled() {
+		return
+	}
+	r.Coverage[PathCutOffOwner]++
+	owner := r.GetOwner(0)
+	side := []*Node{owner.Node}
+	others := drawOne(r.random, r.listOtherNodes(side), listNodes(r.GetFollowers(0)), []*Node{r.GetController().Node})
+	var repair func()
+	switch r.random.IntN(6) {
+	case 0:
+		owner.Pause()
+		repair = owner.Resume
+	case 1:
+		repair = r.PartitionOneWay(side, others).Heal
+	case 2:
+		repair = r.PartitionOneWay(others, side).Heal
+	case 3:
+		r.tracef("%v loses the bucket", owner)
+		repair = r.InterceptRequests(func(request *BucketRequest) Action {
+			if request.Process == owner {
+				return Drop
+			}
+			return Pass
+		}).Remove
+	default:
+		repair = r.Partition(side, others).Heal
+	}
+	// The owner may accept writes at first, and the cluster must not relapse later.
+	for range 2 {
+		r.RunFor(r.drawDuration(0, logstream.FlushDeadline))
+		r.RequireWritable()
+	}
+	repair()
+	r.RequireWritable()
+	r.RequireReady()
+}
+
 // maybeSilenceNodes demands P5 without any operator: after one death, or after two under in-sync.
 func (r *run) maybeSilenceNodes() {
 	if !r.drawChance(0.4) {
 		return
 	}
 	r.RunFor(r.drawDuration(0, time.Second))
-	m := r.GetMap()
-	isSettled, survivesTwo := true, true
-	for index, shard := range m.Shards {
-		config := shard.Current()
-		isSettled = isSettled && shard.DurableEpoch == config.Epoch &&
-			!slices.ContainsFunc(r.findProcesses(config.Replicas[:]), func(p *Process) bool { return !p.isServing() || p.isStopRequested })
-		survivesTwo = survivesTwo && config.IsInSync() && !r.HasMark(record.ShardID(index)) &&
-			!slices.ContainsFunc(r.findProcesses(config.Witnesses[:]), (*Process).IsEnded)
+	survivesTwo := true
+	for shard := range record.ShardID(r.Settings.ShardCount) {
+		survivesTwo = survivesTwo && r.GetConfig(shard).IsInSync() && !r.HasMark(shard)
 	}
 	switch first := drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()); {
-	case !isSettled:
+	case !r.isSettled():
 		return
 	case survivesTwo:
 		second := drawOne(r.random, append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)...)

@@ -145,9 +145,19 @@ func (c *Cluster) Drain(n *Node) {
 	c.sendOperatorRequest(status.Request{Action: status.ActionDrain, Node: n.ID})
 }
 
-// GetStatus returns the controller's view of the cluster, which is empty while none is running.
+// GetStatus returns the view of the running controller with the newest map, or nothing. That map
+// need not be the bucket's, because a PUT can be applied after its sender has ended.
 func (c *Cluster) GetStatus() status.Cluster {
-	if p := c.GetController(); p != nil && p.isServing() && p.Core.GetMap().Version == c.GetMap().Version {
+	var newest *Process
+	for _, p := range c.processes {
+		if p.isServing() && (newest == nil || p.Core.GetMap().Version > newest.Core.GetMap().Version) {
+			newest = p
+		}
+	}
+	if newest == nil {
+		return status.Cluster{}
+	}
+	if p := c.byIncarnation[newest.Core.GetMap().Controller]; p.isServing() && p.Core.GetMap().Version == newest.Core.GetMap().Version {
 		return p.Core.GetSnapshot().View.GetCluster()
 	}
 	return status.Cluster{}

@@ -54,6 +54,10 @@ func drawSettings(seed uint64) Settings {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := NewSettings(drawOne(random, 3, 3, 4, 4, 5, 6, 6, 7, 7, 8, 9))
 	s.Seed, s.ShardCount = seed, drawOne(random, 1, 1, 2, 2, 3, 4)
+	if random.IntN(50) == 0 {
+		// Rebalancing needs more shards than nodes.
+		s.ShardCount = 16
+	}
 	s.RackCount = drawOne(random, 1, 2, 3, s.NodeCount, s.NodeCount)
 	s.FeedCount = min(drawOne(random, 1, 2, 3), s.RackCount)
 	s.InSyncRatio, s.InitialNodeCount = drawOne(random, 0, 0.6, 1, 1), drawOne(random, 0, 3, s.NodeCount, s.NodeCount)
