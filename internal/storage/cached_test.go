@@ -129,7 +129,8 @@ func BenchmarkCachedRead(b *testing.B) {
 		"account": {Kind: record.QueryAccount, Account: []byte("account-7")},
 		"list_20": {Kind: record.QueryRecords, Account: []byte("account-7"), Collection: []byte("posts"), Limit: 20, Reverse: true},
 	} {
-		f.read(query)
+		_, failure := f.read(query)
+		expectCode(b, failure, record.CodeOK)
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for page := []byte(nil); b.Loop(); {

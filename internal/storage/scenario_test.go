@@ -162,7 +162,8 @@ func TestErasureMeetsItsDelay(t *testing.T) {
 			f.fill("zoe", 0, 300)
 			f.checkpoint()
 			if condition == "exported" {
-				f.read(record.Query{Kind: record.QueryExport, Account: []byte("erased-account"), Limit: 1})
+				_, failure := f.read(record.Query{Kind: record.QueryExport, Account: []byte("erased-account"), Limit: 1})
+				expectCode(t, failure, record.CodeOK)
 			}
 			f.write("erased-account")
 			for deadline := f.now + erasureDelay; f.now < deadline; f.advance(time.Second) {

@@ -200,7 +200,12 @@ func (s *StoredSpan) IterateRows(bounds *row.Range) row.Iterator {
 // decodeBlock returns a block that is valid until the next call.
 func (s *StoredSpan) decodeBlock(blockIndex int) (table.Block, error) {
 	location, part := s.locateBlock(s.stored, blockIndex)
-	block, err := table.DecodeBlock(location, part, &s.scratch)
+	// Verifying again pays for itself: the sequential pass brings the block into the CPU cache.
+	var block table.Block
+	err := table.VerifyBlock(s.Metadata.Info.ID, location, part)
+	if err == nil {
+		block, err = table.DecodeBlock(location, part, &s.scratch)
+	}
 	if err != nil {
 		return block, record.NewCorruptionError(s.Metadata.Info.ID.ObjectKey(), err)
 	}

@@ -1,0 +1,67 @@
+# Checkpoint and compaction policy
+
+**Problem.** At 60,000 writes/s on 60 nodes, log segments take 64 of the 100 write-class requests a second. Checkpoints,
+merges and deletes get about 33. Almost all writes are new keys, so merging reclaims little and only speeds up reads.
+
+## Merges
+
+Adjacent runs merge when the result is `GrowthFactor` times the largest of them. `go test -v -run Bounds
+./internal/storage/compaction` applies that to 4,000 checkpoints whose sizes vary by a factor of 2.
+
+| GrowthFactor | Write amplification | Merges a checkpoint | Runs: mean, most |
+|---|---|---|---|
+| 1.1 (nearly one run) | 23.9 | 0.98 | 2.8, 4 |
+| 1.5 | 10.4 | 0.77 | 4.4, 7 |
+| 2.5 | 6.9 | 0.37 | 6.4, 11 |
+| **3.5** | 5.8 | 0.24 | 8.1, 15 |
+| 5 | 4.8 | 0.17 | 10.5, 21 |
+| 8 | 3.8 | 0.10 | 14.1, 28 |
+
+Runs hardly affect a point read: the filter passes about 0.13% of absent keys, so 15 runs add 0.02 GETs by calculation. A
+cold list makes one GET for each run that holds the account, in one round, and waits for the slowest. Each run also
+repeats the account in its directory. 3.5 with at most 16 runs is the knee: above it, each unit of amplification saved
+costs two to four runs.
+
+## The bill
+
+Under memory pressure the victims are the shards with the highest bytes x age. `BenchmarkBill` simulates one node with 68
+equally loaded shards for two hours, with the rate and the memory scaled down by 10, and reports the second hour for 60
+nodes. Shards are then only about 100 MB at full scale. Merges add PUTs as shards grow, one for each table written:
+by calculation about 6 a second more at an amplification of 5.8 and 300 MiB.
+
+| Memtable limit | Checkpoints/s | Write-class requests/s | Least free memory |
+|---|---|---|---|
+| 128 MiB | 24.2 | 66.5 | 10% |
+| 192 MiB | 15.9 | 45.6 | 11% |
+| 256 MiB | 11.9 | 35.2 | 11% |
+| 300 MiB | 10.1 | 29.1 | 12% |
+| 512 MiB | 7.7 | 20.8 | 12% |
+
+So the budget takes about 300 MiB. The reserve of an eighth could buy a few requests a second, but it is what absorbs a
+burst before the measured write rate has risen.
+
+## One hot shard
+
+A merge is split into key ranges of one table each, and its throughput is its memory budget divided by the latency of a
+range. The simulation had one account write a sixth of the memtable limit a second (45 MB/s at 256 MiB) for ten minutes,
+with 180 to 360 ms a request and no cache.
+
+| | Runs after 10 minutes | Memory |
+|---|---|---|
+| a range reserves its input and its output | 96, the limit, after 5 minutes | full: writes would be refused |
+| the same, with instant GETs | 26 | a third stays free |
+| **a range reserves only one of them** | 88 and rising | a third stays free |
+
+A range holds both only while it merges, so the second reservation was idle. Even so, merges do not keep up with that rate
+from the bucket alone. The fix would be to move tables that overlap nothing instead of rewriting them; it is not built,
+because every run's first table starts with request rows and so overlaps all others by its bounds.
+
+## Garbage
+
+Counting tombstones misses overwrites, and a sketch of keys ignores sizes. The last keys of blocks are already a sample
+weighted by size, so the estimate probes newer runs' filters for up to 256 of them, without a data GET. A small shard has
+too few blocks for that, so when it is idle its rows are sampled instead. The tests hold shards of 20 to 8,000 records to
+1.3 times their live bytes after 30% and 60% of overwrites or deletes.
+
+Erasing an account by merging its whole shard would rewrite tens of gigabytes for each deletion. An erasure rewrites only
+the tables whose directories hold the account.
