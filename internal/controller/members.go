@@ -21,8 +21,8 @@ const (
 // history is what the controller remembers of a member beyond the map. A new controller starts
 // without it, which only restarts delays. Each time is 0 while its condition does not hold.
 type history struct {
-	brokenSince, stalledSince, healthySince, downSince time.Duration
-	lastEvictedAt, readmissionDelay                    time.Duration
+	brokenSince, commonEndSince, stalledSince, healthySince, downSince time.Duration
+	lastEvictedAt, readmissionDelay                                    time.Duration
 
 	isSealed, isCollected bool
 	isStreamBusy          bool
@@ -52,6 +52,7 @@ func (c *Controller) decideMembers(supporters []receivedReport) (members []clust
 	m.evictStalled()
 	m.applyRequests()
 	m.reviewDownMembers()
+	m.evictCommonEnd()
 	m.admitJoiners()
 	m.removeCollected()
 	maps.DeleteFunc(c.histories, func(member clustermap.Incarnation, _ *history) bool { return c.current.FindMember(member) == nil })
@@ -141,6 +142,34 @@ func (m membership) evictPartiallyFailed() {
 	}
 }
 
+// evictCommonEnd marks down a member, even this process, that cannot reach several running members
+// which each reach more of the cluster than it does. The rules above see only links between members
+// that are up and spare the controller, so they can evict the healthy ends one by one. A shard then
+// waits for two running processes.
+func (m membership) evictCommonEnd() {
+	isRunning := func(member clustermap.Incarnation) bool {
+		return m.isSupporter(member) || slices.ContainsFunc(m.supporters, func(report receivedReport) bool { return slices.Contains(report.Redirected, member) })
+	}
+	unreachable := map[clustermap.Incarnation][]clustermap.Incarnation{}
+	running := map[clustermap.Incarnation]bool{}
+	for _, link := range m.listBrokenLinks() {
+		if _, isKnown := running[link[1]]; !isKnown {
+			running[link[1]] = m.next.GetState(link[1]) != clustermap.Dead && isRunning(link[1])
+		}
+		if running[link[1]] && !slices.Contains(unreachable[link[0]], link[1]) {
+			unreachable[link[0]], unreachable[link[1]] = append(unreachable[link[0]], link[1]), append(unreachable[link[1]], link[0])
+		}
+	}
+	for _, member := range m.next.Members {
+		id, h := member.Incarnation, m.getHistory(member.Incarnation)
+		m.track(&h.commonEndSince, member.State == clustermap.Up && len(unreachable[id]) >= 2 &&
+			!slices.ContainsFunc(unreachable[id], func(other clustermap.Incarnation) bool { return len(unreachable[other]) >= len(unreachable[id]) }))
+		if m.hasLasted(h.commonEndSince, partialFailureDelay) {
+			m.setState(id, clustermap.Down, "it cannot reach several running peers")
+		}
+	}
+}
+
 // evictStalled marks down the members that cannot flush, unless that is the bucket's fault.
 func (m membership) evictStalled() {
 	stalledCount := 0
@@ -204,7 +233,8 @@ func (m membership) reviewDownMembers() {
 			m.setState(id, clustermap.Up, "it is reachable again")
 		case h.isCollected && (!m.next.IsNewest(index) || member.IsDecommissioned) && !isReferenced(m.current.Map, id):
 			m.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
-		case m.config.DeclareDeadAfter > 0 && report == nil && m.hasLasted(h.downSince, m.config.DeclareDeadAfter):
+		case m.config.DeclareDeadAfter > 0 && report == nil && m.hasLasted(h.downSince, m.config.DeclareDeadAfter) && len(m.supporters) > 1:
+			// A process that hears nobody is probably the one that is cut off, and could serve no shard alone.
 			m.setState(id, clustermap.Dead, "it was silent for longer than --declare-dead-after")
 		}
 	}

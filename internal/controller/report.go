@@ -28,7 +28,9 @@ type Report struct {
 	MapController clustermap.Incarnation
 
 	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
-	IsBucketStalled      bool                     `json:",omitzero"`
+	// Redirected names the processes that report to the sender because they cannot reach the controller.
+	Redirected      []clustermap.Incarnation `json:",omitzero"`
+	IsBucketStalled bool                     `json:",omitzero"`
 	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
 	IsStopping, IsStopped bool `json:",omitzero"`
 	// Drain and DeclareDead relay an operator's requests.
@@ -63,6 +65,19 @@ func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report)
 			c.loads[count[0]] += float64(count[1]) / loadWindow.Seconds()
 		}
 	}
+}
+
+// ListRedirected returns Report.Redirected for this process.
+func (c *Controller) ListRedirected() (senders []clustermap.Incarnation) {
+	if c.IsActing() {
+		return nil
+	}
+	for _, report := range c.listSupporters() {
+		if report.sender != c.config.Self {
+			senders = append(senders, report.sender)
+		}
+	}
+	return senders
 }
 
 func compareSender(report receivedReport, sender clustermap.Incarnation) int {

@@ -54,6 +54,12 @@ func (c *Controller) maintainStreams() {
 				isCollected, err := stream.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current)
 				return isCollected && member.State == clustermap.Dead, isCollected, err
 			})
+		case member.State == clustermap.Dead && !h.isSealed && IsNeeded(current, member.Incarnation):
+			// A process that was wrongly declared dead stops at the seal, even if no shard can recover yet.
+			c.inspectStream(member.Incarnation, func(ctx context.Context, stream logstream.Stream) (bool, bool, error) {
+				contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground), nil, true, 0)
+				return contents.IsSealed, false, err
+			})
 		case member.State == clustermap.Down && IsNeeded(current, member.Incarnation):
 			c.inspectStream(member.Incarnation, func(ctx context.Context, stream logstream.Stream) (bool, bool, error) {
 				isSealed, err := stream.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
