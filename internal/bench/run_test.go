@@ -111,7 +111,7 @@ func TestSavedMeasurementsMerge(t *testing.T) {
 		merged.Merge(decoded)
 	}
 	total := merged.Summarize()
-	if total.WritesPerSecond != 2*report.WritesPerSecond || total.Write.Max != report.Write.Max || total.WriteGroups[GroupHot].Count != 2*report.WriteGroups[GroupHot].Count {
+	if math.Abs(total.WritesPerSecond-2*report.WritesPerSecond) > 1e-6 || total.Write.Max != report.Write.Max || total.WriteGroups[GroupHot].Count != 2*report.WriteGroups[GroupHot].Count {
 		t.Errorf("two copies of\n%vmerged into\n%v", report, total)
 	}
 	var timeline strings.Builder

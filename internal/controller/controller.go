@@ -20,6 +20,8 @@ import (
 const (
 	// minorityDelay lets the larger side of a partition act first.
 	minorityDelay = 3 * time.Second
+	// maxOutageGrowthDelay spans the last part of the silence timeout and one heartbeat interval.
+	maxOutageGrowthDelay = 700 * time.Millisecond
 	// joinDelay is how long after the last join a starting cluster waits for more nodes.
 	joinDelay = 3 * time.Second
 	// A failover waits for any update in flight, so updates that can wait are batched.
@@ -70,6 +72,7 @@ type Controller struct {
 	failedVersion uint64
 	// Each time below is 0 while its condition does not hold.
 	inMinoritySince, failingSince time.Duration
+	growingSince                  time.Duration
 	lastJoinAt, lastPlanAt        time.Duration
 	lastMoveAt, lastTrimAt        time.Duration
 	lastDecayAt                   time.Duration
@@ -145,6 +148,9 @@ func (c *Controller) Advance(isCandidate bool) {
 	if !c.mayAct(supporters) {
 		return
 	}
+	if c.isOutageGrowing() {
+		return
+	}
 	members, hasMemberChanges := c.decideMembers(supporters)
 	if c.IsActing() {
 		c.maintainStreams()
@@ -184,6 +190,21 @@ func (c *Controller) mayAct(supporters []receivedReport) bool {
 	}
 	isExcluded := c.current.GetState(c.config.Self) == clustermap.Down && !isEnded(c.current.FindMember(c.current.Controller))
 	return c.hasLasted(c.inMinoritySince, minorityDelay) && !isExcluded
+}
+
+// isOutageGrowing delays updates briefly while a member has fallen silent but is not yet suspected.
+// Nodes that fail together are suspected up to a heartbeat interval apart, and an update between
+// them would give shards to nodes that have failed.
+func (c *Controller) isOutageGrowing() bool {
+	isGrowing := slices.ContainsFunc(c.current.Members, func(member clustermap.Member) bool {
+		if member.State != clustermap.Up || member.Incarnation == c.config.Self {
+			return false
+		}
+		link := c.config.Peers.Get(member.Incarnation)
+		return link.IsConnected() && !link.IsSuspected() && !c.config.Peers.IsRecentlyHeard(member.Incarnation)
+	})
+	c.track(&c.growingSince, isGrowing)
+	return isGrowing && !c.hasLasted(c.growingSince, maxOutageGrowthDelay)
 }
 
 func (c *Controller) isPlanDue(supporters []receivedReport) bool {

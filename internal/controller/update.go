@@ -121,6 +121,9 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 			upCount++
 		}
 	}
+	if slot := u.findNewcomer(shard); slot > 0 {
+		described.IsEmpty[slot] = true
+	}
 	described.NeedsChange = described.NeedsChange || config.IsInSync() && !u.next.IsInSync
 	// A follower with a gap would make a slow owner, but a drain cannot wait for checkpoints.
 	described.IsSettled = isCurrent(shard, report) && findReport(u.reports, config.Owner()) != nil &&
@@ -131,6 +134,24 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 	described.IsFrozen = isRecovering || isColdStart ||
 		(upCount < replicaCount || !config.IsActive) && !quorum.IsSufficient(shard.LastActive(), expectedEvidence{u.next, u.reports})
 	return described
+}
+
+// findNewcomer returns the slot of a follower that should not succeed a failed owner, or 0. One that
+// joined after the last checkpoint may lack most of the log, while the other follower has all of it.
+func (u *update) findNewcomer(shard *clustermap.Shard) int {
+	replicas := shard.Current().Replicas
+	if u.next.GetState(replicas[0]) == clustermap.Up || u.next.GetState(replicas[1]) != clustermap.Up || u.next.GetState(replicas[2]) != clustermap.Up {
+		return 0
+	}
+	for _, config := range slices.Backward(shard.Configs) {
+		switch hasFirst, hasSecond := config.HasReplica(replicas[1]), config.HasReplica(replicas[2]); {
+		case hasFirst && !hasSecond:
+			return 2
+		case hasSecond && !hasFirst:
+			return 1
+		}
+	}
+	return 0
 }
 
 // isCurrent reports whether the shard's current epoch is durable and its followers keep up.

@@ -31,7 +31,9 @@ const sealBytes = codec.EnvelopeOverheadBytes + 1
 // Sequence numbers the slots of a stream from 0.
 type Sequence uint64
 
-func getSlotPrefix(stream clustermap.Incarnation) string { return KeyPrefix + stream.String() + "/log/" }
+func getSlotPrefix(stream clustermap.Incarnation) string {
+	return KeyPrefix + stream.String() + "/log/"
+}
 
 func getSlotKey(stream clustermap.Incarnation, sequence Sequence) string {
 	return fmt.Sprintf("%s%012d", getSlotPrefix(stream), sequence)

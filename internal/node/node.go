@@ -122,10 +122,13 @@ func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, er
 
 // findHeldEndpoint returns an IP address and port that no other live process can hold, or "". The
 // advertised address alone is not one: a name or a proxy can be pointed elsewhere while the old
-// process lives.
+// process lives. Nor is the bound address alone: containers on two hosts can have the same one.
 func findHeldEndpoint(bound, advertised *net.TCPAddr) (string, error) {
-	if !bound.IP.IsUnspecified() {
+	if bound.IP.Equal(advertised.IP) {
 		return bound.String(), nil
+	}
+	if !bound.IP.IsUnspecified() {
+		return "", nil
 	}
 	addresses, err := net.InterfaceAddrs()
 	for _, address := range addresses {

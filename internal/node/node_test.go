@@ -61,7 +61,8 @@ func TestEndpointIsHeldOrUnique(t *testing.T) {
 		advertised, expected string
 	}{
 		{loopback, "", "127.0.0.1:7"},
-		{loopback, "192.0.2.1:8", "127.0.0.1:7"},
+		{loopback, "127.0.0.1:8", "127.0.0.1:7"},
+		{loopback, "192.0.2.1:8", ""},
 		{wildcard, "127.0.0.1:8", "127.0.0.1:7"},
 		{wildcard, "192.0.2.1:7", ""},
 	} {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/peer"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/wire"
@@ -51,7 +52,7 @@ func (h *Host) assembleChain(s *shard) bool {
 		if c.maybePrepend(s.log.getRun(s.log.base.Index, s.log.end.Index)) || c.maybePrependAny(r.runs) {
 			continue
 		}
-		if !h.maybeFetch(s) && h.areStreamsRead(s) && h.isManifestCurrent(s) {
+		if !h.maybeFetch(s) && !h.expectsAnswer(s) && h.areStreamsRead(s) && h.isManifestCurrent(s) {
 			h.failRecovery(s, record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", c.missing, s.id))
 		}
 		return false
@@ -80,6 +81,19 @@ func (h *Host) maybeFetch(s *shard) bool {
 		return true
 	}
 	return false
+}
+
+// expectsAnswer reports whether a reachable replica has yet to answer. Its memory is a far quicker
+// source than the streams.
+func (h *Host) expectsAnswer(s *shard) bool {
+	if h.Executor.Now()-s.recovery.startedAt > peer.SilenceTimeout {
+		return false
+	}
+	return slices.ContainsFunc(h.getEarlierConfigs(s), func(config clustermap.Config) bool {
+		return slices.ContainsFunc(config.Replicas[:], func(process clustermap.Incarnation) bool {
+			return h.current.GetState(process) == clustermap.Up && !s.recovery.HasAnswered(process) && !h.Peers.Get(process).IsSuspected()
+		})
+	})
 }
 
 func (h *Host) handleFetchReply(s *shard, from *peer.Link, reply *fetchMessage) {

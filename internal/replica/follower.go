@@ -16,11 +16,12 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *appendMessage) {
 		return
 	}
 	run := message.run
+	switch {
 	// A full buffer refuses the entries that lead to the durable point, so only a skip can free it.
-	shouldSkip := run.Previous == message.durable || h.flusher.isFollowerBufferFull
-	if shouldSkip && message.durable.Index > s.durable.Index && !s.log.contains(message.durable) {
-		// The log ends or diverges before the durable point, so its committed entries are flushed.
-		s.resetLog(message.durable)
+	case run.Previous == message.durable || h.flusher.isFollowerBufferFull:
+		s.maybeSkipTo(message.durable)
+	case run.Previous == message.checkpoint.Position:
+		s.maybeSkipTo(run.Previous)
 	}
 	h.learnProgress(s, message)
 	// The buffer drains only as durable points move, and none can before its epoch's start commits.
@@ -37,6 +38,14 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *appendMessage) {
 		reply.isAccepted, reply.end, reply.floorIndex = true, run.End(), s.log.base.Index
 	}
 	from.Send(wire.FrameAppendReply, reply.appendTo)
+}
+
+// maybeSkipTo restarts the log at a durable position that it lacks. The log then ends or diverges
+// before that position, so its committed entries are flushed.
+func (s *shard) maybeSkipTo(durable record.Position) {
+	if durable.Index > s.durable.Index && !s.log.contains(durable) {
+		s.resetLog(durable)
+	}
 }
 
 // appendRun truncates only at an entry that conflicts. Dropping a longer matching suffix could

@@ -153,7 +153,7 @@ func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 	isOwner := s.config.Owner() == h.Self && !h.isStopped
 	if isNewEpoch {
 		s.recovery = nil
-		if s.owner != nil && !(isOwner && h.maybeContinueOwnership(s, entry)) {
+		if s.owner != nil && (!isOwner || !h.maybeContinueOwnership(s, entry)) {
 			h.endOwnership(s)
 		}
 	}

@@ -84,8 +84,8 @@ func (h *Host) sendPending(o *owner, f *follower) {
 			h.block(o, f)
 			return
 		}
-		if f.sentIndex < o.durable.Index &&
-			(f.sentIndex < o.log.base.Index || o.log.countBytes(f.sentIndex, o.durable.Index) > h.Limits.BackfillBytes) {
+		f.sentIndex = max(f.sentIndex, o.log.base.Index)
+		if f.sentIndex < o.durable.Index && o.log.countBytes(f.sentIndex, o.durable.Index) > h.Limits.BackfillBytes {
 			f.sentIndex = o.durable.Index
 		}
 		if !f.owesReply() {

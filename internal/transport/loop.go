@@ -160,7 +160,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 // system call the runtime's monitor takes the processor back and then polls every 20 µs, which
 // costs more than the loop itself at low load. The runtime can still preempt the loop, by a signal.
 func (l *Loop) wait(events []unix.EpollEvent, timeout time.Duration) (eventCount int, err error) {
-	timeoutMs := max(timeout+time.Millisecond-1, 0) / time.Millisecond
+	timeoutMs := max(timeout+time.Millisecond-1, 0).Milliseconds()
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epollFD), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeoutMs), 0, 0)
 	if errno != 0 {
 		return 0, errno
