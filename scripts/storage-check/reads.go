@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+)
+
+const (
+	coldReadRate = 200
+	listLimit    = 10
+	// roundLatency replaces the stand-in's random GET latency, so that a read's latency counts its rounds.
+	roundLatency                 = 400 * time.Millisecond
+	minGetLatency, maxGetLatency = 50 * time.Millisecond, 500 * time.Millisecond
+)
+
+func (r *rig) readRecord(ctx context.Context, account string, recordIndex int) error {
+	stored, err := r.client.Get(ctx, account, collection, getKey(recordIndex))
+	if err != nil {
+		return err
+	}
+	return r.checkValue(account, stored)
+}
+
+func (r *rig) listNewestRecords(ctx context.Context, account string) error {
+	page, err := r.client.List(ctx, account, collection, client.ListOptions{Limit: listLimit, Reverse: true})
+	if err != nil {
+		return err
+	}
+	if expectedCount := min(listLimit, r.Records); len(page.Records) != expectedCount {
+		return fmt.Errorf("account %s lists %d records, expected %d", account, len(page.Records), expectedCount)
+	}
+	for index, stored := range page.Records {
+		stored.Key = getKey(r.Records - 1 - index)
+		if err := r.checkValue(account, stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rig) measureReads(ctx context.Context) error {
+	const cachedAccountCount, cachedReadRate = 100, 5000
+	readCold := func(ctx context.Context, _ int) error {
+		return r.readRecord(ctx, getAccount(rand.N(r.Accounts)), rand.N(r.Records))
+	}
+	listCold := func(ctx context.Context, _ int) error {
+		return r.listNewestRecords(ctx, getAccount(rand.N(r.Accounts)))
+	}
+	readCached := func(ctx context.Context, index int) error {
+		return r.readRecord(ctx, getAccount(index%cachedAccountCount), 0)
+	}
+	listCached := func(ctx context.Context, index int) error {
+		return r.listNewestRecords(ctx, getAccount(index%cachedAccountCount))
+	}
+	return errors.Join(
+		r.reportCalls(ctx, "cold point read", sampleCount, coldReadRate, readCold),
+		r.reportCalls(ctx, "cold list", sampleCount, coldReadRate, listCold),
+		r.reportCalls(ctx, "loading the cache", cachedAccountCount, coldReadRate, listCached),
+		r.reportCalls(ctx, "loading the cache", cachedAccountCount, coldReadRate, readCached),
+		r.reportCalls(ctx, "cached point read", 10*sampleCount, cachedReadRate, readCached),
+		r.reportCalls(ctx, "cached list", 10*sampleCount, cachedReadRate, listCached),
+		r.setGetLatency(ctx, roundLatency, roundLatency),
+		reportRounds(ctx, "cold point read", sampleCount/2, coldReadRate, readCold),
+		reportRounds(ctx, "cold list", sampleCount/2, coldReadRate, listCold),
+		r.setGetLatency(ctx, minGetLatency, maxGetLatency))
+}
+
+func reportRounds(ctx context.Context, name string, count, rate int, call func(context.Context, int) error) error {
+	results, err := runCalls(ctx, count, rate, call)
+	if err == nil {
+		report("%s: calls by rounds of GETs: %v", name, countRounds(results))
+	}
+	return err
+}
+
+func countRounds(results latencies) map[int]int {
+	counts := map[int]int{}
+	for _, latency := range results {
+		counts[int(latency/roundLatency)]++
+	}
+	return counts
+}
+
+// measureTakeoverReads reads each shard of a killed node once, as soon as a write shows that it serves.
+func (r *rig) measureTakeoverReads(ctx context.Context) error {
+	const nodeIndex = 1
+	accounts, err := r.listOwnedAccounts(ctx, nodeIndex)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.setGetLatency(ctx, roundLatency, roundLatency), r.cluster.Signal(nodeIndex, syscall.SIGKILL)); err != nil {
+		return err
+	}
+	results := make(latencies, len(accounts))
+	_, err = runCalls(ctx, len(accounts), unpaced, func(ctx context.Context, index int) error {
+		if err := r.writeProbe(ctx, accounts[index]); err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		defer func() { results[index] = time.Since(startedAt) }()
+		if index < len(accounts)/2 {
+			return r.readRecord(ctx, accounts[index], rand.N(r.Records))
+		}
+		return r.listNewestRecords(ctx, accounts[index])
+	})
+	if err != nil {
+		return err
+	}
+	report("first point read: calls by rounds of GETs: %v", countRounds(results[:len(accounts)/2]))
+	report("first list: calls by rounds of GETs: %v", countRounds(results[len(accounts)/2:]))
+	return errors.Join(r.setGetLatency(ctx, minGetLatency, maxGetLatency), r.cluster.Restart(nodeIndex), r.cluster.WaitUntilReady(ctx))
+}
