@@ -10,6 +10,9 @@ import (
 // their flush, which lets the shards of one map change share a segment.
 const promptFlushDelay = 100 * time.Millisecond
 
+// memoryProbeInterval separates the empty segments of a node whose memory is full.
+const memoryProbeInterval = 2 * time.Second
+
 type flusher struct {
 	// unsubmittedBytes counts what owners have appended since the last segment.
 	unsubmittedBytes int64
@@ -68,6 +71,9 @@ func (h *Host) tickFlush() {
 		h.submitSegment(false)
 	case h.Stream.IsTooSlow() && h.Stream.IsIdle() && !h.isStopped:
 		// Writes are refused, so only an empty segment can show that the bucket has recovered.
+		h.submitSegment(true)
+	case h.Engine.FreeBytes() <= 0 && h.Stream.IsIdle() && !h.isStopped && now-f.lastSubmittedAt >= memoryProbeInterval:
+		// Writes are refused, so only an empty segment can show that this node has lost the bucket.
 		h.submitSegment(true)
 	case h.admission.unflushedBytes == 0 && h.admission.hasUsage:
 		h.admission.decayUsage()

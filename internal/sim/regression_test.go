@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
@@ -148,4 +149,21 @@ func TestControllerCutOffFromTwoReplicasStepsDown(t *testing.T) {
 	if c.RunFor(logstream.FlushDeadline); c.GetController() == controller {
 		t.Errorf("%v is still the controller", controller)
 	}
+}
+
+func TestOwnerWithFullMemoryAndNoBucketIsReplaced(t *testing.T) {
+	settings := newQuorumSettings(4)
+	settings.Storage.MemtableLimitBytes = 30_000
+	c := startCluster(t, settings)
+	owner, isCutOff := c.GetOwner(0), false
+	c.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Process == owner && (isCutOff || request.Priority != bucket.PriorityFlush && request.Priority != bucket.PriorityMap) {
+			return Drop
+		}
+		return Pass
+	})
+	requirePut(t, c, "key", string(make([]byte, 40_000)))
+	c.RunFor(logstream.FlushDeadline)
+	isCutOff = true
+	c.RequireWritable()
 }
