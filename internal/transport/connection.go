@@ -12,17 +12,11 @@ import (
 )
 
 const (
-	// pauseBacklogBytes is the unread output at which a client's requests are no longer read.
-	pauseBacklogBytes = 4 << 20
-	// progressTimeout ends a client that reads none of its replies, or does not finish a frame.
-	progressTimeout = 30 * time.Second
 	// Empty send buffers return to the loop, so an idle connection holds no memory and a busy one
 	// gets a buffer that is in the CPU's cache.
 	maxFreeBufferCount = 32
 	maxFreeBufferBytes = 1 << 20
 )
-
-var errSlowClient = errors.New("the client does not read its replies or finish its request")
 
 // Handler receives the events of a Connection.
 type Handler interface {
@@ -48,6 +42,10 @@ type Connection struct {
 	// progressAt is when output was last written or a frame was last completed or begun.
 	progressAt time.Duration
 	events     uint32
+
+	// isQueued is set while the connection is in Loop.largeFrames, and isWaiting until turnAt.
+	isQueued, isWaiting bool
+	turnAt              time.Duration
 
 	isDirty, isCongested, isHolding, isClosed bool
 }
@@ -126,8 +124,11 @@ func (c *Connection) read() {
 	buffer, isShared := c.partial, len(c.partial) < readBytes/4
 	if isShared {
 		buffer = append(c.loop.readBuffer[:0], c.partial...)
+	} else if !c.isWaiting {
+		// One allocation holds the frame and the excess of its last read.
+		buffer = slices.Grow(buffer, c.getPartialFrameBytes()+readBytes-len(buffer))
 	}
-	buffer, readErr := c.socket.read(buffer, &c.loop.cipherBuffer)
+	buffer, readErr := c.socket.read(buffer, c.getReadBytes(), &c.loop.cipherBuffer)
 	rest, err := c.deliverFrames(buffer)
 	if len(c.partial) == 0 || len(rest) < len(buffer) {
 		c.progressAt = c.loop.now
@@ -142,16 +143,8 @@ func (c *Connection) read() {
 	default:
 		c.partial = slices.Clone(rest)
 	}
+	c.queueLargeFrame(len(rest) < len(buffer))
 	c.trackHeldBytes()
-}
-
-// countHeldBytes returns the memory that waits for the other side.
-func (c *Connection) countHeldBytes() int { return cap(c.partial) + c.Backlog() }
-
-func (c *Connection) trackHeldBytes() {
-	if c.isClient && !c.isHolding && (c.isCongested || c.partial != nil) {
-		c.isHolding, c.loop.holding = true, append(c.loop.holding, c)
-	}
 }
 
 func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
@@ -199,7 +192,7 @@ func (c *Connection) updateEvents() {
 	if c.isCongested {
 		events = unix.EPOLLOUT
 	}
-	if !c.isClient || c.Backlog() < pauseBacklogBytes {
+	if !c.isClient || c.Backlog() < pauseBacklogBytes && !c.isWaiting {
 		events |= unix.EPOLLIN
 	}
 	if events == c.events {
@@ -208,33 +201,5 @@ func (c *Connection) updateEvents() {
 	c.events = events
 	if err := unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_MOD, c.socket.fd, &unix.EpollEvent{Events: events, Fd: int32(c.socket.fd)}); err != nil {
 		c.fail(err)
-	}
-}
-
-// limitClients pauses the clients that have much to read, and ends those that make no progress or,
-// when all together hold too much, those that hold most.
-func (l *Loop) limitClients() {
-	l.holding = slices.DeleteFunc(l.holding, func(c *Connection) bool {
-		c.isHolding = !c.isClosed && c.countHeldBytes() > 0
-		return !c.isHolding
-	})
-	totalBytes := 0
-	for _, c := range l.holding {
-		if l.now-c.progressAt > progressTimeout {
-			c.fail(errSlowClient)
-			continue
-		}
-		c.updateEvents()
-		totalBytes += c.countHeldBytes()
-	}
-	if totalBytes <= l.maxClientBacklogBytes {
-		return
-	}
-	slices.SortFunc(l.holding, func(a, b *Connection) int { return b.countHeldBytes() - a.countHeldBytes() })
-	for _, c := range l.holding {
-		if !c.isClosed && totalBytes > l.maxClientBacklogBytes {
-			totalBytes -= c.countHeldBytes()
-			c.fail(errSlowClient)
-		}
 	}
 }

@@ -194,3 +194,33 @@ func TestIncompleteFramesAreBoundedInSizeAndTime(t *testing.T) {
 		})
 	})
 }
+
+func TestLargeFramesBeyondTotalLimitTakeTurns(t *testing.T) {
+	runWithAndWithoutTLS(t, 6<<20, func(f *fixture) {
+		frame, reply := generateFrames(4<<20), []byte("done")
+		var sessions []*session
+		for range 8 {
+			sessions = append(sessions, f.connect(true, frame[:contendedReadBytes], func(s *session, _ []byte) error { return echoFrame(s, reply) }))
+		}
+		for _, s := range sessions {
+			f.writeAsync(s, slices.Concat(frame[contendedReadBytes:], frame))
+		}
+		for _, s := range sessions {
+			f.expectBytes(s, appendFrame(appendFrame(nil, reply), reply))
+		}
+	})
+}
+
+func TestStalledLargeFrameLosesItsTurn(t *testing.T) {
+	f, frame := newFixture(t, 8<<20), generateFrames(4<<20)
+	stalled := f.connect(true, frame[:contendedReadBytes], echoFrame)
+	f.waitUntil("the first frame has its turn", func() bool { return stalled.connection.isQueued && !stalled.connection.isWaiting })
+	waiting := f.connect(true, frame[:contendedReadBytes], echoFrame)
+	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
+	f.loop.Call(func() { f.loop.startedAt = f.loop.startedAt.Add(-turnTimeout) })
+	if cause := f.waitForClose(stalled); !errors.Is(cause, errSlowClient) {
+		t.Errorf("got %v, expected %v", cause, errSlowClient)
+	}
+	f.writeAsync(waiting, frame[contendedReadBytes:])
+	f.expectBytes(waiting, frame)
+}

@@ -47,6 +47,8 @@ type Loop struct {
 	maxClientBacklogBytes int
 	readBuffer            []byte
 	cipherBuffer          []byte
+	// largeFrames lists the clients with an incomplete large frame, the oldest first.
+	largeFrames []*Connection
 
 	// mutex guards posted and isClosed.
 	mutex    sync.Mutex

@@ -107,9 +107,9 @@ func (s *Socket) transfer(trap uintptr, data []byte) (count int, wouldBlock bool
 	}
 }
 
-func (s *Socket) receive(dst []byte) ([]byte, error) {
-	dst = slices.Grow(dst, readBytes)
-	count, wouldBlock, err := s.transfer(unix.SYS_RECVFROM, dst[len(dst):len(dst)+readBytes])
+func (s *Socket) receive(dst []byte, maxBytes int) ([]byte, error) {
+	dst = slices.Grow(dst, maxBytes)
+	count, wouldBlock, err := s.transfer(unix.SYS_RECVFROM, dst[len(dst):len(dst)+maxBytes])
 	if count == 0 && !wouldBlock && err == nil {
 		err = io.EOF
 	}
@@ -117,12 +117,12 @@ func (s *Socket) receive(dst []byte) ([]byte, error) {
 }
 
 // read appends the plaintext that one system call yields. scratch holds ciphertext meanwhile.
-func (s *Socket) read(dst []byte, scratch *[]byte) ([]byte, error) {
+func (s *Socket) read(dst []byte, maxBytes int, scratch *[]byte) ([]byte, error) {
 	if s.secure == nil {
-		return s.receive(dst)
+		return s.receive(dst, maxBytes)
 	}
 	var receiveErr error
-	*scratch, receiveErr = s.receive((*scratch)[:0])
+	*scratch, receiveErr = s.receive((*scratch)[:0], maxBytes)
 	s.cipher.input = *scratch
 	for {
 		dst = slices.Grow(dst, readBytes/8)
