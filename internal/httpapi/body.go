@@ -10,13 +10,8 @@ import (
 )
 
 const (
-	// maxBatchBodyBytes fits the largest write with every byte escaped as \u00XX.
-	maxBatchBodyBytes = 32 << 20
 	// smallBodyBytes needs no share of the budget, so large uploads never delay ordinary writes.
 	smallBodyBytes = 16 << 10
-	// bodyBudgetBytes bounds the large bodies in memory. A body is held up to three times: as
-	// received, decoded, and encoded for the owner.
-	bodyBudgetBytes = 2 * maxBatchBodyBytes
 	// maxDiscardedBytes bounds what is read of a refused request.
 	maxDiscardedBytes = 4 * maxBatchBodyBytes
 )
@@ -48,7 +43,7 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 		reservedBytes = maxBytes
 	}
 	if s.bodyBudget.Acquire(x.startTimeout(), reservedBytes) != nil {
-		return record.Errorf(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", bodyBudgetBytes)
+		return record.Errorf(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", s.bodyBudget.size)
 	}
 	defer s.bodyBudget.Release(reservedBytes)
 	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -74,7 +75,7 @@ func TestExhaustedBodyBudgetRefusesOnlyLargeBodies(t *testing.T) {
 	recordWrites(node)
 	large := strings.Repeat("a", smallBodyBytes+1)
 	e.send(http.MethodPost, batchPath, large).expectInvalid()
-	if !s.bodyBudget.TryAcquire(bodyBudgetBytes) {
+	if !s.bodyBudget.TryAcquire(s.bodyBudget.size) {
 		t.Fatal("a finished request still holds a part of the budget")
 	}
 	e.send(http.MethodPut, recordPath+"?timeout=10ms", large).expectError(http.StatusTooManyRequests, "buffer_full")
@@ -88,4 +89,18 @@ func TestConnectionsAreBounded(t *testing.T) {
 	if _, err := e.open("").Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("a connection over the limit gave %v, expected EOF", err)
 	}
+}
+
+func TestSmallNodeLimitsBatchBodyButTakesLargestWrite(t *testing.T) {
+	e, node, _ := startScripted(t, func(c *Config) { c.MemoryLimitBytes = 96 << 20 })
+	recordWrites(node)
+	encodeBatch := func(member, value string) string {
+		var operations []string
+		for index := range 4 {
+			operations = append(operations, fmt.Sprintf(`{"op":"put","collection":"c","key":"%d",%q:"%s"}`, index, member, value))
+		}
+		return `{"operations":[` + strings.Join(operations, ",") + `]}`
+	}
+	e.send(http.MethodPost, batchPath, encodeBatch("value_base64", base64.StdEncoding.EncodeToString(make([]byte, 1<<20)))).expectOK()
+	e.send(http.MethodPost, batchPath, encodeBatch("value", strings.Repeat(`\u0000`, 1<<19))).expectError(http.StatusRequestEntityTooLarge, "too_large")
 }

@@ -38,7 +38,7 @@ func (s *server) applyBatch(x *exchange) error {
 	if headers.ifAbsent || headers.ifRevision != "" {
 		return newInvalidArgumentError("a batch takes its conditions in the body, not in If-Match or If-None-Match")
 	}
-	return s.consumeBody(x, maxBatchBodyBytes, func(body []byte) error {
+	return s.consumeBody(x, min(maxBatchBodyBytes, s.bodyBudget.size), func(body []byte) error {
 		write, err := parseBatch(body)
 		if err != nil {
 			return err
@@ -132,10 +132,6 @@ func (s *server) listCollections(x *exchange) error {
 }
 
 func (s *server) exportAccount(x *exchange) error {
-	if s.exportSlots.Acquire(x.startTimeout(), 1) != nil {
-		return record.Errorf(record.CodeUnavailable, "this node has %d exports in progress, which is the limit", maxExportCount)
-	}
-	defer s.exportSlots.Release(1)
 	reply := chunkedReply{exchange: x, contentType: jsonLinesType}
 	open := func(ctx context.Context) iter.Seq2[client.Record, error] { return s.Client.Export(ctx, x.account) }
 	err := streamSequence(s, &reply, open, func(dst []byte, stored client.Record) []byte {

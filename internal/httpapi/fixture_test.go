@@ -54,7 +54,7 @@ type endpoint struct {
 func newConfig(nodeAddress string) Config {
 	return Config{
 		Client: must(client.New(client.Options{Endpoints: []string{nodeAddress}, FailFastWhenFull: true})),
-		Guard:  must(security.NewGuard("", false)), Logger: slog.New(slog.DiscardHandler), AdvertiseAddress: nodeAddress,
+		Guard:  must(security.NewGuard("", false)), Logger: slog.New(slog.DiscardHandler), AdvertiseAddress: nodeAddress, MemoryLimitBytes: 4 << 30,
 		Metrics: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "up 1\n") }),
 	}
 }

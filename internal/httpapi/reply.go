@@ -18,8 +18,6 @@ const (
 	// chunkBytes is the unit in which a long reply is sent. A result up to this size needs no share of
 	// the budget, because the socket's buffer takes it at once.
 	chunkBytes = 64 << 10
-	// resultBudgetBytes bounds the large values and pages that wait for slow clients.
-	resultBudgetBytes = 64 << 20
 )
 
 // Values of Content-Type.
@@ -57,7 +55,7 @@ func readWithinBudget[T any](s *server, x *exchange, read func(context.Context) 
 		return result, int64(sizeBytes), err
 	}
 	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
-		return *new(T), 0, record.Errorf(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", resultBudgetBytes)
+		return *new(T), 0, record.Errorf(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
 	}
 	result, _, err = read(ctx)
 	return result, record.MaxPageBytes, err

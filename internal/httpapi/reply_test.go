@@ -120,13 +120,13 @@ func TestExhaustedResultBudgetRefusesOnlyLargeResults(t *testing.T) {
 	large, small := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes+1), fmt.Sprint("/v1/accounts/alice/records/", chunkBytes)
 	for _, key := range []string{"", "/k"} {
 		e.send(http.MethodGet, large+key, "").expectOK()
-		if err := s.resultBudget.Acquire(t.Context(), resultBudgetBytes); err != nil {
+		if err := s.resultBudget.Acquire(t.Context(), s.resultBudget.size); err != nil {
 			t.Fatal(err)
 		}
 		waiting := e.open(e.formatHead(http.MethodGet, large+key+"?timeout=1m"))
 		e.send(http.MethodGet, large+key+"?timeout=100ms", "").expectError(http.StatusServiceUnavailable, "unavailable")
 		e.send(http.MethodGet, small+key, "").expectOK()
-		s.resultBudget.Release(resultBudgetBytes)
+		s.resultBudget.Release(s.resultBudget.size)
 		e.receive(waiting, http.MethodGet, large+key).expectOK()
 	}
 }
@@ -134,7 +134,7 @@ func TestExhaustedResultBudgetRefusesOnlyLargeResults(t *testing.T) {
 func TestExportsAreBounded(t *testing.T) {
 	e, node, s := startScripted(t)
 	serveExport(node, 3, chunkBytes, func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
-	s.exportSlots.TryAcquire(maxExportCount - 1)
+	s.exportSlots.TryAcquire(s.exportSlots.size - 1)
 	for range 2 {
 		if lineCount := strings.Count(e.send(http.MethodGet, exportPath, "").expectOK(), "\n"); lineCount != 3 {
 			t.Errorf("the export has %d lines, expected 3", lineCount)

@@ -30,7 +30,11 @@ type exchange struct {
 // starts here, so that a slow upload does not use it up.
 func (x *exchange) startTimeout() (ctx context.Context) {
 	x.stopTimeout()
-	ctx, x.cancel = context.WithTimeout(x.request.Context(), x.timeout)
+	if ctx = x.request.Context(); x.request.ContentLength != 0 {
+		// The client holds a body until its deadline, so a disconnect must not release its budget.
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, x.cancel = context.WithTimeout(ctx, x.timeout)
 	return ctx
 }
 

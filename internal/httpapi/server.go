@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/security"
 )
@@ -29,16 +27,15 @@ const (
 	idleTimeout     = 2 * time.Minute
 
 	// maxHeaderBytes leaves room for the longest names with every byte percent-encoded.
-	maxHeaderBytes     = 32 << 10
-	maxConnectionCount = 8192
-	// maxExportCount bounds the exports in progress, each of which holds a page.
-	maxExportCount = 16
+	maxHeaderBytes = 32 << 10
 )
 
 // Config configures the server.
 type Config struct {
 	// Client needs all permissions and Options.FailFastWhenFull.
 	Client *client.Client
+	// MemoryLimitBytes is that of the whole node. It scales the limits on connections, bodies and replies.
+	MemoryLimitBytes int64
 	// AdvertiseAddress is the host:port of the node's binary protocol.
 	AdvertiseAddress string
 	Logger           *slog.Logger
@@ -51,11 +48,9 @@ type Config struct {
 
 type server struct {
 	Config
-	routes []route
-	// The budgets count the bytes of large request bodies and of large results. Each kind has its own,
-	// so that slow clients of one kind leave the others working.
-	bodyBudget, resultBudget, exportSlots *semaphore.Weighted
-	connectionCount                       atomic.Int64
+	limits
+	routes          []route
+	connectionCount atomic.Int64
 }
 
 // NewServer returns a server that bounds connections, headers, bodies and slow clients. The caller
@@ -64,12 +59,9 @@ func NewServer(config Config) *http.Server {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	s := &server{
-		Config: config, bodyBudget: semaphore.NewWeighted(bodyBudgetBytes), resultBudget: semaphore.NewWeighted(resultBudgetBytes),
-		exportSlots: semaphore.NewWeighted(maxExportCount),
-	}
+	s := &server{Config: config, limits: newLimits(config.MemoryLimitBytes)}
 	s.routes = s.buildRoutes()
-	// With HTTP/2, one connection would carry many requests past maxConnectionCount.
+	// With HTTP/2, one connection would carry many requests past connectionLimit.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
@@ -89,8 +81,8 @@ func NewServer(config Config) *http.Server {
 func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if s.connectionCount.Add(1) > maxConnectionCount {
-			s.Logger.Warn("HTTP connection refused at the connection limit", "limit", maxConnectionCount)
+		if s.connectionCount.Add(1) > s.connectionLimit {
+			s.Logger.Warn("HTTP connection refused at the connection limit", "limit", s.connectionLimit)
 			_ = connection.Close()
 		}
 	case http.StateClosed, http.StateHijacked:

@@ -28,7 +28,7 @@ func (n *node) startHTTP(listener net.Listener) (stop func(), err error) {
 		return nil, err
 	}
 	server := httpapi.NewServer(httpapi.Config{
-		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger, Guard: n.guard,
+		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger, Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(), CheckReady: n.checkReady,
 	})
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
