@@ -32,16 +32,36 @@ type operatorRequest struct {
 
 // handleAdmin builds the reply in a task, because a description of every shard takes milliseconds.
 func (c *Core) handleAdmin(call replica.Call, body []byte) {
-	describe, failure := c.acceptAdmin(body)
+	var request status.Request
+	describe, failure := c.acceptAdmin(body, &request)
 	if failure != nil {
 		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
 		return
 	}
 	c.pendingAdminCount++
+	if request.Action != status.ActionShards {
+		c.replyToAdmin(call, describe, func() {})
+		return
+	}
+	// A list of all shards takes megabytes, so only one is built at a time.
+	c.shardListings = append(c.shardListings, func() {
+		c.replyToAdmin(call, describe, func() {
+			if c.shardListings = slices.Delete(c.shardListings, 0, 1); len(c.shardListings) > 0 {
+				c.shardListings[0]()
+			}
+		})
+	})
+	if len(c.shardListings) == 1 {
+		c.shardListings[0]()
+	}
+}
+
+func (c *Core) replyToAdmin(call replica.Call, describe func() any, done func()) {
 	c.config.Executor.Spawn(func(context.Context) func() {
 		encoded, err := json.Marshal(describe())
 		return func() {
 			c.pendingAdminCount--
+			done()
 			if err != nil {
 				call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "%v", err)))
 				return
@@ -51,12 +71,11 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	})
 }
 
-func (c *Core) acceptAdmin(body []byte) (describe func() any, failure *record.Error) {
+func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func() any, failure *record.Error) {
 	if len(body) > status.MaxRequestBytes {
 		return nil, record.Errorf(record.CodeTooLarge, "the request has %d bytes, the limit is %d", len(body), status.MaxRequestBytes)
 	}
-	var request status.Request
-	if err := json.Unmarshal(body, &request); err != nil {
+	if err := json.Unmarshal(body, request); err != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the request is malformed: %v", err)
 	}
 	if c.pendingAdminCount >= maxPendingAdminCount {
@@ -74,7 +93,7 @@ func (c *Core) acceptAdmin(body []byte) (describe func() any, failure *record.Er
 		}
 		return func() any { return view.GetShard(record.ShardID(request.Shard)) }, nil
 	case status.ActionDrain, status.ActionDeclareDead:
-		members, failure := c.acceptOperatorRequest(request, view)
+		members, failure := c.acceptOperatorRequest(*request, view)
 		return func() any { return view.GetImpact(members) }, failure
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)

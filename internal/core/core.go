@@ -81,8 +81,10 @@ type Core struct {
 
 	nextTickAt        time.Duration
 	pendingAdminCount int
-	isAdmitted        bool
-	hasExited         bool
+	// shardListings starts each pending list of all shards. The first is running.
+	shardListings []func()
+	isAdmitted    bool
+	hasExited     bool
 }
 
 // New returns the Core of a new process. initial is the result of clustermap.LoadOrCreate.

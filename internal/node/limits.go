@@ -17,11 +17,26 @@ const (
 	fixedBytes = 16 << 20
 
 	defaultCacheLimitBytes = 8 << 30
-	maxSegmentBytes        = 16 << 20
+	// minClientBacklogBytes fits the largest frame twice.
+	minClientBacklogBytes = 16 << 20
+	maxSegmentBytes       = 16 << 20
 )
 
-// memoryBudget divides the memory limit. Entries are garbage-collected, so about two fifths of the
-// heap is left for garbage and for the buffers of bucket requests.
+// Shares of the heap beyond fixedBytes. The first three are full under any lasting load, and take
+// 64%. The other 36% hold garbage and the buffers of requests in progress. Each kind of buffer has
+// a limit, here or in packages storage and httpapi, but those limits add up to more than 36%, on
+// the assumption that they are not all reached at once. See journal/storage-targets.md.
+const (
+	memtablePercent    = 22
+	followerLogPercent = 32
+	cachePercent       = 10
+
+	// Unflushed entries are within the first two shares. The requests that wait take as much again.
+	defaultBufferPercent, maxBufferPercent = 10, 12
+	clientBacklogPercent                   = 10
+)
+
+// memoryBudget divides the memory limit.
 type memoryBudget struct {
 	totalBytes, runtimeBytes  int64
 	memtableBytes, cacheBytes int64
@@ -36,16 +51,16 @@ func divideMemory(config *Config) (memoryBudget, error) {
 	}
 	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * 94
 	percentBytes := (runtimeBytes - fixedBytes) / 100
-	bufferBytes := cmp.Or(config.BufferLimitBytes, 10*percentBytes)
+	bufferBytes := cmp.Or(config.BufferLimitBytes, defaultBufferPercent*percentBytes)
 	if bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes {
 		return memoryBudget{}, fmt.Errorf("the buffer limit is %d bytes, expected %d to the memory limit of %d", bufferBytes, minBufferLimitBytes, totalBytes)
 	}
-	bufferBytes = min(bufferBytes, 12*percentBytes)
+	bufferBytes = min(bufferBytes, maxBufferPercent*percentBytes)
 	return memoryBudget{
-		totalBytes: totalBytes, runtimeBytes: runtimeBytes, memtableBytes: 22 * percentBytes, cacheBytes: 10 * percentBytes,
-		clientBacklogBytes: max(10*percentBytes, 16<<20),
+		totalBytes: totalBytes, runtimeBytes: runtimeBytes, memtableBytes: memtablePercent * percentBytes, cacheBytes: cachePercent * percentBytes,
+		clientBacklogBytes: max(clientBacklogPercent*percentBytes, minClientBacklogBytes),
 		limits: replica.Limits{
-			BufferBytes: bufferBytes, FollowerLogBytes: 32 * percentBytes,
+			BufferBytes: bufferBytes, FollowerLogBytes: followerLogPercent * percentBytes,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), BackfillBytes: 256 << 10, TransferBytes: 512 << 10,
 		},
 	}, nil

@@ -62,6 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	if n.budget, err = divideMemory(&config); err != nil {
 		return err
 	}
+	if bufferBytes := n.budget.limits.BufferBytes; bufferBytes < config.BufferLimitBytes {
+		config.Logger.Warn("the buffer limit is lowered to fit the memory limit", "requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
+	}
 	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ const (
 	waiterTimeout = 3 * time.Second
 	// maxReusedPageBytes keeps one large page from pinning its buffer.
 	maxReusedPageBytes = 256 << 10
+	// A page over largePageBytes is refused to a client that is behind, whose connection would
+	// otherwise exceed its memory and be closed with all its calls.
+	largePageBytes = 64 << 10
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
 )
@@ -198,6 +201,10 @@ func (h *Host) complete(w *waiter) {
 	}
 	if w.failure != nil {
 		h.fail(w.Call, w.failure)
+		return
+	}
+	if len(w.page) > largePageBytes && int64(w.Client.Backlog()) > h.Limits.BufferBytes/2 {
+		h.fail(w.Call, record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies", w.Client.Backlog()))
 		return
 	}
 	var buffer [record.PositionBytes]byte

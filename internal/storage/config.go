@@ -59,6 +59,11 @@ func (c Config) withDefaults() Config {
 // rewriting tables, and waiting for exports and the DELETE.
 func (c Config) getErasurePhase() time.Duration { return c.ErasureDelay / 4 }
 
+// getMaxPendingCount bounds the reads and lookups that wait for tables.
+func (c Config) getMaxPendingCount() int64 {
+	return min(max(c.MemtableLimitBytes/pendingTaskBytes, minPendingCount), maxPendingCount)
+}
+
 // Limits of a node.
 const (
 	// maxAttemptCount bounds the attempts of a GET that a client waits for.
@@ -70,13 +75,14 @@ const (
 	failureDelay    = time.Second
 	corruptionDelay = time.Minute
 
-	// maxPendingCount bounds the reads and lookups that wait for tables.
-	maxPendingCount = 4096
+	// pendingTaskBytes covers the stack and the bucket connection of a read that waits for tables.
+	pendingTaskBytes                 = 128 << 10
+	minPendingCount, maxPendingCount = 256, 4096
 	// maxRestartCount bounds how often a read starts again because its tables were replaced.
 	maxRestartCount  = 4
 	maxSnapshotCount = 256
-	// minReadBudgetBytes lets a few of the largest pages load at once on the smallest node.
-	minReadBudgetBytes = 32 << 20
+	// minReadBudgetBytes fits the largest page with its blocks on the smallest node.
+	minReadBudgetBytes = 16 << 20
 
 	// maxPacedCheckpointCount bounds the running checkpoints, except under memory pressure.
 	maxPacedCheckpointCount = 32

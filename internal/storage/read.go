@@ -151,8 +151,8 @@ func (s *Shard) runPending(prepare func() (tableRead, *record.Error), done func(
 	e := s.engine
 	p := &pendingTask{shard: s, prepare: prepare, done: done}
 	switch e.stats.PendingReadCount++; {
-	case e.stats.PendingReadCount > maxPendingCount:
-		p.failLater(record.Errorf(record.CodeUnavailable, "the owner of shard %d has reached its limit of %d reads that wait for tables", s.id, maxPendingCount))
+	case e.stats.PendingReadCount > e.config.getMaxPendingCount():
+		p.failLater(record.Errorf(record.CodeUnavailable, "the owner of shard %d has reached its limit of %d reads that wait for tables", s.id, e.config.getMaxPendingCount()))
 	case s.manifest == nil:
 		s.waitForManifest(p.attempt)
 	default:
@@ -181,8 +181,8 @@ func (p *pendingTask) attempt(failure *record.Error) {
 	e.executor.Spawn(func(ctx context.Context) func() {
 		source := e.newReadSource(ctx)
 		err := read(ctx, source)
-		source.Close()
 		return func() {
+			source.Close()
 			missing, isMissing := errors.AsType[*reader.MissingTableError](err)
 			if p.restartCount++; isMissing && s.failure == nil && p.restartCount <= maxRestartCount {
 				s.resolveMissingTable(missing.ID, p.attempt)

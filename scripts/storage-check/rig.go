@@ -45,7 +45,7 @@ func (r *rig) newClient() (*client.Client, error) {
 	return client.New(client.Options{Endpoints: r.cluster.GetEndpoints()})
 }
 
-// reportPeakMemory prints the peak resident set of each node since its start.
+// reportPeakMemory prints the peak resident set of each node since the last call.
 func (r *rig) reportPeakMemory() error {
 	var peaksMiB []int64
 	for _, node := range r.cluster.Nodes {
@@ -54,6 +54,10 @@ func (r *rig) reportPeakMemory() error {
 			return fmt.Errorf("node %s: %w", node.ID, err)
 		}
 		peaksMiB = append(peaksMiB, peakMiB)
+		const resetPeak = "5"
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID), []byte(resetPeak), 0); err != nil {
+			return err
+		}
 	}
 	limitMiB := int64(r.MemoryLimit) >> 20
 	report("peak RSS %v MiB, limit %d MiB", peaksMiB, limitMiB)

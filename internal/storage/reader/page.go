@@ -36,12 +36,17 @@ type pageWriter struct {
 
 // add appends next, or sets hasMore if the page is full.
 func (w *pageWriter) add(next *record.Row) error {
-	w.sizeBytes += len(next.Collection) + len(next.Key) + len(next.Value)
+	rowBytes := len(next.Collection) + len(next.Key) + len(next.Value)
+	w.sizeBytes += rowBytes
 	if w.hasMore = w.rowCount == w.limit || w.rowCount > 0 && w.sizeBytes > record.MaxPageBytes; w.hasMore {
 		return nil
 	}
 	if !w.source.canBlock() && w.sizeBytes > maxInlineBytes && w.rowCount > 0 {
 		return ErrWouldBlock
+	}
+	// A growing page has spare capacity, and is briefly held twice.
+	if err := w.source.reservePage(2 * int64(rowBytes)); err != nil {
+		return err
 	}
 	w.data = record.AppendRow(w.data, next)
 	w.rowCount++

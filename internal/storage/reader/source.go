@@ -37,7 +37,7 @@ type MissingTableError struct{ ID table.ID }
 
 func (e *MissingTableError) Error() string { return "object " + e.ID.ObjectKey() + " is missing" }
 
-// Budget bounds the table bytes that concurrent reads hold.
+// Budget bounds the table bytes and pages that concurrent reads hold.
 type Budget struct {
 	LimitBytes int64
 	usedBytes  atomic.Int64
@@ -51,7 +51,9 @@ type Source struct {
 	client bucket.Client
 	budget *Budget
 
+	// pageBytes is the part of reservedBytes that the result takes.
 	reservedBytes atomic.Int64
+	pageBytes     int64
 	// metadata and blocks retain what this read has loaded, whatever the cache evicts.
 	metadata      map[table.ID]*table.Metadata
 	blocks        map[cache.Key]*table.Block
@@ -66,13 +68,18 @@ func NewSource(ctx context.Context, client bucket.Client, c *cache.Cache, budget
 	return &Source{cache: c, ctx: ctx, client: client, budget: budget, metadata: map[table.ID]*table.Metadata{}, blocks: map[cache.Key]*table.Block{}}
 }
 
-// Close drops the retained parts and returns their memory to the budget.
+// Close returns all memory to the budget, including that of a page that was read from the Source.
 func (s *Source) Close() {
+	s.pageBytes = 0
+	s.dropRetained()
+}
+
+func (s *Source) dropRetained() {
 	clear(s.metadata)
 	clear(s.blocks)
 	s.retainedBytes = 0
 	if s.budget != nil {
-		s.budget.usedBytes.Add(-s.reservedBytes.Swap(0))
+		s.budget.usedBytes.Add(s.pageBytes - s.reservedBytes.Swap(s.pageBytes))
 	}
 }
 
@@ -87,6 +94,13 @@ func (s *Source) reserve(sizeBytes int64) error {
 		return errBudgetExhausted
 	}
 	return nil
+}
+
+func (s *Source) reservePage(sizeBytes int64) error {
+	if s.budget != nil {
+		s.pageBytes += sizeBytes
+	}
+	return s.reserve(sizeBytes)
 }
 
 // fetch passes a range of a table to decode: the copy on disk, or the bucket's if decode rejects that.

@@ -118,7 +118,7 @@ func (s *Source) trimCached(span Span) Span {
 // loadSpans retains the blocks of non-empty spans, with one round of GETs.
 func (s *Source) loadSpans(spans ...Span) error {
 	if s.retainedBytes > maxRetainedBytes {
-		s.Close()
+		s.dropRetained()
 	}
 	results := make([][]*table.Block, len(spans))
 	err := s.runParallel(len(spans), func(ctx context.Context, index int) (err error) {
