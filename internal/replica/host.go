@@ -183,15 +183,15 @@ func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []
 	if d.Failed() || int(target.shard) >= len(h.shards) {
 		return codec.ErrMalformed
 	}
-	if target.epoch != h.current.Shards[target.shard].Current().Epoch {
-		return nil
-	}
 	s := h.shards[target.shard]
 	if s == nil {
-		s = &shard{id: target.shard, config: *h.current.Shards[target.shard].Current()}
 		if frameType != wire.FrameLogQuery && frameType != wire.FrameFetch {
 			return nil
 		}
+		s = &shard{id: target.shard, config: *h.current.Shards[target.shard].Current()}
+	}
+	if target.epoch != s.config.Epoch {
+		return nil
 	}
 	return h.dispatchFrame(s, from, frameType, &d)
 }

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -23,6 +26,11 @@ const (
 	// is accepted into an empty queue.
 	maxQueuedBytes = 16 << 20
 	maxQueuedCount = 1024
+	// Data is admitted at the rate that would replace the whole cache in minResidence, but at least
+	// at minAdmissionBytesPerSecond. Beyond that, writes mostly evict each other and wear the disk.
+	minResidence               = 10 * time.Minute
+	minAdmissionBytesPerSecond = 16 << 20
+	admissionBurstBytes        = 128 << 20
 )
 
 // cacheFile is an append-only file of extents. It has no structure of its own: the index is in
@@ -56,6 +64,7 @@ type diskCache struct {
 	maxExtentCount int
 	logger         *slog.Logger
 	queue          chan diskWrite
+	admission      *rate.Limiter
 	writer         sync.WaitGroup
 
 	// The writer alone uses these fields.
@@ -85,7 +94,8 @@ func openDiskCache(directory string, limitBytes, indexBytes int64, logger *slog.
 	}
 	d := &diskCache{
 		directory: directory, limitBytes: limitBytes, maxExtentCount: max(minExtentCount, int(indexBytes/extentBytes)), logger: logger,
-		queue: make(chan diskWrite, maxQueuedCount), extents: map[table.ID][]extent{},
+		admission: rate.NewLimiter(rate.Limit(max(float64(limitBytes)/minResidence.Seconds(), minAdmissionBytesPerSecond)), admissionBurstBytes),
+		queue:     make(chan diskWrite, maxQueuedCount), extents: map[table.ID][]extent{},
 	}
 	d.writer.Go(d.runWriter)
 	return d, nil
@@ -133,6 +143,9 @@ func (d *diskCache) enqueue(write diskWrite) (isAccepted bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isClosed || size == 0 || int64(size) > d.limitBytes/4 || len(d.queue) == cap(d.queue) || d.queuedBytes > maxQueuedBytes {
+		return false
+	}
+	if write.class == ClassData && !d.admission.AllowN(time.Now(), size) {
 		return false
 	}
 	d.queuedBytes += size

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -16,6 +17,7 @@ const MaxBlockTargetBytes = 1 << 20
 // Builder encodes one table. Rows are copied once, straight into the object's buffer.
 type Builder struct {
 	info       Info
+	sizeClass  int
 	blockBytes int
 	blocks     blockWriter
 	index      blockWriter
@@ -28,30 +30,39 @@ type Builder struct {
 }
 
 // builders keeps the buffers of released builders, since faulting in fresh pages costs more than
-// encoding them.
-var builders = sync.Pool{New: func() any { return new(Builder) }}
+// encoding them. There is a pool for each size class, because tables differ a hundredfold in size.
+var builders [128]sync.Pool
+
+// getSizeClass rounds sizeBytes up to 1 or 1.5 times a power of 2.
+func getSizeClass(sizeBytes int64) (class int, capacityBytes int64) {
+	exponent := bits.Len64(uint64(max(sizeBytes, 4) - 1))
+	if capacityBytes = 3 << (exponent - 2); sizeBytes <= capacityBytes {
+		return 2*exponent - 1, capacityBytes
+	}
+	return 2 * exponent, 1 << exponent
+}
 
 // NewBuilder returns a builder that ends a block once it has blockBytes, with room for expectedBytes.
 func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
-	b, _ := builders.Get().(*Builder)
+	class, capacityBytes := getSizeClass(expectedBytes + expectedBytes/16)
+	b, isReused := builders[class].Get().(*Builder)
+	if !isReused {
+		b = &Builder{blocks: blockWriter{data: make([]byte, 0, capacityBytes)}}
+	}
 	*b = Builder{
-		info: Info{ID: id}, blockBytes: min(blockBytes, MaxBlockTargetBytes),
+		sizeClass: class,
+		info:      Info{ID: id}, blockBytes: min(blockBytes, MaxBlockTargetBytes),
 		blocks:     blockWriter{data: b.blocks.data[:0], offsets: b.blocks.offsets[:0]},
 		index:      blockWriter{data: b.index.data[:0], offsets: b.index.offsets[:0]},
 		directory:  directoryWriter{data: b.directory.data[:0], restarts: b.directory.restarts[:0]},
 		compressor: compressor{buffer: b.compressor.buffer},
 		hashes:     b.hashes[:0],
 	}
-	// The slack lets the buffer serve the next table of about this size. A far larger buffer would
-	// exceed the memory that the caller has budgeted.
-	if capacity := int64(cap(b.blocks.data)); capacity < expectedBytes || capacity > 4*expectedBytes+int64(blockBytes) {
-		b.blocks.data = make([]byte, 0, expectedBytes+expectedBytes/4)
-	}
 	return b
 }
 
 // Release recycles the builder and the object that Finish returned.
-func (b *Builder) Release() { builders.Put(b) }
+func (b *Builder) Release() { builders[b.sizeClass].Put(b) }
 
 // Add appends a row, which must sort after all earlier ones. A record must follow its account row.
 func (b *Builder) Add(next *row.Row) {

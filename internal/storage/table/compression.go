@@ -28,7 +28,9 @@ const (
 	minSavingDivisor = 8
 	// maxSkippedBlockCount bounds the random-looking blocks between two attempts to compress.
 	maxSkippedBlockCount = 64
-	encoderWindowBytes   = 128 << 10
+	// probeBytes of a random-looking block are tried before the whole of it.
+	probeBytes         = 6 << 10
+	encoderWindowBytes = 128 << 10
 )
 
 var (
@@ -61,20 +63,26 @@ func (c *compressor) compress(block []byte) []byte {
 	if len(block) < minCompressedBytes {
 		return nil
 	}
-	if c.skipCount > 0 && isRandom(block) {
+	looksRandom := isRandom(block)
+	if c.skipCount > 0 && looksRandom {
 		c.skipCount--
 		return nil
 	}
-	encoder, _ := encoders.Get().(*zstd.Encoder)
-	c.buffer = encoder.EncodeAll(block, c.buffer[:0])
-	encoders.Put(encoder)
-	if len(c.buffer) > len(block)-len(block)/minSavingDivisor {
-		c.skipCount = min(4*c.previousSkipCount+4, maxSkippedBlockCount)
+	if looksRandom && len(block) > 2*probeBytes && !c.encode(block[:probeBytes]) || !c.encode(block) {
+		c.skipCount = min(4*c.previousSkipCount+16, maxSkippedBlockCount)
 		c.previousSkipCount = c.skipCount
 		return nil
 	}
 	c.skipCount, c.previousSkipCount = 0, 0
 	return c.buffer
+}
+
+// encode compresses data into c.buffer, and reports whether that saves enough.
+func (c *compressor) encode(data []byte) bool {
+	encoder, _ := encoders.Get().(*zstd.Encoder)
+	c.buffer = encoder.EncodeAll(data, c.buffer[:0])
+	encoders.Put(encoder)
+	return len(c.buffer) <= len(data)-len(data)/minSavingDivisor
 }
 
 // isRandom counts the distinct values in a sample. Uniform bytes give about 162, text under 80.
