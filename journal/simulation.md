@@ -1,0 +1,90 @@
+# Deterministic simulation
+
+## Problem
+
+The protocol core had compiled but never run. Its bugs need several faults in a particular order, and a run on real
+processes takes tens of seconds and cannot be repeated. The goal was a million replayable seeds at under 50 ms each.
+
+## Design
+
+**Tasks are coroutines.** `iter.Pull` runs the production task code unchanged. A crash unwinds a task with a panic at its
+suspension point, so it cannot issue another request, while requests already sent may still be applied.
+
+**The checkers use revisions, not a search.** A general linearizability search would have to guess which unknown writes
+applied and which acknowledged ones a loss report excuses, and it cannot say whether a loss was legitimate. Every entry
+crosses a process boundary before it commits, so the checker rebuilds the tree of logs from frames and segments, and judges
+each reply when the process produces it. I did not build the search here; the black-box checker has one.
+
+Wrong guesses, each of which raised false alarms:
+
+- *A reply relies on the start entry of its owner's newest epoch.* An owner that continues into a new epoch completes
+  reads of the old one first (seed 24), and a checkpoint can end in inherited entries (seed 11). The checker now restates the
+  commit rule, marks included, and finds the epoch that committed the entry. That is also stricter: it catches a wrong
+  in-sync commit at once instead of after two deaths.
+- *Epochs reveal their starts in order.* An owner without connected followers can pass through an epoch unseen (seed 5160).
+- *A client may ignore a reply after its attempt timed out.* Without a cache, an export took longer than the timeout (seed 9).
+- *A sent clear ends a mark.* It can be lost with its owner (seed 9374).
+- *Operator requests end with the faults.* A drain or declaration is relayed for 30 s, and took nodes away during the phase
+  that allows only one death (seeds 1952 and 824).
+
+**Random faults alone missed rare paths.** In 600 seeds they reached one truncation, no void seal and no service after a
+false declaration. I added a fault that keeps a falsely declared pair committing while the seal is delayed, and delays of
+one kind of request or frame that last for the whole fault phase. In 20,000 seeds, 197 then reached a void seal and 127 the
+stale service. Truncation was seen in 252, partly because its detection now counts former owners too.
+
+**Cost.** 38 ms a seed (600 seeds, 23 s of CPU). The profile is flat: JSON reports 13%, map decoding 9%, map encoding 4%,
+the event heap 2%. All but the last is production code, so I left it.
+
+## Bugs found
+
+Any change to the code moves the seeds, so each number holds only for the commit before its fix. Fixes with a test name
+have a script in `internal/sim` that I saw fail without the fix.
+
+| Seeds | Symptom | Cause | Fix; test |
+|---|---|---|---|
+| 3 | A shard recovers for ever | `omitzero` on `*Position` calls `IsZero`, so a loss after position 0 never reached the controller | `omitempty`; `TestLossOfBothHoldersIsReported` |
+| 614, 1051, 1719 | Recovery takes over 15 s with a 500 ms bucket | The streams of dead configurations were read one configuration at a time | Read all dead replicas' streams at once; `TestRecoveryAfterRepeatedDeathsMeetsDeadline` |
+| 1192, 1331, 1642 | The same | The update that activated a recovered epoch also began another, which started the recovery from nothing | A recovering shard whose replicas are up keeps its configuration |
+| 2191 | Writes are refused for ever | Inherited entries filled the follower's buffer, so it refused the start entry that would have made them durable | Accept entries up to the start; `TestInheritedEntriesDoNotBlockStartEntry` |
+| 4806, 5795, 6520 | `declare-dead` cannot unblock a shard | It chose the node's oldest incarnation that was down, which was running | Apply it to every silent one; `TestDeclarationReachesEverySilentIncarnation` |
+| 7513 | A controller declared dead never exits | All its peers were dead in its map, so it suspected nobody and never polled | Poll with fewer than three nodes; `TestLoneControllerLearnsOfItsDeath` |
+| 60666 | The bucket holds a map that no node knows | A failed swap was applied later, when its reason had passed | Swap again until the version is taken; `TestFailedMapSwapCannotApplyUnnoticed` |
+| 102018, 105554, 107774, 110629, 118158, 126141 | A shard waits for two running nodes | One node could not reach two others. They were evicted one by one, and the controller never evicts itself | Reports name nodes that cannot reach the controller, and the common end of broken links is evicted; `TestControllerCutOffFromTwoReplicasStepsDown` |
+| 128753 | Three nodes declared dead serve for ever | An isolated new process applied `--declare-dead-after` to all others, and alone it began no recovery that would seal them | The controller seals needed dead streams, and a process that hears nobody declares nobody |
+| 21376, with the cut-off phase in every seed | An owner without the bucket is never replaced | Its memory was full, so it accepted nothing, and no flush stalled | An empty segment every 2 s while memory is full; `TestOwnerWithFullMemoryAndNoBucketIsReplaced` |
+
+All are failures of availability. No seed broke P1 to P4, so I checked that the checkers can fail:
+
+| Removed rule | First failing seed | Reported as |
+|---|---|---|
+| Two witnesses must vouch | 94 | P1: a flushed entry is lost |
+| Unmarked followers are required for commit | 8 | P3: the entry is not committed |
+| One follower's answer needs witnesses | 2 | P1: lost while a holder lives |
+| Followers flush by age | 9 | P1: not in the bucket after 5 s |
+| The durable point is committed | 2 | P4: uncommitted checkpoint |
+| Losses are reported | 7 | P1: no loss report |
+
+Two limits remain. A late PUT whose sender has died can still leave an unknown map in the bucket until the next update
+meets it. Three or more idle processes that were all falsely declared dead, the controller among them, notice only when one
+flushes or updates the map.
+
+## 60 and 600 nodes
+
+`qshard-sim scale`, 4,096 shards, seed 1, one run on a shared AMD EPYC. Each cell is control frames, bytes and CPU a second.
+
+| | 60 nodes | 600 nodes |
+|---|---|---|
+| Map | 2.4 KB | 28 KB |
+| Median node | 232, 7.8 KB, 4.3 ms | 272, 8.4 KB, 1.6 ms |
+| Controller | 708, 146 KB, 20 ms | 7,188, 1.3 MB, 76 ms |
+| Median node, 10 s after a crash | 280, 127 KB, 5.1 ms | 346, 2.1 MB, 3.5 ms |
+| Controller, 10 s after a crash | 807, 404 KB, 19 ms | 8,675, 35 MB, 86 ms |
+| Failover: crash; silent owner; silent controller | 0.16 s; 1.24 s; 1.30 s | 0.42 s; 1.01 s; 1.00 s |
+
+A run on an earlier commit gave failovers of 0.15, 1.07 and 1.13 s, and of 0.30, 1.30 and 0.99 s. Each includes one map PUT
+of 50 to 500 ms, which accounts for the spread. The median node's CPU falls because the same load spreads over more nodes.
+
+Failover and an ordinary node's steady traffic are flat. Two things are not. The controller exchanges heartbeats and reports
+with every node: ten times the frames and four times the CPU, at 8% of a core. And each map version goes whole to every
+neighbour that has not announced it, so a death costs the controller 35 MB/s for some seconds. Sending deltas, or relaying
+only on links that carry a changed shard, would remove most of that. I tried neither.
