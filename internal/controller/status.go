@@ -244,7 +244,11 @@ func (v View) GetImpact(members []*clustermap.Member) status.Impact {
 		if hasMember(shard.Current().Replicas[:]) {
 			impact.ShardCount++
 		}
-		if _, waitingFor := v.getShardState(shard, report); hasMember(waitingFor) {
+		// A recovery names whom it waits for one configuration at a time, but may need all of them.
+		state, _ := v.getShardState(shard, report)
+		if state == status.ShardWaiting && slices.ContainsFunc(shard.Unsuperseded(), func(config clustermap.Config) bool {
+			return hasMember(v.filterMembers(config.Replicas[:], clustermap.Down))
+		}) {
 			impact.ShardsAtRisk = append(impact.ShardsAtRisk, index)
 		}
 	}

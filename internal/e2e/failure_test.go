@@ -150,12 +150,11 @@ func TestDeclareDeadReleasesWaitingShards(t *testing.T) {
 		f.signalNode(id, syscall.SIGKILL)
 	}
 	// The controller may learn of the deaths one at a time, and first name another replica as owner.
-	var awaited []string
 	clustertest.WaitUntil(t, func() error {
 		shards, err := f.client.GetShards(clustertest.NewContext(t))
 		requireSuccess(t, err)
 		current := shards[shard.Shard]
-		awaited = current.WaitingFor
+		awaited := current.WaitingFor
 		isAlive := func(id string) bool { return !slices.Contains(replicas, id) }
 		if current.State != status.ShardWaiting || len(awaited) == 0 || slices.ContainsFunc(awaited, isAlive) {
 			return fmt.Errorf("the shard is %+v, expected it to wait for some of %v", current, replicas)
@@ -167,12 +166,14 @@ func TestDeclareDeadReleasesWaitingShards(t *testing.T) {
 	for _, id := range replicas {
 		f.waitForNode(id, isDown)
 	}
-	var impact status.Impact
-	requireSuccess(t, json.Unmarshal([]byte(f.runCommand("", "declare-dead", "--dry-run", "--json", awaited[0]).expectSuccess()), &impact))
-	if !slices.Contains(impact.ShardsAtRisk, shard.Shard) {
-		t.Errorf("the shards at risk are %v, expected %d among them", impact.ShardsAtRisk, shard.Shard)
+	for _, id := range replicas {
+		var impact status.Impact
+		requireSuccess(t, json.Unmarshal([]byte(f.runCommand("", "declare-dead", "--dry-run", "--json", id).expectSuccess()), &impact))
+		if !slices.Contains(impact.ShardsAtRisk, shard.Shard) {
+			t.Errorf("declaring %s dead puts the shards %v at risk, expected %d among them", id, impact.ShardsAtRisk, shard.Shard)
+		}
+		f.waitForNode(id, isDown)
 	}
-	f.waitForNode(awaited[0], isDown)
 	for _, id := range replicas {
 		if output := f.runCommand("", "declare-dead", id).expectSuccess(); !strings.HasPrefix(output, id+" is declared dead") {
 			t.Errorf("declare-dead printed %q", output)

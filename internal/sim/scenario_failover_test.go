@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/status"
 	"github.com/wuhollow/qshard/internal/wire"
 )
 
@@ -304,5 +307,25 @@ func TestScenarioUnstartedEpochDoesNotBlockRecovery(t *testing.T) {
 		frozen.Remove()
 		s.RequireWritable()
 		s.requireAcknowledgedValues()
+	})
+}
+
+// All replicas are paused, and the controller noticed the owner first. The owner's memory is needed
+// although the current configuration no longer names it.
+func TestScenarioDryRunNamesRiskOfEarlierOwner(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		s.put("key", "unflushed")
+		replicas := []*Process{s.owner, s.first, s.second}
+		for _, p := range replicas {
+			p.Pause()
+		}
+		s.publishEpoch(s.first, s.second, s.spares[0])
+		s.requireWaiting()
+		for _, p := range replicas {
+			var impact status.Impact
+			reply := s.Wait(s.SendAdmin(s.GetController(), status.Request{Action: status.ActionDeclareDead, Node: p.Node.ID, DryRun: true}))
+			s.require(json.Unmarshal(reply.Body, &impact) == nil && slices.Contains(impact.ShardsAtRisk, 0),
+				"the declaration of %v to put the shard at risk, but got %s and the failure %v", p, reply.Body, reply.Failure)
+		}
 	})
 }
