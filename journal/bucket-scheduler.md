@@ -67,7 +67,7 @@ congested link causes neither hedges nor timeouts. Only answered attempts leave 
 would raise the thresholds for the time after it.
 
 A budget of 3% cannot protect a flush by itself, since a node flushes about once a second and a few hangs would exhaust it. So map, flush
-and recovery requests get another attempt every 2 s (or twice the tail) outside the budget.
+and recovery requests get another attempt every 2 s (or 1.25 times the tail) outside the budget.
 
 | Case, one flush a second | Result |
 |---|---|
@@ -78,3 +78,6 @@ and recovery requests get another attempt every 2 s (or twice the tail) outside 
 
 A hedge that gets 412 waits for the first attempt, which probably caused it, but only for one tail latency: that attempt's response
 may be lost, and the caller resolves a 412 by reading the object back anyway.
+
+The rescue delay was first twice the tail. After a spell of 2 s PUTs that is 4 s, and writes resumed 4.4 to 4.9 s after a
+hanging bucket returned, against a limit of 5 s. It is now 1.25 times the tail.

@@ -78,7 +78,7 @@ func getThresholds(tail time.Duration, priority bucket.Priority) thresholds {
 		result.hedge = max(minHedgeDelay, tail+tail/8)
 	}
 	if priority <= bucket.PriorityRecovery {
-		result.rescue = max(minRescueDelay, 2*tail)
+		result.rescue = max(minRescueDelay, tail+tail/4)
 	}
 	return result
 }
