@@ -51,6 +51,8 @@ type Config struct {
 	Store         bucket.Store
 	Network       peer.Network
 	GetWallTimeMs func() int64
+	// See replica.Config.
+	HasHeapRoom func(sizeBytes int) bool
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
 	// OnRoutesChanged receives the version of each map that clients should hear of.
@@ -99,6 +101,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
+		HasHeapRoom: config.HasHeapRoom,
 	}, shardCount)
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,

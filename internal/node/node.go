@@ -207,7 +207,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
 		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
-		AddFigures: n.addFigures, OnRoutesChanged: n.announceMapVersion, Logger: config.Logger,
+		HasHeapRoom: newHeapGuard(n.loop, n.budget).hasRoom,
+		AddFigures:  n.addFigures, OnRoutesChanged: n.announceMapVersion, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err
 			n.loop.Stop()

@@ -50,7 +50,7 @@ func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
 		return errBufferOld
 	case freeBufferBytes <= 0:
 		return errBufferFull
-	case freeMemoryBytes <= 0:
+	case freeMemoryBytes <= 0 || h.HasHeapRoom != nil && !h.HasHeapRoom(sizeBytes):
 		return errMemoryFull
 	case *usage > min(freeBufferBytes, freeMemoryBytes):
 		return errOverShare

@@ -51,7 +51,9 @@ type Config struct {
 	Peers  *peer.Table
 	Stream *logstream.Writer
 	Engine *storage.Engine
-	Logger *slog.Logger
+	// HasHeapRoom, unless nil, reports whether the process has the memory for a write.
+	HasHeapRoom func(sizeBytes int) bool
+	Logger      *slog.Logger
 }
 
 // Stats are a Host's cumulative measurements.

@@ -22,8 +22,9 @@ const (
 	extentBytes = 96
 	// minExtentCount keeps the disk useful beside a tiny memory cache.
 	minExtentCount = 1024
-	// maxQueuedBytes and maxQueuedCount bound the writes that wait for the disk. One larger write
-	// is accepted into an empty queue.
+	// These bound the writes that wait for the disk. The limit in bytes follows the memory cache,
+	// and the last write may exceed it.
+	minQueuedBytes = 2 << 20
 	maxQueuedBytes = 16 << 20
 	maxQueuedCount = 1024
 	// Data is admitted at the rate that would replace the whole cache in minResidence, but at least
@@ -59,13 +60,14 @@ type diskWrite struct {
 // diskCache appends to one file for each class, and evicts whole files, the oldest first. One
 // goroutine writes, so a slow or full disk delays no read and no checkpoint.
 type diskCache struct {
-	directory      string
-	limitBytes     int64
-	maxExtentCount int
-	logger         *slog.Logger
-	queue          chan diskWrite
-	admission      *rate.Limiter
-	writer         sync.WaitGroup
+	directory       string
+	limitBytes      int64
+	maxExtentCount  int
+	queueLimitBytes int
+	logger          *slog.Logger
+	queue           chan diskWrite
+	admission       *rate.Limiter
+	writer          sync.WaitGroup
 
 	// The writer alone uses these fields.
 	files       [classCount][]*cacheFile
@@ -94,8 +96,9 @@ func openDiskCache(directory string, limitBytes, indexBytes int64, logger *slog.
 	}
 	d := &diskCache{
 		directory: directory, limitBytes: limitBytes, maxExtentCount: max(minExtentCount, int(indexBytes/extentBytes)), logger: logger,
-		admission: rate.NewLimiter(rate.Limit(max(float64(limitBytes)/minResidence.Seconds(), minAdmissionBytesPerSecond)), admissionBurstBytes),
-		queue:     make(chan diskWrite, maxQueuedCount), extents: map[table.ID][]extent{},
+		queueLimitBytes: int(min(max(2*indexBytes, minQueuedBytes), maxQueuedBytes)),
+		admission:       rate.NewLimiter(rate.Limit(max(float64(limitBytes)/minResidence.Seconds(), minAdmissionBytesPerSecond)), admissionBurstBytes),
+		queue:           make(chan diskWrite, maxQueuedCount), extents: map[table.ID][]extent{},
 	}
 	d.writer.Go(d.runWriter)
 	return d, nil
@@ -142,7 +145,7 @@ func (d *diskCache) enqueue(write diskWrite) (isAccepted bool) {
 	size := len(write.data)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isClosed || size == 0 || int64(size) > d.limitBytes/4 || len(d.queue) == cap(d.queue) || d.queuedBytes > maxQueuedBytes {
+	if d.isClosed || size == 0 || int64(size) > d.limitBytes/4 || len(d.queue) == cap(d.queue) || d.queuedBytes > d.queueLimitBytes {
 		return false
 	}
 	if write.class == ClassData && !d.admission.AllowN(time.Now(), size) {

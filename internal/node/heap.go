@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	// maxLivePercent of the runtime's limit leaves room for stacks, metadata and one cycle's garbage.
+	maxLivePercent = 88
+	// writeCopyCount is how often an owner holds a write at once: in the log, in two followers'
+	// send buffers, in a segment and in a table.
+	writeCopyCount     = 5
+	heapSampleInterval = 10 * time.Millisecond
+	// collectionInterval bounds how long a past peak can refuse writes.
+	collectionInterval = time.Second
+)
+
+// heapGuard keeps the memory limit when several kinds of buffer reach their own limits at once. It
+// goes by the heap that the last collection found live, and belongs to the event loop.
+type heapGuard struct {
+	executor     task.Executor
+	maxLiveBytes int64
+
+	freeBytes           int64
+	sampleAt, collectAt time.Duration
+}
+
+func newHeapGuard(executor task.Executor, budget memoryBudget) *heapGuard {
+	return &heapGuard{executor: executor, maxLiveBytes: budget.runtimeBytes / 100 * maxLivePercent}
+}
+
+// hasRoom reports whether the heap can take a write of sizeBytes.
+func (g *heapGuard) hasRoom(sizeBytes int) bool {
+	now := g.executor.Now()
+	if now >= g.sampleAt {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(live)
+		g.freeBytes, g.sampleAt = g.maxLiveBytes-int64(live[0].Value.Uint64()), now+heapSampleInterval
+	}
+	if g.freeBytes >= writeCopyCount*int64(sizeBytes) {
+		return true
+	}
+	if now >= g.collectAt {
+		g.collectAt = now + collectionInterval
+		g.executor.Spawn(func(context.Context) func() {
+			runtime.GC()
+			return nil
+		})
+	}
+	return false
+}
