@@ -23,6 +23,9 @@ Wrong guesses, each of which raised false alarms:
   in-sync commit at once instead of after two deaths.
 - *Epochs reveal their starts in order.* An owner without connected followers can pass through an epoch unseen (seed 5160).
 - *A client may ignore a reply after its attempt timed out.* Without a cache, an export took longer than the timeout (seed 9).
+- *The cold start's reads end within the 15 s of P5.* In seed 54912 the shard served after 4 s, but an export crossed dozens
+  of 1,000-byte tables at two 500 ms GETs each. The cold start now demands a write within 15 s, which is the promise, and
+  gives reads a minute.
 - *A sent clear ends a mark.* It can be lost with its owner (seed 9374).
 - *Operator requests end with the faults.* A drain or declaration is relayed for 30 s, and took nodes away during the phase
   that allows only one death (seeds 1952 and 824).
@@ -64,6 +67,8 @@ All are failures of availability. No seed broke P1 to P4, so I checked that the 
 | The durable point is committed | 2 | P4: uncommitted checkpoint |
 | Losses are reported | 7 | P1: no loss report |
 
+After the last fix, seeds 1 to 70,000 (600 simulated hours) gave only the slow export above.
+
 Two limits remain. A late PUT whose sender has died can still leave an unknown map in the bucket until the next update
 meets it. Three or more idle processes that were all falsely declared dead, the controller among them, notice only when one
 flushes or updates the map.
@@ -82,7 +87,7 @@ flushes or updates the map.
 | Failover: crash; silent owner; silent controller | 0.16 s; 1.24 s; 1.30 s | 0.42 s; 1.01 s; 1.00 s |
 
 A run on an earlier commit gave failovers of 0.15, 1.07 and 1.13 s, and of 0.30, 1.30 and 0.99 s. Each includes one map PUT
-of 50 to 500 ms, which accounts for the spread. The median node's CPU falls because the same load spreads over more nodes.
+of 50 to 500 ms, which can account for the spread. The median node's CPU falls because the same load spreads over more nodes.
 
 Failover and an ordinary node's steady traffic are flat. Two things are not. The controller exchanges heartbeats and reports
 with every node: ten times the frames and four times the CPU, at 8% of a core. And each map version goes whole to every

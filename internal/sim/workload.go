@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
 )
 
 const (
@@ -160,14 +161,16 @@ func (w *workload) drawOperation(account []byte) record.Operation {
 	return operation
 }
 
-// audit reads every account. The checker compares each reply with the committed log.
+// audit reads every account and demands P5 meanwhile. The checker compares each reply with the
+// committed log. A read may outlast the failover, since one account can span dozens of tiny tables.
 func (w *workload) audit() {
 	var calls []*Call
 	for _, account := range w.accounts {
-		calls = append(calls, w.client.Start(w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}), FailoverDeadline))
+		calls = append(calls, w.client.Start(w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}), readyTimeout))
 	}
+	w.RequireWritable()
 	for _, call := range calls {
-		if !w.Wait(call).IsOK() && (call.Failure == nil || call.Failure.Code != record.CodeNotFound) {
+		if w.RunUntil(readyTimeout, func() bool { return call.IsDone }); !call.IsDone || !isResult(&wire.Reply{Failure: call.Failure}) {
 			w.failf("P5", "the audit's %v failed: %v", call, call.Failure)
 		}
 	}
