@@ -24,7 +24,10 @@ type shardLog struct {
 	baseBytes int64
 	entries   []record.Entry
 	infos     []entryInfo
-	end       record.Position
+	// end, endBytes and beforeEnd repeat what the last entries say. With thousands of shards those
+	// are rarely in the CPU's cache, and this struct is read anyway.
+	end, beforeEnd record.Position
+	endBytes int64
 	// chunks are the reusable buffers of the entries, in log order.
 	chunks []chunk
 }
@@ -40,6 +43,8 @@ func (l *shardLog) getPosition(index uint64) record.Position {
 		return l.end
 	case l.base.Index:
 		return l.base
+	case l.beforeEnd.Index:
+		return l.beforeEnd
 	}
 	return l.entries[l.getOffset(index)-1].Position()
 }
@@ -51,8 +56,11 @@ func (l *shardLog) contains(position record.Position) bool {
 }
 
 func (l *shardLog) getTotalBytes(index uint64) int64 {
-	if index <= l.base.Index {
+	switch {
+	case index <= l.base.Index:
 		return l.baseBytes
+	case index == l.end.Index:
+		return l.endBytes
 	}
 	return l.infos[l.getOffset(index)-1].totalBytes
 }
@@ -70,9 +78,9 @@ func (l *shardLog) getArrival(index uint64) time.Duration {
 }
 
 func (l *shardLog) append(entry record.Entry, now time.Duration) {
-	totalBytes := l.getTotalBytes(l.end.Index) + int64(len(entry)) + entryOverheadBytes
-	l.entries, l.infos = append(l.entries, entry), append(l.infos, entryInfo{totalBytes, now})
-	l.end = entry.Position()
+	l.endBytes += int64(len(entry)) + entryOverheadBytes
+	l.entries, l.infos = append(l.entries, entry), append(l.infos, entryInfo{l.endBytes, now})
+	l.beforeEnd, l.end = l.end, entry.Position()
 }
 
 // getRun returns the entries in (afterIndex, lastIndex].
@@ -83,7 +91,7 @@ func (l *shardLog) getRun(afterIndex, lastIndex uint64) record.Run {
 // getRunAfter returns the entries that follow index, up to about maxBytes but at least one.
 func (l *shardLog) getRunAfter(index uint64, maxBytes int64) record.Run {
 	last := l.end.Index
-	if l.countBytesAfter(index) > maxBytes {
+	if last > index+1 && l.countBytesAfter(index) > maxBytes {
 		for last = index + 1; last < l.end.Index && l.countBytes(index, last+1) <= maxBytes; {
 			last++
 		}
@@ -94,7 +102,7 @@ func (l *shardLog) getRunAfter(index uint64, maxBytes int64) record.Run {
 // truncate drops the entries after index.
 func (l *shardLog) truncate(index uint64) {
 	offset := l.getOffset(index)
-	l.end = l.getPosition(index)
+	l.end, l.endBytes, l.beforeEnd = l.getPosition(index), l.getTotalBytes(index), l.base
 	l.shareEntries()
 	l.entries, l.infos = slices.Clone(l.entries[:offset]), l.infos[:offset]
 }

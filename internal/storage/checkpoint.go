@@ -37,9 +37,9 @@ func (s *Shard) RequestCheckpoint(throughIndex uint64) {
 // noteDirty starts the age of the unscheduled entries, if there were none.
 func (s *Shard) noteDirty() {
 	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {
-		// Jitter in the last quarter separates shards that were opened together.
+		// Jitter over the second half separates shards that were opened together.
 		state.dirtyAt = e.executor.Now()
-		state.dueAt = state.dirtyAt + e.config.CheckpointAge/2 + e.executor.Jitter(e.config.CheckpointAge/2)
+		state.dueAt = state.dirtyAt + e.executor.Jitter(e.config.CheckpointAge)
 	}
 }
 
