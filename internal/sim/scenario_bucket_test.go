@@ -98,9 +98,8 @@ func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
 	runScenario(t, newCheckpointSettings(), func(s *scenario) {
 		manifest := s.matchRequests(Hold, isManifestPut)
-		s.dropEntriesTo(s.second)
 		s.matchFlushes(Drop, s.first)
-		revision := s.put("key", "only in the owner's stream")
+		revision := s.putOnPair("key")
 		s.waitUntil("a checkpoint in flight", manifest.hasMatched)
 		read := s.holdStreamRecovery(Hold, MethodGet, "log/")
 		read.Release()
@@ -146,13 +145,14 @@ func TestScenarioOwnerRestartsWithGapInItsStream(t *testing.T) {
 			}
 			return request.Key == gapKey && isSegmentPut(request)
 		})
-		s.put("in the gap", "value")
+		revision := s.put("in the gap", "value")
+		announcements := s.matchFrames(Pass, func(frame *Frame) bool { return frame.From == s.owner && frame.Durable.Index >= revision.Index })
 		s.waitUntil("a failing flush", gap.hasMatched)
 		segmentCount := s.countSegments(s.owner)
 		s.put("after the gap", "value")
 		s.waitUntil("a segment after the gap", func() bool { return s.countSegments(s.owner) > segmentCount })
 		s.RunFor(settleTime / 4)
-		s.require(len(s.ListKeys(gapKey)) == 0, "the slot %s to be free", gapKey)
+		s.require(len(s.ListKeys(gapKey)) == 0 && !announcements.hasMatched(), "a free slot %s, and no durable point beyond it", gapKey)
 		s.owner.Node.Restart()
 		s.put("after the restart", "value")
 	})
@@ -279,4 +279,40 @@ func TestScenarioBacklogStaysBoundedAndDrains(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The successor's manifest ends where the stale owner's checkpoint starts, so only its epoch differs.
+func TestScenarioStaleCheckpointMeetsNewerManifest(t *testing.T) {
+	settings := newCheckpointSettings()
+	settings.Storage.ErasureDelay = 2 * time.Second
+	runScenario(t, settings, func(s *scenario) {
+		s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Process != s.owner && request.Method == MethodPut && classifyPut(request) == "table"
+		})
+		swap := s.matchRequests(Hold, func(request *BucketRequest) bool { return request.Process == s.owner && isManifestPut(request) })
+		checkpoint := s.GetCheckpoint(0)
+		s.put("key", "value")
+		s.waitUntil("a checkpoint in flight", swap.hasMatched)
+		s.deposeOwner()
+		s.waitUntil("the successor's manifest", func() bool { return s.checker.shards[0].manifest.Epoch == 2 })
+		swap.removeAndRelease()
+		s.RunFor(settleTime)
+		s.require(s.GetCheckpoint(0) == checkpoint, "the stale checkpoint to fail")
+	})
+}
+
+// The stale owner cannot tell from its conflict that its first attempt was applied.
+func TestScenarioTableOfAppliedThenReplacedManifestIsKept(t *testing.T) {
+	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+		s.matchRequests(Drop, func(request *BucketRequest) bool { return request.Priority == bucket.PriorityCompaction })
+		swaps := s.matchRequests(LoseReply, func(request *BucketRequest) bool { return request.Process == s.owner && isManifestPut(request) })
+		revision := s.put("key", "value")
+		s.waitUntil("a checkpoint", func() bool { return s.GetCheckpoint(0) == revision })
+		s.deposeOwner()
+		s.waitUntil("the successor's manifest", func() bool { return s.checker.shards[0].manifest.Epoch == 2 })
+		swaps.Remove()
+		readBack := s.matchRequests(Pass, func(request *BucketRequest) bool { return request.Process == s.owner && request.Method == MethodGet })
+		s.waitUntil("the stale owner's conflict", readBack.hasMatched)
+		s.RunFor(logstream.FlushDeadline)
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/peer"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/status"
 	"github.com/wuhollow/qshard/internal/wire"
@@ -221,13 +222,15 @@ func TestScenarioRepliesWaitForUncommittedWrite(t *testing.T) {
 		s.matchFlushes(Drop, s.owner)
 		lost := s.dropEntriesTo(s.first, s.second)
 		write := s.newPut("key", "value")
-		s.Send(s.owner, write)
-		s.waitUntil("the append", lost.hasMatched)
+		// Replies leave in order, so each request is sent after the one before it has timed out.
+		s.requireNoResult(s.Send(s.owner, write))
 		confirmations := s.matchFramesTo(Pass, wire.FrameAppendReply, s.owner)
 		conflicting := s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount)},
 			record.Operation{Collection: []byte(defaultCollection), Key: []byte("key"), IfAbsent: true})
-		s.requireNoResult(s.Send(s.owner, write), s.Send(s.owner, s.newGet("key")), s.Send(s.owner, conflicting))
-		s.require(confirmations.hasMatched(), "the followers to confirm the epoch")
+		for _, call := range []*Call{write, s.newGet("key"), conflicting} {
+			s.requireNoResult(s.Send(s.owner, call))
+		}
+		s.require(lost.hasMatched() && confirmations.hasMatched(), "the followers to confirm the epoch without the entry")
 		s.owner.CrashSilently()
 		lost.Remove()
 		s.requireCode(s.Execute(s.newGet("key")), record.CodeNotFound)
@@ -328,4 +331,121 @@ func TestScenarioDryRunNamesRiskOfEarlierOwner(t *testing.T) {
 				"the declaration of %v to put the shard at risk, but got %s and the failure %v", p, reply.Body, reply.Failure)
 		}
 	})
+}
+
+// divergeSecondFollower starts an epoch on the first follower without entries that the second holds
+// and has flushed. It returns the rule that keeps the new epoch's appends from the second.
+func (s *scenario) divergeSecondFollower() *interception {
+	s.t.Helper()
+	s.matchFlushes(Drop, s.owner)
+	marks, lost := s.matchFramesTo(Drop, wire.FrameMark, s.witnesses...), s.dropEntriesTo(s.first)
+	for range 3 {
+		s.Send(s.owner, s.newPut("dropped", "value"))
+	}
+	s.waitForFlush(s.second)
+	s.owner.CrashSilently()
+	answers := s.matchFrames(Drop, func(frame *Frame) bool { return frame.Type == wire.FrameLogAnswer && frame.From == s.second })
+	appends := s.matchFramesTo(Drop, wire.FrameAppend, s.second)
+	s.publishEpoch(s.first, s.second, s.spares[0])
+	s.waitUntil("the loss of the start entry", appends.hasMatched)
+	for _, rule := range []*interception{marks, lost, answers} {
+		rule.Remove()
+	}
+	return appends
+}
+
+// The durable point has the index of an entry that the follower holds, but another epoch.
+func TestScenarioDivergentFollowerSkipsToDurablePoint(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.freezeMap()
+		appends := s.divergeSecondFollower()
+		s.putAt(s.first, "durable", "value")
+		s.waitForFlush(s.first)
+		s.RunFor(settleTime)
+		s.putAt(s.first, "unflushed", "value")
+		appends.Remove()
+		lost := s.dropEntriesTo(s.spares[0])
+		s.putAt(s.first, "on the divergent follower", "value")
+		s.require(lost.hasMatched(), "the commit to need the divergent follower")
+		s.first.CrashSilently()
+	})
+}
+
+// The follower becomes the only holder of the entries that replace its own.
+func TestScenarioFollowerReplacesDivergentEntries(t *testing.T) {
+	for name, survives := range map[string]bool{"recovery from memory": true, "recovery from its stream": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+				frozen := s.freezeMap()
+				s.matchFlushes(Drop, s.first)
+				lagging := s.dropEntriesTo(s.spares[0])
+				s.divergeSecondFollower().Remove()
+				s.putAt(s.first, "key", "value")
+				s.require(s.Coverage[PathTruncation] > 0, "a truncation")
+				s.RunFor(logstream.FlushDeadline)
+				s.first.CrashSilently()
+				if !survives {
+					s.second.Node.Restart()
+					s.first.Node.Restart()
+				}
+				frozen.Remove()
+				lagging.Remove()
+				s.requireAcknowledgedValues()
+				s.requireCode(s.Execute(s.newGet("dropped")), record.CodeNotFound)
+			})
+		})
+	}
+}
+
+// The owner's own log is the longest, but not the highest.
+func TestScenarioOwnerReturnsAfterEpochThatItMissed(t *testing.T) {
+	runWithBothPolicies(t, func(s *scenario) {
+		s.matchRequests(Drop, isSegmentPut)
+		s.deposeOwner()
+		revision := s.putAt(s.first, "key", "value")
+		for range revision.Index {
+			s.Send(s.owner, s.newPut("key", "stale"))
+		}
+		s.waitUntil("a longer stale log", func() bool { return s.checker.shards[0].logEnds[s.owner].Index > revision.Index })
+		s.require(s.owner.Core.GetMap().Shards[0].Current().Epoch == 1, "the owner to be in the first epoch")
+		s.publishEpoch(s.owner, s.first, s.second)
+		s.waitForEpochStart(3)
+		s.requireValue(s.Wait(s.Send(s.owner, s.newGet("key"))), "value")
+	})
+}
+
+func TestScenarioOwnerWithoutFollowersRefusesWrites(t *testing.T) {
+	runWithBothPolicies(t, func(s *scenario) {
+		s.freezeMap()
+		s.isolate(s.owner)
+		s.RunFor(2 * peer.SilenceTimeout)
+		s.requireCode(s.Wait(s.Send(s.owner, s.newPut("initial", "refused"))), record.CodeUnavailable)
+	})
+}
+
+// The first epoch's replicas must keep their entries until the second has a durable point.
+func TestScenarioEpochWithoutDurablePointSupersedesNothing(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"committed but not flushed": true, "flushed but not committed": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+				successor := s.spares[0]
+				s.matchFlushes(Drop, s.owner, s.first)
+				s.putOnPair("key")
+				var blocked *interception
+				if isCommitted {
+					blocked = s.matchFlushes(Drop, s.spares[:3]...)
+				} else {
+					blocked = s.matchFramesTo(Drop, wire.FrameAppendReply, successor)
+				}
+				s.publishEpoch(successor, s.spares[1], s.spares[2])
+				s.waitForEpochStart(2)
+				s.RunFor(2 * settleTime)
+				s.require(blocked.hasMatched() && s.GetMap().Shards[0].DurableEpoch == 1, "the first epoch not to be superseded")
+				for _, p := range s.spares[:3] {
+					p.Node.Restart()
+				}
+				s.requireAcknowledgedValues()
+			})
+		})
+	}
 }

@@ -206,3 +206,22 @@ func TestScenarioLastHolderFlushesAlone(t *testing.T) {
 		s.require(s.countSegments(s.second) == 1 && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Up, "a flush with no controller and no peer")
 	})
 }
+
+// Counters start again in each epoch, so the reply has the right one.
+func TestScenarioReplyOfEarlierEpochDoesNotConfirmMark(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		replies := s.matchCounter(Duplicate, wire.FrameMarkReply, 1, s.witnesses...)
+		s.markAndCatchUp()
+		s.freezeMap()
+		s.publishConfig(*s.GetConfig(0))
+		s.waitForEpochStart(2)
+		s.RunFor(settleTime)
+		marks := s.matchFramesTo(Drop, wire.FrameMark, s.witnesses...)
+		s.dropEntriesTo(s.second)
+		write := s.Send(s.owner, s.newPut("key", "value"))
+		s.waitUntil("the second epoch's mark", marks.hasMatched)
+		s.require(replies.CountHeld() >= len(s.witnesses), "a late reply from each witness")
+		replies.Release()
+		s.requireNoResult(write)
+	})
+}

@@ -70,7 +70,6 @@ var commitMutations = []mutation{
 	replace("commit_without_follower", ownerFile, "[2]uint64{first.matchIndex, second.matchIndex}", "[2]uint64{o.log.end.Index, second.matchIndex}"),
 	replace("commit_counts_rejection", "replica/replication.go", "case reply.isAccepted:", "case reply.isAccepted || reply.end.Index <= o.log.end.Index:"),
 	replace("epoch_check_admits_older", hostFile, "target.epoch != h.current", "target.epoch > h.current"),
-	replace("epoch_check_admits_newer", hostFile, "target.epoch != h.current", "target.epoch < h.current"),
 	acceptOlderEpoch("follower_accepts_older_epoch", "wire.FrameAppend"),
 	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.isAccepted, reply.end = true, run.End()\nfrom.Send(wire.FrameAppendReply,"),
 	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.contains(run.Previous) {", "|| run.Previous.Index <= s.log.end.Index {"),

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -21,14 +22,18 @@ var unitTestPackages = []string{
 
 var (
 	failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	messagePattern    = regexp.MustCompile(`_test\.go:\d+: (.{1,200})`)
+	// A broken promise says more than a script's unmet expectation, so it is looked for first.
+	messagePatterns = []*regexp.Regexp{
+		regexp.MustCompile(`_test\.go:\d+: ((?:seed \d+: )?P\d at .{1,200})`),
+		regexp.MustCompile(`_test\.go:\d+: (.{1,200})`),
+	}
 )
 
 // failure is what one suite reports about a mutation.
 type failure struct {
 	suite string
 	tests []string
-	// message is the first test's first message.
+	// message is from one of the tests.
 	message string
 }
 
@@ -133,11 +138,15 @@ func appendFailure(failures []failure, suite string, tests *exec.Cmd) ([]failure
 	for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 		f.tests = append(f.tests, string(match[1]))
 	}
+	slices.Sort(f.tests)
 	if len(f.tests) == 0 {
 		return failures, fmt.Errorf("%s ended without a failed test: %w\n%.2000s", suite, err, output)
 	}
-	if match := messagePattern.FindSubmatch(output); match != nil {
-		f.message = string(match[1])
+	for _, pattern := range messagePatterns {
+		if match := pattern.FindSubmatch(output); match != nil {
+			f.message = string(match[1])
+			break
+		}
 	}
 	return append(failures, f), nil
 }
