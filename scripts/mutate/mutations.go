@@ -44,12 +44,13 @@ const (
 	writerFile   = "logstream/writer.go"
 	updateFile   = "controller/update.go"
 
-	epochCheck = "if target.epoch != h.current.Shards[target.shard].Current().Epoch {"
+	// frameLookup is the statement that precedes the check of a frame's epoch.
+	frameLookup = "s := h.shards[target.shard]"
 )
 
 // acceptOlderEpoch handles frames of one type as if the process had never left their epoch.
 func acceptOlderEpoch(name, frameType string) mutation {
-	return replace(name, hostFile, epochCheck, `
+	return replace(name, hostFile, frameLookup, `
 		for _, older := range h.current.Shards[target.shard].Configs {
 			if older.Epoch == target.epoch && frameType == `+frameType+` {
 				s := h.shards[target.shard]
@@ -63,13 +64,13 @@ func acceptOlderEpoch(name, frameType string) mutation {
 				}
 			}
 		}
-		`+epochCheck)
+		`+frameLookup)
 }
 
 var commitMutations = []mutation{
 	replace("commit_without_follower", ownerFile, "[2]uint64{first.matchIndex, second.matchIndex}", "[2]uint64{o.log.end.Index, second.matchIndex}"),
 	replace("commit_counts_rejection", "replica/replication.go", "case reply.isAccepted:", "case reply.isAccepted || reply.end.Index <= o.log.end.Index:"),
-	replace("epoch_check_admits_older", hostFile, "target.epoch != h.current", "target.epoch > h.current"),
+	replace("epoch_check_admits_older", hostFile, "target.epoch != s.config.Epoch", "target.epoch > s.config.Epoch"),
 	acceptOlderEpoch("follower_accepts_older_epoch", "wire.FrameAppend"),
 	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.isAccepted, reply.end = true, run.End()\nfrom.Send(wire.FrameAppendReply,"),
 	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.contains(run.Previous) {", "|| run.Previous.Index <= s.log.end.Index {"),
@@ -100,14 +101,14 @@ var requestMutations = []mutation{
 }
 
 var recoveryMutations = []mutation{
-	replace("answer_without_adoption", hostFile, epochCheck, `
+	replace("answer_without_adoption", hostFile, frameLookup, `
 		if s := h.shards[target.shard]; s != nil && frameType == wire.FrameLogQuery {
 			answer := s.describeLog()
 			answer.header = target
 			from.Send(wire.FrameLogAnswer, answer.appendTo)
 			return nil
 		}
-		`+epochCheck),
+		`+frameLookup),
 	replace("one_follower_sufficient", quorumFile, "evidence.HasAnswered(follower) && config.IsInSync() && isUnmarked(config, slot, evidence)",
 		"evidence.HasAnswered(follower) && (!config.IsInSync() || isUnmarked(config, slot, evidence))"),
 	replace("skip_earlier_configurations", quorumFile, "if highestEpoch >= config.Epoch {", "if true {"),
