@@ -21,26 +21,24 @@ const (
 )
 
 // heapGuard keeps the memory limit when several kinds of buffer reach their own limits at once. It
-// goes by the heap that the last collection found live, and belongs to the event loop.
+// belongs to the event loop.
 type heapGuard struct {
 	executor     task.Executor
-	maxLiveBytes int64
+	runtimeBytes int64
 
 	freeBytes           int64
 	sampleAt, collectAt time.Duration
 }
 
 func newHeapGuard(executor task.Executor, budget memoryBudget) *heapGuard {
-	return &heapGuard{executor: executor, maxLiveBytes: budget.runtimeBytes / 100 * maxLivePercent}
+	return &heapGuard{executor: executor, runtimeBytes: budget.runtimeBytes}
 }
 
 // hasRoom reports whether the heap can take a write of sizeBytes.
 func (g *heapGuard) hasRoom(sizeBytes int) bool {
 	now := g.executor.Now()
 	if now >= g.sampleAt {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(live)
-		g.freeBytes, g.sampleAt = g.maxLiveBytes-int64(live[0].Value.Uint64()), now+heapSampleInterval
+		g.freeBytes, g.sampleAt = g.measureFreeBytes(), now+heapSampleInterval
 	}
 	if g.freeBytes >= writeCopyCount*int64(sizeBytes) {
 		return true
@@ -53,4 +51,15 @@ func (g *heapGuard) hasRoom(sizeBytes int) bool {
 		})
 	}
 	return false
+}
+
+func (g *heapGuard) measureFreeBytes() int64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	liveBytes, residentBytes := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()-samples[2].Value.Uint64())
+	// The runtime passes its limit when stacks or fragmentation leave it nothing to collect.
+	if excessBytes := residentBytes - g.runtimeBytes; excessBytes > overshootBytes/4 {
+		return -excessBytes
+	}
+	return g.runtimeBytes/100*maxLivePercent - liveBytes
 }

@@ -13,10 +13,16 @@ const (
 	minBufferLimitBytes = 64 << 10
 	// unmanagedBytes covers what the Go runtime does not count: the binary's pages, mainly.
 	unmanagedBytes = 28 << 20
+	// overshootBytes covers the largest frames that are allocated past the runtime's limit before
+	// the collector reacts.
+	overshootBytes = 12 << 20
 	// fixedBytes covers the heap of an idle node.
 	fixedBytes = 16 << 20
 
 	defaultCacheLimitBytes = 8 << 30
+	// memoryPerBucketRequestBytes of the limit permit one bucket request of each class at a time.
+	// Its connection and stacks take up to 100 KiB.
+	memoryPerBucketRequestBytes = 2 << 20
 	// minClientBacklogBytes fits the largest frame twice.
 	minClientBacklogBytes = 16 << 20
 	maxSegmentBytes       = 16 << 20
@@ -49,7 +55,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 	if totalBytes < minMemoryLimitBytes {
 		return memoryBudget{}, fmt.Errorf("the memory limit is %d bytes, expected at least %d", totalBytes, minMemoryLimitBytes)
 	}
-	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * 94
+	runtimeBytes := (totalBytes - unmanagedBytes - overshootBytes) / 100 * 94
 	percentBytes := (runtimeBytes - fixedBytes) / 100
 	bufferBytes := cmp.Or(config.BufferLimitBytes, defaultBufferPercent*percentBytes)
 	if bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes {

@@ -84,7 +84,10 @@ func Run(ctx context.Context, config Config) error {
 	if n.identity, err = createIdentity(&config, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
-	if n.store, err = s3store.Open(ctx, s3store.Config{URL: config.BucketURL, Endpoint: config.BucketEndpoint, ClientName: config.ID, Logger: config.Logger}); err != nil {
+	if n.store, err = s3store.Open(ctx, s3store.Config{
+		URL: config.BucketURL, Endpoint: config.BucketEndpoint, ClientName: config.ID, Logger: config.Logger,
+		MaxInFlightCount: int(n.budget.totalBytes / memoryPerBucketRequestBytes),
+	}); err != nil {
 		return err
 	}
 	defer n.store.Close()

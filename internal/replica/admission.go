@@ -50,7 +50,7 @@ func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
 		return errBufferOld
 	case freeBufferBytes <= 0:
 		return errBufferFull
-	case freeMemoryBytes <= 0 || h.HasHeapRoom != nil && !h.HasHeapRoom(sizeBytes):
+	case freeMemoryBytes <= 0 || !h.hasHeapRoom(sizeBytes):
 		return errMemoryFull
 	case *usage > min(freeBufferBytes, freeMemoryBytes):
 		return errOverShare
@@ -58,6 +58,10 @@ func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
 	*usage += int64(sizeBytes)
 	a.hasUsage = true
 	return nil
+}
+
+func (h *Host) hasHeapRoom(sizeBytes int) bool {
+	return h.HasHeapRoom == nil || h.HasHeapRoom(sizeBytes)
 }
 
 func (a *admission) decayUsage() {

@@ -92,6 +92,10 @@ func (h *Host) trimLog(s *shard, index uint64) {
 // limitFollowerLogs drops the durable entries of the largest logs until the rest fit the limit.
 func (h *Host) limitFollowerLogs() {
 	excessBytes := -h.Limits.FollowerLogBytes
+	if !h.hasHeapRoom(0) {
+		// These entries are the only large part of the heap that can be freed without the bucket.
+		excessBytes /= 2
+	}
 	for _, s := range h.held {
 		if s.owner == nil {
 			excessBytes += s.log.countBytesAfter(0)

@@ -56,7 +56,8 @@ type waiter struct {
 // lane admits the requests of one class in strict order of priority. It has no goroutine, and a
 // timer only while requests wait for the rate limit.
 type lane struct {
-	latency latencyTracker
+	latency         latencyTracker
+	deferrableLimit int
 
 	mutex                              sync.Mutex
 	queues                             [bucket.PriorityCount]list.List // Of *waiter.
@@ -65,8 +66,8 @@ type lane struct {
 	timer                              *time.Timer
 }
 
-func newLane(fairnessGain float64) *lane {
-	l := &lane{tiers: []tier{
+func newLane(fairnessGain float64, deferrableLimit int) *lane {
+	l := &lane{deferrableLimit: deferrableLimit, tiers: []tier{
 		{bucket.PriorityRecovery, rateLimit{meanDoublingTime: foregroundDoublingTime, fairnessGain: fairnessGain}},
 		{bucket.PriorityCompaction, rateLimit{meanDoublingTime: backgroundDoublingTime}},
 	}}
@@ -137,7 +138,7 @@ func (l *lane) admit(needed demand) (isAdmitted bool, wait time.Duration) {
 		l.urgentInFlight++
 		return true, 0
 	}
-	if l.deferrableInFlight == maxDeferrableInFlight {
+	if l.deferrableInFlight == l.deferrableLimit {
 		return false, 0
 	}
 	now, tiers := time.Now(), l.getTiers(needed.priority)

@@ -48,6 +48,9 @@ type Config struct {
 	ClientName string
 	// AccessKeyID and SecretAccessKey replace the SDK's standard credentials, if set.
 	AccessKeyID, SecretAccessKey string
+	// MaxInFlightCount, unless 0, lowers the limit on concurrent reads, and on concurrent writes. Map
+	// and flush requests have their own limit.
+	MaxInFlightCount int
 	// Logger defaults to none.
 	Logger *slog.Logger
 }
@@ -62,7 +65,8 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport())
+	inFlightLimit := min(cmp.Or(config.MaxInFlightCount, maxDeferrableInFlight), maxDeferrableInFlight)
+	httpClient := newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport(), inFlightLimit)
 	client := s3.NewFromConfig(sdkConfig, func(options *s3.Options) {
 		if config.Endpoint != "" {
 			options.BaseEndpoint, options.UsePathStyle = &config.Endpoint, true
@@ -80,7 +84,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	return &Store{
 		client: client, httpClient: httpClient, url: config.URL, bucketName: bucketName, prefix: prefix,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		readLane: newLane(readFairnessGain), writeLane: newLane(writeFairnessGain),
+		readLane: newLane(readFairnessGain, inFlightLimit), writeLane: newLane(writeFairnessGain, inFlightLimit),
 	}, nil
 }
 

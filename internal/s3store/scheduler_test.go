@@ -91,7 +91,7 @@ type modelNode struct {
 }
 
 func newModelNode(target *modelBucket) *modelNode {
-	return &modelNode{Store: Store{readLane: newLane(readFairnessGain), writeLane: newLane(writeFairnessGain), logger: slog.New(slog.DiscardHandler)}, bucket: target}
+	return &modelNode{Store: Store{readLane: newLane(readFairnessGain, maxDeferrableInFlight), writeLane: newLane(writeFairnessGain, maxDeferrableInFlight), logger: slog.New(slog.DiscardHandler)}, bucket: target}
 }
 
 func (n *modelNode) request(ctx context.Context, priority bucket.Priority) error {
@@ -312,7 +312,7 @@ func TestFlushRecoversAfterEveryRequestHung(t *testing.T) {
 
 func TestLaneAdmitsByPriority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, background := newLane(0), demand{bucket.PriorityBackground, 1}
+		l, background := newLane(0, maxDeferrableInFlight), demand{bucket.PriorityBackground, 1}
 		for range maxDeferrableInFlight {
 			l.tryAcquire(background)
 		}

@@ -17,8 +17,8 @@ var transferBuffers = sync.Pool{New: func() any { return new([transferBytes]byte
 // httpClient sends the SDK's requests.
 type httpClient struct{ http.Client }
 
-func newHTTPClient(transport *http.Transport) *httpClient {
-	const maxConnectionCount = 2 * (maxUrgentInFlight + maxDeferrableInFlight) // Both lanes.
+func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
+	maxConnectionCount := 2 * (min(maxUrgentInFlight, inFlightLimit/4) + inFlightLimit) // Both lanes.
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxConnectionCount, maxConnectionCount
 	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
