@@ -174,7 +174,9 @@ func (c *Client) adoptRoutes(previous *routeTable, routes *wire.Routes) {
 	for _, k := range c.retries.extract(func(k *call) bool { return table.getOwner(k.shardHash) != k.refusedBy || len(k.frame) == 0 }) {
 		c.resend(k)
 	}
-	for _, node := range c.rankNodes(table, (*link).isConnected)[:min(watchedNodeCount, len(table.nodes))] {
+	// Nodes that advertise one address share a link, so ranked may be shorter than table.nodes.
+	ranked := c.rankNodes(table, (*link).isConnected)
+	for _, node := range ranked[:min(watchedNodeCount, len(table.nodes), len(ranked))] {
 		node.connect()
 	}
 }

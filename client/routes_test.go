@@ -44,6 +44,18 @@ func TestCallsLeaveAPausedOwner(t *testing.T) {
 	}
 }
 
+func TestNodesMayShareOneAddress(t *testing.T) {
+	cluster := wiretest.Start(t, 3, 1)
+	cluster.Announce(cluster.ChangeRoutes(func(routes *wire.Routes) {
+		for index := range routes.Nodes {
+			routes.Nodes[index].Address = cluster.Nodes[0].Address
+		}
+	}))
+	pending := startWrite(t, newClient(t, client.Options{Endpoints: []string{cluster.Nodes[0].Address}}), newPut("alice"))
+	acknowledge(cluster.Nodes[0].Receive())
+	pending.expect()
+}
+
 // BenchmarkOwnerChange measures the time from an announcement to the reply of the new owner.
 func BenchmarkOwnerChange(b *testing.B) {
 	cluster := wiretest.Start(b, 3, 4096)
