@@ -129,13 +129,16 @@ func (n *node) selectConnection(peer clustermap.Incarnation) {
 	case pair.active:
 	default:
 		pair.active = selected
-		n.core.HandleConnected(peer, selected)
+		n.core.HandleConnected(peer, &wire.ChecksumSender{Sender: selected})
 	}
 }
 
 // HandleFrame implements transport.Handler.
 func (h *peerHandler) HandleFrame(frameType wire.FrameType, payload []byte) error {
-	err := h.node.core.HandlePeerFrame(h.peer, frameType, payload)
+	payload, err := wire.VerifyChecksum(frameType, payload)
+	if err == nil {
+		err = h.node.core.HandlePeerFrame(h.peer, frameType, payload)
+	}
 	if err != nil {
 		h.node.config.Logger.Error("a peer sent a malformed frame", "peer", h.peer, "type", frameType, "error", err)
 	}
