@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,9 @@ type ShardLog struct {
 	// Runs is in the order written.
 	Runs         []record.Run
 	End, Durable record.Position
+	// Damage, unless nil, names a missing or damaged segment that may have held runs of the shard.
+	// End is exact even then, so a reader can tell whether it lacks an entry.
+	Damage *record.Error
 }
 
 // Contents is the result of reading a stream.
@@ -27,7 +31,8 @@ type Contents struct {
 
 // Read returns the stream's entries of shards, in one pass, holding about bufferBytes of other
 // data at a time. With shouldSeal, which is only for the stream of a dead process, it seals the
-// stream first. A missing or damaged object gives a *record.Error.
+// stream first. A missing or damaged object gives a *record.Error if it hides where the shards'
+// logs end, and otherwise ShardLog.Damage.
 func (s Stream) Read(ctx context.Context, shards []record.ShardID, shouldSeal bool, bufferBytes int64) (Contents, error) {
 	found, extents, err := s.open(ctx, shouldSeal)
 	if err != nil {
@@ -45,14 +50,22 @@ func (s Stream) Read(ctx context.Context, shards []record.ShardID, shouldSeal bo
 			}
 		}
 	}
-	runs := make([][]ShardRun, len(isNeeded))
+	runs, damages := make([][]ShardRun, len(isNeeded)), make([]*record.Error, len(isNeeded))
 	limit := int(min(max(bufferBytes/(found.maxSegmentBytes+1), 2), maxParallelReads))
 	err = s.Client.Runtime.RunParallel(ctx, len(runs), limit, func(ctx context.Context, index int) (err error) {
 		if isNeeded[index] {
 			runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
 		}
+		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
+			damages[index], err = damage, nil
+		}
 		return err
 	})
+	for _, extent := range extents {
+		if log := contents.Logs[extent.Shard]; log != nil && extent.Last >= found.bound {
+			log.Damage = cmp.Or(damages[max(extent.First, found.bound)-found.bound : extent.Last-found.bound+1]...)
+		}
+	}
 	for _, run := range slices.Concat(runs...) {
 		contents.Logs[run.Shard].Runs = append(contents.Logs[run.Shard].Runs, run.Run)
 	}

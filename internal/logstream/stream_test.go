@@ -142,7 +142,10 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 					f.sealCleanly()
 				}
 				f.damage(key, change)
-				_, err := f.read(true)
+				contents, err := f.read(true)
+				if err == nil && contents.Logs[0].End == newPosition(3) && contents.Logs[0].Damage != nil {
+					err = contents.Logs[0].Damage
+				}
 				f.expectCorruption(err, key)
 				_, problems, err := Verify(t.Context(), f.reader.Client)
 				if err != nil || len(problems) != 1 {
@@ -152,6 +155,20 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDamagedSegmentSparesOtherShards(t *testing.T) {
+	f, key := newFixture(t), getSlotKey(testStreamID, 1)
+	f.flush(0, 1, 2, 1)
+	f.damage(key, func(data []byte) []byte { return data[1:] })
+	contents := f.mustRead(true)
+	f.expectIndexes(contents, 0, 1)
+	f.expectIndexes(contents, 1, 2)
+	f.expectIndexes(contents, 2, 1)
+	if contents.Logs[0].Damage != nil || contents.Logs[1].Damage == nil || contents.Logs[2].Damage != nil {
+		t.Fatalf("got damage %v, %v and %v; expected it only for shard 1", contents.Logs[0].Damage, contents.Logs[1].Damage, contents.Logs[2].Damage)
+	}
+	f.expectCorruption(contents.Logs[1].Damage, key)
 }
 
 func TestDamagedBoundIsReported(t *testing.T) {

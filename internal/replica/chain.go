@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
@@ -53,7 +54,8 @@ func (h *Host) assembleChain(s *shard) bool {
 			continue
 		}
 		if !h.maybeFetch(s) && !h.expectsAnswer(s) && h.areStreamsRead(s) && h.isManifestCurrent(s) {
-			h.failRecovery(s, record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", c.missing, s.id))
+			absence := record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", c.missing, s.id)
+			h.failRecovery(s, cmp.Or(r.damage, absence))
 		}
 		return false
 	}

@@ -46,8 +46,9 @@ type recovery struct {
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
 
-	// runs are the entries found in streams or fetched from peers.
-	runs []record.Run
+	// runs are the entries found in streams. damage names a segment that may have held more.
+	runs   []record.Run
+	damage *record.Error
 	// chain is nil until the answers are sufficient.
 	chain   *chain
 	mayLose bool
@@ -273,6 +274,10 @@ func (h *Host) handleStreamContents(s *shard, stream clustermap.Incarnation, con
 		r.runs, r.durable = append(r.runs, log.Runs...), record.MaxPosition(r.durable, log.Durable)
 		if r.chain == nil {
 			r.highest = record.MaxPosition(r.highest, log.End)
+		}
+		if log.Damage != nil {
+			h.Logger.Error("a log segment is missing or damaged", "shard", s.id, "error", log.Damage)
+			r.damage = log.Damage
 		}
 	}
 	h.advanceRecovery(s)

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// recoverFromDamagedStream starts an epoch after the death of processes 2 and 3. The stream of 2 has
+// entries 1 and 2 in two segments, of which the first is damaged.
+func (f *fixture) recoverFromDamagedStream() (damagedKey string) {
+	client := f.host.Bucket
+	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: client, ID: 2}, ShardCount: 1}, &f.executor)
+	for _, run := range []record.Run{newRun(at(0, 0), 1), newRun(at(1, 1), 1)} {
+		writer.Submit(logstream.Batch{Runs: []logstream.ShardRun{{Run: run}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+	}
+	f.executor.RunTasks()
+	objects, err := client.List(f.Context(), logstream.KeyPrefix)
+	if err == nil {
+		damagedKey = objects[0].Key
+		err = client.Delete(f.Context(), []string{damagedKey})
+	}
+	if err == nil {
+		err = client.Create(f.Context(), damagedKey, make([]byte, 100))
+	}
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.changeMap(func(m *clustermap.Map) {
+		m.FindMember(2).State, m.FindMember(3).State = clustermap.Dead, clustermap.Dead
+	})
+	f.beginEpoch(processes{1, 4, 5}, processes{})
+	for range 3 {
+		f.executor.RunTasks()
+		f.advance(0)
+	}
+	return damagedKey
+}
+
+func TestRecoveryFailsIfOnlyDamagedSegmentHeldAnEntry(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	damagedKey := f.recoverFromDamagedStream()
+	if report := f.host.ListShardReports()[0]; report.CanStart || !strings.Contains(report.Failure, damagedKey) {
+		t.Fatalf("got %+v, expected a failure that names %s", report, damagedKey)
+	}
+	f.sendRead("a")
+	f.expectReplies(record.CodeDataCorrupt)
+}
+
+func TestRecoveryTakesEntriesOfDamagedSegmentFromAnotherCopy(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.recoverFromDamagedStream()
+	if report := f.host.ListShardReports()[0]; !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 2) {
+		t.Fatalf("got %+v, expected to start after index 2", report)
+	}
+}
