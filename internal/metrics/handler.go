@@ -24,8 +24,9 @@ var histogramBounds = []time.Duration{
 }
 
 // NewHandler serves the node's, the Go runtime's and the process's metrics. It calls collect once
-// for each scrape, possibly from several goroutines.
-func NewHandler(collect func() Snapshot) http.Handler {
+// for each scrape, possibly from several goroutines. Its error fails the scrape, because counters
+// at zero would look like a restart.
+func NewHandler(collect func() (Snapshot, error)) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		snapshotCollector(collect),
@@ -35,14 +36,18 @@ func NewHandler(collect func() Snapshot) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }
 
-type snapshotCollector func() Snapshot
+type snapshotCollector func() (Snapshot, error)
 
 // Describe sends nothing, which registers an unchecked collector: the set of metrics changes when
 // the node becomes the controller, and registration must not wait for the event loop.
 func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (collect snapshotCollector) Collect(output chan<- prometheus.Metric) {
-	snapshot := collect()
+	snapshot, err := collect()
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
 	exporter(output).exportSnapshot(&snapshot)
 }
 

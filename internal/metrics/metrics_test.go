@@ -36,11 +36,19 @@ func newControllerSnapshot() Snapshot {
 func scrape(t *testing.T, snapshot Snapshot) string {
 	t.Helper()
 	recorder := httptest.NewRecorder()
-	NewHandler(func() Snapshot { return snapshot }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	NewHandler(func() (Snapshot, error) { return snapshot, nil }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	if recorder.Code != http.StatusOK {
 		t.Fatalf("status %d: %s", recorder.Code, recorder.Body)
 	}
 	return recorder.Body.String()
+}
+
+func TestScrapeFailsWithoutSnapshot(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	NewHandler(func() (Snapshot, error) { return Snapshot{}, os.ErrClosed }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	if recorder.Code != http.StatusInternalServerError || strings.Contains(recorder.Body.String(), "qshard_") {
+		t.Errorf("got status %d, expected 500 without metrics: %s", recorder.Code, recorder.Body)
+	}
 }
 
 func readRepositoryFile(t *testing.T, path string) string {

@@ -77,7 +77,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		}
 	})
 	if !isAttached {
-		return errors.New("the node has stopped")
+		return errStopped
 	}
 	return nil
 }

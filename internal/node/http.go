@@ -21,6 +21,8 @@ import (
 // nodes serve them.
 const httpShutdownTimeout = 5 * time.Second
 
+var errStopped = errors.New("this node has stopped")
+
 // startHTTP serves the HTTP API, through a client of the cluster. stop waits for requests in flight.
 func (n *node) startHTTP(listener net.Listener) (stop func(), err error) {
 	gateway, err := client.New(client.Options{Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true})
@@ -50,7 +52,7 @@ func (n *node) startHTTP(listener net.Listener) (stop func(), err error) {
 
 func (n *node) checkReady() (err error) {
 	if !n.loop.Call(func() { err = n.core.CheckReady() }) {
-		return errors.New("this node has stopped")
+		return errStopped
 	}
 	return err
 }
@@ -64,10 +66,12 @@ func (n *node) addFigures(figures *status.Figures) {
 	}
 }
 
-func (n *node) collectMetrics() metrics.Snapshot {
+func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	var s core.Snapshot
 	var connectionCount int
-	n.loop.Call(func() { s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections() })
+	if !n.loop.Call(func() { s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections() }) {
+		return metrics.Snapshot{}, errStopped
+	}
 	snapshot := metrics.Snapshot{
 		NodeID: n.identity.ID, Rack: n.identity.Rack, Feed: n.identity.Feed, Version: n.identity.Version,
 		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures,
@@ -84,5 +88,5 @@ func (n *node) collectMetrics() metrics.Snapshot {
 	if s.IsController {
 		snapshot.Cluster = new(s.View.GetCluster())
 	}
-	return snapshot
+	return snapshot, nil
 }
