@@ -58,17 +58,30 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 
 func (c *Core) replyToAdmin(call replica.Call, describe func() any, done func()) {
 	c.config.Executor.Spawn(func(context.Context) func() {
-		encoded, err := json.Marshal(describe())
+		encoded, failure := encodeAdminReply(describe())
 		return func() {
 			c.pendingAdminCount--
 			done()
-			if err != nil {
-				call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "%v", err)))
+			if failure != nil {
+				call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
 				return
 			}
 			call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, encoded))
 		}
 	})
+}
+
+// encodeAdminReply refuses a reply that exceeds a frame, after which a client would close the
+// connection with all its calls.
+func encodeAdminReply(reply any) ([]byte, *record.Error) {
+	encoded, err := json.Marshal(reply)
+	switch {
+	case err != nil:
+		return nil, record.Errorf(record.CodeUnavailable, "%v", err)
+	case len(encoded) > wire.MaxReplyBodyBytes:
+		return nil, record.Errorf(record.CodeTooLarge, "the reply has %d bytes, the limit is %d", len(encoded), wire.MaxReplyBodyBytes)
+	}
+	return encoded, nil
 }
 
 func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func() any, failure *record.Error) {

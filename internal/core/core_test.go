@@ -36,6 +36,17 @@ func TestAdminRequests(t *testing.T) {
 	}
 }
 
+func TestShardListBeyondFrameLimitIsRefused(t *testing.T) {
+	f := newFixture(t)
+	// Process 2 is a replica of every shard.
+	frame := encodeMapFrame(func(m *clustermap.Map) { m.Members[1].ID += strings.Repeat("a", wire.MaxPayloadBytes/testShardCount) })
+	err := errors.Join(f.core.HandlePeerFrame(2, wire.FrameMap, frame), f.sendRequest(wire.FrameAdmin, []byte(`{"action":"shards"}`)))
+	f.advance(0)
+	if actual := f.takeCodes(); err != nil || !slices.Equal(actual, []record.Code{record.CodeTooLarge}) {
+		t.Errorf("got %v, %v; expected too_large", actual, err)
+	}
+}
+
 // One read from a socket can hold 20,000 such requests, and all are answered before the next write.
 func TestPipelinedRoutesRequestsAreRefusedAtBacklogLimit(t *testing.T) {
 	f := newFixture(t)

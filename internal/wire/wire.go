@@ -23,6 +23,8 @@ const (
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
 	MaxPayloadBytes = 8 << 20
+	// MaxReplyBodyBytes leaves room for a reply's call ID and code.
+	MaxReplyBodyBytes = MaxPayloadBytes - 8 - 1
 	// MaxHandshakeBytes bounds what an unauthenticated connection can make a node buffer.
 	MaxHandshakeBytes = 8 << 10
 )
