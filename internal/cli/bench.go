@@ -9,8 +9,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wuhollow/qshard/internal/bench"
 )
 
@@ -86,22 +84,16 @@ func (c *BenchCommand) collectMeasurements(ctx context.Context, streams *Streams
 	if err != nil {
 		return nil, err
 	}
-	if file, ok := streams.Error.(*os.File); ok && isBenchTerminal(file) {
-		const eraseLine = "\r\x1b[K"
-		defer fmt.Fprint(file, eraseLine)
+	if line := newProgressLine(streams.Error); line.isVisible() {
+		defer line.replace("")
 		config.OnProgress = func(p bench.Progress) {
-			fmt.Fprintf(file, eraseLine+"%v of %v: %d acknowledged, %d failed, %d wrong, %d in flight",
-				p.Elapsed.Round(time.Second), c.Duration, p.Acknowledged, p.Failed, p.Wrong, p.InFlight)
+			line.replace(fmt.Sprintf("%v of %v: %d acknowledged, %d failed, %d wrong, %d in flight",
+				p.Elapsed.Round(time.Second), c.Duration, p.Acknowledged, p.Failed, p.Wrong, p.InFlight))
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 	report, err := bench.Run(ctx, config)
 	return report.Measurements, err
-}
-
-func isBenchTerminal(file *os.File) bool {
-	_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
-	return err == nil
 }
 
 func (c *BenchCommand) buildConfig() (bench.Config, error) {

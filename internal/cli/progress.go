@@ -29,9 +29,11 @@ func newProgressLine(output io.Writer) *progressLine {
 	return line
 }
 
+func (p *progressLine) isVisible() bool { return p.eraseSequence != "" }
+
 // start redraws the line with the result of format until stop, which erases it.
 func (p *progressLine) start(format func() string) (stop func()) {
-	if p.eraseSequence == "" {
+	if !p.isVisible() {
 		return func() {}
 	}
 	stopped := make(chan struct{})
