@@ -72,9 +72,9 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 	if err != nil {
 		return report, err
 	}
-	survey := nodeSurvey{frameType: wire.FrameAdmin, payload: payload, isMutation: isMutation, hedgeDelay: reportHedgeDelay}
+	hedged := hedgedRequest{frameType: wire.FrameAdmin, payload: payload, isMutation: isMutation, hedgeDelay: reportHedgeDelay}
 	if isMutation {
-		survey.hedgeDelay = changeHedgeDelay
+		hedged.hedgeDelay = changeHedgeDelay
 	}
 	if _, err := c.waitForRoutes(ctx); err != nil {
 		return report, err
@@ -83,7 +83,7 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 		// A former controller answers instead of refusing, so nothing else would reveal stale routes.
 		c.waitForFetch(ctx)
 		table := c.routes.Load()
-		body, failure := c.askNodes(ctx, &survey, c.rankNodes(table, func(node *link) bool { return node == table.controller }))
+		body, failure := c.askNodes(ctx, &hedged, c.rankNodes(table, func(node *link) bool { return node == table.controller }))
 		switch {
 		case failure == nil:
 			if err := json.Unmarshal(body, &report); err != nil {
@@ -101,8 +101,8 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 	}
 }
 
-// nodeSurvey is a request that any node can answer.
-type nodeSurvey struct {
+// hedgedRequest is a request that any node can answer.
+type hedgedRequest struct {
 	frameType  wire.FrameType
 	payload    []byte
 	isMutation bool
@@ -113,7 +113,7 @@ type nodeSurvey struct {
 
 // askNodes returns the first success or lasting refusal. It moves on to the next node when one fails
 // or hedgeDelay passes, without giving up on the earlier ones.
-func (c *Client) askNodes(ctx context.Context, survey *nodeSurvey, nodes []*link) (body []byte, failure *Error) {
+func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*link) (body []byte, failure *Error) {
 	type answer struct {
 		body    []byte
 		failure *Error
@@ -126,18 +126,18 @@ func (c *Client) askNodes(ctx context.Context, survey *nodeSurvey, nodes []*link
 		var hedge <-chan time.Time
 		if len(nodes) > 0 {
 			go func(node *link) {
-				body, err := c.execute(ctx, newPinnedCall(survey.frameType, survey.payload, survey.isMutation), node)
+				body, err := c.execute(ctx, newPinnedCall(hedged.frameType, hedged.payload, hedged.isMutation), node)
 				failure, _ := errors.AsType[*Error](err)
 				answers <- answer{body, failure}
 			}(nodes[0])
-			nodes, pendingCount, hedge = nodes[1:], pendingCount+1, time.After(survey.hedgeDelay)
+			nodes, pendingCount, hedge = nodes[1:], pendingCount+1, time.After(hedged.hedgeDelay)
 		}
 		select {
 		case <-hedge:
 		case result := <-answers:
 			pendingCount--
 			if result.failure != nil && result.failure.Code == record.CodeOutcomeUnknown {
-				survey.unknownOutcome = result.failure
+				hedged.unknownOutcome = result.failure
 			}
 			if !isSettled {
 				body, failure = result.body, result.failure
@@ -148,8 +148,8 @@ func (c *Client) askNodes(ctx context.Context, survey *nodeSurvey, nodes []*link
 			}
 		}
 	}
-	if failure != nil && survey.unknownOutcome != nil {
-		failure = survey.unknownOutcome
+	if failure != nil && hedged.unknownOutcome != nil {
+		failure = hedged.unknownOutcome
 	}
 	return body, failure
 }

@@ -132,7 +132,7 @@ func (c *Client) refreshRoutes() bool {
 	defer cancel()
 	table := c.routes.Load()
 	nodes := c.rankNodes(table, func(node *link) bool { return node.announcedVersion.Load() > table.version })
-	body, failure := c.askNodes(ctx, &nodeSurvey{frameType: wire.FrameRoutes, hedgeDelay: routeHedgeDelay}, nodes)
+	body, failure := c.askNodes(ctx, &hedgedRequest{frameType: wire.FrameRoutes, hedgeDelay: routeHedgeDelay}, nodes)
 	var routes *wire.Routes
 	if failure == nil {
 		var err error

@@ -106,8 +106,8 @@ func (c *Controller) IsStalled() bool { return c.hasLasted(c.failingSince, Stall
 // RecordBucketAccess notes that a request for the map has succeeded.
 func (c *Controller) RecordBucketAccess() { c.failingSince = 0 }
 
-// track starts or clears the time since which a condition has held.
-func (c *Controller) track(since *time.Duration, holds bool) {
+// trackCondition starts or clears the time since which a condition has held.
+func (c *Controller) trackCondition(since *time.Duration, holds bool) {
 	if !holds {
 		*since = 0
 	} else if *since == 0 {
@@ -177,14 +177,14 @@ func (c *Controller) mayAct(supporters []receivedReport) bool {
 			return slices.Contains(report.Replaces, member.Incarnation) || slices.Contains(report.DeclareDead, member.Incarnation)
 		})
 	}
-	rivalCount := 0
+	nonSupporterCount := 0
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		if member.State == clustermap.Up && findReport(supporters, member.Incarnation) == nil && !isEnded(member) {
-			rivalCount++
+			nonSupporterCount++
 		}
 	}
-	c.track(&c.inMinoritySince, len(supporters) <= rivalCount)
+	c.trackCondition(&c.inMinoritySince, len(supporters) <= nonSupporterCount)
 	if c.inMinoritySince == 0 {
 		return true
 	}
@@ -203,7 +203,7 @@ func (c *Controller) isOutageGrowing() bool {
 		link := c.config.Peers.Get(member.Incarnation)
 		return link.IsConnected() && !link.IsSuspected() && !c.config.Peers.IsRecentlyHeard(member.Incarnation)
 	})
-	c.track(&c.growingSince, isGrowing)
+	c.trackCondition(&c.growingSince, isGrowing)
 	return isGrowing && !c.hasLasted(c.growingSince, maxOutageGrowthDelay)
 }
 
@@ -276,7 +276,7 @@ func (c *Controller) completeUpdate(u *update, stored clustermap.Stored, err err
 	if !u.hasChanges {
 		return
 	}
-	c.track(&c.failingSince, err != nil)
+	c.trackCondition(&c.failingSince, err != nil)
 	if err != nil {
 		c.failedVersion = u.next.Version
 		c.config.Logger.Warn("updating the cluster map failed", "version", u.next.Version, "error", err)

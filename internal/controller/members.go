@@ -15,7 +15,7 @@ const (
 	// The delay before a node is taken back doubles with each recent eviction.
 	initialReadmissionDelay = 500 * time.Millisecond
 	maxReadmissionDelay     = 4 * time.Second
-	evictionMemory          = time.Minute
+	evictionWindow          = time.Minute
 )
 
 // history is what the controller remembers of a member beyond the map. A new controller starts
@@ -75,7 +75,7 @@ func (m membership) setState(incarnation clustermap.Incarnation, state clusterma
 	member.State = state
 	m.config.Logger.Info("changing a member's state", "member", member.ID, "incarnation", incarnation, "state", state, "reason", reason)
 	if h := m.getHistory(incarnation); state == clustermap.Down {
-		if !m.hasLasted(h.lastEvictedAt, 0) || m.hasLasted(h.lastEvictedAt, evictionMemory) {
+		if !m.hasLasted(h.lastEvictedAt, 0) || m.hasLasted(h.lastEvictedAt, evictionWindow) {
 			h.readmissionDelay = 0
 		}
 		h.lastEvictedAt, h.healthySince = m.executor.Now(), 0
@@ -130,7 +130,7 @@ func (m membership) evictPartiallyFailed() {
 		var worst clustermap.Incarnation
 		for _, member := range m.next.Members {
 			id := member.Incarnation
-			m.track(&m.getHistory(id).brokenSince, scores[id] > 0)
+			m.trackCondition(&m.getHistory(id).brokenSince, scores[id] > 0)
 			if scores[id] > scores[worst] && id != m.config.Self {
 				worst = id
 			}
@@ -162,7 +162,7 @@ func (m membership) evictCommonEnd() {
 	}
 	for _, member := range m.next.Members {
 		id, h := member.Incarnation, m.getHistory(member.Incarnation)
-		m.track(&h.commonEndSince, member.State == clustermap.Up && len(unreachable[id]) >= 2 &&
+		m.trackCondition(&h.commonEndSince, member.State == clustermap.Up && len(unreachable[id]) >= 2 &&
 			!slices.ContainsFunc(unreachable[id], func(other clustermap.Incarnation) bool { return len(unreachable[other]) >= len(unreachable[id]) }))
 		if m.hasLasted(h.commonEndSince, partialFailureDelay) {
 			m.setState(id, clustermap.Down, "it cannot reach several running peers")
@@ -180,7 +180,7 @@ func (m membership) evictStalled() {
 	}
 	for _, report := range m.supporters {
 		h := m.getHistory(report.sender)
-		m.track(&h.stalledSince, report.IsBucketStalled && 2*stalledCount < len(m.supporters))
+		m.trackCondition(&h.stalledSince, report.IsBucketStalled && 2*stalledCount < len(m.supporters))
 		if m.hasLasted(h.stalledSince, partialFailureDelay) && report.sender != m.config.Self {
 			m.setState(report.sender, clustermap.Down, "it cannot write to the bucket")
 		}
@@ -217,7 +217,7 @@ func (m membership) reviewDownMembers() {
 	links := m.listBrokenLinks()
 	for index, member := range m.next.Members {
 		id, h := member.Incarnation, m.getHistory(member.Incarnation)
-		m.track(&h.downSince, member.State == clustermap.Down)
+		m.trackCondition(&h.downSince, member.State == clustermap.Down)
 		if member.State != clustermap.Down {
 			continue
 		}
@@ -225,7 +225,7 @@ func (m membership) reviewDownMembers() {
 		isCutOff := slices.ContainsFunc(links, func(link [2]clustermap.Incarnation) bool {
 			return link[0] == id && m.isUp(link[1]) || link[1] == id && m.isUp(link[0])
 		})
-		m.track(&h.healthySince, report != nil && !report.IsBucketStalled && !isCutOff && m.next.IsNewest(index))
+		m.trackCondition(&h.healthySince, report != nil && !report.IsBucketStalled && !isCutOff && m.next.IsNewest(index))
 		switch {
 		case h.isSealed:
 			m.setState(id, clustermap.Dead, "its log stream is sealed")

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// ReportInterval is how often a node reports when it has no news.
+	// ReportInterval is how often a node reports while nothing changes.
 	ReportInterval = 500 * time.Millisecond
 	reportLifetime = 4 * ReportInterval
 )

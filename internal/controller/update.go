@@ -121,7 +121,7 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 			upCount++
 		}
 	}
-	if slot := u.findNewcomer(shard); slot > 0 {
+	if slot := u.findNewFollower(shard); slot > 0 {
 		described.IsEmpty[slot] = true
 	}
 	described.NeedsChange = described.NeedsChange || config.IsInSync() && !u.next.IsInSync
@@ -136,9 +136,9 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 	return described
 }
 
-// findNewcomer returns the slot of a follower that should not succeed a failed owner, or 0. One that
+// findNewFollower returns the slot of a follower that should not succeed a failed owner, or 0. One that
 // joined after the last checkpoint may lack most of the log, while the other follower has all of it.
-func (u *update) findNewcomer(shard *clustermap.Shard) int {
+func (u *update) findNewFollower(shard *clustermap.Shard) int {
 	replicas := shard.Current().Replicas
 	if u.next.GetState(replicas[0]) == clustermap.Up || u.next.GetState(replicas[1]) != clustermap.Up || u.next.GetState(replicas[2]) != clustermap.Up {
 		return 0

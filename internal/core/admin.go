@@ -133,7 +133,7 @@ func (c *Core) acceptOperatorRequest(request status.Request, view controller.Vie
 		})
 		c.reporter.requests = append(c.reporter.requests, operatorRequest{request.Action, member.Incarnation, c.config.Executor.Now() + operatorRequestLifetime})
 	}
-	c.reporter.hasNews = true
+	c.reporter.needsReport = true
 	return members, nil
 }
 

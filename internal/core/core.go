@@ -143,7 +143,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 		c.config.OnRoutesChanged(next.Version)
 	}
 	c.controller.SetMap(next)
-	c.findNeighbors()
+	c.updateSuccession()
 	c.host.AdoptMap(next.Map)
 }
 
@@ -215,7 +215,7 @@ func (c *Core) Advance() time.Duration {
 	}
 	if c.peers.TakeChange() {
 		c.chooseTarget()
-		c.reporter.hasNews = true
+		c.reporter.needsReport = true
 	}
 	deadline := c.host.Advance(c.nextTickAt)
 	c.maybeReport()

@@ -14,15 +14,15 @@ import (
 	"github.com/wuhollow/qshard/internal/wire"
 )
 
-// shardNewsInterval batches the progress of many shards into one report. A change of
+// shardReportInterval batches the progress of many shards into one report. A change of
 // reachability is reported without delay.
-const shardNewsInterval = 20 * time.Millisecond
+const shardReportInterval = 20 * time.Millisecond
 
 type reporter struct {
-	hasNews, hasShardNews bool
-	lastSentAt            time.Duration
-	suspectedCount        int
-	requests              []operatorRequest
+	needsReport, hasShardChanges bool
+	lastSentAt                   time.Duration
+	suspectedCount               int
+	requests                     []operatorRequest
 
 	// The commit latencies are those of the last whole second.
 	earlierLatencies         histogram.Histogram
@@ -32,12 +32,12 @@ type reporter struct {
 
 func (c *Core) maybeReport() {
 	r := &c.reporter
-	r.hasShardNews = c.host.TakeNews() || r.hasShardNews
+	r.hasShardChanges = c.host.TakeReportRequest() || r.hasShardChanges
 	elapsed := c.config.Executor.Now() - r.lastSentAt
-	if !r.hasNews && elapsed < controller.ReportInterval && (!r.hasShardNews || elapsed < shardNewsInterval) {
+	if !r.needsReport && elapsed < controller.ReportInterval && (!r.hasShardChanges || elapsed < shardReportInterval) {
 		return
 	}
-	r.hasNews, r.hasShardNews, r.lastSentAt = false, false, c.config.Executor.Now()
+	r.needsReport, r.hasShardChanges, r.lastSentAt = false, false, c.config.Executor.Now()
 	report := c.buildReport()
 	if c.succession.target == c.self {
 		c.controller.HandleReport(c.self, report)

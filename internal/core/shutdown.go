@@ -11,8 +11,8 @@ const (
 	// drainTimeout bounds the handoff. The flush that follows has no bound, because giving up on
 	// it would lose acknowledged writes.
 	drainTimeout = 20 * time.Second
-	// farewellTimeout bounds the wait for the map to record the clean stop.
-	farewellTimeout = 1500 * time.Millisecond
+	// stopRecordTimeout bounds the wait for the map to record the clean stop.
+	stopRecordTimeout = 1500 * time.Millisecond
 	// minHandoffNodeCount is the fewest other nodes that can keep a shard writable.
 	minHandoffNodeCount = 2
 )
@@ -37,7 +37,7 @@ type shutdown struct {
 
 func (c *Core) enterPhase(phase shutdownPhase) {
 	c.shutdown = shutdown{phase, c.config.Executor.Now()}
-	c.reporter.hasNews = true
+	c.reporter.needsReport = true
 }
 
 // BeginStop starts a clean stop, which ends with Config.OnExit.
@@ -63,7 +63,7 @@ func (c *Core) tickShutdown() {
 			c.stream.SealCleanly(c.completeSeal)
 		}
 	case phaseSealed:
-		if elapsed > farewellTimeout || !c.isAdmitted {
+		if elapsed > stopRecordTimeout || !c.isAdmitted {
 			c.exit(nil)
 		}
 	case phaseRunning, phaseSealing:

@@ -34,8 +34,8 @@ type succession struct {
 	nextPollAt time.Duration
 }
 
-// findNeighbors recomputes the succession for a new map.
-func (c *Core) findNeighbors() {
+// updateSuccession recomputes the succession for a new map.
+func (c *Core) updateSuccession() {
 	m, s := c.current.Map, &c.succession
 	s.neighbors = map[clustermap.Incarnation]bool{}
 	for index := range m.Shards {
@@ -82,10 +82,10 @@ func (c *Core) chooseTarget() {
 		s.target = c.findRestartedMember(watch)
 	}
 	for _, member := range s.order {
-		isRival := !c.isAdmitted && member.ID == c.config.Identity.ID && member.State == clustermap.Up
-		isNeeded := s.neighbors[member.Incarnation] || s.target == c.self || isRival
+		hasSameID := !c.isAdmitted && member.ID == c.config.Identity.ID && member.State == clustermap.Up
+		isNeeded := s.neighbors[member.Incarnation] || s.target == c.self || hasSameID
 		if isNeeded && member.Incarnation != c.self && member.State != clustermap.Dead && !c.isPredecessor(member) {
-			if link := watch(member.Incarnation, member.Address); isRival && link.IsConnected() {
+			if link := watch(member.Incarnation, member.Address); hasSameID && link.IsConnected() {
 				c.exit(fmt.Errorf("%w: %q runs at %s", ErrNodeIDInUse, member.ID, member.Address))
 			}
 		}

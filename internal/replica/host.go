@@ -110,7 +110,7 @@ type Host struct {
 	streamReads    []*streamRead
 
 	isStopped   bool
-	hasNews     bool
+	needsReport bool
 	heldBytes   int64
 	entryBuffer []record.Entry
 	pageBuffer  []byte
@@ -145,7 +145,7 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 			h.shards[index] = nil
 		}
 	}
-	h.hasNews = true
+	h.needsReport = true
 }
 
 func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {

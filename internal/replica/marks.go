@@ -20,8 +20,8 @@ const (
 	// the event loop's resolution of 1 ms, the wait is at most 10 ms.
 	latenessTimeout = 9 * time.Millisecond
 	// A mark is cleared as soon as the follower has caught up. One that is late again within its
-	// next probationCount replies is held, twice as long each time, so that it delays few writes.
-	probationCount  = 4
+	// next minTimelyCount replies is held, twice as long each time, so that it delays few writes.
+	minTimelyCount  = 4
 	initialMarkHold = 10 * time.Millisecond
 	maxMarkHold     = 5 * time.Second
 )
@@ -130,7 +130,7 @@ func (h *Host) runLatenessChecks(limit time.Duration) time.Duration {
 func (h *Host) handleLateness(o *owner, f *follower) {
 	switch f.phase {
 	case phaseInSync:
-		if f.extendHold(); f.counter == 0 || f.timelyCount > probationCount {
+		if f.extendHold(); f.counter == 0 || f.timelyCount > minTimelyCount {
 			f.hold = 0
 		}
 		f.markedAt = h.Executor.Now()

@@ -159,7 +159,7 @@ func (h *Host) advanceDurable(o *owner) {
 	if index < o.startIndex || index <= o.durable.Index {
 		return
 	}
-	h.hasNews = h.hasNews || o.durable.Epoch < o.config.Epoch
+	h.needsReport = h.needsReport || o.durable.Epoch < o.config.Epoch
 	h.admission.unflushedBytes -= o.log.countBytes(o.durable.Index, index)
 	o.setDurable(o.log.getPosition(index))
 	if o.isIndexed() {

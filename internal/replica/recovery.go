@@ -175,7 +175,7 @@ func (h *Host) advanceRecovery(s *shard) {
 		return
 	}
 	if !s.config.IsActive || r.mayLose && !h.current.HasLossReport(s.id, s.config.Epoch) {
-		h.hasNews = h.hasNews || !r.chain.isComplete
+		h.needsReport = h.needsReport || !r.chain.isComplete
 		r.chain.isComplete = true
 		return
 	}
@@ -189,7 +189,7 @@ func (h *Host) collectEvidence(s *shard) bool {
 	r, earlier := s.recovery, h.getEarlierConfigs(s)
 	r.waitingFor, r.marked = nil, nil
 	if config := quorum.FindInsufficient(earlier, r.highest.Epoch, r); config != nil {
-		h.pursuePairs(s, config)
+		h.resolveUncoveredPairs(s, config)
 		return false
 	}
 	if !h.isManifestCurrent(s) {
@@ -205,8 +205,8 @@ func (h *Host) collectEvidence(s *shard) bool {
 	return true
 }
 
-// pursuePairs reads the streams of the uncovered pairs that are dead, and notes whom the others wait for.
-func (h *Host) pursuePairs(s *shard, config *clustermap.Config) {
+// resolveUncoveredPairs reads the streams of the uncovered pairs that are dead, and notes whom the others wait for.
+func (h *Host) resolveUncoveredPairs(s *shard, config *clustermap.Config) {
 	r := s.recovery
 	for slot, follower := range config.Followers() {
 		if r.HasAnswered(follower) && slices.ContainsFunc(config.Witnesses[:], func(witness clustermap.Incarnation) bool {
@@ -287,5 +287,5 @@ func (h *Host) handleStreamContents(s *shard, stream clustermap.Incarnation, con
 func (h *Host) failRecovery(s *shard, failure *record.Error) {
 	h.Logger.Error("shard recovery failed", "shard", s.id, "epoch", s.config.Epoch, "error", failure)
 	s.recovery.failure, s.recovery.retryAt = failure, h.Executor.Now()+failedRecoveryDelay
-	h.hasNews = true
+	h.needsReport = true
 }

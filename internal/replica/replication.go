@@ -118,7 +118,7 @@ func (h *Host) handleAppendReply(o *owner, from *peer.Link, reply *appendReply) 
 	f.confirmedRound, f.progressAt = max(f.confirmedRound, reply.round), h.Executor.Now()
 	switch {
 	case reply.isAccepted:
-		h.hasNews = h.hasNews || !f.hasAccepted
+		h.needsReport = h.needsReport || !f.hasAccepted
 		f.hasAccepted, f.matchIndex, f.baseIndex = true, max(f.matchIndex, reply.end.Index), reply.floorIndex
 		if f.baseIndex > o.checkpoint.Position.Index {
 			// Until a checkpoint covers the follower's gap, it cannot take over from memory.

@@ -11,7 +11,7 @@ import (
 type ShardReport struct {
 	Shard record.ShardID
 	Epoch record.Epoch
-	// DurableEpoch and CheckpointEpoch are set when they are news to the map.
+	// DurableEpoch and CheckpointEpoch are set when they are higher than the map shows.
 	DurableEpoch    record.Epoch `json:",omitzero"`
 	CheckpointEpoch record.Epoch `json:",omitzero"`
 
@@ -30,11 +30,11 @@ type ShardReport struct {
 	Marked         []clustermap.Incarnation `json:",omitzero"`
 }
 
-// TakeNews reports whether the controller should hear from this node at once.
-func (h *Host) TakeNews() bool {
-	hasNews := h.hasNews
-	h.hasNews = false
-	return hasNews
+// TakeReportRequest reports whether the controller should hear from this node at once.
+func (h *Host) TakeReportRequest() bool {
+	needsReport := h.needsReport
+	h.needsReport = false
+	return needsReport
 }
 
 // ListShardReports describes the owned shards that need the controller's attention.
