@@ -238,6 +238,9 @@ func TestLayoutStaysGoodOverLongHistories(t *testing.T) {
 				c.MoveBudget, c.MayMoveWitnesses = 256, variant.mayMoveWitnesses
 				history.run(c, nodes)
 				requireGoodLayout(t, c, history.name)
+				// The number of peers only approximates this risk, which is what few copysets are for.
+				allReplicas, _ := c.estimateRisk(50_000)
+				requireAtMost(t, "probability of losing all replicas", allReplicas, map[int]float64{3: 0.03, 2: 0.036}[variant.feedCount])
 			})
 		}
 	}
