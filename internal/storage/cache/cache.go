@@ -167,7 +167,7 @@ type flight struct {
 }
 
 // Share merges concurrent loads of the length bytes at key. If the shared load fails, each waiter
-// runs its own, because the failure may come from the first caller's context or memory budget.
+// runs its own, because the failure may come from the first caller's context.
 func Share[T any](c *Cache, key Key, length int64, load func() (T, error)) (T, error) {
 	if c == nil {
 		return load()

@@ -47,13 +47,13 @@ type Budget struct {
 type Source struct {
 	cache *cache.Cache
 	// ctx is nil on the event loop.
-	ctx    context.Context //nolint:containedctx // A Source lives within one task, and iterators call it.
+	ctx    context.Context // A Source lives within one task, and iterators call it.
 	client bucket.Client
 	budget *Budget
 
+	reservedBytes int64
 	// pageBytes is the part of reservedBytes that the result takes.
-	reservedBytes atomic.Int64
-	pageBytes     int64
+	pageBytes int64
 	// metadata and blocks retain what this read has loaded, whatever the cache evicts.
 	metadata      map[table.ID]*table.Metadata
 	blocks        map[cache.Key]*table.Block
@@ -79,7 +79,8 @@ func (s *Source) dropRetained() {
 	clear(s.blocks)
 	s.retainedBytes = 0
 	if s.budget != nil {
-		s.budget.usedBytes.Add(s.pageBytes - s.reservedBytes.Swap(s.pageBytes))
+		s.budget.usedBytes.Add(s.pageBytes - s.reservedBytes)
+		s.reservedBytes = s.pageBytes
 	}
 }
 
@@ -90,17 +91,25 @@ func (s *Source) reserve(sizeBytes int64) error {
 	if s.budget == nil {
 		return nil
 	}
-	if usedBytes := s.budget.usedBytes.Add(sizeBytes); s.reservedBytes.Add(sizeBytes) < usedBytes && usedBytes > s.budget.LimitBytes {
+	limitBytes := s.budget.LimitBytes
+	if s.reservedBytes == 0 {
+		// The last quarter lets the reads that have made GETs finish.
+		limitBytes -= limitBytes / 4
+	}
+	if usedBytes := s.budget.usedBytes.Add(sizeBytes); s.reservedBytes+sizeBytes < usedBytes && usedBytes > limitBytes {
+		s.budget.usedBytes.Add(-sizeBytes)
 		return errBudgetExhausted
 	}
+	s.reservedBytes += sizeBytes
 	return nil
 }
 
 func (s *Source) reservePage(sizeBytes int64) error {
-	if s.budget != nil {
+	err := s.reserve(sizeBytes)
+	if err == nil && s.budget != nil {
 		s.pageBytes += sizeBytes
 	}
-	return s.reserve(sizeBytes)
+	return err
 }
 
 // fetch passes a range of a table to decode: the copy on disk, or the bucket's if decode rejects that.
@@ -139,9 +148,6 @@ func (s *Source) findMetadata(info *table.Info) *table.Metadata {
 func (s *Source) fetchMetadata(ctx context.Context, info *table.Info) (*table.Metadata, error) {
 	key := getMetadataKey(info)
 	return cache.Share(s.cache, key, info.MetadataBytes, func() (metadata *table.Metadata, err error) {
-		if err := s.reserve(info.MetadataBytes); err != nil {
-			return nil, err
-		}
 		fromBucket, err := s.fetch(ctx, key, info.MetadataBytes, func(stored []byte) (err error) {
 			metadata, err = table.ParseMetadata(info, stored)
 			return err
@@ -158,12 +164,13 @@ func (s *Source) fetchMetadata(ctx context.Context, info *table.Info) (*table.Me
 func (s *Source) LoadMetadata(tables ...*table.Info) ([]*table.Metadata, error) {
 	results := make([]*table.Metadata, len(tables))
 	var missing []int
+	var missingBytes int64
 	for index, info := range tables {
 		if results[index] = s.findMetadata(info); results[index] == nil {
-			missing = append(missing, index)
+			missing, missingBytes = append(missing, index), missingBytes+info.MetadataBytes
 		}
 	}
-	err := s.runParallel(len(missing), func(ctx context.Context, index int) (err error) {
+	err := s.runParallel(len(missing), missingBytes, func(ctx context.Context, index int) (err error) {
 		results[missing[index]], err = s.fetchMetadata(ctx, tables[missing[index]])
 		return err
 	})
@@ -176,13 +183,19 @@ func (s *Source) LoadMetadata(tables ...*table.Info) ([]*table.Metadata, error) 
 	return results, nil
 }
 
-func (s *Source) runParallel(count int, work func(ctx context.Context, index int) error) error {
+// runParallel runs one round of GETs. It reserves sizeBytes first, so that no GET is wasted on a
+// round that cannot finish.
+func (s *Source) runParallel(count int, sizeBytes int64, work func(ctx context.Context, index int) error) error {
 	switch {
 	case count == 0:
 		return nil
 	case !s.canBlock():
 		return ErrWouldBlock
-	case count == 1:
+	}
+	if err := s.reserve(sizeBytes); err != nil {
+		return err
+	}
+	if count == 1 {
 		return work(s.ctx, 0)
 	}
 	return s.client.Runtime.RunParallel(s.ctx, count, maxParallelGetCount, work)

@@ -42,6 +42,14 @@ func (s Span) DecodedBytes() (decodedBytes int64) {
 	return decodedBytes
 }
 
+// countSpanBytes returns the memory that loading spans takes.
+func countSpanBytes(spans []Span) (sizeBytes int64) {
+	for _, span := range spans {
+		sizeBytes += span.StoredBytes() + span.DecodedBytes()
+	}
+	return sizeBytes
+}
+
 // locateBlock returns a block's location and its part of stored, the bytes of the span. The part
 // is short if the object is truncated.
 func (s Span) locateBlock(stored []byte, blockIndex int) (table.BlockLocation, []byte) {
@@ -121,7 +129,7 @@ func (s *Source) loadSpans(spans ...Span) error {
 		s.dropRetained()
 	}
 	results := make([][]*table.Block, len(spans))
-	err := s.runParallel(len(spans), func(ctx context.Context, index int) (err error) {
+	err := s.runParallel(len(spans), countSpanBytes(spans), func(ctx context.Context, index int) (err error) {
 		results[index], err = s.fetchBlocks(ctx, spans[index])
 		return err
 	})
@@ -140,9 +148,6 @@ func (s *Source) loadSpans(spans ...Span) error {
 func (s *Source) fetchBlocks(ctx context.Context, span Span) ([]*table.Block, error) {
 	key, length := span.getKey(span.Start), span.StoredBytes()
 	return cache.Share(s.cache, key, length, func() (blocks []*table.Block, err error) {
-		if err := s.reserve(length + span.DecodedBytes()); err != nil {
-			return nil, err
-		}
 		fromBucket, err := s.fetch(ctx, key, length, func(stored []byte) (err error) {
 			blocks, err = cacheBlocks(s.cache, span, stored, span.End-span.Start > 1)
 			return err
@@ -175,7 +180,7 @@ type StoredSpan struct {
 // FetchSpans reads spans in parallel and verifies their checksums.
 func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 	results := make([]StoredSpan, len(spans))
-	return results, s.runParallel(len(spans), func(ctx context.Context, index int) error {
+	return results, s.runParallel(len(spans), countSpanBytes(spans), func(ctx context.Context, index int) error {
 		span := spans[index]
 		if results[index].Span = span; span.Start == span.End {
 			return nil
