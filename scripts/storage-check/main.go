@@ -25,6 +25,7 @@ type options struct {
 
 	Binary         string       `default:"bin/qshard" help:"The qshard executable."`
 	Dir            string       `required:"" help:"Directory of the cluster. A later run continues with its data."`
+	BasePort       int          `help:"First port (default: any free range). To continue after an interrupted run, repeat its port."`
 	BucketInMemory bool         `help:"Keep the stand-in's objects in memory."`
 	Nodes          int          `default:"6" help:"Number of nodes."`
 	Shards         int          `default:"4096" help:"Number of shards."`

@@ -28,9 +28,27 @@ func (r *rig) listOwnedAccounts(ctx context.Context, nodeIndex int) (owned []str
 	return owned, err
 }
 
+// waitForStillMap waits until the rebalancing after a restart has ended.
+func (r *rig) waitForStillMap(ctx context.Context) error {
+	const stillPeriod = 5 * time.Second
+	for previousVersion := uint64(0); ; {
+		cluster, err := r.client.GetStatus(ctx)
+		if err != nil || cluster.MapVersion == previousVersion {
+			return err
+		}
+		previousVersion = cluster.MapVersion
+		if err := sleep(ctx, stillPeriod); err != nil {
+			return err
+		}
+	}
+}
+
 // measureFailover kills three nodes in turn, and times a write to each of their shards.
 func (r *rig) measureFailover(ctx context.Context) error {
 	for _, nodeIndex := range []int{0, r.Nodes / 2, r.Nodes - 1} {
+		if err := r.waitForStillMap(ctx); err != nil {
+			return err
+		}
 		accounts, err := r.listOwnedAccounts(ctx, nodeIndex)
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ type rig struct {
 
 func startRig(ctx context.Context, o *options) (*rig, error) {
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
-		Binary: o.Binary, Directory: o.Dir, BucketInMemory: o.BucketInMemory,
+		Binary: o.Binary, Directory: o.Dir, BasePort: o.BasePort, BucketInMemory: o.BucketInMemory,
 		NodeCount: o.Nodes, RackCount: 6, FeedCount: 3, ShardCount: o.Shards,
 		MemoryLimitBytes: int64(o.MemoryLimit), CacheLimitBytes: int64(o.CacheLimit), NodeArguments: o.NodeFlag,
 	})
