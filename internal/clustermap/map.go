@@ -86,6 +86,11 @@ func (c *Config) HasReplica(incarnation Incarnation) bool {
 	return slices.Contains(c.Replicas[:], incarnation)
 }
 
+// HasParticipant reports whether incarnation is a replica or a witness.
+func (c *Config) HasParticipant(incarnation Incarnation) bool {
+	return c.HasReplica(incarnation) || slices.Contains(c.Witnesses[:], incarnation)
+}
+
 // Participants returns the replicas, then the witnesses.
 func (c *Config) Participants() (participants [6]Incarnation) {
 	copy(participants[:], c.Replicas[:])

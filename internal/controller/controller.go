@@ -145,10 +145,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	}
 	c.isDue = false
 	supporters := c.listSupporters()
-	if !c.mayAct(supporters) {
-		return
-	}
-	if c.isOutageGrowing() {
+	if !c.mayAct(supporters) || c.isOutageGrowing() {
 		return
 	}
 	members, hasMemberChanges := c.decideMembers(supporters)

@@ -162,8 +162,9 @@ func (m membership) evictCommonEnd() {
 	}
 	for _, member := range m.next.Members {
 		id, h := member.Incarnation, m.getHistory(member.Incarnation)
-		m.trackCondition(&h.commonEndSince, member.State == clustermap.Up && len(unreachable[id]) >= 2 &&
-			!slices.ContainsFunc(unreachable[id], func(other clustermap.Incarnation) bool { return len(unreachable[other]) >= len(unreachable[id]) }))
+		brokenCount := len(unreachable[id])
+		hasMostBroken := !slices.ContainsFunc(unreachable[id], func(other clustermap.Incarnation) bool { return len(unreachable[other]) >= brokenCount })
+		m.trackCondition(&h.commonEndSince, member.State == clustermap.Up && brokenCount >= 2 && hasMostBroken)
 		if m.hasLasted(h.commonEndSince, partialFailureDelay) {
 			m.setState(id, clustermap.Down, "it cannot reach several running peers")
 		}
@@ -211,8 +212,8 @@ func (m membership) applyRequests() {
 	}
 }
 
-// reviewDownMembers takes back those that have been healthy for a while, and ends the others' lives
-// where that is safe or was asked for.
+// reviewDownMembers marks up those that have been healthy for their readmission delay, and marks
+// others dead where that is safe or configured.
 func (m membership) reviewDownMembers() {
 	links := m.listBrokenLinks()
 	for index, member := range m.next.Members {

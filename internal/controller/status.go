@@ -75,10 +75,17 @@ func (v View) getShardState(shard *clustermap.Shard, report *replica.ShardReport
 		return status.ShardWaiting, v.filterMembers(config.Replicas[1:], clustermap.Down)
 	case report != nil && (len(report.WaitingFor) > 0 || report.Failure != ""):
 		return status.ShardWaiting, report.WaitingFor
-	case !config.IsActive || report != nil && report.IsRecovering || v.isActing && (!v.IsReporting(config.Owner()) || report == nil && shard.DurableEpoch < config.Epoch):
+	case !config.IsActive, report != nil && report.IsRecovering, v.isActing && !v.hasOwnerReported(shard, report):
 		return status.ShardRecovering, nil
 	}
 	return status.ShardServing, nil
+}
+
+// hasOwnerReported reports whether the owner is heard and is known to have adopted its epoch. It
+// sends a shard report until the map shows that epoch as durable.
+func (v View) hasOwnerReported(shard *clustermap.Shard, report *replica.ShardReport) bool {
+	config := shard.Current()
+	return v.IsReporting(config.Owner()) && (report != nil || shard.DurableEpoch >= config.Epoch)
 }
 
 func (v View) filterMembers(members []clustermap.Incarnation, state clustermap.MemberState) (matching []clustermap.Incarnation) {

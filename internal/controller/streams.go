@@ -17,10 +17,7 @@ const (
 )
 
 func hasParticipant(configs []clustermap.Config, member clustermap.Incarnation) bool {
-	return slices.ContainsFunc(configs, func(config clustermap.Config) bool {
-		participants := config.Participants()
-		return slices.Contains(participants[:], member)
-	})
+	return slices.ContainsFunc(configs, func(config clustermap.Config) bool { return config.HasParticipant(member) })
 }
 
 // isReferenced reports whether any kept configuration names member.
@@ -33,7 +30,7 @@ func IsNeeded(m *clustermap.Map, member clustermap.Incarnation) bool {
 	return slices.ContainsFunc(m.Shards, func(shard clustermap.Shard) bool { return hasParticipant(shard.Unsuperseded(), member) })
 }
 
-// maintainStreams looks after the streams of members that are not up. It deletes those that no
+// maintainStreams checks the streams of members that are not up. It deletes those that no
 // shard needs, and looks for the clean seal of a member that stopped without the controller hearing.
 func (c *Controller) maintainStreams() {
 	now, current := c.executor.Now(), c.current.Map

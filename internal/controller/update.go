@@ -16,7 +16,7 @@ const (
 	// One round of rebalancing moves at most this share of the shards.
 	moveBudgetDivisor = 32
 	minMoveBudget     = 64
-	// maxLossReportsPerShard bounds the map's size. The oldest report gives way.
+	// maxLossReportsPerShard bounds the map's size. The oldest report is dropped.
 	maxLossReportsPerShard = 4
 )
 
@@ -131,8 +131,8 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 	// A new epoch would start a recovery again from nothing. An owner without a follower needs one to finish.
 	isRecovering := upCount == replicaCount && (!config.IsActive || replicaCount > 1 && report != nil && report.IsRecovering)
 	isColdStart := upCount == 0 && lacksNode && u.areNodesJoining
-	described.IsFrozen = isRecovering || isColdStart ||
-		(upCount < replicaCount || !config.IsActive) && !quorum.IsSufficient(shard.LastActive(), expectedEvidence{u.next, u.reports})
+	needsEvidence := upCount < replicaCount || !config.IsActive
+	described.IsFrozen = isRecovering || isColdStart || needsEvidence && !quorum.IsSufficient(shard.LastActive(), expectedEvidence{u.next, u.reports})
 	return described
 }
 

@@ -42,12 +42,11 @@ func (c *Core) updateSuccession() {
 		shard := &m.Shards[index]
 		owner := shard.Current().Owner()
 		for _, config := range shard.Unsuperseded() {
-			participants := config.Participants()
 			if owner == c.self {
-				for _, participant := range participants {
+				for _, participant := range config.Participants() {
 					s.neighbors[participant] = true
 				}
-			} else if slices.Contains(participants[:], c.self) {
+			} else if config.HasParticipant(c.self) {
 				s.neighbors[owner] = true
 			}
 		}

@@ -55,7 +55,8 @@ func (n *node) Dial(peer clustermap.Incarnation, address string) {
 		}
 		_, isRejected := errors.AsType[*record.Error](err)
 		isRefused := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
-		if networkErr, ok := errors.AsType[net.Error](err); err != nil && !isRefused && (!ok || !networkErr.Timeout()) && ctx.Err() == nil {
+		networkErr, isNetworkErr := errors.AsType[net.Error](err)
+		if isExpected := isRefused || isNetworkErr && networkErr.Timeout() || ctx.Err() != nil; err != nil && !isExpected {
 			n.config.Logger.Warn("connecting to a peer failed", "address", address, "error", err)
 		}
 		return func() { n.core.HandleDialResult(peer, isRefused || isRejected, found) }

@@ -8,7 +8,7 @@ import (
 )
 
 // Two thirds of all entries are followers' copies, which are normally dropped without ever being
-// read. Packing them into reused chunks takes them off the garbage collector's hands. A chunk is
+// read. Packing them into reused chunks spares the garbage collector that work. A chunk is
 // reused only if nothing outside its log can refer to it: see shardLog.shareEntries.
 
 const (

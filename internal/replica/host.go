@@ -129,8 +129,7 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 	for index := range current.Shards {
 		entry := &current.Shards[index]
 		h.Stream.Release(record.ShardID(index), entry.CheckpointedThrough())
-		participants := entry.Current().Participants()
-		isParticipant := slices.Contains(participants[:], h.Self)
+		isParticipant := entry.Current().HasParticipant(h.Self)
 		if h.shards[index] == nil && isParticipant {
 			h.shards[index] = &shard{id: record.ShardID(index)}
 		}

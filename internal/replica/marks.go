@@ -130,7 +130,8 @@ func (h *Host) runLatenessChecks(limit time.Duration) time.Duration {
 func (h *Host) handleLateness(o *owner, f *follower) {
 	switch f.phase {
 	case phaseInSync:
-		if f.extendHold(); f.counter == 0 || f.timelyCount > minTimelyCount {
+		f.extendHold()
+		if f.counter == 0 || f.timelyCount > minTimelyCount {
 			f.hold = 0
 		}
 		f.markedAt = h.Executor.Now()
@@ -170,7 +171,7 @@ func (h *Host) storeNextCounter(o *owner, f *follower, phase markPhase) {
 }
 
 // resendMarks sends each current counter to the witnesses that have not stored it. The third
-// witness gets it too, so that any two can vouch for a follower that is in sync.
+// witness gets it too, so that any two can show that a follower is in sync.
 func (h *Host) resendMarks(o *owner) {
 	for slot := range o.followers {
 		f := &o.followers[slot]

@@ -171,7 +171,10 @@ func (h *Host) tickRecovery(s *shard) {
 // advanceRecovery takes every step that the recovery's knowledge allows.
 func (h *Host) advanceRecovery(s *shard) {
 	r := s.recovery
-	if r.failure != nil || r.chain == nil && !h.collectEvidence(s) || !h.assembleChain(s) {
+	if r.failure != nil {
+		return
+	}
+	if hasEnd := r.chain != nil || h.collectEvidence(s); !hasEnd || !h.assembleChain(s) {
 		return
 	}
 	if !s.config.IsActive || r.mayLose && !h.current.HasLossReport(s.id, s.config.Epoch) {

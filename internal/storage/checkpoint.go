@@ -96,9 +96,12 @@ func (s *Shard) scheduleUrgentCheckpoint(now time.Duration) {
 
 func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	e, state := s.engine, &s.checkpoints
-	if !state.isScheduled || state.isRunning || s.manifest == nil || state.target.IsAfter(s.durable) || now < state.retryAt ||
-		!state.isUrgent && e.checkpointCount >= maxPacedCheckpointCount ||
-		len(s.manifest.Runs) >= stallRunCount && s.compactions.runningCount > 0 {
+	if !state.isScheduled || state.isRunning || s.manifest == nil || state.target.IsAfter(s.durable) || now < state.retryAt {
+		return
+	}
+	isPaced := !state.isUrgent && e.checkpointCount >= maxPacedCheckpointCount
+	waitsForMerge := len(s.manifest.Runs) >= stallRunCount && s.compactions.runningCount > 0
+	if isPaced || waitsForMerge {
 		return
 	}
 	count, end := 0, s.manifest.Checkpoint

@@ -58,7 +58,7 @@ func getOffset(entry record.Entry, part []byte) uint32 {
 	if len(part) == 0 {
 		return 0
 	}
-	return uint32(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&entry[0]))) //nolint:gosec // The addresses are only subtracted.
+	return uint32(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&entry[0]))) // The addresses are only subtracted.
 }
 
 // Add appends an entry with its request, which is nil for an EntryStart. For an EntryWrite, write
