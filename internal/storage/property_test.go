@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -299,15 +300,13 @@ func (r *modelRun) checkQuiescence() {
 		r.tb.Fatalf("the idle engine made %d requests and has %d pending calls, %+v, %+v", r.bucket.getRequestCount()-requestCount, r.pendingCount, stats, report)
 	}
 
-	var actual, expected record.Page
-	_, err := storage.Scan(r.tb.Context(), r.getAuditClient(), 0, func(_ []byte, next *record.Row) {
-		actual.Rows = append(actual.Rows, record.Row{Collection: slices.Clone(next.Collection), Key: slices.Clone(next.Key), Value: slices.Clone(next.Value), Revision: next.Revision})
-	})
+	var expected record.Page
+	actual, err := readStoredRecords(r.fixture)
 	for _, name := range slices.Sorted(maps.Keys(r.getState())) {
 		expected.Rows = append(expected.Rows, r.getState()[name].listRows()...)
 	}
 	if err != nil || describeResult(actual, nil) != describeResult(expected, nil) {
-		r.tb.Fatalf("Scan returned %d rows and %v, which differ from the model's %d", len(actual.Rows), err, len(expected.Rows))
+		r.tb.Fatalf("the tables gave %d rows and %v, which differ from the model's %d", len(actual.Rows), err, len(expected.Rows))
 	}
 	for _, name := range listStoredAccounts(r.fixture) {
 		if _, isPresent := r.getState()[name]; !isPresent {
@@ -357,3 +356,32 @@ func listStoredAccounts(f *fixture) (names []string) {
 	}
 	return names
 }
+
+// readStoredRecords merges the shard's tables without an engine, and returns all records in key order.
+func readStoredRecords(f *fixture) (record.Page, error) {
+	m, err := manifest.Load(f.tb.Context(), f.getAuditClient(), 0)
+	if err != nil {
+		return record.Page{}, err
+	}
+	var output recordCollector
+	source := reader.NewSource(f.tb.Context(), f.getAuditClient(), nil, nil)
+	steps, err := compaction.PlanMerge(source, m.Runs, compaction.Rules{IsOldest: true}, 4<<20)
+	for index := 0; index < len(steps) && err == nil; index++ {
+		if err = steps[index].Fetch(source); err == nil {
+			err = steps[index].Merge(&output)
+		}
+	}
+	return output.Page, err
+}
+
+// recordCollector is a compaction.Output that keeps only records.
+type recordCollector struct{ record.Page }
+
+func (c *recordCollector) Add(next *row.Row) {
+	if !next.IsRequest() && !next.IsAccount() {
+		key := next.Clone()
+		c.Rows = append(c.Rows, record.Row{Collection: key.Collection, Key: key.Name, Value: slices.Clone(next.Value), Revision: next.Revision})
+	}
+}
+
+func (*recordCollector) AddContinuedAccount(*row.Row) {}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -18,8 +17,8 @@ import (
 const (
 	// verifyParallelism is the number of shards that Verify checks at once.
 	verifyParallelism = 64
-	// auditChunkBytes is about the most that Verify or Scan reads of a shard at once.
-	auditChunkBytes = 4 << 20
+	// verifyChunkBytes is about the most that Verify reads of a shard at once.
+	verifyChunkBytes = 4 << 20
 	// maxManifestVersionCount bounds how often Verify follows a running owner to a newer manifest.
 	maxManifestVersionCount = 16
 )
@@ -145,7 +144,7 @@ func verifyTable(source *reader.Source, info *table.Info, checkpoint record.Posi
 	}
 	metadata, rowCount := loaded[0], int64(0)
 	var previous row.Key
-	for rows := source.StreamRows(metadata, auditChunkBytes); ; {
+	for rows := source.StreamRows(metadata, verifyChunkBytes); ; {
 		next, err := rows.Next()
 		if err != nil {
 			return err
@@ -186,33 +185,3 @@ func describeRowProblem(metadata *table.Metadata, next *row.Row, previous *row.K
 	}
 	return ""
 }
-
-// Scan calls visit for each record in a shard's tables, in key order, and returns the checkpoint
-// that they are the state at. The arguments of visit are valid during the call. Scan pins nothing,
-// so it fails if an owner deletes one of the tables meanwhile.
-func Scan(ctx context.Context, client bucket.Client, shard record.ShardID, visit func(account []byte, next *record.Row)) (record.Checkpoint, error) {
-	m, err := manifest.Load(ctx, client, shard)
-	if err != nil {
-		return record.Checkpoint{}, err
-	}
-	source := reader.NewSource(ctx, client, nil, nil)
-	steps, err := compaction.PlanMerge(source, m.Runs, compaction.Rules{IsOldest: true}, auditChunkBytes)
-	for index := 0; index < len(steps) && err == nil; index++ {
-		if err = steps[index].Fetch(source); err == nil {
-			err = steps[index].Merge(scanOutput(visit))
-		}
-		source.Close()
-	}
-	return m.Checkpoint, err
-}
-
-// scanOutput is a compaction.Output that passes on only records.
-type scanOutput func(account []byte, next *record.Row)
-
-func (visit scanOutput) Add(next *row.Row) {
-	if !next.IsRequest() && !next.IsAccount() {
-		visit(next.Account, &record.Row{Collection: next.Collection, Key: next.Name, Value: next.Value, Revision: next.Revision})
-	}
-}
-
-func (scanOutput) AddContinuedAccount(*row.Row) {}
