@@ -53,6 +53,9 @@ func (s *Store) classifyError(err error, requestCount int) error {
 		return &throttledError{requestCount: requestCount}
 	case code == "NoSuchBucket":
 		return fmt.Errorf("%w: %s does not exist: %w", errMisconfigured, s.url, err)
+	case code == "RequestTimeTooSkewed":
+		// This 403 is transient: the SDK signs the next request with the time in the response.
+		return fmt.Errorf("this machine's clock differs from the bucket's: %w", err)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return fmt.Errorf("%w: access to %s is denied; a node needs valid credentials with s3:GetObject, s3:PutObject, "+
 			"s3:DeleteObject and s3:ListBucket: %w", errMisconfigured, s.url, err)

@@ -109,7 +109,7 @@ func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
 			return aws.Config{}, errors.New("the bucket endpoint must have the form http://host:port or https://host:port")
 		}
 		options = append(options, awsconfig.WithDefaultRegion(defaultEndpointRegion))
-		if !strings.Contains(endpoint.Hostname(), ".amazonaws.com") {
+		if !isAWSHost(endpoint.Hostname()) {
 			// An instance role is valid only at AWS.
 			options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 		}
@@ -130,6 +130,10 @@ func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
 		return aws.Config{}, fmt.Errorf("the region of %s is unknown: set AWS_REGION, or --bucket-endpoint for another store than AWS", config.URL)
 	}
 	return sdkConfig, nil
+}
+
+func isAWSHost(host string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(host, ".cn"), ".amazonaws.com")
 }
 
 func isLoopback(host string) bool {

@@ -50,6 +50,7 @@ func TestErrorsThatSayNothingAboutTheObject(t *testing.T) {
 		{http.StatusMovedPermanently, "PermanentRedirect", "AWS_REGION"},
 		{http.StatusConflict, "ConditionalRequestConflict", "409"},
 		{http.StatusInternalServerError, "InternalError", "500"},
+		{http.StatusForbidden, "RequestTimeTooSkewed", "clock"},
 	} {
 		store := openMock(t, func(w http.ResponseWriter, _ *http.Request) { writeError(w, test.status, test.code) })
 		_, getErr := store.Get(t.Context(), "key", bucket.Range{})
@@ -61,6 +62,20 @@ func TestErrorsThatSayNothingAboutTheObject(t *testing.T) {
 		if counts := store.GetCounts(); counts != (s3store.Counts{Put: 1, Get: 1, List: 1, Delete: 1, Failed: 4}) {
 			t.Errorf("%s: counts are %+v, expected one failed attempt of each kind", test.code, counts)
 		}
+	}
+}
+
+// S3 refuses a batch delete without a checksum, and a PUT without a length. The stand-in accepts both.
+func TestWritesCarryLengthAndChecksum(t *testing.T) {
+	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength <= 0 || r.Header.Get("X-Amz-Checksum-Crc32") == "" {
+			t.Errorf("%s has length %d and headers %v, expected a length and a CRC-32", r.Method, r.ContentLength, r.Header)
+		}
+		w.Header().Set("ETag", `"etag"`)
+	})
+	_, err := store.Put(t.Context(), "key", []byte("data"), "")
+	if err := errors.Join(err, store.Delete(t.Context(), []string{"key"})); err != nil {
+		t.Error(err)
 	}
 }
 
