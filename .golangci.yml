@@ -30,7 +30,10 @@ linters:
             - "**/internal/logstream/**"
             - "**/internal/peer/**"
             - "**/internal/placement/**"
+            - "**/internal/quorum/**"
             - "**/internal/replica/**"
+            - "**/internal/storage/**"
+            - "!**/internal/storage/cache/**"
             - "!$test"
           deny:
             - { pkg: net$, desc: the deterministic core opens no sockets }
@@ -39,6 +42,7 @@ linters:
             - { pkg: os, desc: the deterministic core has no access to files or the process }
             - { pkg: syscall, desc: the deterministic core makes no system calls }
             - { pkg: golang.org/x/sys, desc: the deterministic core makes no system calls }
+            - { pkg: math/rand, desc: randomness comes from an injected seeded generator }
             - { pkg: crypto/rand, desc: randomness comes from an injected seeded generator }
             - { pkg: github.com/aws, desc: the bucket is reached through internal/bucket }
     forbidigo:
@@ -58,9 +62,9 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(clustermap|controller|core|logstream|peer|placement|replica)/
+        path-except: internal/(clustermap|controller|core|logstream|peer|placement|quorum|replica|storage)/
       - linters: [forbidigo]
-        path: _test\.go$
+        path: _test\.go$|internal/storage/cache/
 
 issues:
   max-issues-per-linter: 0
