@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,4 +75,25 @@ func TestRequestIDWindow(t *testing.T) {
 			t.Errorf("timestamp %d: got %v, expected %v", timeMs, actual, expected)
 		}
 	}
+}
+
+// One read from a socket holds thousands of queries. Copying a large value for each, only to refuse
+// it, would stall the event loop until peers suspect the node.
+func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
+	const queryCount, valueBytes = 200, testBufferBytes / 2
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.sendWrite(f.encodeWrite("a", valueBytes))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k")})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range queryCount {
+		f.host.HandleRequest(Call{Client: &f.client}, query)
+	}
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 10*testBufferBytes {
+		t.Errorf("%d queries allocated %d bytes, expected at most %d", queryCount, allocatedBytes, 10*testBufferBytes)
+	}
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-2)...)
 }

@@ -168,6 +168,10 @@ func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
 
 func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 	o.requestCount++
+	// Refusing only after the read would copy a page for each of thousands of pipelined queries.
+	if !h.checkHeldBytes(call) {
+		return
+	}
 	page, failure, pending := o.store.Read(query, h.pageBuffer[:0])
 	if pending != nil {
 		pending.Start(func(page []byte, failure *record.Error) { h.confirmRead(o, call, page, failure) })
@@ -250,10 +254,18 @@ func (h *Host) countResult(call Call, code record.Code) {
 	}
 }
 
-// reserveHeldBytes accounts for a request or a result that outlives the loop iteration, or refuses it.
-func (h *Host) reserveHeldBytes(call Call, sizeBytes int) bool {
+// checkHeldBytes reports whether another request may be held, and refuses it if not.
+func (h *Host) checkHeldBytes(call Call) bool {
 	if h.heldBytes > h.Limits.BufferBytes {
 		h.fail(call, record.Errorf(record.CodeUnavailable, "the node holds %d bytes of waiting requests, the limit is %d", h.heldBytes, h.Limits.BufferBytes))
+		return false
+	}
+	return true
+}
+
+// reserveHeldBytes accounts for a request or a result that outlives the loop iteration, or refuses it.
+func (h *Host) reserveHeldBytes(call Call, sizeBytes int) bool {
+	if !h.checkHeldBytes(call) {
 		return false
 	}
 	h.heldBytes += int64(sizeBytes) + heldRequestOverheadBytes
