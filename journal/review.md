@@ -1,0 +1,73 @@
+# Design review
+
+A model that wrote none of the code read it once, following a write and a failover: `client`, `transport`, `node`, `core`,
+`peer`, `replica`, `quorum`, `logstream`, `clustermap`, `controller` and `storage`, then `httpapi`, `importer` and the bucket
+packages. It did not read the simulator, the checker, the load generator, `security`, or most of `placement` and `cli`.
+Reading proves nothing: it found no way to lose an acknowledged write or to serve a stale read, apart from the flipped bit below.
+
+The path of a write is direct: one encoding in the client, one copy into the log, one frame for each follower. The core does no
+I/O, and the lint that enforces this now also covers `storage` and `quorum`, and forbids `math/rand`.
+
+## Bugs
+
+Each fix has a test. The first three rows and the clock skew were new findings; the others were known and open.
+
+| Found | Change |
+|---|---|
+| The client panicked if the routes had more nodes than distinct addresses, and fewer than three of those. Every node runs a client for its HTTP API. | It bounds the slice by the number of links. |
+| A query beyond the limit on held bytes was read and copied twice before it was refused. 200 pipelined reads of 512 KiB allocated 213 MB on the event loop. | The limit is checked first. The same reads allocate under 10 MB. |
+| Any host that contained `.amazonaws.com` could be sent an instance role's credentials. | The suffix must match. |
+| Without TLS, a flipped bit in an append that passed TCP's checksum was stored as valid. | Peer frames carry a CRC-32C. |
+| One damaged segment failed every shard that shared the pass over its stream. | Only a recovery that finds an entry nowhere else fails. |
+| A metrics scrape during exit returned zeros, which looks like a restart. | It returns 500. |
+| A list of shards beyond the frame limit made the client close its connection and ask again. | It gets `too_large`. |
+
+**The checksum** could go into the two messages that carry entries, or around all peer frames. A flipped index in an
+acknowledgement is as harmful as a flipped value, so it covers all of them, as a wrapper in `node`; the core and the simulator are
+unchanged. `BenchmarkVerifyChecksum` takes 110 to 113 ns for 1,000 bytes on an AMD EPYC virtual machine. The sender pays as
+much for each follower. Its effect on a cluster's throughput was not measured.
+
+**Damaged segments.** The first idea was to fail the shards whose extents span the segment. On a busy node that is nearly all of
+them, even those with no entry in it. The last segment gives the end of each log and runs name their predecessors, so the
+recovery can skip the segment and see whether its chain completes. It then also takes the entries from a follower's copy.
+`TestDamageIsReportedAndNeverSealedOver` now accepts the error on the shard instead of on the pass, and still requires
+`data_corrupt` with the object's key.
+
+## S3
+
+Compared with the source and API reference of the SDK (`service/s3` v1.116.1) and S3's guide to conditional writes. Nothing ran
+against AWS.
+
+| Assumption | Result |
+|---|---|
+| 412 is a failed condition, as is 404 for `If-Match`; 409 is retried | Holds. A retry after 409 gets 412 if the object changed, and reads it back. |
+| 503 and `SlowDown` throttle, and the SDK does not retry | Holds, also for an error inside a 200, which the SDK turns into 500. |
+| 403 needs an operator | Wrong for `RequestTimeTooSkewed`: the SDK corrects its clock for the next request even without its retryer. It is now transient and names the clock. |
+| Only `IsTruncated` ends a listing | Holds. The SDK accepts an empty body as a page, and the client refuses that. |
+| A batch delete can fail for some keys inside a 200 | Holds. |
+| A range past the end is shortened, or gets 416 | Holds in the stand-in. A short table then fails its checksum. |
+| A batch delete needs a checksum | The API reference still demands `Content-MD5`, and the SDK sends CRC-32. The SDK's choice stays; a store that insists on MD5 will not work. |
+
+The stand-in accepts a batch delete without a checksum and a PUT without a length, and gives 409 only when told to. That is now
+documented, and a test checks that the client sends both headers.
+
+## Clean-up
+
+- `deadcode` found nothing that tests do not reach. `storage.Scan` was reached only by one test, and moved there.
+- The benchmark's progress line and three tests for a configuration's participant were duplicates. The first 40 matches of a
+  duplicate search were mostly imports, constant blocks and look-alike declarations.
+- Long conditions in `controller`, `replica`, `storage` and `node` have named parts.
+- Figurative names (`hasNews`, `farewellTimeout`, `probationCount`, `rivalCount`, `findNewcomer`, `pursuePairs`) are technical.
+
+## Left as it is
+
+| What | Why |
+|---|---|
+| Client frames and HTTP bodies have no checksum of their own | Covering only binary writes would leave replies and HTTP open. TLS covers all of them. Documented. |
+| Erasure does not purge disk caches | Former owners hold such bytes too and never hear of the deletion, and a maximum age would empty the cache twice an hour. Documented. |
+| A missing segment, or a damaged last one, stops every recovery that reads the stream | It hides where the logs end, and a guess could drop flushed writes. |
+| The binary builds only for Linux | The loop uses epoll. Documented. The client builds for macOS and Windows. |
+| `storage` has its own test executors | `tasktest` runs each task to its end. These interleave tasks in simulated time, or run them under the race detector. The first resembles the simulator's scheduler, and could share it. |
+| Two golden buckets | The one in `storage` has chosen cases, such as an account that spans tables, and needs no process. The other has every format, written by real nodes. |
+| A duplicate write's reply waits outside the limit on held bytes | It takes about 100 bytes for at most 3 s. |
+| Many `if` statements assign a field in their initializer | That hides side effects, but rewriting them all would touch most of the protocol for no change in behaviour. |
