@@ -44,8 +44,8 @@ everyone, and a multiplicative rule then preserves the ratios. In a 15 s cold st
 
 The term helps only modestly and costs flush latency, so the read class has it and the write class does not. Shares under permanent
 saturation still differ by a factor of 3 to 5. The bucket stays full, so a slow node speeds up as others finish. The test's bound
-on starvation began as an eighth of the busiest node's count; the first design failed it, and it is now a tenth of an equal share,
-which is looser and leaves room for the unseeded jitter. Six nodes reach 5,420 to 5,450 a second, and one alone 1,859, which is its 512
+on starvation began as an eighth of the busiest node's count; the first design failed it, and it was loosened to a tenth of an equal share.
+The final design meets the first bound (a ratio of 0.17 at worst in 40 runs), so it is restored. Six nodes reach 5,420 to 5,450 a second, and one alone 1,859, which is its 512
 requests in flight.
 
 ## Priorities across nodes

@@ -29,7 +29,8 @@ collide, must not outlive their parent, and must stop in an order that loses not
 - **That a shard whose three replicas die together waits for its owner.** The test of `declare-dead`
   assumed so, and timed out. The controller had seen the owner's death first and named a follower,
   also dead, as owner of the next epoch, so the shard rightly waited for that one. The test now
-  requires that the shard waits, only for killed nodes, and that the dry run lists it.
+  requires that the shard waits, only for killed nodes, and that the dry run of each lists it
+  ([which was a bug](mutation-testing.md#changed-tests)).
 - **That a test can send `dev` SIGHUP.** Under `nohup` the signal is inherited as ignored, `dev` rightly
   keeps ignoring it, and the test timed out. The test now catches SIGHUP itself, which gives its
   children the default action.

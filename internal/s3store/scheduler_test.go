@@ -190,9 +190,8 @@ func TestNodesShareTheRateLimit(t *testing.T) {
 				counts = append(counts, node.completedCount[bucket.PriorityRecovery].Load())
 			}
 			t.Logf("%s: accepted %.0f/s, throttled %.0f/s, %d to %d requests a node", test.name, accepted, throttled, slices.Min(counts), slices.Max(counts))
-			fairCount := accepted * duration.Seconds() / float64(test.nodeCount)
-			if accepted < float64(test.minimumPerS) || throttled > accepted/2 || float64(slices.Min(counts)) < fairCount/10 {
-				t.Errorf("%s: expected at least %d/s accepted, at most half as many throttled, and a tenth of a fair share for every node", test.name, test.minimumPerS)
+			if accepted < float64(test.minimumPerS) || throttled > accepted/2 || slices.Min(counts) < slices.Max(counts)/8 {
+				t.Errorf("%s: expected at least %d/s accepted, at most half as many throttled, and an eighth of the busiest node's count for every node", test.name, test.minimumPerS)
 			}
 		})
 	}
