@@ -116,7 +116,7 @@ or "assertion" where only a test's own expectation failed. Seed numbers change w
 | `witness_read_ignores_in_sync` | `ReplacedPairCannotMarkSurvivor` | P2 |
 | `witness_not_asked` | `MarkStaysUntilFollowerCatchesUp` and 5 more | P1 |
 | `witness_marks_ignored` | `MarkStaysUntilFollowerCatchesUp` and 4 more | P1 |
-| `witness_one_sufficient` | `RestartedWitnessesDoNotVouch` and 1 more | P1 |
+| `witness_one_sufficient` | `RestartedWitnessesDoNotAnswer` and 1 more | P1 |
 | `witness_lowest_counter_wins` | `HalfStoredClearPrecedesNoNewMark` and 1 more | P1 |
 | `witness_recovery_disabled` | `MarkOnOneWitnessCommitsNothing` and 6 more | assertion |
 | `durable_without_commit` | `UncommittedFlushIsNotAnnounced` and 6 more | assertion |

@@ -183,7 +183,7 @@ func TestScenarioMarksBelongToOneEpoch(t *testing.T) {
 }
 
 // A witness that has lost its memory is a new process, so it cannot say that it holds no mark.
-func TestScenarioRestartedWitnessesDoNotVouch(t *testing.T) {
+func TestScenarioRestartedWitnessesDoNotAnswer(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.freezeMap()
 		s.matchFramesTo(Drop, wire.FrameMark, s.witnesses[0])
