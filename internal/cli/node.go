@@ -13,6 +13,9 @@ import (
 // logFlushTimeout keeps a blocked log reader from delaying the exit.
 const logFlushTimeout = time.Second
 
+// maxBatchDelay stays well below the time after which a follower is marked as late.
+const maxBatchDelay = 2 * time.Millisecond
+
 // NodeCommand runs one node.
 type NodeCommand struct {
 	ID   string `group:"Identity" required:"" help:"Name of the node, unique in the cluster and the same after a restart."`
@@ -28,11 +31,13 @@ type NodeCommand struct {
 	CredentialsDir string `group:"Network" placeholder:"DIR" help:"The 'node' directory made by 'qshard credentials'. Turns on TLS and tokens."`
 	Insecure       bool   `group:"Network" help:"Listen off loopback without credentials. Anyone who can connect can read, write and act as a peer."`
 
-	CacheDir    string   `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache (default: no disk cache)."`
-	MemoryLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
-	CacheLimit  ByteSize `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: 8GiB)."`
-	BufferLimit ByteSize `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
-	Processors  int      `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
+	CacheDir    string        `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache (default: no disk cache)."`
+	MemoryLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
+	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: 8GiB)."`
+	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
+	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
+	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
+	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, to save CPU at the cost of latency (default: 0)."`
 
 	Shards           int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
 	InitialNodes     int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
@@ -50,6 +55,8 @@ func (c *NodeCommand) Validate() error {
 	switch {
 	case c.Shards < 1:
 		return fmt.Errorf("--shards is %d, but must be at least 1", c.Shards)
+	case c.BatchDelay < 0 || c.BatchDelay > maxBatchDelay:
+		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
 	case c.InitialNodes < 0:
 		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
 	case min(c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay) < 0:
@@ -77,7 +84,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
 		CacheDirectory:   c.CacheDir,
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
-		ProcessorCount: c.Processors, ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
+		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
 		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay,
 		Version: getVersion(), Logger: logger,
 	}

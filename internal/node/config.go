@@ -20,6 +20,14 @@ type Config struct {
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64
 	// ProcessorCount bounds the threads that run at once. 0 is the Go runtime's default.
 	ProcessorCount int
+	// Preallocate touches the heap at the start, which removes the stalls of first touches under
+	// load. It is off because the node then starts slowly and always uses most of its memory limit.
+	// Turn it on for dedicated virtual machines and benchmarks. See journal/memory.md.
+	Preallocate bool
+	// BatchDelay makes the event loop collect messages for this long. 0.5 to 1 ms saves about a fifth
+	// of the CPU at high rates. It is off because it adds 1 to 2 ms to each write. Turn it on when
+	// nodes compete for cores. See journal/transport.md.
+	BatchDelay time.Duration
 	// ShardCount is fixed when the first node creates the cluster.
 	ShardCount int
 	// InitialNodeCount is how many nodes a new cluster waits for before it places its shards.

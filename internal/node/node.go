@@ -68,7 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
 		return err
 	}
-	tuneRuntime(n.budget, config.ProcessorCount)
+	tuneRuntime(n.budget, &config)
 	// The port is held from before the map is read until the process ends, which is what proves
 	// that any other incarnation with this endpoint is dead.
 	listener, err := net.Listen("tcp", config.ListenAddress)
@@ -180,7 +180,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	if n.loop, err = transport.NewLoop(int(n.budget.clientBacklogBytes)); err != nil {
 		return err
 	}
-	n.clusterID = initial.ClusterID
+	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
 	n.core = core.New(n.getCoreConfig(blockCache), initial)
 	stopHTTP, err := n.startHTTP(httpListener)
 	if err != nil {

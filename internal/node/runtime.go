@@ -1,7 +1,7 @@
 package node
 
 import (
-	"os"
+	"cmp"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -16,43 +16,48 @@ const (
 	// the runtime returns pages to the kernel in each cycle and faults them in again in the next.
 	heapGoalPercent            = 86
 	minGCPercent, maxGCPercent = 10, 300
+	// minLiveBytes is the smallest live heap from which the runtime computes a goal.
+	minLiveBytes = 4 << 20
 	// minHugePageHeapBytes keeps the 2 MiB granularity small beside the memory limit.
 	minHugePageHeapBytes = 512 << 20
 )
 
 // tuneRuntime fits the Go runtime to a heap of long-lived entries. See journal/memory.md.
-func tuneRuntime(budget memoryBudget, processorCount int) {
-	if processorCount == 0 {
-		processorCount = runtime.GOMAXPROCS(0)
+func tuneRuntime(budget memoryBudget, config *Config) {
+	runtime.GOMAXPROCS(max(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)), minProcessorCount))
+	pacer := collectorPacer{goalBytes: budget.runtimeBytes / 100 * heapGoalPercent, maxPercent: maxGCPercent}
+	if config.Preallocate {
+		// A heap that stayed below its goal would be returned to the kernel.
+		pacer.maxPercent = pacer.goalBytes / minLiveBytes * 100
 	}
-	runtime.GOMAXPROCS(max(processorCount, minProcessorCount))
-	goalBytes := budget.runtimeBytes / 100 * heapGoalPercent
-	if goalBytes >= minHugePageHeapBytes && os.Getenv("X_NOHUGE") == "" {
-		adviseHugePages(goalBytes)
+	if pacer.goalBytes >= minHugePageHeapBytes || config.Preallocate {
+		prepareHeap(pacer.goalBytes, config.Preallocate)
 	}
 	debug.SetMemoryLimit(budget.runtimeBytes)
-	if os.Getenv("X_NOPACE") != "" {
-		debug.SetGCPercent(200)
+	pacer.pace()
+}
+
+// prepareHeap asks for huge pages in the first sizeBytes of the heap. The runtime has no setting for
+// that, but it keeps the mapping of a freed allocation and reuses low addresses first. The advice
+// is only a hint, so its errors do not matter.
+func prepareHeap(sizeBytes int64, shouldTouch bool) {
+	heap := make([]byte, sizeBytes)
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
+	if !shouldTouch {
+		debug.FreeOSMemory()
 		return
 	}
-	paceCollector(goalBytes)
+	_ = unix.Madvise(heap, unix.MADV_POPULATE_WRITE)
+	runtime.GC()
 }
 
-// adviseHugePages asks for huge pages in the first sizeBytes of the heap. The runtime has no
-// setting for that, but it keeps the mapping of a freed allocation and reuses low addresses first.
-// No page is touched.
-func adviseHugePages(sizeBytes int64) {
-	// The advice is only a hint, and fails on a kernel without transparent huge pages.
-	_ = unix.Madvise(make([]byte, sizeBytes), unix.MADV_HUGEPAGE)
-	debug.FreeOSMemory()
-}
+type collectorPacer struct{ goalBytes, maxPercent int64 }
 
-// paceCollector sets the heap's growth so that the next cycle ends by goalBytes, and runs again
-// after that cycle.
-func paceCollector(goalBytes int64) {
+// pace sets the heap's growth so that the next cycle ends by goalBytes, and runs again after it.
+func (p collectorPacer) pace() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	percent := 100*goalBytes/max(int64(live[0].Value.Uint64()), 1) - 100
-	debug.SetGCPercent(int(min(max(percent, minGCPercent), maxGCPercent)))
-	runtime.AddCleanup(new(*byte), paceCollector, goalBytes)
+	percent := 100*p.goalBytes/max(int64(live[0].Value.Uint64()), minLiveBytes) - 100
+	debug.SetGCPercent(int(min(max(percent, minGCPercent), p.maxPercent)))
+	runtime.AddCleanup(new(*byte), collectorPacer.pace, p)
 }

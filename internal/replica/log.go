@@ -27,7 +27,7 @@ type shardLog struct {
 	// end, endBytes and beforeEnd repeat what the last entries say. With thousands of shards those
 	// are rarely in the CPU's cache, and this struct is read anyway.
 	end, beforeEnd record.Position
-	endBytes int64
+	endBytes       int64
 	// chunks are the reusable buffers of the entries, in log order.
 	chunks []chunk
 }

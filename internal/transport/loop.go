@@ -29,6 +29,8 @@ const (
 // connections may be called only on the loop.
 type Loop struct {
 	task.Goroutines
+	// BatchDelay is the least time between two iterations that handle events. It is set before Run.
+	BatchDelay time.Duration
 
 	epollFD, wakeFD int
 	ctx             context.Context
@@ -154,8 +156,21 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 			deadline = advance()
 		}
 		l.writeDirty()
+		if count > 0 && l.BatchDelay > 0 {
+			l.collectBatch()
+		}
 	}
 	return nil
+}
+
+// collectBatch sleeps until BatchDelay after the iteration began. Senders then wake nobody, and the
+// next iteration has more to do with each system call.
+func (l *Loop) collectBatch() {
+	if remaining := l.now + l.BatchDelay - time.Since(l.startedAt); remaining > 0 {
+		duration := unix.NsecToTimespec(int64(remaining))
+		// A signal only shortens the sleep.
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
+	}
 }
 
 // wait blocks without telling the scheduler, so the loop keeps its processor. After an ordinary
