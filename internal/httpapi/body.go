@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// smallBodyBytes needs no share of the budget, so large uploads never delay ordinary writes.
+	// smallBodyBytes has a budget of its own, so large uploads never delay ordinary writes.
 	smallBodyBytes = 16 << 10
 	// maxDiscardedBytes bounds what is read of a refused request.
 	maxDiscardedBytes = 4 * maxBatchBodyBytes
@@ -35,6 +35,11 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 		return err
 	}
 	if len(head) <= smallBodyBytes {
+		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
+		if !s.smallBodyBudget.TryAcquire(int64(len(head))) && s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
+			return record.Errorf(record.CodeBufferFull, "other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
+		}
+		defer s.smallBodyBudget.Release(int64(len(head)))
 		return consume(head)
 	}
 

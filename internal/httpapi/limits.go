@@ -16,6 +16,8 @@ const (
 	// up to three times: as received, decoded, and encoded for the owner.
 	budgetDivisor  = 32
 	maxBudgetBytes = 64 << 20
+	// smallBodyDivisor lets every connection send 2 KiB at once.
+	smallBodyDivisor = 256
 	// minBodyBudgetBytes fits the largest write in base64.
 	minBodyBudgetBytes = 8 << 20
 	// maxBatchBodyBytes fits the largest write with every byte escaped as \u00XX.
@@ -38,6 +40,7 @@ func newBudget(size int64) budget { return budget{semaphore.NewWeighted(size), s
 // kind leave the others working.
 type limits struct {
 	connectionLimit int64
+	smallBodyBudget budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
 	bodyBudget, resultBudget                      budget
 	exportSlots, accountListSlots, shardListSlots budget
@@ -48,6 +51,7 @@ func newLimits(memoryBytes int64) limits {
 	listingCount := min(max(memoryBytes/memoryPerListingBytes, minListingCount), maxListingCount)
 	return limits{
 		connectionLimit: min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
+		smallBodyBudget: newBudget(memoryBytes / smallBodyDivisor),
 		bodyBudget:      newBudget(max(budgetBytes, minBodyBudgetBytes)),
 		resultBudget:    newBudget(max(budgetBytes, record.MaxPageBytes)),
 		exportSlots:     newBudget(listingCount), accountListSlots: newBudget(listingCount), shardListSlots: newBudget(listingCount),

@@ -24,6 +24,7 @@ const (
 	// transferTimeout is how long a client may take to send a request, or to receive a reply or
 	// one chunk of a streamed reply.
 	transferTimeout = 30 * time.Second
+	refusalDelay    = time.Millisecond
 	idleTimeout     = 2 * time.Minute
 
 	// maxHeaderBytes leaves room for the longest names with every byte percent-encoded.
@@ -84,6 +85,8 @@ func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 		if s.connectionCount.Add(1) > s.connectionLimit {
 			s.Logger.Warn("HTTP connection refused at the connection limit", "limit", s.connectionLimit)
 			_ = connection.Close()
+			// This delays the next accept. net/http allocates buffers even for a closed connection.
+			time.Sleep(refusalDelay)
 		}
 	case http.StateClosed, http.StateHijacked:
 		s.connectionCount.Add(-1)
