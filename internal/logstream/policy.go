@@ -11,11 +11,11 @@ const (
 	// MaxUnflushedAge is the age of the oldest unflushed write beyond which writes are refused.
 	MaxUnflushedAge = 4 * time.Second
 
-	// plannedDeadline leaves slack for timer granularity and variance.
-	plannedDeadline  = FlushDeadline - 500*time.Millisecond
+	// plannedDeadline leaves slack for the shortest delay and for timer granularity.
+	plannedDeadline  = FlushDeadline - minDelay - 50*time.Millisecond
 	maxOwnerDelay    = time.Second
 	maxFollowerDelay = 3 * time.Second
-	minDelay         = 450 * time.Millisecond
+	minDelay         = 550 * time.Millisecond
 )
 
 // Policy decides when entries are flushed, from the latency of recent PUTs.

@@ -13,6 +13,10 @@ const promptFlushDelay = 100 * time.Millisecond
 // memoryProbeInterval separates the empty segments of a node whose memory is full.
 const memoryProbeInterval = 2 * time.Second
 
+// followerLookahead lets a follower's segment also take the entries that would be due this soon.
+// Otherwise a slow bucket would cause a PUT for each of its owners.
+const followerLookahead = 400 * time.Millisecond
+
 type flusher struct {
 	// unsubmittedBytes counts what owners have appended since the last segment.
 	unsubmittedBytes int64
@@ -20,6 +24,7 @@ type flusher struct {
 	promptFlushAt        time.Duration
 	lastSubmittedAt      time.Duration
 	isFollowerBufferFull bool
+	isFollowerFlushDue   bool
 }
 
 func (h *Host) flushSoon() {
@@ -49,7 +54,7 @@ func (h *Host) tickFlush() {
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
 	h.admission.unflushedAge = h.Stream.GetPendingAge()
 	var followerBytes int64
-	isFollowerFlushDue := false
+	f.isFollowerFlushDue = false
 	for _, s := range h.held {
 		age, exists := h.getUnsubmittedAge(s)
 		if s.owner != nil {
@@ -60,14 +65,14 @@ func (h *Host) tickFlush() {
 			continue
 		}
 		followerBytes += s.log.countBytesAfter(s.durable.Index)
-		isFollowerFlushDue = isFollowerFlushDue || exists && h.mustFlushAsFollower(s, age)
+		f.isFollowerFlushDue = f.isFollowerFlushDue || exists && h.mustFlushAsFollower(s, age)
 	}
 	f.isFollowerBufferFull = followerBytes > 2*h.Limits.BufferBytes
 
 	switch {
 	case ownedAge >= h.Stream.GetOwnerDelay(),
 		f.promptFlushAt != 0 && now >= f.promptFlushAt,
-		isFollowerFlushDue && now-f.lastSubmittedAt >= promptFlushDelay:
+		f.isFollowerFlushDue && now-f.lastSubmittedAt >= promptFlushDelay:
 		h.submitSegment(false)
 	case h.Stream.IsTooSlow() && h.Stream.IsIdle() && !h.isStopped:
 		// Writes are refused, so only an empty segment can show that the bucket has recovered.
@@ -102,6 +107,9 @@ func (h *Host) submitSegment(isProbe bool) {
 	var owners []flushedOwner
 	for _, s := range h.held {
 		age, exists := h.getUnsubmittedAge(s)
+		if h.flusher.isFollowerFlushDue {
+			age += followerLookahead
+		}
 		if !exists || s.owner == nil && !h.mustFlushAsFollower(s, age) {
 			continue
 		}
