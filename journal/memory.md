@@ -1,0 +1,31 @@
+# Entries on the Go heap
+
+## Problem
+
+A write is held on three nodes until its checkpoint, so 400,000 writes/s allocate 1.4 GB/s. The log, the memtable, flushes,
+checkpoints, reads and exports all refer to the same entry.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An arena outside the heap, with reference counts | One wrong count stores another write's bytes under a valid checksum. Rejected. |
+| One heap allocation for each entry | Safe, and the first version. The collector took 11% of the CPU, page faults 9%, and returning pages to the kernel 4%. |
+| The same for owners, and reused chunks for followers | Chosen. Followers' entries are two thirds of the bytes, and normally nothing but their log refers to them. Any other use hands the chunks to the collector, so there is no count to get wrong. |
+
+## Steps
+
+9 nodes at 400,000 writes/s, on a shared machine.
+
+| Change | Effect |
+|---|---|
+| Followers' chunks, and collecting at 86% of the limit instead of at the limit | The collector fell to 5 to 7% and returning pages to under 1%. The two were not measured apart. At its limit, the runtime releases pages in each cycle and faults them in again. |
+| Table buffers pooled by size class | One pool had reallocated whenever two tables differed by 4 times. Not measured apart. |
+| Huge pages for the heap | Wrong guess about CPU: 29.7 and 29.6 µs a write with them, 29.0 and 29.4 without. p99 was 14.4 and 20.2 ms with, 20.0 and 26.9 without, in alternating runs. Touching 1 GiB takes 0.05 s with them and 0.65 s without. Kept for the tail. |
+| `--preallocate` | Page faults fell from 7 to 8% of the CPU to under 1%, and p99 from 98 to 37 ms, in one pair with 4 and 3 GiB nodes. |
+
+On these virtual machines the host provides a page at its first touch, at about 1 GB/s for the whole machine, and takes free pages
+back. That, and not the code, decided most early runs above 300,000 writes/s, so the stand-in got `--preallocate` as well. On a node
+it is off by default, because the node then takes seconds to start and always holds its whole limit.
+
+[storage-targets.md](storage-targets.md) has the work on keeping the process within `--memory-limit`.
