@@ -93,3 +93,13 @@ Failover and an ordinary node's steady traffic are flat. Two things are not. The
 with every node: ten times the frames and four times the CPU, at 8% of a core. And each map version goes whole to every
 neighbour that has not announced it, so a death costs the controller 35 MB/s for some seconds. Sending deltas, or relaying
 only on links that carry a changed shard, would remove most of that. I tried neither.
+
+## The first million seeds
+
+No seed broke P1 to P4. These failed P5:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 39417, 825068, 887537 | A node restarted behind a partition, reached nobody, took the map and marked everyone down. The healthy controller suspected nobody, so it never read the map again, and clients that had seen the newer map had no routes. | The controller always polls the map, every 2 to 4 s. The check for a quiet cluster now permits that poll, below one a second. |
+| 34528 | With a 3,000-byte buffer limit, a recovery read its segments two at a time, at 500 ms each. | Stream reads may always hold 4 MiB. |
+| 945402 | 530 request IDs filled a 30,000-byte memtable limit, so the owner refused writes until they expired. | The check was wrong, since P3 requires that refusal. It now waits one ID lifetime longer, only if every failure is `buffer_full` and IDs take nine tenths of the limit. Dropping checkpointed IDs early would remove the limit, and is not built. |

@@ -144,7 +144,8 @@ func (c *Core) isPredecessor(member *clustermap.Member) bool {
 	return member.Incarnation != c.self && member.ID == identity.ID && member.Endpoint == identity.Endpoint
 }
 
-// maybePollMap reads the map from the bucket while peers may be unable to deliver it.
+// maybePollMap reads the map from the bucket on the controller, and on any other node while peers
+// may be unable to deliver it.
 func (c *Core) maybePollMap() {
 	s, now := &c.succession, c.config.Executor.Now()
 	if s.isPolling || now < s.nextPollAt {
@@ -152,9 +153,8 @@ func (c *Core) maybePollMap() {
 	}
 	interval := pollInterval
 	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() {
-		// A controller that misses some nodes may have been replaced on their side, or declared dead
-		// by the successors of the dead ones, which then never dial it.
-		if s.target != c.self || c.reporter.suspectedCount == 0 && c.countOtherAvailable(c.self) >= minHandoffNodeCount {
+		// A process that the controller has never heard of can replace it from behind a partition.
+		if s.target != c.self {
 			return
 		}
 		interval = controllerPollInterval

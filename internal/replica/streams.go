@@ -10,6 +10,9 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 )
 
+// minStreamReadBytes lets a node with a small buffer still read small segments in parallel.
+const minStreamReadBytes = 4 << 20
+
 type streamReader struct {
 	*shard
 	// attempt is obsolete once it is no longer the shard's recovery.
@@ -54,7 +57,7 @@ func (h *Host) startStreamReads() {
 		}
 		h.Executor.Spawn(func(ctx context.Context) func() {
 			stream := logstream.Stream{Client: h.Bucket, ID: read.stream}
-			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), shards, read.shouldSeal, h.Limits.BufferBytes/2)
+			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), shards, read.shouldSeal, max(h.Limits.BufferBytes/2, minStreamReadBytes))
 			return func() { h.completeStreamRead(read, contents, err) }
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/clustermap"
 )
 
 // Method is the kind of a bucket request.
@@ -49,8 +50,19 @@ type storedObject struct {
 type objectStore struct {
 	objects map[string]storedObject
 	// keys is sorted.
-	keys          []string
-	lastRequestAt time.Duration
+	keys []string
+	// lastRequestAt leaves out the controller's polls of the map, unless two are within a second.
+	lastRequestAt, lastPollAt time.Duration
+}
+
+func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
+	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
+	if !isPoll || now-s.lastPollAt <= time.Second {
+		s.lastRequestAt = now
+	}
+	if isPoll {
+		s.lastPollAt = now
+	}
 }
 
 // remove requires that the object exists.
@@ -80,7 +92,8 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 		return result, ctx.Err()
 	}
 	p, c := request.Process, request.Process.cluster
-	request.Priority, c.bucket.lastRequestAt = bucket.GetPriority(ctx), c.now
+	request.Priority = bucket.GetPriority(ctx)
+	c.bucket.recordActivity(request, c.now)
 	action, rule := c.filterRequest(request)
 	c.recordRequest(request, action)
 	c.checker.observeRequest(request)

@@ -167,3 +167,21 @@ func TestOwnerWithFullMemoryAndNoBucketIsReplaced(t *testing.T) {
 	isCutOff = true
 	c.RequireWritable()
 }
+
+func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
+	c := startCluster(t, newQuorumSettings(4))
+	isolated := c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n != c.GetController().Node })]
+	previous := isolated.Process
+	previous.Crash()
+	c.DeclareDead(previous, time.Minute)
+	c.RunFor(10 * time.Second)
+	c.Isolate(isolated)
+	joiner := isolated.Restart()
+	if !c.RunUntil(FailoverDeadline, func() bool { return c.GetMap().Controller == joiner.Incarnation }) {
+		t.Fatal("the isolated process did not take the map")
+	}
+	if !c.RunUntil(FailoverDeadline, func() bool { return c.GetMap().Controller != joiner.Incarnation }) {
+		t.Error("the larger side did not take the map back")
+	}
+	c.RequireWritable()
+}

@@ -207,9 +207,27 @@ func (c *Cluster) RequireWritable() time.Duration {
 	for shard := range record.ShardID(len(failures)) {
 		startProbe(shard)
 	}
-	if !c.RunUntil(FailoverDeadline, func() bool { return pendingCount == 0 }) {
+	isWritable := func() bool { return pendingCount == 0 }
+	// P3 requires the refusals of an owner whose memory is full of request IDs, until those expire.
+	if !c.RunUntil(FailoverDeadline, isWritable) && (!c.areOwnersFullOfRequests(failures) || !c.RunUntil(record.RequestIDLifetime, isWritable)) {
 		shard := slices.IndexFunc(failures, func(failure *record.Error) bool { return failure != nil })
 		c.failf("P5", "shard %d is not writable after %v: %v", shard, FailoverDeadline, failures[max(shard, 0)])
 	}
 	return c.now - startedAt
+}
+
+// areOwnersFullOfRequests reports whether every failure is a refusal by an owner whose request IDs
+// take nine tenths of its memtable limit.
+func (c *Cluster) areOwnersFullOfRequests(failures []*record.Error) bool {
+	for shard, failure := range failures {
+		if failure == nil {
+			continue
+		}
+		owner := c.GetOwner(record.ShardID(shard))
+		if failure.Code != record.CodeBufferFull || owner == nil || owner.Core == nil ||
+			owner.Core.GetSnapshot().Storage.RequestBytes < c.Settings.Storage.MemtableLimitBytes/10*9 {
+			return false
+		}
+	}
+	return true
 }

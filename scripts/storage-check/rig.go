@@ -140,7 +140,8 @@ func (r *rig) settle(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if s.countWrites()+s.countReads() > 0 {
+			// The controller reads the map every few seconds.
+			if s.countWrites() > 0 || s.countReads() > 1 {
 				lastRequestAt = time.Now()
 			}
 		}
