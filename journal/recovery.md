@@ -37,3 +37,16 @@ and the link is ordered, so the wait is free. There is no second index and no ve
 
 **An owner that stays.** Replacing a follower or a witness is a new epoch, but the owner's own log is a sufficient
 answer. It keeps its memtable and its waiting requests, and only appends a start entry.
+
+## Corrected on separate machines
+
+When 20 of 60 nodes fell silent together, the longest outage was 7.9 s. The controller had acted twice, because heartbeats are
+out of phase, and the first update gave shards to nodes that had already failed. Some recoveries took 2 to 5 s, and the nodes' GET
+counts suggest that they read streams. Three changes followed, which were not measured apart:
+
+- The controller waits up to 0.7 s while a member is silent but not yet suspected.
+- It promotes the follower that has been a replica for longer.
+- A recovery waits for a reachable replica's answer before it turns to the streams.
+
+The same fault on one machine then took 2.2 s. A new follower also forced a checkpoint even when the log since the last one was a
+few entries, because it always skipped to the durable point. It can now start at the checkpoint.
