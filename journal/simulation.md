@@ -96,10 +96,13 @@ only on links that carry a changed shard, would remove most of that. I tried nei
 
 ## The first million seeds
 
-No seed broke P1 to P4. These failed P5:
+No seed broke P1 to P4. Nine failed other checks:
 
 | Seeds | Cause | Change |
 |---|---|---|
-| 39417, 825068, 887537 | A node restarted behind a partition, reached nobody, took the map and marked everyone down. The healthy controller suspected nobody, so it never read the map again, and clients that had seen the newer map had no routes. | The controller always polls the map, every 2 to 4 s. The check for a quiet cluster now permits that poll, below one a second. |
+| 39417, 803401, 825068, 887537 | A node restarted behind a partition, reached nobody, took the map and marked everyone down. The healthy controller suspected nobody, so it never read the map again, and clients that had seen the newer map had no routes. | The controller always polls the map, every 2 to 4 s. The check for a quiet cluster now permits that poll, below one a second. |
 | 34528 | With a 3,000-byte buffer limit, a recovery read its segments two at a time, at 500 ms each. | Stream reads may always hold 4 MiB. |
 | 945402 | 530 request IDs filled a 30,000-byte memtable limit, so the owner refused writes until they expired. | The check was wrong, since P3 requires that refusal. It now waits one ID lifetime longer, only if every failure is `buffer_full` and IDs take nine tenths of the limit. Dropping checkpointed IDs early would remove the limit, and is not built. |
+| 374305 | The load's retries kept the probe's account over its share of a 3,000-byte buffer, while the shard went on committing. | The same extension applies to a shard that has committed within 5 s. The probe must still succeed. |
+| 245669 | Two nodes were silenced under in-sync while a map without witnesses was already on its way. The shard then had to wait. | The check was wrong. While a map PUT is unresolved, only one node is silenced. |
+| 682572 | A process was admitted, declared dead, sealed and removed without seeing any of those maps. It joined again, and exited at its first flush. | A joining process that has skipped a version checks its own stream for a seal first. |

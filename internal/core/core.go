@@ -85,8 +85,10 @@ type Core struct {
 	pendingAdminCount int
 	// shardListings starts each pending list of all shards. The first is running.
 	shardListings []func()
-	isAdmitted    bool
-	hasExited     bool
+	// sealCheckCount counts the running checkOwnSeal tasks. The process asks to join only at 0.
+	sealCheckCount int
+	isAdmitted     bool
+	hasExited      bool
 }
 
 // New returns the Core of a new process. initial is the result of clustermap.LoadOrCreate.
@@ -134,6 +136,9 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	}
 	c.current, c.routes = next, nil
 	c.isAdmitted = c.isAdmitted || next.FindMember(c.self) != nil
+	if !c.isAdmitted && previous != nil && next.Version > previous.Version+1 {
+		c.checkOwnSeal()
+	}
 	c.peers.SetMap(next)
 	if c.isAdmitted && next.GetState(c.self) == clustermap.Dead {
 		c.exitAsDead()

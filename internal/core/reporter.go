@@ -60,7 +60,7 @@ func (c *Core) buildReport() *controller.Report {
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	c.reporter.suspectedCount, report.Redirected = len(report.Suspected), c.controller.ListRedirected()
 	report.Drain, report.DeclareDead = c.listOperatorRequests()
-	if !c.isAdmitted {
+	if !c.isAdmitted && c.sealCheckCount == 0 {
 		report.Join = &c.config.Identity
 	}
 	for index := range c.current.Members {

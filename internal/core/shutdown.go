@@ -1,10 +1,13 @@
 package core
 
 import (
+	"context"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/controller"
+	"github.com/wuhollow/qshard/internal/logstream"
 )
 
 const (
@@ -94,4 +97,23 @@ func (c *Core) exitAsDead() {
 		return
 	}
 	c.exit(ErrDeclaredDead)
+}
+
+// checkOwnSeal ends a process that was admitted, declared dead and removed in maps that it never
+// saw. It would otherwise join again with a stream that it cannot write. A member is removed only
+// after its stream is sealed.
+func (c *Core) checkOwnSeal() {
+	c.sealCheckCount++
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		isSealed, err := logstream.Stream{Client: c.bucket, ID: c.self}.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+		return func() {
+			c.sealCheckCount--
+			c.reporter.needsReport = true
+			if err != nil {
+				c.exit(err)
+			} else if isSealed {
+				c.exitAsDead()
+			}
+		}
+	})
 }

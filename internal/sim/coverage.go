@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/wire"
 )
@@ -110,6 +111,7 @@ func (k *checker) coverStart(s *shardHistory, epoch *epochHistory) {
 }
 
 func (k *checker) observeRequest(request *BucketRequest) {
+	k.isMapChanging = k.isMapChanging || request.Method == MethodPut && request.Key == clustermap.Key
 	k.Coverage.countIf(PathCompaction, request.Method == MethodPut && request.Priority == bucket.PriorityCompaction)
 	if request.Method == MethodGet && request.Priority == bucket.PriorityRecovery {
 		stream, _, isSlot := parseSlotKey(request.Key)

@@ -18,9 +18,11 @@ import (
 type checker struct {
 	*Cluster
 	current *clustermap.Map
-	shards  []*shardHistory
-	streams map[clustermap.Incarnation]*streamHistory
-	writes  map[record.RequestID]*writeHistory
+	// isMapChanging is true from a PUT of the map until a map is stored.
+	isMapChanging bool
+	shards        []*shardHistory
+	streams       map[clustermap.Incarnation]*streamHistory
+	writes        map[record.RequestID]*writeHistory
 
 	frameScratch Frame
 }
@@ -32,6 +34,7 @@ type shardHistory struct {
 	epochs []*epochHistory
 	// committed is the highest position that a reply has relied on.
 	committed    record.Position
+	lastCommitAt time.Duration
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
@@ -240,6 +243,7 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 	epoch.committedIndex, s.committed = position.Index, record.MaxPosition(s.committed, position)
 	k.checkRetained(s, position.Epoch, position.Epoch)
 	committedAt := k.now
+	s.lastCommitAt = committedAt
 	k.After(logstream.FlushDeadline, func() { k.checkFlushed(s, position, committedAt) })
 }
 

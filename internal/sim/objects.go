@@ -109,6 +109,7 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 }
 
 func (k *checker) observeMap(data []byte) error {
+	k.isMapChanging = false
 	next, err := clustermap.Decode(data)
 	if err != nil {
 		return err

@@ -181,7 +181,8 @@ func (r *run) maybeSilenceNodes() {
 		return
 	}
 	r.RunFor(r.drawDuration(0, time.Second))
-	survivesTwo := true
+	// A map that is already on its way may leave a shard without witnesses.
+	survivesTwo := !r.checker.isMapChanging
 	for shard := range record.ShardID(r.Settings.ShardCount) {
 		survivesTwo = survivesTwo && r.GetConfig(shard).IsInSync() && !r.HasMark(shard)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/quorum"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/status"
@@ -208,24 +209,27 @@ func (c *Cluster) RequireWritable() time.Duration {
 		startProbe(shard)
 	}
 	isWritable := func() bool { return pendingCount == 0 }
-	// P3 requires the refusals of an owner whose memory is full of request IDs, until those expire.
-	if !c.RunUntil(FailoverDeadline, isWritable) && (!c.areOwnersFullOfRequests(failures) || !c.RunUntil(record.RequestIDLifetime, isWritable)) {
+	// P3 requires the refusals of a full owner, so the probe gets until the oldest request IDs expire.
+	if !c.RunUntil(FailoverDeadline, isWritable) && (!c.areOwnersFull(failures) || !c.RunUntil(record.RequestIDLifetime, isWritable)) {
 		shard := slices.IndexFunc(failures, func(failure *record.Error) bool { return failure != nil })
 		c.failf("P5", "shard %d is not writable after %v: %v", shard, FailoverDeadline, failures[max(shard, 0)])
 	}
 	return c.now - startedAt
 }
 
-// areOwnersFullOfRequests reports whether every failure is a refusal by an owner whose request IDs
-// take nine tenths of its memtable limit.
-func (c *Cluster) areOwnersFullOfRequests(failures []*record.Error) bool {
+// areOwnersFull reports whether every failure is a refusal by an owner that has just committed other
+// writes, or whose request IDs take nine tenths of its memtable limit.
+func (c *Cluster) areOwnersFull(failures []*record.Error) bool {
 	for shard, failure := range failures {
 		if failure == nil {
 			continue
 		}
 		owner := c.GetOwner(record.ShardID(shard))
-		if failure.Code != record.CodeBufferFull || owner == nil || owner.Core == nil ||
-			owner.Core.GetSnapshot().Storage.RequestBytes < c.Settings.Storage.MemtableLimitBytes/10*9 {
+		if failure.Code != record.CodeBufferFull || owner == nil || owner.Core == nil {
+			return false
+		}
+		isCommitting := c.now-c.checker.shards[shard].lastCommitAt < logstream.FlushDeadline
+		if !isCommitting && owner.Core.GetSnapshot().Storage.RequestBytes < c.Settings.Storage.MemtableLimitBytes/10*9 {
 			return false
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire"
 )
 
 const (
@@ -170,7 +169,7 @@ func (w *workload) audit() {
 	}
 	w.RequireWritable()
 	for _, call := range calls {
-		if w.RunUntil(readyTimeout, func() bool { return call.IsDone }); !call.IsDone || !isResult(&wire.Reply{Failure: call.Failure}) {
+		if w.RunUntil(readyTimeout, func() bool { return call.IsDone }); !call.IsOK() && (call.Failure == nil || call.Failure.Code != record.CodeNotFound) {
 			w.failf("P5", "the audit's %v failed: %v", call, call.Failure)
 		}
 	}
