@@ -32,8 +32,27 @@ var Scenarios = []Scenario{
 	{Name: "five-deaths", Summary: "trials: five random nodes die silently", play: playFiveDeaths},
 	{Name: "follower-fault", Summary: "trials: one follower is paused or killed", play: playFollowerFault},
 	{Name: "dead-witnesses", Summary: "trials: a shard's witnesses die, and then a follower is paused", play: playDeadWitnesses},
+	newWitnessScenario("mark-on-three", "a follower is cut off from its owner, then the other two replicas fall silent", markOnThree.play),
+	newWitnessScenario("mark-on-two", "the same, with one witness cut off from the owner too", markOnTwo.play),
+	newWitnessScenario("mark-on-one", "the same, with two witnesses cut off", markOnOne.play),
+	newWitnessScenario("mark-on-none", "the same, with all witnesses cut off", markOnNone.play),
+	newWitnessScenario("replaced-witness", "a witness that holds a mark is replaced, and returns", replacedWitness.play),
+	newWitnessScenario("clear-in-flight", "a follower lags again before the owner hears that its mark is cleared", clearInFlight.play),
+	newWitnessScenario("late-mark-reply", "a witness's replies to earlier counters arrive during a new mark", lateMarkReply.play),
+	newWitnessScenario("late-follower-reply", "a marked follower confirms an earlier write, but lacks the last", lateFollowerReply.play),
+	newWitnessScenario("clear-on-one", "a follower lags again while only one witness has stored its clear", clearOnOne.play),
+	newWitnessScenario("mark-in-next-epoch", "a follower is marked while witnesses keep a clear of the epoch before", markInNextEpoch.play),
+	newWitnessScenario("stale-pair", "a replaced owner and follower keep their clients, and then reach the witnesses", playStalePair),
 	{Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back", play: playPolicyChange},
 	{Name: "random", Summary: "seeded random faults for a given duration", cutsLinks: true, configure: checkpointOften, play: playRandom},
+}
+
+// newWitnessScenario overrides the commit policy, because only in-sync has witnesses.
+func newWitnessScenario(name, summary string, play func(*harness)) Scenario {
+	return Scenario{
+		Name: name, Summary: "trials: " + summary, cutsLinks: true,
+		configure: func(c *Config) { c.CommitPolicy = PolicyInSync }, play: play,
+	}
 }
 
 // prependArguments lets the user's arguments override the scenario's.

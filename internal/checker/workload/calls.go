@@ -19,15 +19,15 @@ const collection = "qshard.check"
 
 var keyNames = [history.KeyCount]string{"k0", "k1", "k2", "k3"}
 
-// basicStore is what every route can do.
-type basicStore interface {
+// BasicStore is what every route can do.
+type BasicStore interface {
 	Write(ctx context.Context, write client.Write) (client.Revision, error)
 	List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error)
 }
 
 // fullStore is what the Go client and the HTTP API can do.
 type fullStore interface {
-	basicStore
+	BasicStore
 	Get(ctx context.Context, account, collection, key string) (client.Record, error)
 	GetAccountRevision(ctx context.Context, account string) (client.Revision, error)
 	Export(ctx context.Context, account string) iter.Seq2[client.Record, error]
@@ -36,7 +36,7 @@ type fullStore interface {
 // route is a way to reach the cluster for one attempt.
 type route struct {
 	name    string
-	store   basicStore
+	store   BasicStore
 	timeout time.Duration
 }
 
@@ -45,8 +45,8 @@ var clockOrigin = time.Now()
 
 func getTimestamp() time.Time { return clockOrigin.Round(0).Add(time.Since(clockOrigin)) }
 
-// parseRevision maps a malformed revision to zero, which the model rejects.
-func parseRevision(revision client.Revision) record.Position {
+// ParseRevision maps a malformed revision to zero, which the model rejects.
+func ParseRevision(revision client.Revision) record.Position {
 	position, _ := record.ParseRevision(string(revision))
 	return position
 }
@@ -93,7 +93,7 @@ func (r route) recordAttempt(ctx context.Context, call func(context.Context) (cl
 	} else if err != nil {
 		attempt.Code = record.CodeOutcomeUnknown
 	} else {
-		attempt.Revision = parseRevision(revision)
+		attempt.Revision = ParseRevision(revision)
 	}
 	if err != nil && attempt.Code != record.CodeNotFound {
 		attempt.Message = err.Error()
@@ -152,7 +152,7 @@ func parseCells(account string, records []client.Record) (cells [history.KeyCoun
 			cells[max(key, 0)].Writer = history.ForeignValue
 			break
 		}
-		cells[key], previousKey = history.Cell{Writer: history.WriteID(id), Revision: parseRevision(found.Revision)}, key
+		cells[key], previousKey = history.Cell{Writer: history.WriteID(id), Revision: ParseRevision(found.Revision)}, key
 	}
 	return cells
 }

@@ -21,9 +21,9 @@ const directIOTimeout = time.Second
 
 var errNoReply = errors.New("the connection closed before the reply")
 
-// directClient sends to one node, whatever the cluster map says. The Go client leaves a replaced
+// DirectClient sends to one node, whatever the cluster map says. The Go client leaves a replaced
 // owner at once, so only this one can ask a stale owner for an answer after the takeover.
-type directClient struct {
+type DirectClient struct {
 	address string
 	options client.Options
 	readers sync.WaitGroup
@@ -41,8 +41,9 @@ type directConnection struct {
 	closed  chan struct{}
 }
 
-func newDirectClient(address string, options client.Options) *directClient {
-	return &directClient{address: address, options: options, sendSlot: make(chan struct{}, 1)}
+// NewDirectClient connects to address at the first call.
+func NewDirectClient(address string, options client.Options) *DirectClient {
+	return &DirectClient{address: address, options: options, sendSlot: make(chan struct{}, 1)}
 }
 
 // Greet connects to a node as a client.
@@ -67,7 +68,7 @@ func Greet(ctx context.Context, address string, options client.Options) (net.Con
 }
 
 // connect requires sendSlot.
-func (d *directClient) connect(ctx context.Context) error {
+func (d *DirectClient) connect(ctx context.Context) error {
 	if d.connection != nil {
 		select {
 		case <-d.connection.closed:
@@ -106,7 +107,7 @@ func (c *directConnection) readReplies() {
 }
 
 // call returns a *record.Error only if the node sent one or the request was certainly not sent.
-func (d *directClient) call(ctx context.Context, frameType wire.FrameType, body []byte) ([]byte, error) {
+func (d *DirectClient) call(ctx context.Context, frameType wire.FrameType, body []byte) ([]byte, error) {
 	select {
 	case d.sendSlot <- struct{}{}:
 	case <-time.After(directIOTimeout):
@@ -138,8 +139,8 @@ func (d *directClient) call(ctx context.Context, frameType wire.FrameType, body 
 	}
 }
 
-// close requires that no call is pending.
-func (d *directClient) close() {
+// Close requires that no call is pending.
+func (d *DirectClient) Close() {
 	if d.connection != nil {
 		d.connection.Close()
 	}
@@ -147,15 +148,15 @@ func (d *directClient) close() {
 }
 
 // Write must produce the Go client's bytes, because a retry may take either route.
-func (d *directClient) Write(ctx context.Context, write client.Write) (client.Revision, error) {
+func (d *DirectClient) Write(ctx context.Context, write client.Write) (client.Revision, error) {
 	body := record.AppendWriteHeader(nil, &record.WriteHeader{
 		ID: record.RequestID(write.ID), Account: []byte(write.Account), DeleteAccount: write.DeleteAccount, OperationCount: len(write.Operations),
-		HasIfAccountRevision: write.IfAccountRevision != "", IfAccountRevision: parseRevision(write.IfAccountRevision),
+		HasIfAccountRevision: write.IfAccountRevision != "", IfAccountRevision: ParseRevision(write.IfAccountRevision),
 	})
 	for _, operation := range write.Operations {
 		body = record.AppendOperation(body, &record.Operation{
 			Collection: []byte(operation.Collection), Key: []byte(operation.Key), Value: operation.Value, Delete: operation.Delete,
-			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "", IfRevision: parseRevision(operation.IfRevision),
+			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "", IfRevision: ParseRevision(operation.IfRevision),
 		})
 	}
 	reply, err := d.call(ctx, wire.FrameWrite, body)
@@ -167,7 +168,7 @@ func (d *directClient) Write(ctx context.Context, write client.Write) (client.Re
 }
 
 // List reads the first page.
-func (d *directClient) List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error) {
+func (d *DirectClient) List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error) {
 	query := record.Query{Kind: record.QueryRecords, Account: []byte(account), Collection: []byte(collection), Limit: options.Limit, Reverse: options.Reverse}
 	reply, err := d.call(ctx, wire.FrameQuery, record.AppendQuery(nil, &query))
 	if err != nil {

@@ -66,7 +66,9 @@ type Recorder struct {
 	focusVersion int
 	// owners has the current and the previous owner of each shard.
 	owners        [][2]string
-	directClients map[string]*directClient
+	directClients map[string]*DirectClient
+	// isDirectSuspended sends the direct share of the attempts through the Go client.
+	isDirectSuspended bool
 }
 
 // Start begins a recording.
@@ -85,7 +87,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r := &Recorder{
 		config: config, runID: strings.ToLower(cryptorand.Text()[:10]), goClient: goClient, httpClient: httpClient,
 		slots:  make(chan struct{}, maxPendingOperations),
-		owners: make([][2]string, config.ShardCount), directClients: map[string]*directClient{},
+		owners: make([][2]string, config.ShardCount), directClients: map[string]*DirectClient{},
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	r.goroutines.Go(func() { r.followOwners(ctx) })
@@ -103,13 +105,20 @@ func (r *Recorder) Focus(shards []int) {
 	r.focusVersion++
 }
 
+// SetDirectSuspended stops or resumes the requests that go straight to a node.
+func (r *Recorder) SetDirectSuspended(isSuspended bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isDirectSuspended = isSuspended
+}
+
 // Stop ends the recording. Writes that are still pending have an unknown outcome.
 func (r *Recorder) Stop() []*history.Account {
 	r.cancel()
 	r.goroutines.Wait()
 	_, _ = r.goClient.Close(), r.httpClient.Close() // Neither can fail.
 	for _, direct := range r.directClients {
-		direct.close()
+		direct.Close()
 	}
 	var accounts []*history.Account
 	for _, s := range r.sessions {
@@ -193,7 +202,7 @@ func (r *Recorder) chooseRoute(shard int, random *rand.Rand) route {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		node := cmp.Or(r.owners[shard][choice], r.owners[shard][0])
-		if direct := r.directClients[node]; direct != nil {
+		if direct := r.directClients[node]; direct != nil && !r.isDirectSuspended {
 			return route{"direct to " + node, direct, directTimeout}
 		}
 	case choice < 5:
@@ -219,7 +228,7 @@ func (r *Recorder) updateOwners(ctx context.Context) {
 	defer r.mutex.Unlock()
 	for _, node := range cluster.Nodes {
 		if r.directClients[node.ID] == nil {
-			r.directClients[node.ID] = newDirectClient(cmp.Or(r.config.DirectAddresses[node.ID], node.Address), r.config.Client)
+			r.directClients[node.ID] = NewDirectClient(cmp.Or(r.config.DirectAddresses[node.ID], node.Address), r.config.Client)
 		}
 	}
 	for index, shard := range shards[:min(len(shards), len(r.owners))] {
