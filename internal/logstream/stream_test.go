@@ -143,7 +143,12 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 				}
 				f.damage(key, change)
 				contents, err := f.read(true)
-				if err == nil && contents.Logs[0].End == newPosition(3) && contents.Logs[0].Damage != nil {
+				// A segment that is missing, last, or of a seal's size hides the stream's end and fails the read.
+				if name != "lost" && name != "truncated to seal size" && sequence < 2 {
+					if err != nil || contents.Logs[0].End != newPosition(3) || contents.Logs[0].Damage == nil {
+						t.Fatalf("Read = %+v, %v; expected a damaged log that ends at index 3", contents.Logs[0], err)
+					}
+					f.expectIndexes(contents, 0, slices.Delete([]uint64{1, 2, 3}, int(sequence), int(sequence)+1)...)
 					err = contents.Logs[0].Damage
 				}
 				f.expectCorruption(err, key)
