@@ -158,8 +158,11 @@ or "assertion" where only a test's own expectation failed. Seed numbers change w
 
 ## The black-box checker
 
-`go run ./scripts/mutate --binary FILE NAME` builds a mutant for `qshard-check --binary`. Each row is one run of 3 trials with 9
-nodes, 64 shards and 1,000 writes/s, on four shared cores.
+`go run ./scripts/mutate --binary FILE NAME` builds a mutant for `qshard-check --binary`.
+
+### Simultaneous faults: 1 of 4
+
+Each row is one run of 3 trials with 9 nodes, 64 shards and 1,000 writes/s, on four shared cores.
 
 | Binary | Scenario | Result |
 |---|---|---|
@@ -170,10 +173,45 @@ nodes, 64 shards and 1,000 writes/s, on four shared cores.
 | `witness_accepts_older_epoch` | `pair-return` | missed |
 | `witness_read_ignores_in_sync` | `pair-return` | missed |
 
-It caught one of four mutants, so it is no evidence for the witness rules; the simulator is. The likely reasons: its
-survivor does not lag when the pair dies, a cut-off pair cannot reach the witnesses either, and a stale owner's reads queue
-behind writes that cannot commit. Catching the rest needs faults in sequence, such as cutting one follower off, killing the
-pair, and healing.
+The survivor does not lag when the pair dies, and a stale owner's reads queue behind writes that cannot commit.
+
+### Faults in sequence: 16 of 18
+
+Eleven scenarios now cut one owner's links in steps, with a write in each, before the pair fails. They use only signals, the
+proxies and the stand-in's faults, and judge by replies and public status. The runs had 9 nodes, 32 shards, 500 writes/s and
+a bucket latency of 5 to 20 ms, on six shared cores. The real code passed all 50 trials, at least 4 of each scenario.
+
+Each scenario was written with its mutants in view, and each mutant met only the scenario in its row. So this shows that the
+checker exercises these rules, not that it would find an unknown bug. Names lack the prefix `witness_`.
+
+| Mutation | Scenario | Trials that caught it | As |
+|---|---|---|---|
+| `commit_without_mark`, `not_asked`, `marks_ignored`, `drops_marks_on_adoption` | `mark-on-three` | 2 of 2 each | lost write |
+| `one_sufficient`, `lowest_counter_wins` | `mark-on-two` | 2 of 2 each | lost write |
+| `mark_on_one` | `mark-on-one` | 2 of 2 | lost write |
+| `mark_effective_when_sent` | `mark-on-none` | 2 of 2 | lost write |
+| `recovery_disabled` | `mark-on-none` | 2 of 2 | a shard waits |
+| `drops_marks_on_removal` | `replaced-witness` | 6 of 7 | lost write |
+| `clear_without_requiring` | `clear-in-flight` | 2 of 2 | lost write |
+| `mark_before_clear_stored` | `clear-on-one` | 4 of 4 | a shard waits |
+| `reply_ignores_counter` | `late-mark-reply` | 2 of 2 | lost write |
+| `clear_early` | `late-follower-reply` | 4 of 6 | lost write |
+| `marks_of_any_epoch` | `mark-in-next-epoch` | 3 of 4 | lost write |
+| `read_ignores_in_sync` | `stale-pair` | 6 of 7 | stale read |
+| `accepts_older_epoch` | `stale-pair` | **0 of 7** | |
+| `ignores_counter` | `late-mark-reply`, `clear-in-flight` | **0 of 2** | |
+
+**Only the simulator catches the last two.** The reasons come from reading the code:
+
+- `accepts_older_epoch`. I had expected a path to the witnesses that opens after the takeover to expose it. But a witness
+  sends its new map on a connection before any later frame, so the stale owner steps down before it reads the reply. The
+  simulator drops the map's frame, which a proxy that keeps bytes in order cannot do.
+- `ignores_counter` needs a clear to arrive after a later mark, and so two connections that deliver out of order. The proxies
+  have one rule for all connections between two nodes.
+
+The miss of `marks_of_any_epoch` was a fault of the scenario: the owner that it cut off from the bucket was the controller,
+so no new epoch came for 6 s. It now chooses another shard. `clear_early` probably escapes when a read falls between two steps,
+because the confirmation round then blocks the clear too. The other two single misses were not diagnosed.
 
 ## Public bug reports
 
@@ -227,3 +265,9 @@ None of them found a bug in the protocol.
   values. No promise depends on the first two. The last stands for the risk of losing all three replicas, which only a new
   cluster's test asserted. Long histories now assert it too: 3.0% with three feeds and 3.6% with two, against a measured 2.8%
   and 3.3%. That is above a new cluster's 2.3%, and these bounds too were chosen after measuring.
+- **`TestDamageIsReportedAndNeverSealedOver`** had come to accept either a failed read or a log with `Damage`, and did not look
+  at the entries of that log. Each kind of damage now has one expected outcome, and a damaged log must hold exactly the
+  intact entries.
+- **The cold start's audit** demands a write on every shard within 15 s and gives reads 60 s. That is P5, which bounds no read,
+  and every reply is still compared with the committed log. It had also come to accept `condition_failed` for an export,
+  which it refuses again.
