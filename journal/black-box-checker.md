@@ -50,3 +50,9 @@ unflushed write was 3.5 s. Three runs failed:
 
 Wrong guess: a trial was to wait until rebalancing had ended. That took 70 s after two of nine nodes restarted, so the
 wait is now bounded by `--rebalance-wait`, and faults may strike while shards move.
+
+## A declaration is not yet a death
+
+Two of four 15-minute random runs stopped because a node that had been declared dead never exited. The checker had resumed it 1 s
+after the request was accepted, while the map's PUT was delayed by a bucket fault, and the cluster rightly dropped the declaration.
+The checker now waits until status shows the node as dead, as `qshard declare-dead` does.

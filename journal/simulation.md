@@ -106,3 +106,10 @@ No seed broke P1 to P4. Nine failed other checks:
 | 374305 | The load's retries kept the probe's account over its share of a 3,000-byte buffer, while the shard went on committing. | The same extension applies to a shard that has committed within 5 s. The probe must still succeed. |
 | 245669 | Two nodes were silenced under in-sync while a map without witnesses was already on its way. The shard then had to wait. | The check was wrong. While a map PUT is unresolved, only one node is silenced. |
 | 682572 | A process was admitted, declared dead, sealed and removed without seeing any of those maps. It joined again, and exited at its first flush. | A joining process that has skipped a version checks its own stream for a seal first. |
+
+The second million, after those changes, had three failures, all of the checks:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 177553, 950184 | A falsely declared owner, for which P2 is void, read in one epoch and replied in its next. The check bounded the result by the later epoch's start. | The bound is the start of that ownership. |
+| 12708 | A delayed copy of a request committed 0.55 s before the final kill of all nodes, which is meant to come 5 s after the last write. | The kill waits for 5 s after the last commit. |

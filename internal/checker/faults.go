@@ -23,6 +23,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucketserver"
 	"github.com/wuhollow/qshard/internal/checker/partition"
 	"github.com/wuhollow/qshard/internal/checker/workload"
+	"github.com/wuhollow/qshard/internal/status"
 )
 
 // The stand-in's default limits, which are S3's.
@@ -101,12 +102,19 @@ func (h *harness) stopGracefully(node int) {
 	}
 }
 
-// declareDead retries while the cluster still takes a node for alive.
+// declareDead retries until the map shows each node as dead. A declaration that was only accepted
+// is dropped if the node returns first.
 func (h *harness) declareDead(nodes ...int) {
 	for _, id := range h.getNodeIDs(nodes) {
 		h.logEvent("declare %s dead", id)
 		h.waitUntil("declare "+id+" dead", func(ctx context.Context) error {
-			_, err := h.client.DeclareDead(ctx, id, false)
+			if _, err := h.client.DeclareDead(ctx, id, false); err != nil {
+				return err
+			}
+			cluster, err := h.client.GetStatus(ctx)
+			if slices.ContainsFunc(cluster.Nodes, func(node client.NodeStatus) bool { return node.ID == id && node.State != status.NodeDead }) {
+				return errors.New("the map does not show it as dead yet")
+			}
 			return err
 		})
 	}

@@ -84,7 +84,12 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived", p, s.id, newest, arrived.startedEpoch)
 		}
 		k.Coverage[PathServiceAfterFalseDeath]++
-		arrived.committed = s.getEpoch(end.Epoch).base
+		// The request may have been read in an earlier epoch of the same ownership.
+		first := end.Epoch
+		for first > 1 && s.getEpoch(s.getEpoch(first).base.Epoch).config.Owner() == p.Incarnation && s.getEpoch(first).base.Epoch < first {
+			first = s.getEpoch(first).base.Epoch
+		}
+		arrived.committed = s.getEpoch(first).base
 	}
 	k.evaluateLog(s, end)
 	var revealed record.Position

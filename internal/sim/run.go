@@ -230,6 +230,10 @@ func (r *run) coldStart() {
 	r.load.isPaused = true
 	r.RunUntil(readyTimeout, func() bool { return r.load.pendingCount == 0 })
 	r.RunFor(logstream.FlushDeadline)
+	// A delayed copy of a request can commit after its call has ended.
+	r.pollUntil(readyTimeout, func() bool {
+		return !slices.ContainsFunc(r.checker.shards, func(s *shardHistory) bool { return r.now-s.lastCommitAt < logstream.FlushDeadline })
+	})
 	r.tracef("cold start")
 	lossCount := r.Coverage[PathPermittedLoss]
 	for _, p := range r.processes {
