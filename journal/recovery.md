@@ -50,3 +50,6 @@ counts suggest that they read streams. Three changes followed, which were not me
 
 The same fault on one machine then took 2.2 s. A new follower also forced a checkpoint even when the log since the last one was a
 few entries, because it always skipped to the durable point. It can now start at the checkpoint.
+
+Peers' clocks were first kept as offsets from the node's own wall clock. When that jumped back by an hour, the median jumped with
+it until the next heartbeats, and 102 writes were refused as coming from the future. The offsets now refer to the monotonic clock.

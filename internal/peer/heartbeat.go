@@ -40,7 +40,7 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	if err := d.Finish(); err != nil {
 		return err
 	}
-	message.clockMs -= t.config.GetWallTimeMs()
+	message.clockMs -= t.executor.Now().Milliseconds()
 	t.hasChanged = t.hasChanged || message.isBucketStalled != link.remote.isBucketStalled
 	link.remote = message
 	if message.isWatching {
@@ -86,7 +86,9 @@ func (t *Table) HandleMap(link *Link, payload []byte) (newer clustermap.Stored, 
 // GetClusterTimeMs returns the median of the wall clocks of this node and its peers, or the slower
 // of two, so that one clock's jump neither expires nor admits request IDs.
 func (t *Table) GetClusterTimeMs() int64 {
-	offsets := append(t.offsetScratch[:0], 0)
+	// Offsets refer to the monotonic clock, so a jump of this node's wall clock moves only its own.
+	nowMs := t.executor.Now().Milliseconds()
+	offsets := append(t.offsetScratch[:0], t.config.GetWallTimeMs()-nowMs)
 	for _, link := range t.links {
 		if link.IsConnected() && !link.isSuspected && link.remote.mapVersion > 0 {
 			offsets = append(offsets, link.remote.clockMs)
@@ -94,5 +96,5 @@ func (t *Table) GetClusterTimeMs() int64 {
 	}
 	slices.Sort(offsets)
 	t.offsetScratch = offsets
-	return t.config.GetWallTimeMs() + offsets[(len(offsets)-1)/2]
+	return nowMs + offsets[(len(offsets)-1)/2]
 }

@@ -28,7 +28,7 @@ type Link struct {
 	nextDialAt    time.Duration
 	dialDelay     time.Duration
 
-	// remote is the peer's last heartbeat, with the clock as an offset from ours.
+	// remote is the peer's last heartbeat, with the clock as an offset from our monotonic one.
 	remote heartbeat
 	// mapVersion is the newest map that the peer has, or that was sent on this connection.
 	mapVersion uint64

@@ -194,3 +194,15 @@ func TestClusterTimeIgnoresOneClockJump(t *testing.T) {
 		}
 	}
 }
+
+func TestClusterTimeIgnoresOwnClockJumpBeforeNextHeartbeat(t *testing.T) {
+	f := newFixture(t)
+	for index := range 2 {
+		f.receive(f.table.HandleConnected(clustermap.Incarnation(10+index), &f.sender), heartbeat{mapVersion: 1})
+	}
+	expected := f.table.GetClusterTimeMs()
+	f.table.config.GetWallTimeMs = func() int64 { return -time.Hour.Milliseconds() }
+	if actual := f.table.GetClusterTimeMs(); actual != expected {
+		t.Errorf("the cluster time is %d ms after the jump, expected %d", actual, expected)
+	}
+}
