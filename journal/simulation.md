@@ -113,3 +113,11 @@ The second million, after those changes, had three failures, all of the checks:
 |---|---|---|
 | 177553, 950184 | A falsely declared owner, for which P2 is void, read in one epoch and replied in its next. The check bounded the result by the later epoch's start. | The bound is the start of that ownership. |
 | 12708 | A delayed copy of a request committed 0.55 s before the final kill of all nodes, which is meant to come 5 s after the last write. | The kill waits for 5 s after the last commit. |
+
+### Review of these changes to checks
+
+A model that did not write them reviewed the changes above, `storage-check`'s idle wait and the black-box checker's wait for a
+declaration. Each old check demanded more than the guarantees promise, and each new one is as strict as they require, with one
+exception found by reading: the extension for seed 374305 counted any commit, even a read that reveals the start entry, so an owner
+that served only reads at 15 s got 60 s more. It now needs a newly acknowledged write, and with that seed 374305 and seeds 1 to 1,500
+pass; 87 of those still silence two nodes, although a failed map PUT suppresses that until the next map is stored.

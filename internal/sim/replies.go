@@ -95,6 +95,9 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	var revealed record.Position
 	if call.frameType == wire.FrameWrite {
 		revealed = k.findWriteResult(s, call, end, reply)
+		if reply.Failure == nil && revealed.Epoch == newest && revealed.IsAfter(arrived.committed) {
+			s.lastWriteAt = k.now
+		}
 	} else {
 		revealed = k.findQueryResult(s, call, arrived.committed, end, reply)
 	}

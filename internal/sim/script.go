@@ -217,7 +217,7 @@ func (c *Cluster) RequireWritable() time.Duration {
 	return c.now - startedAt
 }
 
-// areOwnersFull reports whether every failure is a refusal by an owner that has just committed other
+// areOwnersFull reports whether every failure is a refusal by an owner that has just acknowledged other
 // writes, or whose request IDs take nine tenths of its memtable limit.
 func (c *Cluster) areOwnersFull(failures []*record.Error) bool {
 	for shard, failure := range failures {
@@ -228,7 +228,7 @@ func (c *Cluster) areOwnersFull(failures []*record.Error) bool {
 		if failure.Code != record.CodeBufferFull || owner == nil || owner.Core == nil {
 			return false
 		}
-		isCommitting := c.now-c.checker.shards[shard].lastCommitAt < logstream.FlushDeadline
+		isCommitting := c.now-c.checker.shards[shard].lastWriteAt < logstream.FlushDeadline
 		if !isCommitting && owner.Core.GetSnapshot().Storage.RequestBytes < c.Settings.Storage.MemtableLimitBytes/10*9 {
 			return false
 		}
