@@ -201,7 +201,7 @@ checker exercises these rules, not that it would find an unknown bug. Names lack
 | `accepts_older_epoch` | `stale-pair` | **0 of 7** | |
 | `ignores_counter` | `late-mark-reply`, `clear-in-flight` | **0 of 2** | |
 
-**Only the simulator catches the last two.** The reasons come from reading the code:
+**These scenarios miss the last two.** The reasons come from reading the code:
 
 - `accepts_older_epoch`. I had expected a path to the witnesses that opens after the takeover to expose it. But a witness
   sends its new map on a connection before any later frame, so the stale owner steps down before it reads the reply. The
@@ -212,6 +212,22 @@ checker exercises these rules, not that it would find an unknown bug. Names lack
 The miss of `marks_of_any_epoch` was a fault of the scenario: the owner that it cut off from the bucket was the controller,
 so no new epoch came for 6 s. It now chooses another shard. `clear_early` probably escapes when a read falls between two steps,
 because the confirmation round then blocks the clear too. The other two single misses were not diagnosed.
+
+### Dropped and repeated frames: 18 of 18
+
+Links may lose, repeat and reorder frames across reconnections. In two further scenarios the proxies therefore parse the frames
+between nodes, and drop or replay those of one type. They do so on a live connection, which is more than TCP does, and no real
+reconnection is provoked. The other scenarios still copy bytes. The sizes are as above, with `--rebalance-wait 2s`, on four
+shared cores. These scenarios too were written for their mutants.
+
+| Mutation | Scenario | Runs that failed | Trials that caught it | As | Real code |
+|---|---|---|---|---|---|
+| `accepts_older_epoch` | `stale-pair-without-map` | 2 of 2 | 5 of 8 | stale read; a stale owner's acknowledgement | 5 of 5 trials pass |
+| `ignores_counter` | `late-clear` | 1 of 1 | 5 of 5, one only on other shards than the target | lost write | 10 of 10 trials pass |
+
+The first `late-clear` replayed the clears right after the target's write, and caught the mutant on the target in 1 of 3 trials. It now
+replays them at the end of the step, when the owner's other shards have marked the survivor too. The three misses of
+`stale-pair-without-map` were not diagnosed, so a run needs several trials.
 
 ## Public bug reports
 

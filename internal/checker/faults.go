@@ -175,6 +175,9 @@ func (h *harness) healLinksAndBucket() time.Time {
 	if h.network != nil {
 		h.network.SetRule(nil)
 	}
+	if h.frames != nil {
+		h.frames.SetRule(nil)
+	}
 	h.configureBucket(h.getNormalBucket())
 	return time.Now()
 }

@@ -72,6 +72,8 @@ type harness struct {
 	cluster *devcluster.Cluster
 	// network is nil unless the scenario cuts links.
 	network *partition.Network
+	// frames is nil unless the scenario filters frames.
+	frames  *partition.FrameFilter
 	client  *client.Client
 	traffic *traffic
 	flushes *flushMonitor
@@ -114,6 +116,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return Result{}, err
 		}
 		defer h.network.Close()
+		if scenario.filtersFrames {
+			h.frames = h.network.FilterFrames()
+		}
 	}
 	if err := h.startCluster(ctx); err != nil {
 		return Result{}, fmt.Errorf("start the cluster: %w", err)

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/checker/partition"
 	"github.com/wuhollow/qshard/internal/checker/workload"
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
 )
 
 const (
@@ -138,6 +139,9 @@ type linkStep struct {
 	outbound, inbound []role
 	// endsAtAcknowledgement shortens the step, so that other requests are unlikely to fall within it.
 	endsAtAcknowledgement bool
+	// copiesMarks keeps the marks and clears that the owner sends during the step, and replaysMarks
+	// delivers them again at the end of the step.
+	copiesMarks, replaysMarks bool
 }
 
 func cutBothWays(roles ...role) linkStep { return linkStep{outbound: roles, inbound: roles} }
@@ -190,6 +194,11 @@ var (
 		cutBothWays(roleWitness1, roleWitness2),
 		markOnOne.steps[0],
 	}}
+	lateClear = markSequence{steps: []linkStep{
+		cutBothWays(roleSurvivor),
+		{copiesMarks: true},
+		{outbound: []role{roleSurvivor}, inbound: []role{roleSurvivor}, replaysMarks: true},
+	}}
 	markInNextEpoch = markSequence{
 		// The owner will lack the bucket, so it can neither be the controller nor succeed it.
 		nonControllers: []role{roleOwner, roleWitness3},
@@ -226,12 +235,24 @@ func (s markSequence) play(h *harness) {
 func (t *target) playStep(step linkStep) bool {
 	owner, outbound, inbound := t.nodes[roleOwner], t.selectNodes(step.outbound...), t.selectNodes(step.inbound...)
 	description := fmt.Sprint(t.cluster.Nodes[owner].ID, " to ", t.getNodeIDs(outbound), " and from ", t.getNodeIDs(inbound))
+	if step.copiesMarks {
+		t.frames.SetRule(func(from, _ int, frameType wire.FrameType) partition.FrameAction {
+			if from == owner && frameType == wire.FrameMark {
+				return partition.Copy
+			}
+			return partition.Forward
+		})
+		defer t.frames.SetRule(nil)
+	}
 	start := t.cutLinks(description, func(from, to int) bool {
 		return from == owner && slices.Contains(outbound, to) || to == owner && slices.Contains(inbound, from)
 	})
 	isAcknowledged := t.checkWrite(t.owner, stepDuration)
 	if !step.endsAtAcknowledgement {
 		t.sleepUntil(start.Add(stepDuration))
+	}
+	if step.replaysMarks {
+		t.addFigure(t.name+": replayed marks and clears", "%d", t.frames.Replay())
 	}
 	return isAcknowledged
 }
@@ -253,14 +274,32 @@ func (t *target) clearMarkAndChangeEpoch() {
 	})
 }
 
-// playStalePair keeps the new map from the pair by cutting off the bucket too.
-func playStalePair(h *harness) {
+func playStalePair(h *harness) { h.runStalePairTrials(func([]int) {}) }
+
+// playStalePairWithoutMap drops the map that a witness sends before its other frames, and which
+// would make the owner step down before it reads any reply to a mark.
+func playStalePairWithoutMap(h *harness) {
+	h.runStalePairTrials(func(pair []int) {
+		h.logEvent("drop maps to %v", h.getNodeIDs(pair))
+		h.frames.SetRule(func(_, to int, frameType wire.FrameType) partition.FrameAction {
+			if slices.Contains(pair, to) && frameType == wire.FrameMap {
+				return partition.Drop
+			}
+			return partition.Forward
+		})
+	})
+}
+
+// runStalePairTrials keeps the new map from the pair by cutting off the bucket too. It calls addFault
+// just before each isolation.
+func (h *harness) runStalePairTrials(addFault func(pair []int)) {
 	// A stale owner's reads would wait behind any write that it cannot commit, and so prove nothing.
 	h.traffic.recorder.SetDirectSuspended(true)
 	h.repeatOnTargets(nil, func(t *target) {
 		pair, witnesses := t.selectNodes(roleOwner, rolePartner), t.selectNodes(roleWitness1, roleWitness2, roleWitness3)
 		isIsolated := partition.Isolate(pair...)
 		trial := h.beginDeathTrial(t.name, pair, func() time.Time {
+			addFault(pair)
 			h.cutOffBucket(pair...)
 			return h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(pair)), isIsolated)
 		})

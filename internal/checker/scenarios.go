@@ -10,8 +10,10 @@ type Scenario struct {
 	Name, Summary string
 	// cutsLinks routes all traffic to nodes through proxies.
 	cutsLinks bool
-	configure func(*Config)
-	play      func(*harness)
+	// filtersFrames lets those proxies drop and replay the frames between nodes.
+	filtersFrames bool
+	configure     func(*Config)
+	play          func(*harness)
 }
 
 // Scenarios lists every scenario.
@@ -43,6 +45,8 @@ var Scenarios = []Scenario{
 	newWitnessScenario("clear-on-one", "a follower lags again while only one witness has stored its clear", clearOnOne.play),
 	newWitnessScenario("mark-in-next-epoch", "a follower is marked while witnesses keep a clear of the epoch before", markInNextEpoch.play),
 	newWitnessScenario("stale-pair", "a replaced owner and follower keep their clients, and then reach the witnesses", playStalePair),
+	newFrameScenario("stale-pair-without-map", "the same, and every map that is sent to the pair is dropped", playStalePairWithoutMap),
+	newFrameScenario("late-clear", "copies of a clear reach the witnesses after the next mark", lateClear.play),
 	{Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back", play: playPolicyChange},
 	{Name: "random", Summary: "seeded random faults for a given duration", cutsLinks: true, configure: checkpointOften, play: playRandom},
 }
@@ -53,6 +57,12 @@ func newWitnessScenario(name, summary string, play func(*harness)) Scenario {
 		Name: name, Summary: "trials: " + summary, cutsLinks: true,
 		configure: func(c *Config) { c.CommitPolicy = PolicyInSync }, play: play,
 	}
+}
+
+func newFrameScenario(name, summary string, play func(*harness)) Scenario {
+	scenario := newWitnessScenario(name, summary, play)
+	scenario.filtersFrames = true
+	return scenario
 }
 
 // prependArguments lets the user's arguments override the scenario's.

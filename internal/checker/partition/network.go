@@ -44,6 +44,7 @@ type Network struct {
 	// parties maps an incarnation to its node's index.
 	parties    sync.Map
 	rule       atomic.Pointer[activeRule]
+	filter     atomic.Pointer[FrameFilter]
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -109,6 +110,17 @@ type link struct {
 	isInbound   bool
 }
 
+func (l link) getParties() (from, to int) {
+	dialer := Clients
+	if party, ok := l.network.parties.Load(l.incarnation); ok {
+		dialer = party.(int)
+	}
+	if l.isInbound {
+		return dialer, l.node
+	}
+	return l.node, dialer
+}
+
 // waitUntilOpen returns false if the network closes first.
 func (l link) waitUntilOpen() bool {
 	for {
@@ -116,14 +128,7 @@ func (l link) waitUntilOpen() bool {
 		if rule.isCut == nil {
 			return true
 		}
-		from, to := Clients, l.node
-		if party, ok := l.network.parties.Load(l.incarnation); ok {
-			from = party.(int)
-		}
-		if !l.isInbound {
-			from, to = to, from
-		}
-		if !rule.isCut(from, to) {
+		if !rule.isCut(l.getParties()) {
 			return true
 		}
 		select {
@@ -136,6 +141,9 @@ func (l link) waitUntilOpen() bool {
 
 // copyBytes also holds back the end of the stream, so a cut link does not reveal a death.
 func (l link) copyBytes(destination io.Writer, source io.Reader) {
+	if filter := l.network.filter.Load(); filter != nil && l.incarnation != 0 {
+		destination = &frameWriter{link: l, filter: filter, destination: destination}
+	}
 	buffer := make([]byte, copyBufferBytes)
 	for {
 		byteCount, readErr := source.Read(buffer)
