@@ -121,3 +121,5 @@ declaration. Each old check demanded more than the guarantees promise, and each 
 exception found by reading: the extension for seed 374305 counted any commit, even a read that reveals the start entry, so an owner
 that served only reads at 15 s got 60 s more. It now needs a newly acknowledged write, and with that seed 374305 and seeds 1 to 1,500
 pass; 87 of those still silence two nodes, although a failed map PUT suppresses that until the next map is stored.
+
+Seeds 1 to 1,000,000 then passed, with the stricter probe, at `7c9d459`.

@@ -74,5 +74,8 @@ checkpoints start and 80 to 90% after, when background threads take the sibling 
 scheduler and collector are not the cause of the tail: the loop waited for a processor for at most 14 ms. The tail grows when the
 nodes, the stand-in and the generator (8 µs a write) together near all 32 vCPUs.
 
+On a quiet machine the result is 450,000 to 500,000 writes/s with p99 under 20 ms, against Valkey's 600,000, at about the same CPU a
+write. The aim was twice Valkey's rate at half its CPU. About half of our CPU is work that Valkey does not do.
+
 Not tried: a first pass over each batch that loads the shards' state in parallel, one table object for many shards, and a lower
 kernel priority for background threads.

@@ -10,6 +10,9 @@ import (
 // usageSlotCount is the number of counters over which accounts are hashed.
 const usageSlotCount = 4096
 
+// inheritancePeriod is long enough to checkpoint an inherited log.
+const inheritancePeriod = 5 * time.Second
+
 var (
 	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
 	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
@@ -22,6 +25,9 @@ type admission struct {
 	clusterTimeMs int64
 	// unflushedBytes counts the entries of owned shards beyond their durable points.
 	unflushedBytes int64
+	// inheritedBytes of logs became memtables in takeovers, the last at inheritedAt.
+	inheritedBytes int64
+	inheritedAt    time.Duration
 	unflushedAge   time.Duration
 	// usage estimates the unflushed bytes of each account: it is halved at each flush.
 	usage    [usageSlotCount]int64
@@ -42,7 +48,7 @@ func (a *admission) checkRequestID(id record.RequestID) *record.Error {
 // stops at about half of the buffer, and the others are refused only when it is full.
 func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
 	a := &h.admission
-	freeBufferBytes, freeMemoryBytes := h.Limits.BufferBytes-a.unflushedBytes, h.Engine.FreeBytes()
+	freeBufferBytes, freeMemoryBytes := h.Limits.BufferBytes-a.unflushedBytes, h.Engine.FreeBytes()+a.getInheritedBytes(h.Executor.Now())
 	// The low bits of the hash select the shard, and so vary little on one node.
 	usage := &a.usage[accountHash>>32%usageSlotCount]
 	switch {
@@ -71,4 +77,17 @@ func (a *admission) decayUsage() {
 		remaining |= a.usage[slot]
 	}
 	a.hasUsage = remaining != 0
+}
+
+// addInherited keeps a takeover from refusing writes for lack of memory. The node held these
+// entries as a follower already, so they only move from one limit to another.
+func (a *admission) addInherited(sizeBytes, maxBytes int64, now time.Duration) {
+	a.inheritedBytes, a.inheritedAt = min(a.getInheritedBytes(now)+sizeBytes, maxBytes), now
+}
+
+func (a *admission) getInheritedBytes(now time.Duration) int64 {
+	if now-a.inheritedAt > inheritancePeriod {
+		return 0
+	}
+	return a.inheritedBytes
 }

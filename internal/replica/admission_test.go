@@ -97,3 +97,12 @@ func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
 	}
 	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-2)...)
 }
+
+func TestInheritedBytesAreBoundedAndExpire(t *testing.T) {
+	var a admission
+	a.addInherited(60, 100, time.Second)
+	a.addInherited(60, 100, 2*time.Second)
+	if during, after := a.getInheritedBytes(2*time.Second+inheritancePeriod), a.getInheritedBytes(3*time.Second+inheritancePeriod); during != 100 || after != 0 {
+		t.Errorf("got %d inherited bytes within the period and %d after it, expected 100 and 0", during, after)
+	}
+}

@@ -49,6 +49,7 @@ func (h *Host) beginOwnership(s *shard, recoveryStartedAt time.Duration) {
 	s.owner = o
 	o.store = h.Engine.Open(s.id, s.config.Epoch, s.checkpoint, func(checkpoint record.Checkpoint) { h.handleCheckpoint(o, checkpoint) })
 	h.admission.unflushedBytes += s.log.countBytesAfter(s.durable.Index)
+	h.admission.addInherited(s.log.countBytesAfter(0), h.Limits.FollowerLogBytes, h.Executor.Now())
 	h.indexing = append(h.indexing, o)
 	h.startEpoch(o)
 }

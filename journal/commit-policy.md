@@ -1,0 +1,59 @@
+# Quorum or in-sync
+
+## Problem
+
+When 5 of 60 nodes die, some shards lose their owner and one follower. Under two-of-three the survivor cannot know what the other
+two acknowledged, so the shard must wait for a person or drop writes. In-sync tells witnesses before it commits without a follower,
+so an unmarked survivor recovers alone. The price is waiting for the slower follower.
+
+## Side by side
+
+One quiet machine with 32 vCPUs, the policies alternately, three runs of 6 s each. Six nodes leave cores idle; 60 oversubscribe
+them. Latencies are in ms, as the range of the runs.
+
+| Nodes, writes/s | Policy | p50 | p99 | p99.9 | p99.99 | CPU a write, µs | Time marked |
+|---|---|---|---|---|---|---|---|
+| 6, 60,000 | quorum | 0.55-0.58 | 2.5-2.7 | 5.5-7.1 | 8-17 | 55-57 | |
+| | in-sync | 0.65-0.74 | 3.9-4.5 | 9.7-12.1 | 14-24 | 53-57 | 0.01% at most |
+| 6, 180,000 | quorum | 0.72-0.81 | 4.0-4.1 | 6.4-7.0 | 9-10 | 24-25 | |
+| | in-sync | 1.0-1.2 | 5.0-5.7 | 8.0-24 | 11-51 | 22-24 | 0.05% at most |
+| 60, 60,000 | quorum | 0.63-0.69 | 1.5-1.6 | 2.4-2.5 | 4.1-4.5 | 172-189 | |
+| | in-sync | 0.72-0.86 | 2.0-3.4 | 4.6-6.0 | 9-12 | 181-201 | 0% |
+| 60, 180,000 | quorum | 0.74-0.85 | 3.3-4.2 | 8.2-9.7 | 15-20 | 106 | |
+| | in-sync | 0.92-1.4 | 4.8-7.7 | 12-17 | 19-30 | 103-108 | 0.01% at most |
+
+The p99 of the shards that a faulty node followed, at 60,000 writes/s:
+
+| Fault | Nodes | quorum | in-sync |
+|---|---|---|---|
+| stopped for 20 ms in every 40 | 60 | 2.1-2.6 | 11-15 |
+| the same | 6 | 3.3 | 11 |
+| paused | 6 | 20-45 | 16, 33, and one run with failed writes |
+| killed | 6 | 17, 24, and one run with failed writes | 16-79 |
+
+With six nodes a death changes every shard, so the last two rows mostly measure the repair, under either policy. The failed writes
+(7,878 and 15,462, on all shards, with nothing lost) are unexplained; their error codes were not recorded. It did not happen with
+60 nodes. Only in-sync was measured on separate machines.
+
+## Marks
+
+| Version | Followers' time marked on 60 separate machines |
+|---|---|
+| Late after 5 ms; held for at least 5 ms; cleared by the next reply or tick | about 15%, over loads of 60,000 to 180,000 writes/s with and without reads, some of which saturated the network |
+| Late after 9 ms; cleared as soon as the follower has caught up, even before the mark is stored; held only if it is late again at once | 0.8% at 60,000 writes/s with 0.5 reads a write |
+
+The loads differ, so the table overstates the gain. In the first version the late reply usually arrived before the mark was in force,
+and nothing looked again until the next tick. The timeout is fixed, where the design had it follow measured jitter: a lower one only
+makes more marks, and 10 ms is the limit. Marks for each pair of nodes would need fewer messages, but expose all of a pair's shards
+at once; we did not build them.
+
+On that slow network, 100 to 500 of 4,096 shards were exposed at any moment under the promise check's load, and in one storm 8 of
+the 34 shards that lost two replicas had to wait. In-sync narrows the window. It does not close it.
+
+## Decision
+
+In-sync is the default: it adds 1 to 4 ms to p99, and never took it near 20 ms where quorum held that. `--commit-policy quorum`
+remains for operators who prefer the lower tail.
+
+`--declare-dead-after` is off by default. It ends every wait, but a node that was only paused or cut off then loses its unflushed
+writes: wrongly declaring all three replicas of 52 shards lost 354 acknowledged writes, each under a loss report.
