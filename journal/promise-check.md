@@ -34,11 +34,12 @@ by a power cut (the storm) or by `kill -9` (racks and feed).
 | Clocks jump by an hour, three forward and two back, and return | 1.6 s; no refusal for a clock |
 | Six nodes and a recorder are cut off for 16 s, but reach the bucket | 2.9 s |
 | Two racks of one feed (20 nodes) die silently | Median 2.0 s for the 1,549 shards that lost their owner. **34 over 5 s, 15 over 15 s, longest 17.9 s** |
-| One of two feeds (30 nodes) dies silently | Not completed on this commit |
+| One of two feeds (30 nodes) dies silently | Median 5.3 s, longest 9.3 s; no shard waited |
 
 ## Promises
 
-Run A recorded 2,120,024 acknowledged writes and 2,774,769 reads. The figures below are run A's.
+Run A recorded 2,120,024 acknowledged writes and 2,774,769 reads. Run B recorded 424,137 and 527,049, with no violation; a first attempt
+never started, because I emptied the bucket under running nodes. The figures below are from run A.
 
 | Promise (brief, README, guarantees) | Result |
 |---|---|
