@@ -110,8 +110,10 @@ func TestSavedMeasurementsMerge(t *testing.T) {
 		}
 		merged.Merge(decoded)
 	}
+	// Rates are rounded to hundredths.
+	const roundingError = 0.015
 	total := merged.Summarize()
-	if math.Abs(total.WritesPerSecond-2*report.WritesPerSecond) > 1e-6 || total.Write.Max != report.Write.Max || total.WriteGroups[GroupHot].Count != 2*report.WriteGroups[GroupHot].Count {
+	if math.Abs(total.WritesPerSecond-2*report.WritesPerSecond) > roundingError || total.Write.Max != report.Write.Max || total.WriteGroups[GroupHot].Count != 2*report.WriteGroups[GroupHot].Count {
 		t.Errorf("two copies of\n%vmerged into\n%v", report, total)
 	}
 	var timeline strings.Builder
