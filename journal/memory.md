@@ -29,3 +29,13 @@ back. That, and not the code, decided most early runs above 300,000 writes/s, so
 it is off by default, because the node then takes seconds to start and always holds its whole limit.
 
 [storage-targets.md](storage-targets.md) has the work on keeping the process within `--memory-limit`.
+
+## Takeovers and the memtable limit
+
+A rolling restart of 60 nodes at 60,000 writes/s refused 3,630 writes, in two bursts of 0.9 s at 3.5% of the traffic. That fits the
+hottest account waiting for one checkpoint: a takeover turns a follower's log into a memtable, which can fill the memtable limit
+without using more memory. We did not record which refusal it was. Inherited bytes now raise that limit for 5 s, and the next rolling
+restart refused none.
+
+With a follower paused or killed, its shards' p99.9 was 42 to 57 ms. With `--preallocate`, 600 MiB nodes and the bucket's files in
+RAM it was 11 to 14 ms, so first touches of memory, and not the marks, are the likely cause.

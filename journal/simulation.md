@@ -123,3 +123,5 @@ that served only reads at 15 s got 60 s more. It now needs a newly acknowledged 
 pass; 87 of those still silence two nodes, although a failed map PUT suppresses that until the next map is stored.
 
 Seeds 1 to 1,000,000 then passed, with the stricter probe, at `7c9d459`.
+After one later change to admission, 937,500 of them ran again, and passed. Random faults on real processes passed for 105 minutes
+at `ad6bf9b`, in six runs on nine nodes, under both policies.
