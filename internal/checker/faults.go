@@ -150,7 +150,24 @@ func (h *harness) setCommitPolicy(policy string) {
 
 // cutLinks returns the time of the fault.
 func (h *harness) cutLinks(description string, rule partition.Rule) time.Time {
-	// A proxy has not seen the incarnation of a node that dials but was never dialed.
+	h.identifyNodes()
+	if h.isRunning() {
+		h.logEvent("partition: %s", description)
+		h.network.SetRule(rule)
+	}
+	return time.Now()
+}
+
+// throttleLinks replaces any earlier bandwidth limit.
+func (h *harness) throttleLinks(description string, rule partition.Rule, bytesPerSecond float64) {
+	if h.isRunning() {
+		h.logEvent("limit each link to %.0f bytes/s: %s", bytesPerSecond, description)
+		h.network.SetThrottle(rule, bytesPerSecond)
+	}
+}
+
+// identifyNodes tells the proxies the incarnation of any node that dials but was never dialed.
+func (h *harness) identifyNodes() {
 	var greetings sync.WaitGroup
 	for index, node := range h.cluster.Nodes {
 		greetings.Go(func() {
@@ -161,11 +178,6 @@ func (h *harness) cutLinks(description string, rule partition.Rule) time.Time {
 		})
 	}
 	greetings.Wait()
-	if h.isRunning() {
-		h.logEvent("partition: %s", description)
-		h.network.SetRule(rule)
-	}
-	return time.Now()
 }
 
 func (h *harness) healLinksAndBucket() time.Time {
@@ -174,6 +186,7 @@ func (h *harness) healLinksAndBucket() time.Time {
 	}
 	if h.network != nil {
 		h.network.SetRule(nil)
+		h.network.SetThrottle(nil, 0)
 	}
 	if h.frames != nil {
 		h.frames.SetRule(nil)

@@ -27,6 +27,7 @@ var Scenarios = []Scenario{
 	{Name: "recovery-storm", Summary: "five nodes and the controller die, the bucket is limited, and an old owner wakes", play: playRecoveryStorm},
 	{Name: "last-holder", Summary: "an owner and a follower die, and the third replica 5 s later", play: playLastHolder},
 	{Name: "isolated-owner", Summary: "an owner loses only the bucket, its followers, or the controller", cutsLinks: true, play: playIsolatedOwner},
+	{Name: "slow-links", Summary: "a node's links carry less than its traffic, but are never silent", cutsLinks: true, play: playSlowLinks},
 	{Name: "cache-faults", Summary: "a corrupt, full or unwritable cache disk", configure: checkpointOften, play: playCacheFaults},
 	{Name: "false-death", Summary: "paused nodes are declared dead and resume", play: playFalseDeath},
 	{Name: "pair-death", Summary: "trials: an owner and a follower die silently", play: playPairDeath},

@@ -1,4 +1,4 @@
-// Package partition cuts the links between local nodes. Each node advertises the address of a TCP
+// Package partition cuts or slows the links between local nodes. Each node advertises the address of a TCP
 // proxy, which learns from the handshake who has dialed it.
 //
 // A cut link stops carrying bytes and closes nothing, as when packets are dropped, and delivers the
@@ -23,7 +23,7 @@ const Clients = -1
 
 const copyBufferBytes = 64 << 10
 
-// Rule reports whether bytes from one party to another are held.
+// Rule reports whether a fault applies to the bytes from one party to another.
 type Rule func(from, to int) bool
 
 // Isolate returns the rule that cuts, both ways, the links between members and all other parties.
@@ -45,6 +45,7 @@ type Network struct {
 	parties    sync.Map
 	rule       atomic.Pointer[activeRule]
 	filter     atomic.Pointer[FrameFilter]
+	throttle   atomic.Pointer[throttle]
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -86,7 +87,7 @@ func (n *Network) Identify(incarnation uint64, node int) {
 	}
 }
 
-// SetRule replaces the rule in force. Nil heals every link.
+// SetRule replaces the rule in force. Nil ends every cut.
 func (n *Network) SetRule(isCut Rule) {
 	if previous := n.rule.Swap(&activeRule{isCut, make(chan struct{})}); previous != nil {
 		close(previous.replaced)
@@ -125,10 +126,7 @@ func (l link) getParties() (from, to int) {
 func (l link) waitUntilOpen() bool {
 	for {
 		rule := l.network.rule.Load()
-		if rule.isCut == nil {
-			return true
-		}
-		if !rule.isCut(l.getParties()) {
+		if rule.isCut == nil || !rule.isCut(l.getParties()) {
 			return true
 		}
 		select {
@@ -150,7 +148,7 @@ func (l link) copyBytes(destination io.Writer, source io.Reader) {
 		if !l.waitUntilOpen() {
 			return
 		}
-		if _, err := destination.Write(buffer[:byteCount]); err != nil || readErr != nil {
+		if err := l.writeThrottled(destination, buffer[:byteCount]); err != nil || readErr != nil {
 			return
 		}
 	}

@@ -39,14 +39,21 @@ func receiveByte(connection net.Conn, timeout time.Duration) error {
 	return err
 }
 
-func TestOneWayCutHoldsBytesUntilHealed(t *testing.T) {
+// startNetwork returns the listener of node 0, in a network where incarnation 77 is node 1.
+func startNetwork(t *testing.T) (*Network, net.Listener) {
+	t.Helper()
 	node, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	defer node.Close()
+	t.Cleanup(func() { node.Close() })
 	network, err := Listen(node.Addr().(*net.TCPAddr).Port, 1)
 	requireNoError(t, err)
-	defer network.Close()
+	t.Cleanup(network.Close)
 	network.Identify(77, 1)
+	return network, node
+}
+
+func TestOneWayCutHoldsBytesUntilHealed(t *testing.T) {
+	network, node := startNetwork(t)
 	peer, peerAcceptor := connect(t, network, node, 77)
 	client, clientAcceptor := connect(t, network, node, 0)
 
