@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -18,17 +19,14 @@ const (
 
 var (
 	format = codec.Format{Magic: "QMAP", Version: 1}
-	// The map is compressed because every node sends each version to its peers. The constructors
-	// fail only on invalid options.
+	// The constructors fail only on invalid options.
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
 )
 
 // Encode returns the stored form of m.
 func Encode(m *Map) []byte {
-	body := codec.AppendUint64(codec.AppendBytes(nil, m.ClusterID), m.Version)
-	body = codec.AppendBool(codec.AppendUint64(body, uint64(m.Controller)), m.IsInSync)
-	body = codec.AppendUvarint(body, uint64(len(m.Members)))
+	body := m.appendHeader(nil)
 	for index := range m.Members {
 		body = appendMember(body, &m.Members[index])
 	}
@@ -36,12 +34,44 @@ func Encode(m *Map) []byte {
 	for index := range m.Shards {
 		body = m.appendShard(body, &m.Shards[index])
 	}
-	body = codec.AppendUvarint(body, uint64(len(m.LossReports)))
-	for _, report := range m.LossReports {
-		body = codec.AppendUvarint(codec.AppendUvarint(body, uint64(report.Shard)), uint64(report.Epoch))
-		body = codec.AppendUint64(record.AppendPosition(body, report.LastPosition), uint64(report.TimeMs))
+	return compressBody(format, appendLossReports(body, m.LossReports))
+}
+
+func compressBody(envelope codec.Format, body []byte) []byte {
+	return envelope.End(compressor.EncodeAll(body, envelope.Begin(nil)), 0)
+}
+
+func decompressBody(envelope codec.Format, encoded []byte) ([]byte, error) {
+	compressed, err := envelope.Open(encoded)
+	if err != nil {
+		return nil, err
 	}
-	return format.End(compressor.EncodeAll(body, format.Begin(nil)), 0)
+	body, err := decompressor.DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress: %w", err)
+	}
+	return body, nil
+}
+
+func appendLossReports(dst []byte, reports []LossReport) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(reports)))
+	for _, report := range reports {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(report.Shard)), uint64(report.Epoch))
+		dst = codec.AppendUint64(record.AppendPosition(dst, report.LastPosition), uint64(report.TimeMs))
+	}
+	return dst
+}
+
+// appendHeader writes the fields before the first member.
+func (m *Map) appendHeader(dst []byte) []byte {
+	dst = codec.AppendUint64(codec.AppendBytes(dst, m.ClusterID), m.Version)
+	dst = codec.AppendBool(codec.AppendUint64(dst, uint64(m.Controller)), m.IsInSync)
+	return codec.AppendUvarint(dst, uint64(len(m.Members)))
+}
+
+func readHeader(d *codec.Decoder) (m *Map, memberCount int) {
+	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
+	return m, d.ReadCount()
 }
 
 func appendMember(dst []byte, member *Member) []byte {
@@ -72,21 +102,17 @@ func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
 
 // Decode is the inverse of Encode.
 func Decode(encoded []byte) (*Map, error) {
-	compressed, err := format.Open(encoded)
+	body, err := decompressBody(format, encoded)
 	if err != nil {
 		return nil, err
-	}
-	body, err := decompressor.DecodeAll(compressed, nil)
-	if err != nil {
-		return nil, fmt.Errorf("decompress: %w", err)
 	}
 	return decodeBody(body)
 }
 
 func decodeBody(body []byte) (*Map, error) {
 	d := codec.NewDecoder(body)
-	m := &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
-	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+	m, memberCount := readHeader(&d)
+	for remaining := memberCount; remaining > 0 && !d.Failed(); remaining-- {
 		m.Members = append(m.Members, readMember(&d))
 	}
 	m.IndexMembers()
@@ -97,20 +123,29 @@ func decodeBody(body []byte) (*Map, error) {
 	m.Shards = make([]Shard, shardCount)
 	configs := make([]Config, 0, shardCount)
 	for index := range m.Shards {
-		m.Shards[index].DurableEpoch = record.Epoch(d.ReadUvarint())
-		start := len(configs)
-		for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-			configs = append(configs, m.readConfig(&d))
-		}
-		m.Shards[index].Configs = configs[start:len(configs):len(configs)]
+		m.Shards[index] = m.readShard(&d, &configs)
 	}
+	m.LossReports = readLossReports(&d)
+	return m, d.Finish()
+}
+
+// readShard appends the shard's configurations to configs, so that shards share allocations.
+func (m *Map) readShard(d *codec.Decoder, configs *[]Config) Shard {
+	durableEpoch, start := record.Epoch(d.ReadUvarint()), len(*configs)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		m.LossReports = append(m.LossReports, LossReport{
+		*configs = append(*configs, m.readConfig(d))
+	}
+	return Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
+}
+
+func readLossReports(d *codec.Decoder) (reports []LossReport) {
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		reports = append(reports, LossReport{
 			Shard: record.ShardID(d.ReadUvarint()), Epoch: record.Epoch(d.ReadUvarint()),
-			LastPosition: record.ReadPosition(&d), TimeMs: int64(d.ReadUint64()),
+			LastPosition: record.ReadPosition(d), TimeMs: int64(d.ReadUint64()),
 		})
 	}
-	return m, d.Finish()
+	return reports
 }
 
 func readMember(d *codec.Decoder) Member {

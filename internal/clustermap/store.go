@@ -16,8 +16,9 @@ const Key = "map"
 // it between nodes, so that a new controller can swap it without reading it first.
 type Stored struct {
 	*Map
-	Encoded []byte
-	ETag    string
+	// The map came as Encoded, or was built with Delta from the version before. The other may be nil.
+	Encoded, Delta []byte
+	ETag           string
 }
 
 // NewStored decodes a version of the map.

@@ -30,9 +30,7 @@ type Link struct {
 
 	// remote is the peer's last heartbeat, with the clock as an offset from our monotonic one.
 	remote heartbeat
-	// mapVersion is the newest map that the peer has, or that was sent on this connection.
-	mapVersion uint64
-	mapSentAt  time.Duration
+	maps   mapProgress
 }
 
 // IsConnected reports whether frames can be sent.

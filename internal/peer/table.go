@@ -47,6 +47,7 @@ type Table struct {
 	config   Config
 	executor task.Executor
 	current  clustermap.Stored
+	deltas   []mapMessage
 	// links has the values of byIncarnation in a deterministic order.
 	links         []*Link
 	byIncarnation map[clustermap.Incarnation]*Link
@@ -123,11 +124,11 @@ func (t *Table) TakeChange() bool {
 func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender) *Link {
 	link := t.Get(peer)
 	link.sender, link.isRefused, link.dialDelay, link.remote = sender, false, 0, heartbeat{}
-	link.mapVersion, link.lastHeardAt, link.lastWatchedAt = 0, t.executor.Now(), t.executor.Now()
+	link.lastHeardAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now()
 	t.hasChanged = true
 	t.updateSuspicion(link)
+	t.resendMaps(link, link.maps.confirmedVersion)
 	t.sendHeartbeat(link)
-	t.maybeSendMap(link)
 	return link
 }
 

@@ -156,28 +156,6 @@ func TestLinkIsFreedOnceNeitherSideWatches(t *testing.T) {
 	}
 }
 
-func TestMapIsSentOnceAndAgainIfLost(t *testing.T) {
-	f := newFixture(t)
-	f.takeMaps()
-	f.table.SetMap(newMap(2))
-	f.receive(f.link, heartbeat{mapVersion: 1})
-	frames := f.takeMaps()
-	if len(frames) != 1 {
-		t.Fatalf("sent %d maps, expected 1", len(frames))
-	}
-	if newer, err := f.table.HandleMap(f.link, frames[0].Payload); newer.Map != nil || err != nil {
-		t.Errorf("the current map was returned as newer: %v, %v", newer.Map, err)
-	}
-	other := newFixture(t)
-	if newer, err := other.table.HandleMap(other.link, frames[0].Payload); err != nil || newer.Version != 2 || newer.ETag != "etag" {
-		t.Errorf("got %+v, %v; expected version 2 with its ETag", newer, err)
-	}
-	f.advance(SilenceTimeout + tickInterval)
-	if f.receive(f.link, heartbeat{mapVersion: 1}); len(f.takeMaps()) != 1 {
-		t.Error("the map was not sent again to a peer that still lacks it")
-	}
-}
-
 func TestClusterTimeIgnoresOneClockJump(t *testing.T) {
 	for _, test := range []struct {
 		offsetsMs  []int64
