@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/wuhollow/qshard/internal/node"
+	"github.com/wuhollow/qshard/internal/security"
 )
 
 var nodeArguments = []string{"node", "--id=n", "--rack=r", "--feed=f", "--bucket=s3://b/p"}
@@ -89,6 +90,7 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{append(nodeArguments, "--commit-policy=all"), exitUsage, `"quorum"`},
 		{append(nodeArguments, "--shards=0"), exitUsage, "--shards is 0"},
 		{append(nodeArguments, "--declare-dead-after=-1s"), exitUsage, "must not be negative"},
+		{[]string{"verify", "--bucket-endpoint=http://"}, exitUsage, "--bucket"},
 		{[]string{"get", "a", "c"}, exitUsage, "qshard get --help"},
 		{[]string{"list", "a", "c", "--limit=-1"}, exitUsage, "--limit is -1"},
 		{[]string{"import", "-", "--concurrency=0"}, exitUsage, "--concurrency is 0"},
@@ -105,6 +107,22 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 	} {
 		if exitCode, _, errorOutput := runArguments(t, test.arguments...); exitCode != test.exitCode || !strings.Contains(errorOutput, test.cause) {
 			t.Errorf("%q exited with %d and printed %q, expected %d and %q", test.arguments, exitCode, errorOutput, test.exitCode, test.cause)
+		}
+	}
+}
+
+func TestTokenIsSentOnlyWithTLS(t *testing.T) {
+	layout := security.Layout{Directory: t.TempDir()}
+	if err := security.Generate(layout.Directory, nil); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv(tokenVariable, "secret")
+	for _, tokenFile := range []string{"", layout.TokenFile(security.RoleRead)} {
+		for _, caFile := range []string{"", layout.CAFile()} {
+			options, err := (&ClientFlags{TokenFile: tokenFile, CAFile: caFile, Timeout: time.Second}).Options()
+			if hasToken := options.Token != ""; err != nil || hasToken != (caFile != "") {
+				t.Errorf("token file %q, CA file %q: a token is sent: %t, error %v", tokenFile, caFile, hasToken, err)
+			}
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 type ClientFlags struct {
 	Endpoint  []string      `group:"Connection" default:"${default_endpoint}" placeholder:"URL" help:"HTTP URL of a node, or several separated by commas (default: ${default})."`
 	TokenFile string        `group:"Connection" placeholder:"FILE" help:"File that holds the token. Without it, the token is the value of QSHARD_TOKEN."`
-	CAFile    string        `group:"Connection" name:"ca-file" placeholder:"FILE" help:"CA certificate of the cluster. Turns on TLS."`
+	CAFile    string        `group:"Connection" name:"ca-file" placeholder:"FILE" help:"CA certificate of the cluster. Turns on TLS, without which no token is sent."`
 	Timeout   time.Duration `group:"Connection" default:"20s" help:"How long each request is retried. The default outlasts a failover."`
 	JSON      bool          `name:"json" help:"Print JSON."`
 }
@@ -42,6 +42,9 @@ func (f *ClientFlags) Options() (client.Options, error) {
 	}
 	if f.CAFile != "" {
 		options.TLS, err = security.LoadClientTLS(f.CAFile)
+	} else {
+		// Only a cluster with TLS takes tokens, so without it the token could only leak.
+		options.Token = ""
 	}
 	return options, err
 }

@@ -28,7 +28,7 @@ const (
 // VerifyCommand reads a cluster's objects and reports those that are missing or damaged. It needs
 // no running node and changes nothing.
 type VerifyCommand struct {
-	Bucket         string `default:"${default_bucket}" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster (default: ${default}, that of 'qshard dev')."`
+	Bucket         string `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. That of 'qshard dev' is ${default_bucket}."`
 	BucketEndpoint string `placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS. That of 'qshard dev' is http://127.0.0.1:7400."`
 	JSON           bool   `help:"Print the report as JSON."`
 }
