@@ -98,6 +98,12 @@ func Renew(directory string, additionalHosts []string) error {
 	if err != nil {
 		return err
 	}
+	if err := current.Leaf.CheckSignatureFrom(issuer.Leaf); err != nil {
+		return fmt.Errorf("%s did not issue %s, so clients would refuse the renewal: %w", layout.authorityFile(), layout.nodeFile(nodeCertificateName), err)
+	}
+	if expiry := issuer.Leaf.NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("the CA in %s expired on %s; generate new credentials", layout.authorityFile(), expiry.Format(time.DateOnly))
+	}
 	hosts := slices.Concat(current.Leaf.DNSNames, additionalHosts)
 	for _, address := range current.Leaf.IPAddresses {
 		hosts = append(hosts, address.String())

@@ -112,6 +112,21 @@ func TestRenewExtendsAnExpiredCertificateAndAddsHosts(t *testing.T) {
 	})
 }
 
+func TestRenewRefusesAForeignOrExpiredAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout, other := generateLayout(t), generateLayout(t)
+		requireNoError(t, os.WriteFile(other.authorityFile(), readFile(t, layout.authorityFile()), secretFileMode))
+		if err := Renew(other.Directory, nil); err == nil || !strings.Contains(err.Error(), "did not issue") {
+			t.Errorf("Renew returned %v for another cluster's CA", err)
+		}
+		loadTestGuard(t, other)
+		time.Sleep(authorityLifetime + time.Hour)
+		if err := Renew(layout.Directory, nil); err == nil || !strings.Contains(err.Error(), "expired") {
+			t.Errorf("Renew returned %v for an expired CA", err)
+		}
+	})
+}
+
 func TestReadTokenFileRefusesOtherFilesWithoutQuotingThem(t *testing.T) {
 	for _, content := range []string{"", "\n", "secret secret", "secret\r\nHeader: x", strings.Repeat("secret", 100)} {
 		path := filepath.Join(t.TempDir(), "token")
