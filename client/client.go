@@ -8,10 +8,10 @@
 // outcome, set Write.ID and repeat the same write within 60 seconds.
 //
 // The asynchronous methods need no goroutine, channel or timer for a call, and copy their arguments
-// before they return. Their callback runs exactly once: on a goroutine of the Client, or on the
-// caller's if the call is refused at once. It must not block or call Close, and the slices passed to
-// it are valid only until it returns. A zero deadline is no deadline. Calls that are pending at the
-// same time may apply in any order.
+// before they return. Their callback runs exactly once: on a goroutine of the Client, in Receive, or
+// on the caller's if the call is refused at once. It must not block or call Close, Flush or Receive,
+// and the slices passed to it are valid only until it returns. A zero deadline is no deadline. Calls
+// that are pending at the same time may apply in any order.
 package client
 
 import (
@@ -41,6 +41,11 @@ type Options struct {
 	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and
 	// separately of those that wait for a retry. A call beyond it fails at once.
 	MaxPendingBytes int
+	// ManualPolling leaves all reading and writing of established connections to the application's
+	// calls of Flush and Receive. No call completes without them. An event loop with a Client of its
+	// own spends about a third of the CPU on a write, since no call moves between threads; see
+	// journal/client-batching.md. It is off because the application must poll. It requires Unix.
+	ManualPolling bool
 }
 
 // Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.
@@ -94,6 +99,7 @@ func New(options Options) (*Client, error) {
 			c.seeds = append(c.seeds, table.links[endpoint])
 		}
 	}
+	table.linkList = c.seeds
 	c.routes.Store(table)
 	c.nextFetch.Store(new(make(chan struct{})))
 	c.goroutines.Go(c.runRefresher)

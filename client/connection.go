@@ -21,24 +21,33 @@ const (
 )
 
 // serve sends and receives on a connection until it fails, and returns why.
-func (l *link) serve(connection net.Conn) *Error {
+func (l *link) serve(connection *connection) *Error {
 	ctx, cancel := context.WithCancelCause(l.lifetime)
 	defer cancel(nil)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
 
 	l.mutex.Lock()
 	l.disconnect, l.failure, l.largestBatchBytes = cancel, nil, 0
 	l.recordProgress()
 	l.mutex.Unlock()
 
+	if l.client.options.ManualPolling {
+		l.servePolled(ctx, cancel, connection)
+	} else {
+		l.serveBlocking(ctx, cancel, connection)
+	}
+	return record.Errorf(record.CodeUnavailable, "connection to %s: %v", l.endpoint, context.Cause(ctx))
+}
+
+// serveBlocking sends on this goroutine and receives on another, until ctx ends.
+func (l *link) serveBlocking(ctx context.Context, cancel context.CancelCauseFunc, connection net.Conn) {
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	received := make(chan struct{})
 	go func() {
 		defer close(received)
-		cancel(l.receive(connection))
+		cancel(l.receive(connection, new(newReplyBuffer())))
 	}()
 	cancel(l.send(connection, received))
 	<-received
-	return record.Errorf(record.CodeUnavailable, "connection to %s: %v", l.endpoint, context.Cause(ctx))
 }
 
 // recordProgress notes that the node has responded. It requires the mutex.
@@ -54,13 +63,9 @@ func (l *link) send(connection net.Conn, received <-chan struct{}) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		source, batch, delay := l.takeBatch()
+		source, batch, delay := l.takeDueBatch()
 		if source != nil {
-			_, err := connection.Write(batch)
-			l.mutex.Lock()
-			l.calls.unreference(source)
-			l.mutex.Unlock()
-			if err != nil {
+			if err := l.writeBatch(connection, source, batch); err != nil {
 				return err
 			}
 			continue
@@ -78,8 +83,23 @@ func (l *link) send(connection net.Conn, received <-chan struct{}) error {
 	}
 }
 
-// takeBatch returns the frames to write and their chunk, or else how long to wait for more calls.
-func (l *link) takeBatch() (source *chunk, batch []byte, delay time.Duration) {
+func (l *link) writeBatch(connection net.Conn, source *chunk, batch []byte) error {
+	_, err := connection.Write(batch)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.calls.unreference(source)
+	return err
+}
+
+// takeBatch returns the frames to write and their chunk, or nil. It requires the mutex.
+func (l *link) takeBatch() (source *chunk, batch []byte) {
+	source, batch = l.calls.takeBatch()
+	l.largestBatchBytes = max(l.largestBatchBytes, len(batch))
+	return source, batch
+}
+
+// takeDueBatch returns the next batch, or else how long to wait for more calls.
+func (l *link) takeDueBatch() (source *chunk, batch []byte, delay time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isDelayed = false; l.calls.unsentBytes == 0 {
@@ -90,9 +110,7 @@ func (l *link) takeBatch() (source *chunk, batch []byte, delay time.Duration) {
 	if l.isDelayed = delay > 0 && l.isBatchWorthWaitingFor(); l.isDelayed {
 		return nil, nil, delay
 	}
-	source, batch = l.calls.takeBatch()
-	l.largestBatchBytes = max(l.largestBatchBytes, len(batch))
-	if l.calls.unsentBytes == 0 {
+	if source, batch = l.takeBatch(); l.calls.unsentBytes == 0 {
 		l.lastBatchTime = now
 	}
 	return source, batch, 0
@@ -111,44 +129,67 @@ type answeredCall struct {
 	request request
 }
 
-// receive delivers replies until the connection fails.
-func (l *link) receive(connection net.Conn) error {
-	standardBuffer := make([]byte, receiveBufferBytes)
-	buffer := standardBuffer[:0]
-	var answers []answeredCall
+// replyBuffer is the state of a connection's receiver between reads.
+type replyBuffer struct {
+	// received is an incomplete frame, in standard unless it is longer than that.
+	received, standard []byte
+	answers            []answeredCall
+}
+
+func newReplyBuffer() replyBuffer {
+	standard := make([]byte, 0, receiveBufferBytes)
+	return replyBuffer{received: standard, standard: standard}
+}
+
+// keep retains the unparsed end of received, with room for a frame of frameBytes.
+func (b *replyBuffer) keep(unparsed []byte, frameBytes int) {
+	switch {
+	case frameBytes <= receiveBufferBytes:
+		b.received = append(b.standard, unparsed...)
+	case frameBytes != cap(b.received) || len(unparsed) != len(b.received):
+		b.received = append(make([]byte, 0, frameBytes), unparsed...)
+	}
+}
+
+// receive delivers replies until a read fails.
+func (l *link) receive(connection net.Conn, b *replyBuffer) error {
 	for {
-		readBytes, err := connection.Read(buffer[len(buffer):cap(buffer)])
+		readBytes, readErr := connection.Read(b.received[len(b.received):cap(b.received)])
+		if readBytes > 0 {
+			b.received = b.received[:len(b.received)+readBytes]
+			if err := l.deliverFrames(b); err != nil {
+				return err
+			}
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+// deliverFrames consumes the complete frames in b.
+func (l *link) deliverFrames(b *replyBuffer) error {
+	unparsed, nextFrameBytes, answers := b.received, 0, b.answers
+	for len(unparsed) >= wire.HeaderBytes {
+		frameType, payloadBytes, err := wire.ParseHeader(unparsed, wire.MaxPayloadBytes)
 		if err != nil {
 			return err
 		}
-		unparsed, nextFrameBytes := buffer[:len(buffer)+readBytes], 0
-		for len(unparsed) >= wire.HeaderBytes {
-			frameType, payloadBytes, err := wire.ParseHeader(unparsed, wire.MaxPayloadBytes)
-			if err != nil {
-				return err
-			}
-			frameBytes := wire.HeaderBytes + payloadBytes
-			if len(unparsed) < frameBytes {
-				nextFrameBytes = frameBytes
-				break
-			}
-			if answers, err = l.parseFrame(answers, frameType, unparsed[wire.HeaderBytes:frameBytes]); err != nil {
-				return err
-			}
-			unparsed = unparsed[frameBytes:]
+		frameBytes := wire.HeaderBytes + payloadBytes
+		if len(unparsed) < frameBytes {
+			nextFrameBytes = frameBytes
+			break
 		}
-		l.deliver(answers)
-		clear(answers)
-		answers = answers[:0]
-		switch {
-		case nextFrameBytes <= receiveBufferBytes:
-			buffer = append(standardBuffer[:0], unparsed...)
-		case nextFrameBytes == cap(buffer) && len(unparsed) == len(buffer)+readBytes:
-			buffer = unparsed
-		default:
-			buffer = append(make([]byte, 0, nextFrameBytes), unparsed...)
+		if answers, err = l.parseFrame(answers, frameType, unparsed[wire.HeaderBytes:frameBytes]); err != nil {
+			return err
 		}
+		unparsed = unparsed[frameBytes:]
 	}
+	l.deliver(answers)
+	clear(answers)
+	b.answers = answers[:0]
+	b.keep(unparsed, nextFrameBytes)
+	return nil
 }
 
 func (l *link) parseFrame(answers []answeredCall, frameType wire.FrameType, payload []byte) ([]answeredCall, error) {

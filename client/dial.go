@@ -47,7 +47,7 @@ func validateEndpoint(endpoint string, hasTLS bool) error {
 
 // dial returns a connection that has completed the handshake. Only a credential failure is lasting:
 // any other refusal may come from a process that has taken over a departed node's address.
-func (c *Client) dial(ctx context.Context, endpoint string) (net.Conn, *Error) {
+func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := c.openConnection(ctx, endpoint)
@@ -63,18 +63,14 @@ func (c *Client) dial(ctx context.Context, endpoint string) (net.Conn, *Error) {
 	return nil, record.Errorf(code, "connect to %s: %v", endpoint, err)
 }
 
-func (c *Client) openConnection(ctx context.Context, address string) (net.Conn, error) {
+func (c *Client) openConnection(ctx context.Context, address string) (*connection, error) {
 	if isURL(address) {
 		var err error
 		if address, err = c.discoverAddress(ctx, address); err != nil {
 			return nil, err
 		}
 	}
-	dial := new(net.Dialer).DialContext
-	if c.options.TLS != nil {
-		dial = (&tls.Dialer{Config: c.options.TLS}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", address)
+	connection, err := c.openSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +91,28 @@ func (c *Client) openConnection(ctx context.Context, address string) (net.Conn, 
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return connection, nil
+}
+
+// openSocket also completes the TLS handshake.
+func (c *Client) openSocket(ctx context.Context, address string) (*connection, error) {
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{TCPConn: dialed.(*net.TCPConn)}
+	if c.options.TLS == nil {
+		return &connection{s, s}, nil
+	}
+	config := c.options.TLS.Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated address.
+	}
+	secured := tls.Client(s, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = s.Close()
+		return nil, err
+	}
+	return &connection{secured, s}, nil
 }
 
 // checkClusterID binds the Client to the first cluster that it reaches. A node without a map has no ID.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,8 +23,27 @@ func newClient(t testing.TB, options client.Options) *client.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = c.Close() })
+	var poller sync.WaitGroup
+	t.Cleanup(func() {
+		_ = c.Close()
+		poller.Wait()
+	})
+	poller.Go(func() {
+		for options.ManualPolling && t.Context().Err() == nil {
+			c.Flush()
+			c.Receive()
+			time.Sleep(100 * time.Microsecond)
+		}
+	})
 	return c
+}
+
+// runInBothPollingModes runs test with and without Options.ManualPolling.
+func runInBothPollingModes(t *testing.T, test func(*testing.T, client.Options)) {
+	t.Parallel()
+	for _, isManual := range []bool{false, true} {
+		t.Run(fmt.Sprint("manual=", isManual), func(t *testing.T) { test(t, client.Options{ManualPolling: isManual}) })
+	}
 }
 
 // startScripted returns three scripted nodes, and a client that knows only node 0.

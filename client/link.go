@@ -20,6 +20,7 @@ type link struct {
 	// sendSignal wakes the goroutine that dials and sends.
 	sendSignal       signal
 	announcedVersion atomic.Uint64
+	polled           polledSlot
 
 	mutex sync.Mutex
 	calls callLog

@@ -35,7 +35,7 @@ func (c *Client) runMonitor() {
 		// The flag is set before the inspection, so a call that the inspection misses sees it.
 		c.isMonitorIdle.Store(true)
 		isBusy := false
-		for _, node := range c.routes.Load().links {
+		for _, node := range c.routes.Load().linkList {
 			isBusy = node.inspect(time.Now()) || isBusy
 		}
 		if !isBusy {

@@ -185,8 +185,12 @@ func (o *flakyOwner) handle(request *wiretest.Request) {
 }
 
 func TestResultsAreTruthfulUnderRandomFaults(t *testing.T) {
+	runInBothPollingModes(t, checkResultsAreTruthfulUnderRandomFaults)
+}
+
+func checkResultsAreTruthfulUnderRandomFaults(t *testing.T, options client.Options) {
 	const workerCount, roundCount = 32, 30
-	cluster, c := startScripted(t, client.Options{})
+	cluster, c := startScripted(t, options)
 	owner := &flakyOwner{random: rand.New(rand.NewPCG(1, 1)), applied: map[string]record.RequestID{}, t: t}
 	for _, node := range cluster.Nodes {
 		node.SetHandler(owner.handle)

@@ -62,7 +62,11 @@ func TestInvalidCallsAreNotSent(t *testing.T) {
 }
 
 func TestConcurrentRepliesOfAnySizeReachTheirCalls(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{})
+	runInBothPollingModes(t, checkConcurrentRepliesOfAnySizeReachTheirCalls)
+}
+
+func checkConcurrentRepliesOfAnySizeReachTheirCalls(t *testing.T, options client.Options) {
+	cluster, c := startScripted(t, options)
 	makeValue := func(key string) []byte {
 		var repeatCount int
 		_, _ = fmt.Sscan(key, &repeatCount)

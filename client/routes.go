@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,8 +29,9 @@ type routeTable struct {
 	owners     []*link
 	nodes      []*link
 	controller *link
-	// links has the nodes and the seeds, by endpoint.
-	links map[string]*link
+	// links has the nodes and the seeds, by endpoint, and linkList has the same.
+	links    map[string]*link
+	linkList []*link
 }
 
 func (t *routeTable) selectShard(shardHash uint64) record.ShardID {
@@ -195,6 +197,7 @@ func (c *Client) buildRouteTable(previous *routeTable, routes *wire.Routes) *rou
 		}
 		table.nodes = append(table.nodes, table.links[node.Address])
 	}
+	table.linkList = slices.Collect(maps.Values(table.links))
 	if routes.Controller != wire.NoNode {
 		table.controller = table.nodes[routes.Controller]
 	}

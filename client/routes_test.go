@@ -104,7 +104,11 @@ func TestOlderMapIsNeverAdopted(t *testing.T) {
 }
 
 func TestSilentConnectionIsReplaced(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{})
+	runInBothPollingModes(t, checkSilentConnectionIsReplaced)
+}
+
+func checkSilentConnectionIsReplaced(t *testing.T, options client.Options) {
+	cluster, c := startScripted(t, options)
 	owner := cluster.Nodes[0]
 	pending := startWrite(t, c, newPut("alice"))
 	first := owner.Receive()
@@ -124,7 +128,12 @@ func TestSlowCallOnALiveConnectionIsNotRepeated(t *testing.T) {
 }
 
 func TestStalledNodeAffectsOnlyItsOwnCalls(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{MaxPendingBytes: 32 << 20})
+	runInBothPollingModes(t, checkStalledNodeAffectsOnlyItsOwnCalls)
+}
+
+func checkStalledNodeAffectsOnlyItsOwnCalls(t *testing.T, options client.Options) {
+	options.MaxPendingBytes = 32 << 20
+	cluster, c := startScripted(t, options)
 	cluster.Announce(cluster.AssignShards(0, 1))
 	loadRoutes(t, c, findAccount(1), cluster.Nodes[1])
 	cluster.Nodes[1].SetHandler(func(*wiretest.Request) { <-t.Context().Done() })

@@ -1,0 +1,19 @@
+//go:build !unix
+
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net"
+)
+
+var errManualPolling = fmt.Errorf("Options.ManualPolling requires Unix: %w", errors.ErrUnsupported)
+
+type descriptor struct{}
+
+func duplicateDescriptor(*net.TCPConn) (*descriptor, error) { return nil, errManualPolling }
+
+func (*descriptor) read([]byte) (int, error)  { return 0, errManualPolling }
+func (*descriptor) write([]byte) (int, error) { return 0, errManualPolling }
+func (*descriptor) close() error              { return errManualPolling }
