@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -38,8 +37,6 @@ const (
 	maxZipfExponent   = 10
 	maxAccountCount   = 1 << 31
 	maxGeneratorCount = 256
-	// requestsPerGenerator is the rate that leaves a generator's goroutine about half idle.
-	requestsPerGenerator = 200_000
 	// requestOverheadBytes estimates the memory of a pending request, without its value.
 	requestOverheadBytes = 512
 )
@@ -79,6 +76,9 @@ type Config struct {
 	// GeneratorCount is the number of sending goroutines, each with its own connections. With 0 it
 	// follows from the peak rate.
 	GeneratorCount int
+	// SendInterval is how long a generator collects requests before it writes them. With 0 it
+	// follows from the peak rate.
+	SendInterval time.Duration
 	// Seed fixes the arrivals and the choice of accounts, but never the keys. 0 is random.
 	Seed uint64
 
@@ -151,6 +151,7 @@ func (c *Config) validate() error {
 		checkRange("list-ratio", c.ListRatio, 0, 1),
 		checkRange("list-limit", c.ListLimit, 1, record.MaxPageLimit),
 		checkRange("generators", c.GeneratorCount, 0, maxGeneratorCount),
+		checkRange("send-interval", c.SendInterval, 0, time.Second),
 		checkRange("in-flight-limit", c.InFlightBytes, 1, 1<<40),
 	)
 }
@@ -161,11 +162,4 @@ func checkRange[T cmp.Ordered](name string, value, lowest, highest T) error {
 		return nil
 	}
 	return fmt.Errorf("%s is %v, expected %v to %v", name, value, lowest, highest)
-}
-
-func (c *Config) chooseGeneratorCount() int {
-	peakRate := max(c.Rate, c.SpikeRate)*(1+c.ReadRatio) + c.HotAccountRate
-	// Half of the cores are left to the connections' goroutines.
-	coreLimit := max(1, runtime.GOMAXPROCS(0)/2)
-	return cmp.Or(c.GeneratorCount, min(int(math.Ceil(peakRate/requestsPerGenerator)), coreLimit))
 }

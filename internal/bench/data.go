@@ -22,6 +22,7 @@ const (
 	// minVersionedValueBytes leaves as many bytes to check a version as to hold it.
 	minVersionedValueBytes = 16
 	wordBytes              = 8
+	blockBytes             = 8 * wordBytes
 	// goldenGamma is odd, so its multiples visit every 64-bit number.
 	goldenGamma = 0x9e3779b97f4a7c15
 )
@@ -82,13 +83,26 @@ func fillValue(value []byte, account, key string, version uint64) {
 		binary.LittleEndian.PutUint64(value, version^state)
 		state, value = state^mixBits(version), value[wordBytes:]
 	}
-	for ; len(value) >= wordBytes; value = value[wordBytes:] {
-		state += goldenGamma
-		binary.LittleEndian.PutUint64(value, mixBits(state))
+	for ; len(value) >= blockBytes; value = value[blockBytes:] {
+		state = fillBlock((*[blockBytes]byte)(value), state)
 	}
-	var tail [wordBytes]byte
-	binary.LittleEndian.PutUint64(tail[:], mixBits(state+goldenGamma))
+	var tail [blockBytes]byte
+	fillBlock(&tail, state)
 	copy(value, tail[:])
+}
+
+// fillBlock returns the next state. Its multiplications are independent, so they overlap.
+func fillBlock(block *[blockBytes]byte, state uint64) uint64 {
+	gamma := uint64(goldenGamma)
+	binary.LittleEndian.PutUint64(block[0:], mixBits(state+gamma))
+	binary.LittleEndian.PutUint64(block[8:], mixBits(state+2*gamma))
+	binary.LittleEndian.PutUint64(block[16:], mixBits(state+3*gamma))
+	binary.LittleEndian.PutUint64(block[24:], mixBits(state+4*gamma))
+	binary.LittleEndian.PutUint64(block[32:], mixBits(state+5*gamma))
+	binary.LittleEndian.PutUint64(block[40:], mixBits(state+6*gamma))
+	binary.LittleEndian.PutUint64(block[48:], mixBits(state+7*gamma))
+	binary.LittleEndian.PutUint64(block[56:], mixBits(state+8*gamma))
+	return state + 8*gamma
 }
 
 // parseValue reports whether fillValue produced value for these names, and with which version.

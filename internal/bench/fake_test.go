@@ -91,4 +91,6 @@ func (f *fakeCluster) ListAsync(account, collection string, options client.ListO
 	done(page, nil)
 }
 
+func (f *fakeCluster) Flush()       {}
+func (f *fakeCluster) Receive()     {}
 func (f *fakeCluster) Close() error { return nil }

@@ -1,25 +1,17 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/cpu"
-
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/record"
 )
 
 const (
-	// minWakeInterval bounds a generator's wake-ups, and so its CPU at high rates. Requests that
-	// fall due sooner wait, and the wait counts in their latency.
-	minWakeInterval = 100 * time.Microsecond
-	// maxSleep bounds how late a generator notices the end of the run.
-	maxSleep = 50 * time.Millisecond
 	// recentReceiptCount is how many of the latest acknowledged writes the reads are aimed at.
 	recentReceiptCount = 1 << 14
 	// One read in newestReadPeriod is aimed at the very latest, where a stale answer is likeliest.
@@ -37,19 +29,20 @@ type generator struct {
 	maxInFlight int64
 	requests    sync.Pool
 
-	// Only the sending goroutine writes these. It rereads completedCount only near maxInFlight, so
-	// that sending a write shares no cache line of the generator with the connections' goroutines.
-	_                   cpu.CacheLinePad
-	sentCount           atomic.Int64
-	knownCompletedCount int64
-	id                  uint32
-	random              *rand.Rand
-	schedule            schedule
-	operations          [1]client.Operation
+	// Only the sending goroutine writes these.
+	sentCount  atomic.Int64
+	id         uint32
+	random     *rand.Rand
+	schedule   schedule
+	nextOffset time.Duration
+	nextKind   requestKind
+	hasNext    bool
+	// unflushedOffsets belong to the measured requests that the target has only queued.
+	unflushedOffsets []time.Duration
+	operations       [1]client.Operation
 
-	_              cpu.CacheLinePad
 	completedCount atomic.Int64
-	// mutex guards the rest, which the connections' goroutines update.
+	// mutex guards the rest, since the target's own goroutines complete some requests.
 	mutex        sync.Mutex
 	measurements *Measurements
 	receipts     receiptStore
@@ -85,39 +78,6 @@ func newGenerator(r *runner, target target, index, generatorCount int) *generato
 	return g
 }
 
-// sendLoad follows the schedule until it or ctx ends. It does not wait for replies.
-func (g *generator) sendLoad(ctx context.Context) error {
-	sleeper, err := newSleeper()
-	if err != nil {
-		return err
-	}
-	defer sleeper.Close()
-	var lastWake time.Duration
-	done := ctx.Done()
-	for offset, kind, ok := g.schedule.drawArrival(); ok; {
-		select {
-		case <-done:
-			return nil
-		default:
-		}
-		now := time.Since(g.start)
-		if offset > now {
-			if err := sleeper.sleep(min(max(offset, lastWake+minWakeInterval)-now, maxSleep)); err != nil {
-				return err
-			}
-			lastWake = time.Since(g.start)
-			continue
-		}
-		if offset >= g.config.Warmup {
-			// No other goroutine touches this histogram.
-			g.measurements.SendDelay.Record(now-offset, false)
-		}
-		g.sendRequest(offset, kind)
-		offset, kind, ok = g.schedule.drawArrival()
-	}
-	return nil
-}
-
 func (g *generator) sendRequest(offset time.Duration, kind requestKind) {
 	receipt, ok := g.chooseRecord(offset, kind)
 	if !ok {
@@ -125,11 +85,7 @@ func (g *generator) sendRequest(offset time.Duration, kind requestKind) {
 	}
 	q := g.requests.Get().(*request)
 	q.expectation, q.kind, q.offset = newExpectation(g.shape, receipt), kind, offset
-	sentCount := g.sentCount.Add(1)
-	if sentCount-g.knownCompletedCount > g.maxInFlight {
-		g.knownCompletedCount = g.completedCount.Load()
-	}
-	isOverLimit := sentCount-g.knownCompletedCount > g.maxInFlight
+	isOverLimit := g.sentCount.Add(1)-g.completedCount.Load() > g.maxInFlight
 	deadline := g.start.Add(offset + g.config.Timeout)
 	operation := &g.operations[0]
 	switch {
@@ -201,8 +157,10 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 	}
 	scheduled := g.start.Add(q.offset)
 	outcome := WriteOutcome{
-		Shard:     SelectShard(q.account, g.shardCount),
 		Scheduled: scheduled, Completed: scheduled.Add(latency), Position: q.Position, Err: err, IsHot: q.kind == kindHotWrite,
+	}
+	if err != nil || g.config.OnWrite != nil || g.shardGroups != nil {
+		outcome.Shard = SelectShard(q.account, g.shardCount)
 	}
 	if g.config.OnWrite != nil {
 		g.config.OnWrite(outcome)
@@ -315,11 +273,4 @@ func (g *generator) releaseRequest(q *request) {
 func (g *generator) countInFlight() int64 {
 	completedCount := g.completedCount.Load()
 	return g.sentCount.Load() - completedCount
-}
-
-// waitForReplies requires that sending has ended. Every request completes by its deadline.
-func (g *generator) waitForReplies() {
-	for g.countInFlight() > 0 {
-		time.Sleep(time.Millisecond)
-	}
 }

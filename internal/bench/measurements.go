@@ -65,8 +65,10 @@ type Measurements struct {
 	Counts
 	Duration  time.Duration `json:"duration_ns"`
 	MaxOutage time.Duration `json:"max_outage_ns"`
-	Writes    *Histogram    `json:"writes"`
-	Reads     *Histogram    `json:"reads"`
+	// GeneratorCPU is the CPU time of the processes that sent the load.
+	GeneratorCPU time.Duration `json:"generator_cpu_ns"`
+	Writes       *Histogram    `json:"writes"`
+	Reads        *Histogram    `json:"reads"`
 	// SendDelay is the generator's own part of each latency.
 	SendDelay *Histogram            `json:"send_delay"`
 	Groups    map[string]*Histogram `json:"groups"`
@@ -104,6 +106,7 @@ func ReadMeasurements(r io.Reader) (*Measurements, error) {
 func (m *Measurements) Merge(other *Measurements) {
 	m.add(other.Counts)
 	m.Duration, m.MaxOutage = max(m.Duration, other.Duration), max(m.MaxOutage, other.MaxOutage)
+	m.GeneratorCPU += other.GeneratorCPU
 	m.Writes.merge(other.Writes)
 	m.Reads.merge(other.Reads)
 	m.SendDelay.merge(other.SendDelay)

@@ -22,6 +22,8 @@ type Report struct {
 	// WriteGroups is set with a hot account or a watched node. Write covers all groups.
 	WriteGroups map[string]Latency `json:"write_groups_ms,omitempty"`
 	MaxOutage   Milliseconds       `json:"max_outage_ms"`
+	// GeneratorCPUMicrosecondsPerWrite includes the client, and the reads that accompany a write.
+	GeneratorCPUMicrosecondsPerWrite float64 `json:"generator_cpu_us_per_write"`
 	// ClusterUsage is nil if the cluster's status was not available at both ends of the run.
 	*ClusterUsage
 	Mismatches []string `json:"wrong_examples,omitempty"`
@@ -81,8 +83,11 @@ func (m *Measurements) Summarize() Report {
 		ReadsPerSecond:  computeRate(float64(m.Gets+m.Lists), m.Duration),
 		Counts:          m.Counts,
 		Write:           m.Writes.Summarize(), Read: m.Reads.Summarize(), SendDelay: m.SendDelay.Summarize(),
-		WriteGroups:  map[string]Latency{},
-		MaxOutage:    Milliseconds(m.MaxOutage.Microseconds()) / 1000,
+		WriteGroups: map[string]Latency{},
+		MaxOutage:   Milliseconds(m.MaxOutage.Microseconds()) / 1000,
+
+		GeneratorCPUMicrosecondsPerWrite: roundToHundredths(m.GeneratorCPU.Seconds() * 1e6 / float64(max(1, m.Acknowledged))),
+
 		ClusterUsage: m.Cluster, Mismatches: m.Mismatches, Measurements: m,
 	}
 	for group, histogram := range m.Groups {
@@ -107,6 +112,7 @@ func (r Report) String() string {
 		addLine("read latency", "%v", r.Read)
 	}
 	addLine("send delay", "%v (included above)", r.SendDelay)
+	addLine("generator", "%.1f µs of CPU a write", r.GeneratorCPUMicrosecondsPerWrite)
 	if r.Unsent > 0 {
 		addLine("unsent", "%d requests exceeded the in-flight limit and count as failed", r.Unsent)
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,12 +33,13 @@ type statusSource interface {
 
 // runner is the state that the generators share. It does not change while they run.
 type runner struct {
-	config     *Config
-	cluster    statusSource
-	shape      Shape
-	seed       uint64
-	accounts   zipf
-	shardCount int
+	config       *Config
+	cluster      statusSource
+	shape        Shape
+	seed         uint64
+	accounts     zipf
+	shardCount   int
+	sendInterval time.Duration
 	// shardGroups is nil unless latency is reported by group.
 	shardGroups []string
 	generators  []*generator
@@ -78,7 +80,7 @@ func runAgainst(ctx context.Context, config *Config, cluster statusSource, open 
 		}
 	})
 	defer closeTargets()
-	generatorCount := config.chooseGeneratorCount()
+	generatorCount := config.chooseGeneratorCount(countOwners(shards))
 	for index := range generatorCount {
 		target, err := open(config)
 		if err != nil {
@@ -87,12 +89,13 @@ func runAgainst(ctx context.Context, config *Config, cluster statusSource, open 
 		r.generators = append(r.generators, newGenerator(r, target, index, generatorCount))
 	}
 	defer context.AfterFunc(ctx, closeTargets)()
-	r.warmConnections(shards)
+	pollDuring(func() { r.warmConnections(shards) }, r.generators...)
 	measurements, err := r.measureLoad(ctx)
 	if err != nil {
 		return Report{}, err
 	}
-	ledger := r.readBack(ctx, measurements)
+	var ledger *Ledger
+	pollDuring(func() { ledger = r.readBack(ctx, measurements) }, r.generators[0])
 	report := measurements.Summarize()
 	report.Ledger = ledger
 	return report, ctx.Err()
@@ -104,7 +107,7 @@ func newRunner(config *Config, cluster statusSource, shards []status.Shard) (*ru
 	}
 	r := &runner{
 		config: config, cluster: cluster, shape: Shape{config.KeyCount > 0, config.ValueBytes},
-		seed: cmp.Or(config.Seed, rand.Uint64()), shardCount: len(shards),
+		seed: cmp.Or(config.Seed, rand.Uint64()), shardCount: len(shards), sendInterval: config.chooseSendInterval(),
 		accounts: newZipf(min(config.AccountCount, cmp.Or(config.KeyCount, config.AccountCount)), config.ZipfExponent),
 	}
 	if config.WatchNode == "" && config.HotAccountRate == 0 {
@@ -124,6 +127,14 @@ func newRunner(config *Config, cluster statusSource, shards []status.Shard) (*ru
 		return nil, fmt.Errorf("watch-node %q holds no replica of any shard", config.WatchNode)
 	}
 	return r, nil
+}
+
+func countOwners(shards []status.Shard) int {
+	owners := map[string]bool{}
+	for _, shard := range shards {
+		owners[shard.Owner] = true
+	}
+	return len(owners)
 }
 
 // SelectShard returns the shard of an account.
@@ -167,11 +178,23 @@ func (r *runner) measureLoad(ctx context.Context) (*Measurements, error) {
 
 	measurements := NewMeasurements()
 	var group errgroup.Group
+	var sending sync.WaitGroup
+	sending.Add(len(r.generators))
 	for _, g := range r.generators {
-		group.Go(func() error { return g.sendLoad(sendCtx) })
+		group.Go(func() error {
+			err := g.sendLoad(sendCtx)
+			sending.Done()
+			// The outage probes go on while any generator has requests in flight.
+			pollDuring(sending.Wait, g)
+			return err
+		})
 	}
 	group.Go(func() error {
 		measurements.Cluster = r.measureUsage(ctx, loadCtx.Done())
+		return nil
+	})
+	group.Go(func() error {
+		measurements.GeneratorCPU = r.measureOwnCPU(loadCtx.Done())
 		return nil
 	})
 	if isStopped := r.reportProgress(loadCtx.Done()); isStopped {
@@ -181,7 +204,6 @@ func (r *runner) measureLoad(ctx context.Context) (*Measurements, error) {
 	measurements.Duration = min(time.Since(r.start)-r.config.Warmup, r.config.Duration)
 	err := group.Wait()
 	for _, g := range r.generators {
-		g.waitForReplies()
 		measurements.Merge(g.measurements)
 	}
 	measurements.MaxOutage = max(measurements.MaxOutage, r.outages.finish())
@@ -217,6 +239,32 @@ func (r *runner) reportProgress(loadEnded <-chan struct{}) bool {
 	}
 }
 
+// waitForWarmup returns false if the load ends first.
+func (r *runner) waitForWarmup(loadEnded <-chan struct{}) bool {
+	select {
+	case <-loadEnded:
+		return false
+	case <-time.After(time.Until(r.start.Add(r.config.Warmup))):
+		return true
+	}
+}
+
+// measureOwnCPU returns this process's CPU time in the measured period.
+func (r *runner) measureOwnCPU(loadEnded <-chan struct{}) time.Duration {
+	if !r.waitForWarmup(loadEnded) {
+		return 0
+	}
+	before := getCPUTime()
+	<-loadEnded
+	return getCPUTime() - before
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // measureUsage compares the cluster's status at both ends of the measured period.
 func (r *runner) measureUsage(ctx context.Context, loadEnded <-chan struct{}) *ClusterUsage {
 	getNodes := func() ([]status.Node, time.Time, error) {
@@ -225,10 +273,8 @@ func (r *runner) measureUsage(ctx context.Context, loadEnded <-chan struct{}) *C
 		cluster, err := r.cluster.GetStatus(ctx)
 		return cluster.Nodes, time.Now(), err
 	}
-	select {
-	case <-loadEnded:
+	if !r.waitForWarmup(loadEnded) {
 		return nil
-	case <-time.After(time.Until(r.start.Add(r.config.Warmup))):
 	}
 	before, startTime, startErr := getNodes()
 	<-loadEnded

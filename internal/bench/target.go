@@ -15,12 +15,16 @@ type target interface {
 	Write(ctx context.Context, write client.Write) (client.Revision, error)
 	WriteAsync(write client.Write, deadline time.Time, done func(client.Revision, error))
 	ListAsync(account, collection string, options client.ListOptions, deadline time.Time, done func(client.Page, error))
+	Flush()
+	Receive()
 	Close() error
 }
 
 func openTarget(config *Config) (target, error) {
 	if config.Protocol == ProtocolBinary {
-		return client.New(config.Client)
+		options := config.Client
+		options.ManualPolling = true
+		return client.New(options)
 	}
 	httpClient, err := httpclient.New(config.Client)
 	if err != nil {
@@ -60,6 +64,10 @@ func (t *httpTarget) GetAsync(account, collection, key string, deadline time.Tim
 func (t *httpTarget) ListAsync(account, collection string, options client.ListOptions, deadline time.Time, done func(client.Page, error)) {
 	startCall(t.ctx, deadline, done, func(ctx context.Context) (client.Page, error) { return t.List(ctx, account, collection, options) })
 }
+
+// Flush and Receive have nothing to do, since each request does its own I/O.
+func (*httpTarget) Flush()   {}
+func (*httpTarget) Receive() {}
 
 func (t *httpTarget) Close() error {
 	t.cancel()

@@ -6,14 +6,19 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bench"
 )
 
-// benchGCPercent trades a small heap's size for fewer collections, whose pauses count as latency.
-const benchGCPercent = 400
+// A collection delays the generators by milliseconds, which count as latency. The ballast, which is
+// never touched, spaces collections by at least 128 MiB of allocations however small the heap is.
+const (
+	benchGCPercent    = 400
+	benchBallastBytes = 32 << 20
+)
 
 // BenchCommand generates open-loop load and checks the answers.
 type BenchCommand struct {
@@ -37,10 +42,11 @@ type BenchCommand struct {
 	Keys      int      `group:"Data" placeholder:"N" help:"Overwrite N records in all, dealt to the accounts in turn (default: a new key for each write)."`
 	Seed      uint64   `group:"Data" placeholder:"N" help:"Seed of the arrivals and accounts (default: random)."`
 
-	Protocol      string    `group:"Generator" enum:"binary,http" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn."`
-	Generators    int       `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
-	InFlightLimit ByteSize  `group:"Generator" default:"1GiB" help:"Memory for pending requests. A request beyond it counts as refused."`
-	StartAt       time.Time `group:"Generator" placeholder:"TIME" help:"RFC 3339 time of the first request, to start several processes together."`
+	Protocol      string        `group:"Generator" enum:"binary,http" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn."`
+	Generators    int           `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
+	SendInterval  time.Duration `group:"Generator" placeholder:"DURATION" help:"How long a generator collects requests before it writes them (default: 1 ms at a million writes a second, less in proportion)."`
+	InFlightLimit ByteSize      `group:"Generator" default:"1GiB" help:"Memory for pending requests. A request beyond it counts as refused."`
+	StartAt       time.Time     `group:"Generator" placeholder:"TIME" help:"RFC 3339 time of the first request, to start several processes together."`
 
 	VerifyAll bool     `group:"Results" help:"Read back every acknowledged write instead of a sample, and check that refused writes are absent."`
 	WatchNode string   `group:"Results" placeholder:"NODE" help:"Report apart the shards that this node owned, followed or did not hold at the start."`
@@ -92,6 +98,7 @@ func (c *BenchCommand) collectMeasurements(ctx context.Context, streams *Streams
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+	defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 	report, err := bench.Run(ctx, config)
 	return report.Measurements, err
 }
@@ -109,7 +116,7 @@ func (c *BenchCommand) buildConfig() (bench.Config, error) {
 		HotAccountRate: c.HotAccountRate, HotAccountPeriod: c.HotAccountPeriod,
 		ReadRatio: c.ReadRatio, ListRatio: c.ListRatio, ListLimit: c.ListLimit,
 		AccountCount: c.Accounts, ZipfExponent: c.Zipf, ValueBytes: int(c.ValueSize), KeyCount: c.Keys, Seed: c.Seed,
-		GeneratorCount: c.Generators, InFlightBytes: int64(c.InFlightLimit),
+		GeneratorCount: c.Generators, SendInterval: c.SendInterval, InFlightBytes: int64(c.InFlightLimit),
 		VerifyAll: c.VerifyAll, WatchNode: c.WatchNode, RecordTimeline: c.Timeline != "" || c.Save != "",
 	}, err
 }
