@@ -82,6 +82,14 @@ func (c *cluster) restartNode(node int) {
 	}
 }
 
+func (c *cluster) setFeedState(feed string, state NodeState) {
+	for i, node := range c.Nodes {
+		if node.Feed == feed {
+			c.Nodes[i].State = state
+		}
+	}
+}
+
 // applyPlan plans once and applies the changes, which leaves their shards unsettled.
 func (c *cluster) applyPlan() []Change {
 	c.Helper()

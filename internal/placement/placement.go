@@ -73,6 +73,10 @@ type Input struct {
 	// off by default because it costs extra epochs. Turn it on for a cluster that
 	// grows or sees many failures: see "Witnesses" in journal/placement.md.
 	MayMoveWitnesses bool
+	// ExpectsReturn says that an Unavailable node may soon be back, which would undo
+	// any balance reached without it. Optional moves then only restore the spread
+	// of replicas and change owners.
+	ExpectsReturn bool
 	// MoveBudget is the largest number of shards that optional moves may change
 	// in this call. Repairs and drains do not count against it.
 	MoveBudget int

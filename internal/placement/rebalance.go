@@ -73,6 +73,7 @@ func (p *planner) startTransfer(t transfer) {
 	shards := p.takeShards(t.source, t.shardCount)
 	destination := p.addShards(t.destination, shards...)
 	destination.hasNewShards = true
+	witnesses := p.chooseTransferWitnesses(destination, shards)
 	for _, shard := range shards {
 		if !p.canMove(shard) {
 			continue
@@ -81,7 +82,7 @@ func (p *planner) startTransfer(t transfer) {
 		d := &p.drafts[shard]
 		d.replicas = d.replicas.replace(leaving, joining)
 		if p.MayMoveWitnesses {
-			d.witnesses = p.drafts[destination.shards[0]].witnesses
+			d.witnesses = witnesses
 		}
 		if d.owner == leaving {
 			p.chooseOwner(shard)
@@ -168,7 +169,7 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 	violation := p.getViolation(source.members)
 	consider := func(destination nodeSet) {
 		violationChange := p.getViolation(destination) - violation
-		if violationChange > best.violationChange {
+		if violationChange > best.violationChange || violationChange == 0 && p.ExpectsReturn {
 			return
 		}
 		t := p.sizeTransfer(source, destination.sort(), violationChange)

@@ -224,7 +224,7 @@ func TestRulesHoldAndPlansConvergeUnderRandomEvents(t *testing.T) {
 			t.Run(fmt.Sprintf("nodes=%d/seed=%d", size.maximumNodes, seed), func(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(seed), uint64(size.maximumNodes)))
 				c := newRandomCluster(t, random, size.maximumNodes, size.maximumShards)
-				c.MayMoveWitnesses = seed%2 == 0
+				c.MayMoveWitnesses, c.ExpectsReturn = seed%2 == 0, seed%5 == 0
 				for range 30 {
 					for range random.IntN(3) {
 						c.injectEvent(random)

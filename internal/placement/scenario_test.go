@@ -170,13 +170,36 @@ func TestLostFeedIsRelaxedAndRestored(t *testing.T) {
 	c := newConvergedCluster(t, newNodes(60, 6, 3), productionShardCount)
 	c.MoveBudget = 512
 	for _, state := range []NodeState{Unavailable, Available} {
-		for i, node := range c.Nodes {
-			if node.Feed == "f0" {
-				c.Nodes[i].State = state
-			}
-		}
+		c.setFeedState("f0", state)
 		c.converge()
 		requireGoodLayout(t, c, fmt.Sprint("feed in state ", state))
+	}
+}
+
+func TestExpectedReturnDefersAllButOwnerMoves(t *testing.T) {
+	c := newConvergedCluster(t, newNodes(60, 6, 3), productionShardCount)
+	c.MayMoveWitnesses, c.ExpectsReturn = true, true
+	for _, node := range []int{7, 11, 14, 22, 33} {
+		c.Nodes[node].State = Unavailable
+	}
+	c.applyPlan()
+	c.resetCounters()
+	c.converge()
+	requireAtMost(t, "replicas copied after the repair", float64(c.copiedReplicas), 0)
+	requireAtMost(t, "changes that keep the owner", float64(c.changeCount-c.ownerChanges), 0)
+	requireAtMost(t, "owner deviation", c.summarize().owned.getDeviation(), 0.15)
+}
+
+func TestReturnOfFeedTakesFewEpochsPerShard(t *testing.T) {
+	c := newConvergedCluster(t, newNodes(60, 6, 3), productionShardCount)
+	c.MayMoveWitnesses, c.MoveBudget = true, 128
+	for _, state := range []NodeState{Unavailable, Available} {
+		c.setFeedState("f0", state)
+		c.resetCounters()
+		c.ExpectsReturn = state == Unavailable
+		c.converge()
+		requireAtMost(t, "misplaced shards", float64(c.summarize().misplacedCount), 0)
+		requireAtMost(t, "epochs", float64(c.changeCount), 1.5*productionShardCount)
 	}
 }
 

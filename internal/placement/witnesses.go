@@ -152,12 +152,12 @@ func (w *witnessChooser) listWitnessSets(c *copyset) []nodeSet {
 // regroupWitnesses gives all shards of each copyset the same witnesses. Once that
 // holds, it replaces witnesses that are badly spread or have too much duty.
 func (p *planner) regroupWitnesses() {
-	if !p.MayMoveWitnesses || !p.UseWitnesses || p.MoveBudget == 0 {
+	if !p.MayMoveWitnesses || !p.UseWitnesses || p.ExpectsReturn || p.MoveBudget == 0 {
 		return
 	}
 	w := p.newWitnessChooser()
 	budgetBefore := p.MoveBudget
-	for _, candidates := range [][]int{nil, p.listCandidates(func(node int) float64 { return w.duty[node] })} {
+	for _, candidates := range [][]int{nil, w.listIdleNodes()} {
 		for _, c := range p.copysets {
 			if p.MoveBudget > 0 && p.isTransferable(c) && p.canHaveWitnesses(c.members) {
 				w.regroupCopyset(c, candidates)
@@ -181,22 +181,8 @@ func (w *witnessChooser) regroupCopyset(c *copyset, candidates []int) {
 	for _, shard := range c.shards {
 		addToCounts(w.duty, w.drafts[shard].witnesses, -1)
 	}
-	getRank := func(set nodeSet) rank {
-		return rank{float64(w.getWitnessViolation(c.members, set)), w.duty[set[0]] + w.duty[set[1]] + w.duty[set[2]]}
-	}
-	current := slices.MinFunc(present, func(a, b nodeSet) int { return getRank(a).compare(getRank(b)) })
-	target, best := current, getRank(current)
-	best[1] -= witnessTolerance * w.meanReplicas
-	for _, node := range candidates {
-		if c.members.contains(node) || current.contains(node) {
-			continue
-		}
-		for _, witness := range current {
-			if set := current.replace(witness, node); getRank(set).compare(best) < 0 {
-				target, best = set.sort(), getRank(set)
-			}
-		}
-	}
+	best := slices.MinFunc(present, func(a, b nodeSet) int { return w.rankSet(c, a).compare(w.rankSet(c, b)) })
+	target := w.improveSet(c, best, candidates)
 	addToCounts(w.duty, target, float64(len(c.shards)))
 	for _, shard := range c.shards {
 		if d := &w.drafts[shard]; d.witnesses.sort() != target && w.canMove(shard) {
@@ -204,4 +190,49 @@ func (w *witnessChooser) regroupCopyset(c *copyset, candidates []int) {
 			d.witnesses = target
 		}
 	}
+}
+
+func (w *witnessChooser) rankSet(c *copyset, set nodeSet) rank {
+	return rank{float64(w.getWitnessViolation(c.members, set)), w.duty[set[0]] + w.duty[set[1]] + w.duty[set[2]]}
+}
+
+// improveSet replaces witnesses of c with candidates until no replacement gains
+// more than the tolerance, so that all of them cost one epoch.
+func (w *witnessChooser) improveSet(c *copyset, current nodeSet, candidates []int) nodeSet {
+	for {
+		target, best := current, w.rankSet(c, current)
+		best[1] -= witnessTolerance * w.meanReplicas
+		for _, node := range candidates {
+			if c.members.contains(node) || current.contains(node) {
+				continue
+			}
+			for _, witness := range current {
+				if set := current.replace(witness, node); w.rankSet(c, set).compare(best) < 0 {
+					target, best = set.sort(), w.rankSet(c, set)
+				}
+			}
+		}
+		if target == current {
+			return current
+		}
+		current = target
+	}
+}
+
+// chooseTransferWitnesses returns the witnesses for shards that have just joined c.
+// A new copyset gets the best ones now, which saves its shards a second epoch.
+func (p *planner) chooseTransferWitnesses(c *copyset, shards []int) nodeSet {
+	inherited := p.drafts[c.shards[0]].witnesses
+	if !p.MayMoveWitnesses || p.MoveBudget == 0 || len(c.shards) > len(shards) || p.countInState(inherited, Available) < replicaCount {
+		return inherited
+	}
+	w := p.newWitnessChooser()
+	for _, shard := range shards {
+		addToCounts(w.duty, w.drafts[shard].witnesses, -1)
+	}
+	return w.improveSet(c, inherited, w.listIdleNodes())
+}
+
+func (w *witnessChooser) listIdleNodes() []int {
+	return w.listCandidates(func(node int) float64 { return w.duty[node] })
 }
