@@ -5,7 +5,6 @@
 package controller
 
 import (
-	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -24,14 +23,12 @@ const (
 	maxOutageGrowthDelay = 700 * time.Millisecond
 	// joinDelay is how long after the last join a starting cluster waits for more nodes.
 	joinDelay = 3 * time.Second
-	// A failover waits for any update in flight, so updates that can wait are batched.
+	// Every node adopts every version, so updates that can wait are batched.
 	planInterval       = time.Second
-	progressInterval   = 200 * time.Millisecond
+	drainInterval      = 200 * time.Millisecond
 	checkpointInterval = 10 * time.Second
-	// loadWindow is the time constant of the average of each shard's request rate.
-	loadWindow = 5 * time.Second
-	// maxSwapAttempts keeps a decision from outliving its evidence during a bucket outage.
-	maxSwapAttempts = 3
+	// returnTimeout is how long rebalancing waits for a node that has failed or stopped.
+	returnTimeout = time.Minute
 	// StallTimeout is how long a node's writes to the bucket may fail before it says so.
 	StallTimeout = 6 * time.Second
 )
@@ -66,7 +63,9 @@ type Controller struct {
 	histories map[clustermap.Incarnation]*history
 	loads     []float64
 
-	isDue, isUpdating bool
+	isDue bool
+	// pending is the newest update of the current map that has not ended, or nil.
+	pending *update
 	// failedVersion is that of the last swap that failed. It may still be applied, with nobody
 	// hearing of it, until another swap takes that version.
 	failedVersion uint64
@@ -75,7 +74,7 @@ type Controller struct {
 	growingSince                  time.Duration
 	lastJoinAt, lastPlanAt        time.Duration
 	lastMoveAt, lastTrimAt        time.Duration
-	lastDecayAt                   time.Duration
+	lastDecayAt, lastDepartureAt  time.Duration
 }
 
 // New returns a Controller that has heard from no node.
@@ -94,7 +93,27 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 			c.inMinoritySince = 0
 		}
 	}
+	c.trackDepartures(current.Map)
 	c.current, c.isDue = current, true
+	c.endPending()
+}
+
+// trackDepartures notes when a node that may return becomes unavailable. A node that becomes
+// available ends the wait, because it needs shards.
+func (c *Controller) trackDepartures(next *clustermap.Map) {
+	hasArrival := false
+	for index := range next.Members {
+		member := &next.Members[index]
+		previous := c.current.FindMember(member.Incarnation)
+		wasAvailable := previous != nil && previous.IsAvailable()
+		hasArrival = hasArrival || member.IsAvailable() && !wasAvailable
+		if wasAvailable && !member.IsAvailable() && !member.IsDecommissioned {
+			c.lastDepartureAt = max(c.executor.Now(), 1)
+		}
+	}
+	if hasArrival {
+		c.lastDepartureAt = 0
+	}
 }
 
 // IsActing reports whether the map names this process as the controller.
@@ -121,13 +140,14 @@ func (c *Controller) hasLasted(since, duration time.Duration) bool {
 
 // Tick expires reports and schedules a decision.
 func (c *Controller) Tick() {
-	now := c.executor.Now()
-	c.reports = slices.DeleteFunc(c.reports, func(report receivedReport) bool { return now-report.receivedAt > reportLifetime })
+	now, lifetime := c.executor.Now(), reportLifetimeIntervals*c.GetReportInterval()
+	c.reports = slices.DeleteFunc(c.reports, func(report receivedReport) bool { return now-report.receivedAt > lifetime })
 	c.isDue = true
-	if elapsed := now - c.lastDecayAt; elapsed >= ReportInterval && len(c.reports) > 0 {
+	if elapsed := now - c.lastDecayAt; elapsed >= minReportInterval && len(c.reports) > 0 {
 		c.lastDecayAt = now
+		factor := max(1-elapsed.Seconds()/c.getLoadWindow().Seconds(), 0)
 		for shard := range c.loads {
-			c.loads[shard] *= max(1-elapsed.Seconds()/loadWindow.Seconds(), 0)
+			c.loads[shard] *= factor
 		}
 	}
 }
@@ -136,24 +156,27 @@ func (c *Controller) Tick() {
 // controller, or the first in the order of succession that it can reach.
 func (c *Controller) Advance(isCandidate bool) {
 	if !isCandidate {
-		c.inMinoritySince = 0
+		c.inMinoritySince, c.growingSince = 0, 0
 		clear(c.histories)
 		return
 	}
-	if !c.isDue || c.isUpdating {
+	if !c.isDue || c.pending != nil && c.pending.isUrgent {
 		return
 	}
 	c.isDue = false
 	supporters := c.listSupporters()
-	if !c.mayAct(supporters) || c.isOutageGrowing() {
+	if !c.mayAct(supporters) || c.isOutageGrowing(supporters) {
 		return
 	}
 	members, hasMemberChanges := c.decideMembers(supporters)
 	if c.IsActing() {
 		c.maintainStreams()
 	}
-	if hasMemberChanges || !c.IsActing() || c.isPlanDue(supporters) {
-		c.startUpdate(members, hasMemberChanges, supporters)
+	isUrgent := hasMemberChanges || !c.IsActing() || c.hasPendingActivation(supporters)
+	if isUrgent || c.pending == nil && c.isPlanDue(supporters) {
+		u := c.newUpdate(members, hasMemberChanges, supporters)
+		u.isUrgent = isUrgent
+		c.startUpdate(u)
 	}
 }
 
@@ -189,16 +212,13 @@ func (c *Controller) mayAct(supporters []receivedReport) bool {
 	return c.hasLasted(c.inMinoritySince, minorityDelay) && !isExcluded
 }
 
-// isOutageGrowing delays updates briefly while a member has fallen silent but is not yet suspected.
-// Nodes that fail together are suspected up to a heartbeat interval apart, and an update between
-// them would give shards to nodes that have failed.
-func (c *Controller) isOutageGrowing() bool {
+// isOutageGrowing delays updates briefly while a member is not heard, but most of its peers do not
+// suspect it yet. Nodes that fail together are suspected up to a heartbeat interval apart, and an
+// update between them would give shards to nodes that have failed.
+func (c *Controller) isOutageGrowing(supporters []receivedReport) bool {
 	isGrowing := slices.ContainsFunc(c.current.Members, func(member clustermap.Member) bool {
-		if member.State != clustermap.Up || member.Incarnation == c.config.Self {
-			return false
-		}
-		link := c.config.Peers.Get(member.Incarnation)
-		return link.IsConnected() && !link.IsSuspected() && !c.config.Peers.IsRecentlyHeard(member.Incarnation)
+		id := member.Incarnation
+		return member.State == clustermap.Up && id != c.config.Self && !c.config.Peers.IsRecentlyHeard(id) && !isWidelySuspected(supporters, id)
 	})
 	c.trackCondition(&c.growingSince, isGrowing)
 	return isGrowing && !c.hasLasted(c.growingSince, maxOutageGrowthDelay)
@@ -206,20 +226,24 @@ func (c *Controller) isOutageGrowing() bool {
 
 func (c *Controller) isPlanDue(supporters []receivedReport) bool {
 	interval := planInterval
+	if slices.ContainsFunc(supporters, func(report receivedReport) bool {
+		member := c.current.FindMember(report.sender)
+		return member != nil && member.IsDraining && IsNeeded(c.current.Map, report.sender)
+	}) {
+		interval = drainInterval
+	}
+	return c.executor.Now()-c.lastPlanAt >= interval
+}
+
+func (c *Controller) hasPendingActivation(supporters []receivedReport) bool {
 	for _, report := range supporters {
-		if member := c.current.FindMember(report.sender); member != nil && member.IsDraining && !member.IsDecommissioned {
-			interval = min(interval, progressInterval)
-		}
 		for index := range report.Shards {
 			if c.needsActivation(&report.Shards[index]) {
 				return true
 			}
-			if report.Shards[index].DurableEpoch != 0 {
-				interval = min(interval, progressInterval)
-			}
 		}
 	}
-	return c.executor.Now()-c.lastPlanAt >= interval
+	return false
 }
 
 func (c *Controller) needsActivation(report *replica.ShardReport) bool {
@@ -228,59 +252,4 @@ func (c *Controller) needsActivation(report *replica.ShardReport) bool {
 	}
 	config := c.current.Shards[report.Shard].Current()
 	return config.Epoch == report.Epoch && (!config.IsActive || report.LossAfter != nil && !c.current.HasLossReport(report.Shard, report.Epoch))
-}
-
-// startUpdate plans and writes the next map in a task, to keep the planning off the event loop.
-func (c *Controller) startUpdate(members []clustermap.Member, hasMemberChanges bool, supporters []receivedReport) {
-	now, base := c.executor.Now(), c.current
-	u := &update{
-		next: base.Clone(), reports: supporters, loads: slices.Clone(c.loads), timeMs: c.config.GetWallTimeMs(),
-		initialNodeCount: c.config.InitialNodeCount, areNodesJoining: now-c.lastJoinAt < joinDelay,
-		mayMove: !hasMemberChanges && now-c.lastMoveAt >= planInterval, mayTrim: now-c.lastTrimAt >= checkpointInterval,
-	}
-	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, members, c.config.IsInSync
-	u.next.IndexMembers()
-	u.next.Controller = c.chooseController(u.next, supporters)
-	u.hasChanges = hasMemberChanges || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
-	if u.mayMove {
-		c.lastMoveAt = now
-	}
-	c.isUpdating = true
-	c.executor.Spawn(func(ctx context.Context) func() {
-		var stored clustermap.Stored
-		var err error
-		if u.plan(); u.hasChanges {
-			stored, err = clustermap.Swap(ctx, c.config.Bucket.WithMaxAttempts(maxSwapAttempts), u.next, base.ETag)
-		}
-		return func() { c.completeUpdate(u, stored, err) }
-	})
-}
-
-// chooseController passes the role on before this process leaves.
-func (c *Controller) chooseController(next *clustermap.Map, supporters []receivedReport) clustermap.Incarnation {
-	if self := next.FindMember(c.config.Self); self == nil || !self.IsAvailable() {
-		for _, member := range slices.Backward(next.Members) {
-			if member.IsAvailable() && findReport(supporters, member.Incarnation) != nil {
-				return member.Incarnation
-			}
-		}
-	}
-	return c.config.Self
-}
-
-func (c *Controller) completeUpdate(u *update, stored clustermap.Stored, err error) {
-	c.isUpdating, c.lastPlanAt = false, c.executor.Now()
-	if !u.hasChanges {
-		return
-	}
-	c.trackCondition(&c.failingSince, err != nil)
-	if err != nil {
-		c.failedVersion = u.next.Version
-		c.config.Logger.Warn("updating the cluster map failed", "version", u.next.Version, "error", err)
-		return
-	}
-	c.lastTrimAt = c.executor.Now()
-	c.config.Logger.Info("updated the cluster map", "version", stored.Version, "new_epochs", u.newEpochCount,
-		"is_own", stored.Version == u.next.Version && stored.Controller == u.next.Controller)
-	c.config.OnMap(stored)
 }

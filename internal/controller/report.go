@@ -11,10 +11,25 @@ import (
 )
 
 const (
-	// ReportInterval is how often a node reports while nothing changes.
-	ReportInterval = 500 * time.Millisecond
-	reportLifetime = 4 * ReportInterval
+	// Between these bounds, the interval grows by minReportInterval for each reportBatchCount members.
+	// The upper one bounds the age of the figures in status, and of the measured load.
+	minReportInterval = 500 * time.Millisecond
+	maxReportInterval = 2 * time.Second
+	reportBatchCount  = 75
+
+	reportLifetimeIntervals = 4
+	loadWindowIntervals     = 10
 )
+
+// GetReportInterval returns how often a node reports while nothing changes.
+func (c *Controller) GetReportInterval() time.Duration {
+	return min(max(time.Duration(len(c.current.Members)/reportBatchCount), 1)*minReportInterval, maxReportInterval)
+}
+
+// getLoadWindow returns the time constant of the average of each shard's request rate.
+func (c *Controller) getLoadWindow() time.Duration {
+	return loadWindowIntervals * c.GetReportInterval()
+}
 
 // Report is everything that a node asks of the controller. Each one is complete, so a lost report
 // needs no retry and a new controller needs no state from the old one.
@@ -62,7 +77,7 @@ func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report)
 	c.isDue = c.isDue || !found || len(report.Shards) > 0
 	for _, count := range report.RequestCounts {
 		if int(count[0]) < len(c.loads) {
-			c.loads[count[0]] += float64(count[1]) / loadWindow.Seconds()
+			c.loads[count[0]] += float64(count[1]) / c.getLoadWindow().Seconds()
 		}
 	}
 }
@@ -90,6 +105,19 @@ func findReport(reports []receivedReport, sender clustermap.Incarnation) *Report
 		return reports[index].Report
 	}
 	return nil
+}
+
+// isWidelySuspected reports whether more of reports suspect member than reach it.
+func isWidelySuspected(reports []receivedReport, member clustermap.Incarnation) bool {
+	balance := 0
+	for _, report := range reports {
+		if slices.Contains(report.Suspected, member) {
+			balance++
+		} else if slices.Contains(report.Reachable, member) {
+			balance--
+		}
+	}
+	return balance > 0
 }
 
 // indexShardReports returns, for each shard, its current owner's report about its current epoch, or nil.

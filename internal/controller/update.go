@@ -27,10 +27,12 @@ type update struct {
 	loads   []float64
 	timeMs  int64
 
-	initialNodeCount int
-	areNodesJoining  bool
+	initialNodeCount               int
+	areNodesJoining, expectsReturn bool
 	// mayMove allows rebalancing. mayTrim allows an update that only drops old configurations.
 	mayMove, mayTrim bool
+	// isUrgent says that shards may be unavailable until the update is stored.
+	isUrgent bool
 
 	hasChanges    bool
 	newEpochCount int
@@ -46,7 +48,7 @@ func (u *update) plan() {
 	t := newTopology(u.next)
 	input := placement.Input{
 		Nodes: t.nodes, Shards: make([]placement.Shard, len(u.next.Shards)), MayMoveWitnesses: true,
-		UseWitnesses: u.next.IsInSync,
+		UseWitnesses: u.next.IsInSync, ExpectsReturn: u.expectsReturn,
 	}
 	unsettledCount := 0
 	for index := range input.Shards {

@@ -232,7 +232,7 @@ func (c *Core) tick() {
 	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
 	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
 	if isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.controller.IsStalled(); isStalled != c.peers.IsBucketStalled {
-		c.peers.IsBucketStalled = isStalled
+		c.peers.IsBucketStalled, c.reporter.needsReport = isStalled, true
 		c.chooseTarget()
 	}
 	c.peers.Tick()

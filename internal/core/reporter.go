@@ -34,7 +34,7 @@ func (c *Core) maybeReport() {
 	r := &c.reporter
 	r.hasShardChanges = c.host.TakeReportRequest() || r.hasShardChanges
 	elapsed := c.config.Executor.Now() - r.lastSentAt
-	if !r.needsReport && elapsed < controller.ReportInterval && (!r.hasShardChanges || elapsed < shardReportInterval) {
+	if !r.needsReport && elapsed < c.controller.GetReportInterval() && (!r.hasShardChanges || elapsed < shardReportInterval) {
 		return
 	}
 	r.needsReport, r.hasShardChanges, r.lastSentAt = false, false, c.config.Executor.Now()
