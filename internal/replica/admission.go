@@ -10,8 +10,9 @@ import (
 // usageSlotCount is the number of counters over which accounts are hashed.
 const usageSlotCount = 4096
 
-// inheritancePeriod is long enough to checkpoint an inherited log.
-const inheritancePeriod = 5 * time.Second
+// inheritancePeriod is long enough to checkpoint an inherited log on a slow bucket. That takes a
+// flush and two more PUTs in sequence, and a quarter of the memtable limit is written at a time.
+const inheritancePeriod = 30 * time.Second
 
 var (
 	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
