@@ -10,7 +10,7 @@ const (
 	// timestamp order, so a short span keeps the table that is being filled in the CPU cache.
 	windowMs = 64
 	// requestBytes is the memory of one request at a hash table's average load.
-	requestBytes = 56
+	requestBytes = 52
 )
 
 // Scope separates the requests of one ownership of a shard from all others in an Index. The
@@ -21,12 +21,6 @@ func (s Scope) apply(key Key) Key {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	key.low ^= uint64(s) * oddMultiplier
 	return key
-}
-
-type window struct {
-	number    int64
-	maxTimeMs int64
-	outcomes  map[Key]Outcome
 }
 
 // Index holds the requests of all shards of a node. The zero Index is empty.
@@ -42,8 +36,11 @@ type Index struct {
 
 func (x *Index) findWindow(key Key) (index int, isPresent bool) {
 	number := key.TimeMs() / windowMs
-	if last := len(x.windows) - 1; last >= 0 && x.windows[last].number == number {
-		return last, true
+	// Under load the latest windows have no gaps.
+	if last := int64(len(x.windows) - 1); last >= 0 {
+		if guess := last - (x.windows[last].number - number); 0 <= guess && guess <= last && x.windows[guess].number == number {
+			return int(guess), true
+		}
 	}
 	return slices.BinarySearchFunc(x.windows, number, func(w window, number int64) int { return cmp.Compare(w.number, number) })
 }
@@ -59,21 +56,20 @@ func (x *Index) Add(scope Scope, request *Request) {
 	if !isPresent {
 		number, expectedCount := key.TimeMs()/windowMs, 0
 		if index > 0 && x.windows[index-1].number == number-1 {
-			expectedCount = len(x.windows[index-1].outcomes)
+			expectedCount = len(x.windows[index-1].requests)
 		}
-		x.windows = slices.Insert(x.windows, index, window{number: number, outcomes: make(map[Key]Outcome, expectedCount)})
+		x.windows = slices.Insert(x.windows, index, newWindow(number, expectedCount))
 	}
 	w := &x.windows[index]
-	x.requestCount -= int64(len(w.outcomes))
-	w.outcomes[scope.apply(key)] = request.Outcome
-	x.requestCount += int64(len(w.outcomes))
-	w.maxTimeMs = max(w.maxTimeMs, key.TimeMs())
+	x.requestCount -= int64(len(w.requests))
+	w.put(scope.apply(key), request.Outcome)
+	x.requestCount += int64(len(w.requests))
 }
 
 // Find returns the outcome of a request.
 func (x *Index) Find(scope Scope, key Key) (outcome Outcome, isPresent bool) {
 	if index, hasWindow := x.findWindow(key); hasWindow {
-		outcome, isPresent = x.windows[index].outcomes[scope.apply(key)]
+		outcome, isPresent = x.windows[index].find(scope.apply(key))
 	}
 	return outcome, isPresent
 }
@@ -83,7 +79,7 @@ func (x *Index) Expire(horizonMs int64) {
 	x.horizonMs = horizonMs
 	for len(x.windows) > 0 && x.windows[0].maxTimeMs < horizonMs {
 		x.forgottenBeforeMs = max(x.forgottenBeforeMs, x.windows[0].maxTimeMs+1)
-		x.requestCount -= int64(len(x.windows[0].outcomes))
+		x.requestCount -= int64(len(x.windows[0].requests))
 		x.windows[0] = window{}
 		x.windows = x.windows[1:]
 	}
