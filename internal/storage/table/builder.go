@@ -104,7 +104,12 @@ func (b *Builder) finishBlock() {
 	b.info.Last.Set(&w.last)
 	w.finish()
 	location.DecodedBytes = w.getSizeBytes()
-	if compressed := b.compressor.compress(w.data[w.start:]); compressed != nil {
+	var compressed []byte
+	// Request rows are mostly random bytes, and the first merge after they expire drops them.
+	if b.requestBytes < location.DecodedBytes/2 {
+		compressed = b.compressor.compress(w.data[w.start:])
+	}
+	if compressed != nil {
 		w.data = append(append(w.data[:w.start], compressed...), encodingZstd)
 	} else {
 		w.data = append(w.data, encodingRaw)

@@ -28,7 +28,7 @@ const (
 	minSavingDivisor = 8
 	// maxSkippedBlockCount bounds the random-looking blocks between two attempts to compress.
 	maxSkippedBlockCount = 64
-	// probeBytes of a random-looking block are tried before the whole of it.
+	// The last probeBytes of a random-looking block are tried before the whole of it.
 	probeBytes         = 6 << 10
 	encoderWindowBytes = 128 << 10
 )
@@ -68,7 +68,7 @@ func (c *compressor) compress(block []byte) []byte {
 		c.skipCount--
 		return nil
 	}
-	if looksRandom && len(block) > 2*probeBytes && !c.encode(block[:probeBytes]) || !c.encode(block) {
+	if looksRandom && len(block) > 2*probeBytes && !c.encode(block[len(block)-probeBytes:]) || !c.encode(block) {
 		c.skipCount = min(4*c.previousSkipCount+16, maxSkippedBlockCount)
 		c.previousSkipCount = c.skipCount
 		return nil
