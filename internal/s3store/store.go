@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 
@@ -25,6 +26,8 @@ import (
 const (
 	// maxGetBytes bounds the memory that one response can demand.
 	maxGetBytes = 2 << 30
+	// transferBytes is the most that one read requests, and so the unit of a GET's progress.
+	transferBytes = 256 << 10
 	// maxDeleteBatchKeys is below S3's 1,000, because every key counts toward the request rate.
 	maxDeleteBatchKeys = 250
 )
@@ -80,6 +83,7 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 		input.Range = new(fmt.Sprintf("bytes=%d-%d", byteRange.Offset, lastOffset))
 	}
 	send := func(ctx context.Context, progress *progress) (bucket.Object, error) {
+		growStack()
 		output, err := s.client.GetObject(ctx, new(input))
 		switch {
 		case getCode(err) == "NoSuchKey":
@@ -95,6 +99,15 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 		return bucket.Object{Data: data, ETag: aws.ToString(output.ETag)}, err
 	}
 	return run(ctx, s, call[bucket.Object]{s.readLane, 1, &s.counters.get, send})
+}
+
+// growStack gives a new goroutine, in one step, the stack that a call of the SDK needs. Otherwise the
+// runtime doubles it several times within the call, and adjusts dozens of frames each time.
+//
+//go:noinline
+func growStack() {
+	var frame [20 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // readBody returns all of byteRange or an error, never a part.
@@ -126,9 +139,10 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 	// The CRC protects the data in transit, at a tenth of the cost of signing its SHA-256.
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
 	send := func(ctx context.Context, progress *progress) (string, error) {
+		growStack()
 		body := &payload{data: data, progress: progress}
 		defer body.revoke()
-		input := &s3.PutObjectInput{Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(), ChecksumCRC32: &checksum}
+		input := &s3.PutObjectInput{Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(), ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum}
 		if expectedETag == "" {
 			input.IfNoneMatch = new("*")
 		} else {

@@ -1,7 +1,9 @@
 package s3store_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -153,6 +155,21 @@ func TestThrottledLargePutIsRetriedWithoutSendingItsBody(t *testing.T) {
 }
 
 // TestPutReleasesItsData needs the race detector, which reports a read that overlaps clear.
+// The body is larger than the socket's buffers, so it takes many partial writes.
+func TestLargePutArrivesIntact(t *testing.T) {
+	data := make([]byte, 24<<20+1)
+	_, _ = rand.Read(data)
+	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
+		if received, err := io.ReadAll(r.Body); err != nil || !bytes.Equal(received, data) {
+			t.Errorf("received %d bytes with the error %v, expected the %d that were put", len(received), err, len(data))
+		}
+		w.Header().Set("ETag", `"1"`)
+	})
+	if _, err := store.Put(t.Context(), "key", data, ""); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestPutReleasesItsData(t *testing.T) {
 	data := make([]byte, 16<<20)
 	for _, isCancelled := range []bool{false, true, false, true} {

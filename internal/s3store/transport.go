@@ -5,14 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync"
 )
-
-// transferBytes is the most that one system call sends or one read requests. It is also the unit of
-// an attempt's progress.
-const transferBytes = 256 << 10
-
-var transferBuffers = sync.Pool{New: func() any { return new([transferBytes]byte) }}
 
 // httpClient sends the SDK's requests.
 type httpClient struct{ http.Client }
@@ -26,19 +19,20 @@ func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
 		if err != nil {
 			return nil, err
 		}
-		return largeWriteConnection{connection}, nil
+		return directConnection{connection.(*net.TCPConn)}, nil
 	}
 	return &httpClient{http.Client{Transport: transport, CheckRedirect: checkRedirect}}
 }
 
-// Do sets two fields that the SDK leaves empty.
+// Do sets two fields that the SDK leaves empty, and removes its wrappers from a payload.
 func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 	// Without a version, net/http sends the body without waiting for "100 Continue". An early 503 or
 	// 307 then reaches the caller as a connection reset.
 	request.ProtoMajor, request.ProtoMinor = 1, 1
 	// Without GetBody, net/http neither follows a redirect nor replaces a stale idle connection.
 	if body, ok := request.Context().Value(payloadKey{}).(*payload); ok && request.Body != nil {
-		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(body.newReader()), nil }
+		request.Body = body.newReader()
+		request.GetBody = func() (io.ReadCloser, error) { return body.newReader(), nil }
 	}
 	return c.Client.Do(request)
 }
@@ -53,44 +47,15 @@ func checkRedirect(next *http.Request, previous []*http.Request) error {
 	return nil
 }
 
-// largeWriteConnection sends request bodies in writes of transferBytes. net/http would use 32 KiB,
-// and allocate that for each request.
-type largeWriteConnection struct{ net.Conn }
+// directConnection sends a payload from its own memory. net/http would copy it through a buffer, in
+// writes of 32 KiB. Under TLS, which must copy, net/http does not call ReadFrom.
+type directConnection struct{ *net.TCPConn }
 
-func (c largeWriteConnection) ReadFrom(body io.Reader) (int64, error) {
-	buffer := transferBuffers.Get().(*[transferBytes]byte)
-	defer transferBuffers.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{c.Conn}, body, buffer[:])
-}
-
-type payloadKey struct{}
-
-// payload lends the data of one PUT attempt to net/http, which may still be reading a body after
-// the response has arrived or the request was cancelled.
-type payload struct {
-	progress *progress
-
-	mutex     sync.Mutex
-	data      []byte
-	isRevoked bool
-}
-
-func (p *payload) newReader() *io.SectionReader { return io.NewSectionReader(p, 0, int64(len(p.data))) }
-
-// ReadAt is called only with ranges within data, by a SectionReader.
-func (p *payload) ReadAt(buffer []byte, offset int64) (int, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isRevoked {
-		return 0, http.ErrBodyReadAfterClose
+func (c directConnection) ReadFrom(body io.Reader) (int64, error) {
+	if limited, ok := body.(*io.LimitedReader); ok {
+		if reader, ok := limited.R.(*payloadReader); ok && limited.N == int64(reader.countUnread()) {
+			return reader.send(c.TCPConn)
+		}
 	}
-	p.progress.advance()
-	return copy(buffer, p.data[offset:]), nil
-}
-
-// revoke ends all access to data.
-func (p *payload) revoke() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isRevoked = true
+	return c.TCPConn.ReadFrom(body)
 }

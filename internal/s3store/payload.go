@@ -1,0 +1,85 @@
+package s3store
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"syscall"
+)
+
+type payloadKey struct{}
+
+// payload lends the data of one PUT attempt to net/http, which may still be reading a body after
+// the response has arrived or the request was cancelled.
+type payload struct {
+	progress *progress
+
+	mutex     sync.Mutex
+	data      []byte
+	isRevoked bool
+}
+
+// revoke ends all access to data.
+func (p *payload) revoke() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isRevoked = true
+}
+
+func (p *payload) newReader() *payloadReader { return &payloadReader{payload: p} }
+
+// payloadReader is one pass over a payload.
+type payloadReader struct {
+	*payload
+	offset int
+}
+
+func (r *payloadReader) countUnread() int { return len(r.data) - r.offset }
+
+// lend passes the unread data to consume, which must not block.
+func (r *payloadReader) lend(consume func(unread []byte) (int, error)) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRevoked {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	count, err := consume(r.data[r.offset:])
+	if count > 0 {
+		r.offset += count
+		r.progress.advance()
+	}
+	return count, err
+}
+
+func (r *payloadReader) Read(buffer []byte) (int, error) {
+	if r.countUnread() == 0 {
+		return 0, io.EOF
+	}
+	return r.lend(func(unread []byte) (int, error) { return copy(buffer, unread), nil })
+}
+
+func (r *payloadReader) Close() error { return nil }
+
+// send writes the unread data to connection. It waits for the socket without the mutex, so a
+// stalled connection does not block revoke.
+func (r *payloadReader) send(connection *net.TCPConn) (sentBytes int64, err error) {
+	socket, err := connection.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	startOffset := r.offset
+	waitErr := socket.Write(func(fd uintptr) (isDone bool) {
+		for err = nil; r.countUnread() > 0 && (err == nil || errors.Is(err, syscall.EINTR)); {
+			_, err = r.lend(func(unread []byte) (int, error) {
+				count, err := syscall.Write(int(fd), unread)
+				return count, os.NewSyscallError("write", err)
+			})
+		}
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return int64(r.offset - startOffset), cmp.Or(waitErr, err)
+}
