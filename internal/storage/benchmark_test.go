@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -92,6 +94,59 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
+// BenchmarkRead measures reads of 683 shards, whose 400,000 records are in memtables or in six cached
+// runs. A list takes the newest 10 records of an account.
+func BenchmarkRead(b *testing.B) {
+	const shardCount, runCount, recordCount = 683, 6, 400_000
+	for _, location := range []string{"memtable", "tables"} {
+		blocks, _ := cache.New(cache.Config{MemoryLimitBytes: 2 << 30})
+		f, w := newFixture(b, 1, storage.Config{MemtableLimitBytes: 2 << 30, Cache: blocks, CompactionPolicy: compaction.Policy{GrowthFactor: 99, MaxRunCount: 99}}), newWorkload(7e6)
+		shards, positions := make([]*storage.Shard, shardCount), make([]record.Position, shardCount)
+		for id := range shards {
+			shards[id] = f.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {})
+		}
+		var queries []record.Query
+		for index := range recordCount {
+			write := w.generateWrite(b, w.selectAccount(), f.getWallTimeMs())
+			id := record.SelectShard(record.HashAccount(write.Account), shardCount)
+			positions[id] = record.Position{Epoch: 1, Index: positions[id].Index + 1}
+			shards[id].Apply(record.NewEntry(positions[id], record.EntryWrite, write.Encoded))
+			for _, operation := range write.Operations() {
+				queries = append(queries, record.Query{Shard: id, Account: write.Account, Collection: operation.Collection, Key: operation.Key})
+			}
+			if location == "tables" && (index+1)%(recordCount/runCount) == 0 {
+				for id, shard := range shards {
+					shard.SetDurable(positions[id])
+					shard.RequestCheckpoint(positions[id].Index)
+				}
+				f.advance(20 * time.Second)
+			}
+		}
+		w.random.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
+		for index := range queries {
+			query := &queries[index]
+			query.Account, query.Collection, query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
+		}
+		for _, isList := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s_list_%v", location, isList), func(b *testing.B) { measureReads(b, shards, queries, isList) })
+		}
+	}
+}
+
+func measureReads(b *testing.B, shards []*storage.Shard, queries []record.Query, isList bool) {
+	var query record.Query
+	var page []byte
+	for index := 0; b.Loop(); index++ {
+		query = queries[index%len(queries)]
+		if query.Kind = record.QueryRecord; isList {
+			query.Kind, query.Key, query.Reverse, query.Limit = record.QueryRecords, nil, true, 10
+		}
+		if page, _, _ = shards[query.Shard].Read(&query, page[:0]); len(page) < benchmarkValueBytes {
+			b.Fatalf("the page has %d bytes, expected a record from memory", len(page))
+		}
+	}
+}
+
 // fillMemtable returns recordCount writes of one shard, starting after firstIndex.
 func fillMemtable(tb testing.TB, w *workload, firstIndex, recordCount int) []*memtable.Memtable {
 	filled := new(memtable.Memtable)
@@ -99,10 +154,10 @@ func fillMemtable(tb testing.TB, w *workload, firstIndex, recordCount int) []*me
 		encoded := w.generateWrite(tb, w.selectAccount(), startTimeMs+int64(index)).Encoded
 		entry := record.NewEntry(record.Position{Epoch: 1, Index: uint64(index)}, record.EntryWrite, encoded)
 		write := entry.Write()
-		accountHash := record.HashAccount(write.Account)
-		request := dedupe.DescribeWrite(entry.Position(), &write, accountHash)
-		filled.Add(entry, &request, &write, accountHash)
+		request := dedupe.DescribeWrite(entry.Position(), &write, record.HashAccount(write.Account))
+		filled.Add(entry, &request, write.OperationCount)
 	}
+	filled.Index()
 	return []*memtable.Memtable{filled}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
@@ -144,7 +145,7 @@ func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
 	if hasLookup {
 		// What the memtables do not decide has not changed since the lookup.
 		for _, retired := range slices.Backward(lookup.retired) {
-			view.AddMemtable(retired, write.Account, record.HashAccount(write.Account))
+			view.AddMemtable(retired, memtable.NewAccountKey(write.Account))
 		}
 		view.Manifest, s.engine.viewScratch = nil, view.Memtables
 	}

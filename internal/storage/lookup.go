@@ -111,7 +111,7 @@ func (s *Shard) rebaseLookups(retired []*memtable.Memtable, coveredIndex uint64)
 		}
 		lookup.coveredIndex = coveredIndex
 		for _, frozen := range retired {
-			if _, isPresent := frozen.FindAccount(lookup.write.Account, record.HashAccount(lookup.write.Account)); isPresent {
+			if _, isPresent := frozen.FindAccount(memtable.NewAccountKey(lookup.write.Account)); isPresent {
 				lookup.retired = append(lookup.retired, frozen)
 			}
 		}

@@ -8,19 +8,21 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
 var errSnapshotExpired = record.Errorf(record.CodeRequestExpired, "the owner no longer holds the export's snapshot; start the export again")
 
-// getView returns the current state of an account. It is valid until the next call or Apply.
+// getView returns the current state of an account. It aliases account, and is valid until the next
+// call or Apply.
 func (s *Shard) getView(account []byte) reader.View {
-	view, accountHash := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.manifest}, record.HashAccount(account)
-	if s.active != nil {
-		view.AddMemtable(s.active, account, accountHash)
+	view, key := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.manifest}, memtable.NewAccountKey(account)
+	if s.indexActive(); s.active != nil {
+		view.AddMemtable(s.active, key)
 	}
 	for _, frozen := range slices.Backward(s.frozen) {
-		view.AddMemtable(frozen, account, accountHash)
+		view.AddMemtable(frozen, key)
 	}
 	s.engine.viewScratch = view.Memtables
 	return view
@@ -31,7 +33,7 @@ func (s *Shard) releaseView() { clear(s.engine.viewScratch) }
 
 // getDetachedView returns the current state of an account, for a task.
 func (s *Shard) getDetachedView(account []byte) reader.View {
-	view := s.getView(account)
+	view := s.getView(bytes.Clone(account))
 	view.Memtables = slices.Clone(view.Memtables)
 	s.releaseView()
 	// Only the newest part can be in the active memtable.
@@ -91,7 +93,7 @@ func (r *PendingRead) prepare() (tableRead, *record.Error) {
 	switch query.Kind {
 	case record.QueryAccounts:
 		memtables, m := slices.Clone(s.frozen), s.manifest
-		if s.active != nil {
+		if s.indexActive(); s.active != nil {
 			memtables = append(memtables, s.active.Snapshot())
 		}
 		return func(_ context.Context, source *reader.Source) (err error) {

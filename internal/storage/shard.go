@@ -25,7 +25,7 @@ type Shard struct {
 	applied, durable record.Position
 	// active takes the next entry. It is nil until then.
 	active *memtable.Memtable
-	// frozen is in log order.
+	// frozen is in log order, and indexed.
 	frozen        []*memtable.Memtable
 	memtableBytes int64
 
@@ -108,21 +108,20 @@ func (s *Shard) Apply(entry record.Entry) {
 	switch entry.Kind() {
 	case record.EntryWrite:
 		write := entry.Write()
-		accountHash := record.HashAccount(write.Account)
-		request := dedupe.DescribeWrite(s.applied, &write, accountHash)
-		s.addEntry(entry, &request, &write, accountHash)
+		request := dedupe.DescribeWrite(s.applied, &write, record.HashAccount(write.Account))
+		s.addEntry(entry, &request, write.OperationCount)
 		if write.DeleteAccount {
 			s.requireErasure(write.ID.TimeMs())
 		}
 	case record.EntryRejection:
 		request := dedupe.DescribeRejection(entry)
-		s.addEntry(entry, &request, nil, 0)
+		s.addEntry(entry, &request, 0)
 	default:
-		s.addEntry(entry, nil, nil, 0)
+		s.addEntry(entry, nil, 0)
 	}
 }
 
-func (s *Shard) addEntry(entry record.Entry, request *dedupe.Request, write *record.Write, accountHash uint64) {
+func (s *Shard) addEntry(entry record.Entry, request *dedupe.Request, rowCount int) {
 	if request != nil {
 		s.engine.requests.Add(s.scope, request)
 		s.maxRequestTimeMs = max(s.maxRequestTimeMs, request.Key.TimeMs())
@@ -135,15 +134,24 @@ func (s *Shard) addEntry(entry record.Entry, request *dedupe.Request, write *rec
 		s.noteDirty()
 	}
 	sizeBefore := s.active.SizeBytes()
-	s.active.Add(entry, request, write, accountHash)
+	s.active.Add(entry, request, rowCount)
 	s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
 	if s.active.IsFull() || s.active.SizeBytes() >= int64(s.engine.config.TableBytes) {
 		s.freezeActive()
 	}
 }
 
+// indexActive makes all applied entries visible to reads.
+func (s *Shard) indexActive() {
+	if s.active != nil && !s.active.IsIndexed() {
+		sizeBefore := s.active.SizeBytes()
+		s.active.Index()
+		s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
+	}
+}
+
 func (s *Shard) freezeActive() {
-	if s.active != nil {
+	if s.indexActive(); s.active != nil {
 		s.frozen, s.active = append(s.frozen, s.active), nil
 	}
 }

@@ -140,9 +140,9 @@ func (s *Shard) hasWriteBetween(account []byte, firstIndex, lastIndex uint64) bo
 	if lastIndex <= firstIndex || lastIndex > s.applied.Index {
 		return lastIndex > firstIndex
 	}
-	accountHash := record.HashAccount(account)
+	key := memtable.NewAccountKey(account)
 	return slices.ContainsFunc(s.frozen, func(frozen *memtable.Memtable) bool {
-		part, isPresent := frozen.FindAccount(account, accountHash)
+		part, isPresent := frozen.FindAccount(key)
 		return isPresent && part.Revision.Index > firstIndex && frozen.FirstIndex() <= lastIndex
 	})
 }

@@ -6,28 +6,56 @@ import (
 	"sort"
 
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// sortedRows is the rows of one account in key order.
+const (
+	recentRowCount = 7
+	// At most prefetchRowCount rows are loaded together, each up to prefetchRowBytes. The processor's
+	// own prefetcher takes over in a longer value.
+	prefetchRowCount = 32
+	prefetchRowBytes = 2 << 10
+)
+
+// sortedRows is rows in key order: those of one account, or of all.
 type sortedRows struct {
 	entries   []record.Entry
 	locations []rowLocation
 	order     []uint32
 }
 
-func (r *sortedRows) compare(index int, collection, name []byte) int {
+func (r *sortedRows) compare(index int, key *recordKey) int {
 	location := &r.locations[r.order[index]]
-	entry := r.entries[location.entry]
-	if order := bytes.Compare(entry[location.collectionOffset:][:location.collectionLength], collection); order != 0 {
+	if order := location.summary.compare(&key.summary); order != 0 {
 		return order
 	}
-	return bytes.Compare(entry[location.nameOffset:][:location.nameLength], name)
+	stored := location.getKey(r.entries)
+	if order := bytes.Compare(stored.collection, key.collection); order != 0 {
+		return order
+	}
+	return bytes.Compare(stored.name, key.name)
 }
 
-// search returns the index of the first row at or after (collection, name).
-func (r *sortedRows) search(collection, name []byte) int {
-	return sort.Search(len(r.order), func(index int) bool { return r.compare(index, collection, name) >= 0 })
+// search returns the index of the first row at or after key.
+func (r *sortedRows) search(key *recordKey) int {
+	start, end := 0, len(r.order)
+	// Most keys that are written or read are among an account's highest, so the first split is uneven.
+	if split := end - recentRowCount; split > recentRowCount && r.compare(split-1, key) < 0 {
+		start = split
+	}
+	return start + sort.Search(end-start, func(offset int) bool { return r.compare(start+offset, key) >= 0 })
+}
+
+// prefetch loads the rows order[start:end].
+func (r *sortedRows) prefetch(start, end int) {
+	for _, number := range r.order[start:end] {
+		prefetch.Load(&r.entries[r.locations[number].entry][0])
+	}
+	for _, number := range r.order[start:end] {
+		location := &r.locations[number]
+		prefetch.LoadBytes(r.entries[location.entry][location.collectionOffset:], min(int(location.valueLength)+entryNamesBytes, prefetchRowBytes))
+	}
 }
 
 // Account is what one memtable holds of an account: the rows written after DeletionIndex.
@@ -60,8 +88,9 @@ func (a *Account) readRow(index int, dst *row.Row) {
 
 // FindRow stores the record or tombstone of key in dst, if there is one.
 func (a *Account) FindRow(key *row.Key, dst *row.Row) bool {
-	index := a.rows.search(key.Collection, key.Name)
-	if index == len(a.rows.order) || a.rows.compare(index, key.Collection, key.Name) != 0 {
+	target := newRecordKey(key.Collection, key.Name)
+	index := a.rows.search(&target)
+	if index == len(a.rows.order) || a.rows.compare(index, &target) != 0 {
 		return false
 	}
 	a.readRow(index, dst)
@@ -76,12 +105,25 @@ func (a *Account) searchKey(key *row.Key) int {
 	case order > 0:
 		return len(a.rows.order)
 	}
-	return a.rows.search(key.Collection, key.Name)
+	target := newRecordKey(key.Collection, key.Name)
+	if len(key.Name) == 0 && (len(a.rows.order) == 0 || a.rows.compare(0, &target) >= 0) {
+		return 0
+	}
+	return a.rows.search(&target)
 }
 
-// IterateRows returns the records and tombstones within bounds.
-func (a *Account) IterateRows(bounds *row.Range, isReverse bool) row.Iterator {
-	return &accountIterator{account: *a, start: a.searchKey(&bounds.Start), end: a.searchKey(&bounds.End), isReverse: isReverse}
+// IterateRows returns the records and tombstones within bounds. The caller is likely to read
+// expectedCount of them.
+func (a *Account) IterateRows(bounds *row.Range, isReverse bool, expectedCount int) row.Iterator {
+	start, end := a.searchKey(&bounds.Start), a.searchKey(&bounds.End)
+	switch count := min(end-start, expectedCount, prefetchRowCount); {
+	case count <= 1:
+	case isReverse:
+		a.rows.prefetch(end-count, end)
+	default:
+		a.rows.prefetch(start, start+count)
+	}
+	return &accountIterator{account: *a, start: start, end: end, isReverse: isReverse}
 }
 
 type accountIterator struct {

@@ -1,8 +1,11 @@
 package memtable
 
 import (
-	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 
 // hashSeed is secret, so that no client can choose names that collide. No result depends on it.
@@ -11,27 +14,18 @@ var hashSeed = maphash.MakeSeed()
 // accountID stands for an account's name: two independent 64-bit hashes, one of them keyed.
 type accountID struct{ keyedHash, accountHash uint64 }
 
-func newAccountID(name []byte, accountHash uint64) accountID {
-	return accountID{maphash.Bytes(hashSeed, name), accountHash}
+func newAccountID(name []byte) accountID {
+	return accountID{maphash.Bytes(hashSeed, name), record.HashAccount(name)}
 }
 
-// keySummary decides most comparisons with an account's highest key.
-type keySummary struct {
-	collectionHash uint64
-	// namePrefix is the first 16 bytes of the name, padded with zeros, as big-endian integers.
-	namePrefix [2]uint64
+// AccountKey finds an account in any number of memtables.
+type AccountKey struct {
+	id   accountID
+	name []byte
 }
 
-func summarizeKey(collection, name []byte) keySummary {
-	var prefix [16]byte
-	copy(prefix[:], name)
-	return keySummary{maphash.Bytes(hashSeed, collection), [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}}
-}
-
-func (s *keySummary) isCertainlyAfter(other *keySummary) bool {
-	return s.collectionHash == other.collectionHash &&
-		(s.namePrefix[0] > other.namePrefix[0] || s.namePrefix[0] == other.namePrefix[0] && s.namePrefix[1] > other.namePrefix[1])
-}
+// NewAccountKey returns a key that aliases name.
+func NewAccountKey(name []byte) *AccountKey { return &AccountKey{newAccountID(name), name} }
 
 // accountState fills one cache line.
 type accountState struct {
@@ -43,8 +37,7 @@ type accountState struct {
 	orderOffset, orderCount, orderCapacity uint32
 }
 
-// accountTable is a hash table with linear probing. Its slots take 4 bytes, so they tend to stay
-// in the CPU cache.
+// accountTable is a hash table with linear probing.
 type accountTable struct {
 	// slots has a power-of-two length and is at most half full.
 	slots  []slot
@@ -76,14 +69,31 @@ func (t *accountTable) find(id accountID) *accountState {
 	return nil
 }
 
-func (t *accountTable) findOrAdd(id accountID) *accountState {
-	const minSlotCount = 16
-	if 2*len(t.states) >= len(t.slots) {
-		t.slots = make([]slot, max(minSlotCount, 2*len(t.slots)))
+// reserve makes room for count more accounts.
+func (t *accountTable) reserve(count int) {
+	t.states = grow(t.states, count)
+	if minSlotCount := 2 * (len(t.states) + count); minSlotCount > len(t.slots) {
+		t.slots = make([]slot, 1<<bits.Len(uint(minSlotCount)))
 		for number := range t.states {
 			*t.findSlot(t.states[number].id) = slot{getTag(t.states[number].id), uint16(number + 1)}
 		}
 	}
+}
+
+func (t *accountTable) getFirstSlot(id accountID) *slot {
+	return &t.slots[id.keyedHash&uint64(len(t.slots)-1)]
+}
+
+func (t *accountTable) prefetchSlot(id accountID) { prefetch.Load(&t.getFirstSlot(id).tag) }
+
+func (t *accountTable) prefetchState(id accountID) {
+	if first := t.getFirstSlot(id); first.numberPlusOne > 0 && first.tag == getTag(id) {
+		prefetch.Load(&t.states[first.numberPlusOne-1].lastEntry)
+	}
+}
+
+// findOrAdd requires room from reserve.
+func (t *accountTable) findOrAdd(id accountID) *accountState {
 	found := t.findSlot(id)
 	if found.numberPlusOne == 0 {
 		t.states = append(t.states, accountState{id: id})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -12,29 +13,43 @@ import (
 type Sorted struct {
 	memtable *Memtable
 	accounts []namedAccount
+	rows     sortedRows
 }
 
 type namedAccount struct {
-	name   []byte
-	number uint32
+	name []byte
+	// orderOffset is where the account's rows begin in Sorted.rows.
+	number, orderOffset uint32
 }
 
 // Sort orders the accounts of a memtable that no longer changes. It can take milliseconds, so it
 // belongs in a task.
 func (m *Memtable) Sort() *Sorted {
-	// Contiguous copies of the names spare each comparison two cache misses in the entries.
+	sorted := &Sorted{memtable: m, accounts: m.copyNames(), rows: sortedRows{m.entries, m.rows, make([]uint32, 0, len(m.rows))}}
+	slices.SortFunc(sorted.accounts, func(a, b namedAccount) int { return bytes.Compare(a.name, b.name) })
+	for index := range sorted.accounts {
+		account := &sorted.accounts[index]
+		account.orderOffset = uint32(len(sorted.rows.order))
+		sorted.rows.order = append(sorted.rows.order, m.getRows(&m.accounts.states[account.number]).order...)
+	}
+	return sorted
+}
+
+// copyNames makes the names contiguous, which spares each comparison two cache misses.
+func (m *Memtable) copyNames() []namedAccount {
 	nameBytes := 0
 	for number := range m.accounts.states {
-		nameBytes += int(m.accounts.states[number].nameLength)
+		name := m.getName(&m.accounts.states[number])
+		prefetch.LoadBytes(name, len(name))
+		nameBytes += len(name)
 	}
 	names, accounts := make([]byte, 0, nameBytes), make([]namedAccount, len(m.accounts.states))
 	for number := range accounts {
 		start := len(names)
 		names = append(names, m.getName(&m.accounts.states[number])...)
-		accounts[number] = namedAccount{names[start:], uint32(number)}
+		accounts[number] = namedAccount{name: names[start:], number: uint32(number)}
 	}
-	slices.SortFunc(accounts, func(a, b namedAccount) int { return bytes.Compare(a.name, b.name) })
-	return &Sorted{m, accounts}
+	return accounts
 }
 
 // Iterate returns the account rows from bounds.Start.Account on. With includeRecords, each is
@@ -42,23 +57,33 @@ func (m *Memtable) Sort() *Sorted {
 func (s *Sorted) Iterate(bounds *row.Range, includeRecords bool) row.Iterator {
 	start := sort.Search(len(s.accounts), func(index int) bool { return bytes.Compare(s.accounts[index].name, bounds.Start.Account) >= 0 })
 	end := sort.Search(len(s.accounts), func(index int) bool { return bounds.End.Compare(&row.Key{Account: s.accounts[index].name}) <= 0 })
-	return &sortedIterator{memtable: s.memtable, accounts: s.accounts[start:max(start, end)], bounds: bounds, includeRecords: includeRecords}
+	return &sortedIterator{sorted: s, accounts: s.accounts[start:max(start, end)], bounds: bounds, includeRecords: includeRecords}
 }
 
 type sortedIterator struct {
-	memtable       *Memtable
+	sorted         *Sorted
 	accounts       []namedAccount
 	bounds         *row.Range
 	includeRecords bool
 	records        accountIterator
+	// orderOffset is that of the current account, and prefetchedEnd also an offset in Sorted.rows.
+	orderOffset, prefetchedEnd int
 }
 
 func (i *sortedIterator) Next() (*row.Row, error) {
 	records := &i.records
-	if records.start < records.end || len(i.accounts) == 0 {
+	if records.start < records.end {
+		if offset := i.orderOffset + records.start; offset >= i.prefetchedEnd {
+			i.prefetchedEnd = min(offset+prefetchRowCount, len(i.sorted.rows.order))
+			i.sorted.rows.prefetch(offset, i.prefetchedEnd)
+		}
 		return records.Next()
 	}
-	records.account = i.memtable.getAccount(&i.memtable.accounts.states[i.accounts[0].number])
+	if len(i.accounts) == 0 {
+		return nil, nil
+	}
+	m := i.sorted.memtable
+	records.account, i.orderOffset = m.getAccount(i.accounts[0].name, &m.accounts.states[i.accounts[0].number]), int(i.accounts[0].orderOffset)
 	i.accounts = i.accounts[1:]
 	if i.includeRecords {
 		records.start, records.end = records.account.searchKey(&i.bounds.Start), records.account.searchKey(&i.bounds.End)

@@ -30,8 +30,9 @@ type scan struct {
 // open returns the account's records and tombstones within the bounds.
 func (c *scan) open(v *View) (row.Iterator, error) {
 	inputs := make([]row.Iterator, 0, len(v.Memtables)+4)
-	for index := range v.Memtables {
-		inputs = append(inputs, v.Memtables[index].IterateRows(&c.bounds, c.isReverse))
+	// The newest part tends to fill the page. The last expected row only shows that there are more.
+	for index, expectedCount := 0, c.expectedRowCount-1; index < len(v.Memtables); index, expectedCount = index+1, 0 {
+		inputs = append(inputs, v.Memtables[index].IterateRows(&c.bounds, c.isReverse, expectedCount))
 	}
 	origin := &c.bounds.Start
 	if c.isReverse {

@@ -19,11 +19,11 @@ type View struct {
 }
 
 // AddMemtable appends the account's part of a memtable that is older than those added before.
-func (v *View) AddMemtable(source *memtable.Memtable, account []byte, accountHash uint64) {
+func (v *View) AddMemtable(source *memtable.Memtable, key *memtable.AccountKey) {
 	if v.hidesTables() {
 		return
 	}
-	if part, isPresent := source.FindAccount(account, accountHash); isPresent {
+	if part, isPresent := source.FindAccount(key); isPresent {
 		v.Memtables = append(v.Memtables, part)
 	}
 }

@@ -1,0 +1,129 @@
+package memtable
+
+import (
+	"unsafe"
+
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
+)
+
+const (
+	// indexBatchCount bounds the entries and the rows that wait to be indexed, and so the work that
+	// falls to a read.
+	indexBatchCount = 32
+	// entryNamesBytes covers the header and the names of a typical entry with one operation.
+	entryNamesBytes = 128
+)
+
+// rowLocation finds the parts of one operation in its entry.
+type rowLocation struct {
+	summary                                   keySummary
+	entry                                     uint32
+	collectionOffset, nameOffset, valueOffset uint32
+	// valueLength is negative for a tombstone.
+	valueLength                  int32
+	collectionLength, nameLength uint16
+}
+
+// getOffset returns the offset of part, which is empty or aliases entry.
+func getOffset(entry record.Entry, part []byte) uint32 {
+	if len(part) == 0 {
+		return 0
+	}
+	return uint32(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&entry[0]))) // The addresses are only subtracted.
+}
+
+// IsIndexed reports whether Index has nothing to do.
+func (m *Memtable) IsIndexed() bool { return m.indexedCount == len(m.entries) }
+
+// pendingWrite is an entry whose rows are located, but not yet in its account's order.
+type pendingWrite struct {
+	id                    accountID
+	entry, rowCount       uint32
+	nameOffset, nameBytes uint16
+	isDeletion            bool
+}
+
+// Index makes all entries visible to reads. Each pass loads what the next one needs.
+func (m *Memtable) Index() {
+	for _, entry := range m.entries[m.indexedCount:] {
+		prefetch.LoadBytes(entry, entryNamesBytes)
+	}
+	rowNumber, accountCount := uint32(len(m.rows)), len(m.accounts.states)
+	m.rows = grow(m.rows, m.rowCount-len(m.rows))
+	writes := make([]pendingWrite, 0, indexBatchCount)
+	for ; m.indexedCount < len(m.entries); m.indexedCount++ {
+		if m.entries[m.indexedCount].Kind() == record.EntryWrite {
+			writes = append(writes, m.locateRows(uint32(m.indexedCount)))
+		}
+	}
+	m.accounts.reserve(len(writes))
+	for index := range writes {
+		m.accounts.prefetchSlot(writes[index].id)
+	}
+	for index := range writes {
+		m.accounts.prefetchState(writes[index].id)
+	}
+	for index := range writes {
+		m.insertWrite(&writes[index], rowNumber)
+		rowNumber += writes[index].rowCount
+	}
+	m.sizeBytes += int64(len(m.accounts.states)-accountCount) * accountOverheadBytes
+}
+
+// locateRows appends the rows of an EntryWrite.
+func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
+	entry := m.entries[entryNumber]
+	write := entry.Write()
+	for _, operation := range write.Operations() {
+		location := rowLocation{
+			summary: summarizeKey(operation.Collection, operation.Key), entry: entryNumber,
+			collectionOffset: getOffset(entry, operation.Collection), collectionLength: uint16(len(operation.Collection)),
+			nameOffset: getOffset(entry, operation.Key), nameLength: uint16(len(operation.Key)),
+			valueOffset: getOffset(entry, operation.Value), valueLength: int32(len(operation.Value)),
+		}
+		if operation.Delete {
+			location.valueLength = -1
+		}
+		m.rows = append(m.rows, location)
+	}
+	return pendingWrite{
+		id: newAccountID(write.Account), entry: entryNumber, rowCount: uint32(write.OperationCount),
+		nameOffset: uint16(getOffset(entry, write.Account)), nameBytes: uint16(len(write.Account)), isDeletion: write.DeleteAccount,
+	}
+}
+
+func (m *Memtable) insertWrite(write *pendingWrite, firstRowNumber uint32) {
+	state := m.accounts.findOrAdd(write.id)
+	state.lastEntry, state.nameOffset, state.nameLength = write.entry, write.nameOffset, write.nameBytes
+	if write.isDeletion {
+		state.deletionEntryPlusOne, state.orderCount = write.entry+1, 0
+	}
+	for offset := range write.rowCount {
+		m.insertRow(state, firstRowNumber+offset)
+	}
+}
+
+func (m *Memtable) insertRow(state *accountState, rowNumber uint32) {
+	location, rows := &m.rows[rowNumber], m.getRows(state)
+	index := len(rows.order)
+	if index > 0 && location.summary.compare(&state.lastKey) <= 0 {
+		key := location.getKey(m.entries)
+		if index = rows.search(&key); index < len(rows.order) && rows.compare(index, &key) == 0 {
+			rows.order[index] = rowNumber
+			return
+		}
+	}
+	if index == len(rows.order) {
+		state.lastKey = location.summary
+	}
+	if state.orderCount == state.orderCapacity {
+		state.orderOffset, state.orderCapacity = uint32(len(m.orders)), max(1, 2*state.orderCapacity)
+		m.orders = grow(m.orders, int(state.orderCapacity))[:state.orderOffset+state.orderCapacity]
+		copy(m.orders[state.orderOffset:], rows.order)
+	}
+	state.orderCount++
+	order := m.orders[state.orderOffset:][:state.orderCount]
+	copy(order[index+1:], order[index:])
+	order[index] = rowNumber
+}
