@@ -16,7 +16,7 @@ const (
 	// maxSleep bounds how long an idle generator leaves its client unpolled.
 	maxSleep = time.Millisecond
 	// wakesPerSend keeps a reply's wait well below a request's.
-	wakesPerSend = 4
+	wakesPerSend = 2
 	// The default send interval is proportional to the rate of writes, up to these.
 	maxSendInterval     = time.Millisecond
 	maxSendIntervalRate = 1e6
