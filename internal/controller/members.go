@@ -22,7 +22,9 @@ const (
 // without it, which only restarts delays. Each time is 0 while its condition does not hold.
 type history struct {
 	brokenSince, commonEndSince, stalledSince, healthySince, downSince time.Duration
-	lastEvictedAt, readmissionDelay                                    time.Duration
+	slowSince, lastEvictedAt, readmissionDelay                         time.Duration
+	// isEvictedAsSlow holds until the member is up again.
+	isEvictedAsSlow bool
 
 	isSealed, isCollected bool
 	isStreamBusy          bool
@@ -53,6 +55,7 @@ func (c *Controller) decideMembers(supporters []receivedReport) (members []clust
 	m.applyRequests()
 	m.reviewDownMembers()
 	m.evictCommonEnd()
+	m.evictSlow()
 	m.admitJoiners()
 	m.removeCollected()
 	maps.DeleteFunc(c.histories, func(member clustermap.Incarnation, _ *history) bool { return c.current.FindMember(member) == nil })

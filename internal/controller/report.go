@@ -23,7 +23,8 @@ const (
 
 // GetReportInterval returns how often a node reports while nothing changes.
 func (c *Controller) GetReportInterval() time.Duration {
-	return min(max(time.Duration(len(c.current.Members)/reportBatchCount), 1)*minReportInterval, maxReportInterval)
+	batchCount := max(len(c.current.Members)/reportBatchCount, 1)
+	return min(time.Duration(batchCount)*minReportInterval, maxReportInterval)
 }
 
 // getLoadWindow returns the time constant of the average of each shard's request rate.
@@ -43,6 +44,8 @@ type Report struct {
 	MapController clustermap.Incarnation
 
 	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
+	// Slow names the peers whose links deliver frames seconds late.
+	Slow []clustermap.Incarnation `json:",omitzero"`
 	// Redirected names the processes that report to the sender because they cannot reach the controller.
 	Redirected      []clustermap.Incarnation `json:",omitzero"`
 	IsBucketStalled bool                     `json:",omitzero"`

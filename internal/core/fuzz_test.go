@@ -61,7 +61,7 @@ func listPeerSeeds() [][]byte {
 	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, run(followedShard))
 	mark := []byte{1, 1, 0, 0, 0}
 	return [][]byte{
-		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), []byte{1, 0, 0}),
+		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round, []byte{1, 0, 0}),
 		encodeStep(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[5].State = clustermap.Down })),
 		encodeStep(2, wire.FrameReport, []byte(`{"MapController":1,"Replaces":[3],"Suspected":[4],"Drain":[5],"DeclareDead":[4],"RequestCounts":[[1,9]],`+
 			`"Join":{"Incarnation":2,"ID":"n2"},"Shards":[{"Shard":1,"Epoch":1,"DurableEpoch":1,"CheckpointEpoch":1,"CanStart":true,"LossAfter":{"Index":1}}]}`)),

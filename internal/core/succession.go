@@ -152,7 +152,7 @@ func (c *Core) maybePollMap() {
 		return
 	}
 	interval := pollInterval
-	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() {
+	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self {
 			return

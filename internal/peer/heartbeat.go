@@ -2,6 +2,7 @@ package peer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/codec"
 	"github.com/wuhollow/qshard/internal/wire"
@@ -10,6 +11,8 @@ import (
 type heartbeat struct {
 	mapVersion uint64
 	clockMs    int64
+	// sentAt is on the sender's monotonic clock. echo is the sentAt that it last received.
+	sentAt, echo time.Duration
 	// isWatching keeps open a connection that only the sender needs.
 	isWatching bool
 	// isSilent says that the sender does not hear the receiver, which exposes a one-way partition.
@@ -19,13 +22,14 @@ type heartbeat struct {
 
 func (h *heartbeat) appendTo(dst []byte) []byte {
 	dst = codec.AppendUint64(codec.AppendUint64(dst, h.mapVersion), uint64(h.clockMs))
+	dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(h.sentAt)), uint64(h.echo))
 	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, h.isWatching), h.isSilent), h.isBucketStalled)
 }
 
 func (t *Table) sendHeartbeat(link *Link) {
 	message := heartbeat{
 		mapVersion: t.current.Version, clockMs: t.config.GetWallTimeMs(), isWatching: link.isWatched,
-		isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
+		sentAt: t.executor.Now(), echo: link.remote.sentAt, isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
 	}
 	link.Send(wire.FrameHeartbeat, message.appendTo)
 }
@@ -33,13 +37,18 @@ func (t *Table) sendHeartbeat(link *Link) {
 // HandleHeartbeat processes a FrameHeartbeat.
 func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	d := codec.NewDecoder(payload)
-	message := heartbeat{d.ReadUint64(), int64(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool()}
+	message := heartbeat{
+		d.ReadUint64(), int64(d.ReadUint64()), time.Duration(d.ReadUint64()), time.Duration(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool(),
+	}
 	if err := d.Finish(); err != nil {
 		return err
 	}
-	message.clockMs -= t.executor.Now().Milliseconds()
 	t.hasChanged = t.hasChanged || message.isBucketStalled != link.remote.isBucketStalled
-	link.remote = message
+	link.remote, link.echoedAt = message, max(link.echoedAt, min(message.echo, t.executor.Now()))
+	// A heartbeat that has waited in a queue would make the peer's clock look slow.
+	if t.executor.Now()-link.echoedAt <= slowRoundTrip {
+		link.clockOffsetMs, link.hasClock = message.clockMs-t.executor.Now().Milliseconds(), true
+	}
 	if message.isWatching {
 		link.lastWatchedAt = t.executor.Now()
 	}
@@ -55,8 +64,8 @@ func (t *Table) GetClusterTimeMs() int64 {
 	nowMs := t.executor.Now().Milliseconds()
 	offsets := append(t.offsetScratch[:0], t.config.GetWallTimeMs()-nowMs)
 	for _, link := range t.links {
-		if link.IsConnected() && !link.isSuspected && link.remote.mapVersion > 0 {
-			offsets = append(offsets, link.remote.clockMs)
+		if link.IsConnected() && !link.isSuspected && link.hasClock {
+			offsets = append(offsets, link.clockOffsetMs)
 		}
 	}
 	slices.Sort(offsets)

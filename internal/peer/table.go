@@ -14,6 +14,10 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	// SilenceTimeout is how long a peer may be silent before it is suspected.
 	SilenceTimeout = time.Second
+	// A link is slow while a heartbeat's echo takes longer than slowRoundTrip. It stays so for
+	// slowHold, because backpressure makes its queue rise and fall.
+	slowRoundTrip = 1500 * time.Millisecond
+	slowHold      = 2 * time.Second
 	// reconnectTimeout ends a silent connection, because TCP's own retransmission timer can take
 	// minutes to notice that a partition has healed.
 	reconnectTimeout = 3 * time.Second
@@ -113,6 +117,20 @@ func (t *Table) ListWatched() (reachable, suspected []clustermap.Incarnation) {
 	return reachable, suspected
 }
 
+// IsSlow reports whether the link's frames wait for seconds in either direction. Such a link need
+// not be silent, and so may never be suspected.
+func (t *Table) IsSlow(link *Link) bool { return t.executor.Now() < link.slowUntil }
+
+// ListSlow returns the peers whose links are slow.
+func (t *Table) ListSlow() (slow []clustermap.Incarnation) {
+	for _, link := range t.links {
+		if t.IsSlow(link) {
+			slow = append(slow, link.Incarnation)
+		}
+	}
+	return slow
+}
+
 // TakeChange reports whether any peer's reachability has changed since the last call.
 func (t *Table) TakeChange() bool {
 	hasChanged := t.hasChanged
@@ -125,7 +143,7 @@ func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender)
 	link := t.Get(peer)
 	link.sender, link.isRefused, link.dialDelay, link.remote = sender, false, 0, heartbeat{}
 	link.lastHeardAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now()
-	t.hasChanged = true
+	link.echoedAt, link.hasClock, t.hasChanged = t.executor.Now(), false, true
 	t.updateSuspicion(link)
 	t.resendMaps(link, link.maps.confirmedVersion)
 	t.sendHeartbeat(link)
@@ -186,6 +204,17 @@ func (t *Table) updateSuspicion(link *Link) {
 	}
 }
 
+func (t *Table) updateSlowness(link *Link) {
+	now := t.executor.Now()
+	if !link.IsConnected() || now-link.echoedAt <= slowRoundTrip {
+		return
+	}
+	if now >= link.slowUntil && !link.isSuspected {
+		t.config.Logger.Warn("a link is slow", "peer", t.current.GetNodeIDs(link.Incarnation), "backlog_bytes", link.Backlog())
+	}
+	link.slowUntil = now + slowHold
+}
+
 // Tick sends heartbeats, updates suspicion, and opens and closes connections.
 func (t *Table) Tick() {
 	now := t.executor.Now()
@@ -200,11 +229,12 @@ func (t *Table) Tick() {
 		t.nextHeartbeatAt = now + heartbeatInterval - time.Millisecond
 	}
 	for _, link := range t.links {
-		link.lastHeardAt = min(link.lastHeardAt+ownPause, now)
+		link.lastHeardAt, link.echoedAt = min(link.lastHeardAt+ownPause, now), min(link.echoedAt+ownPause, now)
 		if link.isWatched {
 			link.lastWatchedAt = now
 		}
 		t.updateSuspicion(link)
+		t.updateSlowness(link)
 		if link.IsConnected() && (now-link.lastHeardAt > reconnectTimeout || now-link.lastWatchedAt > idleTimeout) {
 			t.config.Network.Disconnect(link.Incarnation)
 			link.sender = nil

@@ -37,7 +37,7 @@ type Limits struct {
 	// BackfillBytes is how much of the durable log a follower is sent. One that lacks more skips
 	// to the durable point, and a checkpoint closes its gap.
 	BackfillBytes int64
-	// TransferBytes bounds the entries in one message, and the backlog of a link.
+	// TransferBytes bounds the entries in one fetch, and the backlog of a link.
 	TransferBytes int64
 }
 
@@ -103,7 +103,7 @@ type Host struct {
 	chunks    chunkPool
 	// dirty owners have something to send, and blocked ones wait for a link's backlog to drain.
 	dirty   []*owner
-	blocked []blockedLink
+	blocked []*blockedLink
 	// indexing owners are applying inherited entries to their memtable.
 	indexing       []*owner
 	latenessChecks queue[latenessCheck]

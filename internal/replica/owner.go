@@ -35,6 +35,7 @@ type owner struct {
 
 	isDirty      bool
 	isEnded      bool
+	isCommitLate bool
 	requestCount uint32
 	// recoveryStartedAt is nonzero until the first commit after a takeover.
 	recoveryStartedAt time.Duration
@@ -79,7 +80,7 @@ func (h *Host) startEpoch(o *owner) {
 		h.appendEntry(o, record.EntryStart, nil)
 		h.flushSoon()
 	}
-	o.startIndex = o.log.end.Index
+	o.startIndex, o.isCommitLate = o.log.end.Index, false
 	h.beginRound(o)
 }
 

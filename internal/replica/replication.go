@@ -8,8 +8,15 @@ import (
 	"github.com/wuhollow/qshard/internal/wire"
 )
 
-// probeInterval is how long an owner waits for a reply before it assumes that a message was lost.
-const probeInterval = 300 * time.Millisecond
+const (
+	// probeInterval is how long an owner waits for a reply before it assumes that a message was lost.
+	probeInterval = 300 * time.Millisecond
+	// appendsPerBacklog divides a link's backlog into the turns of the shards that wait for it.
+	appendsPerBacklog = 16
+	// maxCommitDelay is the age of an uncommitted entry beyond which its shard refuses writes. They
+	// would otherwise queue for as long as the buffer lasts, and all time out.
+	maxCommitDelay = time.Second
+)
 
 // follower is an owner's view of one follower.
 type follower struct {
@@ -33,7 +40,7 @@ func (f *follower) isReachable() bool { return f.link != nil && !f.link.IsSuspec
 
 type blockedLink struct {
 	link   *peer.Link
-	owners []*owner
+	owners queue[*owner]
 }
 
 func (h *Host) markDirty(o *owner) {
@@ -51,18 +58,7 @@ func (h *Host) beginRound(o *owner) uint64 {
 }
 
 func (h *Host) sendAppends() {
-	h.blocked = slices.DeleteFunc(h.blocked, func(blocked blockedLink) bool {
-		if blocked.link.IsConnected() && int64(blocked.link.Backlog()) >= h.Limits.TransferBytes {
-			return false
-		}
-		for _, o := range blocked.owners {
-			if f := o.findFollower(blocked.link); f != nil {
-				f.isBlocked = false
-				h.markDirty(o)
-			}
-		}
-		return true
-	})
+	h.blocked = slices.DeleteFunc(h.blocked, h.serveBlocked)
 	for _, o := range h.dirty {
 		o.isDirty = false
 		if !o.isEnded {
@@ -74,27 +70,54 @@ func (h *Host) sendAppends() {
 	h.dirty = h.dirty[:0]
 }
 
+func (h *Host) isFull(link *peer.Link) bool {
+	return link.IsConnected() && int64(link.Backlog()) >= h.Limits.TransferBytes
+}
+
+func (o *owner) hasUnsent(f *follower) bool {
+	return f.link != nil && f.link.IsConnected() && (f.sentIndex < o.log.end.Index || f.sentRound < o.round)
+}
+
+// serveBlocked sends one message for each waiting owner, round-robin, so that a busy shard cannot
+// starve the others on its link. It reports whether none is left.
+func (h *Host) serveBlocked(blocked *blockedLink) (isEmpty bool) {
+	for blocked.owners.peek() != nil && !h.isFull(blocked.link) {
+		o := *blocked.owners.peek()
+		blocked.owners.pop()
+		if f := o.findFollower(blocked.link); f != nil && f.isBlocked && !o.isEnded {
+			if o.hasUnsent(f) {
+				h.sendAppend(o, f)
+			}
+			if f.isBlocked = o.hasUnsent(f); f.isBlocked {
+				blocked.owners.push(o)
+			}
+		}
+	}
+	return blocked.owners.peek() == nil
+}
+
 // sendPending streams entries without waiting for replies, until the link's backlog is full.
 func (h *Host) sendPending(o *owner, f *follower) {
-	if f.link == nil || f.isBlocked || !f.link.IsConnected() {
-		return
-	}
-	for f.sentIndex < o.log.end.Index || f.sentRound < o.round {
-		if int64(f.link.Backlog()) >= h.Limits.TransferBytes {
+	for !f.isBlocked && o.hasUnsent(f) {
+		if h.isFull(f.link) {
 			h.block(o, f)
-			return
+		} else {
+			h.sendAppend(o, f)
 		}
-		f.sentIndex = max(f.sentIndex, o.log.base.Index)
-		if f.sentIndex < o.durable.Index && o.log.countBytes(f.sentIndex, o.durable.Index) > h.Limits.BackfillBytes {
-			f.sentIndex = o.durable.Index
-		}
-		if !f.owesReply() {
-			f.progressAt = h.Executor.Now()
-		}
-		message := appendMessage{o.getHeader(), o.round, o.durable, o.checkpoint, o.log.getRunAfter(f.sentIndex, h.Limits.TransferBytes)}
-		f.link.Send(wire.FrameAppend, message.appendTo)
-		f.sentIndex, f.sentRound = f.sentIndex+uint64(len(message.run.Entries)), o.round
 	}
+}
+
+func (h *Host) sendAppend(o *owner, f *follower) {
+	f.sentIndex = max(f.sentIndex, o.log.base.Index)
+	if f.sentIndex < o.durable.Index && o.log.countBytes(f.sentIndex, o.durable.Index) > h.Limits.BackfillBytes {
+		f.sentIndex = o.durable.Index
+	}
+	if !f.owesReply() {
+		f.progressAt = h.Executor.Now()
+	}
+	message := appendMessage{o.getHeader(), o.round, o.durable, o.checkpoint, o.log.getRunAfter(f.sentIndex, h.Limits.TransferBytes/appendsPerBacklog)}
+	f.link.Send(wire.FrameAppend, message.appendTo)
+	f.sentIndex, f.sentRound = f.sentIndex+uint64(len(message.run.Entries)), o.round
 }
 
 func (f *follower) owesReply() bool {
@@ -103,11 +126,11 @@ func (f *follower) owesReply() bool {
 
 func (h *Host) block(o *owner, f *follower) {
 	f.isBlocked = true
-	index := slices.IndexFunc(h.blocked, func(blocked blockedLink) bool { return blocked.link == f.link })
+	index := slices.IndexFunc(h.blocked, func(blocked *blockedLink) bool { return blocked.link == f.link })
 	if index < 0 {
-		index, h.blocked = len(h.blocked), append(h.blocked, blockedLink{link: f.link})
+		index, h.blocked = len(h.blocked), append(h.blocked, &blockedLink{link: f.link})
 	}
-	h.blocked[index].owners = append(h.blocked[index].owners, o)
+	h.blocked[index].owners.push(o)
 }
 
 func (h *Host) handleAppendReply(o *owner, from *peer.Link, reply *appendReply) {
@@ -157,6 +180,13 @@ func (h *Host) tickOwner(o *owner) {
 			h.probe(o, f)
 		}
 	}
+	o.isCommitLate = o.hasUncommittedBefore(h.Executor.Now() - maxCommitDelay)
 	h.tickMarks(o)
 	h.expireWaiters(o)
+}
+
+// hasUncommittedBefore reports whether an entry of this epoch that was appended before limit is uncommitted.
+func (o *owner) hasUncommittedBefore(limit time.Duration) bool {
+	index := max(o.commitIndex+1, o.startIndex, o.log.base.Index+1)
+	return index <= o.log.end.Index && o.log.getArrival(index) < limit
 }

@@ -25,6 +25,8 @@ const (
 	heldRequestOverheadBytes = 128
 )
 
+var errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", maxCommitDelay)
+
 // Call identifies a client's request.
 type Call struct {
 	Client wire.Sender
@@ -130,6 +132,10 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		}
 		o.waiters.push(reply)
 	case storage.VerdictAccept, storage.VerdictConditionFailed:
+		if o.isCommitLate {
+			h.fail(call, errCommitLate)
+			return
+		}
 		if failure := h.admit(accountHash, len(write.Encoded)); failure != nil {
 			h.fail(call, failure)
 			return

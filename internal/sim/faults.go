@@ -37,7 +37,7 @@ func startInjector(c *Cluster) *injector {
 	i := &injector{Cluster: c, meanInterval: drawMilliseconds(c.random, 500, 1500, 1500, 4000)}
 	kinds := []fault{
 		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
-		i.partition, i.partitionOneWay, i.partitionPartially, i.resetConnections, i.disturbFrames, i.disturbFrameType,
+		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle, i.resetConnections, i.disturbFrames, i.disturbFrameType,
 		i.jumpClock, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
 	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {
@@ -288,6 +288,12 @@ func (i *injector) partitionOneWay(victims []*Process) {
 func (i *injector) partitionPartially(victims []*Process) {
 	block := drawOne(i.random, i.Partition, i.Partition, i.PartitionOneWay)
 	i.scheduleRepair(block(listNodes(victims), listNodes(i.drawVictims())).Heal)
+}
+
+func (i *injector) throttle(victims []*Process) {
+	sides := [2][]*Node{listNodes(victims), drawOne(i.random, i.Nodes, listNodes(i.drawVictims()))}
+	first := i.random.IntN(2)
+	i.scheduleRepair(i.Throttle(sides[first], sides[1-first], drawOne(i.random, 300, 1000, 5000)))
 }
 
 func (i *injector) resetConnections(victims []*Process) {

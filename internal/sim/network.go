@@ -20,6 +20,8 @@ type network struct {
 	// stalled sockets wait for a partition to heal or a process to resume.
 	stalled    []*socket
 	freeChunks [][]byte
+	// bytesPerSecond has the links that are throttled.
+	bytesPerSecond map[[2]*Node]int
 }
 
 // socketPair holds the connections to one peer and selects among them, as a real node does.
@@ -80,6 +82,38 @@ func (p *Partition) Heal() {
 	}
 	p.links = nil
 	p.cluster.resumeSockets(p.cluster.drawSkewedDuration(maxRetransmissionDelay))
+}
+
+// Throttle limits each connection from senders to receivers to bytesPerSecond, until restore is called.
+func (c *Cluster) Throttle(senders, receivers []*Node, bytesPerSecond int) (restore func()) {
+	links := listLinks(senders, receivers)
+	c.tracef("%v carry %d bytes a second", links, bytesPerSecond)
+	if c.network.bytesPerSecond == nil {
+		c.network.bytesPerSecond = map[[2]*Node]int{}
+	}
+	for _, link := range links {
+		c.network.bytesPerSecond[link] = bytesPerSecond
+	}
+	return func() {
+		for _, link := range links {
+			delete(c.network.bytesPerSecond, link)
+		}
+		for _, p := range c.processes {
+			for _, s := range p.sockets {
+				s.cancelThrottling()
+			}
+		}
+	}
+}
+
+// reserveBandwidth returns how long a throttled link takes to carry its queue and sizeBytes more.
+func (c *Cluster) reserveBandwidth(s *socket, sizeBytes int) time.Duration {
+	bytesPerSecond := c.network.bytesPerSecond[[2]*Node{s.process.Node, s.remote.process.Node}]
+	if bytesPerSecond == 0 {
+		return 0
+	}
+	s.busyUntil = max(s.busyUntil, c.now) + time.Duration(sizeBytes)*time.Second/time.Duration(bytesPerSecond)
+	return s.busyUntil - c.now
 }
 
 // String returns the node's ID.

@@ -146,7 +146,7 @@ func (r *run) maybeCutOffOwner() {
 	side := []*Node{owner.Node}
 	others := drawOne(r.random, r.listOtherNodes(side), listNodes(r.GetFollowers(0)), []*Node{r.GetController().Node})
 	var repair func()
-	switch r.random.IntN(6) {
+	switch r.random.IntN(7) {
 	case 0:
 		owner.Pause()
 		repair = owner.Resume
@@ -162,6 +162,8 @@ func (r *run) maybeCutOffOwner() {
 			}
 			return Pass
 		}).Remove
+	case 4:
+		repair = r.Throttle(side, others, drawOne(r.random, 300, 1000, 5000))
 	default:
 		repair = r.Partition(side, others).Heal
 	}

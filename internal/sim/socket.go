@@ -32,6 +32,8 @@ type socket struct {
 
 	queue       []chunk
 	queuedBytes int
+	// busyUntil is when a throttled link has carried all of queue.
+	busyUntil time.Duration
 	// isPumping means that a call of pump is scheduled, or that the socket is in network.stalled.
 	isPumping bool
 	pump      func()
@@ -94,8 +96,18 @@ func (s *socket) loseSuffix() {
 
 func (s *socket) enqueue(data []byte) {
 	if c := s.process.cluster; !s.hasSentEOF {
-		s.queue, s.queuedBytes = append(s.queue, chunk{data, c.now + c.drawNetworkDelay()}), s.queuedBytes+len(data)
+		s.queue, s.queuedBytes = append(s.queue, chunk{data, c.now + c.drawNetworkDelay() + c.reserveBandwidth(s, len(data))}), s.queuedBytes+len(data)
 		s.schedulePump()
+	}
+}
+
+// cancelThrottling lets the queue follow its first chunk at once.
+func (s *socket) cancelThrottling() {
+	if s.busyUntil > s.process.cluster.now {
+		s.busyUntil = 0
+		for index := range s.queue {
+			s.queue[index].readyAt = 0
+		}
 	}
 }
 

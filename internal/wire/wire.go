@@ -18,7 +18,7 @@ import (
 
 const (
 	// ProtocolVersion changes whenever two builds can no longer talk to each other.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 	// HeaderBytes is the size of a frame without its payload.
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
