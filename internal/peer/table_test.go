@@ -184,3 +184,27 @@ func TestClusterTimeIgnoresOwnClockJumpBeforeNextHeartbeat(t *testing.T) {
 		t.Errorf("the cluster time is %d ms after the jump, expected %d", actual, expected)
 	}
 }
+
+func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
+	f := newFixture(t)
+	receiveDelayed := func(delay time.Duration) {
+		f.advance(heartbeatInterval)
+		sentAt := f.executor.Time - delay
+		f.receive(f.link, heartbeat{mapVersion: 1, clockMs: sentAt.Milliseconds(), echo: sentAt})
+	}
+	for delay := time.Duration(0); delay < time.Minute; delay += heartbeatInterval / 2 {
+		receiveDelayed(delay)
+	}
+	if f.expectSuspected(false); !slices.Contains(f.table.ListSlow(), testPeer) {
+		t.Error("a link with a delay of a minute is not slow")
+	}
+	if lagMs := f.executor.Time.Milliseconds() - f.table.GetClusterTimeMs(); lagMs > slowRoundTrip.Milliseconds() {
+		t.Errorf("the cluster time lags by %d ms", lagMs)
+	}
+	for range slowHold/heartbeatInterval + 1 {
+		receiveDelayed(0)
+	}
+	if f.table.IsSlow(f.link) {
+		t.Error("the link is still slow after its queue has drained")
+	}
+}

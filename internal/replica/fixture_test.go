@@ -29,7 +29,7 @@ const (
 
 type processes = [3]clustermap.Incarnation
 
-// fixture is the Host of process 1 in a cluster of one shard. The test plays processes 2 to 6.
+// fixture is the Host of process 1. The test plays processes 2 to 6.
 type fixture struct {
 	*testing.T
 	executor tasktest.Executor
@@ -42,7 +42,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, replicas, witnesses processes) *fixture {
-	f := &fixture{T: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{Shards: make([]clustermap.Shard, 1)}}
+	return newShardedFixture(t, 1, replicas, witnesses)
+}
+
+// newShardedFixture gives all shards the same configuration.
+func newShardedFixture(t *testing.T, shardCount int, replicas, witnesses processes) *fixture {
+	f := &fixture{T: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}}
 	logger, client := slog.New(slog.DiscardHandler), bucket.Client{Store: memstore.New(), Runtime: &f.executor}
 	peers := peer.NewTable(peer.Config{GetWallTimeMs: func() int64 { return testTimeMs }, Logger: logger}, &f.executor, clustermap.Stored{Map: f.current})
 	for process := self; process <= processCount; process++ {
@@ -53,13 +58,13 @@ func newFixture(t *testing.T, replicas, witnesses processes) *fixture {
 	}
 	f.current.IndexMembers()
 	writer := logstream.NewWriter(logstream.WriterConfig{
-		Stream: logstream.Stream{Client: client, ID: self}, ShardCount: 1, OnFatal: func(err error) { t.Error(err) }, Logger: logger,
+		Stream: logstream.Stream{Client: client, ID: self}, ShardCount: shardCount, OnFatal: func(err error) { t.Error(err) }, Logger: logger,
 	}, &f.executor)
 	f.host = NewHost(Config{
 		Self: self, Executor: &f.executor, Bucket: client, Peers: peers, Stream: writer, Logger: logger,
 		Engine: storage.NewEngine(storage.Config{}, &f.executor, client),
 		Limits: Limits{BufferBytes: testBufferBytes, FollowerLogBytes: 1 << 30, SegmentBytes: 1 << 30, BackfillBytes: 1 << 20, TransferBytes: 1 << 20},
-	}, 1)
+	}, shardCount)
 	f.beginEpoch(replicas, witnesses)
 	return f
 }
@@ -73,9 +78,11 @@ func (f *fixture) changeMap(change func(*clustermap.Map)) {
 
 func (f *fixture) beginEpoch(replicas, witnesses processes) {
 	f.changeMap(func(m *clustermap.Map) {
-		shard := &m.Shards[0]
-		config := clustermap.Config{Epoch: shard.Current().Epoch + 1, Replicas: replicas, Witnesses: witnesses, IsActive: true}
-		shard.Configs = append(slices.Clone(shard.Configs), config)
+		for index := range m.Shards {
+			shard := &m.Shards[index]
+			config := clustermap.Config{Epoch: shard.Current().Epoch + 1, Replicas: replicas, Witnesses: witnesses, IsActive: true}
+			shard.Configs = append(slices.Clone(shard.Configs), config)
+		}
 	})
 }
 

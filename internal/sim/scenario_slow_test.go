@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/clustermap"
+	"github.com/wuhollow/qshard/internal/record"
+)
+
+// throttledBytesPerSecond is a fifth of the traffic of startBusyShard.
+const throttledBytesPerSecond = 20_000
+
+// startBusyShard sends 100 writes of 1 KB a second to a shard, without waiting for replies.
+func startBusyShard(c *Cluster, shard record.ShardID) {
+	c.client.Start(c.NewPut(c.FindAccount(shard, 1), strconv.Itoa(int(c.Now())), strings.Repeat("v", 1000)), time.Second)
+	c.After(10*time.Millisecond, func() { startBusyShard(c, shard) })
+}
+
+func TestScenarioSlowOwnerIsReplacedInTime(t *testing.T) {
+	c := startCluster(t, NewSettings(7))
+	owner := c.GetOwner(0)
+	c.Throttle([]*Node{owner.Node}, listNodes(c.GetFollowers(0)), throttledBytesPerSecond)
+	startBusyShard(c, 0)
+	if !c.RunUntil(FailoverDeadline/2, func() bool { return c.GetOwner(0) != owner }) {
+		t.Fatalf("%v is still the owner after %v", owner, FailoverDeadline/2)
+	}
+	if elapsed := c.RequireWritable(); elapsed > time.Second {
+		t.Errorf("the new owner took %v to accept a write", elapsed)
+	}
+}
+
+func TestScenarioOverloadEvictsNoNode(t *testing.T) {
+	settings := NewSettings(9)
+	settings.ShardCount = 9
+	c := startCluster(t, settings)
+	c.Throttle(c.Nodes, c.Nodes, throttledBytesPerSecond)
+	for shard := range record.ShardID(settings.ShardCount) {
+		startBusyShard(c, shard)
+	}
+	c.RunFor(FailoverDeadline)
+	for _, member := range c.GetMap().Members {
+		if member.State != clustermap.Up {
+			t.Errorf("%s is %v, although every node is as slow", member.ID, member.State)
+		}
+	}
+}
