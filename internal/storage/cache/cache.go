@@ -101,6 +101,17 @@ func (c *Cache) Get(key Key) any {
 	return c.memory.get(key)
 }
 
+// MaxPeekCount is the most keys that Peek takes.
+const MaxPeekCount = 16
+
+// Peek returns the value in memory, or nil, of each key. It does not count as a use of them.
+func (c *Cache) Peek(keys []Key) (values [MaxPeekCount]any) {
+	if c == nil {
+		return values
+	}
+	return c.memory.peek(keys)
+}
+
 // Put stores an immutable value in memory.
 func (c *Cache) Put(key Key, class Class, value any, sizeBytes int64) {
 	if c != nil {

@@ -124,3 +124,26 @@ func TestShareMergesLoadsButNotFailures(t *testing.T) {
 		})
 	}
 }
+
+func TestPeekFindsValuesWithoutCountingThem(t *testing.T) {
+	c, err := New(Config{MemoryLimitBytes: 8 << 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The entries share a few buckets.
+	var keys []Key
+	for number := range MaxPeekCount {
+		keys = append(keys, Key{Offset: int64(number)})
+		c.Put(keys[number], ClassMetadata, number, 1)
+	}
+	const removedNumber = 5
+	c.Forget(&table.Info{DataBytes: removedNumber})
+	for number, value := range c.Peek(keys) {
+		if (value == nil) != (number == removedNumber) || value != nil && value != number {
+			t.Errorf("key %d has the value %v", number, value)
+		}
+	}
+	if hitCount, missCount := c.GetCounts(); hitCount+missCount != 0 {
+		t.Errorf("got %d hits and %d misses, expected none", hitCount, missCount)
+	}
+}

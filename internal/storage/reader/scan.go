@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -29,7 +30,7 @@ type scan struct {
 
 // open returns the account's records and tombstones within the bounds.
 func (c *scan) open(v *View) (row.Iterator, error) {
-	inputs := make([]row.Iterator, 0, len(v.Memtables)+4)
+	inputs := make([]row.Iterator, 0, len(v.Memtables)+8)
 	// The newest part tends to fill the page. The last expected row only shows that there are more.
 	for index, expectedCount := 0, c.expectedRowCount-1; index < len(v.Memtables); index, expectedCount = index+1, 0 {
 		inputs = append(inputs, v.Memtables[index].IterateRows(&c.bounds, c.isReverse, expectedCount))
@@ -38,21 +39,29 @@ func (c *scan) open(v *View) (row.Iterator, error) {
 	if c.isReverse {
 		origin = &c.bounds.End
 	}
-	var spans []Span
+	spans := make([]Span, 0, cache.MaxPeekCount)
 	err := v.visitRuns(c.source, origin, nil, func(run manifest.Run, metadata *table.Metadata, _ row.Row) (bool, error) {
-		inputs = append(inputs, c.iterateTables(run.FindTables(&c.bounds)))
-		if c.source.canBlock() {
-			spans = append(spans, NewSpan(metadata, &c.bounds))
+		span := NewSpan(metadata, &c.bounds)
+		if inputs = append(inputs, c.iterateTables(run.FindTables(&c.bounds), span)); span.Start < span.End {
+			spans = append(spans, span)
 		}
 		return false, nil
 	})
-	if err == nil && len(spans) > 0 {
-		err = c.prefetch(spans)
+	switch {
+	case err != nil || len(spans) == 0:
+	case c.source.canBlock():
+		err = c.loadExpectedBlocks(spans)
+	default:
+		c.source.prefetchBlocks(spans, c.isReverse)
 	}
 	return row.Merge(inputs, c.isReverse), err
 }
 
-func (c *scan) iterateTables(tables manifest.Run) row.Iterator {
+// iterateTables returns the rows of consecutive tables. known is the span of the bounds in any table.
+func (c *scan) iterateTables(tables manifest.Run, known Span) row.Iterator {
+	if len(tables) == 1 && tables[0].ID == known.Metadata.Info.ID {
+		return c.iterateSpan(known)
+	}
 	return row.Concatenate(len(tables), func(index int) (row.Iterator, error) {
 		if c.isReverse {
 			index = len(tables) - 1 - index
@@ -61,27 +70,29 @@ func (c *scan) iterateTables(tables manifest.Run) row.Iterator {
 		if err != nil {
 			return nil, err
 		}
-		rest, blockCount := NewSpan(loaded[0], &c.bounds), 0
-		return loaded[0].IterateRows(&c.bounds, c.isReverse, func(blockIndex int) (table.Block, error) {
-			if c.isReverse {
-				rest.End = blockIndex + 1
-			} else {
-				rest.Start = blockIndex
-			}
-			// A scan through many tombstones needs fewer rounds as its GETs grow.
-			blockCount++
-			block, err := c.source.loadBlock(rest, c.isReverse, min(defaultReadAheadBytes*(1+blockCount/8), maxReadAheadBytes))
-			if err != nil {
-				return table.Block{}, err
-			}
-			return *block, nil
-		}), nil
+		return c.iterateSpan(NewSpan(loaded[0], &c.bounds)), nil
 	})
 }
 
-// prefetch loads, in one round, the blocks of spans that the expected rows are in.
-func (c *scan) prefetch(spans []Span) error {
-	spans = slices.DeleteFunc(spans, func(span Span) bool { return span.Start == span.End })
+func (c *scan) iterateSpan(span Span) row.Iterator {
+	blockCount := 0
+	return table.IterateRows(span.Start, span.End, &c.bounds, c.isReverse, func(blockIndex int) (table.Block, error) {
+		rest := Span{span.Metadata, blockIndex, span.End}
+		if c.isReverse {
+			rest = Span{span.Metadata, span.Start, blockIndex + 1}
+		}
+		// A scan through many tombstones needs fewer rounds as its GETs grow.
+		blockCount++
+		block, err := c.source.loadBlock(rest, c.isReverse, min(defaultReadAheadBytes*(1+blockCount/8), maxReadAheadBytes))
+		if err != nil {
+			return table.Block{}, err
+		}
+		return *block, nil
+	})
+}
+
+// loadExpectedBlocks loads, in one round, the blocks of non-empty spans that the expected rows are in.
+func (c *scan) loadExpectedBlocks(spans []Span) error {
 	var missing []Span
 	for index, blockCount := range c.planBlockCounts(spans) {
 		span := c.source.trimCached(spans[index].limitCount(blockCount, c.isReverse))

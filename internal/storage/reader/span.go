@@ -199,7 +199,7 @@ func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 
 // IterateRows returns the rows within bounds, which must be those that the span was made from.
 func (s *StoredSpan) IterateRows(bounds *row.Range) row.Iterator {
-	return s.Metadata.IterateRows(bounds, false, s.decodeBlock)
+	return table.IterateRows(s.Start, s.End, bounds, false, s.decodeBlock)
 }
 
 // decodeBlock returns a block that is valid until the next call.
@@ -220,7 +220,7 @@ func (s *StoredSpan) decodeBlock(blockIndex int) (table.Block, error) {
 // StreamRows returns all rows of a table but its account rows, reading chunkBytes at a time.
 func (s *Source) StreamRows(metadata *table.Metadata, chunkBytes int) row.Iterator {
 	var chunk StoredSpan
-	return metadata.IterateRows(&row.Everything, false, func(blockIndex int) (table.Block, error) {
+	return table.IterateRows(0, metadata.BlockCount(), &row.Everything, false, func(blockIndex int) (table.Block, error) {
 		if blockIndex >= chunk.End {
 			fetched, err := s.FetchSpans([]Span{Span{metadata, blockIndex, metadata.BlockCount()}.limitBytes(chunkBytes, false)})
 			if err != nil {

@@ -34,7 +34,7 @@ func (v *View) hidesTables() bool {
 
 // visitRuns calls visit, the newest run first, for each run with visible rows of key.Account,
 // until it returns true. The metadata is that of run.FindTable(key). With a keyHash, which must be
-// that of key, it may also skip runs that lack key.
+// that of key, it may also skip runs that lack key, and visit others without the account row.
 func (v *View) visitRuns(s *Source, key *row.Key, keyHash *uint64, visit func(manifest.Run, *table.Metadata, row.Row) (isDone bool, err error)) error {
 	if v.hidesTables() {
 		return nil
@@ -42,17 +42,22 @@ func (v *View) visitRuns(s *Source, key *row.Key, keyHash *uint64, visit func(ma
 	if v.Manifest == nil {
 		return ErrWouldBlock
 	}
+	if len(v.Manifest.Runs) > 1 {
+		s.prefetchRuns(v.Manifest.Runs, key, keyHash)
+	}
 	for index, run := range v.Manifest.Runs {
 		metadata, err := s.loadFirstMetadata(v.Manifest.Runs[index:], key)
 		if err != nil {
 			return err
 		}
 		// The filter is faster than the directory, but says nothing about deletions.
-		if metadata == nil || keyHash != nil && metadata.Info.MaxDeletionIndex == 0 && !metadata.MayContain(*keyHash) {
+		isFiltered := metadata != nil && keyHash != nil && metadata.Info.MaxDeletionIndex == 0
+		if metadata == nil || isFiltered && !metadata.MayContain(*keyHash) {
 			continue
 		}
+		// A false positive of the filter costs a GET only in a task, which therefore asks both.
 		var account row.Row
-		if !metadata.FindAccount(key.Account, &account) {
+		if (!isFiltered || s.canBlock()) && !metadata.FindAccount(key.Account, &account) {
 			continue
 		}
 		if isDone, err := visit(run, metadata, account); isDone || err != nil || account.DeletionIndex != 0 {

@@ -2,43 +2,11 @@ package table
 
 import (
 	"bytes"
-	"encoding/binary"
-	"sort"
 
 	"github.com/wuhollow/qshard/internal/codec"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
-
-// offsetArray is a byte string that ends with the 4-byte offsets of its elements and their count.
-type offsetArray struct{ data, offsets []byte }
-
-func appendOffsets(dst, offsets []byte) []byte {
-	return codec.AppendUint32(append(dst, offsets...), uint32(len(offsets)/4))
-}
-
-func parseOffsetArray(encoded []byte) (offsetArray, error) {
-	end := len(encoded) - 4
-	if end < 0 {
-		return offsetArray{}, codec.ErrMalformed
-	}
-	start := end - 4*int(binary.LittleEndian.Uint32(encoded[end:]))
-	if start < 0 {
-		return offsetArray{}, codec.ErrMalformed
-	}
-	return offsetArray{encoded[:start], encoded[start:end]}, nil
-}
-
-func (a *offsetArray) getCount() int { return len(a.offsets) / 4 }
-
-// decodeAt returns a decoder at offset, which is empty if offset is out of range.
-func (a *offsetArray) decodeAt(offset uint64) codec.Decoder {
-	return codec.NewDecoder(a.data[min(offset, uint64(len(a.data))):])
-}
-
-func (a *offsetArray) decodeElement(index int) codec.Decoder {
-	return a.decodeAt(uint64(binary.LittleEndian.Uint32(a.offsets[4*index:])))
-}
 
 func appendRevision(dst []byte, revision record.Position) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(dst, uint64(revision.Epoch)), revision.Index)
@@ -131,47 +99,47 @@ func (b *Block) readRow(index int, dst *row.Row) (isValid bool) {
 	return !d.Failed()
 }
 
-// search returns the index of the first row at or after key.
-func (b *Block) search(key *row.Key) int {
-	var candidate row.Key
-	return sort.Search(b.rows.getCount(), func(index int) bool {
-		b.readKey(index, &candidate)
-		return candidate.Compare(key) >= 0
-	})
+// compareKey compares a row's key with key, and decodes no more of it than that takes.
+func (b *Block) compareKey(index int, key *row.Key) int {
+	d := b.rows.decodeElement(index)
+	for _, name := range [...][]byte{key.Account, key.Collection} {
+		stored := b.rows.decodeAt(d.ReadUvarint())
+		if order := bytes.Compare(stored.ReadBytes(), name); order != 0 {
+			return order
+		}
+	}
+	return bytes.Compare(d.ReadBytes(), key.Name)
+}
+
+// search returns the index of the first row from start on that is at or after key.
+func (b *Block) search(start int, key *row.Key) int {
+	return b.rows.search(start, func(index int) bool { return b.compareKey(index, key) >= 0 })
+}
+
+// searchRange returns the half-open interval of the rows within bounds.
+func (b *Block) searchRange(bounds *row.Range) (start, end int) {
+	count := b.rows.getCount()
+	// Most ranges of a block index are empty, and most ranges of a merge cover a whole block.
+	if count > 0 && b.compareKey(0, &bounds.Start) < 0 {
+		start = b.search(0, &bounds.Start)
+	}
+	switch {
+	case start == count || b.compareKey(start, &bounds.End) >= 0:
+		return start, start
+	case b.compareKey(count-1, &bounds.End) < 0:
+		return start, count
+	}
+	return start, b.search(start+1, &bounds.End)
 }
 
 // FindRow stores the row of key in dst, if there is one.
 func (b *Block) FindRow(key *row.Key, dst *row.Row) bool {
-	index := b.search(key)
+	index := b.search(0, key)
 	return index < b.rows.getCount() && b.readRow(index, dst) && dst.Compare(key) == 0
 }
 
+// Prefetch loads what a search of the block reads at depth.
+func (b *Block) Prefetch(depth PrefetchDepth) { b.rows.prefetch(depth) }
+
 // SizeBytes returns the size of the decoded block.
 func (b *Block) SizeBytes() int { return len(b.rows.data) + len(b.rows.offsets) }
-
-// Iterate returns the rows within bounds.
-func (b *Block) Iterate(bounds *row.Range, isReverse bool) row.Iterator {
-	return &blockIterator{block: *b, start: b.search(&bounds.Start), end: b.search(&bounds.End), isReverse: isReverse}
-}
-
-type blockIterator struct {
-	block      Block
-	start, end int
-	isReverse  bool
-	current    row.Row
-}
-
-func (i *blockIterator) Next() (*row.Row, error) {
-	if i.start >= i.end {
-		return nil, nil
-	}
-	index := i.start
-	if i.isReverse {
-		i.end--
-		index = i.end
-	} else {
-		i.start++
-	}
-	i.block.readRow(index, &i.current)
-	return &i.current, nil
-}

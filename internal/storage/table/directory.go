@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"sort"
 
 	"github.com/wuhollow/qshard/internal/codec"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -74,7 +73,7 @@ func readAccount(d *codec.Decoder, dst *row.Row) (sharedLength uint64, suffix []
 
 // seek returns a decoder at the last restart that is not after name, or else at the first.
 func (r *directory) seek(name []byte) codec.Decoder {
-	next := sort.Search(r.restarts.getCount(), func(index int) bool {
+	next := r.restarts.search(0, func(index int) bool {
 		d := r.restarts.decodeElement(index)
 		d.ReadUvarint()
 		return bytes.Compare(d.ReadBytes(), name) > 0

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -92,18 +93,27 @@ func (m *Metadata) FindBlock(key *row.Key, keyHash uint64) (blockIndex int, mayC
 	if !m.MayContain(keyHash) {
 		return 0, false
 	}
-	blockIndex = m.index.search(key)
+	blockIndex = m.index.search(0, key)
 	return blockIndex, blockIndex < m.BlockCount()
 }
 
 // FindBlocks returns the half-open interval of the blocks that may hold keys within bounds.
 func (m *Metadata) FindBlocks(bounds *row.Range) (start, end int) {
-	start = m.index.search(&bounds.Start)
-	return start, max(start, min(m.index.search(&bounds.End)+1, m.BlockCount()))
+	start, end = m.index.searchRange(bounds)
+	return start, min(end+1, m.BlockCount())
 }
 
 // MayContain reports whether the filter passes the key with the hash keyHash.
 func (m *Metadata) MayContain(keyHash uint64) bool { return m.filter.mayContain(keyHash) }
+
+// PrefetchFilter loads what MayContain reads.
+func (m *Metadata) PrefetchFilter(keyHash uint64) { prefetch.Load(&m.filter.getGroup(keyHash)[0]) }
+
+// Prefetch loads what FindAccount and FindBlocks read at depth.
+func (m *Metadata) Prefetch(depth PrefetchDepth) {
+	m.directory.restarts.prefetch(depth)
+	m.index.Prefetch(depth)
+}
 
 // FindAccount stores the Revision and DeletionIndex of an account in dst, if the table has it.
 func (m *Metadata) FindAccount(name []byte, dst *row.Row) bool { return m.directory.find(name, dst) }
@@ -111,17 +121,4 @@ func (m *Metadata) FindAccount(name []byte, dst *row.Row) bool { return m.direct
 // IterateAccounts returns the account rows from bounds.Start.Account up to bounds.End.
 func (m *Metadata) IterateAccounts(bounds *row.Range) row.Iterator {
 	return &directoryIterator{decoder: m.directory.seek(bounds.Start.Account), bounds: bounds}
-}
-
-// IterateRows returns the rows within bounds, except account rows. It calls loadBlock as it
-// reaches each block.
-func (m *Metadata) IterateRows(bounds *row.Range, isReverse bool, loadBlock func(blockIndex int) (Block, error)) row.Iterator {
-	start, end := m.FindBlocks(bounds)
-	return row.Concatenate(end-start, func(index int) (row.Iterator, error) {
-		if isReverse {
-			index = end - start - 1 - index
-		}
-		block, err := loadBlock(start + index)
-		return block.Iterate(bounds, isReverse), err
-	})
 }

@@ -125,7 +125,7 @@ func FuzzMetadata(f *testing.F) {
 		metadata.FindAccount(key.Account, new(row.Row))
 		metadata.FindBlock(key, key.Hash())
 		drainRows(metadata.IterateAccounts(&row.Range{Start: *key, End: row.Everything.End}))
-		drainRows(metadata.IterateRows(&row.Everything, true, func(blockIndex int) (Block, error) {
+		drainRows(IterateRows(0, metadata.BlockCount(), &row.Everything, true, func(blockIndex int) (Block, error) {
 			metadata.GetLocation(blockIndex)
 			return Block{}, nil
 		}))
@@ -145,7 +145,20 @@ func FuzzBlock(f *testing.F) {
 		}
 		if block, err := DecodeBlock(BlockLocation{StoredBytes: len(stored)}, stored, new([]byte)); err == nil {
 			block.FindRow(&row.Key{Account: []byte("account-00001")}, new(row.Row))
-			drainRows(block.Iterate(&row.Everything, false))
+			drainRows(IterateRows(0, 1, &row.Everything, false, func(int) (Block, error) { return block, nil }))
 		}
 	})
+}
+
+func TestOffsetArraySearchFindsEveryIndex(t *testing.T) {
+	for count := range 150 {
+		array := offsetArray{offsets: make([]byte, 4*count)}
+		for expected := range count + 1 {
+			for _, start := range []int{0, expected / 2, expected} {
+				if actual := array.search(start, func(index int) bool { return index >= expected }); actual != expected {
+					t.Fatalf("from %d of %d elements: got %d, expected %d", start, count, actual, expected)
+				}
+			}
+		}
+	}
 }
