@@ -172,7 +172,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	if c.IsActing() {
 		c.maintainStreams()
 	}
-	isUrgent := hasMemberChanges || !c.IsActing() || c.hasPendingActivation(supporters)
+	isUrgent := hasMemberChanges || !c.IsActing() || slices.ContainsFunc(supporters, c.hasPendingActivation)
 	if isUrgent || c.pending == nil && c.isPlanDue(supporters) {
 		u := c.newUpdate(members, hasMemberChanges, supporters)
 		u.isUrgent = isUrgent
@@ -235,18 +235,11 @@ func (c *Controller) isPlanDue(supporters []receivedReport) bool {
 	return c.executor.Now()-c.lastPlanAt >= interval
 }
 
-func (c *Controller) hasPendingActivation(supporters []receivedReport) bool {
-	for _, report := range supporters {
-		for index := range report.Shards {
-			if c.needsActivation(&report.Shards[index]) {
-				return true
-			}
-		}
-	}
-	return false
+func (c *Controller) hasPendingActivation(report receivedReport) bool {
+	return slices.ContainsFunc(report.Shards, c.needsActivation)
 }
 
-func (c *Controller) needsActivation(report *replica.ShardReport) bool {
+func (c *Controller) needsActivation(report replica.ShardReport) bool {
 	if !report.CanStart || int(report.Shard) >= len(c.current.Shards) {
 		return false
 	}

@@ -77,7 +77,7 @@ func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report)
 	} else {
 		c.reports = slices.Insert(c.reports, index, received)
 	}
-	c.isDue = c.isDue || !found || len(report.Shards) > 0
+	c.isDue = c.isDue || !found || c.hasPendingActivation(received)
 	for _, count := range report.RequestCounts {
 		if int(count[0]) < len(c.loads) {
 			c.loads[count[0]] += float64(count[1]) / c.getLoadWindow().Seconds()
