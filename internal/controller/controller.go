@@ -94,8 +94,14 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 		}
 	}
 	c.trackDepartures(current.Map)
+	previous, interrupted := c.current, c.pending
 	c.current, c.isDue = current, true
 	c.endPending()
+	// A decision about members has ended the delays that led to it, so it must outlive losing to a routine update.
+	isRoutine := c.IsActing() && previous.Controller == current.Controller && slices.Equal(previous.Members, current.Members)
+	if isRoutine && interrupted != nil && !slices.Equal(interrupted.next.Members, current.Members) {
+		c.startUpdate(c.newUpdate(interrupted.next.Members, c.listSupporters()))
+	}
 }
 
 // trackDepartures notes when a node that may return becomes unavailable. A node that becomes
@@ -172,12 +178,14 @@ func (c *Controller) Advance(isCandidate bool) {
 	if c.IsActing() {
 		c.maintainStreams()
 	}
-	isUrgent := hasMemberChanges || !c.IsActing() || slices.ContainsFunc(supporters, c.hasPendingActivation)
-	if isUrgent || c.pending == nil && c.isPlanDue(supporters) {
-		u := c.newUpdate(members, hasMemberChanges, supporters)
-		u.isUrgent = isUrgent
-		c.startUpdate(u)
+	if c.isUrgent(hasMemberChanges, supporters) || c.pending == nil && c.isPlanDue(supporters) {
+		c.startUpdate(c.newUpdate(members, supporters))
 	}
+}
+
+// isUrgent reports whether shards may be unavailable until the next update is stored.
+func (c *Controller) isUrgent(hasMemberChanges bool, supporters []receivedReport) bool {
+	return hasMemberChanges || !c.IsActing() || slices.ContainsFunc(supporters, c.hasPendingActivation)
 }
 
 // listSupporters returns the reports of the nodes that now rely on this process as the controller.

@@ -119,11 +119,10 @@ func TestFailoverOvertakesUpdateInFlight(t *testing.T) {
 	f.expectFailover(2)
 }
 
-func TestOvertakenFailoverRestartsBeforeItsSwapsEnd(t *testing.T) {
+func TestOvertakenFailoverRestartsWithoutNewDecision(t *testing.T) {
 	f := newSwapFixture(t)
 	f.startCompetingUpdates()
 	f.tasks.RunTask(0)
-	f.Advance(true)
 	f.expectTaskCount(urgentSwapCount + 1)
 	f.tasks.RunTasks()
 	f.expectFailover(3)
@@ -173,7 +172,7 @@ func TestReturnIsExpectedUntilArrivalOrTimeout(t *testing.T) {
 		t.Helper()
 		next := f.current.Clone()
 		apply(next.Members)
-		if f.SetMap(clustermap.Stored{Map: next}); f.newUpdate(next.Members, false, nil).expectsReturn != expected {
+		if f.SetMap(clustermap.Stored{Map: next}); f.newUpdate(next.Members, nil).expectsReturn != expected {
 			t.Errorf("members %v: expectsReturn is %v", next.Members, !expected)
 		}
 	}

@@ -16,13 +16,14 @@ const (
 )
 
 // newUpdate returns an update of the current map that has yet to be planned.
-func (c *Controller) newUpdate(members []clustermap.Member, hasMemberChanges bool, supporters []receivedReport) *update {
+func (c *Controller) newUpdate(members []clustermap.Member, supporters []receivedReport) *update {
 	now, base := c.executor.Now(), c.current
+	hasMemberChanges := !slices.Equal(members, base.Members)
 	u := &update{
 		next: base.Clone(), reports: supporters, loads: slices.Clone(c.loads), timeMs: c.config.GetWallTimeMs(),
 		initialNodeCount: c.config.InitialNodeCount, areNodesJoining: now-c.lastJoinAt < joinDelay,
-		expectsReturn: c.lastDepartureAt != 0 && now-c.lastDepartureAt < returnTimeout,
-		mayMove:       !hasMemberChanges && now-c.lastMoveAt >= planInterval, mayTrim: now-c.lastTrimAt >= checkpointInterval,
+		expectsReturn: c.lastDepartureAt != 0 && now-c.lastDepartureAt < returnTimeout, isUrgent: c.isUrgent(hasMemberChanges, supporters),
+		mayMove: !hasMemberChanges && now-c.lastMoveAt >= planInterval, mayTrim: now-c.lastTrimAt >= checkpointInterval,
 	}
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, members, c.config.IsInSync
 	u.next.IndexMembers()

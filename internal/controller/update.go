@@ -31,7 +31,7 @@ type update struct {
 	areNodesJoining, expectsReturn bool
 	// mayMove allows rebalancing. mayTrim allows an update that only drops old configurations.
 	mayMove, mayTrim bool
-	// isUrgent says that shards may be unavailable until the update is stored.
+	// An urgent update races several swaps, and waits for no routine update.
 	isUrgent bool
 
 	hasChanges    bool
