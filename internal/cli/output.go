@@ -14,7 +14,13 @@ import (
 // so that a user's text cannot drive the terminal or forge a row.
 func escapeText(text string) string {
 	var escaped strings.Builder
+	escaped.Grow(len(text))
 	for text != "" {
+		if plainBytes := countPrintableASCII(text); plainBytes > 0 {
+			escaped.WriteString(text[:plainBytes])
+			text = text[plainBytes:]
+			continue
+		}
 		character, size := utf8.DecodeRuneInString(text)
 		switch {
 		case character == utf8.RuneError && size == 1:
@@ -27,6 +33,14 @@ func escapeText(text string) string {
 		text = text[size:]
 	}
 	return escaped.String()
+}
+
+// countPrintableASCII returns the length of the prefix that needs no look-up in Unicode's tables.
+func countPrintableASCII(text string) (count int) {
+	for count < len(text) && ' ' <= text[count] && text[count] <= '~' {
+		count++
+	}
+	return count
 }
 
 // escapeLines is escapeText for a message of several lines.
