@@ -39,6 +39,7 @@ type auditor struct {
 }
 
 func (a *auditor) audit(ctx context.Context, recording *Recording) {
+	a.checkRoutes(recording.Accounts)
 	a.auditHistories(ctx, recording.Accounts)
 	excusedCount := 0
 	checkMismatch := func(mismatch bench.Mismatch, phase string) {
@@ -57,6 +58,30 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	a.addFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported", counts.Verified, counts.Wrong-int64(excusedCount), excusedCount)
 	if counts.Unverified > 0 {
 		a.addViolation(Safety, "%d background writes could not be read back", counts.Unverified)
+	}
+}
+
+// checkRoutes fails a run in which an interface never worked. Its attempts would all be refusals or
+// unknown outcomes, which every store can explain.
+func (a *auditor) checkRoutes(accounts []*history.Account) {
+	type usage struct {
+		route   string
+		isWrite bool
+	}
+	hasSucceeded := map[usage]bool{}
+	for _, account := range accounts {
+		for _, operation := range account.Operations {
+			for _, attempt := range operation.Attempts {
+				if attempt.Code == record.CodeOK {
+					hasSucceeded[usage{attempt.Route, operation.Kind == history.KindWrite}] = true
+				}
+			}
+		}
+	}
+	for _, route := range []string{workload.RouteGo, workload.RouteHTTP} {
+		if hasWrite, hasRead := hasSucceeded[usage{route, true}], hasSucceeded[usage{route, false}]; !hasWrite || !hasRead {
+			a.addViolation(Safety, "the histories prove nothing about the route %q: a write succeeded: %t, a read: %t", route, hasWrite, hasRead)
+		}
 	}
 }
 

@@ -3,10 +3,14 @@ package checker
 import (
 	"bytes"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/checker/history"
+	"github.com/wuhollow/qshard/internal/checker/workload"
+	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/status"
 )
@@ -49,6 +53,28 @@ func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
 	}
 }
 
+func TestHistoryIsExcusedOnlyAcrossLossOrStaleService(t *testing.T) {
+	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Time: getSecond(20)}}}
+	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(31)}}
+	policy.staleService.periods = []*exemption{{[]int{1, 2}, getSecond(30), getSecond(31)}}
+	for name, c := range map[string]struct {
+		shard      int
+		start, end int64
+		isExcused  bool
+	}{
+		"before the fault":         {1, 1, 9, false},
+		"across the loss":          {1, 9, 22, true},
+		"after the recovery":       {1, 21, 29, false},
+		"across the stale service": {1, 29, 32, true},
+		"after the exit":           {1, 32, 35, false},
+		"not reported":             {2, 9, 32, false},
+	} {
+		if policy.excusesHistory(c.shard, getSecond(c.start), getSecond(c.end)) != c.isExcused {
+			t.Errorf("%s: expected excused = %t", name, c.isExcused)
+		}
+	}
+}
+
 func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 	first, second := record.Position{Epoch: 1, Index: 7}, record.Position{Epoch: 2, Index: 8}
 	entries := []record.Entry{record.NewEntry(first, record.EntryStart, nil), record.NewEntry(second, record.EntryStart, nil)}
@@ -70,6 +96,42 @@ func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 		if result := r.getResult(); result.ViolationCount != c.violationCount {
 			t.Errorf("%s: violations are %v, expected %d", name, result.Violations, c.violationCount)
 		}
+	}
+}
+
+func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
+	position := record.Position{Epoch: 1, Index: 7}
+	runs := []logstream.ShardRun{{Run: record.Run{Entries: []record.Entry{record.NewEntry(position, record.EntryStart, nil)}}}}
+	for name, c := range map[string]struct {
+		// gapEndSecond is 0 if the first slot stays free.
+		gapEndSecond int64
+		expected     []Class
+	}{"filled in time": {104, nil}, "filled late": {106, []Class{Timing}}, "never filled": {0, []Class{Safety}}} {
+		monitor, r := newFlushMonitor(""), newReporter(io.Discard)
+		monitor.recordAcknowledgement(0, position, getSecond(100))
+		monitor.addSegment(1, 1, storedSegment{runs, getSecond(101)})
+		if c.gapEndSecond != 0 {
+			monitor.addSegment(1, 0, storedSegment{nil, getSecond(c.gapEndSecond)})
+		}
+		monitor.settleShard(0, getSecond(200))
+		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
+		if violations := r.getResult().Violations; !slices.EqualFunc(violations, c.expected, func(v Violation, class Class) bool { return v.Class == class }) {
+			t.Errorf("%s: violations are %v, expected the classes %v", name, violations, c.expected)
+		}
+	}
+}
+
+func TestRouteWithoutAnswerIsReported(t *testing.T) {
+	account := &history.Account{}
+	for route, code := range map[string]record.Code{workload.RouteGo: record.CodeOK, workload.RouteHTTP: record.CodeOutcomeUnknown} {
+		for _, kind := range []history.Kind{history.KindWrite, history.KindList} {
+			account.Operations = append(account.Operations, history.Operation{Kind: kind, Attempts: []history.Attempt{{Route: route, Code: code}}})
+		}
+	}
+	a := &auditor{reporter: newReporter(io.Discard)}
+	a.checkRoutes([]*history.Account{account})
+	if violations := a.getResult().Violations; len(violations) != 1 || !strings.Contains(violations[0].Text, `"http"`) {
+		t.Errorf("violations are %v, expected one for the HTTP route", violations)
 	}
 }
 

@@ -71,7 +71,10 @@ func (x *exemptions) measureLongestPart(shard int, start, end time.Time) time.Du
 // itself reported the loss.
 type lossPolicy struct {
 	allowed exemptions
-	reports []status.LossReport
+	// staleService holds the periods in which a falsely declared owner and follower ran again. What
+	// they acknowledge then is lost under a report that is already in the map.
+	staleService exemptions
+	reports      []status.LossReport
 }
 
 func (p *lossPolicy) excusesWrite(shard int, position record.Position, scheduled time.Time) bool {
@@ -84,7 +87,7 @@ func (p *lossPolicy) excusesWrite(shard int, position record.Position, scheduled
 // excusesHistory reports whether a reported loss fell within a history's interval.
 func (p *lossPolicy) excusesHistory(shard int, start, end time.Time) bool {
 	return p.allowed.overlaps(shard, start, end) && slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
-		return report.Shard == shard && report.Time.After(start)
+		return report.Shard == shard && (report.Time.After(start) || p.staleService.overlaps(shard, start, end))
 	})
 }
 

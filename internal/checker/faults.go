@@ -42,6 +42,13 @@ func (h *harness) abortOnError(action string, err error) {
 
 func (h *harness) isRunning() bool { return h.ctx.Err() == nil }
 
+// checkBound ignores a step that an abort has skipped or cut short, whose figure would look like a pass.
+func (h *harness) checkBound(name string, measured, limit time.Duration) {
+	if h.isRunning() {
+		h.reporter.checkBound(name, measured, limit)
+	}
+}
+
 func (h *harness) sleep(duration time.Duration) { h.sleepUntil(time.Now().Add(duration)) }
 
 func (h *harness) sleepUntil(end time.Time) {
@@ -121,12 +128,14 @@ func (h *harness) declareDead(nodes ...int) {
 }
 
 // declareDeadWrongly declares paused nodes dead and resumes them after hold. They must then exit.
-func (h *harness) declareDeadWrongly(hold time.Duration, nodes ...int) {
+// Until they do, they may serve staleShards, which is sorted and not nil.
+func (h *harness) declareDeadWrongly(hold time.Duration, staleShards []int, nodes ...int) {
 	for _, id := range h.getNodeIDs(nodes) {
 		h.mayExit.Store(id, true)
 	}
 	h.declareDead(nodes...)
 	h.sleep(hold)
+	defer h.losses.staleService.begin(time.Now(), staleShards)()
 	h.signalNodes(syscall.SIGCONT, nodes...)
 	ctx, cancel := context.WithTimeout(h.ctx, recoveryTimeout)
 	defer cancel()

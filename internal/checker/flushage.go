@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bench"
+	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
 )
@@ -38,8 +39,23 @@ type storedRun struct {
 	commitTime  time.Time
 }
 
+// storedSegment is a segment with the time of its PUT.
+type storedSegment struct {
+	runs       []logstream.ShardRun
+	commitTime time.Time
+}
+
+// streamPrefix tracks the gap-free prefix of a stream.
+type streamPrefix struct {
+	next logstream.Sequence
+	// completeTime is when the last of the slots before next was committed.
+	completeTime time.Time
+	beyondGap    map[logstream.Sequence]storedSegment
+}
+
 // flushMonitor measures the age of unflushed data as the bucket sees it: from a write's
-// acknowledgement to the commit of the first segment that holds it.
+// acknowledgement until a segment that holds it and all earlier ones of that stream are committed.
+// A recovery ignores segments beyond a gap.
 //
 // It reads the stand-in's files rather than its S3 API, so that it is not subject to the injected
 // faults and adds nothing to the request counts and limits under test.
@@ -51,6 +67,7 @@ type flushMonitor struct {
 
 	// Only the goroutine that scans uses the rest.
 	seenFiles map[string]bool
+	streams   map[clustermap.Incarnation]*streamPrefix
 	runs      map[int][]storedRun
 	ages      *bench.Histogram
 	// slowest has, for each shard, the oldest write that was acknowledged in each second.
@@ -59,7 +76,8 @@ type flushMonitor struct {
 
 func newFlushMonitor(directory string) *flushMonitor {
 	return &flushMonitor{
-		directory: directory, pending: map[int][]acknowledgement{}, runs: map[int][]storedRun{},
+		directory: directory, pending: map[int][]acknowledgement{},
+		streams: map[clustermap.Incarnation]*streamPrefix{}, runs: map[int][]storedRun{},
 		ages: bench.NewHistogram(), slowest: map[[2]int64]shardInterval{},
 	}
 }
@@ -116,17 +134,38 @@ func (m *flushMonitor) readObject(path string) error {
 		return err
 	}
 	_, key, isStream := strings.Cut(metadata.Name, "/"+logstream.KeyPrefix)
-	if _, _, isSlot := logstream.ParseSlotKey(logstream.KeyPrefix + key); !isStream || !isSlot || logstream.IsSeal(len(data)) {
+	stream, sequence, isSlot := logstream.ParseSlotKey(key)
+	if !isStream || !isSlot || logstream.IsSeal(len(data)) {
 		return nil
 	}
 	segment, err := logstream.DecodeSegment(data)
 	if err != nil {
 		return fmt.Errorf("object %s: %w", metadata.Name, err)
 	}
-	for _, run := range segment.Runs {
-		m.addRun(int(run.Shard), run.Entries, metadata.CommitTime)
-	}
+	m.addSegment(stream, sequence, storedSegment{segment.Runs, metadata.CommitTime})
 	return nil
+}
+
+// addSegment accepts a stream's segments in any order. A late copy of a deleted one adds nothing.
+func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstream.Sequence, segment storedSegment) {
+	prefix := m.streams[stream]
+	if prefix == nil {
+		prefix = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
+		m.streams[stream] = prefix
+	}
+	if sequence >= prefix.next {
+		prefix.beyondGap[sequence] = segment
+	}
+	for segment, isStored := prefix.beyondGap[prefix.next]; isStored; segment, isStored = prefix.beyondGap[prefix.next] {
+		delete(prefix.beyondGap, prefix.next)
+		prefix.next++
+		if segment.commitTime.After(prefix.completeTime) {
+			prefix.completeTime = segment.commitTime
+		}
+		for _, run := range segment.runs {
+			m.addRun(int(run.Shard), run.Entries, prefix.completeTime)
+		}
+	}
 }
 
 func (m *flushMonitor) addRun(shard int, entries []record.Entry, commitTime time.Time) {
@@ -179,7 +218,7 @@ func (m *flushMonitor) checkAges(r *reporter, exempt *exemptions, losses *lossPo
 	for shard, writes := range m.pending {
 		for _, write := range writes {
 			if !losses.excusesWrite(shard, write.position, write.time) {
-				r.addViolation(Safety, "no segment holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
+				r.addViolation(Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
 			}
 		}
 	}

@@ -105,7 +105,7 @@ func playFalseDeath(h *harness) {
 		victims := replicas[:victimCount]
 		t := h.silenceNodes(fmt.Sprintf("%d paused", victimCount), victims)
 		t.checkTakeover(takeoverDeadline)
-		t.resolve(flushDeadline, func() { h.declareDeadWrongly(4*time.Second, victims...) })
+		t.resolve(flushDeadline, func() { h.declareDeadWrongly(4*time.Second, t.waiting, victims...) })
 		h.restartNodes(victims...)
 	}
 	h.waitUntilReady()

@@ -50,7 +50,7 @@ var processFaults = []randomFault{
 	{inject: func(h *harness, node int) func() {
 		h.signalNodes(syscall.SIGSTOP, node)
 		return func() {
-			h.declareDeadWrongly(time.Second, node)
+			h.declareDeadWrongly(time.Second, []int{}, node)
 			h.restartNodes(node)
 		}
 	}},
@@ -79,6 +79,11 @@ var linkFaults = []randomFault{
 	{inject: func(h *harness, node int) func() {
 		others := h.random.Perm(h.config.NodeCount)[:1+h.random.IntN(h.config.NodeCount/2)]
 		h.cutLinks(fmt.Sprint(h.cluster.Nodes[node].ID, " from ", h.getNodeIDs(others)), separate(node, others))
+		return nil
+	}},
+	{inject: func(h *harness, node int) func() {
+		h.identifyNodes()
+		h.throttleLinks(h.cluster.Nodes[node].ID+" and its peers", separate(node, h.listNodes()), h.config.getSlowLinkRate())
 		return nil
 	}},
 	{isSevere: true, inject: func(h *harness, _ int) func() {

@@ -51,6 +51,8 @@ func (h *harness) holdSlowLinks(name string, prepare func() (node int, rule part
 			name, len(unwritable), slowLinkDuration+failoverDeadline, h.getShards()[unwritable[0]])
 	}
 	h.waitUntilWritable(h.healLinksAndBucket(), nil)
+	// An outage is recorded when the load generator's next probe ends it.
+	h.sleep(time.Second)
 	h.checkBound(name+": longest outage", closeWindow().getLongestOutage(nil), failoverDeadline)
 }
 

@@ -27,13 +27,16 @@ var (
 )
 
 // Check returns nil if a linearizable store with atomic, exactly-once writes and rising revisions
-// could have produced the history.
+// could have produced the history. It returns one error, and prefers those that a lost write cannot
+// cause, so a caller that excuses a loss hides no other defect.
 func (a *Account) Check(timeout time.Duration) error {
-	steps, err := a.resolveSteps()
-	if err != nil {
-		return err
+	steps, retryErr := a.resolveSteps()
+	valuesErr := checkValues(steps)
+	if retryErr != nil && errors.Is(valuesErr, ErrRefusedWrite) {
+		// The retry of a write whose rejection was lost may have been applied.
+		valuesErr = nil
 	}
-	if err := checkValues(steps); err != nil {
+	if err := cmp.Or(a.checkReplies(), valuesErr, retryErr); err != nil {
 		return err
 	}
 	switch porcupine.CheckOperationsTimeout(model, encodeSteps(steps), timeout) {
@@ -53,29 +56,38 @@ func (a *Account) Visualize(w io.Writer, timeout time.Duration) error {
 	return porcupine.Visualize(model, info, w)
 }
 
-// resolveSteps drops the operations that constrain nothing: failed reads and refused writes.
-func (a *Account) resolveSteps() ([]step, error) {
-	var steps []step
-	var errs []error
+// checkReplies finds the replies that are wrong whatever the other operations did.
+func (a *Account) checkReplies() error {
 	for index := range a.Operations {
 		operation := &a.Operations[index]
 		for _, attempt := range operation.Attempts {
 			if !isExpectedCode(operation.Kind, attempt.Code) {
-				errs = append(errs, fmt.Errorf("%w: %v: %v", ErrUnexpected, operation, attempt))
+				return fmt.Errorf("%w: %v: %v", ErrUnexpected, operation, attempt)
 			}
 		}
+		if slices.ContainsFunc(operation.Cells[:], func(cell Cell) bool { return cell.Writer == ForeignValue }) {
+			return fmt.Errorf("%w: %v", ErrForeignValue, operation)
+		}
+	}
+	return nil
+}
+
+// resolveSteps drops the operations that constrain nothing: failed reads and refused writes.
+func (a *Account) resolveSteps() (steps []step, retryErr error) {
+	for index := range a.Operations {
+		operation := &a.Operations[index]
 		result := operation.Attempts[0]
 		isRelevant := result.Code == record.CodeOK || result.Code == record.CodeNotFound
 		if operation.Kind == KindWrite {
 			var err error
 			result, err = operation.ResolveWrite()
-			errs, isRelevant = append(errs, err), result.Code != record.CodeUnavailable
+			retryErr, isRelevant = cmp.Or(retryErr, err), result.Code != record.CodeUnavailable
 		}
 		if isRelevant {
 			steps = append(steps, step{operation, result})
 		}
 	}
-	return steps, errors.Join(errs...)
+	return steps, retryErr
 }
 
 func isExpectedCode(kind Kind, code record.Code) bool {
@@ -149,8 +161,6 @@ func checkValues(steps []step) error {
 			switch {
 			case found.Writer == 0:
 				continue
-			case found.Writer == ForeignValue:
-				return fmt.Errorf("%w: %v", ErrForeignValue, read.Operation)
 			case write == nil:
 				return fmt.Errorf("%w: w%d in %v", ErrRefusedWrite, found.Writer, read.Operation)
 			case write.result.Code == record.CodeOutcomeUnknown && !found.Revision.IsZero() && read.result.Return.After(write.result.Call):

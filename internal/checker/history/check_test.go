@@ -117,6 +117,23 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 	checkHistories(t, ErrUnexpected, map[string][]Operation{"corrupt": {newWrite(2, putFirst, newAttempt(3, 4, record.CodeDataCorrupt))}})
 }
 
+func TestDifferingRetryHidesNoOtherDefect(t *testing.T) {
+	retried := newWrite(2, putFirst, newAcknowledgement(3, 4, 20), newAcknowledgement(5, 6, 30))
+	for expected, defect := range map[error]Operation{
+		ErrUnexpected:    newWrite(3, putFirst, newAttempt(7, 8, record.CodeDataCorrupt)),
+		ErrForeignValue:  newList(7, Cell{Writer: ForeignValue}),
+		ErrRevisionReuse: newWrite(3, putFirst, newAcknowledgement(7, 8, 10)),
+	} {
+		account := Account{Operations: []Operation{firstWrite, retried, defect}}
+		if err := account.Check(time.Minute); !errors.Is(err, expected) || errors.Is(err, ErrRetryDiffers) {
+			t.Errorf("result is %v, expected only %v", err, expected)
+		}
+	}
+	checkHistories(t, ErrRetryDiffers, map[string][]Operation{
+		"applied after a lost rejection": {newWrite(2, createFirst, rejected, newAcknowledgement(5, 6, 20)), newList(7, secondCell)},
+	})
+}
+
 func TestTimeoutIsNotAPass(t *testing.T) {
 	// No subset of these concurrent writes explains the read, and there are 2^60 subsets.
 	account := Account{Operations: []Operation{firstWrite, newList(5)}}

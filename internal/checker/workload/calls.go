@@ -17,6 +17,12 @@ import (
 
 const collection = "qshard.check"
 
+// The values of history.Attempt.Route for the public interfaces.
+const (
+	RouteGo   = "go"
+	RouteHTTP = "http"
+)
+
 var keyNames = [history.KeyCount]string{"k0", "k1", "k2", "k3"}
 
 // BasicStore is what every route can do.

@@ -206,9 +206,9 @@ func (r *Recorder) chooseRoute(shard int, random *rand.Rand) route {
 			return route{"direct to " + node, direct, directTimeout}
 		}
 	case choice < 5:
-		return route{"http", r.httpClient, timeout}
+		return route{RouteHTTP, r.httpClient, timeout}
 	}
-	return route{"go", r.goClient, timeout}
+	return route{RouteGo, r.goClient, timeout}
 }
 
 func (r *Recorder) followOwners(ctx context.Context) {
