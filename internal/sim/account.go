@@ -90,7 +90,7 @@ func (v accountVersion) executeQuery(query *record.Query) (page record.Page, isF
 func (v accountVersion) matchesReply(query *record.Query, reply *wire.Reply) bool {
 	expected, isFound := v.executeQuery(query)
 	if !isFound || reply.Failure != nil {
-		return !isFound && reply.Failure != nil
+		return !isFound && reply.Failure != nil && reply.Failure.Code == record.CodeNotFound
 	}
 	page, err := record.ParsePage(reply.Body, nil)
 	hasRevision := query.Kind == record.QueryAccount || query.Kind == record.QueryExport

@@ -35,7 +35,7 @@ type shardHistory struct {
 	// committed is the highest position that a reply has relied on.
 	committed    record.Position
 	lastCommitAt time.Duration
-	// lastWriteAt is when an owner last acknowledged a new write. A read or a retry can also commit.
+	// lastWriteAt is when the newest owner last acknowledged a new write. A read or a retry can also commit.
 	lastWriteAt  time.Duration
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport

@@ -29,6 +29,14 @@ func interceptMapWrites(c *Cluster, action Action) *Rule {
 	})
 }
 
+// waitUntil fails a script that does not reach its situation, and would otherwise pass untested.
+func waitUntil(t *testing.T, c *Cluster, expected string, condition func() bool) {
+	t.Helper()
+	if !c.RunUntil(time.Minute, condition) {
+		t.Fatalf("at %v: expected %s within a minute", c.Now(), expected)
+	}
+}
+
 func requireExit(t *testing.T, c *Cluster, processes ...*Process) {
 	t.Helper()
 	for _, p := range processes {
@@ -50,7 +58,7 @@ func TestRecoveryAfterRepeatedDeathsMeetsDeadline(t *testing.T) {
 		for _, n := range c.Nodes {
 			n.Restart()
 		}
-		c.RunUntil(time.Minute, func() bool { return c.GetConfig(0).Epoch > epoch && c.GetConfig(0).IsActive })
+		waitUntil(t, c, "a new active epoch", func() bool { return c.GetConfig(0).Epoch > epoch && c.GetConfig(0).IsActive })
 	}
 	for _, n := range c.Nodes {
 		n.Restart()
@@ -87,7 +95,7 @@ func TestDeclarationReachesEverySilentIncarnation(t *testing.T) {
 	first.Pause()
 	c.RunFor(3 * time.Second)
 	second := n.RestartElsewhere()
-	c.RunUntil(FailoverDeadline, func() bool { return !c.checker.isDead(second) })
+	waitUntil(t, c, "the second process in the map", func() bool { return !c.checker.isDead(second) })
 	second.CrashSilently()
 	first.Resume()
 	c.RunFor(2 * time.Second)
@@ -112,7 +120,7 @@ func TestLoneControllerLearnsOfItsDeath(t *testing.T) {
 		n.Restart()
 	}
 	c.DeclareDead(controller, FailoverDeadline)
-	c.RunUntil(FailoverDeadline, func() bool { return c.checker.isDead(controller) })
+	waitUntil(t, c, "the declaration in the map", func() bool { return c.checker.isDead(controller) })
 	requireExit(t, c, controller)
 }
 
@@ -121,7 +129,7 @@ func TestFailedMapSwapCannotApplyUnnoticed(t *testing.T) {
 	rule := interceptMapWrites(c, ApplyLate)
 	p := c.listOtherNodes([]*Node{c.GetController().Node})[0].Process
 	p.Pause()
-	c.RunUntil(FailoverDeadline, func() bool { return rule.CountHeld() > 0 })
+	waitUntil(t, c, "a failed PUT of the map", func() bool { return rule.CountHeld() > 0 })
 	p.Resume()
 	c.RunFor(3 * time.Second)
 	rule.Remove()

@@ -85,17 +85,13 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 		}
 		k.Coverage[PathServiceAfterFalseDeath]++
 		// The request may have been read in an earlier epoch of the same ownership.
-		first := end.Epoch
-		for first > 1 && s.getEpoch(s.getEpoch(first).base.Epoch).config.Owner() == p.Incarnation && s.getEpoch(first).base.Epoch < first {
-			first = s.getEpoch(first).base.Epoch
-		}
-		arrived.committed = s.getEpoch(first).base
+		arrived.committed = s.findOwnershipBase(p, end.Epoch)
 	}
 	k.evaluateLog(s, end)
 	var revealed record.Position
 	if call.frameType == wire.FrameWrite {
 		revealed = k.findWriteResult(s, call, end, reply)
-		if reply.Failure == nil && revealed.Epoch == newest && revealed.IsAfter(arrived.committed) {
+		if reply.Failure == nil && revealed.Epoch == s.startedEpoch && revealed.IsAfter(arrived.committed) {
 			s.lastWriteAt = k.now
 		}
 	} else {
@@ -108,6 +104,15 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	if k.violation == nil {
 		k.commit(s, position)
 	}
+}
+
+// findOwnershipBase returns the position that precedes p's unbroken ownership through epoch.
+func (s *shardHistory) findOwnershipBase(p *Process, epoch record.Epoch) record.Position {
+	base := s.getEpoch(epoch).base
+	for base.Epoch < epoch && s.getEpoch(base.Epoch).config.Owner() == p.Incarnation {
+		epoch, base = base.Epoch, s.getEpoch(base.Epoch).base
+	}
+	return base
 }
 
 // findReplicatedEnd returns the newest epoch in which p has acted as the owner, and the highest
