@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -144,6 +145,22 @@ func TestExportIsNeverTorn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestExportReadsAheadAndStopsWithTheCaller(t *testing.T) {
+	cluster, c := startScripted(t, client.Options{})
+	isSecondPageRequested := make(chan struct{})
+	pending := startCall(t, func(ctx context.Context) error {
+		for _, err := range c.Export(ctx, "alice") {
+			<-isSecondPageRequested
+			return err
+		}
+		return errors.New("the export has no record")
+	})
+	cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}, HasMore: true})
+	cluster.Nodes[0].Receive()
+	close(isSecondPageRequested)
+	pending.expect()
 }
 
 // serveAccounts makes node answer QueryAccounts, and returns all accounts in their listing order.

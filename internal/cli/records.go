@@ -12,6 +12,9 @@ import (
 	"github.com/wuhollow/qshard/client"
 )
 
+// outputBufferBytes is the capacity of a pipe on Linux.
+const outputBufferBytes = 64 << 10
+
 // recordSource starts a paged call.
 type recordSource func(context.Context, *client.Client) iter.Seq2[client.Record, error]
 
@@ -30,7 +33,7 @@ func printRecords(ctx context.Context, flags *ClientFlags, output io.Writer, lim
 	timer := time.AfterFunc(flags.Timeout, func() { cancel(fmt.Errorf("no reply within --timeout (%v)", flags.Timeout)) })
 	defer timer.Stop()
 
-	writer, recordCount := bufio.NewWriter(output), 0
+	writer, recordCount := bufio.NewWriterSize(output, outputBufferBytes), 0
 	for found, err := range source(ctx, cluster) {
 		if err != nil {
 			return errors.Join(err, context.Cause(ctx), writer.Flush())

@@ -23,7 +23,7 @@ const (
 	// maxBatchBodyBytes fits the largest write with every byte escaped as \u00XX.
 	maxBatchBodyBytes = 32 << 20
 
-	// memoryPerListingBytes of the node's limit permit one listing of each kind, which holds a page.
+	// memoryPerListingBytes of the node's limit permit one listing of each kind, which holds up to two pages.
 	memoryPerListingBytes            = 128 << 20
 	minListingCount, maxListingCount = 1, 16
 )
