@@ -19,7 +19,7 @@ const maxImportConcurrency = 4096
 // ImportCommand writes a file of JSON Lines to the cluster.
 type ImportCommand struct {
 	ClientFlags
-	Concurrency int     `default:"64" help:"Most writes in flight. Each account has at most one."`
+	Concurrency int     `default:"256" help:"Most writes in flight. Each account has at most one."`
 	Rate        float64 `placeholder:"N" help:"Most records written in a second (default: no limit)."`
 	KeepGoing   bool    `help:"Report each bad line and import the others. The exit code is still 1."`
 

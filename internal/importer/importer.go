@@ -4,7 +4,6 @@ package importer
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,22 +14,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"golang.org/x/time/rate"
 
 	"github.com/wuhollow/qshard/client"
 )
 
 const (
-	// maxLineBytes admits the largest value with every byte written as a six-byte escape.
-	maxLineBytes       = 8 << 20
-	readBufferBytes    = 256 << 10
 	firstBackoff       = 50 * time.Millisecond
 	maxBackoff         = 2 * time.Second
 	maxBackpressure    = 10 * time.Minute
 	defaultTimeout     = 20 * time.Second
-	defaultWriterCount = 64
+	defaultWriterCount = 256
 )
 
 // Writer is the part of client.Client that an import uses. It should have FailFastWhenFull, so that
@@ -89,7 +83,7 @@ type Importer struct {
 	config  Config
 	queue   *queue
 	limiter *rate.Limiter
-	// lineNumber is the line being read. All earlier lines are queued or counted.
+	// lineNumber is the line being queued. All earlier lines are queued or counted.
 	lineNumber int64
 
 	putCount, deleteCount, skipCount, badCount atomic.Int64
@@ -120,7 +114,9 @@ func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 	for range i.config.Concurrency {
 		workers.Go(func() { cancel(i.writeBatches(ctx)) })
 	}
-	err := i.readLines(ctx, input)
+	blocks := make(chan *block, readAheadBlockCount)
+	workers.Go(func() { readBlocks(ctx, input, blocks, &workers) })
+	err := i.queueLines(ctx, blocks)
 	if i.queue.waitUntilEmpty(ctx) != nil {
 		err = context.Cause(ctx)
 	}
@@ -132,27 +128,31 @@ func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 	return nil
 }
 
-func (i *Importer) readLines(ctx context.Context, input io.Reader) error {
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(make([]byte, readBufferBytes), maxLineBytes)
-	// After a read error the scanner returns the partial line, which must not be taken for a bad one.
-	for i.lineNumber = 1; scanner.Scan() && scanner.Err() == nil; i.lineNumber++ {
-		if err := i.handleLine(ctx, scanner.Bytes()); err != nil {
-			return err
+// queueLines handles the lines of blocks in order, until the last or an error.
+func (i *Importer) queueLines(ctx context.Context, blocks <-chan *block) error {
+	i.lineNumber = 1
+	for b := range blocks {
+		<-b.isParsed
+		for _, line := range b.lines {
+			if err := i.handleLine(ctx, line.change, line.err); err != nil {
+				return err
+			}
+			i.lineNumber++
+		}
+		if errors.Is(b.readErr, bufio.ErrTooLong) {
+			i.badCount.Add(1)
+			return &LineError{Line: i.lineNumber, Cause: fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes)}
+		} else if b.readErr != nil {
+			return b.readErr
 		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		i.badCount.Add(1)
-		return &LineError{Line: i.lineNumber, Cause: fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes)}
-	}
-	return scanner.Err()
+	return context.Cause(ctx)
 }
 
-func (i *Importer) handleLine(ctx context.Context, text []byte) error {
-	if len(bytes.TrimSpace(text)) == 0 {
+func (i *Importer) handleLine(ctx context.Context, parsed change, err error) error {
+	if errors.Is(err, errBlankLine) {
 		return nil
 	}
-	parsed, err := parseLine(text)
 	if err == nil {
 		return i.queue.push(ctx, parsed, i.lineNumber)
 	}
@@ -171,6 +171,9 @@ func (i *Importer) handleLine(ctx context.Context, text []byte) error {
 
 // writeBatches returns when ctx ends or a write fails.
 func (i *Importer) writeBatches(ctx context.Context) error {
+	// Each write's timeout locks its parent context, so writers must not share one.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for b := i.queue.take(ctx); b != nil; b = i.queue.take(ctx) {
 		if err := i.writeBatch(ctx, b); err != nil {
 			return fmt.Errorf("write account %q from line %d: %w", b.account, b.firstLine, err)

@@ -154,6 +154,21 @@ func TestBadLineStopsAfterEarlierLinesUnlessHandled(t *testing.T) {
 	})
 }
 
+func TestLineNumbersSpanBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const goodLineCount = 3 * maxBlockLineCount
+		var text strings.Builder
+		for index := range goodLineCount {
+			text.WriteString(formatLine("a", fmt.Sprint(index), strings.Repeat("v", index%500*index%700)))
+		}
+		cluster := newFakeCluster(t)
+		_, err := importText(t, Config{Writer: cluster}, text.String()+"{bad\n"+strings.Repeat(formatLine("b", "k", "v"), goodLineCount))
+		if incomplete, ok := errors.AsType[*IncompleteError](err); !ok || incomplete.ResumeLine != goodLineCount+1 || len(cluster.records) != goodLineCount {
+			t.Errorf("error %v and %d records; expected a stop after line %d", err, len(cluster.records), goodLineCount)
+		}
+	})
+}
+
 func TestImportAcceptsCommonFileForms(t *testing.T) {
 	plain := formatLine("a", "1", "é") + `{"did":"a","kind":"identity"}` + "\n" + formatLine("b", "2", "v")
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
@@ -221,8 +236,10 @@ func TestPermanentBackpressureBoundsMemoryAndEnds(t *testing.T) {
 		if err := New(Config{Writer: cluster}).Run(t.Context(), reader); !errors.Is(err, client.ErrBufferFull) {
 			t.Errorf("Run returned %v, expected ErrBufferFull", err)
 		}
-		if byteCount := <-writtenBytes; byteCount > maxQueuedBytes+2*readBufferBytes {
-			t.Errorf("the import read %d bytes without writing any, the limit is %d", byteCount, maxQueuedBytes)
+		// Besides the waiting blocks, one is being queued, one is being sent, and one is being read.
+		const limitBytes = maxQueuedBytes + (readAheadBlockCount+3)*blockBytes
+		if byteCount := <-writtenBytes; byteCount > limitBytes {
+			t.Errorf("the import read %d bytes without writing any, the limit is %d", byteCount, limitBytes)
 		}
 	})
 }

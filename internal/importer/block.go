@@ -1,0 +1,106 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// maxLineBytes admits the largest value with every byte written as a six-byte escape.
+	maxLineBytes = 8 << 20
+	// A block has at most blockBytes, or is one line. maxBlockLineCount bounds its parsed form.
+	blockBytes        = 128 << 10
+	maxBlockLineCount = 1024
+	// readAheadBlockCount bounds the blocks that wait to be queued, and so the cores that parse.
+	readAheadBlockCount = 4
+)
+
+var errBlankLine = errors.New("the line is blank")
+
+// block is consecutive lines, which one goroutine parses.
+type block struct {
+	// lines is valid once isParsed is closed.
+	lines    []parsedLine
+	isParsed chan struct{}
+	// readErr ends the input after these lines.
+	readErr error
+}
+
+type parsedLine struct {
+	change change
+	err    error
+}
+
+// readBlocks sends the blocks of input in order, and closes blocks when input or ctx ends.
+func readBlocks(ctx context.Context, input io.Reader, blocks chan<- *block, parsers *sync.WaitGroup) {
+	defer close(blocks)
+	scanner := bufio.NewScanner(decodeText(input))
+	scanner.Buffer(make([]byte, blockBytes), maxLineBytes)
+	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		// After a read error, the partial last line must not be taken for a bad one.
+		return splitBlock(data, isAtEnd && scanner.Err() == nil)
+	})
+	for hasMore := true; hasMore; {
+		b := &block{isParsed: make(chan struct{})}
+		var text []byte
+		if hasMore = scanner.Scan(); hasMore {
+			text = bytes.Clone(scanner.Bytes())
+		} else {
+			b.readErr = scanner.Err()
+		}
+		parsers.Go(func() { b.parse(text) })
+		select {
+		case blocks <- b:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// decodeText applies a byte order mark. Text that cannot have one skips the decoder, which reads only
+// 4 KiB at a time.
+func decodeText(input io.Reader) io.Reader {
+	buffered := bufio.NewReader(input)
+	if first, err := buffered.Peek(1); err == nil && first[0] < utf8.RuneSelf {
+		return buffered
+	}
+	return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+}
+
+// splitBlock is a bufio.SplitFunc. It takes the lines that have arrived, and never waits for more.
+func splitBlock(data []byte, isAtEnd bool) (sizeBytes int, text []byte, err error) {
+	for range maxBlockLineCount {
+		lineBytes := bytes.IndexByte(data[sizeBytes:], '\n') + 1
+		if lineBytes == 0 && isAtEnd {
+			lineBytes = len(data) - sizeBytes
+		}
+		if lineBytes == 0 || sizeBytes > 0 && sizeBytes+lineBytes > blockBytes {
+			break
+		}
+		sizeBytes += lineBytes
+	}
+	if sizeBytes == 0 {
+		return 0, nil, nil
+	}
+	return sizeBytes, data[:sizeBytes], nil
+}
+
+func (b *block) parse(text []byte) {
+	defer close(b.isParsed)
+	b.lines = make([]parsedLine, 0, bytes.Count(text, []byte("\n"))+1)
+	for line := range bytes.Lines(text) {
+		parsed := parsedLine{err: errBlankLine}
+		if len(bytes.TrimSpace(line)) > 0 {
+			parsed.change, parsed.err = parseLine(bytes.TrimRight(line, "\r\n"))
+		}
+		b.lines = append(b.lines, parsed)
+	}
+}
