@@ -14,6 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/codec"
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 
 // KeyPrefix is the prefix of all streams.
@@ -88,10 +89,22 @@ func AppendSegment(dst []byte, segment *Segment) []byte {
 		dst = record.AppendPosition(record.AppendPosition(dst, extent.End), extent.Durable)
 	}
 	dst = codec.AppendUvarint(dst, uint64(len(segment.Runs)))
-	for _, run := range segment.Runs {
+	for index, run := range segment.Runs {
+		if index+1 < len(segment.Runs) {
+			prefetchRun(&segment.Runs[index+1])
+		}
 		dst = record.AppendRun(codec.AppendUvarint(dst, uint64(run.Shard)), run.Run)
 	}
 	return segmentFormat.End(dst, start)
+}
+
+// prefetchRun loads the start of a run, whose entries left the CPU cache long ago.
+func prefetchRun(run *ShardRun) {
+	remainingBytes := 32 << 10
+	for index := 0; index < len(run.Entries) && remainingBytes > 0; index++ {
+		prefetch.LoadBytes(run.Entries[index], remainingBytes)
+		remainingBytes -= len(run.Entries[index])
+	}
 }
 
 // DecodeSegment is the inverse of AppendSegment. The entries alias data.

@@ -55,7 +55,7 @@ func (w *workload) generateWrite(tb testing.TB, account []byte, timeMs int64) *r
 	return encodeWrite(tb, record.WriteHeader{ID: newRequestID(timeMs, w.random), Account: account}, newPut(fmt.Sprintf("%013d", w.sequence), value))
 }
 
-// BenchmarkWrite measures Evaluate and Apply on a node that owns shardCount of 4,096 shards, with
+// BenchmarkWrite measures Evaluate and AppendWrite on a node that owns shardCount of 4,096 shards, with
 // 100,000 writes in its memtables on average. Each write is in the CPU cache, as after a read from a socket.
 func BenchmarkWrite(b *testing.B) {
 	const batchCount, batchSize = 1000, 200
@@ -70,20 +70,19 @@ func BenchmarkWrite(b *testing.B) {
 					shards[id] = engine.Open(record.ShardID(id), 1, record.Checkpoint{}, nil)
 				}
 				for batch := range int64(batchCount) {
-					var entries [batchSize]record.Entry
+					var positions [batchSize]record.Position
 					var writes [batchSize]record.Write
 					var owners [batchSize]*storage.Shard
-					for index := range entries {
+					for index := range positions {
 						write := w.generateWrite(b, w.selectAccount(), startTimeMs+batch)
 						id := record.SelectShard(record.HashAccount(write.Account), shardCount)
 						indexes[id]++
-						entries[index] = record.NewEntry(record.Position{Epoch: 1, Index: indexes[id]}, record.EntryWrite, write.Encoded)
-						writes[index], owners[index] = entries[index].Write(), shards[id]
+						positions[index], writes[index], owners[index] = record.Position{Epoch: 1, Index: indexes[id]}, *write, shards[id]
 					}
 					start := time.Now()
-					for index, entry := range entries {
+					for index, position := range positions {
 						if owners[index].Evaluate(&writes[index], nil).Kind == storage.VerdictAccept {
-							owners[index].Apply(entry)
+							owners[index].AppendWrite(position, &writes[index])
 						}
 					}
 					elapsed += time.Since(start)

@@ -57,7 +57,13 @@ func (s *Shard) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 	if lookup != nil && lookup.shard != s {
 		lookup = nil
 	}
-	request, err := s.findRequest(dedupe.NewKey(write.ID, record.HashAccount(write.Account)), lookup)
+	key := dedupe.NewKey(write.ID, record.HashAccount(write.Account))
+	// These arrive while the caller admits the write.
+	s.engine.requests.Prefetch(s.scope, key)
+	if s.active != nil {
+		s.active.Prefetch()
+	}
+	request, err := s.findRequest(key, lookup)
 	switch {
 	case err != nil:
 		return s.describeError(err)

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"strings"
@@ -112,8 +113,12 @@ func (f *fixture) takeOver() {
 
 func (f *fixture) appendEntry(kind record.EntryKind, body []byte) record.Position {
 	entry := record.NewEntry(record.Position{Epoch: f.epoch, Index: uint64(len(f.log)) + 1}, kind, body)
+	if kind != record.EntryWrite {
+		f.shard.Apply(entry)
+	} else if appended := f.shard.AppendWrite(entry.Position(), new(entry.Write())); !bytes.Equal(appended, entry) {
+		f.tb.Fatalf("AppendWrite returned %x, expected %x", appended, entry)
+	}
 	f.log = append(f.log, entry)
-	f.shard.Apply(entry)
 	return entry.Position()
 }
 

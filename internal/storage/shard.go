@@ -8,7 +8,11 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
+
+// maxPrefetchedEntryBytes of a new entry are loaded while its digest is computed.
+const maxPrefetchedEntryBytes = 2 << 10
 
 // Shard is one ownership of a shard, from Open to Close.
 //
@@ -16,23 +20,24 @@ import (
 // They may also hold entries before it, when an earlier owner has checkpointed beyond base. That
 // is harmless: a key's newest version in the memtables is its newest overall.
 type Shard struct {
+	// The fields through base are the two cache lines that a write uses.
 	engine *Engine
-	id     record.ShardID
-	epoch  record.Epoch
 	// failure is set once the shard is closed or fenced. It then holds no memory and starts no task.
 	failure *record.Error
-
-	applied, durable record.Position
+	applied record.Position
 	// active takes the next entry. It is nil until then.
-	active *memtable.Memtable
-	// frozen is in log order, and indexed.
-	frozen        []*memtable.Memtable
+	active        *memtable.Memtable
 	memtableBytes int64
-
-	scope dedupe.Scope
+	scope         dedupe.Scope
 	// maxRequestTimeMs covers the applied entries, and base covers those before them.
 	maxRequestTimeMs int64
 	base             record.Checkpoint
+
+	id      record.ShardID
+	epoch   record.Epoch
+	durable record.Position
+	// frozen is in log order, and indexed.
+	frozen []*memtable.Memtable
 
 	// manifest is nil until it is loaded.
 	manifest *manifest.Manifest
@@ -98,30 +103,54 @@ func (s *Shard) addMemtableBytes(sizeBytes int64) {
 	s.engine.memtableBytes += sizeBytes
 }
 
+// AppendWrite adds write as the next entry of the log, at position, and returns that entry. It costs
+// less than Apply of a new entry.
+func (s *Shard) AppendWrite(position record.Position, write *record.Write) record.Entry {
+	var buffer []byte
+	if s.active != nil {
+		sizeBefore := s.active.SizeBytes()
+		buffer = s.active.Allocate(record.EntryHeaderBytes + len(write.Encoded))
+		s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
+	}
+	prefetch.LoadBytes(buffer[:cap(buffer)], maxPrefetchedEntryBytes)
+	request := dedupe.DescribeWrite(position, write, record.HashAccount(write.Account))
+	var entry record.Entry
+	if buffer == nil {
+		entry = record.NewEntry(position, record.EntryWrite, write.Encoded)
+	} else {
+		entry = append(append(record.AppendPosition(buffer, position), byte(record.EntryWrite)), write.Encoded...)
+	}
+	s.addWrite(entry, position, &request, write)
+	return entry
+}
+
 // Apply adds the next entry of the log. The shard keeps a reference to it.
 func (s *Shard) Apply(entry record.Entry) {
-	if s.failure != nil {
-		return
-	}
-	s.applied = entry.Position()
-	s.engine.pressure.appliedBytes += int64(len(entry))
-	switch entry.Kind() {
+	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
 		write := entry.Write()
-		request := dedupe.DescribeWrite(s.applied, &write, record.HashAccount(write.Account))
-		s.addEntry(entry, &request, write.OperationCount)
-		if write.DeleteAccount {
-			s.requireErasure(write.ID.TimeMs())
-		}
+		request := dedupe.DescribeWrite(position, &write, record.HashAccount(write.Account))
+		s.addWrite(entry, position, &request, &write)
 	case record.EntryRejection:
 		request := dedupe.DescribeRejection(entry)
-		s.addEntry(entry, &request, 0)
+		s.addEntry(entry, position, &request, 0)
 	default:
-		s.addEntry(entry, nil, 0)
+		s.addEntry(entry, position, nil, 0)
 	}
 }
 
-func (s *Shard) addEntry(entry record.Entry, request *dedupe.Request, rowCount int) {
+func (s *Shard) addWrite(entry record.Entry, position record.Position, request *dedupe.Request, write *record.Write) {
+	if s.addEntry(entry, position, request, write.OperationCount); write.DeleteAccount && s.failure == nil {
+		s.requireErasure(write.ID.TimeMs())
+	}
+}
+
+func (s *Shard) addEntry(entry record.Entry, position record.Position, request *dedupe.Request, rowCount int) {
+	if s.failure != nil {
+		return
+	}
+	s.applied = position
+	s.engine.pressure.appliedBytes += int64(len(entry))
 	if request != nil {
 		s.engine.requests.Add(s.scope, request)
 		s.maxRequestTimeMs = max(s.maxRequestTimeMs, request.Key.TimeMs())

@@ -88,7 +88,7 @@ var requestMutations = []mutation{
 	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.end.Index, round: h.beginRound(o)", "round: h.beginRound(o)"),
 	replace("duplicate_reply_without_confirmation", requestsFile, "index: o.log.end.Index, round: h.beginRound(o)", "index: o.log.end.Index"),
 	replace("no_rejection_entry", requestsFile, "h.appendEntry(o, record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))", "reply.round = h.beginRound(o)"),
-	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, &request, 0)", "_ = request\ns.addEntry(entry, nil, 0)"),
+	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, position, &request, 0)", "_ = request\ns.addEntry(entry, position, nil, 0)"),
 	replace("request_id_ignored", "storage/evaluate.go", "case request.isFound:", "case false:"),
 	replace("request_id_not_read_from_tables", "storage/evaluate.go", "case !s.mayPrecedeBase(key):", "case true:"),
 	disable("request_id_never_expires", "replica/admission.go", "age > record.RequestIDLifetime").

@@ -83,10 +83,11 @@ func (m *memoryCache) peek(keys []Key) (values [MaxPeekCount]any) {
 	defer m.mutex.Unlock()
 	for index, key := range keys {
 		buckets[index] = m.getBucket(key)
+		prefetch.Load(buckets[index])
 	}
 	for _, bucket := range buckets[:len(keys)] {
 		if first := *bucket; first != nil {
-			prefetch.Load(&first.class)
+			prefetch.Load(&first.key)
 		}
 	}
 	for index, key := range keys {

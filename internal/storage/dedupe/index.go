@@ -66,6 +66,13 @@ func (x *Index) Add(scope Scope, request *Request) {
 	x.requestCount += int64(len(w.requests))
 }
 
+// Prefetch loads what Add and Find read first.
+func (x *Index) Prefetch(scope Scope, key Key) {
+	if index, hasWindow := x.findWindow(key); hasWindow {
+		x.windows[index].prefetch(scope.apply(key))
+	}
+}
+
 // Find returns the outcome of a request.
 func (x *Index) Find(scope Scope, key Key) (outcome Outcome, isPresent bool) {
 	if index, hasWindow := x.findWindow(key); hasWindow {

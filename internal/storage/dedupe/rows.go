@@ -16,7 +16,10 @@ type Rows struct{ requests []Request }
 func NewRows(requests []Request, horizonMs int64) *Rows {
 	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool { return request.Key.TimeMs() < horizonMs })
 	slices.SortFunc(requests, func(a, b Request) int {
-		return cmp.Or(cmp.Compare(a.Key.high, b.Key.high), cmp.Compare(a.Key.low, b.Key.low))
+		if a.Key.high != b.Key.high {
+			return cmp.Compare(a.Key.high, b.Key.high)
+		}
+		return cmp.Compare(a.Key.low, b.Key.low)
 	})
 	return &Rows{slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key })}
 }

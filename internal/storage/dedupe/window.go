@@ -3,10 +3,14 @@ package dedupe
 import (
 	"hash/maphash"
 	"math/bits"
+
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 
 // hashSeed is secret, so that no client can choose request IDs that collide. No result depends on it.
 var hashSeed = maphash.MakeSeed()
+
+func hashKey(key Key) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
 
 // window is a hash table of the requests of windowMs. The requests are appended in arrival order,
 // and only the small slots are accessed at random, so a new request rarely misses the CPU cache.
@@ -40,13 +44,17 @@ func (w *window) getRequest(slot uint32) *Request { return &w.requests[slot&w.ge
 
 // findSlot returns the slot of key, or the empty one where it belongs, and the hash bits for it.
 func (w *window) findSlot(key Key) (slot *uint32, tag uint32) {
-	hash, mask := uint32(maphash.Comparable(hashSeed, key)), w.getMask()
+	hash, mask := hashKey(key), w.getMask()
 	for tag = hash &^ mask; ; hash++ {
 		slot = &w.slots[hash&mask]
 		if *slot == 0 || *slot&^mask == tag && w.getRequest(*slot).Key == key {
 			return slot, tag
 		}
 	}
+}
+
+func (w *window) prefetch(key Key) {
+	prefetch.Load(&w.slots[hashKey(key)&w.getMask()])
 }
 
 func (w *window) find(key Key) (outcome Outcome, isPresent bool) {

@@ -50,11 +50,27 @@ func (r *sortedRows) search(key *recordKey) int {
 // prefetch loads the rows order[start:end].
 func (r *sortedRows) prefetch(start, end int) {
 	for _, number := range r.order[start:end] {
-		prefetch.Load(&r.entries[r.locations[number].entry][0])
+		prefetch.Load(&r.entries[r.locations[number].entry])
 	}
 	for _, number := range r.order[start:end] {
-		location := &r.locations[number]
-		prefetch.LoadBytes(r.entries[location.entry][location.collectionOffset:], min(int(location.valueLength)+entryNamesBytes, prefetchRowBytes))
+		r.prefetchEntry(&r.locations[number])
+	}
+}
+
+func (r *sortedRows) prefetchEntry(location *rowLocation) {
+	entry := r.entries[location.entry]
+	prefetch.Load(&entry[0])
+	prefetch.LoadBytes(entry[location.collectionOffset:], min(int(location.valueLength)+entryNamesBytes, prefetchRowBytes))
+}
+
+// prefetchAhead takes one step of the loads for each of three rows after index, so a pass that calls
+// it for every row finds them all in the cache.
+func (r *sortedRows) prefetchAhead(index int) {
+	const distance = 4
+	if index+3*distance < len(r.order) {
+		prefetch.Load(&r.locations[r.order[index+3*distance]])
+		prefetch.Load(&r.entries[r.locations[r.order[index+2*distance]].entry])
+		r.prefetchEntry(&r.locations[r.order[index+distance]])
 	}
 }
 

@@ -84,11 +84,11 @@ func (t *accountTable) getFirstSlot(id accountID) *slot {
 	return &t.slots[id.keyedHash&uint64(len(t.slots)-1)]
 }
 
-func (t *accountTable) prefetchSlot(id accountID) { prefetch.Load(&t.getFirstSlot(id).tag) }
+func (t *accountTable) prefetchSlot(id accountID) { prefetch.Load(t.getFirstSlot(id)) }
 
 func (t *accountTable) prefetchState(id accountID) {
 	if first := t.getFirstSlot(id); first.numberPlusOne > 0 && first.tag == getTag(id) {
-		prefetch.Load(&t.states[first.numberPlusOne-1].lastEntry)
+		prefetch.Load(&t.states[first.numberPlusOne-1])
 	}
 }
 

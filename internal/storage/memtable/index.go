@@ -34,7 +34,7 @@ func getOffset(entry record.Entry, part []byte) uint32 {
 }
 
 // IsIndexed reports whether Index has nothing to do.
-func (m *Memtable) IsIndexed() bool { return m.indexedCount == len(m.entries) }
+func (m *Memtable) IsIndexed() bool { return m.pendingCount == 0 }
 
 // pendingWrite is an entry whose rows are located, but not yet in its account's order.
 type pendingWrite struct {
@@ -46,15 +46,17 @@ type pendingWrite struct {
 
 // Index makes all entries visible to reads. Each pass loads what the next one needs.
 func (m *Memtable) Index() {
-	for _, entry := range m.entries[m.indexedCount:] {
+	start := len(m.entries) - m.pendingCount
+	for _, entry := range m.entries[start:] {
 		prefetch.LoadBytes(entry, entryNamesBytes)
 	}
 	rowNumber, accountCount := uint32(len(m.rows)), len(m.accounts.states)
-	m.rows = grow(m.rows, m.rowCount-len(m.rows))
+	m.rows = grow(m.rows, m.pendingRowCount)
+	m.pendingCount, m.pendingRowCount = 0, 0
 	writes := make([]pendingWrite, 0, indexBatchCount)
-	for ; m.indexedCount < len(m.entries); m.indexedCount++ {
-		if m.entries[m.indexedCount].Kind() == record.EntryWrite {
-			writes = append(writes, m.locateRows(uint32(m.indexedCount)))
+	for number := start; number < len(m.entries); number++ {
+		if m.entries[number].Kind() == record.EntryWrite {
+			writes = append(writes, m.locateRows(uint32(number)))
 		}
 	}
 	m.accounts.reserve(len(writes))

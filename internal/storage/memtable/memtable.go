@@ -11,10 +11,12 @@
 package memtable
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 
 // MaxRowCount is the number of rows or entries at which a memtable is full.
@@ -26,29 +28,41 @@ const (
 	entryOverheadBytes    = 72
 	rowOverheadBytes      = 72
 	accountOverheadBytes  = 92
-	// allocatorSlackDivisor estimates the rounding of an entry to its size class.
+	// allocatorSlackDivisor estimates the rounding of an entry to its size class, or its share of a
+	// slab's unused end.
 	allocatorSlackDivisor = 16
+)
+
+const (
+	maxSlabBytes      = 64 << 10
+	minSlabEntryCount = 12
 )
 
 // Memtable holds consecutive entries of one shard. After a call of Index it is safe for concurrent
 // use, until the next Add. The zero Memtable is empty.
 type Memtable struct {
-	// entries, requests and rows only grow, so a copy of their slice headers is a snapshot.
-	entries          []record.Entry
-	requests         []dedupe.Request
-	sizeBytes        int64
-	maxRequestTimeMs int64
-	first, last      record.Position
-	// rowCount includes the rows that are not indexed.
-	rowCount int
+	appendState
 
-	// The index covers entries[:indexedCount], which have the first len(rows) rows.
-	indexedCount int
-	rows         []rowLocation
-	accounts     accountTable
+	first    record.Position
+	rows     []rowLocation
+	accounts accountTable
 	// orders holds the sorted row numbers of every account. An array that outgrows its capacity
 	// moves to the end.
 	orders []uint32
+}
+
+// appendState is the two cache lines that a write uses.
+type appendState struct {
+	// entries, requests and Memtable.rows only grow, so a copy of their slice headers is a snapshot.
+	entries  []record.Entry
+	requests []dedupe.Request
+	// slab is the unused part of the memory from which Allocate takes entries.
+	slab             []byte
+	sizeBytes        int64
+	maxRequestTimeMs int64
+	last             record.Position
+	// The last pendingCount entries, which have pendingRowCount of the rowCount rows, are not indexed.
+	rowCount, pendingRowCount, pendingCount int
 }
 
 // grow makes room for count more elements. It grows by half, because the quarter that append adds
@@ -60,19 +74,48 @@ func grow[T any](elements []T, count int) []T {
 	return append(make([]T, 0, len(elements)+max(count, len(elements)/2, 4)), elements...)
 }
 
+// prefetchNext loads the element that the next append writes.
+func prefetchNext[T any](elements []T) {
+	if len(elements) < cap(elements) {
+		prefetch.Load(&elements[:len(elements)+1][len(elements)])
+	}
+}
+
+// Prefetch loads what Allocate and Add read.
+func (m *Memtable) Prefetch() { prefetch.Load(&m.appendState) }
+
+// Allocate returns an empty slice with room for the next entry, or nil if that should be an object of
+// its own. Entries that share a slab cost the garbage collector one cache miss and not one each.
+func (m *Memtable) Allocate(sizeBytes int) []byte {
+	// These arrive while the caller fills the entry.
+	prefetchNext(m.entries)
+	prefetchNext(m.requests)
+	if sizeBytes > len(m.slab) {
+		// A power of two is a size class, and at most a quarter of the memtable is unused.
+		slabBytes := min(1<<bits.Len64(uint64(m.sizeBytes))/8, maxSlabBytes)
+		if slabBytes < minSlabEntryCount*sizeBytes {
+			return nil
+		}
+		m.slab = make([]byte, slabBytes)
+	}
+	allocated := m.slab[:0:sizeBytes]
+	m.slab = m.slab[sizeBytes:]
+	return allocated
+}
+
 // Add appends an entry with rowCount operations. request is nil for an EntryStart.
 func (m *Memtable) Add(entry record.Entry, request *dedupe.Request, rowCount int) {
 	if m.last = entry.Position(); len(m.entries) == 0 {
 		m.first, m.sizeBytes = m.last, memtableOverheadBytes
 	}
 	m.entries = append(grow(m.entries, 1), entry)
-	m.rowCount += rowCount
+	m.rowCount, m.pendingRowCount, m.pendingCount = m.rowCount+rowCount, m.pendingRowCount+rowCount, m.pendingCount+1
 	m.sizeBytes += int64(len(entry) + len(entry)/allocatorSlackDivisor + entryOverheadBytes + rowCount*rowOverheadBytes)
 	if request != nil {
 		m.requests = append(grow(m.requests, 1), *request)
 		m.maxRequestTimeMs = max(m.maxRequestTimeMs, request.Key.TimeMs())
 	}
-	if max(len(m.entries)-m.indexedCount, m.rowCount-len(m.rows)) >= indexBatchCount {
+	if max(m.pendingCount, m.pendingRowCount) >= indexBatchCount {
 		m.Index()
 	}
 }
@@ -122,8 +165,8 @@ func (m *Memtable) Snapshot() *Memtable {
 // IsFull reports whether the memtable has reached MaxRowCount.
 func (m *Memtable) IsFull() bool { return max(m.rowCount, len(m.entries)) >= MaxRowCount }
 
-// SizeBytes estimates the memory of the entries and the index. Index can raise it.
-func (m *Memtable) SizeBytes() int64 { return m.sizeBytes }
+// SizeBytes estimates the memory of the entries and the index. Index and Allocate change it too.
+func (m *Memtable) SizeBytes() int64 { return m.sizeBytes + int64(len(m.slab)) }
 
 // Requests returns the requests of the entries.
 func (m *Memtable) Requests() []dedupe.Request { return m.requests }

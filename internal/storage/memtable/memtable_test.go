@@ -1,6 +1,7 @@
 package memtable_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -102,5 +103,29 @@ func TestMemtableMatchesModel(t *testing.T) {
 			model{}.addWrite(m, random, record.Position{Epoch: 100, Index: entryCount + index})
 		}
 		expected.checkRows(t, snapshot.Sort().Iterate(&row.Everything, true), slices.Sorted(maps.Keys(expected)))
+	}
+}
+
+func TestAllocatedEntriesAreDisjointAndAccounted(t *testing.T) {
+	var m memtable.Memtable
+	var entries []record.Entry
+	random, totalBytes, slabEntryCount := rand.New(rand.NewPCG(1, 1)), 0, 0
+	for index := range uint64(3000) {
+		entry := record.NewEntry(record.Position{Index: index}, record.EntryStart, bytes.Repeat([]byte{byte(index)}, random.IntN(1+random.IntN(8000))))
+		if buffer := m.Allocate(len(entry)); buffer != nil {
+			if entry, slabEntryCount = append(buffer, entry...), slabEntryCount+1; cap(entry) != len(entry) {
+				t.Fatalf("entry %d has the capacity %d, expected %d", index, cap(entry), len(entry))
+			}
+		}
+		m.Add(entry, nil, 0)
+		entries, totalBytes = append(entries, entry), totalBytes+len(entry)
+	}
+	for index, entry := range entries {
+		if body := entry[record.EntryHeaderBytes:]; entry.Position().Index != uint64(index) || bytes.Count(body, []byte{byte(index)}) != len(body) {
+			t.Fatalf("entry %d was overwritten", index)
+		}
+	}
+	if slabEntryCount < len(entries)*3/4 || m.SizeBytes() < int64(totalBytes) || m.SizeBytes() > int64(totalBytes)*5/4 {
+		t.Errorf("%d entries are in slabs, and %d bytes are accounted for %d", slabEntryCount, m.SizeBytes(), totalBytes)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
+const prefetchAccountCount = 4
+
 // Sorted is an immutable memtable with its accounts in name order.
 type Sorted struct {
 	memtable *Memtable
@@ -66,26 +68,27 @@ type sortedIterator struct {
 	bounds         *row.Range
 	includeRecords bool
 	records        accountIterator
-	// orderOffset is that of the current account, and prefetchedEnd also an offset in Sorted.rows.
-	orderOffset, prefetchedEnd int
+	// orderOffset is that of the current account.
+	orderOffset int
 }
 
 func (i *sortedIterator) Next() (*row.Row, error) {
 	records := &i.records
 	if records.start < records.end {
-		if offset := i.orderOffset + records.start; offset >= i.prefetchedEnd {
-			i.prefetchedEnd = min(offset+prefetchRowCount, len(i.sorted.rows.order))
-			i.sorted.rows.prefetch(offset, i.prefetchedEnd)
-		}
+		i.sorted.rows.prefetchAhead(i.orderOffset + records.start)
 		return records.Next()
 	}
 	if len(i.accounts) == 0 {
 		return nil, nil
 	}
-	m := i.sorted.memtable
+	m, ahead := i.sorted.memtable, &i.accounts[min(prefetchAccountCount, len(i.accounts)-1)]
+	prefetch.Load(&m.accounts.states[ahead.number])
+	prefetch.LoadBytes(ahead.name, len(ahead.name))
 	records.account, i.orderOffset = m.getAccount(i.accounts[0].name, &m.accounts.states[i.accounts[0].number]), int(i.accounts[0].orderOffset)
 	i.accounts = i.accounts[1:]
 	if i.includeRecords {
+		// The rows of the sorted memtable are contiguous, unlike those of its accounts.
+		records.account.rows.order = i.sorted.rows.order[i.orderOffset:][:len(records.account.rows.order)]
 		records.start, records.end = records.account.searchKey(&i.bounds.Start), records.account.searchKey(&i.bounds.End)
 	}
 	records.current = records.account.GetAccountRow()

@@ -1,27 +1,15 @@
-// Package prefetch brings memory into the CPU cache ahead of its use.
-//
-// Go has no prefetch instruction, so these are ordinary loads. They pay only in a short loop over
-// many independent addresses: the processor then overlaps the cache misses, which the code that
-// uses the data would take one at a time.
+// Package prefetch asks the processor to bring memory into its cache, and does not wait for it. A
+// prefetch has no other effect, and on other architectures than amd64 and arm64 it does nothing.
 package prefetch
 
-import "runtime"
+import "unsafe"
 
-const cacheLineBytes = 64
+// Load prefetches *value.
+func Load[T any](value *T) { loadRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
-// Load reads *value, which should be one integer of the structure that is needed.
-func Load[T ~uint8 | ~uint16 | ~uint32 | ~uint64](value *T) {
-	// KeepAlive stops the compiler from removing the load.
-	runtime.KeepAlive(uint8(*value))
-}
-
-// LoadBytes reads each cache line of the first maxBytes of data.
+// LoadBytes prefetches the first maxBytes of data.
 func LoadBytes(data []byte, maxBytes int) {
-	data = data[:min(len(data), maxBytes)]
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		Load(&data[offset])
-	}
-	if len(data) > 0 {
-		Load(&data[len(data)-1])
+	if sizeBytes := min(len(data), maxBytes); sizeBytes > 0 {
+		loadRange(unsafe.Pointer(&data[0]), uintptr(sizeBytes))
 	}
 }

@@ -13,8 +13,7 @@ import (
 func (s *Source) prefetchRuns(runs []manifest.Run, key *row.Key, keyHash *uint64) {
 	runs = runs[:min(len(runs), cache.MaxPeekCount)]
 	for _, run := range runs {
-		prefetch.Load(&run[0].ID.Number)
-		prefetch.Load(&run[0].MaxDeletionIndex)
+		prefetch.Load(run[0])
 	}
 	for _, run := range runs {
 		prefetch.LoadBytes(run[0].First.Account, 1)

@@ -107,7 +107,7 @@ func (m *Metadata) FindBlocks(bounds *row.Range) (start, end int) {
 func (m *Metadata) MayContain(keyHash uint64) bool { return m.filter.mayContain(keyHash) }
 
 // PrefetchFilter loads what MayContain reads.
-func (m *Metadata) PrefetchFilter(keyHash uint64) { prefetch.Load(&m.filter.getGroup(keyHash)[0]) }
+func (m *Metadata) PrefetchFilter(keyHash uint64) { prefetch.Load(m.filter.getGroup(keyHash)) }
 
 // Prefetch loads what FindAccount and FindBlocks read at depth.
 func (m *Metadata) Prefetch(depth PrefetchDepth) {
