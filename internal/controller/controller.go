@@ -200,10 +200,12 @@ func (c *Controller) listSupporters() []receivedReport {
 // more supporters than there are other live members acts at once. Any other waits, and if the
 // other side has meanwhile marked it down, it leaves the map to that side's controller.
 func (c *Controller) mayAct(supporters []receivedReport) bool {
+	var ended []clustermap.Incarnation
+	for _, report := range supporters {
+		ended = append(append(ended, report.Replaces...), report.DeclareDead...)
+	}
 	isEnded := func(member *clustermap.Member) bool {
-		return member == nil || member.State == clustermap.Dead || slices.ContainsFunc(supporters, func(report receivedReport) bool {
-			return slices.Contains(report.Replaces, member.Incarnation) || slices.Contains(report.DeclareDead, member.Incarnation)
-		})
+		return member == nil || member.State == clustermap.Dead || slices.Contains(ended, member.Incarnation)
 	}
 	nonSupporterCount := 0
 	for index := range c.current.Members {

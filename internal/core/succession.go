@@ -155,6 +155,8 @@ func (c *Core) maybePollMap() {
 	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self {
+			// Otherwise the controller's death would make every node read the map at the same moment.
+			s.nextPollAt = now + c.config.Executor.Jitter(pollInterval)
 			return
 		}
 		interval = controllerPollInterval
