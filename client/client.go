@@ -32,7 +32,7 @@ type Options struct {
 	// Endpoints name one or more nodes, each by its HTTP URL or by the host:port of its binary
 	// protocol. The Client learns the other nodes from them.
 	Endpoints []string
-	// Token is the bearer token, if the cluster requires one.
+	// Token is the bearer token, if the cluster requires one. It requires TLS.
 	Token string
 	// TLS secures all connections. Nil is plaintext.
 	TLS *tls.Config
@@ -82,6 +82,9 @@ func New(options Options) (*Client, error) {
 	}
 	if options.MaxPendingBytes < 0 {
 		return nil, record.Errorf(record.CodeInvalidArgument, "Options.MaxPendingBytes is %d, expected 0 or more", options.MaxPendingBytes)
+	}
+	if options.Token != "" && options.TLS == nil {
+		return nil, record.Errorf(record.CodeInvalidArgument, "Options.Token is set without Options.TLS, and would be sent in plaintext")
 	}
 	for _, endpoint := range options.Endpoints {
 		if err := validateEndpoint(endpoint, options.TLS != nil); err != nil {

@@ -26,6 +26,7 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		{Endpoints: []string{"https://localhost:1"}},
 		{Endpoints: []string{"http://localhost:1"}, TLS: &tls.Config{}},
 		{Endpoints: []string{"localhost:1"}, MaxPendingBytes: -1},
+		{Endpoints: []string{"http://localhost:1"}, Token: "secret"},
 	} {
 		_, err := client.New(options)
 		expectError(t, err, client.ErrInvalidArgument)

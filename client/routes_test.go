@@ -189,13 +189,13 @@ func TestBootstrapSkipsUnusableEndpoints(t *testing.T) {
 	cluster.Nodes[1].SetPaused(true)
 	cluster.Nodes[2].Adopt(nil)
 	discovery := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/discovery" && r.Header.Get("Authorization") == "Bearer secret" {
+		if r.URL.Path == "/v1/discovery" {
 			_, _ = w.Write([]byte(`{"address": "` + cluster.Nodes[3].Address + `"}`))
 		}
 	}))
 	defer discovery.Close()
 	endpoints := []string{cluster.Nodes[0].Address, cluster.Nodes[1].Address, cluster.Nodes[2].Address, discovery.URL + "/"}
-	loadRoutes(t, newClient(t, client.Options{Endpoints: endpoints, Token: "secret"}), "alice", cluster.Nodes[3])
+	loadRoutes(t, newClient(t, client.Options{Endpoints: endpoints}), "alice", cluster.Nodes[3])
 }
 
 func TestRefusedCredentialIsNotRetried(t *testing.T) {

@@ -54,6 +54,9 @@ func New(options client.Options) (*Client, error) {
 		if !strings.HasPrefix(endpoint, "http://") && !strings.HasPrefix(endpoint, "https://") {
 			return nil, fmt.Errorf("endpoint %q is not an HTTP URL", endpoint)
 		}
+		if options.Token != "" && strings.HasPrefix(endpoint, "http://") {
+			return nil, fmt.Errorf("endpoint %q would receive the token in plaintext", endpoint)
+		}
 		c.endpoints = append(c.endpoints, strings.TrimSuffix(endpoint, "/"))
 	}
 	return c, nil
