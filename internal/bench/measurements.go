@@ -63,6 +63,8 @@ func (c *Counts) add(other Counts) {
 type Measurements struct {
 	Version int `json:"version"`
 	Counts
+	// Start is the beginning of Duration. It is zero for a single generator.
+	Start     time.Time     `json:"start,omitzero"`
 	Duration  time.Duration `json:"duration_ns"`
 	MaxOutage time.Duration `json:"max_outage_ns"`
 	// GeneratorCPU is the CPU time of the processes that sent the load.
@@ -102,10 +104,11 @@ func ReadMeasurements(r io.Reader) (*Measurements, error) {
 	return &m, nil
 }
 
-// Merge adds the measurements of load that ran at the same time.
+// Merge adds the measurements of other load.
 func (m *Measurements) Merge(other *Measurements) {
 	m.add(other.Counts)
-	m.Duration, m.MaxOutage = max(m.Duration, other.Duration), max(m.MaxOutage, other.MaxOutage)
+	m.extendPeriod(other)
+	m.MaxOutage = max(m.MaxOutage, other.MaxOutage)
 	m.GeneratorCPU += other.GeneratorCPU
 	m.Writes.merge(other.Writes)
 	m.Reads.merge(other.Reads)
@@ -120,6 +123,14 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.Cluster = cmp.Or(m.Cluster, other.Cluster)
 	m.Mismatches = append(m.Mismatches, other.Mismatches...)
 	m.Mismatches = m.Mismatches[:min(len(m.Mismatches), maxMismatchExamples)]
+}
+
+// extendPeriod covers both periods, so that runs that did not coincide cannot add up their rates.
+func (m *Measurements) extendPeriod(other *Measurements) {
+	m.Start = cmp.Or(m.Start, other.Start)
+	lag := cmp.Or(other.Start, m.Start).Sub(m.Start)
+	lead := min(lag, 0)
+	m.Start, m.Duration = m.Start.Add(lead), max(m.Duration, lag+other.Duration)-lead
 }
 
 func (m *Measurements) recordMismatch(mismatch Mismatch) {

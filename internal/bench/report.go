@@ -96,6 +96,18 @@ func (m *Measurements) Summarize() Report {
 	return report
 }
 
+// CheckAnswers returns an error if an answer was wrong, or if the read-back shows too little: nothing
+// at all, or with isExhaustive less than every write.
+func (r Report) CheckAnswers(isExhaustive bool) error {
+	switch {
+	case r.Wrong > 0:
+		return fmt.Errorf("the cluster gave %d wrong answers", r.Wrong)
+	case r.Verified == 0 || isExhaustive && r.Unverified > 0:
+		return fmt.Errorf("the check is incomplete: %d writes were read back, and %d could not be read", r.Verified, r.Unverified)
+	}
+	return nil
+}
+
 // String formats the report for a terminal.
 func (r Report) String() string {
 	var text strings.Builder

@@ -177,6 +177,7 @@ func (r *runner) measureLoad(ctx context.Context) (*Measurements, error) {
 	defer stopSending()
 
 	measurements := NewMeasurements()
+	measurements.Start = r.start.Add(r.config.Warmup)
 	var group errgroup.Group
 	var sending sync.WaitGroup
 	sending.Add(len(r.generators))

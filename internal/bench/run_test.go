@@ -122,6 +122,37 @@ func TestSavedMeasurementsMerge(t *testing.T) {
 	}
 }
 
+func TestMergedRunsCoverBothPeriods(t *testing.T) {
+	for _, startSeconds := range [][2]int64{{100, 115}, {115, 100}} {
+		merged := NewMeasurements()
+		for _, seconds := range startSeconds {
+			run := NewMeasurements()
+			run.Start, run.Duration, run.Acknowledged = time.Unix(seconds, 0), 5*time.Second, 1000
+			merged.Merge(run)
+		}
+		if rate := merged.Summarize().WritesPerSecond; rate != 100 || merged.Start.Unix() != 100 {
+			t.Errorf("runs at %v s merged into %v writes/s from %v, expected 100 from 100 s", startSeconds, rate, merged.Start)
+		}
+	}
+}
+
+func TestRunThatCheckedTooLittleFails(t *testing.T) {
+	for _, c := range []struct {
+		counts                 Counts
+		isExhaustive, isPassed bool
+	}{
+		{Counts{Verified: 5}, true, true},
+		{Counts{Verified: 5, Unverified: 1}, false, true},
+		{Counts{Verified: 5, Unverified: 1}, true, false},
+		{Counts{Verified: 5, Wrong: 1}, false, false},
+		{Counts{Refused: 5}, false, false},
+	} {
+		if err := (Report{Counts: c.counts}).CheckAnswers(c.isExhaustive); (err == nil) != c.isPassed {
+			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}
+
 func TestInvalidConfigIsRejected(t *testing.T) {
 	config := newTestConfig()
 	config.Rate, config.ListRatio = math.NaN(), 2

@@ -73,13 +73,10 @@ func (c *BenchCommand) Run(ctx context.Context, streams *Streams) error {
 	} else {
 		_, err = io.WriteString(streams.Output, escapeLines(report.String()))
 	}
-	err = errors.Join(err,
+	return errors.Join(err,
 		writeResultFile(c.Timeline, os.O_TRUNC, measurements.WriteTimeline),
-		writeResultFile(c.Save, os.O_TRUNC, func(w io.Writer) error { return printJSON(w, measurements) }))
-	if report.Wrong > 0 {
-		return errors.Join(err, fmt.Errorf("the cluster gave %d wrong answers", report.Wrong))
-	}
-	return err
+		writeResultFile(c.Save, os.O_TRUNC, func(w io.Writer) error { return printJSON(w, measurements) }),
+		report.CheckAnswers(c.VerifyAll))
 }
 
 func (c *BenchCommand) collectMeasurements(ctx context.Context, streams *Streams) (*bench.Measurements, error) {
