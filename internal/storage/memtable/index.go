@@ -76,7 +76,7 @@ func (m *Memtable) Index() {
 // locateRows appends the rows of an EntryWrite.
 func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 	entry := m.entries[entryNumber]
-	write := entry.Write()
+	write, firstRowNumber := entry.Write(), len(m.rows)
 	for _, operation := range write.Operations() {
 		location := rowLocation{
 			summary: summarizeKey(operation.Collection, operation.Key), entry: entryNumber,
@@ -90,7 +90,7 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 		m.rows = append(m.rows, location)
 	}
 	return pendingWrite{
-		id: newAccountID(write.Account), entry: entryNumber, rowCount: uint32(write.OperationCount),
+		id: newAccountID(write.Account), entry: entryNumber, rowCount: uint32(len(m.rows) - firstRowNumber),
 		nameOffset: uint16(getOffset(entry, write.Account)), nameBytes: uint16(len(write.Account)), isDeletion: write.DeleteAccount,
 	}
 }
