@@ -43,7 +43,7 @@ type Options struct {
 	MaxPendingBytes int
 	// ManualPolling leaves all reading and writing of established connections to the application's
 	// calls of Flush and Receive. No call completes without them. An event loop with a Client of its
-	// own spends about a third of the CPU on a write, since no call moves between threads; see
+	// own spends less than half the CPU on a write, since no call moves between threads; see
 	// journal/client-batching.md. It is off because the application must poll. It requires Unix.
 	ManualPolling bool
 }

@@ -36,6 +36,14 @@ process can leave. The memory mode takes 64 KiB chunks from `mmap` and reuses th
 data and keep touching fresh pages. A heap-based variant was not measured. Throughput is in `docs/buckets.md`; the benchmark overwrites
 a few objects, so it does not show the cost of growing into fresh memory or of a disk that cannot keep up.
 
+## CPU under a cluster's load
+
+With 15 nodes at 700,000 writes/s and 950 PUT/s, the stand-in took 1.8 µs a write. Context switches and wake-ups were 24% of its
+samples, the copy from the socket 11%, xxHash 10% and CRC-32 5%. Raising `SO_RCVLOWAT` to 512 KiB within a long body was
+expected to remove most wake-ups. On 6 nodes at 300,000 writes/s it gave 2.22 and 2.26 µs against 2.48 and 2.34, which did not pay for
+per-connection socket state, so it was dropped. Both digests stay: one is the check that S3 makes, and a CRC alone would make a poor ETag
+for objects that carry CRCs of their own.
+
 ## Spreading
 
 | Option | Whole-bucket limits | Bytes through one link |

@@ -54,3 +54,31 @@ writes a second unless it fills chunks faster. Alternating with the first versio
 With `-cpu 1` or `-cpu 2` the chosen version takes 2.2 to 2.3 µs with no pause, so the target is missed. Fewer threads cost
 less, so a load generator should have few more than it needs. An asynchronous
 write makes one allocation, its revision.
+
+## Manual polling
+
+Under the load generator at 400,000 writes/s on real nodes, a fifth of the samples were in Go's scheduler looking for
+work, and most of the hottest functions were first loads of memory that another core had written. Neither shrinks while a
+caller, a sender and a receiver are three goroutines.
+
+The figures are for all of `qshard bench`, against scripted nodes, one run each at 200,000 writes/s:
+
+| | CPU a write, µs: user and system |
+|---|---|
+| goroutines, 4 processors, 2 nodes | 5.8 and 5.0 |
+| goroutines, 1 processor, 2 nodes | 2.9 and 2.5 |
+| goroutines, 1 processor, 9 nodes | 2.7 and 2.5 |
+| one polling thread, 9 nodes, a flush every 1 ms (3 runs) | 3.2 to 3.5 in all |
+
+One process for each generator, with one processor, would have needed no change in the client. But it saturates at about
+200,000 writes/s, the runtime's monitor thread took 13% of it, and a collection stops its sending.
+
+`Options.ManualPolling` leaves dialling, retries, deadlines and routes to the same goroutines, and moves only the reads and writes
+of an established connection to the caller. Two details:
+
+- The socket leaves the runtime's poller, by a duplicate of its descriptor. Otherwise an idle thread in `epoll_wait` is woken by
+  every reply, although no goroutine waits for it.
+- `crypto/tls` can resume a read after a timeout, but not a write. So the socket below it accepts every write and keeps
+  the remainder, and `Flush` takes no further batch until that has drained.
+
+It is off by default, because an ordinary server has no loop to poll from. The [load generator](load-generator.md) uses it.

@@ -51,6 +51,45 @@ shared atomic counters by a sender-side count on its own cache line made no diff
 The run with two generators exposed a reporting error: it showed 1,000,611 writes/s although it finished 1.4 s late.
 The rate is now taken over the time to the last acknowledgement.
 
+## One thread for each generator
+
+At 8 to 9 µs a write, a million writes a second took more than a quarter of the machine from the nodes. Each generator now
+generates, sends and receives on one thread, through the client's [manual polling](client-batching.md). It sleeps on a
+blocking timerfd, so it keeps its thread. The sections above describe the earlier design.
+
+Against nine scripted nodes, with 10 processors, for 3 s. The first two rows of each rate ran within one minute on a busy machine, and
+the third on a quieter one:
+
+| Writes/s | Design | CPU a write, µs | Latency p50, p99 (ms) |
+|---|---|---|---|
+| 1,000,000 | goroutines (1 run) | 8.9 | 0.60, 3.4 |
+| | polling (2 runs) | 4.2 | 1.2, 5.5 |
+| | polling (4 runs) | 3.3 to 3.7 | 0.96 to 1.02, 1.8 to 2.2 |
+| 180,000 | goroutines (1 run) | 22.7 | 0.39, 1.5 |
+| | polling (1 run) | 5.6 | 0.51, 3.9 |
+| | polling (2 runs) | 5.2 | 0.37, 0.66 to 0.72 |
+
+The price is the send interval, 1 ms at a million writes a second, which doubles the median there. `send_delay_ms` now ends
+when the sockets have taken the request. Before, it ended when the request was queued, and hid the client's batching. Its p99 in the last row
+was 0.43 to 0.46 ms.
+
+| Further change, by itself | Result | Kept |
+|---|---|---|
+| Two wake-ups for each send instead of four | 3.65 to 3.3 µs; median 0.2 ms higher | yes |
+| Values in unrolled blocks of 64 bytes | `BenchmarkPrepareWrite` 0.40 to 0.35 µs; not visible under load | yes |
+| 32 MiB of ballast, and no second hash of the account | no change in CPU; a collection every 3 to 5 s at 700,000 writes/s | yes |
+| 3 generators instead of 5 at a million | 4.2 to 3.0 µs, but p99 5.5 to 12.6 ms | no |
+| Pinning the process to one core | no change | no |
+| A touched heap of huge pages | 3.4 to 3.25 µs | no |
+
+The aim of 3 µs is missed. Two thirds of what remains is in user space, and much of that is cache misses on the
+request, its callback, the chunk and the table of owners, although one thread touches them all. Migration was the wrong guess, since pinning gained nothing.
+
+Beside real nodes it costs more: 4.9 to 5.9 µs on 6 nodes at 300,000 writes/s, and 5.0 µs on 15 at 700,000. There the generators'
+threads spent 11% of their running time waiting for a core, and the send delay's p99 was 7 ms. On 60 nodes at 180,000
+writes/s nearly every write is its own system call, and costs 22 µs. Giving each generator only some of the nodes would enlarge
+the batches, but each would have to draw and hash all accounts to find its own. That was not built.
+
 ## Outages
 
 With 40 million accounts, a failed account is rarely written again, so "until its next success" would last to the end of
