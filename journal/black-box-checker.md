@@ -56,3 +56,32 @@ wait is now bounded by `--rebalance-wait`, and faults may strike while shards mo
 Two of four 15-minute random runs stopped because a node that had been declared dead never exited. The checker had resumed it 1 s
 after the request was accepted, while the map's PUT was delayed by a bucket fault, and the cluster rightly dropped the declaration.
 The checker now waits until status shows the node as dead, as `qshard declare-dead` does.
+
+## Slow links
+
+The [promise check](promise-check.md#the-p5-violation) saw a 17.9 s outage with no suspected node, and guessed at a backlog on one
+node's connections. Every link fault here was a cut, so no scenario could show that. `slow-links` limits each selected link to about a
+quarter of its traffic, in chunks of 1,400 bytes: frames keep arriving, each later than the last. The connections between two parties
+share the limit, so a reconnection gains nothing.
+
+One run each: 12 nodes, 256 shards, 2,000 writes/s, 10.7 kB/s a link. A fault lasts 25 s, and 15 s more if a shard is unwritable.
+
+| Slow links | `4bfab77` | `240faff`, with the fix |
+|---|---|---|
+| An owner's, to all peers | 22 shards unwritable for all 40 s | longest outage 4.9 s |
+| An owner's, to two followers | 5 shards, all 40 s | 4.8 s |
+| All of a node that has just taken over | 23 shards, all 40 s | 5.0 s |
+
+Status called the unwritable shards `serving`, as in the promise check. Nothing was lost. That makes the guess plausible, but does not
+prove that this was the cause there.
+
+The first version held a fault until every shard was writable, so the first failure ended the run after 115 s and hid the other two
+cases. It did find another bug: late heartbeats held the slow node's cluster time back, and after 80 s it refused valid request IDs as
+a minute ahead. The present version is too short to reach that.
+
+## A stale acknowledgement after the loss report
+
+One `false-death` run on `4bfab77` failed with two revisions under one request ID. Three falsely declared replicas had resumed, and in
+the 40 ms before they exited they acknowledged a write that waited in the owner's socket. The guarantees permit that, but the checker
+excused only histories that began before the loss report, and this one began after it. It now also excuses a history that overlaps the
+time from resumption to exit, only on a shard that had to wait and has a report.
