@@ -75,3 +75,18 @@ func GetPriority(ctx context.Context) Priority {
 	}
 	return PriorityRead
 }
+
+type allocatorKey struct{}
+
+// WithAllocator returns a context whose GETs may read into the buffers that allocate returns.
+func WithAllocator(ctx context.Context, allocate func(sizeBytes int) []byte) context.Context {
+	return context.WithValue(ctx, allocatorKey{}, allocate)
+}
+
+// Allocate returns sizeBytes bytes of arbitrary content, by default new ones.
+func Allocate(ctx context.Context, sizeBytes int) []byte {
+	if allocate, ok := ctx.Value(allocatorKey{}).(func(int) []byte); ok {
+		return allocate(sizeBytes)
+	}
+	return make([]byte, sizeBytes)
+}

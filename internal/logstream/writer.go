@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/task"
@@ -22,12 +22,12 @@ const (
 	DefaultTrimInterval = time.Minute
 	// earlyTrimBytes of new segments bring the next deletion forward, to bound a busy node's garbage.
 	earlyTrimBytes = 256 << 20
+	// extentBytes estimates the encoding of an extent, or of a run without its entries.
+	extentBytes = 40
 )
 
 // ErrSealed reports that the cluster has declared this process dead and sealed its stream.
 var ErrSealed = errors.New("this process was declared dead and its log stream is sealed")
-
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // WriterConfig configures a Writer.
 type WriterConfig struct {
@@ -126,10 +126,11 @@ func (w *Writer) Submit(batch Batch) {
 	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
 	w.pending, w.bytesSinceTrim = append(w.pending, pending), w.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
-		buffer := bufferPool.Get().(*[]byte)
-		*buffer = AppendSegment(slices.Grow((*buffer)[:0], int(batch.SizeBytes)), segment)
-		err := w.createSlot(ctx, segment.Sequence, *buffer)
-		bufferPool.Put(buffer)
+		// The size of a batch counts more for each entry than its encoding takes.
+		buffer := bufferpool.Get(int(batch.SizeBytes) + (len(segment.Extents)+len(segment.Runs))*extentBytes)
+		buffer = AppendSegment(buffer[:0], segment)
+		err := w.createSlot(ctx, segment.Sequence, buffer)
+		bufferpool.Put(buffer)
 		return func() { w.completePut(pending, err) }
 	})
 }

@@ -94,7 +94,7 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 			return bucket.Object{}, s.classifyError(err, 1)
 		}
 		defer output.Body.Close()
-		data, err := readBody(output, byteRange, progress)
+		data, err := readBody(ctx, output, byteRange, progress)
 		s.counters.bytesIn.Add(uint64(len(data)))
 		return bucket.Object{Data: data, ETag: aws.ToString(output.ETag)}, err
 	}
@@ -111,7 +111,7 @@ func growStack() {
 }
 
 // readBody returns all of byteRange or an error, never a part.
-func readBody(output *s3.GetObjectOutput, byteRange bucket.Range, progress *progress) ([]byte, error) {
+func readBody(ctx context.Context, output *s3.GetObjectOutput, byteRange bucket.Range, progress *progress) ([]byte, error) {
 	if output.ContentLength == nil || *output.ContentLength < 0 || *output.ContentLength > maxGetBytes {
 		return nil, fmt.Errorf("the response has no Content-Length from 0 to %d", int64(maxGetBytes))
 	}
@@ -124,7 +124,7 @@ func readBody(output *s3.GetObjectOutput, byteRange bucket.Range, progress *prog
 	if byteRange != (bucket.Range{}) {
 		sizeBytes = min(sizeBytes, max(byteRange.Length, 0))
 	}
-	data := make([]byte, sizeBytes)
+	data := bucket.Allocate(ctx, int(sizeBytes))
 	for offset := 0; offset < len(data); offset += transferBytes {
 		progress.advance()
 		if _, err := io.ReadFull(output.Body, data[offset:min(offset+transferBytes, len(data))]); err != nil {

@@ -160,14 +160,16 @@ func fillMemtable(tb testing.TB, w *workload, firstIndex, recordCount int) []*me
 	return []*memtable.Memtable{filled}
 }
 
-// sliceStore serves ranges of objects without a copy, so that a benchmark times only the engine.
+// sliceStore serves ranges of objects with one copy, as a socket does.
 type sliceStore struct {
 	bucket.Store
 	objects map[string][]byte
 }
 
-func (s sliceStore) Get(_ context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
-	return bucket.Object{Data: s.objects[key][byteRange.Offset:][:byteRange.Length]}, nil
+func (s sliceStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	data := bucket.Allocate(ctx, int(byteRange.Length))
+	copy(data, s.objects[key][byteRange.Offset:])
+	return bucket.Object{Data: data}, nil
 }
 
 // BenchmarkRewrite measures the CPU time for each record of a checkpoint of 7,000 records with

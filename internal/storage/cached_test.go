@@ -91,7 +91,7 @@ func TestDiskCacheServesOwnTablesAndSurvivesDamage(t *testing.T) {
 	f.bucket.hasInstantGets = true
 	f.fill("alice", 0, 200)
 	f.checkpoint()
-	for id := loadFirstTableID(f); c.ReadDisk(cache.Key{Table: id}, 1) == nil; {
+	for id := loadFirstTableID(f); c.ReadDisk(t.Context(), cache.Key{Table: id}, 1) == nil; {
 		runtime.Gosched()
 	}
 	countGets := func(key int) int {

@@ -7,6 +7,7 @@ package cache
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -119,12 +120,13 @@ func (c *Cache) Put(key Key, class Class, value any, sizeBytes int64) {
 	}
 }
 
-// ReadDisk returns length bytes at key from disk, or nil. The caller must verify them.
-func (c *Cache) ReadDisk(key Key, length int64) []byte {
+// ReadDisk returns length bytes at key from disk, or nil. The caller must verify them. ctx only
+// selects their allocator.
+func (c *Cache) ReadDisk(ctx context.Context, key Key, length int64) []byte {
 	if !c.HasDisk() {
 		return nil
 	}
-	return c.disk.read(key, length)
+	return c.disk.read(ctx, key, length)
 }
 
 // WriteDisk stores data at key in the background, unless the disk is behind. It calls release, if

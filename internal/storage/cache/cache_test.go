@@ -67,10 +67,10 @@ func TestDiskStaysWithinLimit(t *testing.T) {
 		t.Errorf("the files have %d bytes, the limit is %d", usedBytes, limitBytes)
 	}
 	inner := Key{newKey(200).Table, 19_998}
-	if string(c.ReadDisk(newKey(0), 8)) != "metadata" || !bytes.Equal(c.ReadDisk(inner, 2), []byte{200, 200}) {
+	if string(c.ReadDisk(t.Context(), newKey(0), 8)) != "metadata" || !bytes.Equal(c.ReadDisk(t.Context(), inner, 2), []byte{200, 200}) {
 		t.Error("the metadata or the newest data is missing")
 	}
-	if c.ReadDisk(newKey(1), 1) != nil || c.ReadDisk(inner, 3) != nil {
+	if c.ReadDisk(t.Context(), newKey(1), 1) != nil || c.ReadDisk(t.Context(), inner, 3) != nil {
 		t.Error("an evicted or partly stored range was returned")
 	}
 }
@@ -91,7 +91,7 @@ func TestToleratesAnyDirectory(t *testing.T) {
 	if err := os.RemoveAll(directory); err != nil {
 		t.Fatal(err)
 	}
-	if writeAndWait(c, newKey(1), ClassData, []byte("data")); c.ReadDisk(newKey(1), 4) != nil {
+	if writeAndWait(c, newKey(1), ClassData, []byte("data")); c.ReadDisk(t.Context(), newKey(1), 4) != nil {
 		t.Error("a write to a removed directory was indexed")
 	}
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -114,7 +116,7 @@ func (d *diskCache) close() {
 	d.writer.Wait()
 }
 
-func (d *diskCache) read(key Key, length int64) []byte {
+func (d *diskCache) read(ctx context.Context, key Key, length int64) []byte {
 	var found extent
 	d.mutex.Lock()
 	// The newest extent comes first, so a refetched copy hides a damaged one.
@@ -128,7 +130,7 @@ func (d *diskCache) read(key Key, length int64) []byte {
 	if found.file == nil {
 		return nil
 	}
-	data := make([]byte, length)
+	data := bucket.Allocate(ctx, int(length))
 	if _, err := found.file.handle.ReadAt(data, found.fileOffset+key.Offset-found.offset); err != nil {
 		return nil // The file was evicted or truncated.
 	}

@@ -97,7 +97,14 @@ func (s *Step) mergeInputs() row.Iterator {
 	return row.Merge(inputs, false)
 }
 
-// Output receives the rows of a step. *table.Builder implements it.
+func (s *Step) releaseSpans() {
+	for index := range s.spans {
+		s.spans[index].Release()
+	}
+	s.spans = nil
+}
+
+// Output receives the rows of a step. It must copy what it keeps of them.
 type Output interface {
 	Add(*row.Row)
 	AddContinuedAccount(*row.Row)
@@ -106,7 +113,7 @@ type Output interface {
 // Merge writes the rows that the rules keep, and frees the fetched input. It does not block.
 func (s *Step) Merge(output Output) error {
 	rules, rows := &s.input.rules, s.mergeInputs()
-	s.spans = nil
+	defer s.releaseSpans()
 	// minIndex is the lowest log index that is visible in the current account.
 	minIndex := rules.CoveredIndex + 1
 	// continued is the row of an account that began before the bounds, until a record of it is kept.

@@ -114,7 +114,7 @@ func (s *Source) reservePage(sizeBytes int64) error {
 
 // fetch passes a range of a table to decode: the copy on disk, or the bucket's if decode rejects that.
 func (s *Source) fetch(ctx context.Context, key cache.Key, length int64, decode func(stored []byte) error) (fromBucket []byte, err error) {
-	if stored := s.cache.ReadDisk(key, length); stored != nil && decode(stored) == nil {
+	if stored := s.cache.ReadDisk(ctx, key, length); stored != nil && decode(stored) == nil {
 		return nil, nil
 	}
 	object, err := s.client.Get(ctx, key.Table.ObjectKey(), bucket.Range{Offset: key.Offset, Length: length})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -185,7 +187,7 @@ func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 		if results[index].Span = span; span.Start == span.End {
 			return nil
 		}
-		_, err := s.fetch(ctx, span.getKey(span.Start), span.StoredBytes(), func(stored []byte) (err error) {
+		_, err := s.fetch(bucket.WithAllocator(ctx, bufferpool.Get), span.getKey(span.Start), span.StoredBytes(), func(stored []byte) (err error) {
 			results[index].stored = stored
 			for blockIndex := span.Start; blockIndex < span.End && err == nil; blockIndex++ {
 				location, part := span.locateBlock(stored, blockIndex)
@@ -195,6 +197,12 @@ func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 		})
 		return err
 	})
+}
+
+// Release recycles the stored bytes, which the span's rows alias.
+func (s *StoredSpan) Release() {
+	bufferpool.Put(s.stored)
+	s.stored = nil
 }
 
 // IterateRows returns the rows within bounds, which must be those that the span was made from.

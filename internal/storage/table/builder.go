@@ -2,10 +2,10 @@ package table
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 	"sync"
 
+	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/codec"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -17,7 +17,6 @@ const MaxBlockTargetBytes = 1 << 20
 // Builder encodes one table. Rows are copied once, straight into the object's buffer.
 type Builder struct {
 	info       Info
-	sizeClass  int
 	blockBytes int
 	blocks     blockWriter
 	index      blockWriter
@@ -29,30 +28,15 @@ type Builder struct {
 	hasRows                      bool
 }
 
-// builders keeps the buffers of released builders, since faulting in fresh pages costs more than
-// encoding them. There is a pool for each size class, because tables differ a hundredfold in size.
-var builders [128]sync.Pool
-
-// getSizeClass rounds sizeBytes up to 1 or 1.5 times a power of 2.
-func getSizeClass(sizeBytes int64) (class int, capacityBytes int64) {
-	exponent := bits.Len64(uint64(max(sizeBytes, 4) - 1))
-	if capacityBytes = 3 << (exponent - 2); sizeBytes <= capacityBytes {
-		return 2*exponent - 1, capacityBytes
-	}
-	return 2 * exponent, 1 << exponent
-}
+// builders keeps the small buffers of released builders.
+var builders = sync.Pool{New: func() any { return new(Builder) }}
 
 // NewBuilder returns a builder that ends a block once it has blockBytes, with room for expectedBytes.
 func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
-	class, capacityBytes := getSizeClass(expectedBytes + expectedBytes/16)
-	b, isReused := builders[class].Get().(*Builder)
-	if !isReused {
-		b = &Builder{blocks: blockWriter{data: make([]byte, 0, capacityBytes)}}
-	}
+	b, _ := builders.Get().(*Builder)
 	*b = Builder{
-		sizeClass: class,
-		info:      Info{ID: id}, blockBytes: min(blockBytes, MaxBlockTargetBytes),
-		blocks:     blockWriter{data: b.blocks.data[:0], offsets: b.blocks.offsets[:0]},
+		info: Info{ID: id}, blockBytes: min(blockBytes, MaxBlockTargetBytes),
+		blocks:     blockWriter{data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0]},
 		index:      blockWriter{data: b.index.data[:0], offsets: b.index.offsets[:0]},
 		directory:  directoryWriter{data: b.directory.data[:0], restarts: b.directory.restarts[:0]},
 		compressor: compressor{buffer: b.compressor.buffer},
@@ -62,7 +46,11 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 }
 
 // Release recycles the builder and the object that Finish returned.
-func (b *Builder) Release() { builders[b.sizeClass].Put(b) }
+func (b *Builder) Release() {
+	bufferpool.Put(b.blocks.data)
+	b.blocks = blockWriter{offsets: b.blocks.offsets}
+	builders.Put(b)
+}
 
 // Add appends a row, which must sort after all earlier ones. A record must follow its account row.
 func (b *Builder) Add(next *row.Row) {

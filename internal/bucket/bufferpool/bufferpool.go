@@ -1,0 +1,49 @@
+// Package bufferpool reuses the buffers of objects on their way to or from the bucket. New ones would
+// be most of what a busy node allocates: each is zeroed, and the large ones fragment the heap.
+package bufferpool
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	// classBits gives each power of two 4 size classes, so a new buffer is at most a quarter too large.
+	classBits = 2
+	// minPooledBytes is the capacity of the first class.
+	minPooledBytes = 4 << 10
+	// maxClassDistance lets a buffer serve a request for half its size, so that each class does not
+	// keep buffers for its own peak.
+	maxClassDistance = 1 << classBits
+)
+
+var pools [64 << classBits]sync.Pool
+
+// getClass returns the highest class whose capacity is at most sizeBytes, which must be at least 4.
+func getClass(sizeBytes int) int {
+	shift := bits.Len(uint(sizeBytes)) - 1 - classBits
+	return shift<<classBits + sizeBytes>>shift
+}
+
+func getCapacity(class int) int {
+	shift := class>>classBits - 1
+	return (class - shift<<classBits) << shift
+}
+
+// Get returns sizeBytes bytes of arbitrary content.
+func Get(sizeBytes int) []byte {
+	first := getClass(max(sizeBytes, minPooledBytes)-1) + 1
+	for class := first; class <= first+maxClassDistance; class++ {
+		if buffer, isReused := pools[class].Get().(*[]byte); isReused {
+			return (*buffer)[:sizeBytes]
+		}
+	}
+	return make([]byte, sizeBytes, getCapacity(first))
+}
+
+// Put takes over all of the capacity of buffer, which need not come from Get.
+func Put(buffer []byte) {
+	if cap(buffer) >= minPooledBytes {
+		pools[getClass(cap(buffer))].Put(&buffer)
+	}
+}

@@ -1,0 +1,19 @@
+package bufferpool
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestBuffersFitTheirRequests(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20_000 {
+		sizeBytes := max(0, 1<<random.IntN(19)*(4+random.IntN(4))/4+random.IntN(3)-1)
+		buffer := Get(sizeBytes)
+		if len(buffer) != sizeBytes || cap(buffer) > 3*max(sizeBytes, minPooledBytes) {
+			t.Fatalf("Get(%d) has the length %d and the capacity %d", sizeBytes, len(buffer), cap(buffer))
+		}
+		// A shorter capacity stands for a buffer that came from elsewhere.
+		Put(buffer[: 0 : cap(buffer)-random.IntN(2)*random.IntN(cap(buffer))])
+	}
+}
