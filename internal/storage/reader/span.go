@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -213,12 +214,9 @@ func (s *StoredSpan) IterateRows(bounds *row.Range) row.Iterator {
 // decodeBlock returns a block that is valid until the next call.
 func (s *StoredSpan) decodeBlock(blockIndex int) (table.Block, error) {
 	location, part := s.locateBlock(s.stored, blockIndex)
-	// Verifying again pays for itself: the sequential pass brings the block into the CPU cache.
-	var block table.Block
-	err := table.VerifyBlock(s.Metadata.Info.ID, location, part)
-	if err == nil {
-		block, err = table.DecodeBlock(location, part, &s.scratch)
-	}
+	// FetchSpans has verified the block, but that was many megabytes ago.
+	prefetch.LoadBytes(part, len(part))
+	block, err := table.DecodeBlock(location, part, &s.scratch)
 	if err != nil {
 		return block, record.NewCorruptionError(s.Metadata.Info.ID.ObjectKey(), err)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/wuhollow/qshard/internal/codec"
@@ -28,9 +29,7 @@ const (
 	minSavingDivisor = 8
 	// maxSkippedBlockCount bounds the random-looking blocks between two attempts to compress.
 	maxSkippedBlockCount = 64
-	// The last probeBytes of a random-looking block are tried before the whole of it.
-	probeBytes         = 6 << 10
-	encoderWindowBytes = 128 << 10
+	encoderWindowBytes   = 128 << 10
 )
 
 var (
@@ -68,7 +67,7 @@ func (c *compressor) compress(block []byte) []byte {
 		c.skipCount--
 		return nil
 	}
-	if looksRandom && len(block) > 2*probeBytes && !c.encode(block[len(block)-probeBytes:]) || !c.encode(block) {
+	if looksRandom && !hasRepetitions(block) || !c.encode(block) {
 		c.skipCount = min(4*c.previousSkipCount+16, maxSkippedBlockCount)
 		c.previousSkipCount = c.skipCount
 		return nil
@@ -83,6 +82,13 @@ func (c *compressor) encode(data []byte) bool {
 	c.buffer = encoder.EncodeAll(data, c.buffer[:0])
 	encoders.Put(encoder)
 	return len(c.buffer) <= len(data)-len(data)/minSavingDivisor
+}
+
+// hasRepetitions estimates, at a fraction of the cost of encode, whether matches save half of what
+// compression must. Entropy coding gains little on bytes that look random.
+func hasRepetitions(block []byte) bool {
+	sizeBytes := s2.EstimateBlockSize(block)
+	return sizeBytes > 0 && sizeBytes <= len(block)-len(block)/(2*minSavingDivisor)
 }
 
 // isRandom counts the distinct values in a sample. Uniform bytes give about 162, text under 80.
