@@ -77,7 +77,7 @@ prove that this was the cause there.
 
 The first version held a fault until every shard was writable, so the first failure ended the run after 115 s and hid the other two
 cases. It did find another bug: late heartbeats held the slow node's cluster time back, and after 80 s it refused valid request IDs as
-a minute ahead. The present version is too short to reach that.
+a minute ahead. `6e1e5aa` fixes that; the present version of the scenario is too short to reach it.
 
 ## A stale acknowledgement after the loss report
 
