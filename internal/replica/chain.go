@@ -136,6 +136,8 @@ func (h *Host) installChain(s *shard) {
 			}
 		}
 	}
-	s.setDurable(record.MaxPosition(r.durable, s.durable))
+	if r.durable.IsAfter(s.durable) && s.log.contains(r.durable) {
+		s.setDurable(r.durable)
+	}
 	h.setCheckpoint(s, r.checkpoint)
 }
