@@ -45,7 +45,9 @@ func AppendBytes[T ~string | ~[]byte](dst []byte, value T) []byte {
 // Decoder consumes a buffer. After the first failure every method returns a zero value, so
 // callers check for an error once, at the end. Returned slices alias the buffer.
 type Decoder struct {
-	data   []byte
+	data []byte
+	// offset advances instead of data, whose every update would pass the garbage collector's write barrier.
+	offset int
 	failed bool
 }
 
@@ -53,17 +55,17 @@ type Decoder struct {
 func NewDecoder(data []byte) Decoder { return Decoder{data: data} }
 
 // Fail marks the input as malformed.
-func (d *Decoder) Fail() { d.data, d.failed = nil, true }
+func (d *Decoder) Fail() { d.offset, d.failed = len(d.data), true }
 
 // Failed reports whether any read has failed.
 func (d *Decoder) Failed() bool { return d.failed }
 
 // Len returns the number of unread bytes.
-func (d *Decoder) Len() int { return len(d.data) }
+func (d *Decoder) Len() int { return len(d.data) - d.offset }
 
 // Finish returns ErrMalformed if a read failed or bytes remain.
 func (d *Decoder) Finish() error {
-	if d.failed || len(d.data) > 0 {
+	if d.failed || d.Len() > 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -71,17 +73,16 @@ func (d *Decoder) Finish() error {
 
 // ReadFixed reads size bytes.
 func (d *Decoder) ReadFixed(size int) []byte {
-	if size < 0 || size > len(d.data) {
+	if uint(size) > uint(d.Len()) || d.failed {
 		d.Fail()
 		return nil
 	}
-	value := d.data[:size:size]
-	d.data = d.data[size:]
-	return value
+	d.offset += size
+	return d.data[d.offset-size : d.offset : d.offset]
 }
 
 // ReadRest reads all unread bytes.
-func (d *Decoder) ReadRest() []byte { return d.ReadFixed(len(d.data)) }
+func (d *Decoder) ReadRest() []byte { return d.ReadFixed(d.Len()) }
 
 // ReadUint8 reads 1 byte.
 func (d *Decoder) ReadUint8() uint8 {
@@ -112,12 +113,12 @@ func (d *Decoder) ReadUint64() uint64 {
 
 // ReadUvarint reads 1 to 10 bytes.
 func (d *Decoder) ReadUvarint() uint64 {
-	value, size := binary.Uvarint(d.data)
+	value, size := binary.Uvarint(d.data[d.offset:])
 	if size <= 0 {
 		d.Fail()
 		return 0
 	}
-	d.data = d.data[size:]
+	d.offset += size
 	return value
 }
 
@@ -125,7 +126,7 @@ func (d *Decoder) ReadUvarint() uint64 {
 // above the unread size fails, which bounds allocations by the size of the input.
 func (d *Decoder) ReadCount() int {
 	count := d.ReadUvarint()
-	if count > uint64(len(d.data)) {
+	if count > uint64(d.Len()) {
 		d.Fail()
 		return 0
 	}
