@@ -99,6 +99,23 @@ scarce. The table has the value without it, then with it.
 
 I expected duty within 40% of the mean with the switch. The last row reaches 51%, because duty moves in whole copysets.
 
+## Epochs after a fault
+
+The figures above precede these changes. A trace of the planner under Zipf load showed that half of the optional epochs changed only
+witnesses: a moved copyset kept witnesses in the wrong racks, and each call then replaced one of the three. Each row adds to the one before, and
+counts the optional epochs until nothing moves, after the deaths and after the return.
+
+| Change | 1 node | 5 nodes | A feed of 20 |
+|---|---|---|---|
+| None | 124, 752 | 1,631, 3,455 | 3,496, 12,699 |
+| Replace all of a copyset's witnesses in one epoch | 124, 752 | 1,667, 3,064 | 3,496, 11,740 |
+| Choose a new copyset's witnesses in the epoch that moves it | 124, 701 | 1,350, 2,162 | 3,340, 6,095 |
+| `ExpectsReturn`: no balancing of replicas or witnesses while the nodes are absent | 48, 701 | 124, 2,724 | 1,382, 6,133 |
+
+The last row makes the return of five nodes dearer, and the sum smaller. Its 1,382 give each shard the owner that is alone on its feed. While the feed
+is absent, the busiest node has 12,597 requests/s instead of 9,556. The first two changes take the four histories above to 85,770, 68,155, 3,280 and
+23,722 epochs, with a witness risk of 0.54% to 0.89%.
+
 ## Load
 
 Ordinary shards weigh exactly one, so noise on them moves nothing. Only load above twice the mean adds weight, and

@@ -1,0 +1,51 @@
+# Failover time
+
+## Problem
+
+After `kill -9` at 180,000 writes/s the median outage was 0.60 s, against an aim of 0.5 s. The logs of four kills divide it so:
+
+| Step | Time |
+|---|---|
+| Kill to the controller's decision | 14 to 38 ms |
+| The PUT of the map | 329 to 479 ms |
+| Spread of the map, recovery, the clients' retries | the rest: about 55 to 260 ms |
+
+The floor is one conditional PUT, because an epoch exists only once its map is stored. The stand-in draws its latency uniformly from 50 to
+500 ms. A routine update was also in flight for much of the time after an earlier fault, and a failover waited for it.
+
+Wrong guess: that the kernel frees a killed process's gigabytes before it closes its sockets, and so delays detection. Detection took 10 to 31 ms.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Three identical PUTs at once | Chosen. The median of the fastest of three is 143 ms, against 275 ms, by calculation. Five would give 108 ms. |
+| Race them inside the S3 client | Not built. It needs a flag on the request, and the simulator would not run it. Three tasks that call the ordinary swap need nothing new. |
+| Start while a routine update is in flight | Chosen. Both replace the same version, which is the case of two controllers. If the routine one wins, the failover starts again at once. |
+| Cancel the routine update | It may still be applied, so the same code would be needed. |
+| Fewer routine updates | Chosen: see "Churn" in [controller.md](controller.md). |
+
+A loser gets 412, reads the map back and finds its own bytes, as after a lost reply. A 409 is retried after a random delay. An urgent update
+therefore costs two more PUTs and two GETs. The gain needs independent latencies, which the stand-in has; it was not measured on S3.
+
+The first version decided about members again after losing to a routine update. That would restart the 3 s delay before an eviction for a
+broken link, so the decision is now kept.
+
+## Result
+
+60 nodes on one machine at 180,000 writes/s, with `scripts/benchmark`. Before is `b39f470`. After adds only this, and the changes in
+[controller.md](controller.md). Other jobs shared the machine; in the alternating runs the load generator's own p99 delay was up to 335 ms.
+
+| Longest outage of any account | Before | After |
+|---|---|---|
+| One run each, 4 and 5 kills of owners | 0.46 to 0.72 s, median 0.62 s | 0.19 to 0.51 s, median 0.29 s |
+| Of that, from the decision to the stored map | 329 to 479 ms | 102 to 276 ms |
+| Three alternating runs each, 9 kills of owners and 3 of the controller | 0.42 to 1.07 s, median 0.63 s | 0.20 to 0.88 s, median 0.42 s |
+| The other shards' p99 in those runs | 17 to 345 ms, median 56 ms | 28 to 245 ms, median 39 ms |
+
+Of the two worst outages after the change, one lost to a routine update and then drew a slow PUT (286 and 428 ms). In the other the map was
+stored after 437 ms, and I did not find what took the rest. The other shards' p99 was 9 to 41 ms in the quieter run, so its aim of 20 ms is not
+shown to be met.
+
+In the fourth kill of each alternating run, that of the controller, 218 to 1,434 writes were refused by both builds. Two kills of the controller on
+a fresh cluster refused none. The cause was not established.
