@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -29,6 +30,7 @@ type DevCommand struct {
 	Shards   int    `default:"4096" help:"Number of shards. It is fixed once the directory holds a cluster."`
 	Dir      string `default:".qshard" help:"Directory for the bucket, caches, logs and cluster.json."`
 	BasePort int    `default:"7400" help:"First of up to 256 loopback ports: the stand-in has this one, and node i serves HTTP on this one + 1 + i."`
+	PinLoops bool   `help:"Give the event loop of node i CPU i. Start dev on the other CPUs, as in 'taskset -c 6-31 qshard dev'."`
 
 	CredentialsDir string `placeholder:"DIR" help:"Directory made by 'qshard credentials'. Turns on TLS and tokens."`
 
@@ -79,12 +81,19 @@ func (c *DevCommand) buildConfig(streams *Streams) devcluster.Config {
 		Binary: "/proc/self/exe", CopyBinary: true, Directory: c.Dir,
 		NodeCount: c.Nodes, RackCount: c.Racks, FeedCount: c.Feeds, ShardCount: c.Shards,
 		MaxNodeCount: maxDevNodeCount, BasePort: c.BasePort,
-		NodeArguments: c.NodeFlags, CredentialsDirectory: c.CredentialsDir,
+		NodeArguments: c.NodeFlags, GetNodeArguments: c.getNodeArguments, CredentialsDirectory: c.CredentialsDir,
 		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint, BucketInMemory: c.BucketInMemory, BucketArguments: c.BucketFlag,
 		OnExit: func(exit *devcluster.ExitError) {
 			fmt.Fprintf(streams.Error, "%s ended (%v) and is not restarted; its log is %s\n", exit.Name, exit.State, exit.LogFile)
 		},
 	}
+}
+
+func (c *DevCommand) getNodeArguments(index int) []string {
+	if !c.PinLoops {
+		return nil
+	}
+	return []string{"--loop-cpu", strconv.Itoa(index)}
 }
 
 func (c *DevCommand) formatSuggestions(cluster *devcluster.Cluster) string {

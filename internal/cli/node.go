@@ -38,6 +38,7 @@ type NodeCommand struct {
 	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
 	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, to save CPU at the cost of latency (default: 0)."`
+	LoopCPU     *int          `group:"Resources" name:"loop-cpu" placeholder:"CPU" help:"Run the event loop on this CPU, and the other threads elsewhere. Nothing else should use it."`
 
 	Shards           int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
 	InitialNodes     int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
@@ -84,7 +85,8 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
 		CacheDirectory:   c.CacheDir,
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
-		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
+		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
+		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
 		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay,
 		Version: getVersion(), Logger: logger,
 	}

@@ -24,10 +24,14 @@ type Config struct {
 	// load. It is off because the node then starts slowly and always uses most of its memory limit.
 	// Turn it on for dedicated virtual machines and benchmarks. See journal/memory.md.
 	Preallocate bool
-	// BatchDelay makes the event loop collect messages for this long. 0.5 to 1 ms saves about a fifth
-	// of the CPU at high rates. It is off because it adds 1 to 2 ms to each write. Turn it on when
-	// nodes compete for cores. See journal/transport.md.
+	// BatchDelay makes the event loop collect messages for this long at any rate, as it does by itself
+	// at high rates. 0.5 to 1 ms saves about a fifth of the CPU. It is off because it adds 1 to 2 ms to
+	// each write. Turn it on when nodes compete for cores. See journal/transport.md.
 	BatchDelay time.Duration
+	// LoopCPU, unless nil, reserves a CPU for the event loop, which halves the latency at the highest
+	// rates. It is off because two nodes on one CPU would halve each other's throughput. Turn it on
+	// when nothing else uses that CPU. See journal/transport.md.
+	LoopCPU *int
 	// ShardCount is fixed when the first node creates the cluster.
 	ShardCount int
 	// InitialNodeCount is how many nodes a new cluster waits for before it places its shards.

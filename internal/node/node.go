@@ -39,6 +39,8 @@ type node struct {
 	budget    memoryBudget
 	guard     *security.Guard
 	store     *s3store.Store
+	// affinity is nil without Config.LoopCPU.
+	affinity *loopAffinity
 
 	loop    *transport.Loop
 	core    *core.Core
@@ -67,6 +69,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
 		return err
+	}
+	if config.LoopCPU != nil {
+		if n.affinity, err = newLoopAffinity(*config.LoopCPU); err != nil {
+			return err
+		}
 	}
 	tuneRuntime(n.budget, &config)
 	// The port is held from before the map is read until the process ends, which is what proves
@@ -191,12 +198,19 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 
 	n.goroutines.Go(func() { n.accept(listener) })
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()
-	err = n.loop.Run(n.core.Advance)
+	err = n.loop.Run(n.advance)
 	// The loop has ended, so this incarnation will never answer again, and the port may go.
 	err = errors.Join(err, n.exitErr, listener.Close())
 	stopHTTP()
 	n.goroutines.Wait()
 	return err
+}
+
+func (n *node) advance() (deadline time.Duration) {
+	if n.affinity != nil {
+		n.affinity.apply(n.loop.Now())
+	}
+	return n.core.Advance()
 }
 
 func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {

@@ -40,6 +40,8 @@ func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 		"rack":               func(c *Config) { c.Rack = "a\nb" },
 		"feed":               func(c *Config) { c.Feed = strings.Repeat("f", maxLabelBytes+1) },
 		"memory limit is":    func(c *Config) { c.MemoryLimitBytes = minMemoryLimitBytes - 1 },
+		"loop's CPU is -1":   func(c *Config) { c.LoopCPU = new(-1) },
+		"loop's CPU is 9999": func(c *Config) { c.LoopCPU = new(9999) },
 		"buffer limit is -1": func(c *Config) { c.BufferLimitBytes = -1 },
 		"buffer limit":       func(c *Config) { c.BufferLimitBytes = c.MemoryLimitBytes + 1 },
 	} {

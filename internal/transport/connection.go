@@ -154,6 +154,7 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 		if err != nil || len(buffer) < end {
 			return buffer, err
 		}
+		c.loop.frameRate.count++
 		if err := c.handler.HandleFrame(frameType, buffer[wire.HeaderBytes:end:end]); err != nil {
 			return nil, err
 		}

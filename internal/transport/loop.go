@@ -40,6 +40,7 @@ type Loop struct {
 	now             time.Duration
 	isStopping      bool
 	stopped         chan struct{}
+	frameRate       frameRate
 
 	connections map[int32]*Connection
 	// dirty connections have output to write in this iteration. holding lists the clients with
@@ -156,21 +157,11 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 			deadline = advance()
 		}
 		l.writeDirty()
-		if count > 0 && l.BatchDelay > 0 {
+		if count > 0 {
 			l.collectBatch()
 		}
 	}
 	return nil
-}
-
-// collectBatch sleeps until BatchDelay after the iteration began. Senders then wake nobody, and the
-// next iteration has more to do with each system call.
-func (l *Loop) collectBatch() {
-	if remaining := l.now + l.BatchDelay - time.Since(l.startedAt); remaining > 0 {
-		duration := unix.NsecToTimespec(int64(remaining))
-		// A signal only shortens the sleep.
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
-	}
 }
 
 // wait blocks without telling the scheduler, so the loop keeps its processor. After an ordinary
