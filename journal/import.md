@@ -27,7 +27,7 @@ grows only while its predecessor is in flight or all writers are busy.
 
 One run each, with 128: a million records in one account took 6.4 s and 70 MiB of RSS, and exported
 equal in 6.4 s and 26 MiB. 300,000 accounts of one record each took 4.4 s and 98 MiB. Parsing a
-550-byte event takes 2.6 µs on the one reading goroutine, so it was not made parallel.
+550-byte event takes 2.6 µs. It was later [made parallel](interfaces.md), for large records.
 
 ## Other choices
 
