@@ -44,8 +44,8 @@ type Report struct {
 	MapController clustermap.Incarnation
 
 	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
-	// Slow names the peers whose links deliver frames seconds late.
-	Slow []clustermap.Incarnation `json:",omitzero"`
+	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
+	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
 	// Redirected names the processes that report to the sender because they cannot reach the controller.
 	Redirected      []clustermap.Incarnation `json:",omitzero"`
 	IsBucketStalled bool                     `json:",omitzero"`

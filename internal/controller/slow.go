@@ -15,57 +15,80 @@ const (
 	minUpCount = 2
 	// slowReadmissionDelay is long because an idle member's links always look fast.
 	slowReadmissionDelay = 20 * time.Second
+	// slowEvictionInterval lets shards leave one member before the next is evicted, so that they
+	// need not wait for the answers of two.
+	slowEvictionInterval = 1500 * time.Millisecond
 )
 
 // evictSlow marks down the few members, even this process, that account for the slow links. An owner
 // that is heard but cannot replicate its writes would otherwise stay owner. A single slow link needs
 // no eviction, because a commit can do without one follower or witness.
 func (m membership) evictSlow() {
-	upCount, evictedCount := 0, 0
+	upCount := 0
+	var evicted []*history
 	for _, member := range m.next.Members {
 		h := m.getHistory(member.Incarnation)
 		h.isEvictedAsSlow = h.isEvictedAsSlow && member.State == clustermap.Down
 		if member.State == clustermap.Up {
 			upCount++
 		} else if h.isEvictedAsSlow && m.isSupporter(member.Incarnation) {
-			evictedCount++
+			evicted = append(evicted, h)
+		}
+	}
+	mayEvict := true
+	for _, h := range evicted {
+		mayEvict = mayEvict && m.hasLasted(h.lastEvictedAt, slowEvictionInterval)
+		if upCount < minUpCount {
+			h.readmissionDelay = 0
 		}
 	}
 	culprits := m.listSlowCulprits()
-	if len(culprits)+evictedCount > max(upCount/slowMemberDivisor, 1) || upCount-len(culprits) < minUpCount {
+	if len(culprits)+len(evicted) > max(upCount/slowMemberDivisor, 1) || upCount-len(culprits) < minUpCount {
 		culprits = nil
 	}
 	for _, member := range m.next.Members {
-		id, h := member.Incarnation, m.getHistory(member.Incarnation)
-		m.trackCondition(&h.slowSince, slices.Contains(culprits, id))
-		if m.hasLasted(h.slowSince, partialFailureDelay) {
+		m.trackCondition(&m.getHistory(member.Incarnation).slowSince, slices.Contains(culprits, member.Incarnation))
+	}
+	for _, id := range culprits {
+		if h := m.getHistory(id); mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) {
 			m.setState(id, clustermap.Down, "its links to several peers are slow")
 			h.isEvictedAsSlow, h.readmissionDelay = true, slowReadmissionDelay
+			return
 		}
 	}
 }
 
-// listSlowCulprits returns members without which no other has two slow links, the one with most first.
+// listSlowCulprits returns members without which no other has slow links to two peers, the worst
+// first. A link counts more against its sender, which spares a healthy node with congested peers.
 func (m membership) listSlowCulprits() (culprits []clustermap.Incarnation) {
-	slowPeers := map[clustermap.Incarnation][]clustermap.Incarnation{}
+	type link struct{ sender, receiver clustermap.Incarnation }
+	var links []link
 	for _, report := range m.supporters {
-		for _, other := range report.Slow {
-			if id := report.sender; m.isUp(id) && m.isUp(other) && !slices.Contains(slowPeers[id], other) {
-				slowPeers[id], slowPeers[other] = append(slowPeers[id], other), append(slowPeers[other], id)
-			}
+		for _, sender := range report.SlowFrom {
+			links = append(links, link{sender, report.sender})
+		}
+		for _, receiver := range report.SlowTo {
+			links = append(links, link{report.sender, receiver})
 		}
 	}
-	for len(slowPeers) > 0 {
-		worst := slices.MaxFunc(m.next.Members, func(a, b clustermap.Member) int {
-			return len(slowPeers[a.Incarnation]) - len(slowPeers[b.Incarnation])
-		}).Incarnation
-		if len(slowPeers[worst]) < 2 {
+	links = slices.DeleteFunc(links, func(l link) bool { return !m.isUp(l.sender) || !m.isUp(l.receiver) })
+	for len(links) > 0 {
+		scores, peers := map[clustermap.Incarnation]int{}, map[clustermap.Incarnation][]clustermap.Incarnation{}
+		for _, l := range links {
+			scores[l.sender] += 3
+			scores[l.receiver]++
+			peers[l.sender], peers[l.receiver] = append(peers[l.sender], l.receiver), append(peers[l.receiver], l.sender)
+		}
+		var worst clustermap.Incarnation
+		for _, member := range m.next.Members {
+			if id := member.Incarnation; scores[id] > scores[worst] && slices.Min(peers[id]) != slices.Max(peers[id]) {
+				worst = id
+			}
+		}
+		if worst == 0 {
 			break
 		}
-		for _, other := range slowPeers[worst] {
-			slowPeers[other] = slices.DeleteFunc(slowPeers[other], func(id clustermap.Incarnation) bool { return id == worst })
-		}
-		delete(slowPeers, worst)
+		links = slices.DeleteFunc(links, func(l link) bool { return l.sender == worst || l.receiver == worst })
 		culprits = append(culprits, worst)
 	}
 	return culprits

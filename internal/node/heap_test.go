@@ -2,12 +2,14 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
 
 func TestHeapGuardRefusesWritesUntilCollectionFreesMemory(t *testing.T) {
+	debug.FreeOSMemory()
 	executor := new(tasktest.Executor)
 	guard := newHeapGuard(executor, memoryBudget{runtimeBytes: 100 << 20})
 	held := make([]byte, 72<<20)

@@ -44,7 +44,8 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 		return err
 	}
 	t.hasChanged = t.hasChanged || message.isBucketStalled != link.remote.isBucketStalled
-	link.remote, link.echoedAt = message, max(link.echoedAt, min(message.echo, t.executor.Now()))
+	link.remote = message
+	link.recordHeartbeat(&message, t.executor.Now())
 	// A heartbeat that has waited in a queue would make the peer's clock look slow.
 	if t.executor.Now()-link.echoedAt <= slowRoundTrip {
 		link.clockOffsetMs, link.hasClock = message.clockMs-t.executor.Now().Milliseconds(), true

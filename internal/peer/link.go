@@ -27,15 +27,14 @@ type Link struct {
 	lastWatchedAt time.Duration
 	nextDialAt    time.Duration
 	dialDelay     time.Duration
-	// echoedAt is when the last heartbeat that the peer has echoed was sent.
-	echoedAt, slowUntil time.Duration
+	linkDelay
 
 	// remote is the peer's last heartbeat.
 	remote heartbeat
 	// clockOffsetMs is the peer's wall clock minus our monotonic one.
 	clockOffsetMs int64
 	hasClock      bool
-	maps   mapProgress
+	maps          mapProgress
 }
 
 // IsConnected reports whether frames can be sent.

@@ -14,10 +14,6 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	// SilenceTimeout is how long a peer may be silent before it is suspected.
 	SilenceTimeout = time.Second
-	// A link is slow while a heartbeat's echo takes longer than slowRoundTrip. It stays so for
-	// slowHold, because backpressure makes its queue rise and fall.
-	slowRoundTrip = 1500 * time.Millisecond
-	slowHold      = 2 * time.Second
 	// reconnectTimeout ends a silent connection, because TCP's own retransmission timer can take
 	// minutes to notice that a partition has healed.
 	reconnectTimeout = 3 * time.Second
@@ -117,20 +113,6 @@ func (t *Table) ListWatched() (reachable, suspected []clustermap.Incarnation) {
 	return reachable, suspected
 }
 
-// IsSlow reports whether the link's frames wait for seconds in either direction. Such a link need
-// not be silent, and so may never be suspected.
-func (t *Table) IsSlow(link *Link) bool { return t.executor.Now() < link.slowUntil }
-
-// ListSlow returns the peers whose links are slow.
-func (t *Table) ListSlow() (slow []clustermap.Incarnation) {
-	for _, link := range t.links {
-		if t.IsSlow(link) {
-			slow = append(slow, link.Incarnation)
-		}
-	}
-	return slow
-}
-
 // TakeChange reports whether any peer's reachability has changed since the last call.
 func (t *Table) TakeChange() bool {
 	hasChanged := t.hasChanged
@@ -202,17 +184,6 @@ func (t *Table) updateSuspicion(link *Link) {
 		link.isSuspected, t.hasChanged = isSuspected, true
 		t.config.Logger.Info("peer reachability changed", "peer", t.current.GetNodeIDs(link.Incarnation), "suspected", isSuspected)
 	}
-}
-
-func (t *Table) updateSlowness(link *Link) {
-	now := t.executor.Now()
-	if !link.IsConnected() || now-link.echoedAt <= slowRoundTrip {
-		return
-	}
-	if now >= link.slowUntil && !link.isSuspected {
-		t.config.Logger.Warn("a link is slow", "peer", t.current.GetNodeIDs(link.Incarnation), "backlog_bytes", link.Backlog())
-	}
-	link.slowUntil = now + slowHold
 }
 
 // Tick sends heartbeats, updates suspicion, and opens and closes connections.

@@ -190,12 +190,13 @@ func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 	receiveDelayed := func(delay time.Duration) {
 		f.advance(heartbeatInterval)
 		sentAt := f.executor.Time - delay
-		f.receive(f.link, heartbeat{mapVersion: 1, clockMs: sentAt.Milliseconds(), echo: sentAt})
+		f.receive(f.link, heartbeat{mapVersion: 1, clockMs: sentAt.Milliseconds(), sentAt: sentAt, echo: sentAt})
 	}
 	for delay := time.Duration(0); delay < time.Minute; delay += heartbeatInterval / 2 {
 		receiveDelayed(delay)
 	}
-	if f.expectSuspected(false); !slices.Contains(f.table.ListSlow(), testPeer) {
+	f.expectSuspected(false)
+	if from, _ := f.table.ListSlow(); !slices.Contains(from, testPeer) {
 		t.Error("a link with a delay of a minute is not slow")
 	}
 	if lagMs := f.executor.Time.Milliseconds() - f.table.GetClusterTimeMs(); lagMs > slowRoundTrip.Milliseconds() {
@@ -206,5 +207,16 @@ func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 	}
 	if f.table.IsSlow(f.link) {
 		t.Error("the link is still slow after its queue has drained")
+	}
+}
+
+func TestPeerIsNotBlamedForLateOutboundFrames(t *testing.T) {
+	f := newFixture(t)
+	for range 4 * slowRoundTrip / heartbeatInterval {
+		f.advance(heartbeatInterval)
+		f.receive(f.link, heartbeat{mapVersion: 1, sentAt: time.Hour + f.executor.Time})
+	}
+	if from, to := f.table.ListSlow(); len(from) > 0 || !slices.Contains(to, testPeer) {
+		t.Errorf("frames are slow from %v and to %v, expected only the second to name the peer", from, to)
 	}
 }

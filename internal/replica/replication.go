@@ -174,19 +174,22 @@ func (h *Host) resendTo(o *owner, link *peer.Link) {
 }
 
 func (h *Host) tickOwner(o *owner) {
+	o.isCommitLate = o.isLateAfter(o.commitIndex, h.Executor.Now())
 	for slot := range o.followers {
 		f := &o.followers[slot]
+		if o.isCommitLate && f.isReachable() && o.isLateAfter(f.matchIndex, h.Executor.Now()) {
+			h.Peers.RecordLateEntries(f.link)
+		}
 		if f.owesReply() && f.isReachable() && f.link.IsConnected() && !f.isBlocked && h.Executor.Now()-f.progressAt > probeInterval {
 			h.probe(o, f)
 		}
 	}
-	o.isCommitLate = o.hasUncommittedBefore(h.Executor.Now() - maxCommitDelay)
 	h.tickMarks(o)
 	h.expireWaiters(o)
 }
 
-// hasUncommittedBefore reports whether an entry of this epoch that was appended before limit is uncommitted.
-func (o *owner) hasUncommittedBefore(limit time.Duration) bool {
-	index := max(o.commitIndex+1, o.startIndex, o.log.base.Index+1)
-	return index <= o.log.end.Index && o.log.getArrival(index) < limit
+// isLateAfter reports whether the first entry of this epoch after index is older than maxCommitDelay.
+func (o *owner) isLateAfter(index uint64, now time.Duration) bool {
+	index = max(index+1, o.startIndex, o.log.base.Index+1)
+	return index <= o.log.end.Index && now-o.log.getArrival(index) > maxCommitDelay
 }

@@ -217,25 +217,37 @@ func TestScenarioOwnerWithShortLogDoesNotEraseFollowers(t *testing.T) {
 }
 
 // Each reply below depends on an entry that only the owner holds, and that the next epoch drops.
+// Each has its own run, because an owner whose commit stays late refuses writes and is replaced.
 func TestScenarioRepliesWaitForUncommittedWrite(t *testing.T) {
-	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
-		s.matchFlushes(Drop, s.owner)
-		lost := s.dropEntriesTo(s.first, s.second)
-		write := s.newPut("key", "value")
-		// Replies leave in order, so each request is sent after the one before it has timed out.
-		s.requireNoResult(s.Send(s.owner, write))
-		confirmations := s.matchFramesTo(Pass, wire.FrameAppendReply, s.owner)
-		conflicting := s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount)},
-			record.Operation{Collection: []byte(defaultCollection), Key: []byte("key"), IfAbsent: true})
-		for _, call := range []*Call{write, s.newGet("key"), conflicting} {
-			s.requireNoResult(s.Send(s.owner, call))
-		}
-		s.require(lost.hasMatched() && confirmations.hasMatched(), "the followers to confirm the epoch without the entry")
-		s.owner.CrashSilently()
-		lost.Remove()
-		s.requireCode(s.Execute(s.newGet("key")), record.CodeNotFound)
-		s.requireAcknowledged(s.Execute(write), "key", "value")
-	})
+	for name, newDependentCall := range map[string]func(s *scenario, write *Call) *Call{
+		"retry": func(_ *scenario, write *Call) *Call { return write },
+		"read":  func(s *scenario, _ *Call) *Call { return s.newGet("key") },
+		"condition": func(s *scenario, _ *Call) *Call {
+			return s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount)},
+				record.Operation{Collection: []byte(defaultCollection), Key: []byte("key"), IfAbsent: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+				s.matchFlushes(Drop, s.owner)
+				lost := s.dropEntriesTo(s.first, s.second)
+				write := s.newPut("key", "value")
+				first := s.Send(s.owner, write)
+				// Replies leave in order, so the second request must outlast the first.
+				s.RunFor(settleTime)
+				confirmations := s.matchFramesTo(Pass, wire.FrameAppendReply, s.owner)
+				dependent := s.Send(s.owner, newDependentCall(s, write))
+				s.requireNoResult(first)
+				s.require(!dependent.IsDone, "the second request to wait, but got %v", dependent.Failure)
+				s.requireNoResult(dependent)
+				s.require(lost.hasMatched() && confirmations.hasMatched(), "the followers to confirm the epoch without the entry")
+				s.owner.CrashSilently()
+				lost.Remove()
+				s.requireCode(s.Execute(s.newGet("key")), record.CodeNotFound)
+				s.requireAcknowledged(s.Execute(write), "key", "value")
+			})
+		})
+	}
 }
 
 // A follower that took the new owner's flush for a durable point would not flush, and no recovery

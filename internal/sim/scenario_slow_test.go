@@ -20,15 +20,20 @@ func startBusyShard(c *Cluster, shard record.ShardID) {
 }
 
 func TestScenarioSlowOwnerIsReplacedInTime(t *testing.T) {
-	c := startCluster(t, NewSettings(7))
-	owner := c.GetOwner(0)
-	c.Throttle([]*Node{owner.Node}, listNodes(c.GetFollowers(0)), throttledBytesPerSecond)
-	startBusyShard(c, 0)
-	if !c.RunUntil(FailoverDeadline/2, func() bool { return c.GetOwner(0) != owner }) {
-		t.Fatalf("%v is still the owner after %v", owner, FailoverDeadline/2)
-	}
-	if elapsed := c.RequireWritable(); elapsed > time.Second {
-		t.Errorf("the new owner took %v to accept a write", elapsed)
+	// With small buffers the entries queue in the log, and heartbeats are not late.
+	for _, bufferBytes := range []int{1000, 1 << 20} {
+		settings := NewSettings(7)
+		settings.SocketBufferBytes, settings.Limits.TransferBytes = bufferBytes, int64(bufferBytes)
+		c := startCluster(t, settings)
+		owner := c.GetOwner(0)
+		c.Throttle([]*Node{owner.Node}, listNodes(c.GetFollowers(0)), throttledBytesPerSecond)
+		startBusyShard(c, 0)
+		if !c.RunUntil(FailoverDeadline/2, func() bool { return c.GetOwner(0) != owner }) {
+			t.Fatalf("with buffers of %d bytes, %v is still the owner after %v", bufferBytes, owner, FailoverDeadline/2)
+		}
+		if elapsed := c.RequireWritable(); elapsed > time.Second {
+			t.Errorf("with buffers of %d bytes, the new owner took %v to accept a write", bufferBytes, elapsed)
+		}
 	}
 }
 
