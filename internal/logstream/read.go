@@ -10,7 +10,35 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 )
 
-const maxParallelReads = 64
+const (
+	maxParallelReads = 64
+	// tailSegmentCount segments normally hold all of a shard's entries beyond its durable point.
+	tailSegmentCount = 8
+)
+
+// Request selects what Stream.Read returns.
+type Request struct {
+	Shards []record.ShardID
+	// HeldIndexes has, for some shards, the index through which the reader holds the log. Only their
+	// last segments are read, so the reader must ask again without it if it then lacks an entry.
+	HeldIndexes map[record.ShardID]uint64
+	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
+	ShouldSeal bool
+	// BufferBytes is about how much other data the read holds at a time.
+	BufferBytes int64
+}
+
+// selectFirst returns the first segment of extent to read, or one beyond its last for none.
+func (r *Request) selectFirst(extent Extent) Sequence {
+	heldIndex, isHeld := r.HeldIndexes[extent.Shard]
+	switch {
+	case !isHeld:
+		return extent.First
+	case extent.End.Index <= heldIndex:
+		return extent.Last + 1
+	}
+	return max(extent.First+tailSegmentCount, extent.Last+1) - tailSegmentCount
+}
 
 // ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
 type ShardLog struct {
@@ -29,12 +57,10 @@ type Contents struct {
 	Logs map[record.ShardID]*ShardLog
 }
 
-// Read returns the stream's entries of shards, in one pass, holding about bufferBytes of other
-// data at a time. With shouldSeal, which is only for the stream of a dead process, it seals the
-// stream first. A missing or damaged object gives a *record.Error if it hides where the shards'
-// logs end, and otherwise ShardLog.Damage.
-func (s Stream) Read(ctx context.Context, shards []record.ShardID, shouldSeal bool, bufferBytes int64) (Contents, error) {
-	found, extents, err := s.open(ctx, shouldSeal)
+// Read returns the stream's entries of the requested shards, in one pass. A missing or damaged
+// object gives a *record.Error if it hides where the shards' logs end, and otherwise ShardLog.Damage.
+func (s Stream) Read(ctx context.Context, request Request) (Contents, error) {
+	found, extents, err := s.open(ctx, request.ShouldSeal)
 	if err != nil {
 		return Contents{}, err
 	}
@@ -42,16 +68,16 @@ func (s Stream) Read(ctx context.Context, shards []record.ShardID, shouldSeal bo
 	firstSequences := map[record.ShardID]Sequence{}
 	isNeeded := make([]bool, found.end-found.bound)
 	for _, extent := range extents {
-		if slices.Contains(shards, extent.Shard) {
+		if slices.Contains(request.Shards, extent.Shard) {
 			contents.Logs[extent.Shard] = &ShardLog{End: extent.End, Durable: extent.Durable}
-			firstSequences[extent.Shard] = extent.First
-			for sequence := max(extent.First, found.bound); sequence <= extent.Last; sequence++ {
+			firstSequences[extent.Shard] = max(request.selectFirst(extent), found.bound)
+			for sequence := firstSequences[extent.Shard]; sequence <= extent.Last; sequence++ {
 				isNeeded[sequence-found.bound] = true
 			}
 		}
 	}
 	runs, damages := make([][]ShardRun, len(isNeeded)), make([]*record.Error, len(isNeeded))
-	limit := int(min(max(bufferBytes/(found.maxSegmentBytes+1), 2), maxParallelReads))
+	limit := int(min(max(request.BufferBytes/(found.maxSegmentBytes+1), 2), maxParallelReads))
 	err = s.Client.Runtime.RunParallel(ctx, len(runs), limit, func(ctx context.Context, index int) (err error) {
 		if isNeeded[index] {
 			runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
@@ -63,7 +89,7 @@ func (s Stream) Read(ctx context.Context, shards []record.ShardID, shouldSeal bo
 	})
 	for _, extent := range extents {
 		if log := contents.Logs[extent.Shard]; log != nil && extent.Last >= found.bound {
-			log.Damage = cmp.Or(damages[max(extent.First, found.bound)-found.bound : extent.Last-found.bound+1]...)
+			log.Damage = cmp.Or(damages[firstSequences[extent.Shard]-found.bound : extent.Last-found.bound+1]...)
 		}
 	}
 	for _, run := range slices.Concat(runs...) {

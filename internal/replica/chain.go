@@ -54,13 +54,23 @@ func (h *Host) assembleChain(s *shard) bool {
 			continue
 		}
 		if !h.maybeFetch(s) && !h.expectsAnswer(s) && h.areStreamsRead(s) && h.isManifestCurrent(s) {
-			absence := record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", c.missing, s.id)
-			h.failRecovery(s, cmp.Or(r.damage, absence))
+			h.handleMissingEntry(s)
 		}
 		return false
 	}
 	// A later epoch has made progress if the durable point is beyond the end.
 	return !r.checkpoint.Position.IsAfter(c.end) && !r.durable.IsAfter(c.end)
+}
+
+// handleMissingEntry starts again with whole streams if only their ends were read, and otherwise fails.
+func (h *Host) handleMissingEntry(s *shard) {
+	r := s.recovery
+	if r.readsTails {
+		h.beginRecovery(s)
+		return
+	}
+	absence := record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", r.chain.missing, s.id)
+	h.failRecovery(s, cmp.Or(r.damage, absence))
 }
 
 // maybeFetch reports whether a replica is being asked for the missing entries.

@@ -46,6 +46,8 @@ type recovery struct {
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
 
+	// readsTails is set in a first attempt whose log has no gap. It reads only the ends of streams.
+	readsTails bool
 	// runs are the entries found in streams. damage names a segment that may have held more.
 	runs   []record.Run
 	damage *record.Error
@@ -119,6 +121,8 @@ func (h *Host) beginRecovery(s *shard) {
 	s.recovery = &recovery{startedAt: h.Executor.Now(), retryAt: h.Executor.Now() + probeInterval}
 	if previous != nil {
 		s.recovery.startedAt = previous.startedAt
+	} else {
+		s.recovery.readsTails = !s.log.end.IsZero() && s.log.base.Index <= s.checkpoint.Position.Index
 	}
 	s.recovery.addAnswer(h.Peers.Get(h.Self), s.describeLog())
 	h.sendQueries(s, nil)

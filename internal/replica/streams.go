@@ -51,16 +51,29 @@ func (h *Host) startStreamReads() {
 			continue
 		}
 		read.isStarted = true
-		shards := make([]record.ShardID, len(read.readers))
-		for index, reader := range read.readers {
-			shards[index] = reader.id
-		}
+		request := h.newStreamRequest(read)
 		h.Executor.Spawn(func(ctx context.Context) func() {
 			stream := logstream.Stream{Client: h.Bucket, ID: read.stream}
-			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), shards, read.shouldSeal, max(h.Limits.BufferBytes/2, minStreamReadBytes))
+			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), request)
 			return func() { h.completeStreamRead(read, contents, err) }
 		})
 	}
+}
+
+// newStreamRequest spares a replica the entries that it holds, which are minutes of the stream.
+func (h *Host) newStreamRequest(read *streamRead) logstream.Request {
+	request := logstream.Request{
+		HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, BufferBytes: max(h.Limits.BufferBytes/2, minStreamReadBytes),
+	}
+	for _, reader := range read.readers {
+		if reader.recovery != reader.attempt {
+			continue
+		}
+		if request.Shards = append(request.Shards, reader.id); reader.attempt.readsTails {
+			request.HeldIndexes[reader.id] = reader.durable.Index
+		}
+	}
+	return request
 }
 
 func (h *Host) completeStreamRead(read *streamRead, contents logstream.Contents, err error) {

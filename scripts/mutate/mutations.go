@@ -114,8 +114,8 @@ var recoveryMutations = []mutation{
 	replace("skip_earlier_configurations", quorumFile, "if highestEpoch >= config.Epoch {", "if true {"),
 	replace("one_sealed_stream_sufficient", recoveryFile, "first != nil && second != nil && first.isSealed && second.isSealed", "first != nil && second != nil && (first.isSealed || second.isSealed)"),
 	replace("skip_follower_stream", recoveryFile, "if r.chain == nil {\n\t\t\tr.highest", "if r.chain == nil && stream == h.current.Shards[s.id].Configs[0].Owner() {\nr.highest"),
-	replace("read_without_seal", "logstream/read.go", "s.open(ctx, shouldSeal)", "s.open(ctx, false)").
-		andReplace("logstream/read.go", "IsSealed: found.isSealed", "IsSealed: shouldSeal"),
+	replace("read_without_seal", "logstream/read.go", "s.open(ctx, request.ShouldSeal)", "s.open(ctx, false)").
+		andReplace("logstream/read.go", "IsSealed: found.isSealed", "IsSealed: request.ShouldSeal"),
 	replace("highest_index_wins", recoveryFile, "r.highest, r.durable = record.MaxPosition(r.highest, message.end), record.MaxPosition(r.durable, message.durable)",
 		"r.durable = record.MaxPosition(r.durable, message.durable)\nif message.end.Index > r.highest.Index {\nr.highest = message.end\n}"),
 	replace("chain_ignores_epoch", chainFile, " || run.Entries[count-1].Position() != c.missing", ""),
