@@ -28,8 +28,9 @@ type shardLog struct {
 	// are rarely in the CPU's cache, and this struct is read anyway.
 	end, beforeEnd record.Position
 	endBytes       int64
-	// chunks are the reusable buffers of the entries, in log order.
-	chunks []chunk
+	// chunks are the reusable buffers of the entries, in log order. openChunk follows them.
+	chunks    []chunk
+	openChunk []byte
 }
 
 func newShardLog(base record.Position) shardLog { return shardLog{base: base, end: base} }
