@@ -212,11 +212,6 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	return nil
 }
 
-// PrefetchFrame only warms the CPU's cache. body is a peer's payload, or a client's after its call ID.
-func (c *Core) PrefetchFrame(frameType wire.FrameType, body []byte, isSecondPass bool) {
-	c.host.PrefetchFrame(frameType, body, isSecondPass)
-}
-
 // Advance runs timers and sends what the preceding events produced. It returns the time by which
 // it must be called again.
 func (c *Core) Advance() time.Duration {

@@ -46,11 +46,6 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 	return h.node.core.HandleClientFrame(h.connection, frameType, payload)
 }
 
-// PrefetchFrame implements transport.Prefetcher.
-func (h *clientHandler) PrefetchFrame(frameType wire.FrameType, payload []byte, isSecondPass bool) {
-	h.node.core.PrefetchFrame(frameType, payload[min(callIDBytes, len(payload)):], isSecondPass)
-}
-
 // HandleClose implements transport.Handler.
 func (h *clientHandler) HandleClose(cause error) {
 	delete(h.node.clients, h)

@@ -146,11 +146,6 @@ func (h *peerHandler) HandleFrame(frameType wire.FrameType, payload []byte) erro
 	return err
 }
 
-// PrefetchFrame implements transport.Prefetcher.
-func (h *peerHandler) PrefetchFrame(frameType wire.FrameType, payload []byte, isSecondPass bool) {
-	h.node.core.PrefetchFrame(frameType, payload, isSecondPass)
-}
-
 // HandleClose implements transport.Handler.
 func (h *peerHandler) HandleClose(error) {
 	h.node.peers[h.peer].connections[h.direction] = nil

@@ -20,7 +20,7 @@ const (
 
 type chunk struct {
 	data []byte
-	// lastIndex is at least that of the last entry in data.
+	// lastIndex is the last entry in data.
 	lastIndex uint64
 }
 
@@ -41,34 +41,24 @@ func (p *chunkPool) take() []byte {
 
 // copyEntry returns a copy of entry, which the caller appends to the log.
 func (l *shardLog) copyEntry(entry record.Entry, pool *chunkPool) record.Entry {
-	if len(entry) > maxChunkedEntryBytes || l.openChunk == nil && l.countBytesAfter(0) < minChunkedLogBytes {
+	if len(entry) > maxChunkedEntryBytes || len(l.chunks) == 0 && l.countBytesAfter(0) < minChunkedLogBytes {
 		return bytes.Clone(entry)
 	}
-	if len(l.openChunk)+len(entry) > cap(l.openChunk) {
-		l.closeChunk()
-		l.openChunk = pool.take()
+	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1].data)+len(entry) > chunkBytes {
+		l.chunks = append(l.chunks, chunk{data: pool.take()})
 	}
-	start := len(l.openChunk)
-	l.openChunk = l.openChunk[:start+len(entry)]
-	copy(l.openChunk[start:], entry)
-	return slices.Clip(l.openChunk[start:])
-}
-
-func (l *shardLog) closeChunk() {
-	if l.openChunk != nil {
-		l.chunks, l.openChunk = append(l.chunks, chunk{l.openChunk, l.end.Index}), nil
-	}
+	last := &l.chunks[len(l.chunks)-1]
+	start := len(last.data)
+	last.data, last.lastIndex = append(last.data, entry...), entry.Position().Index
+	return slices.Clip(last.data[start:])
 }
 
 // shareEntries must precede any use of the entries that outlives the call. It leaves their chunks
 // to the garbage collector.
-func (l *shardLog) shareEntries() { l.chunks, l.openChunk = nil, nil }
+func (l *shardLog) shareEntries() { l.chunks = nil }
 
 // releaseChunks returns the chunks that hold only trimmed entries to pool.
 func (l *shardLog) releaseChunks(pool *chunkPool) {
-	if l.base == l.end {
-		l.closeChunk()
-	}
 	count := 0
 	for ; count < len(l.chunks) && l.chunks[count].lastIndex <= l.base.Index; count++ {
 		if len(pool.free) < pool.maxCount {

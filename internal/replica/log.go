@@ -28,9 +28,8 @@ type shardLog struct {
 	// are rarely in the CPU's cache, and this struct is read anyway.
 	end, beforeEnd record.Position
 	endBytes       int64
-	// chunks are the reusable buffers of the entries, in log order. openChunk follows them.
-	chunks    []chunk
-	openChunk []byte
+	// chunks are the reusable buffers of the entries, in log order.
+	chunks []chunk
 }
 
 func newShardLog(base record.Position) shardLog { return shardLog{base: base, end: base} }

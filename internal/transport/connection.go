@@ -26,20 +26,11 @@ type Handler interface {
 	HandleClose(cause error)
 }
 
-// Prefetcher is a Handler that loads state into the CPU's cache for all frames of a read before the
-// first is handled, so that the misses overlap. Each pass follows pointers that the last has loaded.
-type Prefetcher interface {
-	// PrefetchFrame gets a payload that may be malformed, and must have no other effect.
-	PrefetchFrame(frameType wire.FrameType, payload []byte, isSecondPass bool)
-}
-
 // Connection is a socket on a Loop. It implements wire.Sender.
 type Connection struct {
 	loop    *Loop
 	socket  *Socket
 	handler Handler
-	// prefetcher is handler, or nil.
-	prefetcher Prefetcher
 	// A peer is never paused: two nodes that waited for each other to read would deadlock.
 	isClient bool
 
@@ -73,7 +64,6 @@ func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 // Start delivers events to handler, beginning with any frames that TLS read along with the handshake.
 func (c *Connection) Start(handler Handler) {
 	c.handler = handler
-	c.prefetcher, _ = handler.(Prefetcher)
 	c.read()
 }
 
@@ -139,10 +129,6 @@ func (c *Connection) read() {
 		buffer = slices.Grow(buffer, c.getPartialFrameBytes()+readBytes-len(buffer))
 	}
 	buffer, readErr := c.socket.read(buffer, c.getReadBytes(), &c.loop.cipherBuffer)
-	if c.prefetcher != nil {
-		c.prefetchFrames(buffer, false)
-		c.prefetchFrames(buffer, true)
-	}
 	rest, err := c.deliverFrames(buffer)
 	if len(c.partial) == 0 || len(rest) < len(buffer) {
 		c.progressAt = c.loop.now
@@ -159,17 +145,6 @@ func (c *Connection) read() {
 	}
 	c.queueLargeFrame(len(rest) < len(buffer))
 	c.trackHeldBytes()
-}
-
-func (c *Connection) prefetchFrames(buffer []byte, isSecondPass bool) {
-	for len(buffer) >= wire.HeaderBytes {
-		frameType, size, err := wire.ParseHeader(buffer, wire.MaxPayloadBytes)
-		if err != nil || len(buffer) < wire.HeaderBytes+size {
-			return
-		}
-		c.prefetcher.PrefetchFrame(frameType, buffer[wire.HeaderBytes:][:size], isSecondPass)
-		buffer = buffer[wire.HeaderBytes+size:]
-	}
 }
 
 func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
