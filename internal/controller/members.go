@@ -22,9 +22,8 @@ const (
 // without it, which only restarts delays. Each time is 0 while its condition does not hold.
 type history struct {
 	brokenSince, commonEndSince, stalledSince, healthySince, downSince time.Duration
-	slowSince, lastEvictedAt, readmissionDelay                         time.Duration
-	// isEvictedAsSlow holds until the member is up again.
-	isEvictedAsSlow bool
+	lastEvictedAt, readmissionDelay                                    time.Duration
+	slowSince, lastSlowAt, slowEvictedAt                               time.Duration
 
 	isSealed, isCollected bool
 	isStreamBusy          bool
@@ -233,7 +232,7 @@ func (m membership) reviewDownMembers() {
 		switch {
 		case h.isSealed:
 			m.setState(id, clustermap.Dead, "its log stream is sealed")
-		case id == m.config.Self && m.next.IsNewest(index) || m.hasLasted(h.healthySince, max(h.readmissionDelay, initialReadmissionDelay)):
+		case id == m.config.Self && m.next.IsNewest(index) || m.hasLasted(h.healthySince, max(h.readmissionDelay, initialReadmissionDelay)) && !m.isHeldAsSlow(id):
 			m.setState(id, clustermap.Up, "it is reachable again")
 		case h.isCollected && (!m.next.IsNewest(index) || member.IsDecommissioned) && !isReferenced(m.current.Map, id):
 			m.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")

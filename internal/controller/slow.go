@@ -15,6 +15,8 @@ const (
 	minUpCount = 2
 	// slowReadmissionDelay is long because an idle member's links always look fast.
 	slowReadmissionDelay = 20 * time.Second
+	// maxSlowGap is the longest break within one period of slowness. Backpressure makes a queue rise and fall.
+	maxSlowGap = 4 * time.Second
 	// slowEvictionInterval lets shards leave one member before the next is evicted, so that they
 	// need not wait for the answers of two.
 	slowEvictionInterval = 1500 * time.Millisecond
@@ -24,38 +26,47 @@ const (
 // that is heard but cannot replicate its writes would otherwise stay owner. A single slow link needs
 // no eviction, because a commit can do without one follower or witness.
 func (m membership) evictSlow() {
-	upCount := 0
-	var evicted []*history
-	for _, member := range m.next.Members {
-		h := m.getHistory(member.Incarnation)
-		h.isEvictedAsSlow = h.isEvictedAsSlow && member.State == clustermap.Down
-		if member.State == clustermap.Up {
-			upCount++
-		} else if h.isEvictedAsSlow && m.isSupporter(member.Incarnation) {
-			evicted = append(evicted, h)
-		}
-	}
-	mayEvict := true
-	for _, h := range evicted {
-		mayEvict = mayEvict && m.hasLasted(h.lastEvictedAt, slowEvictionInterval)
-		if upCount < minUpCount {
-			h.readmissionDelay = 0
-		}
-	}
 	culprits := m.listSlowCulprits()
-	if len(culprits)+len(evicted) > max(upCount/slowMemberDivisor, 1) || upCount-len(culprits) < minUpCount {
-		culprits = nil
+	if len(culprits) == 0 {
+		return
 	}
+	upCount, heldCount, mayEvict := m.countUp(), 0, true
 	for _, member := range m.next.Members {
-		m.trackCondition(&m.getHistory(member.Incarnation).slowSince, slices.Contains(culprits, member.Incarnation))
-	}
-	for _, id := range culprits {
-		if h := m.getHistory(id); mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) {
-			m.setState(id, clustermap.Down, "its links to several peers are slow")
-			h.isEvictedAsSlow, h.readmissionDelay = true, slowReadmissionDelay
-			return
+		if m.isHeldAsSlow(member.Incarnation) && m.isSupporter(member.Incarnation) {
+			heldCount++
+			mayEvict = mayEvict && m.hasLasted(m.getHistory(member.Incarnation).slowEvictedAt, slowEvictionInterval)
 		}
 	}
+	if len(culprits)+heldCount > max(upCount/slowMemberDivisor, 1) || upCount-len(culprits) < minUpCount {
+		return
+	}
+	now := m.executor.Now()
+	for _, id := range culprits {
+		h := m.getHistory(id)
+		if h.slowSince == 0 || m.hasLasted(h.lastSlowAt, maxSlowGap) {
+			h.slowSince = now
+		}
+		h.lastSlowAt = now
+		if mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) {
+			m.setState(id, clustermap.Down, "its links to several peers are slow")
+			h.slowEvictedAt, mayEvict = now, false
+		}
+	}
+}
+
+// isHeldAsSlow reports whether a member that was evicted for slow links must stay down.
+func (m membership) isHeldAsSlow(member clustermap.Incarnation) bool {
+	evictedAt := m.getHistory(member).slowEvictedAt
+	return evictedAt != 0 && !m.hasLasted(evictedAt, slowReadmissionDelay) && !m.isUp(member) && m.countUp() >= minUpCount
+}
+
+func (m membership) countUp() (count int) {
+	for index := range m.next.Members {
+		if m.next.Members[index].State == clustermap.Up {
+			count++
+		}
+	}
+	return count
 }
 
 // listSlowCulprits returns members without which no other has slow links to two peers, the worst

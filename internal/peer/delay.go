@@ -10,10 +10,8 @@ const (
 	// A link is slow while a heartbeat's echo takes longer than slowRoundTrip. That includes up to
 	// two heartbeat intervals, and so is reached before owners refuse writes and bound the queue.
 	slowRoundTrip = time.Second
-	// A link stays slow for slowHold, or for repeatedSlowHold if it was slow again within
-	// recurrenceWindow, because backpressure makes its queue rise and fall.
-	slowHold, repeatedSlowHold = 2 * time.Second, 5 * time.Second
-	recurrenceWindow           = 5 * time.Second
+	// slowHold keeps a link slow until the next report.
+	slowHold = time.Second
 	// clockDriftDivisor bounds the drift between two monotonic clocks to 0.1%.
 	clockDriftDivisor = 1000
 )
@@ -26,21 +24,7 @@ type linkDelay struct {
 	// inboundDelay is the last one's excess over that.
 	minOffset, inboundDelay, measuredAt time.Duration
 
-	inbound, outbound slowPeriod
-}
-
-// slowPeriod is the time in which one direction of a link counts as slow.
-type slowPeriod struct{ until, hold time.Duration }
-
-func (p *slowPeriod) extend(now time.Duration) {
-	switch {
-	case now < p.until:
-	case p.until > 0 && now-p.until < recurrenceWindow:
-		p.hold = repeatedSlowHold
-	default:
-		p.hold = slowHold
-	}
-	p.until = now + p.hold
+	inboundSlowUntil, outboundSlowUntil time.Duration
 }
 
 func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
@@ -55,7 +39,7 @@ func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 
 // RecordLateEntries notes that log entries have waited about slowRoundTrip for the peer. On a full
 // link they queue in their logs, where heartbeats pass them.
-func (t *Table) RecordLateEntries(link *Link) { link.outbound.extend(t.executor.Now()) }
+func (t *Table) RecordLateEntries(link *Link) { link.outboundSlowUntil = t.executor.Now() + slowHold }
 
 // updateSlowness leaves silent links to suspicion.
 func (t *Table) updateSlowness(link *Link) {
@@ -65,25 +49,25 @@ func (t *Table) updateSlowness(link *Link) {
 		return
 	}
 	if link.inboundDelay+now-link.measuredAt > roundTrip/3 {
-		link.inbound.extend(now)
+		link.inboundSlowUntil = now + slowHold
 	} else {
-		link.outbound.extend(now)
+		link.outboundSlowUntil = now + slowHold
 	}
 }
 
 // IsSlow reports whether the link's frames wait for about a second or more, in either direction.
 // Such a link need not be silent, and so may never be suspected.
 func (t *Table) IsSlow(link *Link) bool {
-	return t.executor.Now() < max(link.inbound.until, link.outbound.until)
+	return t.executor.Now() < max(link.inboundSlowUntil, link.outboundSlowUntil)
 }
 
 // ListSlow returns the peers whose frames arrive late, and those that get this node's frames late.
 func (t *Table) ListSlow() (from, to []clustermap.Incarnation) {
 	for _, link := range t.links {
-		if t.executor.Now() < link.inbound.until {
+		if t.executor.Now() < link.inboundSlowUntil {
 			from = append(from, link.Incarnation)
 		}
-		if t.executor.Now() < link.outbound.until {
+		if t.executor.Now() < link.outboundSlowUntil {
 			to = append(to, link.Incarnation)
 		}
 	}

@@ -52,3 +52,15 @@ func TestScenarioOverloadEvictsNoNode(t *testing.T) {
 		}
 	}
 }
+
+func TestScenarioSlowNodeReturnsWhenNoOtherFollowerIsLeft(t *testing.T) {
+	c := startCluster(t, NewSettings(3))
+	slow := c.GetOwner(0)
+	restore := c.Throttle([]*Node{slow.Node}, c.Nodes, throttledBytesPerSecond)
+	startBusyShard(c, 0)
+	waitUntil(t, c, "another owner", func() bool { return c.GetOwner(0) != slow })
+	restore()
+	c.RequireWritable()
+	c.GetOwner(0).CrashSilently()
+	c.RequireWritable()
+}
