@@ -53,3 +53,11 @@ few entries, because it always skipped to the durable point. It can now start at
 
 Peers' clocks were first kept as offsets from the node's own wall clock. When that jumped back by an hour, the median jumped with
 it until the next heartbeats, and 102 writes were refused as coming from the future. The offsets now refer to the monotonic clock.
+
+## Reading only the ends of dead streams
+
+On separate machines, 41 shards that had waited for an owner and a follower needed 10 to 14 s after those restarted, with three minutes
+of log. The survivor held almost all of it, yet read both streams whole, so the time grew with the memory limit. A replica without a gap
+now reads only a shard's last 8 segments, and none if the stream ends at or before its durable point. The last segment names where each
+log ends, so a short read cannot lower the chain; if an entry is missing, the recovery starts again with whole streams. A cold start
+still reads everything.

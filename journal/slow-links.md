@@ -1,0 +1,48 @@
+# Links that are slow but not silent
+
+## Problem
+
+After 20 of 60 machines died, 24 shards with the same owner and followers took no write for up to 17.9 s, while status called them
+`serving` ([promise check](promise-check.md)). The logs showed only that one machine fell silent twice just afterwards. No fault of the
+simulator or the checker limited bandwidth, so a million seeds had said nothing about it. Reading the code gave three defects:
+
+1. **Starvation.** Owners that waited for a full link were woken in the same order each time, and the first sent until the link was
+   full again. One busy shard took the whole link.
+2. **An unbounded queue.** The owner accepted writes until its buffer of hundreds of megabytes was full. Each waited behind all earlier
+   ones, and timed out.
+3. **No detection.** Any frame counted as a sign of life, and heartbeats passed the entries that waited in their logs.
+
+A new scenario, `slow-links`, caps an owner's links at a quarter of their traffic. On `4bfab77` its three phases left 22, 5 and 23 shards
+unwritable for as long as the cap lasted, 40 s and once 115 s. It also found a fourth defect: late heartbeats set the node's cluster
+time back, and after 80 s it refused valid request IDs as too far ahead. The original run cannot be replayed, so these defects match
+its symptoms, but are not proven to be its cause.
+
+## Choice
+
+- A full link serves its shards round-robin, 32 KiB at a time.
+- A shard refuses writes while an entry has been uncommitted for a second.
+- Heartbeats echo each other. A link is slow if the echo takes a second, or if entries wait that long for it. The one-way delay,
+  as the excess over the least recent difference of the two monotonic clocks, says which direction is at fault.
+- The controller evicts a member that has had slow links to two peers for 3 s, and keeps it out for 20 s. If more than a sixth of the
+  members would have to go, it evicts none.
+
+The three phases then took 4.7, 4.7 and 4.9 s. The parts were not timed apart.
+
+We did not treat a slow link as suspected. Under a general overload every link is slow, so every shard would refuse all writes and the
+controller would evict node after node.
+
+## Wrong guesses
+
+The simulator's new throttle fault found all but the first and the last of these.
+
+| Version | What happened |
+|---|---|
+| The stall was one TCP retransmission backoff, since 12.6 s is the sum of six | A silent link is suspected after 1 s, and none was |
+| Keep three members up | A three-node cluster never replaced its slow owner |
+| The controller evicts before it reviews down members | A slow controller took itself back in the same decision |
+| Peers get the map from the controller | A slow controller's last map took too long. Nodes now read the bucket while that link is slow |
+| A threshold of 1.5 s | Refusals hold the queue near 1 s, so the link was slow only at times |
+| Heartbeats alone | With small socket buffers the queue is in the log, and heartbeats were on time |
+| Each node reports a link for 5 s after it was slow | A node was evicted after its fault had ended, just as two others died, and a shard waited |
+| The 20 s are the member's readmission delay | It stayed out although it was the only possible follower |
+| A slow link counts against both ends alike | With 20 of 60 machines capped, healthy nodes with several capped peers were evicted, 10 at once, and 8 shards waited |
