@@ -34,8 +34,17 @@ it is off by default, because the node then takes seconds to start and always ho
 
 A rolling restart of 60 nodes at 60,000 writes/s refused 3,630 writes, in two bursts of 0.9 s at 3.5% of the traffic. That fits the
 hottest account waiting for one checkpoint: a takeover turns a follower's log into a memtable, which can fill the memtable limit
-without using more memory. We did not record which refusal it was. Inherited bytes now raise that limit for 5 s, and the next rolling
-restart refused none.
+without using more memory. We did not record which refusal it was. Inherited bytes now raise that limit for a
+while, and the next rolling restart refused none.
+
+Before that change, 2 of 12 pauses and kills of one of six nodes at 60,000 writes/s had failed 8,000 and 15,000 writes on all shards.
+We repeated such faults 20 times with the change, before and after the memtables had filled, and no write failed. In 15 of the faults the
+nodes logged their admission state. After two pauses and one kill, up to three new owners were 1 to 36 MB over the memtable limit, for
+up to 1.2 s, with 113 to 187 MB inherited. The old code refused writes in that state, so it is the likely cause. The allowance lasted only 5 s, which
+is less than one checkpoint takes with 2 s PUTs, so it is now 30 s. The longer period was not measured on a slow bucket.
+
+Wrong guess: that inherited entries count as unflushed for over 4 s. A takeover gives them a new arrival time. The one such refusal in
+the logs came from the paused node itself.
 
 With a follower paused or killed, its shards' p99.9 was 42 to 57 ms. With `--preallocate`, 600 MiB nodes and the bucket's files in
 RAM it was 11 to 14 ms, so first touches of memory, and not the marks, are the likely cause.

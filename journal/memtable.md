@@ -1,12 +1,14 @@
 # Memtable and request IDs
 
+This entry has the first design. [storage-cpu.md](storage-cpu.md) continues it with batches and prefetching.
+
 **Problem.** `Evaluate` and `Apply` run on the event loop for every write. The goal was well under 1 µs for a 1 KB put,
 and 1 to 2 µs a record for checkpoints and merges together. Both are **missed**.
 
 `BenchmarkWrite/shards_68` and `BenchmarkRewrite`, random values, old and new alternately. The 32-core machine was shared,
 with a load average of 12 to 22, and was never measured quiet.
 
-| µs a record, six runs each | First version | Now |
+| µs a record, six runs each | First version | Second |
 |---|---|---|
 | `Evaluate` + `Apply` | 2.41 to 3.05 | 1.86 to 2.28 |
 | checkpoint | 2.57 to 3.16 | 1.82 to 2.43 |
@@ -26,11 +28,11 @@ with the last one. Both comparisons read an old entry through two or three depen
 
 The two were measured together, but the first affects only the write and the second mostly the checkpoint.
 
-## What is left
+## What was left
 
 The profile is flat, and looks like memory latency. Of about 1.6 µs sampled: the account's slot and state 0.28, parsing
 the write twice 0.3, the request map 0.25, the row array 0.2, the digest 0.18, appends 0.16, and the first read of the
-entry 0.1. Untried: handing `Apply` the parsed write and the hash, and prefetching for a batch of writes.
+entry 0.1.
 
 ## Designs not built
 
@@ -38,4 +40,4 @@ entry 0.1. Untried: handing `Apply` the parsed write and the hash, and prefetchi
   needs no comparison in the common cases, and a limit of 16,384 rows a memtable bounds its worst shift to 64 KB.
 - A request table for each shard needs many small time windows when a node has 2,048 shards. There is one for the node,
   in 64 ms windows that are dropped whole. Each ownership mixes a number of its own into the keys, so the requests of a
-  truncated log never match again. A request is accounted as 56 B for 60 s: 570 MB at 170,000 writes/s on one node.
+  truncated log never match again. A request is accounted as 52 B for 60 s: 530 MB at 170,000 writes/s on one node.

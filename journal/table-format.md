@@ -37,4 +37,4 @@ the same GET as the index and the filter, and row counts in the index, from whic
   filter first, in tables without a deletion, took it from 4.3 and 4.6 µs to 2.0 and 2.3 µs.
 - **Wrong guess.** A merge checksums each block twice, when fetched and when decoded. Removing the second pass made it
   slower: 1.61, 1.70 and 1.75 µs a record, against 1.60, 1.56 and 1.63 with it. The likely reason is that the sequential
-  pass prefetches the block for the scattered reads that follow. It is back.
+  pass prefetches the block for the scattered reads that follow. A real prefetch [replaced it](storage-cpu.md).
