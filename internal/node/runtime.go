@@ -41,13 +41,22 @@ func tuneRuntime(budget memoryBudget, config *Config) {
 // that, but it keeps the mapping of a freed allocation and reuses low addresses first. The advice
 // is only a hint, so its errors do not matter.
 func prepareHeap(sizeBytes int64, shouldTouch bool) {
-	heap := make([]byte, sizeBytes)
-	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
+	// The runtime zeroes all of an allocation that includes a used page, which would map it in small
+	// pages before the advice. In parts, that can happen only to a few.
+	const partBytes = 16 << 20
+	parts := make([][]byte, max(sizeBytes/partBytes, 1))
+	debug.SetGCPercent(-1)
+	for index := range parts {
+		parts[index] = make([]byte, partBytes)
+		_ = unix.Madvise(parts[index], unix.MADV_HUGEPAGE)
+	}
 	if !shouldTouch {
 		debug.FreeOSMemory()
 		return
 	}
-	_ = unix.Madvise(heap, unix.MADV_POPULATE_WRITE)
+	for _, part := range parts {
+		_ = unix.Madvise(part, unix.MADV_POPULATE_WRITE)
+	}
 	runtime.GC()
 }
 

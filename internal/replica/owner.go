@@ -98,19 +98,33 @@ func (h *Host) endOwnership(s *shard) {
 	}
 }
 
-func (h *Host) appendEntry(o *owner, kind record.EntryKind, body []byte) record.Position {
-	position := record.Position{Epoch: o.config.Epoch, Index: o.log.end.Index + 1}
-	entry := record.NewEntry(position, kind, body)
+// appendWrite requires o.isIndexed.
+func (h *Host) appendWrite(o *owner, write *record.Write) record.Position {
+	position := o.getNextPosition()
+	o.appliedIndex++
+	h.logEntry(o, o.store.AppendWrite(position, write))
+	return position
+}
+
+func (h *Host) appendEntry(o *owner, kind record.EntryKind, body []byte) {
+	entry := record.NewEntry(o.getNextPosition(), kind, body)
 	if o.isIndexed() {
 		o.store.Apply(entry)
 		o.appliedIndex++
 	}
+	h.logEntry(o, entry)
+}
+
+func (o *owner) getNextPosition() record.Position {
+	return record.Position{Epoch: o.config.Epoch, Index: o.log.end.Index + 1}
+}
+
+func (h *Host) logEntry(o *owner, entry record.Entry) {
 	o.log.append(entry, h.Executor.Now())
 	sizeBytes := int64(len(entry)) + entryOverheadBytes
 	h.admission.unflushedBytes += sizeBytes
 	h.flusher.unsubmittedBytes += sizeBytes
 	h.markDirty(o)
-	return position
 }
 
 // isIndexed reports whether the store has seen the whole log, and so can answer requests.

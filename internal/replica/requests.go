@@ -142,7 +142,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		}
 		reply := waiter{Call: call, createdAt: h.Executor.Now()}
 		if verdict.Kind == storage.VerdictAccept {
-			reply.revision = h.appendEntry(o, record.EntryWrite, write.Encoded)
+			reply.revision = h.appendWrite(o, write)
 		} else {
 			h.appendEntry(o, record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))
 			reply.failure = record.NewConditionError(verdict.OperationIndex)
