@@ -45,4 +45,8 @@ The simulator's new throttle fault found all but the first and the last of these
 | Heartbeats alone | With small socket buffers the queue is in the log, and heartbeats were on time |
 | Each node reports a link for 5 s after it was slow | A node was evicted after its fault had ended, just as two others died, and a shard waited |
 | The 20 s are the member's readmission delay | It stayed out although it was the only possible follower |
+| Any slow member is evicted | A new cluster waited 20 s for a member that held nothing |
 | A slow link counts against both ends alike | With 20 of 60 machines capped, healthy nodes with several capped peers were evicted, 10 at once, and 8 shards waited |
+
+The throttle also exposed an older defect. A node went on sending on a connection whose close it had never seen, while it heard the peer
+on newer ones, so its own silence timeout never replaced it. It now also reconnects when the peer has not heard it for 3 s.

@@ -47,7 +47,8 @@ func (m membership) evictSlow() {
 			h.slowSince = now
 		}
 		h.lastSlowAt = now
-		if mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) {
+		// A member without shards delays none, and a new cluster may be waiting for it.
+		if mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) && IsNeeded(m.current.Map, id) {
 			m.setState(id, clustermap.Down, "its links to several peers are slow")
 			h.slowEvictedAt, mayEvict = now, false
 		}

@@ -178,6 +178,13 @@ func (t *Table) isSilent(link *Link) bool {
 	return t.executor.Now()-link.lastHeardAt > SilenceTimeout
 }
 
+// isBroken reports whether either direction has been silent for reconnectTimeout. The peer may be
+// heard on a new connection while this node still sends on one that the peer has closed.
+func (t *Table) isBroken(link *Link) bool {
+	now := t.executor.Now()
+	return now-link.lastHeardAt > reconnectTimeout || link.remote.isSilent && now-link.echoedAt > reconnectTimeout
+}
+
 func (t *Table) updateSuspicion(link *Link) {
 	isSuspected := link.isWatched && (link.isRefused || link.remote.isSilent || t.isSilent(link))
 	if isSuspected != link.isSuspected {
@@ -206,7 +213,7 @@ func (t *Table) Tick() {
 		}
 		t.updateSuspicion(link)
 		t.updateSlowness(link)
-		if link.IsConnected() && (now-link.lastHeardAt > reconnectTimeout || now-link.lastWatchedAt > idleTimeout) {
+		if link.IsConnected() && (t.isBroken(link) || now-link.lastWatchedAt > idleTimeout) {
 			t.config.Network.Disconnect(link.Incarnation)
 			link.sender = nil
 		}

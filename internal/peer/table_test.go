@@ -220,3 +220,14 @@ func TestPeerIsNotBlamedForLateOutboundFrames(t *testing.T) {
 		t.Errorf("frames are slow from %v and to %v, expected only the second to name the peer", from, to)
 	}
 }
+
+func TestConnectionThatPeerDoesNotHearIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	for range reconnectTimeout/heartbeatInterval + 1 {
+		f.receive(f.link, heartbeat{mapVersion: 1, sentAt: f.executor.Time, isSilent: true})
+		f.advance(heartbeatInterval)
+	}
+	if f.disconnectCount != 1 {
+		t.Errorf("got %d disconnections, expected 1", f.disconnectCount)
+	}
+}
