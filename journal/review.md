@@ -105,3 +105,19 @@ panic, a repeated node or an unavailable one.
 
 Left as it is: a reported loss excuses any failure of linearizability in the accounts that it may have hit, so on those only the
 checks above and the background load apply. With `--allow-reported-loss` that is every account of the shard that began before the report.
+
+## Second reading, through `98da050`
+
+**Changed tests.**
+
+- `RepliesWaitForUncommittedWrite` is as strict as before. A retry, a read and a failed condition were each made to skip the wait for the
+  commit, and each time the matching subtest failed. A refusal cannot pass for a wait, because the second request must outlast the first.
+- `SurvivorReadsOnlyEndOfDeadStreams` fails on all four seeds if `readsTails` is never set: 65 or 66 reads, against a limit of 30.
+- `lossPolicy.staleService` excuses more than before, but only within the third limit of the guarantees: histories that overlap the time
+  between the resumption and the exit of falsely declared replicas, on shards that waited for them and have a loss report. It excuses no
+  write of the background load. As with any reported loss, it excuses a whole history, and so also an error of the new owner in it.
+
+**Product code since `4bfab77`.** Reading found no lost data, wrong answer, panic or leak. The race detector found nothing in the tests of
+`client`, `storage`, `s3store`, `bucket`, `logstream` and `e2e`. That flag does not reach the nodes that `e2e` builds, so it ran again with
+`GOFLAGS=-race`. In that run `bufferpool.Put` also overwrote each buffer, to expose a use after release, as it did in a run of `storage`,
+`logstream`, `s3store` and `sim`. All passed. No fault scenario of the checker ran under the race detector.
