@@ -10,11 +10,13 @@ import (
 const (
 	// At most one member in slowMemberDivisor is down for slow links. If more are slow, the cluster
 	// is overloaded, and fewer nodes would only make that worse.
-	slowMemberDivisor = 6
+	slowMemberDivisor = 20
 	// minUpCount members must remain, for an owner and a follower.
 	minUpCount = 2
 	// slowReadmissionDelay is long because an idle member's links always look fast.
 	slowReadmissionDelay = 20 * time.Second
+	// maxTakeoverBytes bounds what a slow member's successors must fetch from it.
+	maxTakeoverBytes = 8 << 20
 	// maxSlowGap is the longest break within one period of slowness. Backpressure makes a queue rise and fall.
 	maxSlowGap = 4 * time.Second
 	// slowEvictionInterval lets shards leave one member before the next is evicted, so that they
@@ -47,12 +49,23 @@ func (m membership) evictSlow() {
 			h.slowSince = now
 		}
 		h.lastSlowAt = now
-		// A member without shards delays none, and a new cluster may be waiting for it.
-		if mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) && IsNeeded(m.current.Map, id) {
+		if mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) && m.isWorthEvicting(id) {
 			m.setState(id, clustermap.Down, "its links to several peers are slow")
 			h.slowEvictedAt, mayEvict = now, false
 		}
 	}
+}
+
+// isWorthEvicting spares a member without shards, for which a new cluster may be waiting, and an
+// owner whose followers would first have to fetch its logs over the slow links.
+func (m membership) isWorthEvicting(member clustermap.Incarnation) bool {
+	var takeoverBytes int64
+	if report := findReport(m.supporters, member); report != nil {
+		for _, shard := range report.Shards {
+			takeoverBytes += min(shard.GapBytes[0], shard.GapBytes[1])
+		}
+	}
+	return takeoverBytes <= maxTakeoverBytes && IsNeeded(m.current.Map, member)
 }
 
 // isHeldAsSlow reports whether a member that was evicted for slow links must stay down.

@@ -123,13 +123,13 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 			upCount++
 		}
 	}
-	if slot := u.findNewFollower(shard); slot > 0 {
+	if slot := u.findNewFollower(shard, report); slot > 0 {
 		described.IsEmpty[slot] = true
 	}
 	described.NeedsChange = described.NeedsChange || config.IsInSync() && !u.next.IsInSync
 	// A follower with a gap would make a slow owner, but a drain cannot wait for checkpoints.
 	described.IsSettled = isCurrent(shard, report) && findReport(u.reports, config.Owner()) != nil &&
-		(report == nil || !report.HasFollowerGap || isDraining)
+		(report == nil || !report.HasFollowerGap() || isDraining)
 	// A new epoch would start a recovery again from nothing. An owner without a follower needs one to finish.
 	isRecovering := upCount == replicaCount && (!config.IsActive || replicaCount > 1 && report != nil && report.IsRecovering)
 	isColdStart := upCount == 0 && lacksNode && u.areNodesJoining
@@ -140,10 +140,17 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 
 // findNewFollower returns the slot of a follower that should not succeed a failed owner, or 0. One that
 // joined after the last checkpoint may lack most of the log, while the other follower has all of it.
-func (u *update) findNewFollower(shard *clustermap.Shard) int {
+func (u *update) findNewFollower(shard *clustermap.Shard, report *replica.ShardReport) int {
 	replicas := shard.Current().Replicas
 	if u.next.GetState(replicas[0]) == clustermap.Up || u.next.GetState(replicas[1]) != clustermap.Up || u.next.GetState(replicas[2]) != clustermap.Up {
 		return 0
+	}
+	switch {
+	case report == nil:
+	case report.GapBytes[0] > 0 && report.GapBytes[1] == 0:
+		return 1
+	case report.GapBytes[1] > 0 && report.GapBytes[0] == 0:
+		return 2
 	}
 	for _, config := range slices.Backward(shard.Configs) {
 		switch hasFirst, hasSecond := config.HasReplica(replicas[1]), config.HasReplica(replicas[2]); {

@@ -41,11 +41,12 @@ func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 // link they queue in their logs, where heartbeats pass them.
 func (t *Table) RecordLateEntries(link *Link) { link.outboundSlowUntil = t.executor.Now() + slowHold }
 
-// updateSlowness leaves silent links to suspicion.
+// updateSlowness counts silence too. A link that passes only the first frames of each connection
+// is never suspected for long.
 func (t *Table) updateSlowness(link *Link) {
 	now := t.executor.Now()
 	roundTrip := now - link.echoedAt
-	if !link.IsConnected() || roundTrip <= slowRoundTrip || t.isSilent(link) || link.remote.isSilent {
+	if !link.IsConnected() || roundTrip <= slowRoundTrip {
 		return
 	}
 	if link.inboundDelay+now-link.measuredAt > roundTrip/3 {

@@ -25,10 +25,14 @@ type ShardReport struct {
 
 	// HasLaggingFollower says that a follower is unreachable or lacks durable entries.
 	HasLaggingFollower bool `json:",omitzero"`
-	// HasFollowerGap says that a follower lacks entries between the checkpoint and its log.
-	HasFollowerGap bool                     `json:",omitzero"`
-	Marked         []clustermap.Incarnation `json:",omitzero"`
+	// GapBytes is how much each follower lacks between the checkpoint and its log. It would have to
+	// fetch that before it could take over.
+	GapBytes [2]int64                 `json:",omitzero"`
+	Marked   []clustermap.Incarnation `json:",omitzero"`
 }
+
+// HasFollowerGap reports whether either follower has a gap.
+func (r *ShardReport) HasFollowerGap() bool { return r.GapBytes != [2]int64{} }
 
 // TakeReportRequest reports whether the controller should hear from this node at once.
 func (h *Host) TakeReportRequest() bool {
@@ -75,13 +79,20 @@ func (o *owner) describe(report *ShardReport, entry *clustermap.Shard) bool {
 			continue
 		}
 		report.HasLaggingFollower = report.HasLaggingFollower || !f.isReachable() || !f.hasAccepted || f.matchIndex < max(o.durable.Index, o.startIndex)
-		report.HasFollowerGap = report.HasFollowerGap || f.baseIndex > o.checkpoint.Position.Index
+		report.GapBytes[slot] = o.countGapBytes(f)
 		if quorum.IsMark(f.counter) {
 			report.Marked = append(report.Marked, f.link.Incarnation)
 		}
 	}
 	return report.DurableEpoch != 0 || report.CheckpointEpoch != 0 || report.IsRecovering ||
-		report.HasLaggingFollower || report.HasFollowerGap || report.Marked != nil
+		report.HasLaggingFollower || report.HasFollowerGap() || report.Marked != nil
+}
+
+func (o *owner) countGapBytes(f *follower) int64 {
+	if f.baseIndex <= o.checkpoint.Position.Index {
+		return 0
+	}
+	return o.log.countBytes(o.checkpoint.Position.Index, min(f.baseIndex, o.log.end.Index))
 }
 
 // TakeRequestCounts returns pairs of a shard ID and its requests since the last call.

@@ -63,7 +63,10 @@ func (s *Shard) maybeScheduleCheckpoint(now time.Duration) {
 		return
 	}
 	isRequested := max(s.getCoveredIndex(), state.target.Index) < state.requestedIndex && state.requestedIndex <= s.applied.Index
-	if isRequested || now >= state.dueAt || s.engine.isIdle(now) {
+	switch {
+	case s.memtableBytes-state.scheduledBytes >= maxShardLogBytes:
+		s.scheduleUrgentCheckpoint(now)
+	case isRequested || now >= state.dueAt || s.engine.isIdle(now):
 		s.scheduleCheckpoint(now)
 	}
 }
@@ -99,7 +102,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	if !state.isScheduled || state.isRunning || s.manifest == nil || state.target.IsAfter(s.durable) || now < state.retryAt {
 		return
 	}
-	isPaced := !state.isUrgent && e.checkpointCount >= maxPacedCheckpointCount
+	isPaced := !state.isUrgent && (e.checkpointCount >= maxPacedCheckpointCount || e.pacedCheckpointBytes >= maxPacedCheckpointBytes)
 	waitsForMerge := len(s.manifest.Runs) >= stallRunCount && s.compactions.runningCount > 0
 	if isPaced || waitsForMerge {
 		return
@@ -123,6 +126,13 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
 		HorizonMs: min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
 	}
 	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent
+	var pacedBytes int64
+	if !isUrgent {
+		for _, frozen := range memtables {
+			pacedBytes += frozen.SizeBytes()
+		}
+	}
+	e.pacedCheckpointBytes += pacedBytes
 	j := &job{shard: s, isCheckpoint: true}
 	j.plan = func(*reader.Source) ([]*compaction.Step, error) {
 		return compaction.PlanCheckpoint(memtables, rules, int64(e.config.TableBytes)), nil
@@ -139,6 +149,7 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
 	}
 	j.finish = func(err error) {
 		e.checkpointCount--
+		e.pacedCheckpointBytes -= pacedBytes
 		state.isRunning = false
 		if err != nil {
 			state.isScheduled = state.scheduledBytes > 0

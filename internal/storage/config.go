@@ -84,7 +84,12 @@ const (
 	// minReadBudgetBytes fits the largest page with its blocks on the smallest node.
 	minReadBudgetBytes = 16 << 20
 
-	// maxPacedCheckpointCount bounds the running checkpoints, except under memory pressure.
+	// maxShardLogBytes of memtables trigger a shard's checkpoint. That bounds what its next owner
+	// must fetch and index, whatever the node's memory.
+	maxShardLogBytes = 48 << 20
+	// maxPacedCheckpointCount and maxPacedCheckpointBytes bound the running checkpoints that are not
+	// urgent. After many deaths every shard needs one, and all at once would crowd out replication.
+	maxPacedCheckpointBytes = 16 << 20
 	maxPacedCheckpointCount = 32
 	maxCompactionCount      = 32
 	// maxStepCount bounds the steps in flight of each kind, and maxJobStepCount those of one job.

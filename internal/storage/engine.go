@@ -65,6 +65,7 @@ type Engine struct {
 	snapshots    snapshotSet
 
 	checkpointCount, compactionCount   int
+	pacedCheckpointBytes               int64
 	checkpointMemory, compactionMemory limiter
 	processors, inspections            limiter
 	garbage                            garbageQueue
