@@ -91,7 +91,8 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	var revealed record.Position
 	if call.frameType == wire.FrameWrite {
 		revealed = k.findWriteResult(s, call, end, reply)
-		if reply.Failure == nil && revealed.Epoch == s.startedEpoch && revealed.IsAfter(arrived.committed) {
+		// The first epoch has no start entry.
+		if reply.Failure == nil && revealed.Epoch == max(s.startedEpoch, 1) && revealed.IsAfter(arrived.committed) {
 			s.lastWriteAt = k.now
 		}
 	} else {
