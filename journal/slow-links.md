@@ -23,8 +23,8 @@ its symptoms, but are not proven to be its cause.
 - A shard refuses writes while an entry has been uncommitted for a second.
 - Heartbeats echo each other. A link is slow if the echo takes a second, or if entries wait that long for it. The one-way delay,
   as the excess over the least recent difference of the two monotonic clocks, says which direction is at fault.
-- The controller evicts a member that has had slow links to two peers for 3 s, and keeps it out for 20 s. If more than a sixth of the
-  members would have to go, it evicts none.
+- The controller evicts a member that has had slow links to two peers for 3 s, and keeps it out for 20 s. If more than one member in
+  20 would have to go, it evicts none.
 
 The three phases then took 4.7, 4.7 and 4.9 s. The parts were not timed apart.
 
@@ -33,7 +33,7 @@ controller would evict node after node.
 
 ## Wrong guesses
 
-The simulator's new throttle fault found all but the first and the last of these.
+The simulator's new throttle fault found all but the first and the last of these, which separate machines showed.
 
 | Version | What happened |
 |---|---|
@@ -45,8 +45,22 @@ The simulator's new throttle fault found all but the first and the last of these
 | Heartbeats alone | With small socket buffers the queue is in the log, and heartbeats were on time |
 | Each node reports a link for 5 s after it was slow | A node was evicted after its fault had ended, just as two others died, and a shard waited |
 | The 20 s are the member's readmission delay | It stayed out although it was the only possible follower |
+| Silent links are left to suspicion | A link that passed only the first frames of each connection was never suspected for 3 s |
 | Any slow member is evicted | A new cluster waited 20 s for a member that held nothing |
 | A slow link counts against both ends alike | With 20 of 60 machines capped, healthy nodes with several capped peers were evicted, 10 at once, and 8 shards waited |
 
 The throttle also exposed an older defect. A node went on sending on a connection whose close it had never seen, while it heard the peer
 on newer ones, so its own silence timeout never replaced it. It now also reconnects when the peer has not heard it for 3 s.
+
+## The cure was worse, with default memory
+
+Earlier runs on separate machines had `--memory-limit 2GiB`. With the default 6 GiB, `d8afbfb` broke P5 twice. At the spike, the hottest
+shard's new owner was evicted as slow while its followers caught up. Its successor had skipped to the durable point, and fetched the
+missing log for 31 s. After one of two feeds died, all 4,096 shards checkpointed at once to close their followers' gaps. The survivors,
+at 99% CPU, were marked down 12 times in 22 s, each time in favour of followers with gaps, and 184 shards took 15 to 41 s. Four changes
+followed, and were only measured together ([promise check](promise-check.md)):
+
+- A shard is checkpointed at 48 MiB, so no takeover grows with the node's memory.
+- Checkpoints that are not urgent have about 16 MiB in flight on a node.
+- An owner reports each follower's gap. The follower without one succeeds it, and a slow owner stays if neither can.
+- The share of members that may be evicted fell from a sixth to a twentieth.

@@ -10,7 +10,7 @@ flush, gives the floor on this kind of machine:
 | | Prototype | qshard | Ratio |
 |---|---|---|---|
 | 60 nodes, 180,000 writes/s: CPU a write, p99 | 104 µs, 6.5 ms | 104 µs, 4.9 to 5.2 ms | 1.0 |
-| few nodes at a high rate: CPU a write | 9 to 14 µs | 21 to 25 µs | about 2 |
+| few nodes at a high rate: CPU a write | 9 to 14 µs | 17 µs | about 1.5 |
 
 With 60 nodes the cost is the kernel's: a wake-up with an inter-processor interrupt for almost every message. The second row is
 where the work that the prototype omits shows.
@@ -52,30 +52,48 @@ Each row is one change. The runs were on a shared machine unless noted, so only 
 | | 1 ms | 2.87 | 9.5 | 75.2 |
 
 The 60-node pair had 600 MiB nodes, which refused over 0.1% of the writes in both runs. The delay saves 18% of the CPU and costs
-latency unless nodes compete for cores. Latency ranks higher, so it is off by default.
+latency unless nodes compete for cores. Latency ranks higher, so a node delays by itself only when it receives 200,000 frames a second.
+
+## From 450,000 to 850,000 writes a second
+
+Once the [generator](load-generator.md) and [storage](storage-cpu.md) were cheaper, 15 nodes sustained 900,000 writes/s at 17.6 µs, with a
+p99 of 119 ms. So the limit was the tail, at a time when a third of the CPU was idle. Each row is one run of 15 to 22 s on a quiet machine,
+with 3 or 4 GiB a node, preallocated.
+
+| Nodes, writes/s | Change | p50 | p99 | CPU a write |
+|---|---|---|---|---|
+| 12, 700,000 | none | 4.9 ms | 47 ms | 19.0 µs |
+| | kernel time slices of 0.2 ms | 6.6 | 61 | 19.0 |
+| | nice -15 for the loop's thread | 3.2 | 46 | 19.6 |
+| | a CPU for each loop | 2.0 | 27; 67 in a noisier run | 20.8 |
+| | that, and 8 processors instead of 4 | 2.0 | 33 | 21.8 |
+| 15, 800,000 | a CPU for each loop | 2.1 | 30 | 22.5 |
+| | that, and iterations of 0.5 ms | 3.2 | 21 | 18.0 |
+| 15, 1,000,000 | both | 4.0 | 153 | 16.2 |
+| | and 4 peers a node instead of 8 | 4.3 | 192 | 15.7 |
+| | and 8 processors, with 8 peers | 4.0 | 66 | 16.3 |
+| 18, 1,000,000 | a CPU for each loop, iterations of 1 ms | 6.2 | 100 | 16.0 |
+
+- **The kernel stacked threads.** The nodes' threads waited 0.25 s on a run queue for each second that they ran, beside idle CPUs. Priorities
+  did not help. Pinning halved that wait, and cut the p99 of the median 100 ms from 29 to 12 ms. It is `--loop-cpu`, and off by default.
+- **Sends were 37% of the CPU** at 45,000 writes/s a node, since each iteration wrote a few frames to 8 peers. With iterations of 0.5 ms they
+  are 8%. That is now automatic at such rates.
+- **The collector's write barrier** explained the remaining spikes. With pinned loops, two thirds of the time in iterations over 5 ms fell
+  within marking. Our guess was assists, but the profile showed barriers on every read of a `codec.Decoder`, which resliced its buffer.
+  With an offset, the decoder left that profile. The change was not timed alone; barriers on appends to logs remain.
+- **Fewer peers** saved 3 to 12% of the CPU and no tail, and would put a dead node's shards on fewer successors. We kept 8.
+- **Prefetching the shards of all frames of a read** (commit `9614b7c`) gave 16.7 to 17.1 µs against 16.8 to 18.1, in three alternating
+  pairs. That is within the spread, so it was removed.
+- **Another checksum** would save nothing: CRC-32C takes 74 ns for an append, IEEE 51 ns and xxhash 83 ns.
 
 ## What is left
 
-The profile of 9 nodes at 400,000 writes/s, with a 0.7 ms delay and 25 µs a write, is flat:
+The aim was twice Valkey's rate at half its CPU, and [the result](../docs/performance.md#highest-rate-against-valkey) is about 1.2 times at
+three quarters. A million writes a second are sustained, but then the nodes, the stand-in and the generator take over 80% of the machine,
+and the tail passes 60 ms. About half of our CPU is flushes, tables and their garbage, which Valkey does not do. The loop's half is flat: its
+largest parts are system calls (a quarter) and cache misses on followers' logs (a sixth).
 
-| Part | Share |
-|---|---|
-| `send` and `recv` on the loop | 16% |
-| followers: finding the shard, copying and logging the entry | 10% |
-| owner: memtable and request ID | 7% |
-| owner: shard state, log, encoding appends, commit | 11% |
-| building tables | about 10% |
-| sending and checksumming segments and tables | about 8% |
-| garbage collection | 5% |
+With default flags, stalls of 300 to 550 ms hit all shards of a six-node cluster at a takeover. The profile showed 30% of the CPU clearing
+fresh pages, which this virtual machine supplies slowly. `--preallocate` exists for that.
 
-The loop's own code is bound by cache misses. With 4,096 shards, one shard is touched every 5 to 10 ms, and megabytes stream through
-the cache in between, so a write takes about 20 misses on three nodes. At 50,000 writes/s a node, the loop is 65 to 70% busy before
-checkpoints start and 80 to 90% after, when background threads take the sibling hyperthreads. An execution trace showed that the Go
-scheduler and collector are not the cause of the tail: the loop waited for a processor for at most 14 ms. The tail grows when the
-nodes, the stand-in and the generator (8 µs a write) together near all 32 vCPUs.
-
-On a quiet machine the result is 450,000 to 500,000 writes/s with p99 under 20 ms, against Valkey's 600,000, at about the same CPU a
-write. The aim was twice Valkey's rate at half its CPU. About half of our CPU is work that Valkey does not do.
-
-Not tried: a first pass over each batch that loads the shards' state in parallel, one table object for many shards, and a lower
-kernel priority for background threads.
+Not tried: follower logs without pointers, one table object for many shards, and io_uring.

@@ -289,3 +289,15 @@ func TestExportSurvivesCompaction(t *testing.T) {
 	_, failure := f.read(query)
 	expectCode(t, failure, record.CodeRequestExpired)
 }
+
+func TestBusyShardIsCheckpointedLongBeforeMemoryFills(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 1 << 32, CheckpointAge: time.Hour, IdleDelay: time.Hour})
+	value := generateBytes(f.random, 1<<20)
+	for key := range 50 {
+		f.write("alice", newPut(fmt.Sprint(key), value))
+	}
+	f.markDurable()
+	if f.advance(10 * time.Second); len(f.listTables()) == 0 {
+		t.Error("a shard with 50 MiB of log has no table")
+	}
+}
