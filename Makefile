@@ -5,7 +5,7 @@ ARCH ?= $(shell go env GOARCH)
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
 	TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=%cd.%h)
 
-.PHONY: build test lint sim bench deb ci
+.PHONY: build test race lint sim bench deb ci
 
 # A static binary.
 build:
@@ -13,6 +13,10 @@ build:
 
 test:
 	go test ./...
+
+# GOFLAGS also reaches the nodes that the tests build.
+race:
+	GOFLAGS=-race go test ./client ./internal/e2e ./internal/s3store ./internal/storage/...
 
 lint: bin/golangci-lint
 	go vet ./...

@@ -51,7 +51,7 @@ type Options struct {
 // Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.
 //
 // At any time a pending call is held by exactly one link or by the retry queue. Whoever removes it
-// from there must finish it or pass it on. No lock is held while a call finishes.
+// from there must finish it or pass it on. Neither one's lock is held while a call finishes.
 type Client struct {
 	options Options
 	seeds   []*link
