@@ -121,3 +121,11 @@ checks above and the background load apply. With `--allow-reported-loss` that is
 `client`, `storage`, `s3store`, `bucket`, `logstream` and `e2e`. That flag does not reach the nodes that `e2e` builds, so it ran again with
 `GOFLAGS=-race`. In that run `bufferpool.Put` also overwrote each buffer, to expose a use after release, as it did in a run of `storage`,
 `logstream`, `s3store` and `sim`. All passed. No fault scenario of the checker ran under the race detector.
+
+## Second reading of `7639268` and `1fc3bf6`
+
+The simulator's P5 extension is as strict as intended: `ea544ce` had made it ignore all writes of epoch 1, which has no start entry, and
+seed 186484 fails only with that condition, and passes with the one of `c75f74b` and with the new one. In `1fc3bf6`, reading found no panic,
+leaked `pacedCheckpointBytes` or wrong slot, but a follower that has accepted nothing reports no gap, and so can be preferred as the successor.
+A checkpoint that waited for pacing also never became urgent at 48 MiB: of four shards that each wrote 197 MiB and requested checkpoints
+throughout, with up to 1 s of bucket latency each way, one got three checkpoints in 9 s and the others none.
