@@ -129,3 +129,5 @@ seed 186484 fails only with that condition, and passes with the one of `c75f74b`
 leaked `pacedCheckpointBytes` or wrong slot, but a follower that has accepted nothing reports no gap, and so can be preferred as the successor.
 A checkpoint that waited for pacing also never became urgent at 48 MiB: of four shards that each wrote 197 MiB and requested checkpoints
 throughout, with up to 1 s of bucket latency each way, one got three checkpoints in 9 s and the others none.
+
+The size trigger, the gap of a follower that has accepted nothing, and the choice between two gaps were then fixed. Paced checkpoints still have no queue.

@@ -125,3 +125,6 @@ pass; 87 of those still silence two nodes, although a failed map PUT suppresses 
 Seeds 1 to 1,000,000 then passed, with the stricter probe, at `7c9d459`.
 After one later change to admission, 937,500 of them ran again, and passed. Random faults on real processes passed for 105 minutes
 at `ad6bf9b`, in six runs on nine nodes, under both policies.
+
+Seed 186484 later failed because that extension ignored writes in the first epoch, which has no start entry. The check was corrected, and a
+second reader confirmed it. The failures that the throttle fault found are in [slow links](slow-links.md).

@@ -20,7 +20,7 @@ func newMapWithOwnerDown() *clustermap.Map {
 
 func TestFollowerWithGapDoesNotSucceedOwner(t *testing.T) {
 	u := &update{next: newMapWithOwnerDown()}
-	for gapBytes, expected := range map[[2]int64]int{{0, 0}: 0, {9, 0}: 1, {0, 9}: 2} {
+	for gapBytes, expected := range map[[2]int64]int{{0, 0}: 0, {9, 0}: 1, {0, 9}: 2, {1, 9}: 2} {
 		if slot := u.findNewFollower(&u.next.Shards[0], &replica.ShardReport{GapBytes: gapBytes}); slot != expected {
 			t.Errorf("with gaps of %v bytes, slot %d is passed over, expected %d", gapBytes, slot, expected)
 		}

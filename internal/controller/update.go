@@ -147,9 +147,9 @@ func (u *update) findNewFollower(shard *clustermap.Shard, report *replica.ShardR
 	}
 	switch {
 	case report == nil:
-	case report.GapBytes[0] > 0 && report.GapBytes[1] == 0:
+	case report.GapBytes[0] > report.GapBytes[1]:
 		return 1
-	case report.GapBytes[1] > 0 && report.GapBytes[0] == 0:
+	case report.GapBytes[1] > report.GapBytes[0]:
 		return 2
 	}
 	for _, config := range slices.Backward(shard.Configs) {

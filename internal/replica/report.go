@@ -88,8 +88,12 @@ func (o *owner) describe(report *ShardReport, entry *clustermap.Shard) bool {
 		report.HasLaggingFollower || report.HasFollowerGap() || report.Marked != nil
 }
 
+// countGapBytes assumes that a follower holds nothing until it has accepted an append.
 func (o *owner) countGapBytes(f *follower) int64 {
-	if f.baseIndex <= o.checkpoint.Position.Index {
+	switch {
+	case !f.hasAccepted:
+		return o.log.countBytesAfter(o.checkpoint.Position.Index)
+	case f.baseIndex <= o.checkpoint.Position.Index:
 		return 0
 	}
 	return o.log.countBytes(o.checkpoint.Position.Index, min(f.baseIndex, o.log.end.Index))

@@ -59,6 +59,10 @@ func (s *Shard) noteCheckpointed() {
 
 func (s *Shard) maybeScheduleCheckpoint(now time.Duration) {
 	state := &s.checkpoints
+	// A checkpoint that waits for pacing becomes urgent too.
+	if state.isScheduled && !state.isUrgent && s.memtableBytes >= maxShardLogBytes {
+		s.scheduleUrgentCheckpoint(now)
+	}
 	if state.isScheduled || s.memtableBytes == state.scheduledBytes {
 		return
 	}
