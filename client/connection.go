@@ -209,9 +209,13 @@ func (l *link) parseFrame(answers []answeredCall, frameType wire.FrameType, payl
 // deliver takes the lock once for all replies of one read.
 func (l *link) deliver(answers []answeredCall) {
 	l.mutex.Lock()
+	var successCount int64
 	for index := range answers {
-		l.calls.answer(&answers[index])
+		if l.calls.answer(&answers[index]); answers[index].Failure == nil {
+			successCount++
+		}
 	}
+	l.budget.successCount.Add(successCount)
 	l.recordProgress()
 	if l.isDelayed && !l.isBatchWorthWaitingFor() {
 		l.sendSignal.notify()

@@ -20,6 +20,7 @@ type link struct {
 	// sendSignal wakes the goroutine that dials and sends.
 	sendSignal       signal
 	announcedVersion atomic.Uint64
+	budget           retryBudget
 	polled           polledSlot
 
 	mutex sync.Mutex
@@ -161,7 +162,7 @@ func (l *link) handleDisconnect(failure *Error) {
 			k.fail(failure, nil)
 		} else {
 			k.recordInterruption(nil)
-			l.client.resend(k)
+			l.client.scheduleResend(k)
 		}
 	}
 	l.mutex.Lock()

@@ -19,6 +19,7 @@ var (
 	notOwnerBackoff    = backoff{time.Millisecond, 25 * time.Millisecond}
 	unavailableBackoff = backoff{2 * time.Millisecond, 50 * time.Millisecond}
 	bufferFullBackoff  = backoff{20 * time.Millisecond, 500 * time.Millisecond}
+	resendBackoff      = backoff{time.Microsecond, time.Microsecond}
 	dialBackoff        = backoff{5 * time.Millisecond, 100 * time.Millisecond}
 )
 
@@ -68,11 +69,9 @@ func (c *Client) scheduleRetry(k *call, refusedBy *link, policy backoff) {
 	if refusedBy != k.refusedBy {
 		k.retryCount = 0
 	}
-	k.refusedBy, k.retryTime = refusedBy, time.Now().Add(policy.getDelay(k.retryCount))
+	k.refusedBy = refusedBy
+	k.setRetryTime(time.Now().Add(policy.getDelay(k.retryCount)))
 	k.retryCount++
-	if k.deadline.Before(k.retryTime) {
-		k.retryTime = k.deadline
-	}
 	queue := &c.retries
 	queue.mutex.Lock()
 	switch {
@@ -95,6 +94,22 @@ func (c *Client) scheduleRetry(k *call, refusedBy *link, policy backoff) {
 		if policy != bufferFullBackoff {
 			c.refreshSignal.notify()
 		}
+	}
+}
+
+// scheduleResend passes a call of a backlog to its owner as soon as that node's budget allows. All at
+// once, the backlog of a busy shard would overwhelm each new owner in turn.
+func (c *Client) scheduleResend(k *call) {
+	if owner := c.routes.Load().getOwner(k.shardHash); owner != nil && len(k.frame) > 0 {
+		c.scheduleRetry(k, owner, resendBackoff)
+	} else {
+		c.resend(k)
+	}
+}
+
+func (k *call) setRetryTime(retryTime time.Time) {
+	if k.retryTime = retryTime; k.deadline.Before(retryTime) {
+		k.retryTime = k.deadline
 	}
 }
 
@@ -141,12 +156,18 @@ type retryQueue struct {
 	isClosed    bool
 }
 
+// popDue postpones the calls whose node has no retry budget left.
 func (q *retryQueue) popDue(now time.Time) (due []*call, nextTime time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.calls) > 0 {
 		if q.calls[0].retryTime.After(now) {
 			return due, q.calls[0].retryTime
+		}
+		if k := q.calls[0]; k.refusedBy != nil && now.Before(k.deadline) && !k.hasCallerLeft() && !k.refusedBy.budget.takeToken(now) {
+			k.setRetryTime(now.Add(postponementBackoff.getDelay(0)))
+			heap.Fix(&q.calls, 0)
+			continue
 		}
 		q.memoryBytes -= q.calls[0].getMemoryBytes()
 		due = append(due, heap.Pop(&q.calls).(*call))

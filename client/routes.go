@@ -167,14 +167,14 @@ func (c *Client) adoptRoutes(previous *routeTable, routes *wire.Routes) {
 		moved := node.extract(func(r *request, _ bool) bool { return !r.isPinned && table.getOwner(r.shardHash) != node })
 		for _, k := range moved {
 			k.recordInterruption(nil)
-			c.dispatch(k)
+			c.scheduleResend(k)
 		}
 		if table.links[endpoint] == nil {
 			node.retire()
 		}
 	}
 	for _, k := range c.retries.extract(func(k *call) bool { return table.getOwner(k.shardHash) != k.refusedBy || len(k.frame) == 0 }) {
-		c.resend(k)
+		c.scheduleResend(k)
 	}
 	// Nodes that advertise one address share a link, so ranked may be shorter than table.nodes.
 	ranked := c.rankNodes(table, (*link).isConnected)

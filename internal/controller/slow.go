@@ -19,9 +19,9 @@ const (
 	maxTakeoverBytes = 8 << 20
 	// maxSlowGap is the longest break within one period of slowness. Backpressure makes a queue rise and fall.
 	maxSlowGap = 4 * time.Second
-	// slowEvictionInterval lets shards leave one member before the next is evicted, so that they
-	// need not wait for the answers of two.
-	slowEvictionInterval = 1500 * time.Millisecond
+	// slowEvictionInterval follows any eviction. The new owners' links are slow while they catch up,
+	// and evicting them in turn would only pass the backlog on.
+	slowEvictionInterval = 8 * time.Second
 )
 
 // evictSlow marks down the few members, even this process, that account for the slow links. An owner
@@ -36,7 +36,9 @@ func (m membership) evictSlow() {
 	for _, member := range m.next.Members {
 		if m.isHeldAsSlow(member.Incarnation) && m.isSupporter(member.Incarnation) {
 			heldCount++
-			mayEvict = mayEvict && m.hasLasted(m.getHistory(member.Incarnation).slowEvictedAt, slowEvictionInterval)
+		}
+		if evictedAt := m.getHistory(member.Incarnation).lastEvictedAt; evictedAt != 0 && !m.isUp(member.Incarnation) {
+			mayEvict = mayEvict && m.hasLasted(evictedAt, slowEvictionInterval)
 		}
 	}
 	if len(culprits)+heldCount > max(upCount/slowMemberDivisor, 1) || upCount-len(culprits) < minUpCount {
