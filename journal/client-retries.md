@@ -54,6 +54,16 @@ The runs do not separate the effect of that fix from the machine's load.
 - After a restart of all nodes, a client that only asked for the status kept asking the former controller, which
   answers and never refuses. Administrative calls now fetch the routes first.
 
+## A retry budget
+
+Backoff alone does not bound retries when the callers are asynchronous. On separate machines, the hottest shard took 9,000 writes/s when
+its owner died. Clients held up to 180 MB of calls for it, sent all of them to each new owner, and repeated the refused ones every 50 ms.
+Each owner's memory grew by 100 to 250 MB/s, it fell silent, and it was replaced: the shard stayed unwritable for 68 s, long after the spike.
+We first blamed the size of the log and the eviction of slow nodes, and fixing those did not help ([slow links](slow-links.md)).
+
+A longer delay for each waiting call would have bounded the rate too, but would keep calls waiting for seconds after the node had recovered.
+A token bucket that successes refill opens as soon as the node serves again. The [promise check](promise-check.md) has the result.
+
 ## Exports and the list of accounts
 
 A change of owner discards an export's snapshot. The client takes a new one and continues if the account's revision is

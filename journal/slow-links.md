@@ -58,7 +58,8 @@ Earlier runs on separate machines had `--memory-limit 2GiB`. With the default 6 
 shard's new owner was evicted as slow while its followers caught up. Its successor had skipped to the durable point, and fetched the
 missing log for 31 s. After one of two feeds died, all 4,096 shards checkpointed at once to close their followers' gaps. The survivors,
 at 99% CPU, were marked down 12 times in 22 s, each time in favour of followers with gaps, and 184 shards took 15 to 41 s. Four changes
-followed, and were only measured together ([promise check](promise-check.md)):
+followed. Together they left 68 s and 32 s, because the main cause was the clients' [retries](client-retries.md#a-retry-budget). We kept them, and
+also spare slow members for 8 s after any eviction:
 
 - A shard is checkpointed at 48 MiB, so no takeover grows with the node's memory.
 - Checkpoints that are not urgent have about 16 MiB in flight on a node.
