@@ -24,6 +24,7 @@ type history struct {
 	brokenSince, commonEndSince, stalledSince, healthySince, downSince time.Duration
 	lastEvictedAt, readmissionDelay                                    time.Duration
 	slowSince, lastSlowAt, slowEvictedAt                               time.Duration
+	writeCount, writeCountAtSlow                                       uint64
 
 	isSealed, isCollected bool
 	isStreamBusy          bool

@@ -17,6 +17,8 @@ const (
 	slowReadmissionDelay = 20 * time.Second
 	// maxTakeoverBytes bounds what a slow member's successors must fetch from it.
 	maxTakeoverBytes = 8 << 20
+	// A member that acknowledges busyWritesPerSecond is overloaded, as its successor would be.
+	busyWritesPerSecond = 1000
 	// maxSlowGap is the longest break within one period of slowness. Backpressure makes a queue rise and fall.
 	maxSlowGap = 4 * time.Second
 	// slowEvictionInterval follows any eviction. The new owners' links are slow while they catch up,
@@ -37,7 +39,7 @@ func (m membership) evictSlow() {
 		if m.isHeldAsSlow(member.Incarnation) && m.isSupporter(member.Incarnation) {
 			heldCount++
 		}
-		if evictedAt := m.getHistory(member.Incarnation).lastEvictedAt; evictedAt != 0 && !m.isUp(member.Incarnation) {
+		if evictedAt := m.getHistory(member.Incarnation).lastEvictedAt; evictedAt != 0 && !slices.Contains(culprits, member.Incarnation) {
 			mayEvict = mayEvict && m.hasLasted(evictedAt, slowEvictionInterval)
 		}
 	}
@@ -48,14 +50,24 @@ func (m membership) evictSlow() {
 	for _, id := range culprits {
 		h := m.getHistory(id)
 		if h.slowSince == 0 || m.hasLasted(h.lastSlowAt, maxSlowGap) {
-			h.slowSince = now
+			h.slowSince, h.writeCountAtSlow = now, m.getWriteCount(id)
 		}
 		h.lastSlowAt = now
-		if mayEvict && m.hasLasted(h.slowSince, partialFailureDelay) && m.isWorthEvicting(id) {
+		isBusy := float64(m.getWriteCount(id)) > float64(h.writeCountAtSlow)+busyWritesPerSecond*(now-h.slowSince).Seconds()
+		if mayEvict && !isBusy && m.hasLasted(h.slowSince, partialFailureDelay) && m.isWorthEvicting(id) {
 			m.setState(id, clustermap.Down, "its links to several peers are slow")
 			h.slowEvictedAt, mayEvict = now, false
 		}
 	}
+}
+
+// getWriteCount returns the writes that a member has acknowledged, as of its last report.
+func (m membership) getWriteCount(member clustermap.Incarnation) uint64 {
+	h := m.getHistory(member)
+	if report := findReport(m.reports, member); report != nil {
+		h.writeCount = report.Figures.WriteCount
+	}
+	return h.writeCount
 }
 
 // isWorthEvicting spares a member without shards, for which a new cluster may be waiting, and an

@@ -13,14 +13,15 @@ import (
 const (
 	maxParallelReads = 64
 	// tailSegmentCount segments normally hold all of a shard's entries beyond its durable point.
+	// A tail that does not is read again, tailSegmentCount times as long.
 	tailSegmentCount = 8
 )
 
 // Request selects what Stream.Read returns.
 type Request struct {
 	Shards []record.ShardID
-	// HeldIndexes has, for some shards, the index through which the reader holds the log. Only their
-	// last segments are read, so the reader must ask again without it if it then lacks an entry.
+	// HeldIndexes has, for some shards, the index through which the reader holds the log. The read
+	// goes back only to a run from that index, so the reader must ask again if it then lacks an entry.
 	HeldIndexes map[record.ShardID]uint64
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
 	ShouldSeal bool
@@ -29,7 +30,7 @@ type Request struct {
 }
 
 // selectFirst returns the first segment of extent to read, or one beyond its last for none.
-func (r *Request) selectFirst(extent Extent) Sequence {
+func (r *Request) selectFirst(extent Extent, tailCount Sequence) Sequence {
 	heldIndex, isHeld := r.HeldIndexes[extent.Shard]
 	switch {
 	case !isHeld:
@@ -37,7 +38,7 @@ func (r *Request) selectFirst(extent Extent) Sequence {
 	case extent.End.Index <= heldIndex:
 		return extent.Last + 1
 	}
-	return max(extent.First+tailSegmentCount, extent.Last+1) - tailSegmentCount
+	return max(extent.First+tailCount, extent.Last+1) - tailCount
 }
 
 // ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
@@ -64,21 +65,33 @@ func (s Stream) Read(ctx context.Context, request Request) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
+	extents = slices.DeleteFunc(extents, func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
 	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}}
+	for tailCount := Sequence(tailSegmentCount); err == nil && len(extents) > 0; tailCount *= tailSegmentCount {
+		err = s.readTails(ctx, &request, found, extents, tailCount, contents.Logs)
+		extents = slices.DeleteFunc(extents, func(extent Extent) bool {
+			first := request.selectFirst(extent, tailCount)
+			return first <= max(extent.First, found.bound) || first > extent.Last ||
+				slices.ContainsFunc(contents.Logs[extent.Shard].Runs, func(run record.Run) bool { return run.Previous.Index <= request.HeldIndexes[extent.Shard] })
+		})
+	}
+	return contents, err
+}
+
+// readTails replaces the logs of extents with what their selected segments hold.
+func (s Stream) readTails(ctx context.Context, request *Request, found layout, extents []Extent, tailCount Sequence, logs map[record.ShardID]*ShardLog) error {
 	firstSequences := map[record.ShardID]Sequence{}
 	isNeeded := make([]bool, found.end-found.bound)
 	for _, extent := range extents {
-		if slices.Contains(request.Shards, extent.Shard) {
-			contents.Logs[extent.Shard] = &ShardLog{End: extent.End, Durable: extent.Durable}
-			firstSequences[extent.Shard] = max(request.selectFirst(extent), found.bound)
-			for sequence := firstSequences[extent.Shard]; sequence <= extent.Last; sequence++ {
-				isNeeded[sequence-found.bound] = true
-			}
+		logs[extent.Shard] = &ShardLog{End: extent.End, Durable: extent.Durable}
+		firstSequences[extent.Shard] = max(request.selectFirst(extent, tailCount), found.bound)
+		for sequence := firstSequences[extent.Shard]; sequence <= extent.Last; sequence++ {
+			isNeeded[sequence-found.bound] = true
 		}
 	}
 	runs, damages := make([][]ShardRun, len(isNeeded)), make([]*record.Error, len(isNeeded))
 	limit := int(min(max(request.BufferBytes/(found.maxSegmentBytes+1), 2), maxParallelReads))
-	err = s.Client.Runtime.RunParallel(ctx, len(runs), limit, func(ctx context.Context, index int) (err error) {
+	err := s.Client.Runtime.RunParallel(ctx, len(runs), limit, func(ctx context.Context, index int) (err error) {
 		if isNeeded[index] {
 			runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
 		}
@@ -88,14 +101,14 @@ func (s Stream) Read(ctx context.Context, request Request) (Contents, error) {
 		return err
 	})
 	for _, extent := range extents {
-		if log := contents.Logs[extent.Shard]; log != nil && extent.Last >= found.bound {
+		if log := logs[extent.Shard]; extent.Last >= found.bound {
 			log.Damage = cmp.Or(damages[firstSequences[extent.Shard]-found.bound : extent.Last-found.bound+1]...)
 		}
 	}
 	for _, run := range slices.Concat(runs...) {
-		contents.Logs[run.Shard].Runs = append(contents.Logs[run.Shard].Runs, run.Run)
+		logs[run.Shard].Runs = append(logs[run.Shard].Runs, run.Run)
 	}
-	return contents, err
+	return err
 }
 
 // readRuns copies the needed runs out of a segment, so that the segment's buffer can be freed.

@@ -4,11 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/peer"
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/wire"
+)
+
+const (
+	// fetchTimeout is long, because each repeated fetch adds a large reply to a link that is late.
+	fetchTimeout = 2 * time.Second
+	// sourceTimeout is how long after its last fetch a recovery waits for a source that it suspects.
+	sourceTimeout = 2 * fetchTimeout
 )
 
 // chain is the log that leads to end, assembled backward. Each run names its predecessor, so
@@ -21,6 +29,7 @@ type chain struct {
 	// searchIndex is where in the recovery's runs the last piece was found.
 	searchIndex  int
 	fetchingFrom *peer.Link
+	fetchedAt    time.Duration
 	isComplete   bool
 }
 
@@ -65,7 +74,7 @@ func (h *Host) assembleChain(s *shard) bool {
 // handleMissingEntry starts again with whole streams if only their ends were read, and otherwise fails.
 func (h *Host) handleMissingEntry(s *shard) {
 	r := s.recovery
-	if r.readsTails {
+	if r.hasReadTails {
 		h.beginRecovery(s)
 		return
 	}
@@ -73,15 +82,19 @@ func (h *Host) handleMissingEntry(s *shard) {
 	h.failRecovery(s, cmp.Or(r.damage, absence))
 }
 
+func (c *chain) canFetchFrom(source answer) bool {
+	return !source.cannotFetch && source.base.Index < c.missing.Index && c.missing.Index <= source.end.Index
+}
+
 // maybeFetch reports whether a replica is being asked for the missing entries.
 func (h *Host) maybeFetch(s *shard) bool {
 	r, c := s.recovery, s.recovery.chain
-	if c.fetchingFrom != nil {
+	now := h.Executor.Now()
+	if c.fetchingFrom != nil && now-c.fetchedAt < fetchTimeout {
 		return true
 	}
 	for _, source := range r.answers {
-		if source.cannotFetch || !source.link.IsConnected() || source.link.IsSuspected() ||
-			c.missing.Index <= source.base.Index || c.missing.Index > source.end.Index {
+		if !c.canFetchFrom(source) || !source.link.IsConnected() || source.link.IsSuspected() {
 			continue
 		}
 		request := fetchMessage{header: s.getHeader(), last: c.missing, afterIndex: r.checkpoint.Position.Index}
@@ -89,10 +102,11 @@ func (h *Host) maybeFetch(s *shard) bool {
 			request.afterIndex = max(request.afterIndex, s.log.end.Index)
 		}
 		source.link.Send(wire.FrameFetch, request.appendTo)
-		c.fetchingFrom, r.retryAt = source.link, h.Executor.Now()+probeInterval
+		c.fetchingFrom, c.fetchedAt = source.link, now
 		return true
 	}
-	return false
+	// A source that is only busy is still far quicker than the streams.
+	return c.fetchedAt != 0 && now-c.fetchedAt < sourceTimeout && slices.ContainsFunc(r.answers, c.canFetchFrom)
 }
 
 // expectsAnswer reports whether a reachable replica has yet to answer. Its memory is a far quicker

@@ -46,8 +46,8 @@ type recovery struct {
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
 
-	// readsTails is set in a first attempt whose log has no gap. It reads only the ends of streams.
-	readsTails bool
+	// Only a first attempt may read just the ends of streams.
+	isRetry, hasReadTails bool
 	// runs are the entries found in streams. damage names a segment that may have held more.
 	runs   []record.Run
 	damage *record.Error
@@ -120,9 +120,7 @@ func (h *Host) beginRecovery(s *shard) {
 	previous := s.recovery
 	s.recovery = &recovery{startedAt: h.Executor.Now(), retryAt: h.Executor.Now() + probeInterval}
 	if previous != nil {
-		s.recovery.startedAt = previous.startedAt
-	} else {
-		s.recovery.readsTails = !s.log.end.IsZero() && s.log.base.Index <= s.checkpoint.Position.Index
+		s.recovery.startedAt, s.recovery.isRetry = previous.startedAt, true
 	}
 	s.recovery.addAnswer(h.Peers.Get(h.Self), s.describeLog())
 	h.sendQueries(s, nil)
@@ -166,9 +164,6 @@ func (h *Host) tickRecovery(s *shard) {
 	}
 	r.retryAt = h.Executor.Now() + probeInterval
 	h.sendQueries(s, nil)
-	if r.chain != nil {
-		r.chain.fetchingFrom = nil
-	}
 	h.advanceRecovery(s)
 }
 

@@ -60,7 +60,7 @@ func (h *Host) startStreamReads() {
 	}
 }
 
-// newStreamRequest spares a replica the entries that it holds, which are minutes of the stream.
+// newStreamRequest spares a replica the entries that it or the checkpoint holds, which are minutes of the stream.
 func (h *Host) newStreamRequest(read *streamRead) logstream.Request {
 	request := logstream.Request{
 		HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, BufferBytes: max(h.Limits.BufferBytes/2, minStreamReadBytes),
@@ -69,8 +69,14 @@ func (h *Host) newStreamRequest(read *streamRead) logstream.Request {
 		if reader.recovery != reader.attempt {
 			continue
 		}
-		if request.Shards = append(request.Shards, reader.id); reader.attempt.readsTails {
-			request.HeldIndexes[reader.id] = reader.durable.Index
+		r := reader.attempt
+		request.Shards = append(request.Shards, reader.id)
+		heldIndex := r.checkpoint.Position.Index
+		if reader.log.base.Index <= heldIndex {
+			heldIndex = max(heldIndex, reader.durable.Index)
+		}
+		if heldIndex > 0 && !r.isRetry {
+			request.HeldIndexes[reader.id], r.hasReadTails = heldIndex, true
 		}
 	}
 	return request
