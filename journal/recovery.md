@@ -58,6 +58,6 @@ it until the next heartbeats, and 102 writes were refused as coming from the fut
 
 On separate machines, 41 shards that had waited for an owner and a follower needed 10 to 14 s after those restarted, with three minutes
 of log. The survivor held almost all of it, yet read both streams whole, so the time grew with the memory limit. A replica without a gap
-now reads only a shard's last 8 segments, and none if the stream ends at or before its durable point. The last segment names where each
+now reads a shard's last 8 segments, then 64 and so on until they reach its durable point, and none if the stream ends at or before its durable point. The last segment names where each
 log ends, so a short read cannot lower the chain; if an entry is missing, the recovery starts again with whole streams. A cold start
 still reads everything.

@@ -65,3 +65,8 @@ also spare slow members for 8 s after any eviction:
 - Checkpoints that are not urgent have about 16 MiB in flight on a node.
 - An owner reports each follower's gap. The follower without one succeeds it, and a slow owner stays if neither can.
 - The share of members that may be evicted fell from a sixth to a twentieth.
+
+With a retry budget, `63b403a` still left the hot shard unwritable for 49 s. Every cascade began with the eviction of an owner that was
+acknowledging 10,000 writes a second, so a member that acknowledges 1,000 a second is now spared. The recoveries that followed downloaded over
+1 GB for a log of 48 MiB. A fetch was repeated every 300 ms although its reply was only late, and a moment's suspicion of the source sent the
+recovery to whole streams. A fetch now waits 2 s, a suspected source 4 s, and a stream is read backward only as far as the checkpoint.
