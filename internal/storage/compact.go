@@ -27,6 +27,8 @@ type compactionState struct {
 	busyRuns     []table.ID
 	runningCount int
 	retryAt      time.Duration
+	// mergeAt is the earliest merge after a takeover.
+	mergeAt time.Duration
 	// needsReview is true if the policy has not seen the current runs.
 	needsReview bool
 
@@ -58,7 +60,7 @@ func (s *Shard) noteTablesChanged() {
 
 func (s *Shard) maybeCompact(now time.Duration) {
 	state := &s.compactions
-	if s.maybeErase(now) || now < state.retryAt || s.engine.compactionCount >= maxCompactionCount {
+	if s.maybeErase(now) || now < max(state.retryAt, state.mergeAt) || s.engine.compactionCount >= maxCompactionCount {
 		return
 	}
 	if state.needsFullMerge {

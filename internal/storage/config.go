@@ -92,6 +92,12 @@ const (
 	maxPacedCheckpointBytes = 16 << 20
 	maxPacedCheckpointCount = 32
 	maxCompactionCount      = 32
+	// maxCompactionBytes bounds the input of the running merges. Their transfers share the network
+	// with heartbeats and replication, whatever the node's memory.
+	maxCompactionBytes = 64 << 20
+	// takeoverDelayDivisor of CheckpointAge passes before a new owner merges, so that it first
+	// serves the clients' backlog.
+	takeoverDelayDivisor = 20
 	// maxStepCount bounds the steps in flight of each kind, and maxJobStepCount those of one job.
 	maxStepCount    = 256
 	maxJobStepCount = 8

@@ -81,7 +81,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		cachedSource:     reader.NewCachedSource(config.Cache),
 		readBudget:       reader.Budget{LimitBytes: max(limitBytes/4, minReadBudgetBytes)},
 		checkpointMemory: limiter{maxCount: maxStepCount, maxBytes: limitBytes / 4},
-		compactionMemory: limiter{maxCount: maxStepCount, maxBytes: limitBytes / 3},
+		compactionMemory: limiter{maxCount: maxStepCount, maxBytes: min(limitBytes/3, maxCompactionBytes)},
 		processors:       limiter{maxCount: config.BackgroundParallelism},
 		inspections:      limiter{maxCount: maxInspectionCount},
 	}

@@ -71,6 +71,7 @@ func (e *Engine) Open(shard record.ShardID, epoch record.Epoch, base record.Chec
 	}
 	if epoch > 1 || !base.Position.IsZero() {
 		s.collection.hasPredecessor, s.loads.isNeeded = true, true
+		s.compactions.mergeAt = e.executor.Now() + e.config.CheckpointAge/takeoverDelayDivisor
 		s.requireCollection(e.executor.Now())
 		s.maybeLoadManifest()
 	}
