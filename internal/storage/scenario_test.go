@@ -301,3 +301,20 @@ func TestBusyShardIsCheckpointedLongBeforeMemoryFills(t *testing.T) {
 		t.Error("a shard with 50 MiB of log has no table")
 	}
 }
+
+func TestNewOwnerWaitsBeforeItMerges(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	f.fill("alice", 0, 10)
+	f.checkpoint()
+	f.takeOver()
+	for run := range 20 {
+		f.fill("alice", 10*run, 10)
+		f.checkpoint()
+	}
+	if count := f.owner.engine.GetStats().CompactionCount; count > 0 {
+		t.Errorf("%d merges ran within %v of the takeover", count, f.now)
+	}
+	if f.advance(time.Minute); f.owner.engine.GetStats().CompactionCount == 0 {
+		t.Error("no merge ran within a minute")
+	}
+}
