@@ -70,3 +70,10 @@ With a retry budget, `63b403a` still left the hot shard unwritable for 49 s. Eve
 acknowledging 10,000 writes a second, so a member that acknowledges 1,000 a second is now spared. The recoveries that followed downloaded over
 1 GB for a log of 48 MiB. A fetch was repeated every 300 ms although its reply was only late, and a moment's suspicion of the source sent the
 recovery to whole streams. A fetch now waits 2 s, a suspected source 4 s, and a stream is read backward only as far as the checkpoint.
+
+`fc669e0` had no slow eviction left, yet each owner of the hot shard still fell silent within seconds. Our guess was merges, which could start
+440 MB of GETs at once. With 64 MiB in flight, and none for 30 s after a takeover, `c373c5b` had no cascade in its one run. It still breaks
+P5 when a feed dies: 98 shards took up to 29.7 s. Of the 167 shards that status showed recovering after 14 s, 72 had the hot shard's owner.
+
+Not tried: giving the successors of a dead node shards by measured load, a connection of their own for heartbeats and start entries, a
+shorter wait for a controller with exactly half of the nodes, and serving writes before a gap is fetched.
