@@ -77,3 +77,18 @@ P5 when a feed dies: 98 shards took up to 29.7 s. Of the 167 shards that status 
 
 Not tried: giving the successors of a dead node shards by measured load, a connection of their own for heartbeats and start entries, a
 shorter wait for a controller with exactly half of the nodes, and serving writes before a gap is fetched.
+
+## Open failures
+
+At `c373c5b`, 11 of the seeds 1 to 1,000,000 fail, all by P5 and none by P1 to P4.
+
+| Seeds | What is known |
+|---|---|
+| 176634, 221823, 230136, 258754, 385261, 385865, 476937, 846680, 885456 | All links from the owner stay throttled to 300 or 1,000 bytes a second, and only in 221823 is any node evicted as slow. In 176634 the owner is the controller, and keeps marking another node down and up, which restarts the 8 s in which slow members are spared. The others were not traced |
+| 389988 | Two nodes are silenced just before a change to the quorum policy takes the shard's witnesses |
+| 971819 | Not explained |
+
+On real processes, four `random` runs of 15.5 minutes passed at `1fc3bf6`. Four at `fc669e0` each missed the 15 s bound once, in the same
+half minute, in which we had also started a 60-node run and the simulator on that machine. Of the 60-node scenarios at `c373c5b`, `backlog` and
+`correlated-loss` failed their time bounds, both from before their first fault. A profile in the same minutes showed the kernel clearing fresh
+pages, at 5 s a GiB. That is the likely cause, and it is not proven. None of these runs lost a write.
