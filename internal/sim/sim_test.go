@@ -14,7 +14,7 @@ import (
 )
 
 // fixedSeedCount is the share of seeds that every test run covers.
-const fixedSeedCount = 800
+const fixedSeedCount = 2000
 
 var replayedSeed = flag.Uint64("seed", 0, "make TestSeeds run only this seed, and print its trace")
 
