@@ -89,6 +89,7 @@ At `c373c5b`, 11 of the seeds 1 to 1,000,000 fail, all by P5 and none by P1 to P
 | 971819 | Not explained |
 
 On real processes, four `random` runs of 15.5 minutes passed at `1fc3bf6`. Four at `fc669e0` each missed the 15 s bound once, in the same
-half minute, in which we had also started a 60-node run and the simulator on that machine. Of the 60-node scenarios at `c373c5b`, `backlog` and
-`correlated-loss` failed their time bounds, both from before their first fault. A profile in the same minutes showed the kernel clearing fresh
-pages, at 5 s a GiB. That is the likely cause, and it is not proven. None of these runs lost a write.
+half minute, in which we had also started a 60-node run and the simulator on that machine. Of the 60-node scenarios at `c373c5b`,
+`recovery-storm` and `correlated-loss-two-feeds` passed. `backlog`, `correlated-loss` and `last-holder` failed their time bounds, each from before its first
+fault. A profile in the same minutes showed the kernel clearing fresh pages, at 5 s a GiB, and `4bfab77` could not hold 60,000 writes/s with no
+fault there either. No audit found a lost write; that of `last-holder` was interrupted.
