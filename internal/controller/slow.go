@@ -28,7 +28,7 @@ const (
 
 // evictSlow marks down the few members, even this process, that account for the slow links. An owner
 // that is heard but cannot replicate its writes would otherwise stay owner. A single slow link needs
-// no eviction, because a commit can do without one follower or witness.
+// no eviction, because a commit can do without one follower or witness. See journal/slow-links.md.
 func (m membership) evictSlow() {
 	culprits := m.listSlowCulprits()
 	if len(culprits) == 0 {

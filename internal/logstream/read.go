@@ -58,7 +58,7 @@ type Contents struct {
 	Logs map[record.ShardID]*ShardLog
 }
 
-// Read returns the stream's entries of the requested shards, in one pass. A missing or damaged
+// Read returns the stream's entries of the requested shards. A missing or damaged
 // object gives a *record.Error if it hides where the shards' logs end, and otherwise ShardLog.Damage.
 func (s Stream) Read(ctx context.Context, request Request) (Contents, error) {
 	found, extents, err := s.open(ctx, request.ShouldSeal)

@@ -10,7 +10,7 @@ const (
 	// A link is slow while a heartbeat's echo takes longer than slowRoundTrip. That includes up to
 	// two heartbeat intervals, and so is reached before owners refuse writes and bound the queue.
 	slowRoundTrip = time.Second
-	// slowHold keeps a link slow until the next report.
+	// slowHold keeps a link slow until the next report, unless a large cluster reports less often.
 	slowHold = time.Second
 	// clockDriftDivisor bounds the drift between two monotonic clocks to 0.1%.
 	clockDriftDivisor = 1000
