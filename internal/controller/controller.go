@@ -197,8 +197,9 @@ func (c *Controller) listSupporters() []receivedReport {
 }
 
 // mayAct keeps the two sides of a partition from taking the map from each other. A process with
-// more supporters than there are other live members acts at once. Any other waits, and if the
-// other side has meanwhile marked it down, it leaves the map to that side's controller.
+// more supporters than there are other live members acts at once. Any other leaves the map to a
+// controller that has marked it down, and first waits if a larger side can exist. Between equal
+// sides, the compare-and-swap decides.
 func (c *Controller) mayAct(supporters []receivedReport) bool {
 	var ended []clustermap.Incarnation
 	for _, report := range supporters {
@@ -219,7 +220,7 @@ func (c *Controller) mayAct(supporters []receivedReport) bool {
 		return true
 	}
 	isExcluded := c.current.GetState(c.config.Self) == clustermap.Down && !isEnded(c.current.FindMember(c.current.Controller))
-	return c.hasLasted(c.inMinoritySince, minorityDelay) && !isExcluded
+	return !isExcluded && (len(supporters) == nonSupporterCount || c.hasLasted(c.inMinoritySince, minorityDelay))
 }
 
 // isOutageGrowing delays updates briefly while a member is not heard, but most of its peers do not

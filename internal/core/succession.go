@@ -64,8 +64,26 @@ func (c *Core) updateSuccession() {
 	for index := range m.Members {
 		s.order = append(s.order, &m.Members[index])
 	}
-	slices.SortStableFunc(s.order, func(a, b *clustermap.Member) int { return getRank(a) - getRank(b) })
+	sortByKey(s.order, getRank)
+	// The standbys must not fail with the controller, because each further round of dials costs a silence timeout.
+	interleaveDomains(s.order, func(member *clustermap.Member) string { return member.Rack })
+	interleaveDomains(s.order, func(member *clustermap.Member) string { return member.Feed })
+	sortByKey(s.order, getRank)
 	c.chooseTarget()
+}
+
+func sortByKey(members []*clustermap.Member, getKey func(*clustermap.Member) int) {
+	slices.SortStableFunc(members, func(a, b *clustermap.Member) int { return getKey(a) - getKey(b) })
+}
+
+// interleaveDomains moves the first member of each failure domain to the front, then the second of each, and so on.
+func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.Member) string) {
+	domainSizes, rounds := map[string]int{}, make(map[*clustermap.Member]int, len(members))
+	for _, member := range members {
+		rounds[member] = domainSizes[getDomain(member)]
+		domainSizes[getDomain(member)]++
+	}
+	sortByKey(members, func(member *clustermap.Member) int { return rounds[member] })
 }
 
 // chooseTarget finds the process to report to, and watches exactly the peers that this node needs.
