@@ -19,6 +19,9 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
+// maxAttempts ends the retries against a server that has exited.
+const maxAttempts = 100
+
 // TestContract holds every Store to the contract in store.go.
 func TestContract(t *testing.T) {
 	openStandIn := func(t *testing.T, server *servertest.Server) bucket.Store {
@@ -115,7 +118,7 @@ func checkConditions(t *testing.T, store bucket.Store) {
 
 func checkRacingWriters(t *testing.T, store bucket.Store) {
 	const key, writerCount, roundCount = "race/key", 4, 4
-	client := bucket.Client{Store: store, Runtime: task.Goroutines{}}
+	client := bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: maxAttempts}
 	currentETag := ""
 	for round := range roundCount {
 		var writers sync.WaitGroup
@@ -190,7 +193,7 @@ func checkListAndDelete(t *testing.T, store bucket.Store) {
 	for index := range keys {
 		keys[index] = fmt.Sprintf("list/%02d/%02d", index/100, index%100)
 	}
-	client := bucket.Client{Store: store, Runtime: task.Goroutines{}}
+	client := bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: maxAttempts}
 	err := client.Runtime.RunParallel(t.Context(), len(keys), 8, func(ctx context.Context, index int) error {
 		return client.Create(ctx, keys[index], []byte("x"))
 	})
