@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -106,7 +107,11 @@ func (c *securedCluster) checkOversizedInput(t *testing.T) {
 	requireNoError(t, err)
 	hello = append(hello, strings.Repeat(" ", wire.MaxHandshakeBytes)...)
 	connection := dial(t, c.Nodes[0].Address, c.clientTLS)
-	send(t, connection, append(encodeHeader(wire.FrameHello, uint32(len(hello))), hello...))
+	// The node may close the connection after the header, while the rest is being written.
+	_, err = connection.Write(append(encodeHeader(wire.FrameHello, uint32(len(hello))), hello...))
+	if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
+		requireNoError(t, err)
+	}
 	var welcome wire.Welcome
 	if wire.ReadHandshake(connection, wire.FrameWelcome, &welcome) == nil && welcome.Code == record.CodeOK {
 		t.Error("an oversized Hello was welcomed")
