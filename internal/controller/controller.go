@@ -161,12 +161,15 @@ func (c *Controller) Tick() {
 // Advance starts a map update if one is needed. isCandidate says that this process is the
 // controller, or the first in the order of succession that it can reach.
 func (c *Controller) Advance(isCandidate bool) {
-	if !isCandidate {
-		c.inMinoritySince, c.growingSince = 0, 0
+	if !c.isDue {
+		return
+	}
+	if !isCandidate && !c.isChosenByMajority() {
+		c.isDue, c.inMinoritySince, c.growingSince = false, 0, 0
 		clear(c.histories)
 		return
 	}
-	if !c.isDue || c.pending != nil && c.pending.isUrgent {
+	if c.pending != nil && c.pending.isUrgent {
 		return
 	}
 	c.isDue = false
@@ -201,26 +204,44 @@ func (c *Controller) listSupporters() []receivedReport {
 // controller that has marked it down, and first waits if a larger side can exist. Between equal
 // sides, the compare-and-swap decides.
 func (c *Controller) mayAct(supporters []receivedReport) bool {
-	var ended []clustermap.Incarnation
-	for _, report := range supporters {
-		ended = append(append(ended, report.Replaces...), report.DeclareDead...)
-	}
-	isEnded := func(member *clustermap.Member) bool {
-		return member == nil || member.State == clustermap.Dead || slices.Contains(ended, member.Incarnation)
-	}
-	nonSupporterCount := 0
-	for index := range c.current.Members {
-		member := &c.current.Members[index]
-		if member.State == clustermap.Up && findReport(supporters, member.Incarnation) == nil && !isEnded(member) {
-			nonSupporterCount++
-		}
-	}
+	nonSupporterCount := c.countNonSupporters(supporters)
 	c.trackCondition(&c.inMinoritySince, len(supporters) <= nonSupporterCount)
 	if c.inMinoritySince == 0 {
 		return true
 	}
-	isExcluded := c.current.GetState(c.config.Self) == clustermap.Down && !isEnded(c.current.FindMember(c.current.Controller))
+	isExcluded := c.current.GetState(c.config.Self) == clustermap.Down && !isEnded(c.current.FindMember(c.current.Controller), listEnded(supporters))
 	return !isExcluded && (len(supporters) == nonSupporterCount || c.hasLasted(c.inMinoritySince, minorityDelay))
+}
+
+// isChosenByMajority lets a process succeed a controller that it still hears, but most members do
+// not. A slow link can deliver the frames of a failed controller for as long as they were queued.
+func (c *Controller) isChosenByMajority() bool {
+	supporters := c.listSupporters()
+	return !c.IsActing() && len(supporters) > 0 && len(supporters) > c.countNonSupporters(supporters)
+}
+
+// countNonSupporters counts the members that are up, and that neither support this process nor have ended.
+func (c *Controller) countNonSupporters(supporters []receivedReport) (count int) {
+	ended := listEnded(supporters)
+	for index := range c.current.Members {
+		member := &c.current.Members[index]
+		if member.State == clustermap.Up && findReport(supporters, member.Incarnation) == nil && !isEnded(member, ended) {
+			count++
+		}
+	}
+	return count
+}
+
+// listEnded returns the processes that reports replace or declare dead.
+func listEnded(reports []receivedReport) (ended []clustermap.Incarnation) {
+	for _, report := range reports {
+		ended = append(append(ended, report.Replaces...), report.DeclareDead...)
+	}
+	return ended
+}
+
+func isEnded(member *clustermap.Member, ended []clustermap.Incarnation) bool {
+	return member == nil || member.State == clustermap.Dead || slices.Contains(ended, member.Incarnation)
 }
 
 // isOutageGrowing delays updates briefly while a member is not heard, but most of its peers do not

@@ -30,6 +30,8 @@ func (s *mapStore) Get(context.Context, string, bucket.Range) (bucket.Object, er
 	return s.object, nil
 }
 
+func (s *mapStore) List(context.Context, string) ([]bucket.ObjectInfo, error) { return nil, nil }
+
 func (s *mapStore) Put(_ context.Context, _ string, data []byte, expectedETag string) (string, error) {
 	switch {
 	case s.isFailing:

@@ -23,8 +23,8 @@ const (
 type history struct {
 	brokenSince, commonEndSince, stalledSince, healthySince, downSince time.Duration
 	lastEvictedAt, readmissionDelay                                    time.Duration
-	slowSince, lastSlowAt, slowEvictedAt                               time.Duration
-	writeCount, writeCountAtSlow                                       uint64
+	slowEvictedAt                                                      time.Duration
+	slow                                                               slowPeriod
 
 	isSealed, isCollected bool
 	isStreamBusy          bool

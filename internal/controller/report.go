@@ -103,9 +103,9 @@ func compareSender(report receivedReport, sender clustermap.Incarnation) int {
 }
 
 // findReport returns the report of sender in reports, which is sorted by sender, or nil.
-func findReport(reports []receivedReport, sender clustermap.Incarnation) *Report {
+func findReport(reports []receivedReport, sender clustermap.Incarnation) *receivedReport {
 	if index, found := slices.BinarySearchFunc(reports, sender, compareSender); found {
-		return reports[index].Report
+		return &reports[index]
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func (c *Core) buildReport() *controller.Report {
 		Shards: c.host.ListShardReports(), RequestCounts: c.host.TakeRequestCounts(), Figures: c.getFigures(),
 	}
 	report.Reachable, report.Suspected = c.peers.ListWatched()
-	report.SlowFrom, report.SlowTo = c.peers.ListSlow()
+	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())
 	c.reporter.suspectedCount, report.Redirected = len(report.Suspected), c.controller.ListRedirected()
 	report.Drain, report.DeclareDead = c.listOperatorRequests()
 	if !c.isAdmitted && c.sealCheckCount == 0 {

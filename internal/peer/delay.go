@@ -10,7 +10,7 @@ const (
 	// A link is slow while a heartbeat's echo takes longer than slowRoundTrip. That includes up to
 	// two heartbeat intervals, and so is reached before owners refuse writes and bound the queue.
 	slowRoundTrip = time.Second
-	// slowHold keeps a link slow until the next report, unless a large cluster reports less often.
+	// slowHold is how long a link counts as slow after its last late frame.
 	slowHold = time.Second
 	// clockDriftDivisor bounds the drift between two monotonic clocks to 0.1%.
 	clockDriftDivisor = 1000
@@ -63,12 +63,14 @@ func (t *Table) IsSlow(link *Link) bool {
 }
 
 // ListSlow returns the peers whose frames arrive late, and those that get this node's frames late.
-func (t *Table) ListSlow() (from, to []clustermap.Incarnation) {
+// A caller that asks once every interval misses none.
+func (t *Table) ListSlow(interval time.Duration) (from, to []clustermap.Incarnation) {
+	since := max(t.executor.Now()-max(interval-slowHold, 0), 0)
 	for _, link := range t.links {
-		if t.executor.Now() < link.inboundSlowUntil {
+		if since < link.inboundSlowUntil {
 			from = append(from, link.Incarnation)
 		}
-		if t.executor.Now() < link.outboundSlowUntil {
+		if since < link.outboundSlowUntil {
 			to = append(to, link.Incarnation)
 		}
 	}

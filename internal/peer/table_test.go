@@ -196,7 +196,7 @@ func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 		receiveDelayed(delay)
 	}
 	f.expectSuspected(false)
-	if from, _ := f.table.ListSlow(); !slices.Contains(from, testPeer) {
+	if from, _ := f.table.ListSlow(0); !slices.Contains(from, testPeer) {
 		t.Error("a link with a delay of a minute is not slow")
 	}
 	if lagMs := f.executor.Time.Milliseconds() - f.table.GetClusterTimeMs(); lagMs > slowRoundTrip.Milliseconds() {
@@ -216,7 +216,7 @@ func TestPeerIsNotBlamedForLateOutboundFrames(t *testing.T) {
 		f.advance(heartbeatInterval)
 		f.receive(f.link, heartbeat{mapVersion: 1, sentAt: time.Hour + f.executor.Time})
 	}
-	if from, to := f.table.ListSlow(); len(from) > 0 || !slices.Contains(to, testPeer) {
+	if from, to := f.table.ListSlow(0); len(from) > 0 || !slices.Contains(to, testPeer) {
 		t.Errorf("frames are slow from %v and to %v, expected only the second to name the peer", from, to)
 	}
 }
@@ -229,5 +229,20 @@ func TestConnectionThatPeerDoesNotHearIsReplaced(t *testing.T) {
 	}
 	if f.disconnectCount != 1 {
 		t.Errorf("got %d disconnections, expected 1", f.disconnectCount)
+	}
+}
+
+func TestSlowLinkIsListedAtEveryInterval(t *testing.T) {
+	for _, interval := range []time.Duration{slowHold / 2, slowHold, 2 * slowHold} {
+		f := newFixture(t)
+		f.table.RecordLateEntries(f.link)
+		f.executor.Time += interval - time.Millisecond
+		if _, to := f.table.ListSlow(interval); len(to) != 1 {
+			t.Errorf("interval %v: the next list misses the slow link", interval)
+		}
+		f.executor.Time += max(interval, slowHold)
+		if _, to := f.table.ListSlow(interval); len(to) != 0 {
+			t.Errorf("interval %v: the link is still listed", interval)
+		}
 	}
 }

@@ -193,3 +193,18 @@ func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
 	}
 	c.RequireWritable()
 }
+
+func TestSilentPairIsRestartedOnlyAfterChangeToQuorum(t *testing.T) {
+	for _, isInSync := range []bool{true, false} {
+		c := startCluster(t, NewSettings(9))
+		r := &run{Cluster: c}
+		owner, followers := c.GetOwner(0), c.GetFollowers(0)
+		r.silence(PathSilentPair, owner, followers[0])
+		if !isInSync {
+			c.GetMap().IsInSync, c.GetConfig(0).Witnesses = false, [3]clustermap.Incarnation{}
+		}
+		if r.restartPairUnderQuorum(); (owner.Node.Process == owner) != isInSync {
+			t.Errorf("in-sync %t: the node of the silent owner %v has the process %v", isInSync, owner, owner.Node.Process)
+		}
+	}
+}

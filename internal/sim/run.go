@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/peer"
 	"github.com/wuhollow/qshard/internal/record"
 )
 
@@ -17,6 +18,8 @@ const (
 	// quietPeriod is longer than any interval at which a node may have background work.
 	quietPeriod  = 25 * time.Second
 	quietTimeout = 5 * time.Minute
+	// policyRaceWindow covers a map that was planned before a silent death could be suspected.
+	policyRaceWindow = 2 * peer.SilenceTimeout
 )
 
 // Result is the outcome of one seed.
@@ -194,12 +197,31 @@ func (r *run) maybeSilenceNodes() {
 	case survivesTwo:
 		second := drawOne(r.random, append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)...)
 		r.silence(PathSilentPair, slices.Compact([]*Process{first, second})...)
+		r.After(policyRaceWindow, r.restartPairUnderQuorum)
 	default:
 		r.silence(PathSilentNode, first)
 	}
 	r.RequireWritable()
 	r.endSilence()
 	r.RequireReady()
+}
+
+// restartPairUnderQuorum restarts the silent pair if a change of the commit policy has made them the owner
+// and a follower of a quorum configuration. Such a shard must wait for them. The deadline of P5 runs on.
+func (r *run) restartPairUnderQuorum() {
+	if len(r.silent) != 2 || r.GetMap().IsInSync {
+		return
+	}
+	for shard := range record.ShardID(r.Settings.ShardCount) {
+		config := r.GetConfig(shard)
+		hasPair := slices.Contains(r.silent, r.GetOwner(shard)) && config.HasReplica(r.silent[0].Incarnation) && config.HasReplica(r.silent[1].Incarnation)
+		if hasPair && !config.IsInSync() {
+			r.tracef("s%d changed to the quorum policy before %v were suspected", shard, r.silent)
+			r.replace(r.silent[0])
+			r.replace(r.silent[1])
+			return
+		}
+	}
 }
 
 // maybeQuiesce demands that an idle cluster collects its garbage and then leaves the bucket alone.

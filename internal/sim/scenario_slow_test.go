@@ -64,3 +64,33 @@ func TestScenarioSlowNodeReturnsWhenNoOtherFollowerIsLeft(t *testing.T) {
 	c.GetOwner(0).CrashSilently()
 	c.RequireWritable()
 }
+
+func TestScenarioSlowOwnerIsReplacedWhileItsOnlyPeerIsHeldDown(t *testing.T) {
+	c := startCluster(t, NewSettings(3))
+	first := c.GetOwner(0)
+	restore := c.Throttle([]*Node{first.Node}, c.Nodes, throttledBytesPerSecond)
+	startBusyShard(c, 0)
+	waitUntil(t, c, "another owner", func() bool { return c.GetOwner(0) != first })
+	restore()
+	c.RequireWritable()
+	second := c.GetOwner(0)
+	c.Throttle([]*Node{second.Node}, c.Nodes, throttledBytesPerSecond)
+	if !c.RunUntil(FailoverDeadline, func() bool { return c.GetOwner(0) != second }) {
+		t.Errorf("%v is still the owner after %v", second, FailoverDeadline)
+	}
+}
+
+func TestScenarioQueuedFramesDoNotHideFailedController(t *testing.T) {
+	// Each of the other nodes hears the controller in turn, so one of them is its first standby.
+	for index := range 4 {
+		c := startCluster(t, NewSettings(5))
+		controller := c.GetController()
+		listener := c.listOtherNodes([]*Node{controller.Node})[index]
+		c.Throttle([]*Node{controller.Node}, []*Node{listener}, 70)
+		c.RunFor(FailoverDeadline)
+		controller.Pause()
+		if !c.RunUntil(FailoverDeadline/2, func() bool { return c.GetController() != controller }) {
+			t.Errorf("%v is still the controller after %v, while %v receives its queued frames", controller, FailoverDeadline/2, listener)
+		}
+	}
+}
