@@ -149,7 +149,7 @@ func (c *Controller) Tick() {
 	now, lifetime := c.executor.Now(), reportLifetimeIntervals*c.GetReportInterval()
 	c.reports = slices.DeleteFunc(c.reports, func(report receivedReport) bool { return now-report.receivedAt > lifetime })
 	c.isDue = true
-	if elapsed := now - c.lastDecayAt; elapsed >= minReportInterval && len(c.reports) > 0 {
+	if elapsed := now - c.lastDecayAt; elapsed >= minReportInterval {
 		c.lastDecayAt = now
 		factor := max(1-elapsed.Seconds()/c.getLoadWindow().Seconds(), 0)
 		for shard := range c.loads {

@@ -200,3 +200,13 @@ func TestLoadIsRequestRateAtEveryReportInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestReportedLoadsReplaceLowerAverages(t *testing.T) {
+	f := newSwapFixture(t)
+	for _, load := range []uint32{500, 500, 20} {
+		f.HandleReport(2, &Report{Loads: [][2]uint32{{0, load}, {9, load}}})
+	}
+	if loads := f.newUpdate(f.current.Members, nil).loads; loads[0] != 500 {
+		t.Errorf("the update is planned with a load of %v, expected 500", loads[0])
+	}
+}

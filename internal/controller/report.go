@@ -57,7 +57,10 @@ type Report struct {
 	Shards []replica.ShardReport `json:",omitzero"`
 	// RequestCounts has pairs of a shard ID and its requests since the previous report.
 	RequestCounts [][2]uint32 `json:",omitzero"`
-	Figures       status.Figures
+	// Loads has pairs of a shard ID and its average requests a second. It goes only to a new
+	// controller, which must plan a failover before it can have an average of its own.
+	Loads   [][2]uint32 `json:",omitzero"`
+	Figures status.Figures
 }
 
 // receivedReport is immutable, so a task may read it.
@@ -78,11 +81,31 @@ func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report)
 		c.reports = slices.Insert(c.reports, index, received)
 	}
 	c.isDue = c.isDue || !found || c.hasPendingActivation(received)
-	for _, count := range report.RequestCounts {
+	c.RecordRequestCounts(report.RequestCounts)
+	for _, load := range report.Loads {
+		if int(load[0]) < len(c.loads) {
+			c.loads[load[0]] = max(c.loads[load[0]], float64(load[1]))
+		}
+	}
+}
+
+// RecordRequestCounts adds Report.RequestCounts to the average of each shard's request rate.
+func (c *Controller) RecordRequestCounts(counts [][2]uint32) {
+	for _, count := range counts {
 		if int(count[0]) < len(c.loads) {
 			c.loads[count[0]] += float64(count[1]) / c.getLoadWindow().Seconds()
 		}
 	}
+}
+
+// ListOwnedLoads returns Report.Loads for this process.
+func (c *Controller) ListOwnedLoads() (loads [][2]uint32) {
+	for shard, load := range c.loads {
+		if load >= 1 && c.current.Shards[shard].Current().Owner() == c.config.Self {
+			loads = append(loads, [2]uint32{uint32(shard), uint32(load)})
+		}
+	}
+	return loads
 }
 
 // ListRedirected returns Report.Redirected for this process.

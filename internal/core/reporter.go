@@ -21,6 +21,7 @@ const shardReportInterval = 20 * time.Millisecond
 type reporter struct {
 	needsReport, hasShardChanges bool
 	lastSentAt                   time.Duration
+	lastTarget                   clustermap.Incarnation
 	suspectedCount               int
 	requests                     []operatorRequest
 
@@ -42,6 +43,10 @@ func (c *Core) maybeReport() {
 	if c.succession.target == c.self {
 		c.controller.HandleReport(c.self, report)
 		return
+	}
+	c.controller.RecordRequestCounts(report.RequestCounts)
+	if target := c.succession.target; target != r.lastTarget || target != c.current.Controller {
+		report.Loads, r.lastTarget = c.controller.ListOwnedLoads(), target
 	}
 	payload, err := json.Marshal(report)
 	if err != nil {

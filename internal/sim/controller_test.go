@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/peer"
+	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
 )
 
 // startTwoFeedCluster returns a cluster, and the half of its nodes that shares the controller's feed.
@@ -54,5 +57,32 @@ func TestEqualSidesOfPartitionDoNotAlternate(t *testing.T) {
 			t.Errorf("seed %d: %v took the map from %v", seed, c.GetController(), winner)
 		}
 		c.RequireWritable()
+	}
+}
+
+func TestSuccessorLearnsLoadsBeforeItsFirstMap(t *testing.T) {
+	settings := NewSettings(7)
+	settings.ShardCount = 7
+	c := startCluster(t, settings)
+	controller := c.GetController()
+	for shard := range record.ShardID(settings.ShardCount) {
+		startBusyShard(c, shard)
+	}
+	c.RunFor(FailoverDeadline)
+	var loads [][2]uint32
+	c.InterceptFrames(func(frame *Frame) Action {
+		var report struct{ Loads [][2]uint32 }
+		if frame.Type == wire.FrameReport && json.Unmarshal(frame.Payload, &report) == nil {
+			loads = append(loads, report.Loads...)
+		}
+		return Pass
+	})
+	if c.RunFor(time.Second); len(loads) > 0 {
+		t.Errorf("the established controller was sent the loads %v", loads)
+	}
+	controller.CrashSilently()
+	waitUntil(t, c, "another controller", func() bool { return c.GetController() != controller })
+	if len(loads) == 0 || slices.ContainsFunc(loads, func(load [2]uint32) bool { return load[1] < 75 || load[1] > 125 }) {
+		t.Errorf("the successor was sent the loads %v, expected about 100 for each shard", loads)
 	}
 }
