@@ -118,9 +118,15 @@ func (l *layout) getOwnerShares(members nodeSet) (shares [replicaCount]float64) 
 	return shares
 }
 
-// arePeers reports whether two nodes are members of a common copyset.
-func (l *layout) arePeers(first, second int) bool {
-	return slices.ContainsFunc(l.usage[first].copysets, func(c *copyset) bool { return c.members.contains(second) })
+// countPeers returns the number of nodes in set that share a copyset with node.
+func (l *layout) countPeers(node int, set nodeSet) int {
+	count := 0
+	for _, other := range set {
+		if other != NoNode && slices.ContainsFunc(l.usage[node].copysets, func(c *copyset) bool { return c.members.contains(other) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // transferPrice is the change in cost of moving k shards from one copyset to

@@ -20,6 +20,8 @@ const (
 	// hotMoveGain is the least improvement, as a fraction of a node's mean load, for
 	// which a hot shard changes owner.
 	hotMoveGain = 0.1
+	// maximumPromotions bounds the takeovers that promoteLoneMembers starts in one call.
+	maximumPromotions = 128
 )
 
 // ownership is the weight that owned shards put on each node.
@@ -97,7 +99,7 @@ func (p *planner) chooseOwner(shard int) {
 	p.setOwner(shard, bestNode)
 }
 
-// addHotLoadToLayout makes replica transfers follow load. That is necessary with
+// addHotLoadToLayout makes transfers and repairs follow load. That is necessary with
 // two feeds, where a replica set has one eligible owner and so no swap is possible.
 // Hot shards are pinned, because the prices assume that their load stays put.
 func (p *planner) addHotLoadToLayout() {
@@ -117,7 +119,8 @@ func (p *planner) addHotLoadToLayout() {
 }
 
 func (p *planner) isPinned(shard int) bool {
-	return p.getExcess(shard) > 0 && p.usage[p.drafts[shard].owner].maximumHotShare > 0
+	owner := p.drafts[shard].owner
+	return p.getExcess(shard) > 0 && owner != NoNode && p.usage[owner].maximumHotShare > 0
 }
 
 // getSuccessors returns the followers of shard that an optional move may promote.
@@ -137,14 +140,18 @@ func (p *planner) swapOwner(shard, node int) {
 	p.setOwner(shard, node)
 }
 
-// restoreEligibleOwners promotes the one member that is alone on its feed.
-func (p *planner) restoreEligibleOwners() {
+// promoteLoneMembers replaces each owner that shares its feed with a follower by the member that
+// is alone on its feed. Until then a write can be acknowledged on one feed, so promotions use up
+// MoveBudget but do not wait for it.
+func (p *planner) promoteLoneMembers() {
+	promotionCount := 0
 	for shard, d := range p.drafts {
-		if !p.canMove(shard) || p.getEligibleOwners(d.replicas).contains(d.owner) {
+		if promotionCount == maximumPromotions || !p.isIdle(shard) || p.getEligibleOwners(d.replicas).contains(d.owner) {
 			continue
 		}
 		if successor := p.getSuccessors(shard).compact()[0]; successor != NoNode {
 			p.swapOwner(shard, successor)
+			promotionCount++
 		}
 	}
 }

@@ -55,8 +55,8 @@ type Shard struct {
 	NeedsChange bool
 	// IsFrozen forbids any Change.
 	IsFrozen bool
-	// IsSettled means that all replicas are current, which allows drains and
-	// optional moves.
+	// IsSettled means that all replicas are current, which allows drains, promotions
+	// and optional moves.
 	IsSettled bool
 	// Load is the smoothed number of requests a second.
 	Load float64
@@ -78,7 +78,8 @@ type Input struct {
 	// of replicas and change owners.
 	ExpectsReturn bool
 	// MoveBudget is the largest number of shards that optional moves may change
-	// in this call. Repairs and drains do not count against it.
+	// in this call. Repairs and drains do not count against it, and it does not limit
+	// the promotion of a member that is alone on its feed.
 	MoveBudget int
 }
 

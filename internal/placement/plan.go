@@ -2,9 +2,10 @@ package placement
 
 // Plan returns at most one Change per shard, in shard order.
 //
-// Repairs and drains come first. A call that emits any makes no optional move,
-// which keeps failover fast. The caller applies the changes and calls again once
-// the shards have settled, until Plan returns nothing.
+// Repairs and drains come first. A call that emits any makes no other change,
+// which keeps failover fast. Promotions come next, then optional moves. The caller
+// applies the changes and calls again once the shards have settled, until Plan
+// returns nothing.
 func Plan(input Input) []Change {
 	p := planner{Input: input}
 	for _, node := range input.Nodes {
@@ -17,13 +18,14 @@ func Plan(input Input) []Change {
 		}
 	}
 	hasRequiredChanges := p.beginRequiredChanges()
-	if !hasRequiredChanges && (input.MoveBudget <= 0 || p.availableCount < minimumReplicas) {
+	if !hasRequiredChanges && p.availableCount < minimumReplicas {
 		return nil
 	}
 	p.buildLayout()
 	if hasRequiredChanges {
 		p.finishRequiredChanges()
 	} else {
+		p.promoteLoneMembers()
 		p.makeOptionalMoves()
 	}
 	p.assignWitnesses()
@@ -100,12 +102,17 @@ func (p *planner) buildLayout() {
 		}
 	}
 	p.measureOwnership()
+	if p.usableFeedCount == 2 {
+		p.addHotLoadToLayout()
+	}
 }
 
 // makeOptionalMoves spends MoveBudget in order of priority. Owners and witnesses
 // move only once replicas are in place, because replica moves disturb both.
 func (p *planner) makeOptionalMoves() {
-	p.restoreEligibleOwners()
+	if p.MoveBudget <= 0 {
+		return
+	}
 	budgetBefore := p.MoveBudget
 	p.rebalanceReplicas()
 	if p.MoveBudget == budgetBefore {
@@ -116,8 +123,13 @@ func (p *planner) makeOptionalMoves() {
 
 // canMove reports whether an optional move may change shard now.
 func (p *planner) canMove(shard int) bool {
+	return p.MoveBudget > 0 && p.isIdle(shard)
+}
+
+// isIdle reports whether shard is settled, not frozen, and unchanged in this call.
+func (p *planner) isIdle(shard int) bool {
 	s := &p.Shards[shard]
-	return p.MoveBudget > 0 && s.IsSettled && !s.IsFrozen && !p.drafts[shard].isChanged
+	return s.IsSettled && !s.IsFrozen && !p.drafts[shard].isChanged
 }
 
 // chargeMove records an optional move of shard.

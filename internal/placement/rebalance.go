@@ -19,7 +19,7 @@ const (
 	candidatesPerDomain = 3
 )
 
-// transfer moves shards to a copyset that differs in one member, so it is one step.
+// transfer moves shards to a copyset that differs in one member. See getFirstStep.
 type transfer struct {
 	source          *copyset
 	destination     nodeSet // sorted
@@ -36,9 +36,6 @@ func compareTransfers(a, b transfer) int {
 // the most. A transfer that MoveBudget interrupts has an even higher gain in the
 // next call, so it is resumed without any record of it.
 func (p *planner) rebalanceReplicas() {
-	if p.usableFeedCount == 2 {
-		p.addHotLoadToLayout()
-	}
 	budgetBefore := p.MoveBudget
 	for round := 0; round < maximumRounds && p.MoveBudget > 0; round++ {
 		if p.MoveBudget < budgetBefore && round*len(p.copysets) > maximumSearchedCopysets {
@@ -54,10 +51,11 @@ func (p *planner) rebalanceReplicas() {
 	}
 }
 
-// startTransfer drafts t for the shards that can move. The layout
+// startTransfer drafts the first step of t for the shards that can move. The layout
 // records all of t, so that other transfers do not compensate for the remainder.
 func (p *planner) startTransfer(t transfer) {
-	leaving, joining := findDifference(t.source.members, t.destination), findDifference(t.destination, t.source.members)
+	step := p.getFirstStep(t.source.members, t.destination)
+	leaving, joining := findDifference(t.source.members, step), findDifference(step, t.source.members)
 	getReluctance := func(shard int) int {
 		switch {
 		case p.isPinned(shard):
@@ -74,6 +72,7 @@ func (p *planner) startTransfer(t transfer) {
 	destination := p.addShards(t.destination, shards...)
 	destination.hasNewShards = true
 	witnesses := p.chooseTransferWitnesses(destination, shards)
+	hasLoneSuccessor := p.hasLoneMember(step, t.source.members)
 	for _, shard := range shards {
 		if !p.canMove(shard) {
 			continue
@@ -84,10 +83,32 @@ func (p *planner) startTransfer(t transfer) {
 		if p.MayMoveWitnesses {
 			d.witnesses = witnesses
 		}
-		if d.owner == leaving {
+		if d.owner == leaving || hasLoneSuccessor && !p.getEligibleOwners(d.replicas).contains(d.owner) {
 			p.chooseOwner(shard)
 		}
 	}
+}
+
+// getFirstStep returns the next replica set of shards that go from source to destination, or
+// emptySet if their owner would have to share a feed with a follower on the way.
+//
+// A new member has no data and cannot own at once. To replace the member that is alone on its feed,
+// it first replaces a follower, which leaves the other follower alone on its feed, as the owner.
+// The second step is then the most attractive transfer of a later call.
+func (p *planner) getFirstStep(source, destination nodeSet) nodeSet {
+	if p.hasLoneMember(destination, source) || !p.hasLoneMember(source, source) {
+		return destination
+	}
+	leaving, joining := findDifference(source, destination), findDifference(destination, source)
+	followers := source.replace(leaving, NoNode).compact()
+	dropped := followers[0]
+	if p.ownership.getWeight(followers[1], 0, 0) > p.ownership.getWeight(dropped, 0, 0) {
+		dropped = followers[1]
+	}
+	if step := source.replace(dropped, joining); p.hasLoneMember(step, source) && p.hasLoneMember(destination, step) {
+		return step
+	}
+	return emptySet
 }
 
 // findDifference returns the first node of set that is not in other.
@@ -172,7 +193,17 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 		if violationChange > best.violationChange || violationChange == 0 && p.ExpectsReturn {
 			return
 		}
-		t := p.sizeTransfer(source, destination.sort(), violationChange)
+		// A first step must not be undone by that of another transfer, or plans would cycle. So two
+		// steps never serve to lower a violation, and pay for both copies.
+		step := p.getFirstStep(source.members, destination)
+		if step == emptySet || step != destination && violationChange != 0 {
+			return
+		}
+		price := p.priceTransfer(source, destination.sort())
+		if step != destination {
+			price.linear += movementCost / p.meanReplicas
+		}
+		t := sizeTransfer(source, destination.sort(), price, violationChange)
 		if compareTransfers(t, best) < 0 {
 			best = t
 		}
@@ -194,8 +225,7 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 
 // sizeTransfer returns the cheapest transfer from source to destination. One that
 // changes the violation always takes every shard.
-func (p *planner) sizeTransfer(source *copyset, destination nodeSet, violationChange int) transfer {
-	price := p.priceTransfer(source, destination)
+func sizeTransfer(source *copyset, destination nodeSet, price transferPrice, violationChange int) transfer {
 	size := len(source.shards)
 	t := transfer{source: source, destination: destination, shardCount: size, violationChange: violationChange, cost: price.getCost(size)}
 	if violationChange != 0 {

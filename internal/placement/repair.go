@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 const (
 	// minimumReplicas is the size of a write quorum.
 	minimumReplicas = 2
@@ -138,7 +140,7 @@ func (p *planner) fillVacancies(c *copyset, mayDivide bool) {
 		return
 	}
 	for len(c.shards) > 0 {
-		count := len(c.shards)
+		count := p.gatherSameOwner(c)
 		node := p.chooseReplacement(c, count)
 		if mayDivide && float64(count) > maximumRepairPortion*p.meanReplicas &&
 			p.usage[node].replicas+float64(count) > repairOverload*p.meanReplicas {
@@ -154,14 +156,38 @@ func (p *planner) fillVacancies(c *copyset, mayDivide bool) {
 	}
 }
 
-// chooseReplacement returns the best Available node to join shardCount shards of c.
+// gatherSameOwner returns how many of the first shards of c may get the same replacement. With two
+// feeds, the owner decides the feed of the replacement, so the shards are sorted by owner.
+func (p *planner) gatherSameOwner(c *copyset) int {
+	if p.usableFeedCount != 2 {
+		return len(c.shards)
+	}
+	slices.SortStableFunc(c.shards, func(a, b int) int { return p.drafts[b].owner - p.drafts[a].owner })
+	count := 1
+	for count < len(c.shards) && p.drafts[c.shards[count]].owner == p.drafts[c.shards[0]].owner {
+		count++
+	}
+	return count
+}
+
+// chooseReplacement returns the best Available node to join the first shardCount shards of c. After
+// the spread, it prefers one that leaves their owner, or a successor with data, alone on its feed.
 func (p *planner) chooseReplacement(c *copyset, shardCount int) int {
+	owners := nodeSet{p.drafts[c.shards[0]].owner, NoNode, NoNode}
+	if owners == emptySet {
+		owners = getOwnerCandidates(&p.Shards[c.shards[0]], c.members)
+	}
 	return p.chooseNode(c.members, func(node int, best rank) rank {
 		destination := c.members.replace(NoNode, node).sort()
 		violation := float64(p.getViolation(destination))
 		if violation > best[0] {
 			return rank{violation}
 		}
-		return rank{violation, p.priceTransfer(c, destination).getCost(shardCount), hashChoice(c.shards[0], node)}
+		cost := p.priceTransfer(c, destination).getCost(shardCount)
+		if p.usableFeedCount == 2 {
+			// Dividing copysets by owner would otherwise add many peers.
+			cost += membershipCost * float64(c.members.count()-p.countPeers(node, c.members))
+		}
+		return rank{violation, toPenalty(!p.hasLoneMember(destination, owners)), cost, hashChoice(c.shards[0], node)}
 	})
 }

@@ -32,7 +32,7 @@ func checkPlan(input Input, changes []Change) error {
 			r.available = append(r.available, i)
 		}
 	}
-	optionalCount := 0
+	moveCount, promotionCount := 0, 0
 	for shard, s := range input.Shards {
 		isRepair, isPossible := r.classifyShard(s)
 		if len(changes) == 0 || changes[0].Shard != shard {
@@ -50,17 +50,36 @@ func checkPlan(input Input, changes []Change) error {
 		} else {
 			err = errors.Join(err, r.checkStep(s, next))
 		}
+		if isOptional && r.isExposed(next) && !r.isExposed(s.Assignment) {
+			err = errors.Join(err, errors.New("an optional move put the owner on the feed of a follower"))
+		}
 		if err != nil {
 			return fmt.Errorf("shard %d from %+v to %v: %w; nodes %v", shard, s, next, err, input.Nodes)
 		}
-		if isOptional {
-			optionalCount++
+		if isOptional && r.isPromotion(s, next) {
+			promotionCount++
+		} else if isOptional {
+			moveCount++
 		}
 	}
-	if len(changes) > 0 || optionalCount > input.MoveBudget {
-		return fmt.Errorf("%d changes out of order, %d optional moves with MoveBudget %d", len(changes), optionalCount, input.MoveBudget)
+	if len(changes) > 0 || moveCount > input.MoveBudget || moveCount+promotionCount > max(input.MoveBudget, maximumPromotions) {
+		return fmt.Errorf("%d changes out of order, %d optional moves and %d promotions with MoveBudget %d", len(changes), moveCount, promotionCount, input.MoveBudget)
 	}
 	return nil
+}
+
+// sharesFeed reports whether another member of replicas is on the feed of member.
+func (r ruleChecker) sharesFeed(replicas [3]int, member int) bool {
+	return member != NoNode && slices.ContainsFunc(replicas[:], func(node int) bool {
+		return node != NoNode && node != member && r.Nodes[node].Feed == r.Nodes[member].Feed
+	})
+}
+
+// isExposed reports whether the owner and a follower could acknowledge a write on one feed.
+func (r ruleChecker) isExposed(a Assignment) bool { return r.sharesFeed(a.Replicas, a.Replicas[0]) }
+
+func (r ruleChecker) isPromotion(s Shard, next Assignment) bool {
+	return countCommon(s.Replicas[:], next.Replicas[:]) == 3 && r.isExposed(s.Assignment) && !r.isExposed(next)
 }
 
 func (r ruleChecker) countSpare(replicas [3]int) int {
@@ -142,8 +161,8 @@ func (r ruleChecker) checkStep(s Shard, next Assignment) error {
 		return errors.New("a step changed an unsettled shard, or nothing")
 	case keptCount < 2 || !slices.Contains(previous, owner):
 		return errors.New("a step kept fewer than two replicas, or made a newcomer the owner")
-	case isOwnerChanged && keptCount < len(previous) && slices.Contains(next.Replicas[:], s.Replicas[0]):
-		return errors.New("a step swapped the owner and replaced a follower")
+	case isOwnerChanged && keptCount < len(previous) && slices.Contains(next.Replicas[:], s.Replicas[0]) && !r.sharesFeed(next.Replicas, s.Replicas[0]):
+		return errors.New("a step swapped the owner and replaced a follower, although the owner was alone on its feed")
 	case isOwnerChanged && r.Nodes[owner].State != Available:
 		return errors.New("a Draining node was promoted")
 	}

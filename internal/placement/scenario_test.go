@@ -101,15 +101,20 @@ func TestSixHundredNodesAreBalanced(t *testing.T) {
 func TestOneNodeMovesAboutItsShare(t *testing.T) {
 	runWithEachFeedCount(t, func(t *testing.T, feedCount int) {
 		c := newConvergedCluster(t, newNodes(60, 6, feedCount), productionShardCount)
+		copyLimit := 1.6 * nodeShare
+		if feedCount == 2 {
+			// One replica in three is an owner, whose replacement takes two copies.
+			copyLimit *= 4.0 / 3
+		}
 		for _, event := range []struct {
 			name      string
 			inject    func()
 			copyLimit float64
 		}{
 			{"quick restart", func() { c.restartNode(3) }, 0},
-			{"death", func() { c.Nodes[7].State = Unavailable }, 1.6 * nodeShare},
-			{"return", func() { c.restartNode(7) }, 1.6 * nodeShare},
-			{"addition", func() { c.addNodes(newNode(60, 6, feedCount)) }, 1.6 * nodeShare},
+			{"death", func() { c.Nodes[7].State = Unavailable }, copyLimit},
+			{"return", func() { c.restartNode(7) }, copyLimit},
+			{"addition", func() { c.addNodes(newNode(60, 6, feedCount)) }, copyLimit},
 		} {
 			c.resetCounters()
 			event.inject()

@@ -43,10 +43,8 @@ func (p *planner) chooseSeedMembers(salt, shardCount int) nodeSet {
 				violation++
 			}
 			r := rank{float64(violation), math.Round(load / float64(shardCount)), 0, hashChoice(salt, node)}
-			for _, member := range members[:slot] {
-				if r[0] <= best[0] && p.arePeers(node, member) {
-					r[2]++
-				}
+			if r[0] <= best[0] {
+				r[2] = float64(p.countPeers(node, members))
 			}
 			return r
 		})

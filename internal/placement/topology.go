@@ -150,6 +150,13 @@ func (t *topology) getEligibleOwners(set nodeSet) nodeSet {
 	return eligible
 }
 
+// hasLoneMember reports whether one of candidates is in set and shares its feed with no other member.
+func (t *topology) hasLoneMember(set, candidates nodeSet) bool {
+	return slices.ContainsFunc(candidates[:], func(node int) bool {
+		return node != NoNode && set.contains(node) && countSharing(t.feeds, set, node) == 0
+	})
+}
+
 // IsMisplaced reports whether two replicas of a share a rack although nodes spans
 // several racks, or its owner shares a feed with a follower although nodes spans
 // several feeds. Nodes count in every state, so an outage is reported.
