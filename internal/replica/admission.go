@@ -14,7 +14,20 @@ const usageSlotCount = 4096
 // flush and two more PUTs in sequence, and a quarter of the memtable limit is written at a time.
 const inheritancePeriod = 30 * time.Second
 
+const (
+	// maxCommitDelay is the age of an uncommitted entry beyond which its shard refuses writes. They
+	// would otherwise queue for as long as the buffer lasts, and all time out.
+	maxCommitDelay = time.Second
+	// A shard is congested while more than congestionBytes are uncommitted, the oldest for longer than
+	// congestionDelay. It then refuses the accounts that have recently written as much, so that the
+	// others never meet maxCommitDelay. See journal/overload.md.
+	congestionBytes = 512 << 10
+	congestionDelay = 100 * time.Millisecond
+)
+
 var (
+	errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", maxCommitDelay)
+	errCongested  = record.Errorf(record.CodeUnavailable, "the account writes faster than its shard's followers accept")
 	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
 	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
 	errOverShare  = record.Errorf(record.CodeBufferFull, "the account has used its share of the node's unflushed buffer")
@@ -47,12 +60,16 @@ func (a *admission) checkRequestID(id record.RequestID) *record.Error {
 
 // admit lets an account use at most as much as is still free. One flooding account therefore
 // stops at about half of the buffer, and the others are refused only when it is full.
-func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
+func (h *Host) admit(o *owner, accountHash uint64, sizeBytes int) *record.Error {
 	a := &h.admission
 	freeBufferBytes, freeMemoryBytes := h.Limits.BufferBytes-a.unflushedBytes, h.Engine.FreeBytes()+a.getInheritedBytes(h.Executor.Now())
 	// The low bits of the hash select the shard, and so vary little on one node.
 	usage := &a.usage[accountHash>>32%usageSlotCount]
 	switch {
+	case o.isCommitLate:
+		return errCommitLate
+	case *usage > congestionBytes && o.isCongested(h.Executor.Now()):
+		return errCongested
 	case a.unflushedAge > logstream.MaxUnflushedAge || h.Stream.IsTooSlow():
 		return errBufferOld
 	case freeBufferBytes <= 0:
@@ -65,6 +82,10 @@ func (h *Host) admit(accountHash uint64, sizeBytes int) *record.Error {
 	*usage += int64(sizeBytes)
 	a.hasUsage = true
 	return nil
+}
+
+func (o *owner) isCongested(now time.Duration) bool {
+	return o.log.countBytesAfter(max(o.commitIndex, o.startIndex)) > congestionBytes && o.getDelayAfter(o.commitIndex, now) > congestionDelay
 }
 
 func (h *Host) hasHeapRoom(sizeBytes int) bool {

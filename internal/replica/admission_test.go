@@ -106,3 +106,25 @@ func TestInheritedBytesAreBoundedAndExpire(t *testing.T) {
 		t.Errorf("got %d inherited bytes within the period and %d after it, expected 100 and 0", during, after)
 	}
 }
+
+func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 100*congestionBytes, 100*congestionBytes
+	for range 3 {
+		f.sendWrite(f.encodeWrite("heavy", congestionBytes))
+	}
+	f.expectReplies()
+	f.advance(congestionDelay + time.Millisecond)
+	f.sendWrite(f.encodeWrite("heavy", 1))
+	f.expectReplies(record.CodeUnavailable)
+	f.sendWrite(f.encodeWrite("light", 1))
+	f.expectLogEnd(at(1, 4))
+
+	f.acknowledge(2)
+	f.takeReplies()
+	f.sendWrite(f.encodeWrite("heavy", 1))
+	f.advance(congestionDelay + time.Millisecond)
+	f.sendWrite(f.encodeWrite("heavy", 1))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK, record.CodeOK)
+}

@@ -84,6 +84,8 @@ type shard struct {
 	owner    *owner
 	recovery *recovery
 	parked   []parkedRequest
+	// parkedBytes sums the payloads of parked.
+	parkedBytes int64
 }
 
 func (s *shard) getHeader() header { return header{s.id, s.config.Epoch} }
@@ -102,10 +104,9 @@ type Host struct {
 	flusher   flusher
 	chunks    chunkPool
 	// dirty owners have something to send, and blocked ones wait for a link's backlog to drain.
-	dirty   []*owner
-	blocked []*blockedLink
-	// indexing owners are applying inherited entries to their memtable.
-	indexing       []*owner
+	dirty          []*owner
+	blocked        []*blockedLink
+	indexer        indexer
 	latenessChecks queue[latenessCheck]
 	streamReads    []*streamRead
 
@@ -269,11 +270,11 @@ func (h *Host) Tick(clusterTimeMs int64) {
 // must be called again, if that is before limit.
 func (h *Host) Advance(limit time.Duration) time.Duration {
 	h.startStreamReads()
-	h.indexInherited()
+	isIndexing := h.indexInherited()
 	limit = h.runLatenessChecks(limit)
 	h.sendAppends()
 	h.maybeFlushEarly()
-	if len(h.indexing) > 0 {
+	if isIndexing {
 		return h.Executor.Now()
 	}
 	return limit

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/clustermap"
@@ -10,10 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 	"github.com/wuhollow/qshard/internal/storage"
 )
-
-// indexBatchCount is how many inherited entries one loop iteration applies, so that a takeover
-// does not stall the node's other shards.
-const indexBatchCount = 1000
 
 // owner is the state of a shard that this process owns. Entries are applied to the store when they
 // are appended, and every reply waits until the entries that it may depend on have committed.
@@ -51,7 +46,7 @@ func (h *Host) beginOwnership(s *shard, recoveryStartedAt time.Duration) {
 	o.store = h.Engine.Open(s.id, s.config.Epoch, s.checkpoint, func(checkpoint record.Checkpoint) { h.handleCheckpoint(o, checkpoint) })
 	h.admission.unflushedBytes += s.log.countBytesAfter(s.durable.Index)
 	h.admission.addInherited(s.log.countBytesAfter(0), h.Limits.FollowerLogBytes, h.Executor.Now())
-	h.indexing = append(h.indexing, o)
+	h.enqueueIndexing(o)
 	h.startEpoch(o)
 }
 
@@ -125,28 +120,6 @@ func (h *Host) logEntry(o *owner, entry record.Entry) {
 	h.admission.unflushedBytes += sizeBytes
 	h.flusher.unsubmittedBytes += sizeBytes
 	h.markDirty(o)
-}
-
-// isIndexed reports whether the store has seen the whole log, and so can answer requests.
-func (o *owner) isIndexed() bool { return o.appliedIndex == o.log.end.Index }
-
-func (h *Host) indexInherited() {
-	for budget := uint64(indexBatchCount); budget > 0 && len(h.indexing) > 0; {
-		o := h.indexing[0]
-		if !o.isEnded {
-			count := min(budget, o.log.end.Index-o.appliedIndex)
-			for _, entry := range o.log.getRun(o.appliedIndex, o.appliedIndex+count).Entries {
-				o.store.Apply(entry)
-			}
-			o.appliedIndex, budget = o.appliedIndex+count, budget-count
-			if !o.isIndexed() {
-				return
-			}
-			o.store.SetDurable(o.durable)
-			h.dispatchParked(o.shard)
-		}
-		h.indexing = slices.Delete(h.indexing, 0, 1)
-	}
 }
 
 // advanceCommit applies the commit rule, and answers the requests that it releases.

@@ -13,9 +13,6 @@ const (
 	probeInterval = 300 * time.Millisecond
 	// appendsPerBacklog divides a link's backlog into the turns of the shards that wait for it.
 	appendsPerBacklog = 16
-	// maxCommitDelay is the age of an uncommitted entry beyond which its shard refuses writes. They
-	// would otherwise queue for as long as the buffer lasts, and all time out.
-	maxCommitDelay = time.Second
 )
 
 // follower is an owner's view of one follower.
@@ -174,10 +171,10 @@ func (h *Host) resendTo(o *owner, link *peer.Link) {
 }
 
 func (h *Host) tickOwner(o *owner) {
-	o.isCommitLate = o.isLateAfter(o.commitIndex, h.Executor.Now())
+	o.isCommitLate = o.getDelayAfter(o.commitIndex, h.Executor.Now()) > maxCommitDelay
 	for slot := range o.followers {
 		f := &o.followers[slot]
-		if o.isCommitLate && f.isReachable() && o.isLateAfter(f.matchIndex, h.Executor.Now()) {
+		if o.isCommitLate && f.isReachable() && o.getDelayAfter(f.matchIndex, h.Executor.Now()) > maxCommitDelay {
 			h.Peers.RecordLateEntries(f.link)
 		}
 		if f.owesReply() && f.isReachable() && f.link.IsConnected() && !f.isBlocked && h.Executor.Now()-f.progressAt > probeInterval {
@@ -188,8 +185,10 @@ func (h *Host) tickOwner(o *owner) {
 	h.expireWaiters(o)
 }
 
-// isLateAfter reports whether the first entry of this epoch after index is older than maxCommitDelay.
-func (o *owner) isLateAfter(index uint64, now time.Duration) bool {
-	index = max(index+1, o.startIndex, o.log.base.Index+1)
-	return index <= o.log.end.Index && now-o.log.getArrival(index) > maxCommitDelay
+// getDelayAfter returns the age of the first entry of this epoch after index, or 0 if there is none.
+func (o *owner) getDelayAfter(index uint64, now time.Duration) time.Duration {
+	if index = max(index+1, o.startIndex, o.log.base.Index+1); index > o.log.end.Index {
+		return 0
+	}
+	return now - o.log.getArrival(index)
 }

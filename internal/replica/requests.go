@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// parkTimeout is how long a request waits for its shard's recovery before it is refused.
-	parkTimeout = time.Second
 	// waiterTimeout is how long a reply waits for followers before the client is told to retry.
 	waiterTimeout = 3 * time.Second
 	// maxReusedPageBytes keeps one large page from pinning its buffer.
@@ -24,8 +22,6 @@ const (
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
 )
-
-var errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", maxCommitDelay)
 
 // Call identifies a client's request.
 type Call struct {
@@ -46,12 +42,6 @@ type waiter struct {
 	revision record.Position
 	page     []byte
 	failure  *record.Error
-}
-
-type parkedRequest struct {
-	Call
-	payload  []byte
-	parkedAt time.Duration
 }
 
 // HandleRequest executes a write or a query, and replies to it now or later. payload is valid
@@ -98,9 +88,7 @@ func (h *Host) findOwner(call Call, id record.ShardID, payload []byte) *owner {
 		h.fail(call, record.Errorf(record.CodeUnavailable, "shard %d waits for %s to return or be declared dead",
 			id, strings.Join(h.current.GetNodeIDs(s.recovery.waitingFor...), ", ")))
 	case s.recovery != nil || !s.owner.isIndexed():
-		if h.reserveHeldBytes(call, len(payload)) {
-			s.parked = append(s.parked, parkedRequest{call, bytes.Clone(payload), h.Executor.Now()})
-		}
+		h.park(s, call, payload)
 	case !s.owner.hasReachableFollower():
 		h.fail(call, record.Errorf(record.CodeUnavailable, "shard %d has fewer than two reachable replicas", id))
 	default:
@@ -132,11 +120,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		}
 		o.waiters.push(reply)
 	case storage.VerdictAccept, storage.VerdictConditionFailed:
-		if o.isCommitLate {
-			h.fail(call, errCommitLate)
-			return
-		}
-		if failure := h.admit(accountHash, len(write.Encoded)); failure != nil {
+		if failure := h.admit(o, accountHash, len(write.Encoded)); failure != nil {
 			h.fail(call, failure)
 			return
 		}
@@ -280,23 +264,4 @@ func (h *Host) reserveHeldBytes(call Call, sizeBytes int) bool {
 
 func (h *Host) releaseHeldBytes(sizeBytes int) {
 	h.heldBytes -= int64(sizeBytes) + heldRequestOverheadBytes
-}
-
-// dispatchParked handles the parked requests again, now that the shard serves or has moved.
-func (h *Host) dispatchParked(s *shard) {
-	parked := s.parked
-	s.parked = nil
-	for _, request := range parked {
-		h.releaseHeldBytes(len(request.payload))
-		h.HandleRequest(request.Call, request.payload)
-	}
-}
-
-func (h *Host) expireParked(s *shard) {
-	for len(s.parked) > 0 && h.Executor.Now()-s.parked[0].parkedAt > parkTimeout {
-		h.releaseHeldBytes(len(s.parked[0].payload))
-		h.fail(s.parked[0].Call, record.Errorf(record.CodeUnavailable, "shard %d is recovering", s.id))
-		s.parked[0] = parkedRequest{}
-		s.parked = s.parked[1:]
-	}
 }

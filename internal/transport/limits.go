@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wuhollow/qshard/internal/wire"
 )
 
@@ -57,12 +59,27 @@ func (c *Connection) queueLargeFrame(hasDelivered bool) {
 	}
 }
 
+// getReadBytes divides readBytes among the clients that are ready. Were each to get it all, an
+// overloaded node would accept more in an iteration than its peers' connections carry in one, and its
+// timers and takeovers would run a few times a second. See journal/overload.md.
 func (c *Connection) getReadBytes() int {
 	frames := c.loop.largeFrames
-	if hasTurn := c.isQueued && !c.isWaiting; c.isClient && !hasTurn && len(frames) > 1 && frames[len(frames)-1].isWaiting {
+	switch hasTurn := c.isQueued && !c.isWaiting; {
+	case !c.isClient || hasTurn:
+		return readBytes
+	case len(frames) > 1 && frames[len(frames)-1].isWaiting:
 		return contendedReadBytes
 	}
-	return readBytes
+	return max(readBytes/max(c.loop.readyClientCount, 1), contendedReadBytes)
+}
+
+func (l *Loop) countClients(events []unix.EpollEvent) (count int) {
+	for _, event := range events {
+		if connection := l.connections[event.Fd]; connection != nil && connection.isClient {
+			count++
+		}
+	}
+	return count
 }
 
 // admitLargeFrames gives the oldest large frames half of the clients' memory, and at least one its turn.

@@ -52,6 +52,8 @@ type Loop struct {
 	cipherBuffer          []byte
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
 	largeFrames []*Connection
+	// readyClientCount is the number of clients with an event in this iteration.
+	readyClientCount int
 
 	// mutex guards posted and isClosed.
 	mutex    sync.Mutex
@@ -149,7 +151,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if err != nil {
 			return fmt.Errorf("wait for events: %w", err)
 		}
-		l.now = time.Since(l.startedAt)
+		l.now, l.readyClientCount = time.Since(l.startedAt), l.countClients(events[:count])
 		for _, event := range events[:count] {
 			l.dispatch(event)
 		}

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -68,5 +70,31 @@ func TestCallReportsFunctionThatRanJustBeforeStop(t *testing.T) {
 			t.Error(err)
 		}
 		callers.Wait()
+	}
+}
+
+func TestReadyClientsShareOneIterationsInput(t *testing.T) {
+	const clientCount, payloadBytes, frameCount = 8, 1000, 60
+	f := newFixture(t, noLimitBytes)
+	bytesByIteration, totalCount := map[time.Duration]int{}, 0
+	var sessions []*session
+	for range clientCount {
+		sessions = append(sessions, f.connect(true, nil, func(_ *session, payload []byte) error {
+			bytesByIteration[f.loop.Now()] += len(payload)
+			totalCount++
+			return nil
+		}))
+	}
+	// The loop is blocked during the writes, so it then finds all clients ready.
+	f.loop.Call(func() {
+		for _, s := range sessions {
+			if err := <-f.writeAsync(s, generateFrames(slices.Repeat([]int{payloadBytes}, frameCount)...)); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	f.waitUntil("all frames are delivered", func() bool { return totalCount == clientCount*frameCount })
+	if largest := slices.Max(slices.Collect(maps.Values(bytesByIteration))); largest > readBytes+clientCount*payloadBytes {
+		t.Errorf("one iteration read %d bytes, expected about %d at most", largest, readBytes)
 	}
 }

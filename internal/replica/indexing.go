@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// A new owner applies the inherited entries to its memtable in batches, one for each iteration of the
+// event loop, so that its other shards go on. A batch grows with the previous iteration's duration.
+// A fixed one would leave an overloaded loop almost no time for takeovers. See journal/overload.md.
+const (
+	indexedEntriesPerMs                    = 500
+	minIndexBatchCount, maxIndexBatchCount = 1000, 20_000
+)
+
+// indexer holds the owners that have inherited entries to apply, the one with the fewest first.
+type indexer struct {
+	owners      []*owner
+	lastBatchAt time.Duration
+}
+
+func (o *owner) countUnindexed() uint64 { return o.log.end.Index - o.appliedIndex }
+
+// isIndexed reports whether the store has seen the whole log, and so can answer requests.
+func (o *owner) isIndexed() bool { return o.countUnindexed() == 0 }
+
+func (h *Host) enqueueIndexing(o *owner) {
+	x := &h.indexer
+	if len(x.owners) == 0 {
+		x.lastBatchAt = h.Executor.Now()
+	}
+	index := len(x.owners)
+	for index > 0 && x.owners[index-1].countUnindexed() > o.countUnindexed() {
+		index--
+	}
+	x.owners = slices.Insert(x.owners, index, o)
+}
+
+// indexInherited applies one batch, and reports whether entries remain.
+func (h *Host) indexInherited() bool {
+	x, now := &h.indexer, h.Executor.Now()
+	budget := uint64(min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
+	for x.lastBatchAt = now; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
+		o := x.owners[0]
+		if o.isEnded {
+			continue
+		}
+		count := min(budget, o.countUnindexed())
+		for _, entry := range o.log.getRun(o.appliedIndex, o.appliedIndex+count).Entries {
+			o.store.Apply(entry)
+		}
+		if o.appliedIndex, budget = o.appliedIndex+count, budget-count; !o.isIndexed() {
+			break
+		}
+		o.store.SetDurable(o.durable)
+		h.dispatchParked(o.shard)
+	}
+	return len(x.owners) > 0
+}
