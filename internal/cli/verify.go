@@ -110,7 +110,7 @@ func verifyBucket(ctx context.Context, client bucket.Client) (*verifyReport, err
 // shard's first checkpoint, and a log stream then still holds its first entry.
 func findLostManifests(ctx context.Context, client bucket.Client, m *clustermap.Map, shards []record.ShardID) (problems []error, err error) {
 	for index := 0; index < len(m.Members) && len(shards) > 0; index++ {
-		contents, err := logstream.Stream{Client: client, ID: m.Members[index].Incarnation}.Read(ctx, logstream.Request{Shards: shards, BufferBytes: verifyStreamBufferBytes})
+		contents, err := logstream.Stream{Client: client, ID: m.Members[index].Incarnation}.Read(ctx, &logstream.Request{Shards: shards, Window: &logstream.Window{LimitBytes: verifyStreamBufferBytes}})
 		if _, isCorrupt := errors.AsType[*record.Error](err); err != nil && !isCorrupt {
 			return nil, err
 		}

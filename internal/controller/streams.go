@@ -54,7 +54,7 @@ func (c *Controller) maintainStreams() {
 		case member.State == clustermap.Dead && !h.isSealed && IsNeeded(current, member.Incarnation):
 			// A process that was wrongly declared dead stops at the seal, even if no shard can recover yet.
 			c.inspectStream(member.Incarnation, func(ctx context.Context, stream logstream.Stream) (bool, bool, error) {
-				contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground), logstream.Request{ShouldSeal: true})
+				contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground), &logstream.Request{ShouldSeal: true})
 				return contents.IsSealed, false, err
 			})
 		case member.State == clustermap.Down && IsNeeded(current, member.Incarnation):

@@ -95,7 +95,7 @@ func TestIsolatedProcessStopsWithCleanSeal(t *testing.T) {
 	if f.advance(2 * drainTimeout); len(f.exitErrs) != 1 || f.exitErrs[0] != nil {
 		t.Fatalf("got exits %v, expected one clean exit", f.exitErrs)
 	}
-	contents, err := logstream.Stream{Client: f.core.bucket, ID: 1}.Read(t.Context(), logstream.Request{Shards: []record.ShardID{ownedShard}})
+	contents, err := logstream.Stream{Client: f.core.bucket, ID: 1}.Read(t.Context(), &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{ownedShard}})
 	if err != nil || !contents.IsClean || contents.Logs[ownedShard] == nil {
 		t.Errorf("the stream holds %+v, %v; expected the write and a clean seal", contents, err)
 	}

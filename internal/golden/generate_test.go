@@ -160,7 +160,7 @@ func (g *generator) readCheckpoint(shard record.ShardID) record.Position {
 func (g *generator) readFlushedEnd(shard record.ShardID) record.Position {
 	stored, err := clustermap.Load(g.ctx, g.bucket)
 	g.check(err)
-	contents, err := logstream.Stream{Client: g.bucket, ID: stored.Shards[shard].Current().Owner()}.Read(g.ctx, logstream.Request{Shards: []record.ShardID{shard}})
+	contents, err := logstream.Stream{Client: g.bucket, ID: stored.Shards[shard].Current().Owner()}.Read(g.ctx, &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
 	g.check(err)
 	return cmp.Or(contents.Logs[shard], &logstream.ShardLog{}).End
 }

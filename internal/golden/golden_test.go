@@ -74,7 +74,7 @@ func (f *fixture) checkCoverage() {
 		f.check(err)
 		found["several runs of tables"] = found["several runs of tables"] || len(tables.Runs) > 1
 		for _, member := range stored.Members {
-			contents, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.Read(f.ctx, logstream.Request{Shards: []record.ShardID{shard}})
+			contents, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.Read(f.ctx, &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
 			if f.check(err); contents.Logs[shard] == nil {
 				continue
 			}

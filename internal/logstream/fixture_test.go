@@ -106,7 +106,7 @@ func (f *fixture) sealCleanly() {
 }
 
 func (f *fixture) read(shouldSeal bool) (Contents, error) {
-	return f.reader.Read(f.Context(), Request{Shards: []record.ShardID{0, 1, 2}, ShouldSeal: shouldSeal, BufferBytes: 1 << 20})
+	return f.reader.Read(f.Context(), &Request{Shards: []record.ShardID{0, 1, 2}, ShouldSeal: shouldSeal, Window: &Window{}})
 }
 
 func (f *fixture) mustRead(shouldSeal bool) Contents {

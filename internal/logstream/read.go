@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/record"
 )
 
@@ -25,8 +28,10 @@ type Request struct {
 	HeldIndexes map[record.ShardID]uint64
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
 	ShouldSeal bool
-	// BufferBytes is about how much other data the read holds at a time.
-	BufferBytes int64
+	// Window is required unless Shards is empty.
+	Window *Window
+	// IsCancelled ends the read with context.Canceled once it is set. It does not interrupt sealing.
+	IsCancelled atomic.Bool
 }
 
 // selectFirst returns the first segment of extent to read, or one beyond its last for none.
@@ -60,7 +65,7 @@ type Contents struct {
 
 // Read returns the stream's entries of the requested shards. A missing or damaged
 // object gives a *record.Error if it hides where the shards' logs end, and otherwise ShardLog.Damage.
-func (s Stream) Read(ctx context.Context, request Request) (Contents, error) {
+func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 	found, extents, err := s.open(ctx, request.ShouldSeal)
 	if err != nil {
 		return Contents{}, err
@@ -68,7 +73,7 @@ func (s Stream) Read(ctx context.Context, request Request) (Contents, error) {
 	extents = slices.DeleteFunc(extents, func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
 	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}}
 	for tailCount := Sequence(tailSegmentCount); err == nil && len(extents) > 0; tailCount *= tailSegmentCount {
-		err = s.readTails(ctx, &request, found, extents, tailCount, contents.Logs)
+		err = s.readTails(ctx, request, found, extents, tailCount, contents.Logs)
 		extents = slices.DeleteFunc(extents, func(extent Extent) bool {
 			first := request.selectFirst(extent, tailCount)
 			return first <= max(extent.First, found.bound) || first > extent.Last ||
@@ -90,11 +95,18 @@ func (s Stream) readTails(ctx context.Context, request *Request, found layout, e
 		}
 	}
 	runs, damages := make([][]ShardRun, len(isNeeded)), make([]*record.Error, len(isNeeded))
-	limit := int(min(max(request.BufferBytes/(found.maxSegmentBytes+1), 2), maxParallelReads))
-	err := s.Client.Runtime.RunParallel(ctx, len(runs), limit, func(ctx context.Context, index int) (err error) {
-		if isNeeded[index] {
-			runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
+	err := s.Client.Runtime.RunParallel(ctx, len(runs), maxParallelReads, func(ctx context.Context, index int) (err error) {
+		if !isNeeded[index] {
+			return nil
 		}
+		if err := request.Window.acquire(ctx, s.Client.Runtime, found.segmentBytes[index]); err != nil {
+			return err
+		}
+		defer request.Window.release(found.segmentBytes[index])
+		if request.IsCancelled.Load() {
+			return context.Canceled
+		}
+		runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
 		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
 			damages[index], err = damage, nil
 		}
@@ -111,12 +123,17 @@ func (s Stream) readTails(ctx context.Context, request *Request, found layout, e
 	return err
 }
 
-// readRuns copies the needed runs out of a segment, so that the segment's buffer can be freed.
+// readRuns copies the needed runs out of a segment, so that the segment's buffer can be reused.
 func (s Stream) readRuns(ctx context.Context, sequence Sequence, firstSequences map[record.ShardID]Sequence) ([]ShardRun, error) {
-	segment, err := s.readSegment(ctx, sequence)
+	data, err := s.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
 	if errors.Is(err, errCollected) {
 		return nil, nil
 	}
+	if err != nil {
+		return nil, err
+	}
+	defer bufferpool.Put(data)
+	segment, err := s.decodeSlot(sequence, data)
 	if err != nil {
 		return nil, err
 	}

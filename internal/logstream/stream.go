@@ -25,7 +25,12 @@ type layout struct {
 	bound, end Sequence
 	// isSealed says that slot end holds a seal.
 	isSealed, isClean bool
-	maxSegmentBytes   int64
+	// segmentBytes has the size of each segment.
+	segmentBytes []int64
+}
+
+func (l *layout) addSegment(sizeBytes int64) {
+	l.end, l.segmentBytes = l.end+1, append(l.segmentBytes, sizeBytes)
 }
 
 func (s Stream) readBound(ctx context.Context) (bound Sequence, etag string, err error) {
@@ -74,6 +79,10 @@ func (s Stream) readSegment(ctx context.Context, sequence Sequence) (*Segment, e
 	if err != nil {
 		return nil, err
 	}
+	return s.decodeSlot(sequence, data)
+}
+
+func (s Stream) decodeSlot(sequence Sequence, data []byte) (*Segment, error) {
 	segment, err := DecodeSegment(data)
 	if err == nil && (segment.Stream != s.ID || segment.Sequence != sequence) {
 		err = errors.New("it holds the segment " + getSlotKey(segment.Stream, segment.Sequence))
@@ -105,8 +114,7 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 		case IsSeal(int(object.SizeBytes)):
 			found.isSealed, lastSeal = found.isSealed || sequence == found.end, sequence
 		case sequence == found.end:
-			found.end++
-			found.maxSegmentBytes = max(found.maxSegmentBytes, object.SizeBytes)
+			found.addSegment(object.SizeBytes)
 		default:
 			lastListed = sequence
 		}
@@ -164,7 +172,7 @@ func (s Stream) seal(ctx context.Context, found *layout) error {
 		case err != nil && !isConflict:
 			return err
 		case isConflict && !IsSeal(len(conflict.Current.Data)):
-			found.end++
+			found.addSegment(int64(len(conflict.Current.Data)))
 		default:
 			return s.readSeal(ctx, found)
 		}

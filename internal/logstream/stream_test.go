@@ -217,7 +217,7 @@ func TestReadSkipsSegmentsOfOtherShards(t *testing.T) {
 			t.Errorf("read %s, which holds only shard 1", key)
 		}
 	}
-	contents, err := f.reader.Read(t.Context(), Request{Shards: []record.ShardID{0}})
+	contents, err := f.reader.Read(t.Context(), &Request{Window: &Window{}, Shards: []record.ShardID{0}})
 	if err != nil || len(contents.Logs) != 1 {
 		t.Fatalf("got %+v, %v; expected only shard 0", contents, err)
 	}

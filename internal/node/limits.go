@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 
 	"github.com/wuhollow/qshard/internal/replica"
 	"github.com/wuhollow/qshard/internal/sysinfo"
@@ -26,6 +27,10 @@ const (
 	// minClientBacklogBytes fits the largest frame twice.
 	minClientBacklogBytes = 16 << 20
 	maxSegmentBytes       = 16 << 20
+	// minStreamReadBytes lets a node with a small buffer still read small segments in parallel.
+	minStreamReadBytes = 4 << 20
+	// streamReadBytesPerProcessor downloads about 50 MB/s a processor if a GET takes 300 ms.
+	streamReadBytesPerProcessor = 16 << 20
 )
 
 // Shares of the heap beyond fixedBytes. The first three are full under any lasting load, and take
@@ -68,6 +73,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: followerLogPercent * percentBytes,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), BackfillBytes: 256 << 10, TransferBytes: 512 << 10,
+			StreamReadBytes: min(max(bufferBytes/2, minStreamReadBytes), int64(cmp.Or(config.ProcessorCount, runtime.NumCPU()))*streamReadBytesPerProcessor),
 		},
 	}, nil
 }

@@ -39,6 +39,8 @@ type Limits struct {
 	BackfillBytes int64
 	// TransferBytes bounds the entries in one fetch, and the backlog of a link.
 	TransferBytes int64
+	// StreamReadBytes bounds the segments that recoveries download at once.
+	StreamReadBytes int64
 }
 
 // Config connects a Host to the rest of the node.
@@ -109,6 +111,7 @@ type Host struct {
 	indexer        indexer
 	latenessChecks queue[latenessCheck]
 	streamReads    []*streamRead
+	streamWindow   logstream.Window
 
 	isStopped   bool
 	needsReport bool
@@ -119,7 +122,10 @@ type Host struct {
 
 // NewHost returns a Host that holds nothing. The caller then passes it the map with AdoptMap.
 func NewHost(config Config, shardCount int) *Host {
-	return &Host{Config: config, shards: make([]*shard, shardCount), chunks: chunkPool{maxCount: int(config.Limits.FollowerLogBytes / 8 / chunkBytes)}}
+	return &Host{
+		Config: config, shards: make([]*shard, shardCount), streamWindow: logstream.Window{LimitBytes: config.Limits.StreamReadBytes},
+		chunks: chunkPool{maxCount: int(config.Limits.FollowerLogBytes / 8 / chunkBytes)},
+	}
 }
 
 // AdoptMap moves every shard to its configuration in current. From here on the process takes no

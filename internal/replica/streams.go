@@ -10,21 +10,21 @@ import (
 	"github.com/wuhollow/qshard/internal/record"
 )
 
-// minStreamReadBytes lets a node with a small buffer still read small segments in parallel.
-const minStreamReadBytes = 4 << 20
-
 type streamReader struct {
 	*shard
 	// attempt is obsolete once it is no longer the shard's recovery.
 	attempt *recovery
 }
 
+func (r streamReader) isCurrent() bool { return r.recovery == r.attempt }
+
 // streamRead is one pass over a stream, for all recoveries that asked for it in time.
 type streamRead struct {
 	stream     clustermap.Incarnation
 	shouldSeal bool
 	readers    []streamReader
-	isStarted  bool
+	// request is nil until the read starts.
+	request *logstream.Request
 }
 
 // requestStream asks, once, for the shard's entries in a stream. Only the stream of a dead process
@@ -35,7 +35,7 @@ func (h *Host) requestStream(s *shard, stream clustermap.Incarnation, shouldSeal
 	}
 	s.recovery.streams = append(s.recovery.streams, streamResult{stream: stream})
 	index := slices.IndexFunc(h.streamReads, func(read *streamRead) bool {
-		return read.stream == stream && read.shouldSeal == shouldSeal && !read.isStarted
+		return read.stream == stream && read.shouldSeal == shouldSeal && read.request == nil
 	})
 	if index < 0 {
 		index, h.streamReads = len(h.streamReads), append(h.streamReads, &streamRead{stream: stream, shouldSeal: shouldSeal})
@@ -43,30 +43,31 @@ func (h *Host) requestStream(s *shard, stream clustermap.Incarnation, shouldSeal
 	h.streamReads[index].readers = append(h.streamReads[index].readers, streamReader{s, s.recovery})
 }
 
-// startStreamReads runs one pass over a stream at a time, so that later requests share the next.
+// startStreamReads runs one pass over a stream at a time, so that later requests share the next. It
+// cancels a pass that no recovery awaits any more.
 func (h *Host) startStreamReads() {
 	for _, read := range h.streamReads {
-		isBusy := slices.ContainsFunc(h.streamReads, func(other *streamRead) bool { return other.stream == read.stream && other.isStarted })
+		if read.request != nil && !slices.ContainsFunc(read.readers, streamReader.isCurrent) {
+			read.request.IsCancelled.Store(true)
+		}
+		isBusy := slices.ContainsFunc(h.streamReads, func(other *streamRead) bool { return other.stream == read.stream && other.request != nil })
 		if isBusy {
 			continue
 		}
-		read.isStarted = true
-		request := h.newStreamRequest(read)
+		read.request = h.newStreamRequest(read)
 		h.Executor.Spawn(func(ctx context.Context) func() {
 			stream := logstream.Stream{Client: h.Bucket, ID: read.stream}
-			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), request)
+			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), read.request)
 			return func() { h.completeStreamRead(read, contents, err) }
 		})
 	}
 }
 
 // newStreamRequest spares a replica the entries that it or the checkpoint holds, which are minutes of the stream.
-func (h *Host) newStreamRequest(read *streamRead) logstream.Request {
-	request := logstream.Request{
-		HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, BufferBytes: max(h.Limits.BufferBytes/2, minStreamReadBytes),
-	}
+func (h *Host) newStreamRequest(read *streamRead) *logstream.Request {
+	request := &logstream.Request{HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, Window: &h.streamWindow}
 	for _, reader := range read.readers {
-		if reader.recovery != reader.attempt {
+		if !reader.isCurrent() {
 			continue
 		}
 		r := reader.attempt
@@ -86,7 +87,7 @@ func (h *Host) completeStreamRead(read *streamRead, contents logstream.Contents,
 	h.streamReads = slices.DeleteFunc(h.streamReads, func(other *streamRead) bool { return other == read })
 	for _, reader := range read.readers {
 		switch {
-		case reader.recovery != reader.attempt:
+		case !reader.isCurrent():
 		case err != nil:
 			h.failRecovery(reader.shard, toFailure(err))
 		default:

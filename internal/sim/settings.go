@@ -42,7 +42,7 @@ type Settings struct {
 func NewSettings(nodeCount int) Settings {
 	return Settings{
 		NodeCount: nodeCount, RackCount: nodeCount, FeedCount: 3, ShardCount: 1, InSyncRatio: 1, InitialNodeCount: nodeCount,
-		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, BackfillBytes: 1 << 18, TransferBytes: 1 << 19},
+		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, BackfillBytes: 1 << 18, TransferBytes: 1 << 19, StreamReadBytes: 1 << 22},
 		Storage:      storage.Config{MemtableLimitBytes: 1 << 26, CheckpointAge: time.Minute, BackgroundParallelism: 2},
 		TrimInterval: time.Second, NetworkDelay: 500 * time.Microsecond, BucketLatency: 50 * time.Millisecond, TaskDelay: 50 * time.Microsecond,
 		SocketBufferBytes: 1 << 20,
@@ -69,6 +69,7 @@ func drawSettings(seed uint64) Settings {
 		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), BackfillBytes: drawOne[int64](random, 300, 3000, 1<<20),
 		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
 	}
+	s.Limits.StreamReadBytes = 8 * s.Limits.BufferBytes
 	s.Storage = storage.Config{
 		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
 		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
