@@ -16,6 +16,8 @@ import (
 type checkpointState struct {
 	// dirtyAt is when the oldest entry after target was applied, and dueAt when it must be written.
 	dirtyAt, dueAt time.Duration
+	// dueBytes is the engine's appendedBytes at which that entry must be written, if it is earlier.
+	dueBytes int64
 	// requestedIndex is the highest argument of RequestCheckpoint.
 	requestedIndex uint64
 
@@ -38,8 +40,9 @@ func (s *Shard) RequestCheckpoint(throughIndex uint64) {
 func (s *Shard) noteDirty() {
 	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {
 		// Jitter over the second half separates shards that were opened together.
-		state.dirtyAt = e.executor.Now()
-		state.dueAt = state.dirtyAt + e.executor.Jitter(e.config.CheckpointAge)
+		age := e.executor.Jitter(e.config.CheckpointAge)
+		state.dirtyAt, state.dueAt = e.executor.Now(), e.executor.Now()+age
+		state.dueBytes = e.appendedBytes + int64(float64(e.config.CheckpointSpanBytes)*age.Seconds()/e.config.CheckpointAge.Seconds())
 	}
 }
 
@@ -70,7 +73,7 @@ func (s *Shard) maybeScheduleCheckpoint(now time.Duration) {
 	switch {
 	case s.memtableBytes-state.scheduledBytes >= maxShardLogBytes:
 		s.scheduleUrgentCheckpoint(now)
-	case isRequested || now >= state.dueAt || s.engine.isIdle(now):
+	case isRequested || now >= state.dueAt || s.engine.appendedBytes >= state.dueBytes || s.engine.isIdle(now):
 		s.scheduleCheckpoint(now)
 	}
 }

@@ -56,6 +56,8 @@ type Engine struct {
 
 	requests      dedupe.Index
 	memtableBytes int64
+	// appendedBytes counts the writes that this node has added to its shards' logs.
+	appendedBytes int64
 	pressure      pressure
 
 	// cachedSource and viewScratch serve the reads that finish on the loop.

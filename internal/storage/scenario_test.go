@@ -318,3 +318,22 @@ func TestNewOwnerWaitsBeforeItMerges(t *testing.T) {
 		t.Error("no merge ran within a minute")
 	}
 }
+
+func TestQuietShardIsCheckpointedWhenOthersLengthenStream(t *testing.T) {
+	const spanBytes = 1 << 20
+	f := newFixture(t, 1, storage.Config{CheckpointSpanBytes: spanBytes, CheckpointAge: time.Hour, IdleDelay: time.Hour})
+	f.fill("alice", 0, 1)
+	f.markDurable()
+	busy, index := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(record.Checkpoint) {}), uint64(0)
+	appendToBusy := func(sizeBytes int) {
+		index++
+		busy.AppendWrite(record.Position{Epoch: 1, Index: index}, f.newWrite("bob", newPut("k", make([]byte, sizeBytes))))
+		f.advance(10 * time.Second)
+	}
+	if appendToBusy(spanBytes / 3); len(f.listTables()) != 0 {
+		t.Error("a table was written after a third of the span")
+	}
+	if appendToBusy(spanBytes * 2 / 3); len(f.listTables()) != 1 {
+		t.Errorf("%d tables were written after the whole span, expected that of the quiet shard", len(f.listTables()))
+	}
+}

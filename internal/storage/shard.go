@@ -121,6 +121,7 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 	} else {
 		entry = append(append(record.AppendPosition(buffer, position), byte(record.EntryWrite)), write.Encoded...)
 	}
+	s.engine.appendedBytes += int64(len(entry))
 	s.addWrite(entry, position, &request, write)
 	return entry
 }
