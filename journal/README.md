@@ -5,7 +5,7 @@ figures are in [docs/](../docs).
 
 | Area | Entries |
 |---|---|
-| Protocol | [the unflushed window](unflushed-window.md), [fencing](fencing.md), [recovery](recovery.md), [the commit policy](commit-policy.md), [the controller](controller.md), [placement](placement.md), [slow links](slow-links.md) |
+| Protocol | [the unflushed window](unflushed-window.md), [fencing](fencing.md), [recovery](recovery.md), [the commit policy](commit-policy.md), [the controller](controller.md), [placement](placement.md), [slow links](slow-links.md), [overload](overload.md) |
 | Speed | [the baseline](baseline.md), [the data path](transport.md), [failover time](failover-time.md), [memory](memory.md), [client batching](client-batching.md), [the load generator](load-generator.md) |
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [bucket requests](bucket-scheduler.md), [the S3 stand-in](bucket-server.md) |
 | Interfaces | [client retries](client-retries.md), [HTTP](http-api.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [metrics and logs](visibility.md) |

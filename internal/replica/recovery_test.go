@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/clustermap"
 	"github.com/wuhollow/qshard/internal/logstream"
 	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/wire"
 )
 
 // recoverFromDamagedStream starts an epoch after the death of processes 2 and 3. The stream of 2 has
@@ -56,5 +57,36 @@ func TestRecoveryTakesEntriesOfDamagedSegmentFromAnotherCopy(t *testing.T) {
 	f.recoverFromDamagedStream()
 	if report := f.host.ListShardReports()[0]; !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 2) {
 		t.Fatalf("got %+v, expected to start after index 2", report)
+	}
+}
+
+func TestRecoveryRepeatsLateFetchRarelyAndReadsStreamsLast(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.receive(3, wire.FrameLogAnswer, &logAnswer{header: f.getHeader(), end: at(1, 3)})
+	if f.takeLast(3, wire.FrameFetch) == nil {
+		t.Fatal("the missing entries were not requested")
+	}
+	if f.advance(fetchTimeout / 2); f.takeLast(3, wire.FrameFetch) != nil {
+		t.Error("the fetch was repeated before its timeout")
+	}
+	if f.advance(fetchTimeout / 2); f.takeLast(3, wire.FrameFetch) == nil {
+		t.Error("the fetch was not repeated after its timeout")
+	}
+	f.host.Peers.HandleDisconnected(3)
+	if f.advance(fetchTimeout); len(f.host.streamReads) > 0 {
+		t.Error("streams are read although the source may still return")
+	}
+	if f.advance(sourceTimeout - fetchTimeout); len(f.host.streamReads) == 0 {
+		t.Fatal("no stream is read after the source's timeout")
+	}
+
+	f.host.Peers.HandleConnected(3, &f.senders[3])
+	f.receive(3, wire.FrameFetchReply, &fetchMessage{header: f.getHeader(), last: at(1, 3), run: newRun(at(0, 0), 1, 1, 1)})
+	f.expectLogEnd(at(2, 4))
+	for _, read := range f.host.streamReads {
+		if !read.request.IsCancelled.Load() {
+			t.Errorf("the read of stream %v goes on after the recovery has ended", read.stream)
+		}
 	}
 }

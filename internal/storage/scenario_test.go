@@ -337,3 +337,23 @@ func TestQuietShardIsCheckpointedWhenOthersLengthenStream(t *testing.T) {
 		t.Errorf("%d tables were written after the whole span, expected that of the quiet shard", len(f.listTables()))
 	}
 }
+
+func TestRequestedCheckpointsArePacedByBytes(t *testing.T) {
+	const shardCount, valueBytes, writeCount = 8, 1 << 20, 9
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 1 << 32})
+	f.bucket.maxLatency = 10 * time.Second
+	write := f.newWrite("alice", newPut("k", generateBytes(f.random, valueBytes)))
+	for id := range record.ShardID(shardCount) {
+		shard, position := f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {}), record.Position{Epoch: 1}
+		for range writeCount {
+			position.Index++
+			shard.AppendWrite(position, write)
+		}
+		shard.SetDurable(position)
+		shard.RequestCheckpoint(position.Index)
+	}
+	if f.advance(2 * time.Second); f.bucket.putCount != 2 {
+		t.Errorf("%d checkpoints of 9 MiB run at once, expected 2", f.bucket.putCount)
+	}
+	f.waitUntil("all shards are checkpointed", func() bool { return f.owner.engine.GetStats().CheckpointCount == shardCount })
+}

@@ -1,0 +1,55 @@
+# Takeovers on overloaded nodes
+
+## Problem
+
+On 60 machines of 2 vCPUs with two feeds, `c373c5b` broke P5 twice ([promise check](promise-check.md)). The hottest shard took no write from
+the recorder for 20 s after its owner died at the spike. After one feed died, 98 shards took 15 to 30 s. Five rounds of fixes had been
+guesses from CPU and traffic counters ([slow links](slow-links.md)), and the last guess, uploads to the bucket, was wrong too.
+
+The evidence was in the shards' states, which we had recorded and not read in order. One node's 117 `recovering` shards became `serving` at a steady
+five a second, grouped by follower. That is a queue with a fixed service rate, and the only such queue was indexing.
+
+## Causes
+
+Each is a bound for one iteration of the event loop, which is right while iterations take a millisecond. An overloaded node read up to
+256 KiB from each of 14 clients in an iteration. We infer from the indexing rate that it ran about ten iterations a second.
+
+1. **Indexing** applied 1,000 inherited entries in an iteration, whatever its length.
+2. **Replication** sent at most 512 KiB to a follower in an iteration, a seventh of what the node accepted. The hot shard took writes until
+   its commits were 1 s late, and then refused every account while the queue drained.
+
+With those fixed, the next run showed a third, which the long outage had hidden.
+
+3. **Stream reads** had half of the buffer limit in flight for each stream, 290 MB. A node that recovered three shards downloaded 200 MB/s into
+   new memory, and fell silent. Its shards' new followers still had gaps, so its successors read streams too, and fell silent in turn:
+   seven nodes in 20 s. The reads went on after their node had lost the shards.
+
+## Choice
+
+- The clients that are ready share one read budget. Peers keep their own, and TCP holds the rest of the backlog.
+- An indexing batch is 500 entries for each millisecond of the last iteration, and the shortest log goes first.
+- A congested shard refuses its heavy accounts, so that its other accounts never meet the 1 s limit. A recovering one parks 1 MiB.
+- All stream reads of a node share a window of 16 MiB for each processor, reuse their buffers, and are cancelled when no recovery awaits them.
+- A window bounds the download's rate, so its size must be bounded too. A quiet shard beside a hot one needed ten minutes of the hot one's
+  segments, up to 5 GB. A shard is now also checkpointed once its node has appended 20 windows. On 2 processors that is about what a node
+  writes in ten minutes at 60,000 writes/s, so only busier nodes pay for it.
+
+One run each, with the promise check's recorders, and the faults after three to four minutes of load:
+
+| Code | Hottest shard at the spike | One feed dies: median, longest | Survivors marked down |
+|---|---|---|---|
+| `c373c5b` | 20.4 s | 8.0 s, 29.7 s | none |
+| `2221762` without its parents' changes to the controller and placement: the first three items | 1.7 s | 5.8 s, over 36 s | seven |
+| `8a70474`: the window, and owners [alone on their feed](placement.md) | 1.6 s | 5.5 s, 7.8 s* | none |
+
+\* This run also cut the power of a survivor 7 s after the feed. Its shards had no follower with the whole log, so two successors read its stream
+of 360 MB, at 80 to 100 MB/s. They took up to 10.0 s, and one shard had no acknowledgement between the two faults, for 15.7 s in all.
+
+The items of a row were not timed apart. In the second row the inherited logs were indexed within 2 s. Three shards there waited, because
+rebalancing had put their owner and a follower on the feed.
+
+## Not built
+
+- **Serving writes before the gap is read** would remove the download from P5. The owner would need the gap's request IDs from elsewhere.
+- **A directory of shards in each segment** would let a recovery read only its ranges, at several times the GETs.
+- **A connection for heartbeats.** The silent nodes' machines were saturated, not only one connection.
