@@ -14,14 +14,33 @@ can reach the bucket. Failover should cost one PUT even when the controller is t
 
 ## Whom to believe
 
-- A candidate with more supporters than there are other live members acts at once. Any other waits 3 s, and stands
-  down if the other side has marked it down meanwhile.
+- A candidate with more supporters than there are other live members acts at once. Any other stands down if the other
+  side has marked it down, and first waits 3 s unless it has exactly half.
 - A shard that could not recover even if every reachable node answered keeps its configuration. A minority can
   therefore not disturb the majority's shards, and a paused owner that returns simply goes on.
 - A node is taken out at once when most of its reporting peers suspect it. That misses an owner cut off from just the
   two followers of one shard, so a link that stays broken for 3 s also costs one of its ends. Peers keep watching a
   node that they suspect, so it comes back only when those links work.
 - Reports are complete states, not events. There is no retry logic, and a new controller needs nothing from the old.
+
+## Dying with half of the nodes
+
+On 60 separate machines, the first map came 5 to 6 s after the controller's feed died. The simulator shows the same, with 60 nodes, two feeds and three seeds:
+
+| | The feed is marked down after |
+|---|---|
+| `6623aa3` | 6.1, 4.0, 6.1 s |
+| No wait with exactly half of the nodes | 3.1, 1.0, 3.1 s |
+| Also standbys on other feeds and racks | 1.04, 1.03, 1.02 s |
+
+The 3 s let a larger side of a partition act first, but there is none if a candidate has half. Equal sides now race, and the loser finds itself
+marked down and stays out. The order of succession followed node IDs, which tend to follow feeds. Nodes thus dialed dead successors in rounds
+of one silence timeout each. The order now alternates between feeds, and within them between racks, so a live standby is already connected. What
+remains is the silence timeout. The loss of more than half of the nodes still costs the 3 s, because it looks like the small side of a partition.
+
+A successor also planned its first map with loads near 0, and gave the owner of the hottest shard 117 more. Taking its first request counts
+undamped would rest on a few milliseconds, because a change of reachability is reported at once. Instead each node averages the rates of
+its own shards, and sends them while the controller changes. The loads of shards whose owner died with the controller remain unknown.
 
 ## Spreading the map
 

@@ -75,18 +75,59 @@ recovery to whole streams. A fetch now waits 2 s, a suspected source 4 s, and a 
 440 MB of GETs at once. With 64 MiB in flight, and none for 30 s after a takeover, `c373c5b` had no cascade in its one run. It still breaks
 P5 when a feed dies: 98 shards took up to 29.7 s. Of the 167 shards that status showed recovering after 14 s, 72 had the hot shard's owner.
 
-Not tried: giving the successors of a dead node shards by measured load, a connection of their own for heartbeats and start entries, a
-shorter wait for a controller with exactly half of the nodes, and serving writes before a gap is fetched.
+Not tried: giving the successors of a dead node shards by measured load, a connection of their own for heartbeats and start entries, and
+serving writes before a gap is fetched.
+
+## Eleven seeds in a million
+
+At `6623aa3`, 11 of the seeds 1 to 1,000,000 failed, all by P5. Any change moves the seeds, so each cause got a directed test. To see whether
+a class was gone, I used an uncommitted schedule with 2 to 6 s of faults and then a lasting throttle, mostly on an owner that is the controller.
+It failed about 100 times as often.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 176634, 221823, 230136, 258754, 385261, 385865, 476937, 846680, 885456 | The throttled owner was the controller. As the only watcher of some members, it marked them down and up for its own silence. Each time restarted the 8 s in which slow members were spared | Another eviction lengthens a slow member's timeout from 3 to 8 s, and never restarts it |
+| Three of the biased schedule | A member was evicted up to 2 s after its fault had ended. For 20 s it then held the one place that a small cluster has for slow members | A held member makes way for a later eviction. It also returns if only two members are up and their link is slow |
+| 971819 | The controller was dead, but a throttled connection delivered its queue to the first standby for 15 s more. All others reported to that standby, which went on following the controller | A process acts if most members report to it, whatever it hears itself |
+| 389988 | An owner and a follower died silently. 0.3 s later a new controller with the quorum policy took the shard's witnesses | The check; see below |
+
+The queue in 971819 outlived the fault, apparently because the simulator does not lift a throttle from a connection that its sender has closed.
+A paused process's socket buffer behaves alike, so the simulator stays as it is.
+
+No controller can avoid 389988, because the deaths can always precede the map's PUT by an instant, and the guarantees say that such a pair
+stops a quorum shard. Seed 498247 at `4d000f9` was the same race: a third node of six was suspected first, and five nodes have no witnesses.
+The simulator still silences the same nodes and keeps the same 15 s. It restarts the two after 2 s only if a map has meanwhile taken the witnesses of a
+shard that has them as its owner and a follower. That map must show both as up, and have the quorum policy or fewer than six available nodes.
+
+| Biased schedule | Failed seeds |
+|---|---|
+| `6623aa3` | 23 of 20,000 |
+| The timeout is never restarted | 3 of 20,000 |
+| A held member makes way | 2 of 80,000 |
+| Without my underflow (below) | 0 of 80,000 |
+
+| Wrong guess | What happened |
+|---|---|
+| Reconnect when no echo has come for 5 s, which drops a dead process's queue | In `OverloadEvictsNoNode`, 4 of 9 overloaded nodes were marked down |
+| A member's write count only rises | Reports are reordered across reconnections. The unsigned difference made a stalled owner look busy |
+
+Clusters of 300 nodes report every 2 s, and a link was slow for 1 s. A report now lists each link that was slow during its interval.
+
+### One rule for eviction
+
+I looked for one rule in place of the five exemptions, and merged only two. A member that accounts for slow links is evicted once it has
+acknowledged under 1,000 writes a second for 3 s, or for 8 s if load explains it: it was busy, or another member was just evicted. The rate is now
+taken between reports. As an average over the whole slow period, a minute at 10,000 writes a second spared a stalled owner for nine more.
+
+The limit of one member in 20 and the two checks of the successor remain. "No commit progress" alone would evict a new owner that is catching up,
+which began the cascades above. The bytes that a slow link carries might tell overload from a defect, but only separate machines could set
+that threshold, so I did not build it. None of these changes was measured there.
 
 ## Open failures
 
-At `c373c5b`, 11 of the seeds 1 to 1,000,000 fail, all by P5 and none by P1 to P4.
+At `4d000f9`, seeds 1 to 650,000 had no failure but 498247.
 
-| Seeds | What is known |
-|---|---|
-| 176634, 221823, 230136, 258754, 385261, 385865, 476937, 846680, 885456 | All links from the owner stay throttled to 300 or 1,000 bytes a second, and only in 221823 is any node evicted as slow. In 176634 the owner is the controller, and keeps marking another node down and up, which restarts the 8 s in which slow members are spared. The others were not traced |
-| 389988 | Two nodes are silenced just before a change to the quorum policy takes the shard's witnesses |
-| 971819 | Not explained |
+A failed controller whose queued frames still reach most members is replaced only when those queues have drained.
 
 On real processes, four `random` runs of 15.5 minutes passed at `1fc3bf6`. Four at `fc669e0` each missed the 15 s bound once, in the same
 half minute, in which we had also started a 60-node run and the simulator on that machine. Of the 60-node scenarios at `c373c5b`,

@@ -20,9 +20,12 @@ type checker struct {
 	current *clustermap.Map
 	// isMapChanging is true from a PUT of the map until a map is stored.
 	isMapChanging bool
-	shards        []*shardHistory
-	streams       map[clustermap.Incarnation]*streamHistory
-	writes        map[record.RequestID]*writeHistory
+	// quorumPairs has each owner and follower that a map has left without witnesses while both were
+	// up, because of its commit policy or for lack of nodes. It covers the maps since it was last cleared.
+	quorumPairs [][2]clustermap.Incarnation
+	shards      []*shardHistory
+	streams     map[clustermap.Incarnation]*streamHistory
+	writes      map[record.RequestID]*writeHistory
 
 	frameScratch Frame
 }

@@ -129,6 +129,9 @@ func (k *checker) observeMap(data []byte) error {
 	}
 	for index, s := range k.shards {
 		k.observeConfigs(s, &previous.Shards[index], &next.Shards[index])
+		if config := next.Shards[index].Current(); previous.Shards[index].Current().IsInSync() && !config.IsInSync() {
+			k.recordQuorumPairs(config)
+		}
 	}
 	for _, report := range next.LossReports {
 		if s := k.shards[report.Shard]; !slices.Contains(s.lossReports, report) {
@@ -137,6 +140,18 @@ func (k *checker) observeMap(data []byte) error {
 		}
 	}
 	return nil
+}
+
+func (k *checker) recordQuorumPairs(config *clustermap.Config) {
+	available := slices.DeleteFunc(slices.Clone(k.current.Members), func(member clustermap.Member) bool { return !member.IsAvailable() })
+	if k.current.IsInSync && len(available) >= len(config.Participants()) {
+		return
+	}
+	for _, follower := range config.Replicas[1:] {
+		if k.current.GetState(config.Owner()) == clustermap.Up && k.current.GetState(follower) == clustermap.Up {
+			k.quorumPairs = append(k.quorumPairs, [2]clustermap.Incarnation{config.Owner(), follower})
+		}
+	}
 }
 
 // checkLossReport checks that some owner and follower have both died without a clean seal.

@@ -194,17 +194,17 @@ func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
 	c.RequireWritable()
 }
 
-func TestSilentPairIsRestartedOnlyAfterChangeToQuorum(t *testing.T) {
-	for _, isInSync := range []bool{true, false} {
-		c := startCluster(t, NewSettings(9))
-		r := &run{Cluster: c}
-		owner, followers := c.GetOwner(0), c.GetFollowers(0)
-		r.silence(PathSilentPair, owner, followers[0])
-		if !isInSync {
-			c.GetMap().IsInSync, c.GetConfig(0).Witnesses = false, [3]clustermap.Incarnation{}
-		}
-		if r.restartPairUnderQuorum(); (owner.Node.Process == owner) != isInSync {
-			t.Errorf("in-sync %t: the node of the silent owner %v has the process %v", isInSync, owner, owner.Node.Process)
+func TestSilentPairIsRestartedOnlyIfItsShardLostItsWitnesses(t *testing.T) {
+	// A witness crashes too. It is marked down first, and only the larger cluster can replace it.
+	for nodeCount, expectsRestart := range map[int]bool{6: true, 9: false} {
+		c := startCluster(t, NewSettings(nodeCount))
+		owner, follower := c.GetOwner(0), c.GetFollowers(0)[0]
+		c.GetWitnesses(0)[0].Crash()
+		c.RunFor(10 * time.Millisecond)
+		(&run{Cluster: c}).silencePair(owner, follower)
+		c.RequireWritable()
+		if c.RunFor(suspicionWindow); (owner.Node.Process != owner) != expectsRestart {
+			t.Errorf("%d nodes: the node of the silent owner %v has the process %v", nodeCount, owner, owner.Node.Process)
 		}
 	}
 }

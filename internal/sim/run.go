@@ -18,8 +18,8 @@ const (
 	// quietPeriod is longer than any interval at which a node may have background work.
 	quietPeriod  = 25 * time.Second
 	quietTimeout = 5 * time.Minute
-	// policyRaceWindow covers a map that was planned before a silent death could be suspected.
-	policyRaceWindow = 2 * peer.SilenceTimeout
+	// suspicionWindow covers a map that was planned before a silent death could be suspected.
+	suspicionWindow = 2 * peer.SilenceTimeout
 )
 
 // Result is the outcome of one seed.
@@ -196,8 +196,7 @@ func (r *run) maybeSilenceNodes() {
 		return
 	case survivesTwo:
 		second := drawOne(r.random, append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)...)
-		r.silence(PathSilentPair, slices.Compact([]*Process{first, second})...)
-		r.After(policyRaceWindow, r.restartPairUnderQuorum)
+		r.silencePair(first, second)
 	default:
 		r.silence(PathSilentNode, first)
 	}
@@ -206,22 +205,20 @@ func (r *run) maybeSilenceNodes() {
 	r.RequireReady()
 }
 
-// restartPairUnderQuorum restarts the silent pair if a change of the commit policy has made them the owner
-// and a follower of a quorum configuration. Such a shard must wait for them. The deadline of P5 runs on.
-func (r *run) restartPairUnderQuorum() {
-	if len(r.silent) != 2 || r.GetMap().IsInSync {
-		return
-	}
-	for shard := range record.ShardID(r.Settings.ShardCount) {
-		config := r.GetConfig(shard)
-		hasPair := slices.Contains(r.silent, r.GetOwner(shard)) && config.HasReplica(r.silent[0].Incarnation) && config.HasReplica(r.silent[1].Incarnation)
-		if hasPair && !config.IsInSync() {
-			r.tracef("s%d changed to the quorum policy before %v were suspected", shard, r.silent)
-			r.replace(r.silent[0])
-			r.replace(r.silent[1])
-			return
+// silencePair restarts the two only if a map takes their shard's witnesses before they can be suspected,
+// and leaves them its owner and a follower. Such a shard must wait for them. The deadline of P5 runs on.
+func (r *run) silencePair(first, second *Process) {
+	r.silence(PathSilentPair, slices.Compact([]*Process{first, second})...)
+	r.checker.quorumPairs = nil
+	r.After(suspicionWindow, func() {
+		if slices.ContainsFunc(r.checker.quorumPairs, func(pair [2]clustermap.Incarnation) bool {
+			return slices.Contains(pair[:], first.Incarnation) && slices.Contains(pair[:], second.Incarnation) && first != second
+		}) {
+			r.tracef("a shard lost its witnesses before %v and %v were suspected", first, second)
+			r.replace(first)
+			r.replace(second)
 		}
-	}
+	})
 }
 
 // maybeQuiesce demands that an idle cluster collects its garbage and then leaves the bucket alone.
