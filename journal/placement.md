@@ -132,17 +132,75 @@ only on a node above 2,500 requests/s. A move must be an improvement for any err
 With two feeds only one replica may own a shard, so swaps do nothing and ownership must move by replica transfers.
 At 20,000 requests/s, or with an even load and ±50% noise, nothing moves.
 
+## An owner alone on its feed
+
+The figures for two feeds above precede these changes. With two feeds, a shard is **exposed** while its owner shares a feed with a
+follower, because a write can then be acknowledged on one feed. A promise check found 27 exposed shards when a feed died. Counting
+them in every plan showed three sources, and that the cure, a promotion of the lone member, waited for the move budget. The
+controller withholds that while 384 shards are unsettled, as they are after any death.
+
+| Shards that become exposed | By the repair, before | After | By rebalancing on the return, before | After | Copies on the return |
+|---|---|---|---|---|---|
+| One node dies | 69 | 69 | 96 | 0 | 267; 358 |
+| Five nodes | 341 | 273 | 532 | 0 | 1,146; 1,300 |
+| One rack | 684 | 684 | 686 | 0 | 2,050; 2,732 |
+| Two racks of one feed | 3,414 | 3,414 | 3,753 | 0 | 4,500; 5,979 |
+| One of three feeds | 1,366 | 0 | 0 | 0 | 4,654; 4,520 |
+
+**Transfers.** One that replaces a follower by a node on the owner's feed now promotes the other follower in the same epoch. One
+that replaces the owner is harder, since the new member has no data. Each row changes only transfers. The history is 20 rounds of deaths.
+
+| Replacement of an owner | Copies | Peers | Owned | Replica risk | |
+|---|---|---|---|---|---|
+| One step, exposed until a promotion | 37,419 | 10.4 | 60-74 | 3.3% | |
+| Forbidden | 39,251 | 11.6 | 53-80 | 3.8% | Noise in the load kept shards moving |
+| Two steps, each of which promotes a member with data | 43,987 | 10.8 | 58-77 | 3.3% | Plans cycled |
+| Two steps, priced as two copies (chosen) | 41,018 | 10.5 | 55-77 | 3.3% | |
+
+With all changes the history has 44,300 copies, 9.5 peers, 58-79 owned shards, a risk of 3.1% and 10% fewer epochs. The return of
+one node, after rebalancing without it, takes 447 copies instead of 285, so the test's bound with two feeds rose from 1.6 to 2.4 shares.
+
+**Wrong guess: the second step is always the most attractive transfer.** The tests' seeds converged, but 1 to 5 of about 100,000 more
+cycled. The causes were a first step taken to lower a violation, a second step whose node was not among the candidates, and a transfer
+that gained only if complete but exceeded the budget. Keeping concurrent two-step transfers on separate nodes did not help, and was
+removed. With the three causes fixed, 186,200 seeds converge. That is evidence and no proof.
+
+The first step also put both followers in one rack, which a real cluster reported as 48 misplaced shards. It may now do so only on a
+feed with one rack, where an added node would otherwise never get a shard.
+
+**Repairs** now choose the feed that leaves the owner alone, which divides a copyset by owner. After the loss of one of three feeds,
+that saved 1,366 promotions but raised the peers from 10.3 to 12.0. A charge of 0.003, 0.01 or 0.03 for each new peer gave 9.4, 9.0
+or 8.7. The first is used; the second unbalanced the owners in one history. Repairs also price hot load now: without that, the
+replacement of a hot shard's owner was the owner of another hot shard in 2 of 11 cases.
+
+**A dead, restarted or draining owner** leaves two members with data on one feed, and one of them must own. Considered and not built:
+
+- Two new followers at once. Nothing is exposed, but the epoch keeps one member, so it needs a second map write, and it drops one of
+  the two copies of the log during a failure.
+- Two new followers in the next epoch. It needs a second copy, and leaves the dead node's shards on two peers.
+- A drain in two steps, like a transfer. It doubles the epochs that a stopping node waits for.
+
+Instead the promotion of the new follower no longer waits for the budget: a call makes up to 128, as soon as that follower has no gap.
+
+| 18 processes, 2,048 shards, 3,000 writes/s; three runs side by side | Before | After |
+|---|---|---|
+| Two nodes are killed: time until the last of 228 misplaced shards is gone | 6.8, 6.9, 7.1 s | 2.9, 3.7, 4.2 s |
+| The same, in shard-seconds | 965, 1,015, 895 | 445, 412, 420 |
+| They return, in shard-seconds | 412, 466, 469 | 0, 0, 0 |
+
+These runs precede the last two fixes of cycles. A call without a budget now builds the layout, to look for promotions.
+
 ## Time
 
 `go test -bench . -cpu 1 ./internal/placement`, one run on a shared AMD EPYC machine.
 
 | One call | 6 nodes, 2 shards | 60 nodes | 600 nodes |
 |---|---|---|---|
-| Nothing to do, no budget | 0.11 µs | 0.11 ms | 0.12 ms |
-| Nothing to do, with a budget | 6.6 µs | 1.4 ms | 6.7 ms |
-| Repair of one dead node | 5.6 µs | 0.95 ms | 2.2 ms |
-| Rebalancing for an added node | 7.9 µs | 1.7 ms | 6.7 ms |
-| New cluster, once | 13 µs | 5.0 ms | 304 ms |
+| Nothing to do, no budget | 2.7 µs | 0.69 ms | 1.4 ms |
+| Nothing to do, with a budget | 6.2 µs | 1.9 ms | 7.7 ms |
+| Repair of one dead node | 3.0 µs | 1.1 ms | 2.0 ms |
+| Rebalancing for an added node | 5.0 µs | 2.4 ms | 7.3 ms |
+| New cluster, once | 10 µs | 6.3 ms | 312 ms |
 
 Rebalancing at 600 nodes first took 108 ms, as it searched every copyset again after each transfer. A call now stops
 searching once it has moves to emit and has examined 400 copysets.
@@ -150,5 +208,7 @@ searching once it has moves to emit and has examined 400 copysets.
 ## Limits
 
 - With two feeds, balance is coarser (about 20%), and two hot shards with one owner are not separated.
+- With two feeds, a shard is exposed from the death, restart or drain of its owner until a promotion. So is one whose followers' feed
+  has only one rack left, because racks rank before feeds.
 - Where a rack spans feeds, the best spread can be more than one step away, and is then not found.
 - A cluster that grows one node at a time from 3 ends with 5.5 peers a node, so a death spreads over fewer successors.

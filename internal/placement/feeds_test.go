@@ -47,7 +47,12 @@ func (c *cluster) requireUnavoidableExposure(previous, next Assignment) {
 
 // applyPlan checks the optional moves, and this test also the repairs and drains.
 func TestOwnerStaysAloneOnItsFeedUnderRandomEvents(t *testing.T) {
+	// On these seeds a later call can undo the first step of a transfer, unless it finds the second.
+	seeds := []int{11644, 44572, 54317, 61024}
 	for seed := range 300 {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 2))
 			c := newConvergedCluster(t, newNodes(6+random.IntN(19), 3+random.IntN(4), 2+seed%4/3), 1+random.IntN(128))
@@ -89,6 +94,16 @@ func TestLossOfThirdFeedExposesNoShard(t *testing.T) {
 	c.setFeedState("f0", Unavailable)
 	c.applyPlan()
 	requireAtMost(t, "exposed shards after the repair", float64(c.countExposedShards()), 0)
+}
+
+func TestRebalancingWithTwoFeedsMisplacesNoShard(t *testing.T) {
+	c := newConvergedCluster(t, newNodes(48, 6, 2), productionShardCount)
+	c.addNodes(newNodes(60, 6, 2)[48:]...)
+	for len(c.applyPlan()) > 0 {
+		requireAtMost(t, "misplaced shards", float64(c.summarize().misplacedCount), 0)
+		c.settleShards()
+	}
+	requireGoodLayout(t, c, "growth")
 }
 
 func TestNodeAddedToFeedWithOneRackBecomesOwner(t *testing.T) {

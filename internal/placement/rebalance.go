@@ -90,7 +90,7 @@ func (p *planner) startTransfer(t transfer) {
 }
 
 // getFirstStep returns the next replica set of shards that go from source to destination, or
-// emptySet if their owner would have to share a feed with a follower on the way.
+// emptySet if no step keeps them spread, with an owner that is alone on its feed.
 //
 // A new member has no data and cannot own at once. To replace the member that is alone on its feed,
 // it first replaces a follower, which leaves the other follower alone on its feed, as the owner.
@@ -100,6 +100,10 @@ func (p *planner) getFirstStep(source, destination nodeSet) nodeSet {
 		return destination
 	}
 	leaving, joining := findDifference(source, destination), findDifference(destination, source)
+	// The two followers of the first step may share a rack only if ownership cannot move otherwise.
+	if p.racks[leaving] == p.racks[joining] && p.hasOtherRackOnFeed(joining) {
+		return emptySet
+	}
 	followers := source.replace(leaving, NoNode).compact()
 	dropped := followers[0]
 	if p.ownership.getWeight(followers[1], 0, 0) > p.ownership.getWeight(dropped, 0, 0) {
@@ -109,6 +113,16 @@ func (p *planner) getFirstStep(source, destination nodeSet) nodeSet {
 		return step
 	}
 	return emptySet
+}
+
+// hasOtherRackOnFeed reports whether an Available node has the feed of node and another rack.
+func (p *planner) hasOtherRackOnFeed(node int) bool {
+	for other := range p.Nodes {
+		if p.hasState(other, Available) && p.feeds[other] == p.feeds[node] && p.racks[other] != p.racks[node] {
+			return true
+		}
+	}
+	return false
 }
 
 // findDifference returns the first node of set that is not in other.
@@ -193,18 +207,7 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 		if violationChange > best.violationChange || violationChange == 0 && p.ExpectsReturn {
 			return
 		}
-		// A first step must not be undone by that of another transfer, or plans would cycle. So two
-		// steps never serve to lower a violation, and pay for both copies.
-		step := p.getFirstStep(source.members, destination)
-		if step == emptySet || step != destination && violationChange != 0 {
-			return
-		}
-		price := p.priceTransfer(source, destination.sort())
-		if step != destination {
-			price.linear += movementCost / p.meanReplicas
-		}
-		t := sizeTransfer(source, destination.sort(), price, violationChange)
-		if compareTransfers(t, best) < 0 {
+		if t, isAllowed := p.proposeTransfer(source, destination, violationChange); isAllowed && compareTransfers(t, best) < 0 {
 			best = t
 		}
 	}
@@ -215,28 +218,53 @@ func (p *planner) findBestTransfer(source *copyset, candidates []int) transfer {
 			}
 		}
 		for _, other := range p.usage[member].copysets {
-			if other != source && isOneStep(source.members, other.members) && p.countInState(other.members, Available) == replicaCount {
-				consider(other.members)
+			if other == source || !isOneStep(source.members, other.members) || p.countInState(other.members, Available) < replicaCount {
+				continue
+			}
+			consider(other.members)
+			if p.usableFeedCount == 2 {
+				// The second step of a transfer from other brings back a node that may be no candidate.
+				for _, leaving := range source.members {
+					consider(source.members.replace(leaving, findDifference(other.members, source.members)))
+				}
 			}
 		}
 	}
 	return best
 }
 
-// sizeTransfer returns the cheapest transfer from source to destination. One that
-// changes the violation always takes every shard.
-func sizeTransfer(source *copyset, destination nodeSet, price transferPrice, violationChange int) transfer {
-	size := len(source.shards)
-	t := transfer{source: source, destination: destination, shardCount: size, violationChange: violationChange, cost: price.getCost(size)}
-	if violationChange != 0 {
-		return t
+// proposeTransfer returns the cheapest transfer from source to destination, if any is allowed.
+//
+// Plans would cycle if a later call undid a first step. So a transfer of two steps pays for both
+// copies, fits in MoveBudget, and never serves to lower a violation.
+func (p *planner) proposeTransfer(source *copyset, destination nodeSet, violationChange int) (t transfer, isAllowed bool) {
+	step := p.getFirstStep(source.members, destination)
+	if step == emptySet || step != destination && violationChange != 0 {
+		return t, false
 	}
-	if source.pinnedCount > 0 {
+	t = transfer{source: source, destination: destination.sort(), violationChange: violationChange}
+	price, shardLimit := p.priceTransfer(source, t.destination), len(source.shards)
+	if step != destination {
+		price.linear += movementCost / p.meanReplicas
+		shardLimit = p.MoveBudget
+	}
+	t.chooseShardCount(price, shardLimit)
+	return t, true
+}
+
+// chooseShardCount sets the cheapest shardCount up to shardLimit, and its cost. A transfer that
+// changes the violation always takes every shard.
+func (t *transfer) chooseShardCount(price transferPrice, shardLimit int) {
+	size := len(t.source.shards)
+	t.shardCount, t.cost = size, price.getCost(size)
+	if t.violationChange != 0 {
+		return
+	}
+	if t.source.pinnedCount > 0 || size > shardLimit {
 		t.shardCount, t.cost = 0, 0
 	}
-	optimum := min(size-max(1, source.pinnedCount), int(math.Round(-price.linear/(2*price.quadratic))))
+	optimum := min(shardLimit, size-max(1, t.source.pinnedCount), int(math.Round(-price.linear/(2*price.quadratic))))
 	if optimum > 0 && price.getCost(optimum) < t.cost {
 		t.shardCount, t.cost = optimum, price.getCost(optimum)
 	}
-	return t
 }

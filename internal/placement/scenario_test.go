@@ -103,8 +103,8 @@ func TestOneNodeMovesAboutItsShare(t *testing.T) {
 		c := newConvergedCluster(t, newNodes(60, 6, feedCount), productionShardCount)
 		copyLimit := 1.6 * nodeShare
 		if feedCount == 2 {
-			// One replica in three is an owner, whose replacement takes two copies.
-			copyLimit *= 4.0 / 3
+			// The replacement of an owner takes two copies.
+			copyLimit = 2.4 * nodeShare
 		}
 		for _, event := range []struct {
 			name      string
