@@ -16,7 +16,7 @@ import (
 const (
 	maxParallelReads = 64
 	// tailSegmentCount segments normally hold all of a shard's entries beyond its durable point.
-	// A tail that does not is read again, tailSegmentCount times as long.
+	// A tail that does not is extended to tailSegmentCount times its length.
 	tailSegmentCount = 8
 )
 
@@ -72,60 +72,72 @@ func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 	}
 	extents = slices.DeleteFunc(extents, func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
 	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}}
-	for tailCount := Sequence(tailSegmentCount); err == nil && len(extents) > 0; tailCount *= tailSegmentCount {
-		err = s.readTails(ctx, request, found, extents, tailCount, contents.Logs)
+	reader := segmentReader{s, request, found, map[record.ShardID]Sequence{}, make([]segmentResult, found.end-found.bound)}
+	for _, extent := range extents {
+		reader.firstSequences[extent.Shard] = extent.First
+	}
+	for tailCount := Sequence(tailSegmentCount); len(extents) > 0; tailCount *= tailSegmentCount {
+		if err := reader.readTails(ctx, extents, tailCount); err != nil {
+			return Contents{}, err
+		}
 		extents = slices.DeleteFunc(extents, func(extent Extent) bool {
-			first := request.selectFirst(extent, tailCount)
-			return first <= max(extent.First, found.bound) || first > extent.Last ||
-				slices.ContainsFunc(contents.Logs[extent.Shard].Runs, func(run record.Run) bool { return run.Previous.Index <= request.HeldIndexes[extent.Shard] })
+			first := max(request.selectFirst(extent, tailCount), found.bound)
+			log := reader.collectLog(extent, first)
+			contents.Logs[extent.Shard] = log
+			return first == max(extent.First, found.bound) || first > extent.Last ||
+				slices.ContainsFunc(log.Runs, func(run record.Run) bool { return run.Previous.Index <= request.HeldIndexes[extent.Shard] })
 		})
 	}
-	return contents, err
+	return contents, nil
 }
 
-// readTails replaces the logs of extents with what their selected segments hold.
-func (s Stream) readTails(ctx context.Context, request *Request, found layout, extents []Extent, tailCount Sequence, logs map[record.ShardID]*ShardLog) error {
-	firstSequences := map[record.ShardID]Sequence{}
-	isNeeded := make([]bool, found.end-found.bound)
+// segmentReader downloads each segment of one request at most once, and keeps what any of its shards may need.
+type segmentReader struct {
+	Stream
+	request *Request
+	found   layout
+	// firstSequences has the start of each requested shard's extent.
+	firstSequences map[record.ShardID]Sequence
+	// results has an element for each segment of found.
+	results []segmentResult
+}
+
+type segmentResult struct {
+	isRead bool
+	runs   []ShardRun
+	damage *record.Error
+}
+
+// readTails downloads the selected segments of extents that it has not read yet.
+func (r *segmentReader) readTails(ctx context.Context, extents []Extent, tailCount Sequence) error {
+	var offsets []Sequence
 	for _, extent := range extents {
-		logs[extent.Shard] = &ShardLog{End: extent.End, Durable: extent.Durable}
-		firstSequences[extent.Shard] = max(request.selectFirst(extent, tailCount), found.bound)
-		for sequence := firstSequences[extent.Shard]; sequence <= extent.Last; sequence++ {
-			isNeeded[sequence-found.bound] = true
+		for sequence := max(r.request.selectFirst(extent, tailCount), r.found.bound); sequence <= extent.Last; sequence++ {
+			if offset := sequence - r.found.bound; !r.results[offset].isRead {
+				r.results[offset].isRead, offsets = true, append(offsets, offset)
+			}
 		}
 	}
-	runs, damages := make([][]ShardRun, len(isNeeded)), make([]*record.Error, len(isNeeded))
-	err := s.Client.Runtime.RunParallel(ctx, len(runs), maxParallelReads, func(ctx context.Context, index int) (err error) {
-		if !isNeeded[index] {
-			return nil
-		}
-		if err := request.Window.acquire(ctx, s.Client.Runtime, found.segmentBytes[index]); err != nil {
+	return r.Client.Runtime.RunParallel(ctx, len(offsets), maxParallelReads, func(ctx context.Context, index int) (err error) {
+		result, sizeBytes := &r.results[offsets[index]], r.found.segmentBytes[offsets[index]]
+		if err := r.request.Window.acquire(ctx, r.Client.Runtime, sizeBytes); err != nil {
 			return err
 		}
-		defer request.Window.release(found.segmentBytes[index])
-		if request.IsCancelled.Load() {
+		defer r.request.Window.release(sizeBytes)
+		if r.request.IsCancelled.Load() {
 			return context.Canceled
 		}
-		runs[index], err = s.readRuns(ctx, found.bound+Sequence(index), firstSequences)
+		result.runs, err = r.readRuns(ctx, r.found.bound+offsets[index])
 		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
-			damages[index], err = damage, nil
+			result.damage, err = damage, nil
 		}
 		return err
 	})
-	for _, extent := range extents {
-		if log := logs[extent.Shard]; extent.Last >= found.bound {
-			log.Damage = cmp.Or(damages[firstSequences[extent.Shard]-found.bound : extent.Last-found.bound+1]...)
-		}
-	}
-	for _, run := range slices.Concat(runs...) {
-		logs[run.Shard].Runs = append(logs[run.Shard].Runs, run.Run)
-	}
-	return err
 }
 
 // readRuns copies the needed runs out of a segment, so that the segment's buffer can be reused.
-func (s Stream) readRuns(ctx context.Context, sequence Sequence, firstSequences map[record.ShardID]Sequence) ([]ShardRun, error) {
-	data, err := s.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
+func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) ([]ShardRun, error) {
+	data, err := r.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
 	if errors.Is(err, errCollected) {
 		return nil, nil
 	}
@@ -133,13 +145,13 @@ func (s Stream) readRuns(ctx context.Context, sequence Sequence, firstSequences 
 		return nil, err
 	}
 	defer bufferpool.Put(data)
-	segment, err := s.decodeSlot(sequence, data)
+	segment, err := r.decodeSlot(sequence, data)
 	if err != nil {
 		return nil, err
 	}
 	runs := slices.DeleteFunc(segment.Runs, func(run ShardRun) bool {
-		first, isRequested := firstSequences[run.Shard]
-		return !isRequested || sequence < first
+		first, isRequested := r.firstSequences[run.Shard]
+		return !isRequested || sequence < first || run.End().Index < r.request.HeldIndexes[run.Shard]
 	})
 	for _, run := range runs {
 		for index, entry := range run.Entries {
@@ -147,4 +159,19 @@ func (s Stream) readRuns(ctx context.Context, sequence Sequence, firstSequences 
 		}
 	}
 	return runs, nil
+}
+
+// collectLog returns what the segments of extent hold of its shard, from the sequence first on.
+func (r *segmentReader) collectLog(extent Extent, first Sequence) *ShardLog {
+	log := &ShardLog{End: extent.End, Durable: extent.Durable}
+	for sequence := first; sequence <= extent.Last; sequence++ {
+		result := &r.results[sequence-r.found.bound]
+		log.Damage = cmp.Or(log.Damage, result.damage)
+		for _, run := range result.runs {
+			if run.Shard == extent.Shard {
+				log.Runs = append(log.Runs, run.Run)
+			}
+		}
+	}
+	return log
 }

@@ -257,3 +257,32 @@ func TestCollect(t *testing.T) {
 		})
 	}
 }
+
+func TestReadDownloadsEachSegmentOnceAndStopsAtHeldIndexes(t *testing.T) {
+	const roundCount, heldIndex = 300, 290
+	f := newFixture(t)
+	for range roundCount {
+		f.flush(0, 1)
+	}
+	f.flush(2)
+	for _, heldIndexes := range []map[record.ShardID]uint64{{0: heldIndex, 1: heldIndex}, {0: 1, 1: 200}, {1: 1}} {
+		getCounts := map[string]int{}
+		f.readerStore.beforeRequest = func(_, key string) {
+			if getCounts[key]++; getCounts[key] > 1 {
+				t.Fatalf("%s was read twice with held indexes %v", key, heldIndexes)
+			}
+		}
+		contents, err := f.reader.Read(t.Context(), &Request{Shards: []record.ShardID{0, 1}, HeldIndexes: heldIndexes, Window: &Window{}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for shard, log := range contents.Logs {
+			if first := log.Runs[0].Previous.Index; first > heldIndexes[shard] || uint64(len(log.Runs)) != roundCount-first {
+				t.Errorf("shard %d has %d runs after index %d, expected all after %d", shard, len(log.Runs), first, heldIndexes[shard])
+			}
+		}
+		if heldIndexes[0] == heldIndex && len(getCounts) > roundCount/2 {
+			t.Errorf("%d requests were made for the last %d entries", len(getCounts), roundCount-heldIndex)
+		}
+	}
+}
