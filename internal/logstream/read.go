@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
@@ -15,6 +16,9 @@ import (
 
 const (
 	maxParallelReads = 64
+	// A GET is attempted attemptsPerClaim times within the window, and again after readRetryDelay.
+	attemptsPerClaim = 2
+	readRetryDelay   = 200 * time.Millisecond
 	// tailSegmentCount segments normally hold all of a shard's entries beyond its durable point.
 	// A tail that does not is extended to tailSegmentCount times its length.
 	tailSegmentCount = 8
@@ -111,33 +115,43 @@ type segmentResult struct {
 // readTails downloads the selected segments of extents that it has not read yet.
 func (r *segmentReader) readTails(ctx context.Context, extents []Extent, tailCount Sequence) error {
 	var offsets []Sequence
+	var totalBytes int64
 	for _, extent := range extents {
 		for sequence := max(r.request.selectFirst(extent, tailCount), r.found.bound); sequence <= extent.Last; sequence++ {
 			if offset := sequence - r.found.bound; !r.results[offset].isRead {
 				r.results[offset].isRead, offsets = true, append(offsets, offset)
+				totalBytes += r.found.segmentBytes[offset]
 			}
 		}
 	}
-	return r.Client.Runtime.RunParallel(ctx, len(offsets), maxParallelReads, func(ctx context.Context, index int) (err error) {
-		result, sizeBytes := &r.results[offsets[index]], r.found.segmentBytes[offsets[index]]
-		if err := r.request.Window.acquire(ctx, r.Client.Runtime, sizeBytes); err != nil {
+	// A read claims about one window, so that a short one does not queue behind much of a long one.
+	limit := min(r.request.Window.LimitBytes*int64(len(offsets))/max(totalBytes, 1)+1, maxParallelReads)
+	return r.Client.Runtime.RunParallel(ctx, len(offsets), int(limit), func(ctx context.Context, index int) error {
+		return r.readResult(ctx, offsets[index])
+	})
+}
+
+// readResult leaves the window between attempts, so that a GET that keeps failing blocks no other read.
+func (r *segmentReader) readResult(ctx context.Context, offset Sequence) error {
+	result, runtime, isCancelled := &r.results[offset], r.Client.Runtime, r.request.IsCancelled.Load
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.request.Window.run(ctx, runtime, r.found.segmentBytes[offset], isCancelled, func() (err error) {
+			result.runs, err = r.readRuns(ctx, r.found.bound+offset)
+			return err
+		})
+		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
+			result.damage = damage
+			return nil
+		}
+		if err == nil || isCancelled() || attemptCount == r.Client.MaxAttempts || runtime.Sleep(ctx, runtime.Jitter(readRetryDelay)) != nil {
 			return err
 		}
-		defer r.request.Window.release(sizeBytes)
-		if r.request.IsCancelled.Load() {
-			return context.Canceled
-		}
-		result.runs, err = r.readRuns(ctx, r.found.bound+offsets[index])
-		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
-			result.damage, err = damage, nil
-		}
-		return err
-	})
+	}
 }
 
 // readRuns copies the needed runs out of a segment, so that the segment's buffer can be reused.
 func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) ([]ShardRun, error) {
-	data, err := r.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
+	data, err := Stream{r.Client.WithMaxAttempts(attemptsPerClaim), r.ID}.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
 	if errors.Is(err, errCollected) {
 		return nil, nil
 	}

@@ -277,7 +277,7 @@ func TestReadDownloadsEachSegmentOnceAndStopsAtHeldIndexes(t *testing.T) {
 			t.Fatal(err)
 		}
 		for shard, log := range contents.Logs {
-			if first := log.Runs[0].Previous.Index; first > heldIndexes[shard] || uint64(len(log.Runs)) != roundCount-first {
+			if first := log.Runs[0].Previous.Index; first > heldIndexes[shard] || first+1 < heldIndexes[shard] || uint64(len(log.Runs)) != roundCount-first {
 				t.Errorf("shard %d has %d runs after index %d, expected all after %d", shard, len(log.Runs), first, heldIndexes[shard])
 			}
 		}

@@ -2,7 +2,8 @@ package logstream
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/task"
@@ -16,21 +17,47 @@ const windowPollInterval = 20 * time.Millisecond
 // See journal/overload.md.
 type Window struct {
 	LimitBytes int64
-	usedBytes  atomic.Int64
+
+	mutex sync.Mutex
+	// claims is in order of arrival. Those within the first LimitBytes may run, and so may the first.
+	claims []*claim
 }
 
-// acquire waits until sizeBytes fit. A segment that exceeds LimitBytes runs alone.
-func (w *Window) acquire(ctx context.Context, runtime task.Runtime, sizeBytes int64) error {
-	for {
-		usedBytes := w.usedBytes.Load()
-		if usedBytes > 0 && usedBytes+sizeBytes > w.LimitBytes {
-			if err := runtime.Sleep(ctx, runtime.Jitter(windowPollInterval)); err != nil {
-				return err
-			}
-		} else if w.usedBytes.CompareAndSwap(usedBytes, usedBytes+sizeBytes) {
-			return nil
+type claim struct{ sizeBytes int64 }
+
+// run calls download once sizeBytes fit, unless isCancelled returns true first.
+func (w *Window) run(ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error) error {
+	own := &claim{sizeBytes}
+	w.mutex.Lock()
+	w.claims = append(w.claims, own)
+	w.mutex.Unlock()
+	defer func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.claims = slices.DeleteFunc(w.claims, func(other *claim) bool { return other == own })
+	}()
+	for !isCancelled() {
+		if w.mayRun(own) {
+			return download()
+		}
+		if err := runtime.Sleep(ctx, runtime.Jitter(windowPollInterval)); err != nil {
+			return err
 		}
 	}
+	return context.Canceled
 }
 
-func (w *Window) release(sizeBytes int64) { w.usedBytes.Add(-sizeBytes) }
+func (w *Window) mayRun(own *claim) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	var totalBytes int64
+	for index, other := range w.claims {
+		if totalBytes += other.sizeBytes; index > 0 && totalBytes > w.LimitBytes {
+			break
+		}
+		if other == own {
+			return true
+		}
+	}
+	return false
+}

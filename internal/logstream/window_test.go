@@ -61,7 +61,83 @@ func TestCancelledReadSealsButDownloadsNoMore(t *testing.T) {
 	if _, err := f.reader.Read(t.Context(), request); !errors.Is(err, context.Canceled) {
 		t.Errorf("got error %v, expected %v", err, context.Canceled)
 	}
-	if isSealed, err := f.reader.HasSeal(t.Context()); err != nil || !isSealed || request.Window.usedBytes.Load() != 0 {
-		t.Errorf("isSealed is %v, the error %v, and %d bytes of the window are in use", isSealed, err, request.Window.usedBytes.Load())
+	if isSealed, err := f.reader.HasSeal(t.Context()); err != nil || !isSealed || len(request.Window.claims) != 0 {
+		t.Errorf("isSealed is %v, the error %v, and %d claims remain", isSealed, err, len(request.Window.claims))
 	}
+}
+
+// failingStore fails every GET of one key, and closes hasFailed at the first.
+type failingStore struct {
+	bucket.Store
+	key       string
+	once      sync.Once
+	hasFailed chan struct{}
+}
+
+func (s *failingStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	if key != s.key {
+		return s.Store.Get(ctx, key, byteRange)
+	}
+	s.once.Do(func() { close(s.hasFailed) })
+	return bucket.Object{}, errors.New("injected failure")
+}
+
+func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0, 1, 1, 2)
+	store := &failingStore{Store: f.store, key: getSlotKey(testStreamID, 0), hasFailed: make(chan struct{})}
+	stream, window := Stream{bucket.Client{Store: store, Runtime: task.Goroutines{}}, testStreamID}, &Window{}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	failing, result := &Request{Shards: []record.ShardID{0}, Window: window}, make(chan error)
+	go func() {
+		_, err := stream.Read(ctx, failing)
+		result <- err
+	}()
+	<-store.hasFailed
+	if contents, err := stream.Read(ctx, &Request{Shards: []record.ShardID{1}, Window: window}); err != nil || len(contents.Logs[1].Runs) != 2 {
+		t.Errorf("got %+v and error %v, expected 2 runs", contents, err)
+	}
+	failing.IsCancelled.Store(true)
+	if err := <-result; err == nil || ctx.Err() != nil {
+		t.Errorf("the cancelled read returned %v, with the context's error %v", err, ctx.Err())
+	}
+}
+
+func TestWindowAdmitsClaimsInOrder(t *testing.T) {
+	running, large, small := &claim{6}, &claim{20}, &claim{1}
+	w := &Window{LimitBytes: 10, claims: []*claim{running, large, small}}
+	if !w.mayRun(running) || w.mayRun(large) || w.mayRun(small) {
+		t.Error("a claim may run although an earlier one does not fit")
+	}
+	if w.claims = w.claims[1:]; !w.mayRun(large) || w.mayRun(small) {
+		t.Error("a claim that exceeds the window does not run alone")
+	}
+}
+
+func TestEntriesOutliveReusedBuffers(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0, 0, 0)
+	var buffers [][]byte
+	stream := Stream{bucket.Client{Store: recordingStore{f.store, &buffers}, Runtime: &f.executor}, testStreamID}
+	contents, err := stream.Read(t.Context(), &Request{Shards: []record.ShardID{0}, Window: &Window{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, buffer := range buffers {
+		clear(buffer)
+	}
+	f.expectIndexes(contents, 0, 1, 2, 3)
+}
+
+// recordingStore keeps the buffers that its GETs return.
+type recordingStore struct {
+	bucket.Store
+	buffers *[][]byte
+}
+
+func (s recordingStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	object, err := s.Store.Get(ctx, key, byteRange)
+	*s.buffers = append(*s.buffers, object.Data)
+	return object, err
 }

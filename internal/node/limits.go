@@ -69,13 +69,15 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("the buffer limit is %d bytes, expected %d to the memory limit of %d", bufferBytes, minBufferLimitBytes, totalBytes)
 	}
 	bufferBytes = min(bufferBytes, maxBufferPercent*percentBytes)
+	// tuneRuntime has yet to raise GOMAXPROCS, which therefore reflects a CPU quota.
+	processorCount := int64(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)))
 	return memoryBudget{
 		totalBytes: totalBytes, runtimeBytes: runtimeBytes, memtableBytes: memtablePercent * percentBytes, cacheBytes: cachePercent * percentBytes,
 		clientBacklogBytes: max(clientBacklogPercent*percentBytes, minClientBacklogBytes),
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: followerLogPercent * percentBytes,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), BackfillBytes: 256 << 10, TransferBytes: 512 << 10,
-			StreamReadBytes: min(max(bufferBytes/2, minStreamReadBytes), int64(cmp.Or(config.ProcessorCount, runtime.NumCPU()))*streamReadBytesPerProcessor),
+			StreamReadBytes: min(max(bufferBytes/2, minStreamReadBytes), processorCount*streamReadBytesPerProcessor),
 		},
 	}, nil
 }

@@ -102,9 +102,10 @@ func TestOneNodeMovesAboutItsShare(t *testing.T) {
 	runWithEachFeedCount(t, func(t *testing.T, feedCount int) {
 		c := newConvergedCluster(t, newNodes(60, 6, feedCount), productionShardCount)
 		copyLimit := 1.6 * nodeShare
+		returnCopyLimit := copyLimit
 		if feedCount == 2 {
 			// The replacement of an owner takes two copies.
-			copyLimit = 2.4 * nodeShare
+			returnCopyLimit = 2.4 * nodeShare
 		}
 		for _, event := range []struct {
 			name      string
@@ -113,7 +114,7 @@ func TestOneNodeMovesAboutItsShare(t *testing.T) {
 		}{
 			{"quick restart", func() { c.restartNode(3) }, 0},
 			{"death", func() { c.Nodes[7].State = Unavailable }, copyLimit},
-			{"return", func() { c.restartNode(7) }, copyLimit},
+			{"return", func() { c.restartNode(7) }, returnCopyLimit},
 			{"addition", func() { c.addNodes(newNode(60, 6, feedCount)) }, copyLimit},
 		} {
 			c.resetCounters()

@@ -57,7 +57,12 @@ func TestRecoveringShardParksBoundedBytes(t *testing.T) {
 		f.advance(parkTimeout + time.Millisecond)
 		f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, 4)...)
 	}
-	if f.host.heldBytes != 0 {
-		t.Errorf("%d bytes are held after all requests expired", f.host.heldBytes)
+	for range 4 {
+		f.sendWrite(f.encodeWrite("a", valueBytes))
+	}
+	f.beginEpoch(processes{3, 1, 4}, processes{})
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeNotOwner}, 4)...)
+	if parkedBytes := f.host.shards[0].parkedBytes; f.host.heldBytes != 0 || parkedBytes != 0 {
+		t.Errorf("%d bytes are held and %d parked after all requests were answered", f.host.heldBytes, parkedBytes)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,5 +89,21 @@ func TestRecoveryRepeatsLateFetchRarelyAndReadsStreamsLast(t *testing.T) {
 		if !read.request.IsCancelled.Load() {
 			t.Errorf("the read of stream %v goes on after the recovery has ended", read.stream)
 		}
+	}
+}
+
+func TestSharedStreamReadOutlivesOneOfItsRecoveries(t *testing.T) {
+	f := newShardedFixture(t, 2, processes{2, 3, 4}, processes{})
+	f.changeMap(func(m *clustermap.Map) {
+		for _, process := range []clustermap.Incarnation{2, 3, 4} {
+			m.FindMember(process).State = clustermap.Dead
+		}
+	})
+	f.beginEpoch(processes{1, 5, 6}, processes{})
+	f.changeMap(func(m *clustermap.Map) {
+		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs), clustermap.Config{Epoch: 3, Replicas: processes{5, 6}})
+	})
+	if len(f.host.streamReads) != 3 || slices.ContainsFunc(f.host.streamReads, func(read *streamRead) bool { return read.request.IsCancelled.Load() }) {
+		t.Errorf("expected 3 reads that go on for shard 1, got %d, or a cancelled one", len(f.host.streamReads))
 	}
 }

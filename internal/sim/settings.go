@@ -69,7 +69,7 @@ func drawSettings(seed uint64) Settings {
 		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), BackfillBytes: drawOne[int64](random, 300, 3000, 1<<20),
 		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
 	}
-	s.Limits.StreamReadBytes = 8 * s.Limits.BufferBytes
+	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.Storage = storage.Config{
 		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
 		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),

@@ -59,7 +59,7 @@ func (c *Connection) queueLargeFrame(hasDelivered bool) {
 	}
 }
 
-// getReadBytes divides readBytes among the clients that are ready. Were each to get it all, an
+// getReadBytes divides readBytes among the ready clients, down to contendedReadBytes each. Otherwise an
 // overloaded node would accept more in an iteration than its peers' connections carry in one, and its
 // timers and takeovers would run a few times a second. See journal/overload.md.
 func (c *Connection) getReadBytes() int {
