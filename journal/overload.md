@@ -31,15 +31,16 @@ With those fixed, the next run showed a third, which the long outage had hidden.
 - A congested shard refuses its heavy accounts, so that its other accounts never meet the 1 s limit. A recovering one parks 1 MiB.
 - All stream reads of a node share a window of 16 MiB for each processor, reuse their buffers, and are cancelled when no recovery awaits them.
 - A window bounds the download's rate, so its size must be bounded too. A quiet shard beside a hot one needed ten minutes of the hot one's
-  segments, up to 5 GB. A shard is now also checkpointed once its node has appended 20 windows. On 2 processors that is about what a node
-  writes in ten minutes at 60,000 writes/s, so only busier nodes pay for it.
+  segments, up to 5 GB. A shard is now also checkpointed once its node has appended 14 windows. On 2 processors an average node
+  writes that in seven minutes at 60,000 writes/s. Busy nodes pay for it: 15 nodes at 700,000 writes/s made 614 PUTs a second instead of 340,
+  at 2 to 4% more CPU and the same p99. We infer that cause, since the commits were timed together.
 
 One run each, with the promise check's recorders, and the faults after three to four minutes of load:
 
 | Code | Hottest shard at the spike | One feed dies: median, longest | Survivors marked down |
 |---|---|---|---|
 | `c373c5b` | 20.4 s | 8.0 s, 29.7 s | none |
-| `2221762` without its parents' changes to the controller and placement: the first three items | 1.7 s | 5.8 s, over 36 s | seven |
+| The first three items, on `c373c5b` | 1.7 s | 5.8 s, over 36 s | seven |
 | `8a70474`: the window, and owners [alone on their feed](placement.md) | 1.6 s | 5.5 s, 7.8 s* | none |
 
 \* This run also cut the power of a survivor 7 s after the feed. Its shards had no follower with the whole log, so two successors read its stream
@@ -47,6 +48,25 @@ of 360 MB, at 80 to 100 MB/s. They took up to 10.0 s, and one shard had no ackno
 
 The items of a row were not timed apart. In the second row the inherited logs were indexed within 2 s. Three shards there waited, because
 rebalancing had put their owner and a follower on the feed.
+
+## The second death
+
+A survivor that dies just after a feed is the worst case that P5 covers. We repeated it 10 s after the feed, with seven to eight minutes of
+log, and a spike a minute before.
+
+| Code | The feed: longest | The survivor: longest | Downloaded by its successor |
+|---|---|---|---|
+| `e046ef1`: a span of 20 windows | 8.7 s | **20.0 s** | 1.1 GB |
+| `f89481b`: each segment once, and a span of 14 | 7.3 s | 9.1 s | not summed |
+
+A read went back 8, 64, 512 and then all segments, each time from the stream's end. That was written for a follower, which needs the first 8.
+
+## Wrong guesses
+
+- Uploads to the bucket crowd out replication. They were the ordinary checkpoints of the hot shard, counted when each PUT ended.
+- A window needs no queue. The read that released bytes took them again at once, so 4 segments took 2.5 s beside a long read, against 0.26 s alone.
+  In order of arrival, and with about one window of claims for each read, they take 0.32 s. A failing GET also kept its share for good.
+- The processor count is the machine's. Under a CPU quota that gave a window of 286 MiB again.
 
 ## Not built
 
