@@ -125,7 +125,8 @@ that threshold, so I did not build it. None of these changes was measured there.
 
 ## Open failures
 
-At `4d000f9`, seeds 1 to 650,000 had no failure but 498247.
+At `4d000f9`, seeds 1 to 650,000 had no failure but 498247, which passes with the check above. At `d1df799`, seeds 650,001 to 1,200,000
+passed, as did 30,000 of the biased schedule. No single commit has run a whole million.
 
 A failed controller whose queued frames still reach most members is replaced only when those queues have drained.
 
