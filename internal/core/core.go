@@ -27,7 +27,11 @@ import (
 	"github.com/wuhollow/qshard/internal/wire"
 )
 
-const tickInterval = 50 * time.Millisecond
+const (
+	tickInterval = 50 * time.Millisecond
+	// streamWindowCount rounds of GETs, about 5 s, download the part of a stream that is in no table.
+	streamWindowCount = 14
+)
 
 // ErrDeclaredDead ends a process that the cluster no longer counts as alive.
 var ErrDeclaredDead = errors.New("the cluster has declared this process dead; restart the node")
@@ -100,6 +104,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval,
 		OnFatal: c.exit, Logger: logger,
 	}, executor)
+	config.Storage.CheckpointSpanBytes = streamWindowCount * config.Limits.StreamReadBytes
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,

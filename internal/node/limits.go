@@ -31,8 +31,6 @@ const (
 	minStreamReadBytes = 4 << 20
 	// streamReadBytesPerProcessor downloads about 50 MB/s a processor if a GET takes 300 ms.
 	streamReadBytesPerProcessor = 16 << 20
-	// streamWindowCount rounds of GETs, about 5 s, download the part of a stream that is in no table.
-	streamWindowCount = 14
 )
 
 // Shares of the heap beyond fixedBytes. The first three are full under any lasting load, and take

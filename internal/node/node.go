@@ -219,7 +219,6 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, CheckpointAge: config.CheckpointAge, ErasureDelay: config.ErasureDelay,
-			CheckpointSpanBytes:   streamWindowCount * n.budget.limits.StreamReadBytes,
 			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), Cache: blockCache, Logger: config.Logger,
 		},
 		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),

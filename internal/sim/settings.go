@@ -69,7 +69,6 @@ func drawSettings(seed uint64) Settings {
 		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), BackfillBytes: drawOne[int64](random, 300, 3000, 1<<20),
 		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
 	}
-	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.Storage = storage.Config{
 		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
 		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
@@ -78,6 +77,11 @@ func drawSettings(seed uint64) Settings {
 	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
 	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
+	// A node's window holds dozens of ordinary segments. One that holds a few meets P5 only on a fast bucket.
+	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
+	if s.BucketLatency > 100*time.Millisecond {
+		s.Limits.StreamReadBytes = 8 * s.Limits.BufferBytes
+	}
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	return s
 }
