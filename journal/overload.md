@@ -32,8 +32,8 @@ With those fixed, the next run showed a third, which the long outage had hidden.
 - All stream reads of a node share a window of 16 MiB for each processor, reuse their buffers, and are cancelled when no recovery awaits them.
 - A window bounds the download's rate, so its size must be bounded too. A quiet shard beside a hot one needed ten minutes of the hot one's
   segments, up to 5 GB. A shard is now also checkpointed once its node has appended 14 windows. On 2 processors an average node
-  writes that in seven minutes at 60,000 writes/s. Busy nodes pay for it: 15 nodes at 700,000 writes/s made 614 PUTs a second instead of 340,
-  at 2 to 4% more CPU and the same p99. We infer that cause, since the commits were timed together.
+  writes that in seven minutes at 60,000 writes/s. Busy nodes pay for it: 15 nodes at 700,000 writes/s made 340 PUTs a second before,
+  614 with 20 windows, at 2 to 4% more CPU and the same p99, and 780 to 790 with 14. We infer that cause, since the commits were timed together.
 
 One run each, with the promise check's recorders, and the faults after three to four minutes of load:
 
@@ -67,6 +67,9 @@ A read went back 8, 64, 512 and then all segments, each time from the stream's e
 - A window needs no queue. The read that released bytes took them again at once, so 4 segments took 2.5 s beside a long read, against 0.26 s alone.
   In order of arrival, and with about one window of claims for each read, they take 0.32 s. A failing GET also kept its share for good.
 - The processor count is the machine's. Under a CPU quota that gave a window of 286 MiB again.
+- The simulator can draw any window. With a quarter of its buffer, as little as 750 bytes, and GETs of 500 ms, 7 of a million seeds missed P5 while they read
+  a few segments at a time. No node has a window under 4 MiB, so those windows are now drawn only with a faster bucket. The mechanism is real for
+  several long streams at once, and the guarantees say so.
 
 ## Not built
 

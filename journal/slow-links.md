@@ -75,7 +75,7 @@ recovery to whole streams. A fetch now waits 2 s, a suspected source 4 s, and a 
 440 MB of GETs at once. With 64 MiB in flight, and none for 30 s after a takeover, `c373c5b` had no cascade in its one run. It still breaks
 P5 when a feed dies: 98 shards took up to 29.7 s. Of the 167 shards that status showed recovering after 14 s, 72 had the hot shard's owner.
 
-Not tried: giving the successors of a dead node shards by measured load, a connection of their own for heartbeats and start entries, and
+[Overload](overload.md) has the causes that remained. Not tried then: giving the successors of a dead node shards by measured load, a connection of their own for heartbeats and start entries, and
 serving writes before a gap is fetched.
 
 ## Eleven seeds in a million
