@@ -68,8 +68,8 @@ A read went back 8, 64, 512 and then all segments, each time from the stream's e
   In order of arrival, and with about one window of claims for each read, they take 0.32 s. A failing GET also kept its share for good.
 - The processor count is the machine's. Under a CPU quota that gave a window of 286 MiB again.
 - The simulator can draw any window. With a quarter of its buffer, as little as 750 bytes, and GETs of 500 ms, 7 of a million seeds missed P5 while they read
-  a few segments at a time. No node has a window under 4 MiB, so those windows are now drawn only with a faster bucket. The mechanism is real for
-  several long streams at once, and the guarantees say so.
+  a few segments at a time. Those windows are now drawn only with a faster bucket. We argued that no node has a window under 4 MiB, but a second reader showed
+  that only its ratio to a segment matters, and that real nodes can have the same ratio. It is a limit of P5, and the guarantees state it.
 
 ## Not built
 

@@ -89,6 +89,7 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{append(nodeArguments, "--buffer-limit=-1"), exitUsage, `"-1"`},
 		{append(nodeArguments, "--commit-policy=all"), exitUsage, `"quorum"`},
 		{append(nodeArguments, "--shards=0"), exitUsage, "--shards is 0"},
+		{append(nodeArguments, "--processors=-1"), exitUsage, "--processors is -1"},
 		{append(nodeArguments, "--declare-dead-after=-1s"), exitUsage, "must not be negative"},
 		{[]string{"verify", "--bucket-endpoint=http://"}, exitUsage, "--bucket"},
 		{[]string{"get", "a", "c"}, exitUsage, "qshard get --help"},

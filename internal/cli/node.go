@@ -58,6 +58,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--shards is %d, but must be at least 1", c.Shards)
 	case c.BatchDelay < 0 || c.BatchDelay > maxBatchDelay:
 		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
+	case c.Processors < 0:
+		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
 	case c.InitialNodes < 0:
 		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
 	case min(c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay) < 0:
