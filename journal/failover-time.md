@@ -49,3 +49,12 @@ shown to be met.
 
 In the fourth kill of each alternating run, that of the controller, 218 to 1,434 writes were refused by both builds. Two kills of the controller on
 a fresh cluster refused none. The cause was not established.
+
+## On a machine of its own
+
+With nothing else on the machine, seven kills at 180,000 writes/s took 0.14 to 0.59 s, with a median of 0.21 s, and the other shards' p99 was 7 to 10 ms.
+So the misses above came with the shared machine. On six nodes at 60,000 writes/s, where every node takes over shards, the other shards' p99 was 20 to 44 ms,
+and up to 550 ms on memory that was never touched. Both are from commits `98da050` to `fc669e0`.
+
+The [bounds on an overloaded node](overload.md) did not slow a failover. In three alternating runs the outage was 0.21 to 0.28 s before them (`6623aa3`)
+and 0.15 to 0.22 s after (`d1df799`), which is within the spread of one PUT. [Performance](../docs/performance.md#failover-on-one-machine) has the current figures.

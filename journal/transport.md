@@ -86,10 +86,47 @@ with 3 or 4 GiB a node, preallocated.
   pairs. That is within the spread, so it was removed.
 - **Another checksum** would save nothing: CRC-32C takes 74 ns for an append, IEEE 51 ns and xxhash 83 ns.
 
+## What the bounds on overload cost
+
+The [bounds on an overloaded node](overload.md) divide one read budget among ready clients, refuse heavy accounts on a congested shard, and
+checkpoint a shard once its node's stream has grown by a span. `6623aa3` is before them and `d1df799` after. Three alternating runs each, with default flags:
+
+| | Before | After |
+|---|---|---|
+| 15 nodes, 700,000/s: p99 | 30.1, 17.0, 16.1 ms | 27.7, 16.7, 15.5 ms |
+| CPU a write | 21.0, 18.8, 18.7 µs | 21.6, 19.6, 19.1 µs |
+| PUTs a second | 339 to 342 | 613 to 616 |
+| 60 nodes, 180,000/s: p99 | 7.1, 6.9, 5.0 ms | 7.7, 5.2, 4.7 ms |
+| CPU a write, and PUTs a second | 113 to 116 µs, 67 to 70 | 113 to 115 µs, 67 to 71 |
+| Other accounts' p99 beside a hot spot | 3.0 to 3.8 ms | 3.3 to 3.7 ms |
+
+Nothing was refused. The changes were not timed apart, but the PUTs follow the span: it was 20 windows here, and with 14 the same load makes 780 to
+790 a second. The runs on 60 nodes are too short to reach the span.
+
+The p99 at 700,000/s has been worse in the six runs with 14 windows, from 18 to 515 ms. They were on other hosts, where Valkey's was worse too, from 16 ms
+to 3.8 s. We did not alternate 14 with 20, so a cost in the tail is not excluded. The 515 ms came with one outage of 1.0 s, whose cause we did not find.
+
+## Against the baseline
+
+While both spoke one protocol, the tag `baseline` ran under the current generator. In three alternating runs its p99 was 3.5 to 3.7 ms at 60,000 writes/s
+and 9.9 to 11.1 ms at 180,000, against 2.7 to 2.9 ms and 5.7 to 8.8 ms for the code of that time (`98da050` to `fc669e0`). The gain in steady latency is
+small because 60 nodes on one machine were near the roofline from the start.
+
+That code also gave these figures, in runs of 30 s on several hosts. They show how the tail grows with the rate:
+
+| Writes/s | qshard, 15 nodes, default flags | qshard, tuned | Valkey |
+|---|---|---|---|
+| 600,000 | p99 14.4 ms, 24 µs a write | | 12.8 ms, 23 µs (8 primaries) |
+| 650,000 | | | 295 ms (8 primaries, busy host) |
+| 700,000 | 20.0 ms, 20 µs | | 13.4 ms, 22 µs (10 primaries) |
+| 800,000 | | 15.1 ms, 18 µs | not sustained (12 primaries, busy host) |
+| 850,000 | | 17.6, 18.8, 19.4, 20.0 and 36.5 ms; 17 to 18 µs | |
+| 900,000 | | 21.2 ms, 17 µs | |
+
 ## What is left
 
 The aim was twice Valkey's rate at half its CPU, and [the result](../docs/performance.md#highest-rate-against-valkey) is at most 1.2 times at
-four fifths. A million writes a second are sustained, but then the nodes, the stand-in and the generator take over 80% of the machine,
+three quarters. A million writes a second are sustained, but then the nodes, the stand-in and the generator take over 80% of the machine,
 and the tail passes 60 ms. About half of our CPU is flushes, tables and their garbage, which Valkey does not do. The loop's half is flat: its
 largest parts are system calls (a quarter) and cache misses on followers' logs (a sixth).
 
