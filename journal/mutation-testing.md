@@ -77,7 +77,7 @@ or "assertion" where only a test's own expectation failed. Seed numbers change w
 | `read_reuses_earlier_round` | `OwnerIsPausedDuringRead` and 1 more | P2 |
 | `read_before_commit` | `RepliesWaitForUncommittedWrite` and 7 more | P2 |
 | `duplicate_reply_before_commit` | `RepliesWaitForUncommittedWrite` | P3 |
-| `duplicate_reply_without_confirmation` | seed 724 | P2 |
+| `duplicate_reply_without_confirmation` | `replica.TestDuplicateOfCommittedWriteWaitsForFreshConfirmation`; seed 724 did until the seeds changed, and then nothing | P2 |
 | `no_rejection_entry` | seed 1 | P3 |
 | `rejection_forgotten` | seed 4 | P2 |
 | `request_id_ignored` | seed 4 | P2 |

@@ -123,15 +123,14 @@ The limit of one member in 20 and the two checks of the successor remain. "No co
 which began the cascades above. The bytes that a slow link carries might tell overload from a defect, but only separate machines could set
 that threshold, so I did not build it. None of these changes was measured there.
 
-## Open failures
+## Long runs
 
-At `4d000f9`, seeds 1 to 650,000 had no failure but 498247, which passes with the check above. At `d1df799`, seeds 650,001 to 1,200,000
-passed, as did 30,000 of the biased schedule. No single commit has run a whole million.
+Seeds 1 to 1,000,000 pass at `e95f9ef`. A failed controller whose queued frames still reach most members is replaced only when those queues have drained.
 
-A failed controller whose queued frames still reach most members is replaced only when those queues have drained.
+On real processes, four `random` runs of 15.5 minutes pass at `2871f1b`: seeds 1 to 4, one with two feeds and one under `quorum`. Four at `fc669e0` had each
+missed the 15 s bound once, in the same half minute, in which we had also started a 60-node run and the simulator on that machine.
 
-On real processes, four `random` runs of 15.5 minutes passed at `1fc3bf6`. Four at `fc669e0` each missed the 15 s bound once, in the same
-half minute, in which we had also started a 60-node run and the simulator on that machine. Of the 60-node scenarios at `c373c5b`,
-`recovery-storm` and `correlated-loss-two-feeds` passed. `backlog`, `correlated-loss` and `last-holder` failed their time bounds, each from before its first
-fault. A profile in the same minutes showed the kernel clearing fresh pages, at 5 s a GiB, and `4bfab77` could not hold 60,000 writes/s with no
-fault there either. No audit found a lost write; that of `last-holder` was interrupted.
+The eight 60-node scenarios of the [fault figures](../docs/performance.md#failover-on-one-machine) pass at `e95f9ef`, with
+`--preallocate --memory-limit 700MiB`. With default flags, `backlog`, `correlated-loss` and `last-holder` had failed their time bounds at `c373c5b`, each
+from before its first fault. A profile showed the kernel clearing fresh pages, at 5 s a GiB, and `4bfab77` could not hold 60,000 writes/s with no fault there
+either. They were not repeated with default flags. Preallocation of untouched memory once outlasted the start timeout, so the memory is now touched first.

@@ -137,3 +137,17 @@ func TestRecoveryWithoutDeadPairWaitsForLossReport(t *testing.T) {
 	f.changeMap(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{{Epoch: 2}} })
 	f.expectLogEnd(at(2, 2))
 }
+
+func TestDuplicateOfCommittedWriteWaitsForFreshConfirmation(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	write := f.encodeWrite("a", 1)
+	f.sendWrite(write)
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	f.sendWrite(write)
+	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: 1, isAccepted: true, end: at(1, 1)})
+	f.expectReplies()
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	f.expectLogEnd(at(1, 1))
+}
