@@ -56,7 +56,7 @@ Rules that are redundant or structural here, by reading and not by proof:
 
 ## Result
 
-All 93 mutants are caught: 78 by scenarios, 13 by seeds and 2 by unit tests alone. The table names the most
+All 93 mutants are caught: 78 by scenarios, 12 by seeds and 3 by unit tests alone. The table names the most
 specific failing test. The last column is the promise that the simulator's checker saw broken in one of the failing tests,
 or "assertion" where only a test's own expectation failed. Seed numbers change with the code.
 
