@@ -61,6 +61,18 @@ log, and a spike a minute before.
 
 A read went back 8, 64, 512 and then all segments, each time from the stream's end. That was written for a follower, which needs the first 8.
 
+## The cost without faults
+
+The last promise check saw higher latency and more marked survivors than the one before, on other machines. So we ran both versions on one set of 60,
+three times each in the order old, new, new, old, old, new, for 20 s at 60,000 writes/s and 30,000 reads/s. The runs show no difference.
+
+| Code | Write p50 | p99 | Marked time, summed over followers |
+|---|---|---|---|
+| `6623aa3` | 7.9, 8.7, 9.3 ms | 38, 34, 36 ms | 1,420, 344, 353 s |
+| `2871f1b` | 7.5, 7.9, 9.4 ms | 33, 34, 35 ms | 415, 438, 304 s |
+
+Of an earlier series on another set, only the last pair's output survived: 473 s for the old code, and 2,438 s for the new.
+
 ## Wrong guesses
 
 - Uploads to the bucket crowd out replication. They were the ordinary checkpoints of the hot shard, counted when each PUT ended.
