@@ -53,7 +53,9 @@ func TestScenarioOverloadEvictsNoNode(t *testing.T) {
 	}
 }
 
-func TestScenarioSlowNodeReturnsWhenNoOtherFollowerIsLeft(t *testing.T) {
+// startClusterWithHeldNode returns three nodes, one of which was evicted as slow and has just recovered.
+func startClusterWithHeldNode(t *testing.T) *Cluster {
+	t.Helper()
 	c := startCluster(t, NewSettings(3))
 	slow := c.GetOwner(0)
 	restore := c.Throttle([]*Node{slow.Node}, c.Nodes, throttledBytesPerSecond)
@@ -61,18 +63,17 @@ func TestScenarioSlowNodeReturnsWhenNoOtherFollowerIsLeft(t *testing.T) {
 	waitUntil(t, c, "another owner", func() bool { return c.GetOwner(0) != slow })
 	restore()
 	c.RequireWritable()
+	return c
+}
+
+func TestScenarioSlowNodeReturnsWhenNoOtherFollowerIsLeft(t *testing.T) {
+	c := startClusterWithHeldNode(t)
 	c.GetOwner(0).CrashSilently()
 	c.RequireWritable()
 }
 
 func TestScenarioSlowOwnerIsReplacedWhileItsOnlyPeerIsHeldDown(t *testing.T) {
-	c := startCluster(t, NewSettings(3))
-	first := c.GetOwner(0)
-	restore := c.Throttle([]*Node{first.Node}, c.Nodes, throttledBytesPerSecond)
-	startBusyShard(c, 0)
-	waitUntil(t, c, "another owner", func() bool { return c.GetOwner(0) != first })
-	restore()
-	c.RequireWritable()
+	c := startClusterWithHeldNode(t)
 	second := c.GetOwner(0)
 	c.Throttle([]*Node{second.Node}, c.Nodes, throttledBytesPerSecond)
 	if !c.RunUntil(FailoverDeadline, func() bool { return c.GetOwner(0) != second }) {
