@@ -15,14 +15,14 @@ Each is a bound for one iteration of the event loop, which is right while iterat
 256 KiB from each of 14 clients in an iteration. We infer from the indexing rate that it ran about ten iterations a second.
 
 1. **Indexing** applied 1,000 inherited entries in an iteration, whatever its length.
-2. **Replication** sent at most 512 KiB to a follower in an iteration, a seventh of what the node accepted. The hot shard took writes until
+2. **Replication** sent at most 512 KiB to a follower in an iteration, a seventh of what the node could accept. The hot shard took writes until
    its commits were 1 s late, and then refused every account while the queue drained.
 
 With those fixed, the next run showed a third, which the long outage had hidden.
 
 3. **Stream reads** had half of the buffer limit in flight for each stream, 290 MB. A node that recovered three shards downloaded 200 MB/s into
    new memory, and fell silent. Its shards' new followers still had gaps, so its successors read streams too, and fell silent in turn:
-   seven nodes in 20 s. The reads went on after their node had lost the shards.
+   six nodes in 20 s. The reads went on after their node had lost the shards.
 
 ## Choice
 
@@ -40,7 +40,7 @@ One run each, with the promise check's recorders, and the faults after three to 
 | Code | Hottest shard at the spike | One feed dies: median, longest | Survivors marked down |
 |---|---|---|---|
 | `c373c5b` | 20.4 s | 8.0 s, 29.7 s | none |
-| The first three items, on `c373c5b` | 1.7 s | 5.8 s, over 36 s | seven |
+| The first three items, on `571dd95` | 1.7 s | 5.8 s, over 36 s | six |
 | `8a70474`: the window, and owners [alone on their feed](placement.md) | 1.6 s | 5.5 s, 7.8 s* | none |
 
 \* This run also cut the power of a survivor 7 s after the feed. Its shards had no follower with the whole log, so two successors read its stream
