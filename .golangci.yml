@@ -24,14 +24,8 @@ linters:
         # The simulator runs these packages unchanged, so they must perform no I/O of their own.
         deterministic-core:
           files:
-            - "**/internal/clustermap/**"
-            - "**/internal/controller/**"
+            - "**/internal/control/**"
             - "**/internal/core/**"
-            - "**/internal/logstream/**"
-            - "**/internal/peer/**"
-            - "**/internal/placement/**"
-            - "**/internal/quorum/**"
-            - "**/internal/replica/**"
             - "**/internal/storage/**"
             - "!**/internal/storage/cache/**"
             - "!$test"
@@ -45,6 +39,18 @@ linters:
             - { pkg: math/rand, desc: randomness comes from an injected seeded generator }
             - { pkg: crypto/rand, desc: randomness comes from an injected seeded generator }
             - { pkg: github.com/aws, desc: the bucket is reached through internal/bucket }
+            - { pkg: github.com/wuhollow/qshard/internal/bucket/s3store, desc: the bucket is reached through internal/bucket }
+            - { pkg: github.com/wuhollow/qshard/internal/server, desc: the server drives the core and not the reverse }
+            - { pkg: github.com/wuhollow/qshard/internal/cli, desc: the commands drive the core and not the reverse }
+            - { pkg: github.com/wuhollow/qshard/client, desc: the deterministic core opens no sockets }
+        product:
+          files:
+            - $all
+            - "!**/internal/testing/**"
+            - "!**/cmd/qshard-*/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/wuhollow/qshard/internal/testing, desc: the product does not depend on test tools }
     forbidigo:
       analyze-types: true
       forbid:
@@ -62,7 +68,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(clustermap|controller|core|logstream|peer|placement|quorum|replica|storage)/
+        path-except: internal/(control|core|storage)/
       - linters: [forbidigo]
         path: _test\.go$|internal/storage/cache/
 

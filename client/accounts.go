@@ -7,7 +7,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/status"
-	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
 // nodeCountVariable makes BenchmarkNodeProcess serve. The nodes run in a child process, so that the

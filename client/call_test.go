@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 func newTestWriteCall(t *testing.T, now time.Time) *call {

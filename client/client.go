@@ -21,7 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // DefaultMaxPendingBytes is the default of Options.MaxPendingBytes.

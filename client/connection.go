@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/codec"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (

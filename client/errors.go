@@ -3,7 +3,7 @@ package client
 import (
 	"errors"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // Error is a failed call, with a Code, a Message and, for a failed condition, an OperationIndex.

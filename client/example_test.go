@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/devcluster"
-	"github.com/wuhollow/qshard/internal/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 )
 
 // endpoint is the first node of `qshard dev`.

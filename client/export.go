@@ -6,7 +6,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // Export iterates over all records of an account at one revision, ordered by collection and key.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // A paused or cut-off node neither answers nor resets its connection. The longer it is silent while

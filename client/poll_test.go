@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire"
-	"github.com/wuhollow/qshard/internal/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
 // startTLSProxy terminates TLS in front of target, and returns its address and a client's configuration.

@@ -8,8 +8,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // Record is a stored value with the revision of the write that put it.

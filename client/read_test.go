@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
 func TestInvalidOptionsAreRefused(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // backoff is a delay that doubles with each retry, with jitter.

@@ -6,7 +6,7 @@ Sixty nodes share one rate limit that none of them knows. At 300 writes a second
 checkpoints and compaction would take all that they can get. Yet a cold start should use all of 5,500 reads a second, and an outage
 should leave no lasting limit.
 
-Figures come from `internal/s3store/scheduler_test.go`, which runs the real scheduler under virtual time against a model bucket (50 to
+Figures come from `internal/bucket/s3store/scheduler_test.go`, which runs the real scheduler under virtual time against a model bucket (50 to
 500 ms, a burst of one second, a 503 in 50 ms). Jitter is not seeded; each row is one run unless it gives a range.
 
 ## Rate limit

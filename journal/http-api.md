@@ -7,7 +7,7 @@ hop. No input may be changed silently on its way to a record.
 
 ## Throughput
 
-`go test ./internal/httpapi -run '^$' -bench PerCore -cpu 3` runs each server on one thread of a child process, in front
+`go test ./internal/server/httpapi -run '^$' -bench PerCore -cpu 3` runs each server on one thread of a child process, in front
 of a backend that answers at once, with 30 connections and 1 KB values. Requests per CPU-second on a shared AMD EPYC
 virtual machine, in three alternating runs:
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only single 1 KiB writes had been tuned. `internal/bench/features` times the rest through the Go client, HTTP and the CLI; the
+Only single 1 KiB writes had been tuned. `internal/cli/bench/features` times the rest through the Go client, HTTP and the CLI; the
 [current figures](../docs/interfaces-performance.md) have the method. The first run showed these gaps:
 
 | Gap | Cause, from a profile or the code |

@@ -7,12 +7,12 @@ counterexample for each rule, but the production code enforces some rules twice 
 
 ## Choice
 
-`go run ./scripts/mutate [PATTERN]` removes one rule at a time by a text edit in a build overlay. Switches in the
+`go run ./internal/testing/mutate [PATTERN]` removes one rule at a time by a text edit in a build overlay. Switches in the
 production code would have put dead branches into the protocol. A generic operator mutator was not tried: it cannot remove
-a rule that takes two edits. Quoted text goes stale, so `go test ./scripts/mutate` checks in under a second that every
+a rule that takes two edits. Quoted text goes stale, so `go test ./internal/testing/mutate` checks in under a second that every
 edit still applies; it has already noticed a moved epoch check.
 
-Each mutant meets the 46 scenarios (`internal/sim/scenario_*_test.go`, one seed), then 800 random seeds, then the unit tests,
+Each mutant meets the 46 scenarios (`internal/testing/sim/scenario_*_test.go`, one seed), then 800 random seeds, then the unit tests,
 until one fails. A full run takes about 8 minutes on four shared cores.
 
 A scenario drives the production core, under the simulator's checkers. It asserts that it reached its situation, and ends
@@ -158,7 +158,7 @@ or "assertion" where only a test's own expectation failed. Seed numbers change w
 
 ## The black-box checker
 
-`go run ./scripts/mutate --binary FILE NAME` builds a mutant for `qshard-check --binary`.
+`go run ./internal/testing/mutate --binary FILE NAME` builds a mutant for `qshard-check --binary`.
 
 ### Simultaneous faults: 1 of 4
 

@@ -14,7 +14,7 @@ shards. Each history is one seeded run of the planner alone, not of a real clust
 - **Replica risk**: some shard loses all three replicas.
 - **Witness risk**: some shard loses its owner, one follower and two witnesses.
 
-`go test -v ./internal/placement` prints the figures of the final planner. Variants were temporary edits of it.
+`go test -v ./internal/control/placement` prints the figures of the final planner. Variants were temporary edits of it.
 
 ## Choice
 
@@ -192,7 +192,7 @@ These runs precede the last two fixes of cycles. A call without a budget now bui
 
 ## Time
 
-`go test -bench . -cpu 1 ./internal/placement`, one run on a shared AMD EPYC machine.
+`go test -bench . -cpu 1 ./internal/control/placement`, one run on a shared AMD EPYC machine.
 
 | One call | 6 nodes, 2 shards | 60 nodes | 600 nodes |
 |---|---|---|---|

@@ -41,7 +41,7 @@ the event heap 2%. All but the last is production code, so I left it.
 ## Bugs found
 
 Any change to the code moves the seeds, so each number holds only for the commit before its fix. Fixes with a test name
-have a script in `internal/sim` that I saw fail without the fix.
+have a script in `internal/testing/sim` that I saw fail without the fix.
 
 | Seeds | Symptom | Cause | Fix; test |
 |---|---|---|---|

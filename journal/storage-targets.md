@@ -1,6 +1,6 @@
 # Meeting the storage targets on running clusters
 
-All runs are `scripts/storage-check` or `qshard bench` against six nodes, the stand-in and the load on one virtual machine
+All runs are `internal/testing/storagecheck` or `qshard bench` against six nodes, the stand-in and the load on one virtual machine
 (8 AMD EPYC cores, 32 GiB), with the stand-in's default latency and limits. Each is a single run. Today's figures are in
 [docs/storage.md](../docs/storage.md); this entry has what failed on the way.
 

@@ -18,8 +18,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/wuhollow/qshard/internal/checker"
 	"github.com/wuhollow/qshard/internal/cli"
+	"github.com/wuhollow/qshard/internal/testing/checker"
 )
 
 type commands struct {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/wuhollow/qshard/internal/sim"
+	"github.com/wuhollow/qshard/internal/testing/sim"
 )
 
 // gcPercent trades memory for speed: a seed's live heap is a few megabytes.

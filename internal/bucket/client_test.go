@@ -11,8 +11,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
-	"github.com/wuhollow/qshard/internal/bucketserver"
-	"github.com/wuhollow/qshard/internal/bucketserver/servertest"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 	"github.com/wuhollow/qshard/internal/task"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
-	"github.com/wuhollow/qshard/internal/bucketserver"
-	"github.com/wuhollow/qshard/internal/bucketserver/servertest"
-	"github.com/wuhollow/qshard/internal/s3store"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 	"github.com/wuhollow/qshard/internal/task"
 )
 

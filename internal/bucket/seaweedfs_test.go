@@ -14,9 +14,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/bucketserver/servertest"
-	"github.com/wuhollow/qshard/internal/devcluster"
-	"github.com/wuhollow/qshard/internal/s3store"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/task"
 )
 

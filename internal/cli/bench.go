@@ -10,7 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/bench"
+	"github.com/wuhollow/qshard/internal/cli/bench"
 )
 
 // A collection delays the generators by milliseconds, which count as latency. The ballast, which is

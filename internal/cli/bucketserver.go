@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/wuhollow/qshard/internal/bucketserver"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 )
 
 // BucketServerCommand runs the S3 stand-in.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/wuhollow/qshard/internal/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
 )
 
 // Exit codes other than 0.

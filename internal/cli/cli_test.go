@@ -11,8 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/wuhollow/qshard/internal/node"
-	"github.com/wuhollow/qshard/internal/security"
+	"github.com/wuhollow/qshard/internal/server/node"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 var nodeArguments = []string{"node", "--id=n", "--rack=r", "--feed=f", "--bucket=s3://b/p"}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/security"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 const (

@@ -3,7 +3,7 @@ package cli
 import (
 	"fmt"
 
-	"github.com/wuhollow/qshard/internal/security"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 // CredentialsCommand generates a cluster's certificates and tokens.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // DeclareDeadCommand declares that a silent node's process has ended.

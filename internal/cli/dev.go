@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/devcluster"
-	"github.com/wuhollow/qshard/internal/security"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 const (

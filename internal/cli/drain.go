@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // DrainCommand moves all replicas off a node.

@@ -5,7 +5,7 @@ import (
 	"iter"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/jsonl"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
 // ExportCommand prints an account at one revision, in the import format.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/jsonl"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
 // GetCommand prints one record's value, byte for byte.

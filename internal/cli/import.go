@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/importer"
+	"github.com/wuhollow/qshard/internal/cli/importer"
 )
 
 const maxImportConcurrency = 4096

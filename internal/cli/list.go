@@ -7,8 +7,8 @@ import (
 	"iter"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/jsonl"
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // ListCommand prints the records of a collection, one a line.

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/logging"
-	"github.com/wuhollow/qshard/internal/node"
+	"github.com/wuhollow/qshard/internal/server/logging"
+	"github.com/wuhollow/qshard/internal/server/node"
 )
 
 // logFlushTimeout keeps a blocked log reader from delaying the exit.

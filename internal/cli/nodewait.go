@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 const statusPollInterval = 200 * time.Millisecond

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 func TestEscapeText(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // RecordArguments name one record.

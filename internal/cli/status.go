@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/status"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // maxListedCount is how many loss reports or shard numbers a text report shows.

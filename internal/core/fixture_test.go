@@ -7,13 +7,13 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
-	"github.com/wuhollow/qshard/internal/clustermap"
-	"github.com/wuhollow/qshard/internal/codec"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/replica"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
-	"github.com/wuhollow/qshard/internal/wire"
-	"github.com/wuhollow/qshard/internal/wire/wiretest"
 )
 
 const (

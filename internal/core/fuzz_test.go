@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/clustermap"
-	"github.com/wuhollow/qshard/internal/codec"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/wire"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // FuzzHandleClientFrame checks that a request either closes its connection or gets exactly one reply.

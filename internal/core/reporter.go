@@ -4,14 +4,14 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/clustermap"
-	"github.com/wuhollow/qshard/internal/controller"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/histogram"
-	"github.com/wuhollow/qshard/internal/record"
-	"github.com/wuhollow/qshard/internal/replica"
-	"github.com/wuhollow/qshard/internal/status"
 	"github.com/wuhollow/qshard/internal/storage"
-	"github.com/wuhollow/qshard/internal/wire"
 )
 
 // shardReportInterval batches the progress of many shards into one report. A change of

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/clustermap"
-	"github.com/wuhollow/qshard/internal/controller"
-	"github.com/wuhollow/qshard/internal/logstream"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/clustermap"
-	"github.com/wuhollow/qshard/internal/peer"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/peer"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/codec"
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 

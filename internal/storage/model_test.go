@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )

@@ -9,8 +9,8 @@ import (
 	"iter"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/codec"
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 

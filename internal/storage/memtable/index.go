@@ -3,7 +3,7 @@ package memtable
 import (
 	"unsafe"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 

@@ -3,7 +3,7 @@ package reader
 import (
 	"bytes"
 
-	"github.com/wuhollow/qshard/internal/record"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"

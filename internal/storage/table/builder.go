@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
-	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )

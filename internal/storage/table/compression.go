@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
 // A stored block is its content, one of these bytes, and a checksum.

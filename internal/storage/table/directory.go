@@ -3,7 +3,7 @@ package table
 import (
 	"bytes"
 
-	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 

@@ -3,7 +3,7 @@ package table
 import (
 	"encoding/binary"
 
-	"github.com/wuhollow/qshard/internal/codec"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 

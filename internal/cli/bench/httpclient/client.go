@@ -1,0 +1,290 @@
+// Package httpclient calls the HTTP API with the types of package client, so that the load
+// generator and the checker can drive either protocol. It never retries.
+package httpclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	maxConnectionsPerNode = 256
+	// maxReplyBytes fits the largest page with every byte escaped.
+	maxReplyBytes = 64 << 20
+	// maxNodeTimeout bounds the wait that a request asks of the node.
+	maxNodeTimeout = 20 * time.Second
+)
+
+// Client sends requests to its endpoints in turn. It is safe for concurrent use.
+type Client struct {
+	endpoints    []string
+	token        string
+	transport    *http.Transport
+	requestCount atomic.Uint64
+}
+
+// New returns a client for options.Endpoints, which must be HTTP URLs.
+func New(options client.Options) (*Client, error) {
+	if len(options.Endpoints) == 0 {
+		return nil, errors.New("no HTTP endpoint is given")
+	}
+	c := &Client{token: options.Token, transport: &http.Transport{
+		TLSClientConfig: options.TLS, DisableCompression: true,
+		MaxConnsPerHost: maxConnectionsPerNode, MaxIdleConnsPerHost: maxConnectionsPerNode,
+	}}
+	for _, endpoint := range options.Endpoints {
+		if !strings.HasPrefix(endpoint, "http://") && !strings.HasPrefix(endpoint, "https://") {
+			return nil, fmt.Errorf("endpoint %q is not an HTTP URL", endpoint)
+		}
+		if options.Token != "" && strings.HasPrefix(endpoint, "http://") {
+			return nil, fmt.Errorf("endpoint %q would receive the token in plaintext", endpoint)
+		}
+		c.endpoints = append(c.endpoints, strings.TrimSuffix(endpoint, "/"))
+	}
+	return c, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() error {
+	c.transport.CloseIdleConnections()
+	return nil
+}
+
+// call is one request. Its path segments follow /v1/accounts/.
+type call struct {
+	method   string
+	segments []string
+	query    url.Values
+	header   http.Header
+	body     []byte
+}
+
+func (c *Client) newRequest(ctx context.Context, call call) (*http.Request, error) {
+	address := c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))] + "/v1/accounts"
+	for _, segment := range call.segments {
+		address += "/" + url.PathEscape(segment)
+	}
+	if call.query == nil {
+		call.query = url.Values{}
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		// The node gives up first, so that its error code arrives in time.
+		timeout := min(time.Until(deadline)*9/10, maxNodeTimeout)
+		call.query.Set("timeout", strconv.FormatInt(max(1, timeout.Milliseconds()), 10)+"ms")
+	}
+	request, err := http.NewRequestWithContext(ctx, call.method, address+"?"+call.query.Encode(), bytes.NewReader(call.body))
+	if err != nil {
+		return nil, err
+	}
+	if call.header != nil {
+		request.Header = call.header
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return request, nil
+}
+
+// send returns a *client.Error only if the node sent one or the request was certainly not sent.
+func (c *Client) send(ctx context.Context, call call) ([]byte, http.Header, error) {
+	request, err := c.newRequest(ctx, call)
+	if err != nil {
+		return nil, nil, err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return nil, nil, record.Errorf(record.CodeUnavailable, "%v", err)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = parseError(response.StatusCode, body)
+	}
+	return body, response.Header, err
+}
+
+func parseError(statusCode int, body []byte) error {
+	reply := struct {
+		Code           string `json:"code"`
+		Message        string `json:"message"`
+		OperationIndex int    `json:"operation_index"`
+	}{OperationIndex: record.NoOperation}
+	if json.Unmarshal(body, &reply) == nil {
+		for code := record.CodeOK + 1; code < record.CodeCount; code++ {
+			if code.String() == reply.Code {
+				return &client.Error{Code: code, Message: reply.Message, OperationIndex: reply.OperationIndex}
+			}
+		}
+	}
+	return fmt.Errorf("HTTP status %d with body %.200q", statusCode, body)
+}
+
+func (c *Client) sendForRevision(ctx context.Context, call call) (client.Revision, error) {
+	body, _, err := c.send(ctx, call)
+	if err != nil {
+		return "", err
+	}
+	var reply struct {
+		Revision client.Revision `json:"revision"`
+	}
+	err = json.Unmarshal(body, &reply)
+	return reply.Revision, err
+}
+
+type jsonOperation struct {
+	Op          string          `json:"op"`
+	Collection  string          `json:"collection"`
+	Key         string          `json:"key"`
+	Value       *string         `json:"value,omitempty"`
+	ValueBase64 []byte          `json:"value_base64,omitempty"`
+	IfRevision  client.Revision `json:"if_revision,omitempty"`
+	IfAbsent    bool            `json:"if_absent,omitempty"`
+}
+
+// Write uses the single-record routes where they can express write, and the batch route otherwise.
+func (c *Client) Write(ctx context.Context, write client.Write) (client.Revision, error) {
+	call := call{method: http.MethodDelete, segments: []string{write.Account}, header: http.Header{}}
+	if write.ID != (client.RequestID{}) {
+		// net/http replays a request that has the canonical spelling, and a replay's refusal would
+		// hide that the first attempt may have been applied.
+		call.header["idempotency-key"] = []string{uuid.UUID(write.ID).String()}
+	}
+	switch {
+	case write.DeleteAccount && write.IfAccountRevision != "":
+		return "", errors.New("the HTTP API has no conditional account deletion")
+	case write.DeleteAccount:
+	case len(write.Operations) == 1 && write.IfAccountRevision == "":
+		encodeSingleWrite(&call, write.Operations[0])
+	default:
+		if err := encodeBatch(&call, write); err != nil {
+			return "", err
+		}
+	}
+	return c.sendForRevision(ctx, call)
+}
+
+func encodeSingleWrite(call *call, operation client.Operation) {
+	call.segments = append(call.segments, "records", operation.Collection, operation.Key)
+	if !operation.Delete {
+		call.method, call.body = http.MethodPut, operation.Value
+	}
+	if operation.IfAbsent {
+		call.header.Set("If-None-Match", "*")
+	}
+	if operation.IfRevision != "" {
+		call.header.Set("If-Match", `"`+string(operation.IfRevision)+`"`)
+	}
+}
+
+func encodeBatch(call *call, write client.Write) (err error) {
+	batch := struct {
+		IfAccountRevision client.Revision `json:"if_account_revision,omitempty"`
+		Operations        []jsonOperation `json:"operations"`
+	}{IfAccountRevision: write.IfAccountRevision}
+	for _, operation := range write.Operations {
+		encoded := jsonOperation{Op: "put", Collection: operation.Collection, Key: operation.Key, IfRevision: operation.IfRevision, IfAbsent: operation.IfAbsent}
+		switch {
+		case operation.Delete:
+			encoded.Op = "delete"
+		case utf8.Valid(operation.Value):
+			encoded.Value = new(string(operation.Value))
+		default:
+			encoded.ValueBase64 = operation.Value
+		}
+		batch.Operations = append(batch.Operations, encoded)
+	}
+	call.method, call.segments = http.MethodPost, append(call.segments, "writes")
+	call.header.Set("Content-Type", "application/json")
+	call.body, err = json.Marshal(batch)
+	return err
+}
+
+// Get reads one record.
+func (c *Client) Get(ctx context.Context, account, collection, key string) (client.Record, error) {
+	body, header, err := c.send(ctx, call{method: http.MethodGet, segments: []string{account, "records", collection, key}})
+	if err != nil {
+		return client.Record{}, err
+	}
+	return client.Record{Collection: collection, Key: key, Revision: client.Revision(strings.Trim(header.Get("ETag"), `"`)), Value: body}, nil
+}
+
+// GetAccountRevision returns the revision of the account's last write.
+func (c *Client) GetAccountRevision(ctx context.Context, account string) (client.Revision, error) {
+	return c.sendForRevision(ctx, call{method: http.MethodGet, segments: []string{account}})
+}
+
+type jsonRecord struct {
+	Key         string          `json:"key"`
+	Revision    client.Revision `json:"revision"`
+	Value       string          `json:"value"`
+	ValueBase64 []byte          `json:"value_base64"`
+	Collection  string          `json:"collection"`
+}
+
+func (r jsonRecord) toRecord() client.Record {
+	return client.Record{Collection: r.Collection, Key: r.Key, Revision: r.Revision, Value: append(r.ValueBase64, r.Value...)}
+}
+
+// List reads one page.
+func (c *Client) List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error) {
+	query := url.Values{"reverse": {strconv.FormatBool(options.Reverse)}}
+	if options.Limit != 0 {
+		query.Set("limit", strconv.Itoa(options.Limit))
+	}
+	if options.Cursor != "" {
+		query.Set("cursor", options.Cursor)
+	}
+	body, _, err := c.send(ctx, call{method: http.MethodGet, segments: []string{account, "records", collection}, query: query})
+	if err != nil {
+		return client.Page{}, err
+	}
+	var reply struct {
+		Records []jsonRecord `json:"records"`
+		Cursor  string       `json:"cursor"`
+	}
+	err = json.Unmarshal(body, &reply)
+	page := client.Page{Cursor: reply.Cursor}
+	for _, found := range reply.Records {
+		found.Collection = collection
+		page.Records = append(page.Records, found.toRecord())
+	}
+	return page, err
+}
+
+// Export reads a whole account of at most maxReplyBytes. Its records may lack revisions.
+func (c *Client) Export(ctx context.Context, account string) iter.Seq2[client.Record, error] {
+	return func(yield func(client.Record, error) bool) {
+		body, _, err := c.send(ctx, call{method: http.MethodGet, segments: []string{account, "export"}})
+		if err != nil {
+			yield(client.Record{}, err)
+			return
+		}
+		for line := range bytes.Lines(body) {
+			var found jsonRecord
+			err := json.Unmarshal(line, &found)
+			if !yield(found.toRecord(), err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package clustermap
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// MaxShardCount bounds the shards of a cluster, so that a map fits one frame.
+	MaxShardCount = 1 << 16
+
+	maxDecodedBytes = 64 << 20
+)
+
+var (
+	format = codec.Format{Magic: "QMAP", Version: 1}
+	// The constructors fail only on invalid options.
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
+)
+
+// Encode returns the stored form of m.
+func Encode(m *Map) []byte {
+	body := m.appendHeader(nil)
+	for index := range m.Members {
+		body = appendMember(body, &m.Members[index])
+	}
+	body = codec.AppendUvarint(body, uint64(len(m.Shards)))
+	for index := range m.Shards {
+		body = m.appendShard(body, &m.Shards[index])
+	}
+	return compressBody(format, appendLossReports(body, m.LossReports))
+}
+
+func compressBody(envelope codec.Format, body []byte) []byte {
+	return envelope.End(compressor.EncodeAll(body, envelope.Begin(nil)), 0)
+}
+
+func decompressBody(envelope codec.Format, encoded []byte) ([]byte, error) {
+	compressed, err := envelope.Open(encoded)
+	if err != nil {
+		return nil, err
+	}
+	body, err := decompressor.DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress: %w", err)
+	}
+	return body, nil
+}
+
+func appendLossReports(dst []byte, reports []LossReport) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(reports)))
+	for _, report := range reports {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(report.Shard)), uint64(report.Epoch))
+		dst = codec.AppendUint64(record.AppendPosition(dst, report.LastPosition), uint64(report.TimeMs))
+	}
+	return dst
+}
+
+// appendHeader writes the fields before the first member.
+func (m *Map) appendHeader(dst []byte) []byte {
+	dst = codec.AppendUint64(codec.AppendBytes(dst, m.ClusterID), m.Version)
+	dst = codec.AppendBool(codec.AppendUint64(dst, uint64(m.Controller)), m.IsInSync)
+	return codec.AppendUvarint(dst, uint64(len(m.Members)))
+}
+
+func readHeader(d *codec.Decoder) (m *Map, memberCount int) {
+	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
+	return m, d.ReadCount()
+}
+
+func appendMember(dst []byte, member *Member) []byte {
+	dst = codec.AppendUint64(dst, uint64(member.Incarnation))
+	for _, field := range []string{member.ID, member.Rack, member.Feed, member.Address, member.Endpoint, member.Version} {
+		dst = codec.AppendBytes(dst, field)
+	}
+	dst = codec.AppendBool(append(dst, byte(member.State)), member.IsDraining)
+	return codec.AppendBool(codec.AppendBool(dst, member.IsDecommissioned), member.IsCollected)
+}
+
+// appendShard writes each participant as its index in Members plus 1, and an unused slot as 0.
+func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(shard.DurableEpoch)), uint64(len(shard.Configs)))
+	for index := range shard.Configs {
+		config := &shard.Configs[index]
+		dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(config.Epoch)), config.IsActive)
+		for _, participant := range config.Participants() {
+			reference := 0
+			if memberIndex, ok := m.memberIndexes[participant]; ok {
+				reference = memberIndex + 1
+			}
+			dst = codec.AppendUvarint(dst, uint64(reference))
+		}
+	}
+	return dst
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte) (*Map, error) {
+	body, err := decompressBody(format, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return decodeBody(body)
+}
+
+func decodeBody(body []byte) (*Map, error) {
+	d := codec.NewDecoder(body)
+	m, memberCount := readHeader(&d)
+	for remaining := memberCount; remaining > 0 && !d.Failed(); remaining-- {
+		m.Members = append(m.Members, readMember(&d))
+	}
+	m.IndexMembers()
+	shardCount := d.ReadCount()
+	if shardCount < 1 || shardCount > MaxShardCount {
+		return nil, fmt.Errorf("%w: shard count %d", codec.ErrMalformed, shardCount)
+	}
+	m.Shards = make([]Shard, shardCount)
+	configs := make([]Config, 0, shardCount)
+	for index := range m.Shards {
+		m.Shards[index] = m.readShard(&d, &configs)
+	}
+	m.LossReports = readLossReports(&d)
+	return m, d.Finish()
+}
+
+// readShard appends the shard's configurations to configs, so that shards share allocations.
+func (m *Map) readShard(d *codec.Decoder, configs *[]Config) Shard {
+	durableEpoch, start := record.Epoch(d.ReadUvarint()), len(*configs)
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		*configs = append(*configs, m.readConfig(d))
+	}
+	return Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
+}
+
+func readLossReports(d *codec.Decoder) (reports []LossReport) {
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		reports = append(reports, LossReport{
+			Shard: record.ShardID(d.ReadUvarint()), Epoch: record.Epoch(d.ReadUvarint()),
+			LastPosition: record.ReadPosition(d), TimeMs: int64(d.ReadUint64()),
+		})
+	}
+	return reports
+}
+
+func readMember(d *codec.Decoder) Member {
+	return Member{
+		Identity: Identity{
+			Incarnation: Incarnation(d.ReadUint64()), ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString(),
+			Address: d.ReadString(), Endpoint: d.ReadString(), Version: d.ReadString(),
+		},
+		State: MemberState(d.ReadUint8()), IsDraining: d.ReadBool(), IsDecommissioned: d.ReadBool(), IsCollected: d.ReadBool(),
+	}
+}
+
+func (m *Map) readConfig(d *codec.Decoder) Config {
+	config := Config{Epoch: record.Epoch(d.ReadUvarint()), IsActive: d.ReadBool()}
+	var participants [6]Incarnation
+	for slot := range participants {
+		if reference := d.ReadUvarint(); reference > uint64(len(m.Members)) {
+			d.Fail()
+		} else if reference > 0 {
+			participants[slot] = m.Members[reference-1].Incarnation
+		}
+	}
+	config.Replicas, config.Witnesses = [3]Incarnation(participants[:3]), [3]Incarnation(participants[3:])
+	return config
+}

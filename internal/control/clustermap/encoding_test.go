@@ -1,0 +1,114 @@
+package clustermap
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+func generateMap(seed uint64, memberCount, shardCount int) *Map {
+	random := rand.New(rand.NewPCG(seed, 0))
+	flip := func() bool { return random.IntN(2) == 0 }
+	m := &Map{ClusterID: "cluster", Version: random.Uint64(), Controller: Incarnation(random.Uint64()), IsInSync: flip()}
+	participants := []Incarnation{0}
+	for index := range memberCount {
+		identity := Identity{Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1", "v1"}
+		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip()})
+		participants = append(participants, identity.Incarnation)
+	}
+	m.IndexMembers()
+	for index := range shardCount {
+		shard := Shard{Configs: []Config{}}
+		for range random.IntN(4) {
+			config := Config{Epoch: shard.Current().Epoch + 1 + record.Epoch(random.IntN(300)), IsActive: flip()}
+			for slot := range 3 {
+				config.Replicas[slot], config.Witnesses[slot] = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
+			}
+			shard = Shard{append(shard.Configs, config), shard.Current().Epoch}
+		}
+		m.Shards = append(m.Shards, shard)
+		if random.IntN(4) == 0 {
+			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64()})
+		}
+	}
+	return m
+}
+
+func TestEncodeRoundTrips(t *testing.T) {
+	for seed := range uint64(100) {
+		expected := generateMap(seed, int(seed*2), int(1+seed))
+		if actual, err := Decode(Encode(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("seed %d: got %+v, %v; expected %+v", seed, actual, err, expected)
+		}
+	}
+}
+
+func TestLargestMapFitsOneFrame(t *testing.T) {
+	if size := len(Encode(generateMap(1, 1000, MaxShardCount))); size > wire.MaxPayloadBytes/2 {
+		t.Errorf("the map has %d bytes, expected at most half a frame", size)
+	}
+}
+
+func TestDecodeRejectsEveryDamagedByteAndTruncation(t *testing.T) {
+	encoded := Encode(generateMap(1, 6, 8))
+	for offset := range encoded {
+		damaged := bytes.Clone(encoded)
+		damaged[offset] ^= 0x10
+		for _, input := range [][]byte{damaged, encoded[:offset]} {
+			if _, err := Decode(input); err == nil {
+				t.Fatalf("damage at offset %d was accepted", offset)
+			}
+		}
+	}
+}
+
+func TestAppendingToDecodedConfigsLeavesOtherShardsIntact(t *testing.T) {
+	expected := generateMap(2, 6, 50)
+	actual, err := Decode(Encode(expected))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, shard := range actual.Shards {
+		_ = append(shard.Configs, Config{Epoch: 9999})
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Error("an append overwrote another shard's configurations")
+	}
+}
+
+func TestShardHistory(t *testing.T) {
+	shard := Shard{Configs: []Config{{Epoch: 2, IsActive: true}, {Epoch: 4, IsActive: true}, {Epoch: 5}}, DurableEpoch: 4}
+	if shard.Current().Epoch != 5 || shard.LastActive().Epoch != 4 || !slices.Equal(shard.Unsuperseded(), shard.Configs[1:]) {
+		t.Errorf("current %v, last active %v, unsuperseded %v", shard.Current(), shard.LastActive(), shard.Unsuperseded())
+	}
+	through := shard.CheckpointedThrough()
+	if !through.IsAfter(record.Position{Epoch: 1, Index: 1 << 60}) || !(record.Position{Epoch: 2, Index: 1}).IsAfter(through) {
+		t.Errorf("CheckpointedThrough = %v, expected it to cover epoch 1 and nothing of epoch 2", through)
+	}
+}
+
+// FuzzDecode mutates the body, because a mutation of the stored form only fails the checksum.
+func FuzzDecode(f *testing.F) {
+	for seed := range uint64(4) {
+		compressed, _ := format.Open(Encode(generateMap(seed, 3, 3)))
+		body, _ := decompressor.DecodeAll(compressed, nil)
+		f.Add(body)
+		f.Add(compressed)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_, _ = Decode(format.End(append(format.Begin(nil), body...), 0))
+		first, err := decodeBody(body)
+		if err != nil {
+			return
+		}
+		if second, err := Decode(Encode(first)); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("got %+v, %v; expected %+v", second, err, first)
+		}
+	})
+}

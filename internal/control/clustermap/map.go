@@ -1,0 +1,243 @@
+// Package clustermap defines the cluster map: the one object in the bucket that says which
+// processes exist and which of them hold each shard.
+package clustermap
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Incarnation identifies one start of a node process, and so one memory. 0 is no process.
+type Incarnation uint64
+
+func (i Incarnation) String() string { return fmt.Sprintf("%016x", uint64(i)) }
+
+// MemberState is what the cluster has decided about a process.
+type MemberState uint8
+
+const (
+	// Up members may be given shards.
+	Up MemberState = iota
+	// Down members are suspected. They may be alive and hold acknowledged writes.
+	Down
+	// Dead members have provably ended, or were declared to have. The state is final.
+	Dead
+)
+
+func (s MemberState) String() string {
+	switch s {
+	case Up:
+		return "up"
+	case Down:
+		return "down"
+	}
+	return "dead"
+}
+
+// Identity is what a process says about itself when it joins.
+type Identity struct {
+	Incarnation    Incarnation
+	ID, Rack, Feed string
+	// Address is what peers and clients dial. Endpoint is the IP address and port that it resolved
+	// to, which only one live process can hold.
+	Address, Endpoint string
+	Version           string
+}
+
+// Member is a process in the map.
+type Member struct {
+	Identity
+	State MemberState
+	// IsDraining members hand their shards over and get no new ones.
+	IsDraining bool
+	// IsDecommissioned members were drained by an operator, and leave the map once collected.
+	IsDecommissioned bool
+	// IsCollected is set once a dead member's log segments are deleted.
+	IsCollected bool
+}
+
+// IsAvailable reports whether the member may be given shards.
+func (m *Member) IsAvailable() bool { return m.State == Up && !m.IsDraining }
+
+// Config is the membership of one epoch of a shard. Unused slots are 0.
+type Config struct {
+	Epoch record.Epoch
+	// Replicas holds the owner, then the followers.
+	Replicas [3]Incarnation
+	// Witnesses is set exactly when the commit policy is in-sync.
+	Witnesses [3]Incarnation
+	// IsActive is set before the owner appends anything, so recovery may skip an inactive Config.
+	IsActive bool
+}
+
+// Owner returns the replica that orders the shard's writes.
+func (c *Config) Owner() Incarnation { return c.Replicas[0] }
+
+// Followers returns the other two replicas.
+func (c *Config) Followers() [2]Incarnation { return [2]Incarnation(c.Replicas[1:]) }
+
+// IsInSync reports whether the commit policy is in-sync rather than quorum.
+func (c *Config) IsInSync() bool { return c.Witnesses[0] != 0 }
+
+// HasReplica reports whether incarnation is the owner or a follower.
+func (c *Config) HasReplica(incarnation Incarnation) bool {
+	return slices.Contains(c.Replicas[:], incarnation)
+}
+
+// HasParticipant reports whether incarnation is a replica or a witness.
+func (c *Config) HasParticipant(incarnation Incarnation) bool {
+	return c.HasReplica(incarnation) || slices.Contains(c.Witnesses[:], incarnation)
+}
+
+// Participants returns the replicas, then the witnesses.
+func (c *Config) Participants() (participants [6]Incarnation) {
+	copy(participants[:], c.Replicas[:])
+	copy(participants[3:], c.Witnesses[:])
+	return participants
+}
+
+// Shard is the configuration history of a shard.
+type Shard struct {
+	// Configs is in epoch order, and empty until the shard is first placed. A Config is kept until
+	// a checkpoint ends in a later epoch, because its replicas' streams hold the log until then.
+	// Only the last may be inactive.
+	Configs []Config
+	// DurableEpoch is the highest epoch known to have a durable point. Earlier epochs are
+	// superseded: nothing in their replicas' or witnesses' memory is needed any more.
+	DurableEpoch record.Epoch
+}
+
+var unplaced Config
+
+// Current returns the newest Config, which is the zero Config before the shard is placed.
+func (s *Shard) Current() *Config {
+	if len(s.Configs) == 0 {
+		return &unplaced
+	}
+	return &s.Configs[len(s.Configs)-1]
+}
+
+// LastActive returns the newest active Config, or the zero Config.
+func (s *Shard) LastActive() *Config {
+	for index := len(s.Configs) - 1; index >= 0; index-- {
+		if s.Configs[index].IsActive {
+			return &s.Configs[index]
+		}
+	}
+	return &unplaced
+}
+
+// Unsuperseded returns the configurations whose participants' memory may still be needed.
+func (s *Shard) Unsuperseded() []Config {
+	configs := s.Configs
+	for len(configs) > 0 && configs[0].Epoch < s.DurableEpoch {
+		configs = configs[1:]
+	}
+	return configs
+}
+
+// CheckpointedThrough returns a position at or below which the tables make every entry redundant.
+func (s *Shard) CheckpointedThrough() record.Position {
+	if len(s.Configs) == 0 {
+		return record.Position{}
+	}
+	return record.Position{Epoch: s.Configs[0].Epoch}
+}
+
+// LossReport records that Epoch began after both holders of a commit pair had died, so
+// acknowledged writes after LastPosition may be missing.
+type LossReport struct {
+	Shard        record.ShardID
+	Epoch        record.Epoch
+	LastPosition record.Position
+	TimeMs       int64
+}
+
+// Map is one version of the cluster map. It is immutable once it has been shared.
+type Map struct {
+	ClusterID  string
+	Version    uint64
+	Controller Incarnation
+	// IsInSync is the commit policy of the controller that wrote this version.
+	IsInSync bool
+	// Members is sorted by ID, and within an ID by the order of joining.
+	Members     []Member
+	Shards      []Shard
+	LossReports []LossReport
+
+	memberIndexes map[Incarnation]int
+}
+
+// IndexMembers must be called after a change to the length or order of Members.
+func (m *Map) IndexMembers() {
+	m.memberIndexes = make(map[Incarnation]int, len(m.Members))
+	for index := range m.Members {
+		m.memberIndexes[m.Members[index].Incarnation] = index
+	}
+}
+
+// FindMember returns the member with the given incarnation, or nil.
+func (m *Map) FindMember(incarnation Incarnation) *Member {
+	if index, ok := m.memberIndexes[incarnation]; ok {
+		return &m.Members[index]
+	}
+	return nil
+}
+
+// FindNode returns the newest member with the given node ID, or nil.
+func (m *Map) FindNode(id string) *Member {
+	for index := len(m.Members) - 1; index >= 0; index-- {
+		if m.Members[index].ID == id {
+			return &m.Members[index]
+		}
+	}
+	return nil
+}
+
+// IsNewest reports whether Members[index] is the newest incarnation of its node.
+func (m *Map) IsNewest(index int) bool {
+	return index+1 == len(m.Members) || m.Members[index+1].ID != m.Members[index].ID
+}
+
+// GetState returns the state of incarnation. Only dead members leave the map.
+func (m *Map) GetState(incarnation Incarnation) MemberState {
+	if member := m.FindMember(incarnation); member != nil {
+		return member.State
+	}
+	return Dead
+}
+
+// GetNodeIDs returns the node IDs of the incarnations that are in the map.
+func (m *Map) GetNodeIDs(incarnations ...Incarnation) []string {
+	ids := make([]string, 0, len(incarnations))
+	for _, incarnation := range incarnations {
+		if member := m.FindMember(incarnation); member != nil {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// HasLossReport reports whether a loss is recorded for the start of epoch.
+func (m *Map) HasLossReport(shard record.ShardID, epoch record.Epoch) bool {
+	_, found := slices.BinarySearchFunc(m.LossReports, LossReport{Shard: shard, Epoch: epoch}, CompareLossReports)
+	return found
+}
+
+// CompareLossReports is the order of Map.LossReports: by shard, then epoch.
+func CompareLossReports(a, b LossReport) int {
+	if a.Shard != b.Shard {
+		return int(a.Shard) - int(b.Shard)
+	}
+	return int(a.Epoch) - int(b.Epoch)
+}
+
+// Clone returns a copy whose slices may be changed, except that each Shard.Configs is still shared
+// and must be replaced rather than changed in place.
+func (m *Map) Clone() *Map {
+	clone := *m
+	clone.Members, clone.Shards, clone.LossReports = slices.Clone(m.Members), slices.Clone(m.Shards), slices.Clone(m.LossReports)
+	return &clone
+}

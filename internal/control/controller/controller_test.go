@@ -1,0 +1,212 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/task/tasktest"
+)
+
+const swapTestMemberCount = 7
+
+// mapStore is a bucket that holds only the map.
+type mapStore struct {
+	bucket.Store
+	object    bucket.Object
+	isFailing bool
+}
+
+func (s *mapStore) Get(context.Context, string, bucket.Range) (bucket.Object, error) {
+	return s.object, nil
+}
+
+func (s *mapStore) List(context.Context, string) ([]bucket.ObjectInfo, error) { return nil, nil }
+
+func (s *mapStore) Put(_ context.Context, _ string, data []byte, expectedETag string) (string, error) {
+	switch {
+	case s.isFailing:
+		return "", errors.New("injected failure")
+	case expectedETag != s.object.ETag:
+		return "", bucket.ErrPreconditionFailed
+	}
+	s.object = bucket.Object{Data: data, ETag: expectedETag + "+"}
+	return s.object.ETag, nil
+}
+
+// swapFixture is the controller, process 1, of a cluster whose one shard is on processes 2 to 4.
+type swapFixture struct {
+	*Controller
+	t     *testing.T
+	tasks tasktest.Executor
+	store mapStore
+}
+
+func newSwapFixture(t *testing.T) *swapFixture {
+	m := &clustermap.Map{Version: 1, Controller: 1, Shards: []clustermap.Shard{newShard(processes{2, 3, 4})}}
+	m.Shards[0].DurableEpoch = 0
+	for id := clustermap.Incarnation(1); id <= swapTestMemberCount; id++ {
+		m.Members = append(m.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: id, ID: fmt.Sprint("n", id), Rack: id.String()}})
+	}
+	m.IndexMembers()
+	f := &swapFixture{t: t, tasks: tasktest.Executor{Time: time.Hour}}
+	stored, logger, getTime := clustermap.Stored{Map: m}, slog.New(slog.DiscardHandler), func() int64 { return 0 }
+	f.Controller = New(Config{
+		Self: 1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, GetWallTimeMs: getTime, Logger: logger,
+		Peers: peer.NewTable(peer.Config{GetWallTimeMs: getTime, Logger: logger}, &f.tasks, stored),
+		OnMap: func(next clustermap.Stored) {
+			if next.Version > f.current.Version {
+				f.SetMap(next)
+			}
+		},
+	}, &f.tasks, stored)
+	return f
+}
+
+// deliverReports has all members report, except those in failed, and then lets the controller decide.
+func (f *swapFixture) deliverReports(report Report, failed ...clustermap.Incarnation) {
+	for id := clustermap.Incarnation(1); id <= swapTestMemberCount; id++ {
+		if slices.Contains(failed, id) {
+			f.config.Peers.HandleDisconnected(id)
+			continue
+		}
+		f.config.Peers.HandleConnected(id, &wiretest.Recorder{})
+		f.HandleReport(id, &report)
+	}
+	f.Tick()
+	f.Advance(true)
+}
+
+func (f *swapFixture) expectTaskCount(expected int) {
+	f.t.Helper()
+	if count := f.tasks.CountTasks(); count != expected {
+		f.t.Fatalf("%d tasks wait, expected %d", count, expected)
+	}
+}
+
+func (f *swapFixture) expectFailover(expectedVersion uint64) {
+	f.t.Helper()
+	if owner := f.current.Shards[0].Current().Owner(); f.current.Version != expectedVersion || owner == 2 || f.pending != nil {
+		f.t.Fatalf("the map has version %d and owner %v, expected version %d, another owner and no pending update", f.current.Version, owner, expectedVersion)
+	}
+}
+
+var ownerSuspected = Report{Suspected: []clustermap.Incarnation{2}}
+
+// startCompetingUpdates leaves the swap of a progress update waiting, and then those of a failover.
+func (f *swapFixture) startCompetingUpdates() {
+	f.deliverReports(Report{Shards: []replica.ShardReport{{Epoch: 1, DurableEpoch: 1}}})
+	f.tasks.RunTask(0)
+	f.expectTaskCount(1)
+	f.deliverReports(ownerSuspected, 2)
+	f.tasks.RunTask(1)
+	f.expectTaskCount(1 + urgentSwapCount)
+}
+
+func TestFailoverOvertakesUpdateInFlight(t *testing.T) {
+	f := newSwapFixture(t)
+	f.startCompetingUpdates()
+	f.tasks.RunTask(urgentSwapCount)
+	f.expectFailover(2)
+	f.tasks.RunTasks()
+	f.expectFailover(2)
+}
+
+func TestOvertakenFailoverRestartsWithoutNewDecision(t *testing.T) {
+	f := newSwapFixture(t)
+	f.startCompetingUpdates()
+	f.tasks.RunTask(0)
+	f.expectTaskCount(urgentSwapCount + 1)
+	f.tasks.RunTasks()
+	f.expectFailover(3)
+}
+
+func TestUrgentUpdateFailsOnlyWithItsLastSwap(t *testing.T) {
+	f := newSwapFixture(t)
+	f.store.isFailing = true
+	f.deliverReports(ownerSuspected, 2)
+	for range 1 + urgentSwapCount {
+		if f.pending == nil || f.failedVersion != 0 {
+			t.Fatalf("the update ended with %d tasks left", f.tasks.CountTasks())
+		}
+		f.tasks.RunTask(0)
+	}
+	if f.pending != nil || f.failedVersion != 2 {
+		t.Errorf("failedVersion is %d, expected 2 and no pending update", f.failedVersion)
+	}
+}
+
+func TestLateFailureOfStoredUpdateIsNoStall(t *testing.T) {
+	f := newSwapFixture(t)
+	f.deliverReports(ownerSuspected, 2)
+	f.tasks.RunTask(0)
+	f.tasks.RunTask(0)
+	f.store.isFailing = true
+	f.tasks.RunTasks()
+	if f.tasks.Time += StallTimeout; f.IsStalled() {
+		t.Error("the controller is stalled")
+	}
+}
+
+func TestMembersThatFailTogetherShareOneUpdate(t *testing.T) {
+	f := newSwapFixture(t)
+	f.deliverReports(Report{Suspected: []clustermap.Incarnation{2}, Reachable: []clustermap.Incarnation{5}}, 2, 5)
+	f.expectTaskCount(0)
+	f.deliverReports(Report{Suspected: []clustermap.Incarnation{2, 5}}, 2, 5)
+	f.tasks.RunTasks()
+	if f.expectFailover(2); f.current.GetState(5) != clustermap.Down {
+		t.Error("process 5 is not down")
+	}
+}
+
+func TestReturnIsExpectedUntilArrivalOrTimeout(t *testing.T) {
+	f := newSwapFixture(t)
+	change := func(expected bool, apply func(members []clustermap.Member)) {
+		t.Helper()
+		next := f.current.Clone()
+		apply(next.Members)
+		if f.SetMap(clustermap.Stored{Map: next}); f.newUpdate(next.Members, nil).expectsReturn != expected {
+			t.Errorf("members %v: expectsReturn is %v", next.Members, !expected)
+		}
+	}
+	change(false, func(members []clustermap.Member) { members[6].IsDraining, members[6].IsDecommissioned = true, true })
+	change(true, func(members []clustermap.Member) { members[5].State = clustermap.Down })
+	change(false, func(members []clustermap.Member) { members[5].State = clustermap.Up })
+	change(true, func(members []clustermap.Member) { members[4].IsDraining = true })
+	change(false, func([]clustermap.Member) { f.tasks.Time += returnTimeout })
+}
+
+func TestLoadIsRequestRateAtEveryReportInterval(t *testing.T) {
+	for memberCount, expectedInterval := range map[int]time.Duration{60: minReportInterval, 200: time.Second, 600: maxReportInterval} {
+		f := newSwapFixture(t)
+		f.current.Members = make([]clustermap.Member, memberCount)
+		for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += minReportInterval {
+			if f.tasks.Time += minReportInterval; elapsed%expectedInterval == 0 {
+				f.HandleReport(2, &Report{RequestCounts: [][2]uint32{{0, uint32(expectedInterval.Milliseconds())}}})
+			}
+			f.Tick()
+		}
+		if interval := f.GetReportInterval(); interval != expectedInterval || f.loads[0] < 850 || f.loads[0] > 1150 {
+			t.Errorf("%d members: the interval is %v and the load %.0f, expected %v and about 1000", memberCount, interval, f.loads[0], expectedInterval)
+		}
+	}
+}
+
+func TestReportedLoadsReplaceLowerAverages(t *testing.T) {
+	f := newSwapFixture(t)
+	for _, load := range []uint32{500, 500, 20} {
+		f.HandleReport(2, &Report{Loads: [][2]uint32{{0, load}, {9, load}}})
+	}
+	if loads := f.newUpdate(f.current.Members, nil).loads; loads[0] != 500 {
+		t.Errorf("the update is planned with a load of %v, expected 500", loads[0])
+	}
+}

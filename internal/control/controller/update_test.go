@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+type processes = [3]clustermap.Incarnation
+
+func newShard(replicas processes) clustermap.Shard {
+	return clustermap.Shard{Configs: []clustermap.Config{{Epoch: 1, Replicas: replicas, IsActive: true}}, DurableEpoch: 1}
+}
+
+func listEpochs(shard *clustermap.Shard) (epochs []record.Epoch) {
+	for _, config := range shard.Configs {
+		epochs = append(epochs, config.Epoch)
+	}
+	return epochs
+}
+
+func TestEpochStartsActiveOnlyWithOwnerOrTwoReplicasKept(t *testing.T) {
+	for replicas, expected := range map[processes]bool{{2, 3, 4}: true, {1, 4, 5}: true, {2, 4, 5}: false, {4, 1, 0}: false, {4, 5, 6}: false} {
+		shard := newShard(processes{1, 2, 3})
+		if new(update).beginEpoch(&shard, clustermap.Config{Replicas: replicas}); shard.Current().IsActive != expected {
+			t.Errorf("replicas %v: IsActive = %v, expected %v", replicas, shard.Current().IsActive, expected)
+		}
+	}
+}
+
+func TestInactiveEpochIsDroppedButItsNumberIsNotReused(t *testing.T) {
+	shard := newShard(processes{1, 2, 3})
+	for range 2 {
+		new(update).beginEpoch(&shard, clustermap.Config{Replicas: processes{4, 5, 6}})
+	}
+	if epochs := listEpochs(&shard); !reflect.DeepEqual(epochs, []record.Epoch{1, 3}) {
+		t.Errorf("the epochs are %v, expected 1 and 3", epochs)
+	}
+}
+
+func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
+	base := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
+	new(update).beginEpoch(&base.Shards[0], clustermap.Config{Replicas: processes{4, 5, 6}})
+	u := &update{next: base.Clone()}
+	shard := &u.next.Shards[0]
+	u.applyShardReport(&replica.ShardReport{Epoch: 2, CanStart: true})
+	u.applyShardReport(&replica.ShardReport{Epoch: 2, DurableEpoch: 2})
+	if !shard.Current().IsActive || shard.DurableEpoch != 2 || len(shard.Configs) != 2 {
+		t.Errorf("got %+v, expected epoch 2 active and durable, and epoch 1 kept until a checkpoint", shard)
+	}
+	if u.applyShardReport(&replica.ShardReport{Epoch: 2, CheckpointEpoch: 2}); len(shard.Configs) != 1 {
+		t.Errorf("the epochs are %v after a checkpoint in epoch 2", listEpochs(shard))
+	}
+	if base.Shards[0].Current().IsActive || len(base.Shards[0].Configs) != 2 {
+		t.Errorf("the shared map was changed to %+v", base.Shards[0])
+	}
+}
+
+func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
+	m := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
+	reports := []receivedReport{
+		{sender: 1, Report: &Report{Shards: []replica.ShardReport{{Epoch: 2}, {Shard: 1, Epoch: 1}}}},
+		{sender: 2, Report: &Report{Shards: []replica.ShardReport{{Epoch: 1}}}},
+	}
+	if report := indexShardReports(m, reports)[0]; report != nil {
+		t.Errorf("the report %+v was used", report)
+	}
+}
+
+func TestLossReportsKeepNewestOfEachShard(t *testing.T) {
+	u := &update{next: &clustermap.Map{}}
+	for epoch := range record.Epoch(10) {
+		for _, shard := range []record.ShardID{1, 0, 1} {
+			u.recordLoss(clustermap.LossReport{Shard: shard, Epoch: epoch})
+		}
+	}
+	if len(u.next.LossReports) != 2*maxLossReportsPerShard || !u.next.HasLossReport(0, 9) || !u.next.HasLossReport(1, 9) {
+		t.Errorf("got %v, expected the newest %d of each shard", u.next.LossReports, maxLossReportsPerShard)
+	}
+}

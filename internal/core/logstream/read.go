@@ -1,0 +1,191 @@
+package logstream
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	maxParallelReads = 64
+	// A GET is attempted attemptsPerClaim times within the window, and again after readRetryDelay.
+	attemptsPerClaim = 2
+	readRetryDelay   = 200 * time.Millisecond
+	// tailSegmentCount segments normally hold all of a shard's entries beyond its durable point.
+	// A tail that does not is extended to tailSegmentCount times its length.
+	tailSegmentCount = 8
+)
+
+// Request selects what Stream.Read returns.
+type Request struct {
+	Shards []record.ShardID
+	// HeldIndexes has, for some shards, the index through which the reader holds the log. The read
+	// goes back only to a run from that index, so the reader must ask again if it then lacks an entry.
+	HeldIndexes map[record.ShardID]uint64
+	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
+	ShouldSeal bool
+	// Window is required unless Shards is empty.
+	Window *Window
+	// IsCancelled ends the read with context.Canceled once it is set. It does not interrupt sealing.
+	IsCancelled atomic.Bool
+}
+
+// selectFirst returns the first segment of extent to read, or one beyond its last for none.
+func (r *Request) selectFirst(extent Extent, tailCount Sequence) Sequence {
+	heldIndex, isHeld := r.HeldIndexes[extent.Shard]
+	switch {
+	case !isHeld:
+		return extent.First
+	case extent.End.Index <= heldIndex:
+		return extent.Last + 1
+	}
+	return max(extent.First+tailCount, extent.Last+1) - tailCount
+}
+
+// ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
+type ShardLog struct {
+	// Runs is in the order written.
+	Runs         []record.Run
+	End, Durable record.Position
+	// Damage, unless nil, names a missing or damaged segment that may have held runs of the shard.
+	// End is exact even then, so a reader can tell whether it lacks an entry.
+	Damage *record.Error
+}
+
+// Contents is the result of reading a stream.
+type Contents struct {
+	IsSealed, IsClean bool
+	// Logs has an element for each requested shard that the stream holds.
+	Logs map[record.ShardID]*ShardLog
+}
+
+// Read returns the stream's entries of the requested shards. A missing or damaged
+// object gives a *record.Error if it hides where the shards' logs end, and otherwise ShardLog.Damage.
+func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
+	found, extents, err := s.open(ctx, request.ShouldSeal)
+	if err != nil {
+		return Contents{}, err
+	}
+	extents = slices.DeleteFunc(extents, func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
+	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}}
+	reader := segmentReader{s, request, found, map[record.ShardID]Sequence{}, make([]segmentResult, found.end-found.bound)}
+	for _, extent := range extents {
+		reader.firstSequences[extent.Shard] = extent.First
+	}
+	for tailCount := Sequence(tailSegmentCount); len(extents) > 0; tailCount *= tailSegmentCount {
+		if err := reader.readTails(ctx, extents, tailCount); err != nil {
+			return Contents{}, err
+		}
+		extents = slices.DeleteFunc(extents, func(extent Extent) bool {
+			first := max(request.selectFirst(extent, tailCount), found.bound)
+			log := reader.collectLog(extent, first)
+			contents.Logs[extent.Shard] = log
+			return first == max(extent.First, found.bound) || first > extent.Last ||
+				slices.ContainsFunc(log.Runs, func(run record.Run) bool { return run.Previous.Index <= request.HeldIndexes[extent.Shard] })
+		})
+	}
+	return contents, nil
+}
+
+// segmentReader downloads each segment of one request at most once, and keeps what any of its shards may need.
+type segmentReader struct {
+	Stream
+	request *Request
+	found   layout
+	// firstSequences has the start of each requested shard's extent.
+	firstSequences map[record.ShardID]Sequence
+	// results has an element for each segment of found.
+	results []segmentResult
+}
+
+type segmentResult struct {
+	isRead bool
+	runs   []ShardRun
+	damage *record.Error
+}
+
+// readTails downloads the selected segments of extents that it has not read yet.
+func (r *segmentReader) readTails(ctx context.Context, extents []Extent, tailCount Sequence) error {
+	var offsets []Sequence
+	var totalBytes int64
+	for _, extent := range extents {
+		for sequence := max(r.request.selectFirst(extent, tailCount), r.found.bound); sequence <= extent.Last; sequence++ {
+			if offset := sequence - r.found.bound; !r.results[offset].isRead {
+				r.results[offset].isRead, offsets = true, append(offsets, offset)
+				totalBytes += r.found.segmentBytes[offset]
+			}
+		}
+	}
+	// A read claims about one window, so that a short one does not queue behind much of a long one.
+	limit := min(r.request.Window.LimitBytes*int64(len(offsets))/max(totalBytes, 1)+1, maxParallelReads)
+	return r.Client.Runtime.RunParallel(ctx, len(offsets), int(limit), func(ctx context.Context, index int) error {
+		return r.readResult(ctx, offsets[index])
+	})
+}
+
+// readResult leaves the window between attempts, so that a GET that keeps failing blocks no other read.
+func (r *segmentReader) readResult(ctx context.Context, offset Sequence) error {
+	result, runtime, isCancelled := &r.results[offset], r.Client.Runtime, r.request.IsCancelled.Load
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.request.Window.run(ctx, runtime, r.found.segmentBytes[offset], isCancelled, func() (err error) {
+			result.runs, err = r.readRuns(ctx, r.found.bound+offset)
+			return err
+		})
+		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
+			result.damage = damage
+			return nil
+		}
+		if err == nil || isCancelled() || attemptCount == r.Client.MaxAttempts || runtime.Sleep(ctx, runtime.Jitter(readRetryDelay)) != nil {
+			return err
+		}
+	}
+}
+
+// readRuns copies the needed runs out of a segment, so that the segment's buffer can be reused.
+func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) ([]ShardRun, error) {
+	data, err := Stream{r.Client.WithMaxAttempts(attemptsPerClaim), r.ID}.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
+	if errors.Is(err, errCollected) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer bufferpool.Put(data)
+	segment, err := r.decodeSlot(sequence, data)
+	if err != nil {
+		return nil, err
+	}
+	runs := slices.DeleteFunc(segment.Runs, func(run ShardRun) bool {
+		first, isRequested := r.firstSequences[run.Shard]
+		return !isRequested || sequence < first || run.End().Index < r.request.HeldIndexes[run.Shard]
+	})
+	for _, run := range runs {
+		for index, entry := range run.Entries {
+			run.Entries[index] = bytes.Clone(entry)
+		}
+	}
+	return runs, nil
+}
+
+// collectLog returns what the segments of extent hold of its shard, from the sequence first on.
+func (r *segmentReader) collectLog(extent Extent, first Sequence) *ShardLog {
+	log := &ShardLog{End: extent.End, Durable: extent.Durable}
+	for sequence := first; sequence <= extent.Last; sequence++ {
+		result := &r.results[sequence-r.found.bound]
+		log.Damage = cmp.Or(log.Damage, result.damage)
+		for _, run := range result.runs {
+			if run.Shard == extent.Shard {
+				log.Runs = append(log.Runs, run.Run)
+			}
+		}
+	}
+	return log
+}

@@ -1,0 +1,150 @@
+// Package logstream stores shard logs in the bucket. Each process has one stream of numbered
+// segments, and each segment holds new entries of all its shards, so the PUT rate follows the
+// number of nodes and not the number of shards or writes.
+//
+// Only a gap-free prefix of a stream counts as flushed. A seal in the first free slot ends the
+// stream for good, and a lower bound records which segments may have been deleted.
+package logstream
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/prefetch"
+)
+
+// KeyPrefix is the prefix of all streams.
+const KeyPrefix = "streams/"
+
+var (
+	segmentFormat = codec.Format{Magic: "QSEG", Version: 1}
+	sealFormat    = codec.Format{Magic: "QSEL", Version: 1}
+	boundFormat   = codec.Format{Magic: "QBND", Version: 1}
+)
+
+// sealBytes is below the size of any segment, so a listing tells the two apart.
+const sealBytes = codec.EnvelopeOverheadBytes + 1
+
+// Sequence numbers the slots of a stream from 0.
+type Sequence uint64
+
+func getSlotPrefix(stream clustermap.Incarnation) string {
+	return KeyPrefix + stream.String() + "/log/"
+}
+
+func getSlotKey(stream clustermap.Incarnation, sequence Sequence) string {
+	return fmt.Sprintf("%s%012d", getSlotPrefix(stream), sequence)
+}
+
+func getBoundKey(stream clustermap.Incarnation) string { return KeyPrefix + stream.String() + "/bound" }
+
+// ParseSlotKey returns the stream and sequence of a segment or seal, and false for any other key.
+func ParseSlotKey(key string) (stream clustermap.Incarnation, sequence Sequence, ok bool) {
+	streamText, sequenceText, _ := strings.Cut(strings.TrimPrefix(key, KeyPrefix), "/log/")
+	streamValue, streamErr := strconv.ParseUint(streamText, 16, 64)
+	sequenceValue, sequenceErr := strconv.ParseUint(sequenceText, 10, 64)
+	return clustermap.Incarnation(streamValue), Sequence(sequenceValue), streamErr == nil && sequenceErr == nil
+}
+
+// ShardRun is a run of one shard's log.
+type ShardRun struct {
+	Shard record.ShardID
+	record.Run
+}
+
+// Extent says where a stream holds entries of a shard that its writer did not know to be
+// checkpointed. The last segment lists all extents, so a recovery reads only the segments of its
+// own shards, and usually none of a follower's stream.
+type Extent struct {
+	Shard       record.ShardID
+	First, Last Sequence
+	// End is the highest position written. Durable is the highest durable point the writer knew.
+	End, Durable record.Position
+}
+
+// Segment is the content of one slot.
+type Segment struct {
+	Stream   clustermap.Incarnation
+	Sequence Sequence
+	// FlushedCount is the length of the prefix that the writer knew to be stored. It tells a lost
+	// object from the end of the stream.
+	FlushedCount Sequence
+	Extents      []Extent
+	Runs         []ShardRun
+}
+
+// AppendSegment appends the stored form of segment.
+func AppendSegment(dst []byte, segment *Segment) []byte {
+	start := len(dst)
+	dst = codec.AppendUint64(segmentFormat.Begin(dst), uint64(segment.Stream))
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(segment.Sequence)), uint64(segment.FlushedCount))
+	dst = codec.AppendUvarint(dst, uint64(len(segment.Extents)))
+	for _, extent := range segment.Extents {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(extent.Shard)), uint64(extent.First))
+		dst = codec.AppendUvarint(dst, uint64(extent.Last))
+		dst = record.AppendPosition(record.AppendPosition(dst, extent.End), extent.Durable)
+	}
+	dst = codec.AppendUvarint(dst, uint64(len(segment.Runs)))
+	for index, run := range segment.Runs {
+		if index+1 < len(segment.Runs) {
+			prefetchRun(&segment.Runs[index+1])
+		}
+		dst = record.AppendRun(codec.AppendUvarint(dst, uint64(run.Shard)), run.Run)
+	}
+	return segmentFormat.End(dst, start)
+}
+
+// prefetchRun loads the start of a run, whose entries left the CPU cache long ago.
+func prefetchRun(run *ShardRun) {
+	remainingBytes := 32 << 10
+	for index := 0; index < len(run.Entries) && remainingBytes > 0; index++ {
+		prefetch.LoadBytes(run.Entries[index], remainingBytes)
+		remainingBytes -= len(run.Entries[index])
+	}
+}
+
+// DecodeSegment is the inverse of AppendSegment. The entries alias data.
+func DecodeSegment(data []byte) (*Segment, error) {
+	payload, err := segmentFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	d := codec.NewDecoder(payload)
+	segment := &Segment{Stream: clustermap.Incarnation(d.ReadUint64()), Sequence: Sequence(d.ReadUvarint()), FlushedCount: Sequence(d.ReadUvarint())}
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		extent := Extent{
+			Shard: record.ShardID(d.ReadUvarint()), First: Sequence(d.ReadUvarint()), Last: Sequence(d.ReadUvarint()),
+			End: record.ReadPosition(&d), Durable: record.ReadPosition(&d),
+		}
+		if extent.First > extent.Last || extent.Last > segment.Sequence {
+			d.Fail()
+		}
+		segment.Extents = append(segment.Extents, extent)
+	}
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		segment.Runs = append(segment.Runs, ShardRun{record.ShardID(d.ReadUvarint()), record.ReadRun(&d, nil)})
+	}
+	return segment, d.Finish()
+}
+
+// encodeSeal returns a seal. A clean seal is written by the stream's own process, after it has
+// stopped accepting entries and flushed all that it held.
+func encodeSeal(isClean bool) []byte {
+	return sealFormat.End(codec.AppendBool(sealFormat.Begin(nil), isClean), 0)
+}
+
+// IsSeal reports whether a slot of the given size holds a seal rather than a segment.
+func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes }
+
+func decodeSeal(data []byte) (isClean bool, err error) {
+	payload, err := sealFormat.Open(data)
+	if err != nil {
+		return false, err
+	}
+	d := codec.NewDecoder(payload)
+	return d.ReadBool(), d.Finish()
+}

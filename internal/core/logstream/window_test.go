@@ -1,0 +1,143 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+func TestConcurrentReadsShareWindow(t *testing.T) {
+	const segmentCount, readCount, windowSegmentCount = 20, 3, 2
+	f := newFixture(t)
+	f.flush(make([]record.ShardID, segmentCount)...)
+	f.flush(1)
+	objects, err := f.store.List(t.Context(), KeyPrefix)
+	if err != nil {
+		t.Fatal(err)
+	}
+	window := &Window{LimitBytes: windowSegmentCount * objects[0].SizeBytes}
+	var runningCount atomic.Int32
+	f.readerStore.beforeRequest = func(method, key string) {
+		// Every read also fetches the last segment, for its extents.
+		if _, sequence, isSlot := ParseSlotKey(key); method == "GET" && isSlot && sequence < segmentCount {
+			if count := runningCount.Add(1); count > windowSegmentCount {
+				t.Errorf("%d segments are downloaded at once, expected at most %d", count, windowSegmentCount)
+			}
+			time.Sleep(time.Millisecond)
+			runningCount.Add(-1)
+		}
+	}
+	stream := Stream{bucket.Client{Store: &f.readerStore, Runtime: task.Goroutines{}}, testStreamID}
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() {
+			contents, err := stream.Read(t.Context(), &Request{Shards: []record.ShardID{0}, Window: window})
+			if err != nil || len(contents.Logs[0].Runs) != segmentCount {
+				t.Errorf("got %+v and error %v, expected %d runs", contents, err, segmentCount)
+			}
+		})
+	}
+	reads.Wait()
+}
+
+func TestCancelledReadSealsButDownloadsNoMore(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0, 0, 0, 1)
+	request := &Request{Shards: []record.ShardID{0}, ShouldSeal: true, Window: &Window{}}
+	request.IsCancelled.Store(true)
+	f.readerStore.beforeRequest = func(_, key string) {
+		if strings.HasSuffix(key, getSlotKey(testStreamID, 1)) {
+			t.Error("a cancelled read downloaded a segment")
+		}
+	}
+	if _, err := f.reader.Read(t.Context(), request); !errors.Is(err, context.Canceled) {
+		t.Errorf("got error %v, expected %v", err, context.Canceled)
+	}
+	if isSealed, err := f.reader.HasSeal(t.Context()); err != nil || !isSealed || len(request.Window.claims) != 0 {
+		t.Errorf("isSealed is %v, the error %v, and %d claims remain", isSealed, err, len(request.Window.claims))
+	}
+}
+
+// failingStore fails every GET of one key, and closes hasFailed at the first.
+type failingStore struct {
+	bucket.Store
+	key       string
+	once      sync.Once
+	hasFailed chan struct{}
+}
+
+func (s *failingStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	if key != s.key {
+		return s.Store.Get(ctx, key, byteRange)
+	}
+	s.once.Do(func() { close(s.hasFailed) })
+	return bucket.Object{}, errors.New("injected failure")
+}
+
+func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0, 1, 1, 2)
+	store := &failingStore{Store: f.store, key: getSlotKey(testStreamID, 0), hasFailed: make(chan struct{})}
+	stream, window := Stream{bucket.Client{Store: store, Runtime: task.Goroutines{}}, testStreamID}, &Window{}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	failing, result := &Request{Shards: []record.ShardID{0}, Window: window}, make(chan error)
+	go func() {
+		_, err := stream.Read(ctx, failing)
+		result <- err
+	}()
+	<-store.hasFailed
+	if contents, err := stream.Read(ctx, &Request{Shards: []record.ShardID{1}, Window: window}); err != nil || len(contents.Logs[1].Runs) != 2 {
+		t.Errorf("got %+v and error %v, expected 2 runs", contents, err)
+	}
+	failing.IsCancelled.Store(true)
+	if err := <-result; err == nil || ctx.Err() != nil {
+		t.Errorf("the cancelled read returned %v, with the context's error %v", err, ctx.Err())
+	}
+}
+
+func TestWindowAdmitsClaimsInOrder(t *testing.T) {
+	running, large, small := &claim{6}, &claim{20}, &claim{1}
+	w := &Window{LimitBytes: 10, claims: []*claim{running, large, small}}
+	if !w.mayRun(running) || w.mayRun(large) || w.mayRun(small) {
+		t.Error("a claim may run although an earlier one does not fit")
+	}
+	if w.claims = w.claims[1:]; !w.mayRun(large) || w.mayRun(small) {
+		t.Error("a claim that exceeds the window does not run alone")
+	}
+}
+
+func TestEntriesOutliveReusedBuffers(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0, 0, 0)
+	var buffers [][]byte
+	stream := Stream{bucket.Client{Store: recordingStore{f.store, &buffers}, Runtime: &f.executor}, testStreamID}
+	contents, err := stream.Read(t.Context(), &Request{Shards: []record.ShardID{0}, Window: &Window{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, buffer := range buffers {
+		clear(buffer)
+	}
+	f.expectIndexes(contents, 0, 1, 2, 3)
+}
+
+// recordingStore keeps the buffers that its GETs return.
+type recordingStore struct {
+	bucket.Store
+	buffers *[][]byte
+}
+
+func (s recordingStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	object, err := s.Store.Get(ctx, key, byteRange)
+	*s.buffers = append(*s.buffers, object.Data)
+	return object, err
+}

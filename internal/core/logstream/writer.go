@@ -1,0 +1,208 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/histogram"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
+	maxPendingSegments = 16
+	// DefaultTrimInterval is the usual time between two deletions of a stream's own segments.
+	DefaultTrimInterval = time.Minute
+	// earlyTrimBytes of new segments bring the next deletion forward, to bound a busy node's garbage.
+	earlyTrimBytes = 256 << 20
+	// extentBytes estimates the encoding of an extent, or of a run without its entries.
+	extentBytes = 40
+)
+
+// ErrSealed reports that the cluster has declared this process dead and sealed its stream.
+var ErrSealed = errors.New("this process was declared dead and its log stream is sealed")
+
+// WriterConfig configures a Writer.
+type WriterConfig struct {
+	// Stream's client must retry without a bound.
+	Stream       Stream
+	ShardCount   int
+	TrimInterval time.Duration
+	// OnFatal is called when the stream can no longer be written.
+	OnFatal func(error)
+	Logger  *slog.Logger
+}
+
+// Batch is the content of the next segment.
+type Batch struct {
+	Runs []ShardRun
+	// DurablePoints has the durable point of the shard of each run.
+	DurablePoints []record.Position
+	SizeBytes     int64
+	// OnFlushed runs once the segment and all before it are stored.
+	OnFlushed func()
+}
+
+type pendingSegment struct {
+	submittedAt time.Duration
+	onFlushed   func()
+	isStored    bool
+}
+
+type writtenRun struct {
+	sequence Sequence
+	end      record.Position
+}
+
+// shardHistory lists a shard's runs that are not known to be checkpointed.
+type shardHistory struct {
+	runs         []writtenRun
+	end, durable record.Position
+}
+
+// Writer appends to this process's own stream. It runs on the event loop.
+type Writer struct {
+	Policy
+	// PutLatency measures segment PUTs.
+	PutLatency histogram.Histogram
+
+	config   WriterConfig
+	executor task.Executor
+	// pending holds the segments from flushedCount on.
+	pending      []*pendingSegment
+	flushedCount Sequence
+	histories    []shardHistory
+
+	bound          Sequence
+	isTrimming     bool
+	nextTrimAt     time.Duration
+	bytesSinceTrim int64
+}
+
+// NewWriter returns the Writer of an empty stream.
+func NewWriter(config WriterConfig, executor task.Executor) *Writer {
+	return &Writer{config: config, executor: executor, histories: make([]shardHistory, config.ShardCount)}
+}
+
+// CanSubmit reports whether another PUT may start.
+func (w *Writer) CanSubmit() bool { return len(w.pending) < maxPendingSegments }
+
+// IsIdle reports whether every submitted segment is flushed.
+func (w *Writer) IsIdle() bool { return len(w.pending) == 0 }
+
+// GetPendingAge returns the age of the oldest PUT that is not flushed, or 0.
+func (w *Writer) GetPendingAge() time.Duration {
+	if w.IsIdle() {
+		return 0
+	}
+	return w.executor.Now() - w.pending[0].submittedAt
+}
+
+// Submit starts the PUT of the next segment. It never gives up on it, because a gap would hide
+// every later segment.
+func (w *Writer) Submit(batch Batch) {
+	segment := &Segment{
+		Stream: w.config.Stream.ID, Sequence: w.flushedCount + Sequence(len(w.pending)), FlushedCount: w.flushedCount, Runs: batch.Runs,
+	}
+	for index, run := range batch.Runs {
+		history := &w.histories[run.Shard]
+		history.runs = append(history.runs, writtenRun{segment.Sequence, run.End()})
+		history.end = record.MaxPosition(history.end, run.End())
+		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
+	}
+	for shard := range w.histories {
+		if history := &w.histories[shard]; len(history.runs) > 0 {
+			first, last := history.runs[0].sequence, history.runs[len(history.runs)-1].sequence
+			segment.Extents = append(segment.Extents, Extent{record.ShardID(shard), first, last, history.end, history.durable})
+		}
+	}
+	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
+	w.pending, w.bytesSinceTrim = append(w.pending, pending), w.bytesSinceTrim+batch.SizeBytes
+	w.executor.Spawn(func(ctx context.Context) func() {
+		// The size of a batch counts more for each entry than its encoding takes.
+		buffer := bufferpool.Get(int(batch.SizeBytes) + (len(segment.Extents)+len(segment.Runs))*extentBytes)
+		buffer = AppendSegment(buffer[:0], segment)
+		err := w.createSlot(ctx, segment.Sequence, buffer)
+		bufferpool.Put(buffer)
+		return func() { w.completePut(pending, err) }
+	})
+}
+
+func (w *Writer) createSlot(ctx context.Context, sequence Sequence, data []byte) error {
+	stream := w.config.Stream
+	err := stream.Client.Create(bucket.WithPriority(ctx, bucket.PriorityFlush), getSlotKey(stream.ID, sequence), data)
+	if conflict, ok := errors.AsType[*bucket.ConflictError](err); ok && IsSeal(len(conflict.Current.Data)) {
+		return ErrSealed
+	}
+	return err
+}
+
+func (w *Writer) completePut(segment *pendingSegment, err error) {
+	if err != nil {
+		w.config.OnFatal(fmt.Errorf("flush: %w", err))
+		return
+	}
+	segment.isStored = true
+	latency := w.executor.Now() - segment.submittedAt
+	w.RecordLatency(latency)
+	w.PutLatency.Observe(latency)
+	for len(w.pending) > 0 && w.pending[0].isStored {
+		flushed := w.pending[0]
+		w.pending = slices.Delete(w.pending, 0, 1)
+		w.flushedCount++
+		flushed.onFlushed()
+	}
+}
+
+// SealCleanly ends an idle stream. The process must hold no unflushed entry and accept no more.
+func (w *Writer) SealCleanly(done func(error)) {
+	sequence := w.flushedCount
+	w.executor.Spawn(func(ctx context.Context) func() {
+		err := w.createSlot(ctx, sequence, encodeSeal(true))
+		return func() { done(err) }
+	})
+}
+
+// Release records that the tables of shard make its entries through checkpointed redundant.
+func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
+	history := &w.histories[shard]
+	for len(history.runs) > 0 && !history.runs[0].end.IsAfter(checkpointed) {
+		history.runs = history.runs[1:]
+	}
+}
+
+// Tick deletes the prefix of the stream whose runs are all released.
+func (w *Writer) Tick() {
+	if w.isTrimming || w.bound == w.flushedCount || w.executor.Now() < w.nextTrimAt && w.bytesSinceTrim < earlyTrimBytes {
+		return
+	}
+	w.nextTrimAt, w.bytesSinceTrim = w.executor.Now()+w.executor.Jitter(w.config.TrimInterval), 0
+	bound := w.flushedCount
+	for shard := range w.histories {
+		if runs := w.histories[shard].runs; len(runs) > 0 {
+			bound = min(bound, runs[0].sequence)
+		}
+	}
+	if bound <= w.bound {
+		return
+	}
+	w.isTrimming = true
+	w.executor.Spawn(func(ctx context.Context) func() {
+		err := w.config.Stream.trim(bucket.WithPriority(ctx, bucket.PriorityBackground), bound, false)
+		return func() {
+			w.isTrimming = false
+			if err != nil {
+				w.config.Logger.Warn("deleting log segments failed", "error", err)
+				return
+			}
+			w.bound = bound
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+const (
+	// A link is slow while a heartbeat's echo takes longer than slowRoundTrip. That includes up to
+	// two heartbeat intervals, and so is reached before owners refuse writes and bound the queue.
+	slowRoundTrip = time.Second
+	// slowHold is how long a link counts as slow after its last late frame.
+	slowHold = time.Second
+	// clockDriftDivisor bounds the drift between two monotonic clocks to 0.1%.
+	clockDriftDivisor = 1000
+)
+
+// linkDelay measures how long frames wait on a link, with no common clock.
+type linkDelay struct {
+	// echoedAt is when the last heartbeat that the peer has echoed was sent.
+	echoedAt time.Duration
+	// minOffset is the least recent difference between a heartbeat's arrival and its sentAt.
+	// inboundDelay is the last one's excess over that.
+	minOffset, inboundDelay, measuredAt time.Duration
+
+	inboundSlowUntil, outboundSlowUntil time.Duration
+}
+
+func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
+	d.echoedAt = max(d.echoedAt, min(message.echo, now))
+	offset := now - message.sentAt
+	if d.measuredAt == 0 {
+		d.minOffset = offset
+	}
+	d.minOffset = min(d.minOffset+(now-d.measuredAt)/clockDriftDivisor, offset)
+	d.inboundDelay, d.measuredAt = offset-d.minOffset, now
+}
+
+// RecordLateEntries notes that log entries have waited about slowRoundTrip for the peer. On a full
+// link they queue in their logs, where heartbeats pass them.
+func (t *Table) RecordLateEntries(link *Link) { link.outboundSlowUntil = t.executor.Now() + slowHold }
+
+// updateSlowness counts silence too. A link that passes only the first frames of each connection
+// is never suspected for long.
+func (t *Table) updateSlowness(link *Link) {
+	now := t.executor.Now()
+	roundTrip := now - link.echoedAt
+	if !link.IsConnected() || roundTrip <= slowRoundTrip {
+		return
+	}
+	if link.inboundDelay+now-link.measuredAt > roundTrip/3 {
+		link.inboundSlowUntil = now + slowHold
+	} else {
+		link.outboundSlowUntil = now + slowHold
+	}
+}
+
+// IsSlow reports whether the link's frames wait for about a second or more, in either direction.
+// Such a link need not be silent, and so may never be suspected.
+func (t *Table) IsSlow(link *Link) bool {
+	return t.executor.Now() < max(link.inboundSlowUntil, link.outboundSlowUntil)
+}
+
+// ListSlow returns the peers whose frames arrive late, and those that get this node's frames late.
+// A caller that asks once every interval misses none.
+func (t *Table) ListSlow(interval time.Duration) (from, to []clustermap.Incarnation) {
+	since := max(t.executor.Now()-max(interval-slowHold, 0), 0)
+	for _, link := range t.links {
+		if since < link.inboundSlowUntil {
+			from = append(from, link.Incarnation)
+		}
+		if since < link.outboundSlowUntil {
+			to = append(to, link.Incarnation)
+		}
+	}
+	return from, to
+}

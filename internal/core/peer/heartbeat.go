@@ -1,0 +1,75 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+type heartbeat struct {
+	mapVersion uint64
+	clockMs    int64
+	// sentAt is on the sender's monotonic clock. echo is the sentAt that it last received.
+	sentAt, echo time.Duration
+	// isWatching keeps open a connection that only the sender needs.
+	isWatching bool
+	// isSilent says that the sender does not hear the receiver, which exposes a one-way partition.
+	isSilent        bool
+	isBucketStalled bool
+}
+
+func (h *heartbeat) appendTo(dst []byte) []byte {
+	dst = codec.AppendUint64(codec.AppendUint64(dst, h.mapVersion), uint64(h.clockMs))
+	dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(h.sentAt)), uint64(h.echo))
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, h.isWatching), h.isSilent), h.isBucketStalled)
+}
+
+func (t *Table) sendHeartbeat(link *Link) {
+	message := heartbeat{
+		mapVersion: t.current.Version, clockMs: t.config.GetWallTimeMs(), isWatching: link.isWatched,
+		sentAt: t.executor.Now(), echo: link.remote.sentAt, isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
+	}
+	link.Send(wire.FrameHeartbeat, message.appendTo)
+}
+
+// HandleHeartbeat processes a FrameHeartbeat.
+func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
+	d := codec.NewDecoder(payload)
+	message := heartbeat{
+		d.ReadUint64(), int64(d.ReadUint64()), time.Duration(d.ReadUint64()), time.Duration(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool(),
+	}
+	if err := d.Finish(); err != nil {
+		return err
+	}
+	t.hasChanged = t.hasChanged || message.isBucketStalled != link.remote.isBucketStalled
+	link.remote = message
+	link.recordHeartbeat(&message, t.executor.Now())
+	// A heartbeat that has waited in a queue would make the peer's clock look slow.
+	if t.executor.Now()-link.echoedAt <= slowRoundTrip {
+		link.clockOffsetMs, link.hasClock = message.clockMs-t.executor.Now().Milliseconds(), true
+	}
+	if message.isWatching {
+		link.lastWatchedAt = t.executor.Now()
+	}
+	t.handleMapVersion(link, message.mapVersion)
+	t.updateSuspicion(link)
+	return nil
+}
+
+// GetClusterTimeMs returns the median of the wall clocks of this node and its peers, or the slower
+// of two, so that one clock's jump neither expires nor admits request IDs.
+func (t *Table) GetClusterTimeMs() int64 {
+	// Offsets refer to the monotonic clock, so a jump of this node's wall clock moves only its own.
+	nowMs := t.executor.Now().Milliseconds()
+	offsets := append(t.offsetScratch[:0], t.config.GetWallTimeMs()-nowMs)
+	for _, link := range t.links {
+		if link.IsConnected() && !link.isSuspected && link.hasClock {
+			offsets = append(offsets, link.clockOffsetMs)
+		}
+	}
+	slices.Sort(offsets)
+	t.offsetScratch = offsets
+	return nowMs + offsets[(len(offsets)-1)/2]
+}

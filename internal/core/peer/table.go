@@ -1,0 +1,232 @@
+package peer
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	// SilenceTimeout is how long a peer may be silent before it is suspected.
+	SilenceTimeout = time.Second
+	// reconnectTimeout ends a silent connection, because TCP's own retransmission timer can take
+	// minutes to notice that a partition has healed.
+	reconnectTimeout = 3 * time.Second
+	idleTimeout      = 10 * time.Second
+	initialDialDelay = 100 * time.Millisecond
+	maxDialDelay     = time.Second
+)
+
+// Network opens and closes connections. It reports their fate through the Table's Handle methods,
+// never from inside these calls.
+type Network interface {
+	// Dial leads, within a bounded time, to exactly one HandleDialResult, which a
+	// HandleConnected precedes if the dial succeeded.
+	Dial(peer clustermap.Incarnation, address string)
+	// Disconnect closes the connections to peer, without a HandleDisconnected.
+	Disconnect(peer clustermap.Incarnation)
+}
+
+// Config configures a Table.
+type Config struct {
+	Network       Network
+	GetWallTimeMs func() int64
+	Logger        *slog.Logger
+}
+
+// Table holds a node's links.
+type Table struct {
+	// IsBucketStalled is announced in heartbeats.
+	IsBucketStalled bool
+
+	config   Config
+	executor task.Executor
+	current  clustermap.Stored
+	deltas   []mapMessage
+	// links has the values of byIncarnation in a deterministic order.
+	links         []*Link
+	byIncarnation map[clustermap.Incarnation]*Link
+
+	hasChanged      bool
+	lastTickAt      time.Duration
+	nextHeartbeatAt time.Duration
+	offsetScratch   []int64
+}
+
+// NewTable returns a Table without links.
+func NewTable(config Config, executor task.Executor, current clustermap.Stored) *Table {
+	return &Table{
+		config: config, executor: executor, current: current,
+		byIncarnation: map[clustermap.Incarnation]*Link{}, lastTickAt: executor.Now(),
+	}
+}
+
+// Get returns the link to peer. The pointer stays valid while peer is in the map.
+func (t *Table) Get(peer clustermap.Incarnation) *Link {
+	link := t.byIncarnation[peer]
+	if link == nil {
+		link = &Link{Incarnation: peer, lastWatchedAt: t.executor.Now()}
+		t.byIncarnation[peer] = link
+		t.links = append(t.links, link)
+	}
+	return link
+}
+
+// Watch starts to dial and monitor peer, if it is not watched yet.
+func (t *Table) Watch(peer clustermap.Incarnation, address string) *Link {
+	link := t.Get(peer)
+	link.address = address
+	if !link.isWatched {
+		link.isWatched = true
+		if !link.IsConnected() {
+			link.lastHeardAt = t.executor.Now()
+			t.maybeDial(link)
+		}
+	}
+	return link
+}
+
+// Unwatch stops monitoring the links for which isUnneeded returns true.
+func (t *Table) Unwatch(isUnneeded func(*Link) bool) {
+	for _, link := range t.links {
+		if link.isWatched && isUnneeded(link) {
+			link.isWatched, link.isSuspected, link.isRefused = false, false, false
+		}
+	}
+}
+
+// ListWatched returns the watched peers that are heard, and those that are suspected.
+func (t *Table) ListWatched() (reachable, suspected []clustermap.Incarnation) {
+	for _, link := range t.links {
+		switch {
+		case link.isSuspected:
+			suspected = append(suspected, link.Incarnation)
+		case link.isWatched && link.IsConnected():
+			reachable = append(reachable, link.Incarnation)
+		}
+	}
+	return reachable, suspected
+}
+
+// TakeChange reports whether any peer's reachability has changed since the last call.
+func (t *Table) TakeChange() bool {
+	hasChanged := t.hasChanged
+	t.hasChanged = false
+	return hasChanged
+}
+
+// HandleConnected installs the connection on which frames to peer are sent from now on.
+func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender) *Link {
+	link := t.Get(peer)
+	link.sender, link.isRefused, link.dialDelay, link.remote = sender, false, 0, heartbeat{}
+	link.lastHeardAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now()
+	link.echoedAt, link.hasClock, t.hasChanged = t.executor.Now(), false, true
+	t.updateSuspicion(link)
+	t.resendMaps(link, link.maps.confirmedVersion)
+	t.sendHeartbeat(link)
+	return link
+}
+
+// HandleDisconnected redials at once: a refusal then exposes a crashed process within a round trip.
+func (t *Table) HandleDisconnected(peer clustermap.Incarnation) {
+	link := t.Get(peer)
+	link.sender = nil
+	t.maybeDial(link)
+}
+
+// HandleDialResult ends a Dial. isRefused says that the address actively rejected the dial, and
+// successor, unless 0, that another process answered there.
+func (t *Table) HandleDialResult(peer clustermap.Incarnation, isRefused bool, successor clustermap.Incarnation) {
+	link := t.Get(peer)
+	link.isDialing = false
+	if link.IsConnected() {
+		return
+	}
+	if successor != 0 && successor != link.Successor {
+		link.Successor, t.hasChanged = successor, true
+	}
+	link.isRefused = link.isRefused || isRefused || successor != 0
+	link.nextDialAt = t.executor.Now() + t.executor.Jitter(link.dialDelay)
+	link.dialDelay = min(max(2*link.dialDelay, initialDialDelay), maxDialDelay)
+	t.updateSuspicion(link)
+	t.maybeDial(link)
+}
+
+// IsRecentlyHeard reports whether peer is well within the silence timeout. When a partition
+// begins, this turns false for all peers behind it before the first of them is suspected.
+func (t *Table) IsRecentlyHeard(peer clustermap.Incarnation) bool {
+	link := t.byIncarnation[peer]
+	return link != nil && link.IsConnected() && !link.isSuspected && t.executor.Now()-link.lastHeardAt < SilenceTimeout*6/10
+}
+
+// RecordFrame notes that a frame has arrived on link.
+func (t *Table) RecordFrame(link *Link) { link.lastHeardAt = t.executor.Now() }
+
+func (t *Table) maybeDial(link *Link) {
+	if link.isWatched && !link.IsConnected() && !link.isDialing && t.executor.Now() >= link.nextDialAt {
+		link.isDialing = true
+		t.config.Network.Dial(link.Incarnation, link.address)
+	}
+}
+
+func (t *Table) isSilent(link *Link) bool {
+	return t.executor.Now()-link.lastHeardAt > SilenceTimeout
+}
+
+// isBroken reports whether either direction has been silent for reconnectTimeout. The peer may be
+// heard on a new connection while this node still sends on one that the peer has closed.
+func (t *Table) isBroken(link *Link) bool {
+	now := t.executor.Now()
+	return now-link.lastHeardAt > reconnectTimeout || link.remote.isSilent && now-link.echoedAt > reconnectTimeout
+}
+
+func (t *Table) updateSuspicion(link *Link) {
+	isSuspected := link.isWatched && (link.isRefused || link.remote.isSilent || t.isSilent(link))
+	if isSuspected != link.isSuspected {
+		link.isSuspected, t.hasChanged = isSuspected, true
+		t.config.Logger.Info("peer reachability changed", "peer", t.current.GetNodeIDs(link.Incarnation), "suspected", isSuspected)
+	}
+}
+
+// Tick sends heartbeats, updates suspicion, and opens and closes connections.
+func (t *Table) Tick() {
+	now := t.executor.Now()
+	// Time in which this process did not run says nothing about its peers.
+	var ownPause time.Duration
+	if now-t.lastTickAt > heartbeatInterval {
+		ownPause = now - t.lastTickAt
+	}
+	t.lastTickAt = now
+	isHeartbeatDue := now >= t.nextHeartbeatAt
+	if isHeartbeatDue {
+		t.nextHeartbeatAt = now + heartbeatInterval - time.Millisecond
+	}
+	for _, link := range t.links {
+		link.lastHeardAt, link.echoedAt = min(link.lastHeardAt+ownPause, now), min(link.echoedAt+ownPause, now)
+		if link.isWatched {
+			link.lastWatchedAt = now
+		}
+		t.updateSuspicion(link)
+		t.updateSlowness(link)
+		if link.IsConnected() && (t.isBroken(link) || now-link.lastWatchedAt > idleTimeout) {
+			t.config.Network.Disconnect(link.Incarnation)
+			link.sender = nil
+		}
+		if isHeartbeatDue && link.IsConnected() {
+			t.sendHeartbeat(link)
+		}
+		t.maybeDial(link)
+	}
+	t.links = slices.DeleteFunc(t.links, func(link *Link) bool {
+		isUnused := now-link.lastWatchedAt > idleTimeout && !link.isDialing && t.current.FindMember(link.Incarnation) == nil
+		if isUnused {
+			delete(t.byIncarnation, link.Incarnation)
+		}
+		return isUnused
+	})
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// fillBuffer writes 1 KB values until one is refused, and returns the used share of the buffer.
+func (f *fixture) fillBuffer(getAccount func(index int) string) float64 {
+	f.Helper()
+	for index := 0; f.client.Backlog() == 0; index++ {
+		f.sendWrite(f.encodeWrite(getAccount(index), 1000))
+		f.senders[2].TakeFrames()
+	}
+	f.expectReplies(record.CodeBufferFull)
+	unflushedBytes, _ := f.host.GetUnflushed()
+	return float64(unflushedBytes) / testBufferBytes
+}
+
+func TestFloodingAccountLeavesBufferForOthers(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	if share := f.fillBuffer(func(int) string { return "flood" }); share < 0.45 || share > 0.55 {
+		t.Errorf("one account was refused at %.2f of the buffer, expected about half", share)
+	}
+	if share := f.fillBuffer(func(index int) string { return fmt.Sprint("user", index) }); share < 0.95 || share > 1.01 {
+		t.Errorf("light accounts were refused at %.2f of the buffer, expected it to be full", share)
+	}
+	f.advance(f.host.Stream.GetOwnerDelay())
+	f.acknowledge(2)
+	f.executor.RunTasks()
+	f.takeReplies()
+	if unflushedBytes, _ := f.host.GetUnflushed(); unflushedBytes != 0 {
+		t.Errorf("%d bytes are unflushed after the commit and the flush", unflushedBytes)
+	}
+	f.sendWrite(f.encodeWrite("flood", 1000))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+}
+
+func TestSlowBucketRefusesWritesUntilProbeSucceeds(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.acknowledge(2)
+	f.advance(f.host.Stream.GetOwnerDelay())
+	f.advance(logstream.FlushDeadline)
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.executor.RunTasks()
+	f.advance(time.Millisecond)
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.expectReplies(record.CodeOK, record.CodeBufferFull, record.CodeBufferFull)
+	f.expectLogEnd(at(1, 1))
+	f.executor.RunTasks()
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.expectLogEnd(at(1, 2))
+}
+
+func TestRequestIDWindow(t *testing.T) {
+	oldestMs, newestMs := testTimeMs-record.RequestIDLifetime.Milliseconds(), testTimeMs+record.MaxRequestIDLead.Milliseconds()
+	a := admission{clusterTimeMs: testTimeMs}
+	for timeMs, expected := range map[int64]record.Code{
+		0: record.CodeRequestExpired, oldestMs - 1: record.CodeRequestExpired, oldestMs: record.CodeOK,
+		newestMs: record.CodeOK, newestMs + 1: record.CodeInvalidArgument, 1<<48 - 1: record.CodeInvalidArgument,
+	} {
+		actual := record.CodeOK
+		if failure := a.checkRequestID(newRequestID(timeMs, 0)); failure != nil {
+			actual = failure.Code
+		}
+		if actual != expected {
+			t.Errorf("timestamp %d: got %v, expected %v", timeMs, actual, expected)
+		}
+	}
+}
+
+// One read from a socket holds thousands of queries. Copying a large value for each, only to refuse
+// it, would stall the event loop until peers suspect the node.
+func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
+	const queryCount, valueBytes = 200, testBufferBytes / 2
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.sendWrite(f.encodeWrite("a", valueBytes))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k")})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range queryCount {
+		f.host.HandleRequest(Call{Client: &f.client}, query)
+	}
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 10*testBufferBytes {
+		t.Errorf("%d queries allocated %d bytes, expected at most %d", queryCount, allocatedBytes, 10*testBufferBytes)
+	}
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-2)...)
+}
+
+func TestInheritedBytesAreBoundedAndExpire(t *testing.T) {
+	var a admission
+	a.addInherited(60, 100, time.Second)
+	a.addInherited(60, 100, 2*time.Second)
+	if during, after := a.getInheritedBytes(2*time.Second+inheritancePeriod), a.getInheritedBytes(3*time.Second+inheritancePeriod); during != 100 || after != 0 {
+		t.Errorf("got %d inherited bytes within the period and %d after it, expected 100 and 0", during, after)
+	}
+}
+
+func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 100*congestionBytes, 100*congestionBytes
+	for range 3 {
+		f.sendWrite(f.encodeWrite("heavy", congestionBytes))
+	}
+	f.expectReplies()
+	f.advance(congestionDelay + time.Millisecond)
+	f.sendWrite(f.encodeWrite("heavy", 1))
+	f.expectReplies(record.CodeUnavailable)
+	f.sendWrite(f.encodeWrite("light", 1))
+	f.expectLogEnd(at(1, 4))
+
+	f.acknowledge(2)
+	f.takeReplies()
+	f.sendWrite(f.encodeWrite("heavy", 1))
+	f.advance(congestionDelay + time.Millisecond)
+	f.sendWrite(f.encodeWrite("heavy", 1))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK, record.CodeOK)
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Two thirds of all entries are followers' copies, which are normally dropped without ever being
+// read. Packing them into reused chunks spares the garbage collector that work. A chunk is
+// reused only if nothing outside its log can refer to it: see shardLog.shareEntries.
+
+const (
+	chunkBytes = 32 << 10
+	// minChunkedLogBytes keeps the unused end of a chunk small beside its log.
+	minChunkedLogBytes   = 2 * chunkBytes
+	maxChunkedEntryBytes = chunkBytes / 8
+)
+
+type chunk struct {
+	data []byte
+	// lastIndex is the last entry in data.
+	lastIndex uint64
+}
+
+type chunkPool struct {
+	free     [][]byte
+	maxCount int
+}
+
+func (p *chunkPool) take() []byte {
+	if len(p.free) == 0 {
+		return make([]byte, 0, chunkBytes)
+	}
+	data := p.free[len(p.free)-1]
+	p.free[len(p.free)-1] = nil
+	p.free = p.free[:len(p.free)-1]
+	return data
+}
+
+// copyEntry returns a copy of entry, which the caller appends to the log.
+func (l *shardLog) copyEntry(entry record.Entry, pool *chunkPool) record.Entry {
+	if len(entry) > maxChunkedEntryBytes || len(l.chunks) == 0 && l.countBytesAfter(0) < minChunkedLogBytes {
+		return bytes.Clone(entry)
+	}
+	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1].data)+len(entry) > chunkBytes {
+		l.chunks = append(l.chunks, chunk{data: pool.take()})
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	start := len(last.data)
+	last.data, last.lastIndex = append(last.data, entry...), entry.Position().Index
+	return slices.Clip(last.data[start:])
+}
+
+// shareEntries must precede any use of the entries that outlives the call. It leaves their chunks
+// to the garbage collector.
+func (l *shardLog) shareEntries() { l.chunks = nil }
+
+// releaseChunks returns the chunks that hold only trimmed entries to pool.
+func (l *shardLog) releaseChunks(pool *chunkPool) {
+	count := 0
+	for ; count < len(l.chunks) && l.chunks[count].lastIndex <= l.base.Index; count++ {
+		if len(pool.free) < pool.maxCount {
+			pool.free = append(pool.free, l.chunks[count].data[:0])
+		}
+	}
+	l.chunks = slices.Delete(l.chunks, 0, count)
+}

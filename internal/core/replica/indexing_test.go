@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// inheritLogs makes the process the owner of shards whose logs have the given lengths.
+func inheritLogs(t *testing.T, entryCounts ...int) *fixture {
+	f := newShardedFixture(t, len(entryCounts), processes{2, 1, 3}, processes{})
+	for shard, count := range entryCounts {
+		run := newRun(at(0, 0), slices.Repeat([]record.Epoch{1}, count)...)
+		f.receive(2, wire.FrameAppend, &appendMessage{header: header{record.ShardID(shard), 1}, run: run})
+	}
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	for shard := range entryCounts {
+		f.receive(3, wire.FrameLogAnswer, &logAnswer{header: header{record.ShardID(shard), 2}})
+	}
+	return f
+}
+
+func TestLongIterationsIndexMore(t *testing.T) {
+	f := inheritLogs(t, 3*maxIndexBatchCount)
+	o := f.host.shards[0].owner
+	for _, step := range []struct {
+		duration time.Duration
+		expected uint64
+	}{{0, minIndexBatchCount}, {10 * time.Millisecond, 10 * indexedEntriesPerMs}, {time.Second, maxIndexBatchCount}} {
+		before := o.appliedIndex
+		if f.advance(step.duration); o.appliedIndex-before != step.expected {
+			t.Errorf("indexed %d entries after an iteration of %v, expected %d", o.appliedIndex-before, step.duration, step.expected)
+		}
+	}
+}
+
+func TestShortLogIsIndexedBeforeLongOne(t *testing.T) {
+	f := inheritLogs(t, 10*minIndexBatchCount, 10)
+	if long, short := f.host.shards[0].owner, f.host.shards[1].owner; long.isIndexed() || !short.isIndexed() {
+		t.Errorf("%d and %d entries remain, expected some of only the long log", long.countUnindexed(), short.countUnindexed())
+	}
+}
+
+func TestRecoveringShardParksBoundedBytes(t *testing.T) {
+	const valueBytes = maxParkedBytes / 4
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.host.Limits.BufferBytes = 100 * maxParkedBytes
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	for range 2 {
+		for range 5 {
+			f.sendWrite(f.encodeWrite("a", valueBytes))
+		}
+		f.expectReplies(record.CodeUnavailable)
+		f.advance(parkTimeout + time.Millisecond)
+		f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, 4)...)
+	}
+	for range 4 {
+		f.sendWrite(f.encodeWrite("a", valueBytes))
+	}
+	f.beginEpoch(processes{3, 1, 4}, processes{})
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeNotOwner}, 4)...)
+	if parkedBytes := f.host.shards[0].parkedBytes; f.host.heldBytes != 0 || parkedBytes != 0 {
+		t.Errorf("%d bytes are held and %d parked after all requests were answered", f.host.heldBytes, parkedBytes)
+	}
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+func TestRepliesWaitForCommitAndFreshConfirmation(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	write := f.encodeWrite("a", 1)
+	f.sendWrite(write)
+	f.expectReplies()
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+
+	delayed := readAppend(f.takeLast(3, wire.FrameAppend), nil)
+	f.sendRead("a")
+	f.sendRead("absent")
+	f.sendWrite(write)
+	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: delayed.round, isAccepted: true, end: delayed.run.End()})
+	f.expectReplies()
+	f.acknowledge(3)
+	f.expectReplies(record.CodeOK, record.CodeNotFound, record.CodeOK)
+	f.expectLogEnd(at(1, 1))
+}
+
+func TestAppendedWriteIsNeverReportedAsRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*fixture)
+		readCode  record.Code
+	}{
+		"timeout":   {func(f *fixture) { f.advance(waiterTimeout + time.Millisecond) }, record.CodeUnavailable},
+		"new owner": {func(f *fixture) { f.beginEpoch(processes{2, 3, 4}, processes{}) }, record.CodeNotOwner},
+		"stop":      {func(f *fixture) { f.host.Stop() }, record.CodeNotOwner},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, processes{1, 2, 3}, processes{})
+			f.sendWrite(f.encodeWrite("a", 1))
+			f.sendRead("a")
+			test.interrupt(f)
+			if f.expectReplies(record.CodeOutcomeUnknown, test.readCode); f.host.heldBytes != 0 {
+				t.Errorf("%d bytes of requests are still held", f.host.heldBytes)
+			}
+		})
+	}
+}
+
+func TestInSyncCommitSkipsFollowerOnlyOnceTwoWitnessesStoreMark(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{4, 5, 6})
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.acknowledge(2)
+	f.advance(latenessTimeout)
+	mark := readMark(f.takeLast(4, wire.FrameMark))
+	mark.header = f.getHeader()
+	f.receive(4, wire.FrameMarkReply, &mark)
+	f.receive(4, wire.FrameMarkReply, &mark)
+	f.receive(2, wire.FrameMarkReply, &mark)
+	f.expectReplies()
+	f.receive(6, wire.FrameMarkReply, &mark)
+	f.expectReplies(record.CodeOK)
+
+	// Once a clear is sent the follower is required, and replies to the old mark do not count.
+	f.advance(initialMarkHold)
+	f.acknowledge(3)
+	if cleared := readMark(f.takeLast(5, wire.FrameMark)); cleared.follower != 1 || cleared.counter != 2 {
+		t.Fatalf("got %+v, expected counter 2 of follower 1", cleared)
+	}
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.acknowledge(2)
+	f.advance(latenessTimeout)
+	f.receive(4, wire.FrameMarkReply, &mark)
+	f.receive(5, wire.FrameMarkReply, &mark)
+	f.expectReplies()
+}
+
+func TestDurablePointNeedsCommitAndFlush(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	s := f.host.shards[0]
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.advance(f.host.Stream.GetOwnerDelay())
+	if f.executor.RunTasks(); !s.durable.IsZero() {
+		t.Errorf("the uncommitted entry %v is durable", s.durable)
+	}
+	f.sendWrite(f.encodeWrite("a", 1))
+	if f.acknowledge(2); s.durable != at(1, 1) {
+		t.Errorf("the durable point is %v, expected the flushed index 1", s.durable)
+	}
+}
+
+func TestNewOwnerServesOnlyAfterSufficientAnswersAndStartEntry(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.sendRead("a")
+	if f.takeLast(4, wire.FrameAppend) != nil {
+		t.Fatal("the epoch started on one follower's log alone")
+	}
+	f.receive(3, wire.FrameLogAnswer, &logAnswer{header: f.getHeader(), end: at(1, 3)})
+	request := readFetch(f.takeLast(3, wire.FrameFetch))
+	f.receive(3, wire.FrameFetchReply, &fetchMessage{header: f.getHeader(), last: request.last, run: newRun(at(1, 1), 1, 1)})
+	f.expectLogEnd(at(2, 4))
+	round := f.host.shards[0].owner.round
+	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: round, isAccepted: true, end: at(1, 3)})
+	if f.expectReplies(); f.host.shards[0].owner.commitIndex != 0 {
+		t.Error("inherited entries committed before the start entry")
+	}
+	f.acknowledge(3)
+	f.expectReplies(record.CodeNotFound)
+}
+
+func TestRecoveryWithoutDeadPairWaitsForLossReport(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	setPairState := func(state clustermap.MemberState) {
+		f.changeMap(func(m *clustermap.Map) { m.FindMember(2).State, m.FindMember(3).State = state, state })
+	}
+	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	setPairState(clustermap.Down)
+	f.beginEpoch(processes{1, 4, 5}, processes{})
+	f.advance(probeInterval)
+	f.executor.RunTasks()
+	f.sendRead("a")
+	f.expectReplies(record.CodeUnavailable)
+	if report := f.host.ListShardReports()[0]; len(report.WaitingFor) != 2 || report.CanStart {
+		t.Fatalf("got %+v, expected to wait for both silent processes", report)
+	}
+
+	setPairState(clustermap.Dead)
+	f.executor.RunTasks()
+	if report := f.host.ListShardReports()[0]; !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 1) {
+		t.Fatalf("got %+v, expected a possible loss after index 1", report)
+	}
+	f.expectLogEnd(at(1, 1))
+	f.changeMap(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{{Epoch: 2}} })
+	f.expectLogEnd(at(2, 2))
+}
+
+func TestDuplicateOfCommittedWriteWaitsForFreshConfirmation(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	write := f.encodeWrite("a", 1)
+	f.sendWrite(write)
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	f.sendWrite(write)
+	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: 1, isAccepted: true, end: at(1, 1)})
+	f.expectReplies()
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	f.expectLogEnd(at(1, 1))
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func findAccount(shard record.ShardID, shardCount int) string {
+	for number := 0; ; number++ {
+		if account := strconv.Itoa(number); record.SelectShard(record.HashAccount([]byte(account)), shardCount) == shard {
+			return account
+		}
+	}
+}
+
+func TestBusyShardDoesNotStarveOthersOnFullLink(t *testing.T) {
+	f := newShardedFixture(t, 2, processes{1, 2, 3}, processes{})
+	f.host.Limits.TransferBytes = 4000
+	for range 100 {
+		f.sendWrite(f.encodeWrite(findAccount(0, 2), 1000))
+	}
+	f.sendWrite(f.encodeWrite(findAccount(1, 2), 1000))
+	f.senders[2].TakeFrames()
+	f.sendWrite(f.encodeWrite(findAccount(0, 2), 1000))
+	for _, frame := range f.senders[2].TakeFrames() {
+		if message, _ := InspectFrame(frame.Type, frame.Payload); message.Shard == 1 && len(message.Run.Entries) == 1 {
+			return
+		}
+	}
+	t.Error("the link has drained, but the entry of shard 1 still waits behind those of shard 0")
+}
+
+func TestWritesAreRefusedWhileCommitIsLate(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.advance(maxCommitDelay + time.Millisecond)
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.expectReplies(record.CodeUnavailable)
+	f.expectLogEnd(at(1, 1))
+
+	f.acknowledge(2)
+	f.advance(0)
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK, record.CodeOK)
+}

@@ -1,0 +1,114 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
+
+// Entry is an encoded log entry: position, kind, body. It is immutable, so the log, the memtable
+// and background tasks share it without copies.
+type Entry []byte
+
+// EntryKind selects the meaning of an entry's body.
+type EntryKind uint8
+
+const (
+	// EntryStart opens an epoch and has no body.
+	EntryStart EntryKind = iota
+	// EntryWrite holds an encoded write.
+	EntryWrite
+	// EntryRejection records that a write's condition failed, so that a delayed copy of the
+	// request cannot apply after the client was told that it did not.
+	EntryRejection
+)
+
+// EntryHeaderBytes is the size of an entry without a body.
+const EntryHeaderBytes = PositionBytes + 1
+
+// Rejection is the body of an EntryRejection.
+type Rejection struct {
+	ID             RequestID
+	AccountHash    uint64
+	Digest         uint32
+	OperationIndex int
+}
+
+// NewEntry allocates an entry and copies body into it.
+func NewEntry(position Position, kind EntryKind, body []byte) Entry {
+	var header [EntryHeaderBytes]byte
+	AppendPosition(header[:0], position)
+	header[PositionBytes] = byte(kind)
+	// Join allocates without zeroing.
+	return bytes.Join([][]byte{header[:], body}, nil)
+}
+
+// EncodeRejection returns the body of the entry that rejects write because of operationIndex.
+func EncodeRejection(write *Write, operationIndex int) []byte {
+	body := append(make([]byte, 0, 32), write.ID[:]...)
+	body = codec.AppendUint32(codec.AppendUint64(body, HashAccount(write.Account)), write.Digest())
+	return codec.AppendUint32(body, uint32(int32(operationIndex)))
+}
+
+// Position returns the entry's epoch and index.
+func (e Entry) Position() Position {
+	return Position{Epoch(binary.LittleEndian.Uint32(e)), binary.LittleEndian.Uint64(e[4:])}
+}
+
+// Kind returns the entry's kind.
+func (e Entry) Kind() EntryKind { return EntryKind(e[PositionBytes]) }
+
+// Write returns the body of an EntryWrite.
+func (e Entry) Write() Write { return ViewWrite(e[EntryHeaderBytes:]) }
+
+// Rejection returns the body of an EntryRejection.
+func (e Entry) Rejection() Rejection {
+	d := codec.NewDecoder(e[EntryHeaderBytes:])
+	var rejection Rejection
+	copy(rejection.ID[:], d.ReadFixed(len(rejection.ID)))
+	rejection.AccountHash, rejection.Digest = d.ReadUint64(), d.ReadUint32()
+	rejection.OperationIndex = int(int32(d.ReadUint32()))
+	return rejection
+}
+
+// Run is a contiguous part of a log. Previous names the predecessor of its first entry, which
+// links runs from different replicas and segments into one chain.
+type Run struct {
+	Previous Position
+	Entries  []Entry
+}
+
+// End returns the position of the last entry, or Previous if there is none.
+func (r Run) End() Position {
+	if len(r.Entries) == 0 {
+		return r.Previous
+	}
+	return r.Entries[len(r.Entries)-1].Position()
+}
+
+// AppendRun appends the encoding of run.
+func AppendRun(dst []byte, run Run) []byte {
+	dst = codec.AppendUvarint(AppendPosition(dst, run.Previous), uint64(len(run.Entries)))
+	for _, entry := range run.Entries {
+		dst = codec.AppendBytes(dst, entry)
+	}
+	return dst
+}
+
+// ReadRun decodes a run and checks that its positions are contiguous. The entries alias the
+// decoder's buffer, and their slice reuses scratch.
+func ReadRun(d *codec.Decoder, scratch []Entry) Run {
+	run := Run{Previous: ReadPosition(d), Entries: scratch[:0]}
+	previous := run.Previous
+	for range d.ReadCount() {
+		entry := Entry(d.ReadBytes())
+		if len(entry) < EntryHeaderBytes || entry.Position().Index != previous.Index+1 || entry.Position().Epoch < previous.Epoch {
+			d.Fail()
+			return Run{}
+		}
+		previous = entry.Position()
+		run.Entries = append(run.Entries, entry)
+	}
+	return run
+}

@@ -1,0 +1,113 @@
+// Package record defines the data model and its encodings: positions, writes, log entries,
+// queries, result pages, limits and errors. It performs no I/O.
+package record
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
+
+// ShardID is the index of a shard.
+type ShardID uint32
+
+// Epoch numbers the configurations of one shard, from 1.
+type Epoch uint32
+
+// HashAccount returns the hash that selects an account's shard. It is part of the stored format.
+func HashAccount(account []byte) uint64 { return xxhash.Sum64(account) }
+
+// SelectShard returns the shard of the account with the given hash.
+func SelectShard(accountHash uint64, shardCount int) ShardID {
+	return ShardID(accountHash % uint64(shardCount))
+}
+
+// Position names a log entry, and is the revision of the write in it. Indexes start at 1 and are
+// contiguous across epochs. The zero Position precedes every entry.
+type Position struct {
+	Epoch Epoch
+	Index uint64
+}
+
+// PositionBytes is the encoded size of a Position.
+const PositionBytes = 12
+
+// Compare orders positions by epoch, then index.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Index, other.Index))
+}
+
+// IsAfter reports whether p is higher than other.
+func (p Position) IsAfter(other Position) bool {
+	return p.Epoch > other.Epoch || p.Epoch == other.Epoch && p.Index > other.Index
+}
+
+// IsZero reports whether p precedes every entry.
+func (p Position) IsZero() bool { return p == Position{} }
+
+// MaxPosition returns the higher of a and b.
+func MaxPosition(a, b Position) Position {
+	if b.IsAfter(a) {
+		return b
+	}
+	return a
+}
+
+// String returns the public revision: 24 hexadecimal digits that sort like Compare.
+func (p Position) String() string {
+	var raw [PositionBytes]byte
+	var text [2 * PositionBytes]byte
+	binary.BigEndian.PutUint32(raw[:], uint32(p.Epoch))
+	binary.BigEndian.PutUint64(raw[4:], p.Index)
+	hex.Encode(text[:], raw[:])
+	return string(text[:])
+}
+
+// ParseRevision is the inverse of Position.String.
+func ParseRevision(revision string) (Position, error) {
+	raw, err := hex.DecodeString(revision)
+	if err != nil || len(raw) != PositionBytes {
+		return Position{}, Errorf(CodeInvalidArgument, "revision %.64q is not 24 hexadecimal digits", revision)
+	}
+	return Position{Epoch(binary.BigEndian.Uint32(raw)), binary.BigEndian.Uint64(raw[4:])}, nil
+}
+
+// AppendPosition appends p as PositionBytes bytes.
+func AppendPosition(dst []byte, p Position) []byte {
+	return codec.AppendUint64(codec.AppendUint32(dst, uint32(p.Epoch)), p.Index)
+}
+
+// ReadPosition is the inverse of AppendPosition.
+func ReadPosition(d *codec.Decoder) Position {
+	return Position{Epoch(d.ReadUint32()), d.ReadUint64()}
+}
+
+// Checkpoint describes the prefix of a shard's log that its tables cover.
+type Checkpoint struct {
+	Position Position
+	// MaxRequestTimeMs is the highest request ID timestamp in the prefix. A request with a later
+	// ID cannot duplicate anything in it, so a new owner accepts that request without a GET.
+	MaxRequestTimeMs int64
+}
+
+// MaxCheckpoint returns the checkpoint with the higher position.
+func MaxCheckpoint(a, b Checkpoint) Checkpoint {
+	if b.Position.IsAfter(a.Position) {
+		return b
+	}
+	return a
+}
+
+// AppendCheckpoint appends c as 20 bytes.
+func AppendCheckpoint(dst []byte, c Checkpoint) []byte {
+	return codec.AppendUint64(AppendPosition(dst, c.Position), uint64(c.MaxRequestTimeMs))
+}
+
+// ReadCheckpoint is the inverse of AppendCheckpoint.
+func ReadCheckpoint(d *codec.Decoder) Checkpoint {
+	return Checkpoint{ReadPosition(d), int64(d.ReadUint64())}
+}

@@ -1,0 +1,135 @@
+package record
+
+import (
+	"cmp"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
+
+// QueryKind selects what a Query reads. The values are part of the wire protocol.
+type QueryKind uint8
+
+const (
+	// QueryRecord returns the row of (Account, Collection, Key), or CodeNotFound.
+	QueryRecord QueryKind = iota
+	// QueryRecords returns rows of (Account, Collection) beyond the exclusive cursor Key.
+	QueryRecords
+	// QueryAccount returns only Page.Revision, or CodeNotFound.
+	QueryAccount
+	// QueryCollections returns one row for each non-empty collection of Account after the exclusive
+	// cursor Collection. Only Row.Collection is set.
+	QueryCollections
+	// QueryAccounts returns the accounts of Shard after the exclusive cursor Account. Row.Key is the
+	// account and Row.Revision is its revision.
+	QueryAccounts
+	// QueryExport returns the rows of Account after the exclusive cursor (Collection, Key), from the
+	// snapshot Snapshot. Snapshot 0 takes a new snapshot, or gives CodeNotFound for an absent account.
+	// A snapshot that the owner no longer holds gives CodeRequestExpired.
+	QueryExport
+)
+
+// Query is a read of one shard. An empty cursor starts at the beginning.
+type Query struct {
+	Kind                     QueryKind
+	Account, Collection, Key []byte
+	Limit                    int
+	Reverse                  bool
+	Shard                    ShardID
+	Snapshot                 uint64
+}
+
+// AppendQuery appends the encoding of query.
+func AppendQuery(dst []byte, query *Query) []byte {
+	dst = codec.AppendBytes(append(dst, byte(query.Kind)), query.Account)
+	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
+	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
+	return codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
+}
+
+// ParseQuery decodes and validates untrusted bytes. The names alias encoded.
+func ParseQuery(encoded []byte) (Query, error) {
+	d := codec.NewDecoder(encoded)
+	query := Query{
+		Kind: QueryKind(d.ReadUint8()), Account: d.ReadBytes(), Collection: d.ReadBytes(), Key: d.ReadBytes(),
+		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ShardID(d.ReadUvarint()), Snapshot: d.ReadUvarint(),
+	}
+	if d.Finish() != nil {
+		return query, Errorf(CodeInvalidArgument, "the query is malformed")
+	}
+	return query, query.Validate()
+}
+
+// Validate checks the fields that q.Kind uses.
+func (q *Query) Validate() error {
+	switch q.Kind {
+	case QueryRecord:
+		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), ValidateKey(q.Key))
+	case QueryRecords:
+		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
+	case QueryAccount:
+		return ValidateAccount(q.Account)
+	case QueryCollections, QueryExport:
+		return cmp.Or(ValidateAccount(q.Account), validateCursor(q.Collection, MaxCollectionBytes),
+			validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
+	case QueryAccounts:
+		return cmp.Or(validateCursor(q.Account, MaxAccountBytes), q.validateLimit())
+	}
+	return Errorf(CodeInvalidArgument, "query kind %d is unknown", q.Kind)
+}
+
+func validateCursor(cursor []byte, maxBytes int) error {
+	if len(cursor) == 0 {
+		return nil
+	}
+	return ValidateName("cursor", cursor, maxBytes)
+}
+
+func (q *Query) validateLimit() error {
+	if q.Limit < 1 || q.Limit > MaxPageLimit {
+		return Errorf(CodeInvalidArgument, "limit is %d, expected 1 to %d", q.Limit, MaxPageLimit)
+	}
+	return nil
+}
+
+// Row is one element of a query's result.
+type Row struct {
+	Collection, Key, Value []byte
+	Revision               Position
+}
+
+// Page is the result of a query. It is encoded as its rows followed by a fixed-size trailer, so
+// that the producer appends rows before it knows HasMore.
+type Page struct {
+	Rows []Row
+	// Revision is the account's revision, for QueryAccount and QueryExport.
+	Revision Position
+	// Snapshot identifies the snapshot of a QueryExport.
+	Snapshot uint64
+	// HasMore is true exactly when rows remain beyond the last one.
+	HasMore bool
+}
+
+// PageTrailerBytes is the size of a page without rows.
+const PageTrailerBytes = PositionBytes + 8 + 1
+
+// AppendRow appends one row of a page.
+func AppendRow(dst []byte, row *Row) []byte {
+	dst = codec.AppendBytes(codec.AppendBytes(dst, row.Collection), row.Key)
+	return codec.AppendBytes(AppendPosition(dst, row.Revision), row.Value)
+}
+
+// AppendPageTrailer ends a page.
+func AppendPageTrailer(dst []byte, revision Position, snapshot uint64, hasMore bool) []byte {
+	return codec.AppendBool(codec.AppendUint64(AppendPosition(dst, revision), snapshot), hasMore)
+}
+
+// ParsePage decodes a page. The rows alias encoded, and their slice reuses scratch.
+func ParsePage(encoded []byte, scratch []Row) (Page, error) {
+	d := codec.NewDecoder(encoded)
+	rows := codec.NewDecoder(d.ReadFixed(len(encoded) - PageTrailerBytes))
+	page := Page{Rows: scratch[:0], Revision: ReadPosition(&d), Snapshot: d.ReadUint64(), HasMore: d.ReadBool()}
+	for rows.Len() > 0 {
+		page.Rows = append(page.Rows, Row{Collection: rows.ReadBytes(), Key: rows.ReadBytes(), Revision: ReadPosition(&rows), Value: rows.ReadBytes()})
+	}
+	return page, cmp.Or(d.Finish(), rows.Finish())
+}

@@ -1,0 +1,92 @@
+package record_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func TestQueryRoundTrips(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		query := record.Query{
+			Kind:    record.QueryKind(rapid.IntRange(0, int(record.QueryExport)).Draw(t, "kind")),
+			Account: names.Draw(t, "account"), Collection: names.Draw(t, "collection"), Key: names.Draw(t, "key"),
+			Limit: rapid.IntRange(1, record.MaxPageLimit).Draw(t, "limit"), Reverse: rapid.Bool().Draw(t, "reverse"),
+			Shard: record.ShardID(rapid.Uint32().Draw(t, "shard")), Snapshot: rapid.Uint64().Draw(t, "snapshot"),
+		}
+		parsed, err := record.ParseQuery(record.AppendQuery(nil, &query))
+		expectSame(t, []any{parsed, err}, []any{query, nil})
+	})
+}
+
+func TestInvalidQueriesAreRefused(t *testing.T) {
+	name := []byte("a")
+	for _, query := range []record.Query{
+		{Kind: record.QueryExport + 1, Account: name, Limit: 1},
+		{Kind: record.QueryRecord, Account: name, Collection: name},
+		{Kind: record.QueryAccount},
+		{Kind: record.QueryRecords, Account: name, Collection: name},
+		{Kind: record.QueryRecords, Account: name, Collection: name, Limit: -1},
+		{Kind: record.QueryRecords, Account: name, Collection: name, Limit: record.MaxPageLimit + 1},
+		{Kind: record.QueryCollections, Account: name, Collection: []byte{0}, Limit: 1},
+		{Kind: record.QueryExport, Account: name, Key: []byte{0}, Limit: 1},
+		{Kind: record.QueryAccounts, Account: []byte{0}, Limit: 1},
+	} {
+		if _, err := record.ParseQuery(record.AppendQuery(nil, &query)); getCode(err) != record.CodeInvalidArgument {
+			t.Errorf("query %+v gave error %v", query, err)
+		}
+	}
+}
+
+func encodePage(page record.Page) (encoded []byte) {
+	for index := range page.Rows {
+		encoded = record.AppendRow(encoded, &page.Rows[index])
+	}
+	return record.AppendPageTrailer(encoded, page.Revision, page.Snapshot, page.HasMore)
+}
+
+func TestPageRoundTrips(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		page := rapid.Make[record.Page]().Draw(t, "page")
+		parsed, err := record.ParsePage(encodePage(page), nil)
+		expectSame(t, []any{parsed, err}, []any{page, nil})
+	})
+	for _, size := range []int{0, record.PageTrailerBytes - 1, record.PageTrailerBytes + 1} {
+		if _, err := record.ParsePage(make([]byte, size), nil); err == nil {
+			t.Errorf("%d zero bytes were accepted as a page", size)
+		}
+	}
+}
+
+func TestErrorsMatchByCode(t *testing.T) {
+	err := fmt.Errorf("write: %w", record.NewConditionError(2))
+	for code := range record.CodeCount {
+		if errors.Is(err, record.Errorf(code, "")) != (code == record.CodeConditionFailed) || code.String() == "" {
+			t.Errorf("code %d (%s) has no name, or matches %v wrongly", code, code, err)
+		}
+	}
+}
+
+func FuzzParseQuery(f *testing.F) {
+	f.Add(record.AppendQuery(nil, &record.Query{Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Limit: 1}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if query, err := record.ParseQuery(encoded); err == nil {
+			again, err := record.ParseQuery(record.AppendQuery(nil, &query))
+			expectSame(t, []any{again, err}, []any{query, nil})
+		}
+	})
+}
+
+func FuzzParsePage(f *testing.F) {
+	f.Add(encodePage(record.Page{Rows: []record.Row{{Key: []byte("k"), Value: []byte("v")}}, HasMore: true}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if page, err := record.ParsePage(encoded, nil); err == nil {
+			again, err := record.ParsePage(encodePage(page), nil)
+			expectSame(t, []any{again, err}, []any{page, nil})
+		}
+	})
+}

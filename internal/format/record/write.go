@@ -1,0 +1,203 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
+
+// RequestID is the UUIDv7 that makes the retries of a write apply once.
+type RequestID [16]byte
+
+// TimeMs returns the ID's Unix timestamp in milliseconds.
+func (id RequestID) TimeMs() int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }
+
+// IsValid reports whether id has the version and variant of a UUIDv7.
+func (id RequestID) IsValid() bool { return id[6]>>4 == 7 && id[8]>>6 == 2 }
+
+// Operation is one put or delete of a write.
+type Operation struct {
+	Collection, Key, Value []byte
+	Delete                 bool
+	IfAbsent               bool
+	HasIfRevision          bool
+	IfRevision             Position
+}
+
+// WriteHeader is the part of a write that precedes its operations.
+type WriteHeader struct {
+	ID      RequestID
+	Account []byte
+	// DeleteAccount removes every record of the account. Such a write has no operations.
+	DeleteAccount        bool
+	HasIfAccountRevision bool
+	IfAccountRevision    Position
+	OperationCount       int
+}
+
+// Write is a view of an encoded write. The client encodes a write once, and the same bytes
+// travel to the owner, the followers and the log segment.
+type Write struct {
+	WriteHeader
+	// Encoded is the whole write. Account and all operations alias it.
+	Encoded    []byte
+	operations []byte
+}
+
+const (
+	flagDelete = 1 << iota
+	flagIfRevision
+	flagIfAbsent
+)
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// AppendWriteHeader begins a write. The caller appends header.OperationCount operations.
+func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
+	dst = append(dst, header.ID[:]...)
+	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|encodeFlag(header.HasIfAccountRevision, flagIfRevision))
+	dst = codec.AppendBytes(dst, header.Account)
+	if header.HasIfAccountRevision {
+		dst = AppendPosition(dst, header.IfAccountRevision)
+	}
+	return codec.AppendUvarint(dst, uint64(header.OperationCount))
+}
+
+// AppendOperation appends one operation of a write.
+func AppendOperation(dst []byte, operation *Operation) []byte {
+	dst = append(dst, encodeFlag(operation.Delete, flagDelete)|encodeFlag(operation.HasIfRevision, flagIfRevision)|
+		encodeFlag(operation.IfAbsent, flagIfAbsent))
+	dst = codec.AppendBytes(codec.AppendBytes(dst, operation.Collection), operation.Key)
+	if operation.HasIfRevision {
+		dst = AppendPosition(dst, operation.IfRevision)
+	}
+	if !operation.Delete {
+		dst = codec.AppendBytes(dst, operation.Value)
+	}
+	return dst
+}
+
+func readOperation(d *codec.Decoder) Operation {
+	flags := d.ReadUint8()
+	operation := Operation{
+		Collection: d.ReadBytes(), Key: d.ReadBytes(),
+		Delete: flags&flagDelete != 0, HasIfRevision: flags&flagIfRevision != 0, IfAbsent: flags&flagIfAbsent != 0,
+	}
+	if operation.HasIfRevision {
+		operation.IfRevision = ReadPosition(d)
+	}
+	if !operation.Delete {
+		operation.Value = d.ReadBytes()
+	}
+	return operation
+}
+
+// ViewWrite decodes the header of a write that ParseWrite has already accepted.
+func ViewWrite(encoded []byte) Write {
+	d := codec.NewDecoder(encoded)
+	write := Write{Encoded: encoded}
+	copy(write.ID[:], d.ReadFixed(len(write.ID)))
+	flags := d.ReadUint8()
+	write.DeleteAccount, write.HasIfAccountRevision = flags&flagDelete != 0, flags&flagIfRevision != 0
+	write.Account = d.ReadBytes()
+	if write.HasIfAccountRevision {
+		write.IfAccountRevision = ReadPosition(&d)
+	}
+	write.OperationCount = d.ReadCount()
+	write.operations = d.ReadRest()
+	if d.Failed() {
+		write.OperationCount = -1
+	}
+	return write
+}
+
+// Operations iterates over the operations with their indexes.
+func (w *Write) Operations() iter.Seq2[int, Operation] {
+	return func(yield func(int, Operation) bool) {
+		d := codec.NewDecoder(w.operations)
+		for index := range w.OperationCount {
+			if !yield(index, readOperation(&d)) {
+				return
+			}
+		}
+	}
+}
+
+// Digest distinguishes different writes that share a request ID.
+func (w *Write) Digest() uint32 { return codec.Checksum(w.Encoded[len(w.ID):]) }
+
+// ParseWrite decodes untrusted bytes and checks every rule and limit of the data model.
+func ParseWrite(encoded []byte) (Write, error) {
+	write := ViewWrite(encoded)
+	switch {
+	case write.OperationCount < 0:
+		return write, Errorf(CodeInvalidArgument, "the write header is malformed")
+	case !write.ID.IsValid():
+		return write, Errorf(CodeInvalidArgument, "the request ID is not a UUIDv7")
+	case write.OperationCount > MaxOperationCount:
+		return write, Errorf(CodeTooLarge, "the write has %d operations, the limit is %d", write.OperationCount, MaxOperationCount)
+	case write.DeleteAccount && write.OperationCount > 0:
+		return write, Errorf(CodeInvalidArgument, "an account deletion must have no operations")
+	case !write.DeleteAccount && write.OperationCount == 0:
+		return write, Errorf(CodeInvalidArgument, "the write has no operations")
+	}
+	if err := ValidateAccount(write.Account); err != nil {
+		return write, err
+	}
+	return write, write.validateOperations()
+}
+
+func (w *Write) validateOperations() error {
+	d := codec.NewDecoder(w.operations)
+	valueBytes := 0
+	for index := range w.OperationCount {
+		operation := readOperation(&d)
+		if d.Failed() {
+			break
+		}
+		if err := cmp.Or(ValidateCollection(operation.Collection), ValidateKey(operation.Key)); err != nil {
+			return err
+		}
+		if len(operation.Value) > MaxValueBytes {
+			return Errorf(CodeTooLarge, "the value of operation %d has %d bytes, the limit is %d", index, len(operation.Value), MaxValueBytes)
+		}
+		if operation.IfAbsent && operation.HasIfRevision {
+			return Errorf(CodeInvalidArgument, "operation %d has both if_absent and if_revision", index)
+		}
+		valueBytes += len(operation.Value)
+	}
+	if d.Finish() != nil {
+		return Errorf(CodeInvalidArgument, "the operations are malformed")
+	}
+	if valueBytes > MaxWriteValueBytes {
+		return Errorf(CodeTooLarge, "the write has %d bytes of values, the limit is %d", valueBytes, MaxWriteValueBytes)
+	}
+	if w.OperationCount > 1 {
+		return w.validateDistinctKeys()
+	}
+	return nil
+}
+
+func (w *Write) validateDistinctKeys() error {
+	names := make([][2][]byte, 0, w.OperationCount)
+	for _, operation := range w.Operations() {
+		names = append(names, [2][]byte{operation.Collection, operation.Key})
+	}
+	compareNames := func(a, b [2][]byte) int { return cmp.Or(bytes.Compare(a[0], b[0]), bytes.Compare(a[1], b[1])) }
+	slices.SortFunc(names, compareNames)
+	for index := 1; index < len(names); index++ {
+		if compareNames(names[index-1], names[index]) == 0 {
+			return Errorf(CodeInvalidArgument, "the write has two operations on key %q of collection %q", names[index][1], names[index][0])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+// Package wire defines the frames that clients and peers exchange with a node over TCP.
+//
+// A frame is a 4-byte little-endian payload size, a 1-byte type and the payload. The dialer sends
+// Hello and waits for Welcome. A client then sends requests, each starting with an 8-byte call ID
+// of its choice, and receives replies in any order.
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// ProtocolVersion changes whenever two builds can no longer talk to each other.
+	ProtocolVersion = 2
+	// HeaderBytes is the size of a frame without its payload.
+	HeaderBytes = 5
+	// MaxPayloadBytes fits the largest write or page, with all its names.
+	MaxPayloadBytes = 8 << 20
+	// MaxReplyBodyBytes leaves room for a reply's call ID and code.
+	MaxReplyBodyBytes = MaxPayloadBytes - 8 - 1
+	// MaxHandshakeBytes bounds what an unauthenticated connection can make a node buffer.
+	MaxHandshakeBytes = 8 << 10
+)
+
+// FrameType selects the meaning of a frame's payload.
+type FrameType uint8
+
+const (
+	// FrameHello carries a Hello as JSON.
+	FrameHello FrameType = iota + 1
+	// FrameWelcome carries a Welcome as JSON.
+	FrameWelcome
+	// FrameWrite carries a call ID and an encoded write. The reply's body is a record.Position.
+	FrameWrite
+	// FrameQuery carries a call ID and an encoded query. The reply's body is a record.Page.
+	FrameQuery
+	// FrameRoutes carries only a call ID. The reply's body is Routes.
+	FrameRoutes
+	// FrameAdmin carries a call ID and a status.Request as JSON. The reply's body is JSON.
+	FrameAdmin
+	// FrameReply carries a call ID, a record.Code, and the body or the error.
+	FrameReply
+	// FrameMapVersion carries an 8-byte version. A node sends it to a new client, and to all when it
+	// adopts a map that changes an owner or a node, before any reply that the change causes.
+	FrameMapVersion
+	// FramePeerBase is the first of the types that only peers may send.
+	FramePeerBase FrameType = 32
+)
+
+// BeginFrame appends a frame header. The caller appends the payload and calls EndFrame with the
+// length that dst had before.
+func BeginFrame(dst []byte, frameType FrameType) []byte {
+	return append(dst, 0, 0, 0, 0, byte(frameType))
+}
+
+// EndFrame sets the payload size of the frame that begins at dst[start].
+func EndFrame(dst []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-HeaderBytes))
+	return dst
+}
+
+// ParseHeader decodes the first HeaderBytes of data.
+func ParseHeader(data []byte, maxPayloadBytes int) (frameType FrameType, payloadBytes int, err error) {
+	size := binary.LittleEndian.Uint32(data)
+	if uint64(size) > uint64(maxPayloadBytes) {
+		return 0, 0, fmt.Errorf("frame payload has %d bytes, the limit is %d", size, maxPayloadBytes)
+	}
+	return FrameType(data[4]), int(size), nil
+}
+
+// BeginRequest appends a frame header and a call ID.
+func BeginRequest(dst []byte, frameType FrameType, callID uint64) []byte {
+	return codec.AppendUint64(BeginFrame(dst, frameType), callID)
+}
+
+// AppendReply appends a successful reply frame.
+func AppendReply(dst []byte, callID uint64, body []byte) []byte {
+	start := len(dst)
+	dst = append(BeginRequest(dst, FrameReply, callID), byte(record.CodeOK))
+	return EndFrame(append(dst, body...), start)
+}
+
+// AppendErrorReply appends a failed reply frame.
+func AppendErrorReply(dst []byte, callID uint64, failure *record.Error) []byte {
+	start := len(dst)
+	dst = append(BeginRequest(dst, FrameReply, callID), byte(failure.Code))
+	dst = codec.AppendUint32(dst, uint32(int32(failure.OperationIndex)))
+	return EndFrame(append(dst, failure.Message...), start)
+}
+
+// Reply is a decoded FrameReply. Body aliases the payload.
+type Reply struct {
+	CallID  uint64
+	Body    []byte
+	Failure *record.Error
+}
+
+// ParseReply decodes the payload of a FrameReply.
+func ParseReply(payload []byte) (Reply, error) {
+	d := codec.NewDecoder(payload)
+	reply := Reply{CallID: d.ReadUint64()}
+	if code := record.Code(d.ReadUint8()); code == record.CodeOK {
+		reply.Body = d.ReadRest()
+	} else {
+		reply.Failure = &record.Error{Code: code, OperationIndex: int(int32(d.ReadUint32())), Message: string(d.ReadRest())}
+	}
+	return reply, d.Finish()
+}
+
+// Hello opens a connection.
+type Hello struct {
+	ProtocolVersion int    `json:"protocol_version"`
+	Token           string `json:"token,omitempty"`
+	// ClusterID is required from a peer. A client sends it once it has learned it.
+	ClusterID string `json:"cluster_id,omitempty"`
+	// Incarnation is nonzero exactly when the dialer is a peer.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	// Target is the incarnation that a peer means to reach. Another one only introduces itself.
+	Target uint64 `json:"target,omitempty"`
+}
+
+// Welcome answers Hello. After a refusal the node closes the connection.
+type Welcome struct {
+	Code        record.Code `json:"code,omitempty"`
+	Message     string      `json:"message,omitempty"`
+	ClusterID   string      `json:"cluster_id,omitempty"`
+	NodeID      string      `json:"node_id,omitempty"`
+	Incarnation uint64      `json:"incarnation,omitempty"`
+}
+
+// WriteHandshake sends a Hello or a Welcome.
+func WriteHandshake(w io.Writer, frameType FrameType, message any) error {
+	payload, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = w.Write(EndFrame(append(BeginFrame(nil, frameType), payload...), 0))
+	return err
+}
+
+// ReadHandshake receives a Hello or a Welcome, and reads nothing beyond it.
+func ReadHandshake(r io.Reader, expectedType FrameType, message any) error {
+	header := make([]byte, HeaderBytes)
+	if _, err := io.ReadFull(r, header); err != nil {
+		return err
+	}
+	frameType, size, err := ParseHeader(header, MaxHandshakeBytes)
+	if err != nil || frameType != expectedType {
+		return errors.New("the other side does not speak the qshard protocol, or only one side uses TLS")
+	}
+	payload := make([]byte, size)
+	if _, err := io.ReadFull(r, payload); err != nil {
+		return err
+	}
+	return json.Unmarshal(payload, message)
+}
+
+// Greet performs the dialer's half of the handshake. A refusal is a *record.Error.
+func Greet(connection io.ReadWriter, hello Hello) (Welcome, error) {
+	var welcome Welcome
+	hello.ProtocolVersion = ProtocolVersion
+	if err := WriteHandshake(connection, FrameHello, hello); err != nil {
+		return welcome, err
+	}
+	if err := ReadHandshake(connection, FrameWelcome, &welcome); err != nil {
+		return welcome, err
+	}
+	if welcome.Code != record.CodeOK {
+		return welcome, record.Errorf(welcome.Code, "%s", welcome.Message)
+	}
+	return welcome, nil
+}

@@ -1,0 +1,349 @@
+// Package wiretest provides scripted nodes that speak the client protocol on loopback. They answer
+// handshakes and requests for routes themselves, and pass all other requests to the test.
+package wiretest
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// Timeout is how long a test waits for something that must happen.
+const Timeout = 30 * time.Second
+
+// Cluster is a set of scripted nodes. Node 0 is the controller, and at first owns all shards.
+type Cluster struct {
+	Nodes []*Node
+	// routes is the newest map, which each node adopts separately.
+	routes wire.Routes
+}
+
+// Node is one scripted node.
+type Node struct {
+	Address string
+
+	t        testing.TB
+	requests chan *Request
+
+	mutex sync.Mutex
+	// sessions has true for those that have been welcomed.
+	sessions            map[*session]bool
+	sessionEnded        sync.Cond
+	routes              []byte
+	welcome             wire.Welcome
+	handler             func(*Request)
+	isPaused, isStopped bool
+}
+
+// Start starts nodes, and stops them when the test ends.
+func Start(t testing.TB, nodeCount, shardCount int) *Cluster {
+	cluster := &Cluster{routes: wire.Routes{Owners: make([]int, shardCount)}}
+	for index := range nodeCount {
+		node := startNode(t)
+		cluster.Nodes = append(cluster.Nodes, node)
+		cluster.routes.Nodes = append(cluster.routes.Nodes, wire.RouteNode{ID: fmt.Sprintf("n%d", index), Address: node.Address})
+	}
+	cluster.Announce(cluster.ChangeRoutes(func(*wire.Routes) {}))
+	return cluster
+}
+
+// ChangeRoutes returns the next version of the map, which no node has adopted yet.
+func (c *Cluster) ChangeRoutes(change func(*wire.Routes)) *wire.Routes {
+	c.routes.MapVersion++
+	c.routes.Nodes, c.routes.Owners = slices.Clone(c.routes.Nodes), slices.Clone(c.routes.Owners)
+	change(&c.routes)
+	return new(c.routes)
+}
+
+// AssignShards returns the next version of the map, which deals the shards to owners in turn.
+func (c *Cluster) AssignShards(owners ...int) *wire.Routes {
+	return c.ChangeRoutes(func(routes *wire.Routes) {
+		for shard := range routes.Owners {
+			routes.Owners[shard] = owners[shard%len(owners)]
+		}
+	})
+}
+
+// Announce makes all nodes adopt routes, and then tell their clients.
+func (c *Cluster) Announce(routes *wire.Routes) {
+	for _, node := range c.Nodes {
+		node.Adopt(routes)
+	}
+	for _, node := range c.Nodes {
+		node.Announce(routes.MapVersion)
+	}
+}
+
+// Adopt changes the node's routes without telling its clients. With nil it has no map.
+func (n *Node) Adopt(routes *wire.Routes) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.routes = nil; routes != nil {
+		n.routes = wire.AppendRoutes(nil, routes)
+	}
+}
+
+// Announce sends a map version to the node's clients, unless it is paused.
+func (n *Node) Announce(version uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for s, isWelcomed := range n.sessions {
+		if isWelcomed && !n.isPaused {
+			s.send(wire.EndFrame(codec.AppendUint64(wire.BeginFrame(nil, wire.FrameMapVersion), version), 0))
+		}
+	}
+}
+
+// SetWelcome changes the reply to later handshakes.
+func (n *Node) SetWelcome(welcome wire.Welcome) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.welcome = welcome
+}
+
+// SetHandler passes later requests to handler instead of Receive. It runs on the connection's
+// goroutine, and the request is valid until it returns.
+func (n *Node) SetHandler(handler func(*Request)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.handler = handler
+}
+
+// SetPaused makes the node ignore handshakes and requests for routes, like a stopped process.
+func (n *Node) SetPaused(isPaused bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isPaused = isPaused
+}
+
+// FreezeConnections makes the current connections drop all replies. Later ones are not affected.
+func (n *Node) FreezeConnections() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for s := range n.sessions {
+		s.mutex.Lock()
+		s.writer.Reset(io.Discard)
+		s.mutex.Unlock()
+	}
+}
+
+// Receive waits for the next request.
+func (n *Node) Receive() *Request {
+	n.t.Helper()
+	select {
+	case request := <-n.requests:
+		return request
+	case <-time.After(Timeout):
+		n.t.Fatalf("node %s received no request within %v", n.Address, Timeout)
+		return nil
+	}
+}
+
+// Stop closes all connections, and each later one until Restart. The node keeps its port, which
+// another process could otherwise take.
+func (n *Node) Stop() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStopped = true
+	for s := range n.sessions {
+		_ = s.connection.Close()
+	}
+	for len(n.sessions) > 0 {
+		n.sessionEnded.Wait()
+	}
+}
+
+// Restart makes a stopped node serve again.
+func (n *Node) Restart() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStopped = false
+}
+
+func startNode(t testing.TB) *Node {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &Node{
+		Address: listener.Addr().String(), t: t, requests: make(chan *Request, 1<<12), sessions: map[*session]bool{},
+		welcome: wire.Welcome{ClusterID: "scripted"},
+	}
+	n.sessionEnded.L = &n.mutex
+	var acceptor sync.WaitGroup
+	acceptor.Go(func() { n.accept(listener) })
+	t.Cleanup(func() {
+		_ = listener.Close()
+		acceptor.Wait()
+		n.Stop()
+	})
+	return n
+}
+
+func (n *Node) accept(listener net.Listener) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		n.mutex.Lock()
+		if n.isStopped {
+			_ = connection.Close()
+		} else {
+			s := &session{connection: connection, writer: bufio.NewWriter(connection)}
+			n.sessions[s] = false
+			go n.serve(s)
+		}
+		n.mutex.Unlock()
+	}
+}
+
+func (n *Node) serve(s *session) {
+	defer func() {
+		_ = s.connection.Close()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.sessions, s)
+		n.sessionEnded.Broadcast()
+	}()
+	reader := bufio.NewReaderSize(s, 256<<10)
+	if wire.ReadHandshake(reader, wire.FrameHello, new(wire.Hello)) != nil {
+		return
+	}
+	n.mutex.Lock()
+	if !n.isPaused {
+		n.sessions[s] = wire.WriteHandshake(s.connection, wire.FrameWelcome, n.welcome) == nil
+	}
+	n.mutex.Unlock()
+	request := &Request{session: s}
+	for request.read(reader) == nil {
+		n.mutex.Lock()
+		routes, handler, isPaused := n.routes, n.handler, n.isPaused
+		n.mutex.Unlock()
+		switch {
+		case request.Type == wire.FrameRoutes && isPaused:
+		case request.Type == wire.FrameRoutes && routes == nil:
+			request.Refuse(record.CodeUnavailable)
+		case request.Type == wire.FrameRoutes:
+			request.Reply(routes)
+		case handler != nil:
+			handler(request)
+		default:
+			n.requests <- request
+			request = &Request{session: s}
+		}
+	}
+}
+
+// session is one connection. It batches the replies to the requests of one read, as a real node does.
+type session struct {
+	connection net.Conn
+	mutex      sync.Mutex
+	writer     *bufio.Writer
+	isReading  bool
+}
+
+func (s *session) Read(buffer []byte) (int, error) {
+	s.setReading(true)
+	defer s.setReading(false)
+	return s.connection.Read(buffer)
+}
+
+func (s *session) setReading(isReading bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isReading = isReading
+	_ = s.writer.Flush()
+}
+
+func (s *session) send(frame []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, _ = s.writer.Write(frame)
+	if s.isReading {
+		_ = s.writer.Flush()
+	}
+}
+
+// Request is a write, query or administrative request.
+type Request struct {
+	Type wire.FrameType
+	Body []byte
+
+	callID  uint64
+	session *session
+	reply   []byte
+}
+
+func (r *Request) read(reader *bufio.Reader) error {
+	header, err := reader.Peek(wire.HeaderBytes + 8)
+	if err != nil {
+		return err
+	}
+	frameType, payloadBytes, err := wire.ParseHeader(header, wire.MaxPayloadBytes)
+	if err != nil {
+		return err
+	}
+	r.Type, r.callID = frameType, binary.LittleEndian.Uint64(header[wire.HeaderBytes:])
+	r.Body = slices.Grow(r.Body[:0], payloadBytes-8)[:payloadBytes-8]
+	_, _ = reader.Discard(len(header))
+	_, err = io.ReadFull(reader, r.Body)
+	return err
+}
+
+// Write decodes a FrameWrite.
+func (r *Request) Write() record.Write { return record.ViewWrite(r.Body) }
+
+// Query decodes a FrameQuery. It panics if the client sent an invalid one.
+func (r *Request) Query() record.Query {
+	query, err := record.ParseQuery(r.Body)
+	if err != nil {
+		panic(err)
+	}
+	return query
+}
+
+// Reply answers with success.
+func (r *Request) Reply(body []byte) {
+	r.reply = wire.AppendReply(r.reply[:0], r.callID, body)
+	r.session.send(r.reply)
+}
+
+// Acknowledge answers a write with a revision.
+func (r *Request) Acknowledge(revision record.Position) {
+	var body [record.PositionBytes]byte
+	r.Reply(record.AppendPosition(body[:0], revision))
+}
+
+// ReplyWithPage answers a query.
+func (r *Request) ReplyWithPage(page record.Page) {
+	var body []byte
+	for index := range page.Rows {
+		body = record.AppendRow(body, &page.Rows[index])
+	}
+	r.Reply(record.AppendPageTrailer(body, page.Revision, page.Snapshot, page.HasMore))
+}
+
+// Refuse answers with an error of the given code.
+func (r *Request) Refuse(code record.Code) { r.Fail(record.Errorf(code, "scripted %s", code)) }
+
+// Fail answers with failure.
+func (r *Request) Fail(failure *record.Error) {
+	r.session.send(wire.AppendErrorReply(nil, r.callID, failure))
+}
+
+// SendRaw writes data to the request's connection.
+func (r *Request) SendRaw(data []byte) { r.session.send(data) }
+
+// Disconnect closes the request's connection without a reply.
+func (r *Request) Disconnect() { _ = r.session.connection.Close() }

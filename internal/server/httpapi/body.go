@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// smallBodyBytes has a budget of its own, so large uploads never delay ordinary writes.
+	smallBodyBytes = 16 << 10
+	// maxDiscardedBytes bounds what is read of a refused request.
+	maxDiscardedBytes = 4 * maxBatchBodyBytes
+)
+
+// smallBodyPool has buffers with one spare byte, which tells a small body from a large one.
+var smallBodyPool = sync.Pool{New: func() any { return new([smallBodyBytes + 1]byte) }}
+
+// consumeBody passes the request's body to consume, which must not retain it.
+func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []byte) error) error {
+	declaredBytes := x.request.ContentLength
+	if declaredBytes > maxBytes {
+		return record.Errorf(record.CodeTooLarge, "the body has %d bytes, the limit is %d", declaredBytes, maxBytes)
+	}
+	if encoding := x.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return newInvalidArgumentError("Content-Encoding is %.64q, expected none", encoding)
+	}
+	small := smallBodyPool.Get().(*[smallBodyBytes + 1]byte)
+	defer smallBodyPool.Put(small)
+	head, err := fillBuffer(x.request.Body, small[:0])
+	if err != nil {
+		return err
+	}
+	if len(head) <= smallBodyBytes {
+		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
+		if !s.smallBodyBudget.TryAcquire(int64(len(head))) && s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
+			return record.Errorf(record.CodeBufferFull, "other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
+		}
+		defer s.smallBodyBudget.Release(int64(len(head)))
+		return consume(head)
+	}
+
+	reservedBytes := declaredBytes
+	if declaredBytes < 0 {
+		reservedBytes = maxBytes
+	}
+	if s.bodyBudget.Acquire(x.startTimeout(), reservedBytes) != nil {
+		return record.Errorf(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", s.bodyBudget.size)
+	}
+	defer s.bodyBudget.Release(reservedBytes)
+	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))
+	if _, err := body.ReadFrom(io.LimitReader(x.request.Body, maxBytes+1-int64(len(head)))); err != nil {
+		return newBodyError(err)
+	}
+	if int64(body.Len()) > maxBytes {
+		return record.Errorf(record.CodeTooLarge, "the body has more than %d bytes, which is the limit", maxBytes)
+	}
+	return consume(body.Bytes())
+}
+
+// fillBuffer reads until buffer is at its capacity or body ends. io.ReadFull would give the same
+// error for a short body as for a truncated one.
+func fillBuffer(body io.Reader, buffer []byte) ([]byte, error) {
+	for len(buffer) < cap(buffer) {
+		readBytes, err := body.Read(buffer[len(buffer):cap(buffer)])
+		buffer = buffer[:len(buffer)+readBytes]
+		if err == io.EOF {
+			break
+		}
+		if err != nil {
+			return nil, newBodyError(err)
+		}
+	}
+	return buffer, nil
+}
+
+func newBodyError(cause error) error { return newInvalidArgumentError("read the body: %v", cause) }
+
+// replyBeforeBody sends a refusal at once and then discards the rest of the request. Many clients
+// read the reply only after their upload, and closing the socket would give them a reset instead.
+func (x *exchange) replyBeforeBody(reply func()) {
+	if x.request.ContentLength == 0 || x.request.Header.Get("Expect") != "" {
+		reply()
+		return
+	}
+	controller := http.NewResponseController(x.writer)
+	// Each of these fails only on a connection that is lost already.
+	_ = controller.EnableFullDuplex()
+	reply()
+	_ = controller.Flush()
+	_, _ = io.CopyN(io.Discard, x.request.Body, maxDiscardedBytes)
+}

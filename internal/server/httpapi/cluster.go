@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/wuhollow/qshard/api"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// readinessTimeout lets /readyz fall back from a silent controller, and still answer a probe promptly.
+const readinessTimeout = 900 * time.Millisecond
+
+func (s *server) getPlacement(x *exchange) error {
+	return x.replyWithJSON(s.Client.GetPlacement(x.startTimeout(), x.account))
+}
+
+func (s *server) listShards(x *exchange) error {
+	shards, err := s.Client.GetShards(x.startTimeout())
+	return x.replyWithJSON(status.Shards{Shards: shards}, err)
+}
+
+func (s *server) getStatus(x *exchange) error {
+	return x.replyWithJSON(s.Client.GetStatus(x.startTimeout()))
+}
+
+func (s *server) getDiscovery(x *exchange) error {
+	return x.replyWithJSON(map[string]string{"address": s.AdvertiseAddress}, nil)
+}
+
+func (s *server) drainNode(x *exchange) error {
+	return x.replyWithJSON(s.Client.Drain(x.startTimeout(), x.node))
+}
+
+func (s *server) declareNodeDead(x *exchange) error {
+	dryRun, err := x.parseBoolean("dry_run")
+	if err != nil {
+		return err
+	}
+	return x.replyWithJSON(s.Client.DeclareDead(x.startTimeout(), x.node, dryRun))
+}
+
+func (s *server) checkHealth(x *exchange) error {
+	return x.replyWithJSON(map[string]string{"status": "ok"}, nil)
+}
+
+// checkReadiness needs no credential, so its errors say nothing about other nodes.
+func (s *server) checkReadiness(x *exchange) error {
+	if s.CheckReady != nil {
+		if err := s.CheckReady(); err != nil {
+			return record.Errorf(record.CodeUnavailable, "this node is not ready: %v", err)
+		}
+	}
+	x.timeout = min(x.timeout, readinessTimeout)
+	cluster, err := s.Client.GetStatus(x.startTimeout())
+	switch {
+	case err != nil:
+		return record.Errorf(record.CodeUnavailable, "no node has reported the cluster's status")
+	case !cluster.Ready:
+		return record.Errorf(record.CodeUnavailable, "it is not safe to stop a node now; /v1/status lists the problems")
+	}
+	return s.checkHealth(x)
+}
+
+func (s *server) getOpenAPI(x *exchange) error {
+	x.reply(http.StatusOK, yamlType, api.OpenAPI)
+	return nil
+}
+
+func (s *server) getMetrics(x *exchange) error {
+	s.Metrics.ServeHTTP(x.writer, x.request)
+	return nil
+}

@@ -1,0 +1,164 @@
+package httpapi
+
+import (
+	"context"
+	"iter"
+	"net/http"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func (s *server) putRecord(x *exchange) error {
+	return s.consumeBody(x, record.MaxValueBytes, func(value []byte) error {
+		return s.writeRecord(x, client.Operation{Value: value})
+	})
+}
+
+func (s *server) deleteRecord(x *exchange) error {
+	return s.writeRecord(x, client.Operation{Delete: true})
+}
+
+// writeRecord completes operation from the path and the headers.
+func (s *server) writeRecord(x *exchange, operation client.Operation) error {
+	headers, err := parseWriteHeaders(x.request.Header)
+	if err != nil {
+		return err
+	}
+	operation.Collection, operation.Key, operation.IfRevision, operation.IfAbsent = x.collection, x.key, headers.ifRevision, headers.ifAbsent
+	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{Account: x.account, Operations: []client.Operation{operation}, ID: headers.id}))
+}
+
+func (s *server) applyBatch(x *exchange) error {
+	headers, err := parseWriteHeaders(x.request.Header)
+	if err != nil {
+		return err
+	}
+	if headers.ifAbsent || headers.ifRevision != "" {
+		return newInvalidArgumentError("a batch takes its conditions in the body, not in If-Match or If-None-Match")
+	}
+	return s.consumeBody(x, min(maxBatchBodyBytes, s.bodyBudget.size), func(body []byte) error {
+		write, err := parseBatch(body)
+		if err != nil {
+			return err
+		}
+		write.Account, write.ID = x.account, headers.id
+		return x.replyWithRevision(s.Client.Write(x.startTimeout(), write))
+	})
+}
+
+func (s *server) deleteAccount(x *exchange) error {
+	headers, err := parseWriteHeaders(x.request.Header)
+	if err != nil {
+		return err
+	}
+	if headers.ifAbsent {
+		return newInvalidArgumentError("an account deletion takes If-Match, not If-None-Match")
+	}
+	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{
+		Account: x.account, DeleteAccount: true, IfAccountRevision: headers.ifRevision, ID: headers.id,
+	}))
+}
+
+func (s *server) getRecord(x *exchange) error {
+	stored, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Record, int, error) {
+		stored, err := s.Client.Get(ctx, x.account, x.collection, x.key)
+		return stored, len(stored.Value), err
+	})
+	defer s.releaseResult(reservedBytes)
+	if err != nil {
+		return err
+	}
+	// Header.Set would send the name as "Etag".
+	x.writer.Header()["ETag"] = []string{`"` + string(stored.Revision) + `"`}
+	x.reply(http.StatusOK, binaryType, stored.Value)
+	return nil
+}
+
+func (s *server) getAccount(x *exchange) error {
+	return x.replyWithRevision(s.Client.GetAccountRevision(x.startTimeout(), x.account))
+}
+
+func (s *server) listRecords(x *exchange) (err error) {
+	options := client.ListOptions{Cursor: x.query.Get("cursor")}
+	if options.Limit, err = x.parseLimit(); err != nil {
+		return err
+	}
+	if options.Reverse, err = x.parseBoolean("reverse"); err != nil {
+		return err
+	}
+	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (page client.Page, sizeBytes int, err error) {
+		page, err = s.Client.List(ctx, x.account, x.collection, options)
+		for _, stored := range page.Records {
+			sizeBytes += len(stored.Key) + len(stored.Value)
+		}
+		return page, sizeBytes, err
+	})
+	defer s.releaseResult(reservedBytes)
+	if err != nil {
+		return err
+	}
+	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"records":[`)}
+	separator := ""
+	for _, stored := range page.Records {
+		body := jsonl.AppendString(append(append(reply.buffer, separator...), `{"key":`...), stored.Key)
+		body = jsonl.AppendString(append(body, `,"revision":`...), stored.Revision)
+		reply.buffer, separator = append(jsonl.AppendValue(append(body, ','), stored.Value), '}'), ","
+		reply.maybeSendChunk()
+	}
+	reply.buffer = append(reply.buffer, ']')
+	if page.Cursor != "" {
+		reply.buffer = jsonl.AppendString(append(reply.buffer, `,"cursor":`...), page.Cursor)
+	}
+	reply.buffer = append(reply.buffer, "}\n"...)
+	reply.finish()
+	return nil
+}
+
+func (s *server) listCollections(x *exchange) error {
+	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"collections":[`)}
+	separator := ""
+	open := func(ctx context.Context) iter.Seq2[string, error] { return s.Client.Collections(ctx, x.account) }
+	err := streamSequence(s, &reply, open, func(dst []byte, name string) []byte {
+		dst, separator = append(dst, separator...), ","
+		return jsonl.AppendString(dst, name)
+	})
+	if err == nil {
+		reply.buffer = append(reply.buffer, "]}\n"...)
+		reply.finish()
+	}
+	return err
+}
+
+func (s *server) exportAccount(x *exchange) error {
+	reply := chunkedReply{exchange: x, contentType: jsonLinesType}
+	open := func(ctx context.Context) iter.Seq2[client.Record, error] { return s.Client.Export(ctx, x.account) }
+	err := streamSequence(s, &reply, open, func(dst []byte, stored client.Record) []byte {
+		return jsonl.AppendRecord(dst, x.account, stored)
+	})
+	if err == nil {
+		reply.finish()
+	}
+	return err
+}
+
+func (s *server) listAccounts(x *exchange) error {
+	type account struct {
+		Name     string          `json:"account"`
+		Revision client.Revision `json:"revision"`
+	}
+	limit, err := x.parseLimit()
+	if err != nil {
+		return err
+	}
+	page, err := s.Client.ListAccounts(x.startTimeout(), limit, x.query.Get("cursor"))
+	body := struct {
+		Accounts []account `json:"accounts"`
+		Cursor   string    `json:"cursor,omitempty"`
+	}{Cursor: page.Cursor}
+	for _, listed := range page.Accounts {
+		body.Accounts = append(body.Accounts, account(listed))
+	}
+	return x.replyWithJSON(body, err)
+}

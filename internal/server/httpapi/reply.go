@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// chunkBytes is the unit in which a long reply is sent. A result up to this size needs no share of
+	// the budget, because the socket's buffer takes it at once.
+	chunkBytes = 64 << 10
+)
+
+// Values of Content-Type.
+var (
+	jsonType      = []string{"application/json"}
+	jsonLinesType = []string{"application/x-ndjson"}
+	binaryType    = []string{"application/octet-stream"}
+	yamlType      = []string{"application/yaml"}
+)
+
+var errorStatuses = map[record.Code]int{
+	record.CodeInvalidArgument:  http.StatusBadRequest,
+	record.CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	record.CodeUnauthenticated:  http.StatusUnauthorized,
+	record.CodePermissionDenied: http.StatusForbidden,
+	record.CodeNotFound:         http.StatusNotFound,
+	record.CodeConditionFailed:  http.StatusPreconditionFailed,
+	record.CodeBufferFull:       http.StatusTooManyRequests,
+	record.CodeUnavailable:      http.StatusServiceUnavailable,
+	record.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
+	record.CodeRequestExpired:   http.StatusConflict,
+	record.CodeDataCorrupt:      http.StatusInternalServerError,
+}
+
+// readWithinBudget returns the result of read with its share of the budget, which the caller passes to
+// releaseResult even after an error. The size is known only after the read. If the budget is exhausted
+// then, the result is dropped and read again later, since waiting with it would bound nothing.
+func readWithinBudget[T any](s *server, x *exchange, read func(context.Context) (T, int, error)) (_ T, reservedBytes int64, _ error) {
+	ctx := x.startTimeout()
+	result, sizeBytes, err := read(ctx)
+	if sizeBytes <= chunkBytes {
+		return result, 0, err
+	}
+	if s.resultBudget.TryAcquire(int64(sizeBytes)) {
+		return result, int64(sizeBytes), err
+	}
+	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
+		return *new(T), 0, record.Errorf(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
+	}
+	result, _, err = read(ctx)
+	return result, record.MaxPageBytes, err
+}
+
+func (s *server) releaseResult(reservedBytes int64) {
+	if reservedBytes > 0 {
+		s.resultBudget.Release(reservedBytes)
+	}
+}
+
+// reply sends a whole body. If that fails the client is gone, and nobody is left to tell.
+func (x *exchange) reply(status int, contentType []string, body []byte) {
+	header := x.writer.Header()
+	header["Content-Type"], header["Content-Length"] = contentType, []string{strconv.Itoa(len(body))}
+	x.writer.WriteHeader(status)
+	_ = x.send(body)
+}
+
+// send gives the client transferTimeout to take data, however long the request has run.
+func (x *exchange) send(data []byte) error {
+	if err := http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return err
+	}
+	_, err := x.writer.Write(data)
+	return err
+}
+
+// replyWithJSON takes the results of a client call. Nil slices become empty arrays.
+func (x *exchange) replyWithJSON(value any, err error) error {
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	x.reply(http.StatusOK, jsonType, append(body, '\n'))
+	return nil
+}
+
+// replyWithRevision takes the results of a client call.
+func (x *exchange) replyWithRevision(revision client.Revision, err error) error {
+	if err == nil {
+		x.reply(http.StatusOK, jsonType, []byte(`{"revision":"`+string(revision)+"\"}\n"))
+	}
+	return err
+}
+
+func (s *server) replyWithError(x *exchange, err error) {
+	failure := s.classifyError(err)
+	status := errorStatuses[failure.Code]
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		x.writer.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		x.writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if x.errorStatus != 0 {
+		status = x.errorStatus
+	}
+	x.replyBeforeBody(func() { x.reply(status, jsonType, appendError(nil, failure)) })
+}
+
+// classifyError logs the errors that need an operator. An error of no known kind promises nothing.
+func (s *server) classifyError(err error) *record.Error {
+	failure, ok := errors.AsType[*record.Error](err)
+	if !ok || errorStatuses[failure.Code] == 0 {
+		s.Logger.Error("HTTP request failed unexpectedly", "error", err)
+		return record.Errorf(record.CodeOutcomeUnknown, "%v", err)
+	}
+	if failure.Code == record.CodeDataCorrupt {
+		s.Logger.Error("HTTP request met corrupt data", "error", err)
+	}
+	return failure
+}
+
+func appendError(dst []byte, failure *record.Error) []byte {
+	dst = jsonl.AppendString(append(dst, `{"code":`...), failure.Code.String())
+	dst = jsonl.AppendString(append(dst, `,"message":`...), failure.Message)
+	if failure.Code == record.CodeConditionFailed && failure.OperationIndex != record.NoOperation {
+		dst = strconv.AppendInt(append(dst, `,"operation_index":`...), int64(failure.OperationIndex), 10)
+	}
+	return append(dst, "}\n"...)
+}

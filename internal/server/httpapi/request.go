@@ -1,0 +1,136 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// exchange is one request and its reply.
+type exchange struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	// These are the decoded variables of the path. The client validates them.
+	account, collection, key, node string
+	query                          url.Values
+	timeout                        time.Duration
+	// errorStatus, unless zero, replaces the status that an error's code implies.
+	errorStatus int
+	cancel      context.CancelFunc
+}
+
+// startTimeout returns the context for one wait, and ends that of the previous one. The timeout
+// starts here, so that a slow upload does not use it up.
+func (x *exchange) startTimeout() (ctx context.Context) {
+	x.stopTimeout()
+	if ctx = x.request.Context(); x.request.ContentLength != 0 {
+		// The client holds a body until its deadline, so a disconnect must not release its budget.
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, x.cancel = context.WithTimeout(ctx, x.timeout)
+	return ctx
+}
+
+func (x *exchange) stopTimeout() {
+	if x.cancel != nil {
+		x.cancel()
+	}
+}
+
+func newInvalidArgumentError(format string, arguments ...any) error {
+	return record.Errorf(record.CodeInvalidArgument, format, arguments...)
+}
+
+// parseQuery refuses unknown parameters if isStrict, so that a misspelled one is not ignored.
+func (x *exchange) parseQuery(known []string, isStrict bool) (err error) {
+	x.timeout = defaultRequestTimeout
+	if x.request.URL.RawQuery == "" {
+		return nil
+	}
+	if x.query, err = url.ParseQuery(x.request.URL.RawQuery); err != nil {
+		return newInvalidArgumentError("the query string is malformed: %v", err)
+	}
+	for name, values := range x.query {
+		if isStrict && name != "timeout" && !slices.Contains(known, name) {
+			return newInvalidArgumentError("parameter %.64q is unknown, expected %s", name, strings.Join(append([]string{"timeout"}, known...), ", "))
+		}
+		if isStrict && len(values) > 1 {
+			return newInvalidArgumentError("parameter %s is given %d times", name, len(values))
+		}
+	}
+	if text := x.query.Get("timeout"); text != "" {
+		timeout, err := time.ParseDuration(text)
+		if err != nil || timeout <= 0 {
+			return newInvalidArgumentError("timeout is %.64q, expected a positive duration such as 500ms or 10s", text)
+		}
+		x.timeout = min(timeout, maxRequestTimeout)
+	}
+	return nil
+}
+
+func (x *exchange) parseLimit() (int, error) {
+	text := x.query.Get("limit")
+	if text == "" {
+		return record.DefaultPageLimit, nil
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > record.MaxPageLimit {
+		return 0, newInvalidArgumentError("limit is %.64q, expected 1 to %d", text, record.MaxPageLimit)
+	}
+	return limit, nil
+}
+
+// parseBoolean refuses a parameter with no value, whose sender more likely means true than false.
+func (x *exchange) parseBoolean(name string) (bool, error) {
+	if !x.query.Has(name) {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(x.query.Get(name))
+	if err != nil {
+		return false, newInvalidArgumentError("%s is %.64q, expected true or false", name, x.query.Get(name))
+	}
+	return value, nil
+}
+
+// writeHeaders are the request headers that affect a write.
+type writeHeaders struct {
+	id         client.RequestID
+	ifRevision client.Revision
+	ifAbsent   bool
+}
+
+// parseWriteHeaders refuses what it cannot honor: ignoring a header would make the write
+// unconditional or repeatable. An empty or repeated header is therefore malformed.
+func parseWriteHeaders(header http.Header) (parsed writeHeaders, err error) {
+	if values := header["Idempotency-Key"]; values != nil {
+		text := strings.Join(values, ", ")
+		if parsed.id, err = client.ParseRequestID(text); err != nil {
+			return parsed, newInvalidArgumentError("Idempotency-Key is %.64q, expected a UUIDv7", text)
+		}
+	}
+	if values := header["If-Match"]; values != nil {
+		text := strings.Join(values, ", ")
+		revision := strings.TrimSuffix(strings.TrimPrefix(text, `"`), `"`)
+		if _, err := record.ParseRevision(revision); err != nil {
+			return parsed, newInvalidArgumentError("If-Match is %.64q, expected one revision in double quotes", text)
+		}
+		parsed.ifRevision = client.Revision(revision)
+	}
+	if values := header["If-None-Match"]; values != nil {
+		if text := strings.Join(values, ", "); text != "*" {
+			return parsed, newInvalidArgumentError("If-None-Match is %.64q, expected *", text)
+		}
+		parsed.ifAbsent = true
+	}
+	if parsed.ifAbsent && parsed.ifRevision != "" {
+		return parsed, newInvalidArgumentError("If-Match and If-None-Match cannot both hold")
+	}
+	return parsed, nil
+}

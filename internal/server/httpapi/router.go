@@ -1,0 +1,165 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/security"
+)
+
+// maxSegmentCount is the number of segments in the longest route.
+const maxSegmentCount = 6
+
+// route is one operation of the API. http.ServeMux cannot replace this table: it redirects paths with
+// empty or dot segments to other records, and answers unknown routes in plain text.
+type route struct {
+	method string
+	// segments are literals, or variables in braces.
+	segments   []string
+	permission security.Permission
+	// parameters are the query parameters that the route accepts besides `timeout`.
+	parameters []string
+	handle     func(*exchange) error
+}
+
+func (s *server) buildRoutes() []route {
+	const (
+		accountPath = "/v1/accounts/{account}"
+		recordPath  = accountPath + "/records/{collection}/{key}"
+		public      = 0
+		read        = security.PermissionRead
+		write       = security.PermissionWrite
+		monitor     = security.PermissionMonitor
+		admin       = security.PermissionAdmin
+	)
+	var routes []route
+	add := func(method, pattern string, permission security.Permission, handle func(*exchange) error, parameters ...string) {
+		routes = append(routes, route{method, strings.Split(pattern[1:], "/"), permission, parameters, handle})
+	}
+	add(http.MethodPut, recordPath, write, s.putRecord)
+	add(http.MethodGet, recordPath, read, s.getRecord)
+	add(http.MethodDelete, recordPath, write, s.deleteRecord)
+	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords, "limit", "cursor", "reverse")
+	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch)
+	add(http.MethodGet, accountPath, read, s.getAccount)
+	add(http.MethodDelete, accountPath, write, s.deleteAccount)
+	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
+	add(http.MethodGet, accountPath+"/export", read, limitConcurrency(s.exportSlots, "exports", s.exportAccount))
+	add(http.MethodGet, "/v1/accounts", read, limitConcurrency(s.accountListSlots, "account lists", s.listAccounts), "limit", "cursor")
+	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
+	add(http.MethodGet, "/v1/shards", monitor, limitConcurrency(s.shardListSlots, "shard lists", s.listShards))
+	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
+	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
+	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, s.drainNode)
+	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin, s.declareNodeDead, "dry_run")
+	add(http.MethodGet, "/healthz", public, s.checkHealth)
+	add(http.MethodGet, "/readyz", public, s.checkReadiness)
+	add(http.MethodGet, "/openapi.yaml", public, s.getOpenAPI)
+	if s.Metrics != nil {
+		add(http.MethodGet, "/metrics", monitor, s.getMetrics)
+	}
+	return routes
+}
+
+// Header values that all replies share.
+var (
+	noSniff    = []string{"nosniff"}
+	sameOrigin = []string{"same-origin"}
+	noStore    = []string{"no-store"}
+)
+
+// ServeHTTP implements http.Handler.
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header["X-Content-Type-Options"], header["Cross-Origin-Resource-Policy"] = noSniff, sameOrigin
+	// EscapedPath alone would re-encode the decoded path, and so lose %2F, if any other byte was
+	// sent unescaped.
+	path := r.URL.RawPath
+	if path == "" {
+		path = r.URL.EscapedPath()
+	}
+	if s.StatusPage != nil && (path == "/" || path == "/ui" || strings.HasPrefix(path, "/ui/")) {
+		s.StatusPage.ServeHTTP(w, r)
+		return
+	}
+	header["Cache-Control"] = noStore
+	x := &exchange{writer: w, request: r}
+	if err := s.serveRoute(x, path); err != nil {
+		s.replyWithError(x, err)
+	}
+}
+
+func (s *server) serveRoute(x *exchange, path string) error {
+	route, err := s.findRoute(x, path)
+	if err != nil {
+		return err
+	}
+	if failure := s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
+		return failure
+	}
+	// Probes and scrapers add parameters of their own, so only the versioned API is strict.
+	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {
+		return err
+	}
+	defer x.stopTimeout()
+	return route.handle(x)
+}
+
+// findRoute splits the escaped path and then decodes each variable exactly once, into x.
+func (s *server) findRoute(x *exchange, path string) (*route, error) {
+	segments := strings.SplitN(strings.TrimPrefix(path, "/"), "/", maxSegmentCount+1)
+	method := x.request.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	var allowedMethods []string
+	for index := range s.routes {
+		route := &s.routes[index]
+		if !slices.EqualFunc(route.segments, segments, func(pattern, segment string) bool { return pattern[0] == '{' || pattern == segment }) {
+			continue
+		}
+		if route.method == method {
+			return route, x.bindVariables(route.segments, segments)
+		}
+		allowedMethods = append(allowedMethods, route.method)
+	}
+	switch {
+	case segments[0] == "v1" && slices.ContainsFunc(strings.Split(path, "/")[1:], isUnnamedSegment):
+		return nil, newInvalidArgumentError("path %.200q has an empty or dot segment", path)
+	case len(allowedMethods) > 0:
+		allow := strings.Join(allowedMethods, ", ")
+		x.writer.Header().Set("Allow", allow)
+		x.errorStatus = http.StatusMethodNotAllowed
+		return nil, newInvalidArgumentError("method %.20q is not allowed on this path, expected %s", method, allow)
+	default:
+		return nil, record.Errorf(record.CodeNotFound, "no route matches path %.200q; a slash within a name must be sent as %%2F", path)
+	}
+}
+
+func isUnnamedSegment(segment string) bool { return segment == "" || segment == "." || segment == ".." }
+
+func (x *exchange) bindVariables(patterns, segments []string) error {
+	for index, pattern := range patterns {
+		if pattern[0] != '{' {
+			continue
+		}
+		name, err := url.PathUnescape(segments[index])
+		if err != nil {
+			return newInvalidArgumentError("%s in the path: %v", pattern, err)
+		}
+		switch pattern {
+		case "{account}":
+			x.account = name
+		case "{collection}":
+			x.collection = name
+		case "{key}":
+			x.key = name
+		case "{node}":
+			x.node = name
+		}
+	}
+	return nil
+}

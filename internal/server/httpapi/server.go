@@ -1,0 +1,103 @@
+// Package httpapi serves the HTTP API, as an adapter over the Go client.
+package httpapi
+
+import (
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/server/security"
+)
+
+const (
+	// defaultRequestTimeout and maxRequestTimeout bound the `timeout` parameter. A request ID
+	// expires after the maximum, so a write could not be retried for longer.
+	defaultRequestTimeout = 5 * time.Second
+	maxRequestTimeout     = time.Minute
+
+	headerTimeout = 10 * time.Second
+	// transferTimeout is how long a client may take to send a request, or to receive a reply or
+	// one chunk of a streamed reply.
+	transferTimeout = 30 * time.Second
+	refusalDelay    = time.Millisecond
+	idleTimeout     = 2 * time.Minute
+
+	// maxHeaderBytes leaves room for the longest names with every byte percent-encoded.
+	maxHeaderBytes = 32 << 10
+)
+
+// Config configures the server.
+type Config struct {
+	// Client needs all permissions and Options.FailFastWhenFull.
+	Client *client.Client
+	// MemoryLimitBytes is that of the whole node. It scales the limits on connections, bodies and replies.
+	MemoryLimitBytes int64
+	// AdvertiseAddress is the host:port of the node's binary protocol.
+	AdvertiseAddress string
+	Logger           *slog.Logger
+	Guard            *security.Guard
+	// Metrics is mounted at /metrics, and StatusPage at / and below /ui/. Either may be nil.
+	Metrics, StatusPage http.Handler
+	// CheckReady, unless nil, is the node's own part of /readyz.
+	CheckReady func() error
+}
+
+type server struct {
+	Config
+	limits
+	routes          []route
+	connectionCount atomic.Int64
+}
+
+// NewServer returns a server that bounds connections, headers, bodies and slow clients. The caller
+// supplies the listener, with TLS if the Guard has credentials.
+func NewServer(config Config) *http.Server {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	s := &server{Config: config, limits: newLimits(config.MemoryLimitBytes)}
+	s.routes = s.buildRoutes()
+	// With HTTP/2, one connection would carry many requests past connectionLimit.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler:           s,
+		Protocols:         &protocols,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       transferTimeout,
+		IdleTimeout:       idleTimeout,
+		// This covers the mounted handlers. The API's replies renew the deadline when they are ready.
+		WriteTimeout:   transferTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ConnState:      s.limitConnections,
+		ErrorLog:       log.New(errorLogWriter{config.Logger}, "", 0),
+	}
+}
+
+func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		if s.connectionCount.Add(1) > s.connectionLimit {
+			s.Logger.Warn("HTTP connection refused at the connection limit", "limit", s.connectionLimit)
+			_ = connection.Close()
+			// This delays the next accept. net/http allocates buffers even for a closed connection.
+			time.Sleep(refusalDelay)
+		}
+	case http.StateClosed, http.StateHijacked:
+		s.connectionCount.Add(-1)
+	default:
+	}
+}
+
+// errorLogWriter logs the lines of net/http as an attribute, since they can quote a client.
+type errorLogWriter struct{ logger *slog.Logger }
+
+func (w errorLogWriter) Write(line []byte) (int, error) {
+	w.logger.Warn("HTTP server error", "error", strings.TrimSpace(string(line)))
+	return len(line), nil
+}

@@ -1,0 +1,113 @@
+package metrics
+
+import (
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+const millisecondsPerSecond = 1000
+
+func (e exporter) exportSnapshot(s *Snapshot) {
+	e.exportNode(s)
+	e.exportRequests(s)
+	e.exportDurability(s)
+	e.exportBucket(&s.Bucket)
+	e.exportStorage(s)
+	if s.IsController && s.Cluster != nil {
+		e.exportCluster(s.Cluster)
+	}
+}
+
+func (e exporter) exportNode(s *Snapshot) {
+	e.sendGauge("node_info", "The node's identity. Always 1.", 1, "node", s.NodeID, "rack", s.Rack, "feed", s.Feed, "version", s.Version)
+	e.sendGauge("controller", "1 if this node is the controller.", convertBool(s.IsController))
+	e.sendGauge("map_version", "Version of the node's cluster map.", float64(s.MapVersion))
+	e.sendGauge("suspected_peers", "Peers that this node does not hear from.", float64(s.SuspectedPeers))
+	e.sendGauge("connections", "Open connections of peers and Go clients.", float64(s.ConnectionCount))
+	e.sendGauge("memory_limit_bytes", "Memory limit of the process.", float64(s.MemoryLimitBytes))
+	for state, count := range map[string]int{
+		status.ShardServing:    s.OwnedShards - s.RecoveringShards - s.WaitingShards,
+		status.ShardRecovering: s.RecoveringShards,
+		status.ShardWaiting:    s.WaitingShards,
+	} {
+		e.sendGauge("owned_shards", "Shards that this node owns, by state.", float64(count), "state", state)
+	}
+	e.sendHistogram("shard_recovery_duration_seconds", "Time from becoming a shard's owner to serving it.", &s.RecoveryDuration)
+	if !s.CertificateExpiry.IsZero() {
+		e.sendGauge("certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires.", float64(s.CertificateExpiry.Unix()))
+	}
+}
+
+// exportRequests includes codes that never occurred, so that increase() sees the first occurrence.
+func (e exporter) exportRequests(s *Snapshot) {
+	for code := range record.CodeCount {
+		e.sendCounter("writes_total", "Replies to write attempts, by code.", float64(s.WriteCounts[code]), "code", code.String())
+		e.sendCounter("reads_total", "Replies to read attempts, by code.", float64(s.ReadCounts[code]), "code", code.String())
+	}
+	e.sendHistogram("commit_duration_seconds", "Time from a write's arrival at its owner to its commit.", &s.CommitLatency)
+}
+
+func (e exporter) exportDurability(s *Snapshot) {
+	e.sendGauge("unflushed_bytes", "Size of the entries that are held in memory only.", float64(s.Figures.UnflushedBytes))
+	e.sendGauge("unflushed_age_seconds", "Age of the oldest unflushed entry.", float64(s.Figures.UnflushedAgeMs)/millisecondsPerSecond)
+	e.sendGauge("buffer_limit_bytes", "Limit of the unflushed entries.", float64(s.BufferLimitBytes))
+	e.sendHistogram("flush_duration_seconds", "Duration of a log segment's PUT.", &s.FlushLatency)
+	e.sendCounter("follower_flushes_total", "Flushes made as a follower because the owner did not flush in time.", float64(s.FollowerFlushCount))
+	e.sendCounter("follower_marks_total", "Times that a follower was marked as lagging.", float64(s.Figures.MarkCount))
+	e.sendCounter("marked_follower_seconds_total", "Time that followers spent marked as lagging.", float64(s.Figures.MarkedFollowerMs)/millisecondsPerSecond)
+}
+
+func (e exporter) exportBucket(b *BucketCounts) {
+	for kind, count := range map[string]uint64{"put": b.Put, "get": b.Get, "list": b.List, "delete": b.Delete} {
+		e.sendCounter("bucket_requests_total", "Requests sent to the bucket, by kind.", float64(count), "kind", kind)
+	}
+	e.sendCounter("bucket_throttled_requests_total", "Requests that the bucket refused for their rate.", float64(b.Throttled))
+	e.sendCounter("bucket_failed_requests_total", "Bucket requests that failed.", float64(b.Failed))
+	e.sendCounter("bucket_hedged_requests_total", "Bucket requests that duplicated a slow one.", float64(b.Hedged))
+	e.sendCounter("bucket_uploaded_bytes_total", "Bytes sent to the bucket.", float64(b.BytesOut))
+	e.sendCounter("bucket_downloaded_bytes_total", "Bytes received from the bucket.", float64(b.BytesIn))
+}
+
+func (e exporter) exportStorage(s *Snapshot) {
+	e.sendGauge("memtable_bytes", "Size of the records that are not yet in tables.", float64(s.MemtableBytes))
+	e.sendGauge("tables", "Tables of the owned shards.", float64(s.TableCount))
+	e.sendGauge("stored_bytes", "Size of the owned shards' tables.", float64(s.Figures.StoredBytes))
+	e.sendCounter("checkpoints_total", "Completed checkpoints.", float64(s.CheckpointCount))
+	e.sendCounter("compactions_total", "Completed compactions.", float64(s.CompactionCount))
+	for result, count := range map[string]uint64{"hit": s.CacheHitCount, "miss": s.CacheMissCount} {
+		e.sendCounter("cache_lookups_total", "Lookups in the table cache, by result.", float64(count), "result", result)
+	}
+}
+
+func (e exporter) exportCluster(c *status.Cluster) {
+	e.sendGauge("cluster_ready", "1 if it is safe to stop one node.", convertBool(c.Ready))
+	e.sendGauge("cluster_loss_reports", "Recoveries that may have lost acknowledged writes.", float64(len(c.LossReports)))
+	var newestLoss int64
+	for _, report := range c.LossReports {
+		newestLoss = max(newestLoss, report.Time.Unix())
+	}
+	e.sendGauge("cluster_last_loss_timestamp_seconds", "Time of the newest loss report, or 0.", float64(newestLoss))
+	for state, count := range map[string]int{
+		status.ShardServing: c.Shards.Serving, status.ShardRecovering: c.Shards.Recovering, status.ShardWaiting: c.Shards.Waiting,
+	} {
+		e.sendGauge("cluster_shards", "Shards by state.", float64(count), "state", state)
+	}
+	e.sendGauge("cluster_under_replicated_shards", "Shards with fewer than three current replicas.", float64(c.Shards.UnderReplicated))
+	e.sendGauge("cluster_exposed_shards", "Shards that the death of two nodes could make wait.", float64(c.Shards.Exposed))
+	e.sendGauge("cluster_misplaced_shards", "Shards with replicas that share a rack, or an acknowledging pair on one feed.", float64(c.Shards.Misplaced))
+
+	nodeCounts := map[string]int{status.NodeUp: 0, status.NodeDraining: 0, status.NodeDrained: 0, status.NodeDown: 0, status.NodeDead: 0}
+	for index := range c.Nodes {
+		nodeCounts[c.Nodes[index].State]++
+	}
+	for state, count := range nodeCounts {
+		e.sendGauge("cluster_nodes", "Nodes by state.", float64(count), "state", state)
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,63 @@
+// Package metrics exports a node's state in the Prometheus format.
+//
+// The event loop keeps plain counters and copies them into a Snapshot once a scrape, so that
+// requests pay for no atomic operation. No metric has a label for a shard or an account.
+package metrics
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/histogram"
+)
+
+// Histogram is a distribution of durations.
+type Histogram = histogram.Histogram
+
+// Snapshot is a node's state at one moment. Counts are cumulative since the node started. It must
+// share no memory that the event loop changes later.
+type Snapshot struct {
+	NodeID, Rack, Feed, Version string
+	// CertificateExpiry is zero without credentials.
+	CertificateExpiry time.Time
+	Figures           status.Figures
+
+	// WriteCounts and ReadCounts count the node's replies by their code.
+	WriteCounts, ReadCounts [record.CodeCount]uint64
+	// CommitLatency is from a write's arrival at its owner to its commit.
+	CommitLatency Histogram
+	// FlushLatency is the duration of a log segment's PUT.
+	FlushLatency Histogram
+	// RecoveryDuration is from the node learning that it owns a shard to the shard serving.
+	RecoveryDuration Histogram
+
+	BufferLimitBytes, MemoryLimitBytes int64
+	// FollowerFlushCount counts the flushes that the node made because an owner did not.
+	FollowerFlushCount uint64
+
+	// OwnedShards includes RecoveringShards and WaitingShards.
+	OwnedShards, RecoveringShards, WaitingShards int
+	SuspectedPeers                               int
+	ConnectionCount                              int
+	MapVersion                                   uint64
+
+	IsController bool
+	// Cluster is exported only while IsController is true, so that each figure has one source.
+	Cluster *status.Cluster
+
+	Bucket BucketCounts
+
+	MemtableBytes                    int64
+	TableCount                       int
+	CheckpointCount, CompactionCount uint64
+	CacheHitCount, CacheMissCount    uint64
+}
+
+// BucketCounts has the fields of s3store.Counts, which converts to it.
+type BucketCounts struct {
+	Put, Get, List, Delete    uint64
+	Throttled, Failed, Hedged uint64
+	// BytesIn are downloaded, and BytesOut uploaded.
+	BytesIn, BytesOut uint64
+}

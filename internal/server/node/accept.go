@@ -1,0 +1,102 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/server/security"
+	"github.com/wuhollow/qshard/internal/server/transport"
+)
+
+const (
+	handshakeTimeout = 3 * time.Second
+	// Clients may take only part of the connections, so that peers can always get in.
+	maxClientCount    = 8000
+	maxAdmissionCount = 9000
+	acceptRetryDelay  = 50 * time.Millisecond
+)
+
+func (n *node) accept(listener *net.TCPListener) {
+	serverTLS := n.guard.ServerTLS()
+	for {
+		connection, err := listener.AcceptTCP()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			n.config.Logger.Warn("accepting a connection failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		case n.admissionCount.Load() >= maxAdmissionCount:
+			n.config.Logger.Warn("refusing a connection", "limit", maxAdmissionCount)
+			_ = connection.Close()
+		default:
+			n.admissionCount.Add(1)
+			n.goroutines.Go(func() {
+				defer n.admissionCount.Add(-1)
+				socket := transport.NewSocket(connection, serverTLS, tls.Server)
+				if err := errors.Join(connection.SetDeadline(time.Now().Add(handshakeTimeout)), n.welcome(socket)); err != nil {
+					n.config.Logger.Info("a handshake failed", "remote", connection.RemoteAddr(), "error", err)
+					socket.Close()
+				}
+			})
+		}
+	}
+}
+
+// welcome performs the listener's half of the handshake, and passes the socket to the loop.
+func (n *node) welcome(socket *transport.Socket) error {
+	var hello wire.Hello
+	if err := wire.ReadHandshake(socket, wire.FrameHello, &hello); err != nil {
+		return err
+	}
+	permission, failure := n.authorize(socket, &hello)
+	if failure != nil {
+		return errors.Join(failure, wire.WriteHandshake(socket, wire.FrameWelcome, wire.Welcome{Code: failure.Code, Message: failure.Message}))
+	}
+	welcome := wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation)}
+	if err := wire.WriteHandshake(socket, wire.FrameWelcome, welcome); err != nil {
+		return err
+	}
+	if hello.Target != 0 && hello.Target != welcome.Incarnation {
+		socket.Close()
+		return nil
+	}
+	if err := socket.Detach(); err != nil {
+		return err
+	}
+	isAttached := n.loop.Call(func() {
+		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
+			n.attachPeer(socket, peer, inbound)
+		} else {
+			n.attachClient(socket, permission)
+		}
+	})
+	if !isAttached {
+		return errStopped
+	}
+	return nil
+}
+
+func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) (security.Permission, *record.Error) {
+	permission, failure := n.guard.AuthorizeConnection(socket.GetTLSState(), hello.Token)
+	isPeer := hello.Incarnation != 0
+	switch {
+	case failure != nil:
+	case isPeer && !permission.Has(security.PermissionPeer):
+		failure = permission.Require(security.PermissionPeer)
+	case hello.ProtocolVersion != wire.ProtocolVersion:
+		failure = record.Errorf(record.CodeInvalidArgument, "the dialer speaks protocol version %d, but node %s speaks version %d",
+			hello.ProtocolVersion, n.identity.ID, wire.ProtocolVersion)
+	case hello.ClusterID != n.clusterID && (isPeer || hello.ClusterID != ""):
+		failure = record.Errorf(record.CodeInvalidArgument, "the dialer belongs to cluster %.32q, but node %s belongs to cluster %q",
+			hello.ClusterID, n.identity.ID, n.clusterID)
+	case !isPeer && n.admissionCount.Load() > maxClientCount:
+		failure = record.Errorf(record.CodeUnavailable, "node %s has %d client connections", n.identity.ID, maxClientCount)
+	}
+	return permission, failure
+}

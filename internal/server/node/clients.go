@@ -1,0 +1,81 @@
+package node
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/server/security"
+	"github.com/wuhollow/qshard/internal/server/transport"
+)
+
+const callIDBytes = 8
+
+// clientHandler authorizes the requests of one client connection.
+type clientHandler struct {
+	node       *node
+	connection *transport.Connection
+	permission security.Permission
+}
+
+func (n *node) attachClient(socket *transport.Socket, permission security.Permission) {
+	connection, err := n.loop.Attach(socket, true)
+	if err != nil {
+		n.config.Logger.Warn("attaching a connection failed", "error", err)
+		return
+	}
+	handler := &clientHandler{n, connection, permission}
+	n.clients[handler] = struct{}{}
+	n.admissionCount.Add(1)
+	handler.sendMapVersion(n.core.GetMap().Version)
+	connection.Start(handler)
+}
+
+// HandleFrame implements transport.Handler.
+func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) error {
+	if len(payload) < callIDBytes || frameType >= wire.FramePeerBase {
+		return fmt.Errorf("frame type %d with %d bytes is not a request", frameType, len(payload))
+	}
+	if failure := h.permission.Require(getRequiredPermission(frameType, payload[callIDBytes:])); failure != nil {
+		h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(payload), failure))
+		return nil
+	}
+	return h.node.core.HandleClientFrame(h.connection, frameType, payload)
+}
+
+// HandleClose implements transport.Handler.
+func (h *clientHandler) HandleClose(cause error) {
+	delete(h.node.clients, h)
+	h.node.admissionCount.Add(-1)
+	h.node.config.Logger.Debug("a client connection ended", "cause", cause)
+}
+
+func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permission {
+	switch frameType {
+	case wire.FrameWrite:
+		return security.PermissionWrite
+	case wire.FrameQuery:
+		return security.PermissionRead
+	case wire.FrameAdmin:
+		var request status.Request
+		if len(body) > status.MaxRequestBytes || json.Unmarshal(body, &request) != nil || !request.Action.IsReadOnly() {
+			return security.PermissionAdmin
+		}
+	default:
+	}
+	return security.PermissionMonitor
+}
+
+func (n *node) announceMapVersion(version uint64) {
+	for handler := range n.clients {
+		handler.sendMapVersion(version)
+	}
+}
+
+func (h *clientHandler) sendMapVersion(version uint64) {
+	buffer := h.connection.Buffer()
+	h.connection.Commit(wire.EndFrame(codec.AppendUint64(wire.BeginFrame(buffer, wire.FrameMapVersion), version), len(buffer)))
+}

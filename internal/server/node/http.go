@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
+	"github.com/wuhollow/qshard/internal/server/metrics"
+	"github.com/wuhollow/qshard/internal/server/statuspage"
+)
+
+// httpShutdownTimeout is how long requests in flight may take once the node has stopped. Other
+// nodes serve them.
+const httpShutdownTimeout = 5 * time.Second
+
+var errStopped = errors.New("this node has stopped")
+
+// startHTTP serves the HTTP API, through a client of the cluster. stop waits for requests in flight.
+func (n *node) startHTTP(listener net.Listener) (stop func(), err error) {
+	gateway, err := client.New(client.Options{Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true})
+	if err != nil {
+		return nil, err
+	}
+	server := httpapi.NewServer(httpapi.Config{
+		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger, Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
+		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(), CheckReady: n.checkReady,
+	})
+	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
+		listener = tls.NewListener(listener, serverTLS)
+	}
+	n.goroutines.Go(func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.config.Logger.Error("the HTTP server failed", "error", err)
+		}
+	})
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
+		defer cancel()
+		if err := errors.Join(server.Shutdown(ctx), server.Close(), gateway.Close()); err != nil {
+			n.config.Logger.Warn("stopping the HTTP server failed", "error", err)
+		}
+	}, nil
+}
+
+func (n *node) checkReady() (err error) {
+	if !n.loop.Call(func() { err = n.core.CheckReady() }) {
+		return errStopped
+	}
+	return err
+}
+
+func (n *node) addFigures(figures *status.Figures) {
+	counts := n.store.GetCounts()
+	figures.BucketWriteCount, figures.BucketReadCount = counts.Put+counts.List, counts.Get
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		figures.ProcessCPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+}
+
+func (n *node) collectMetrics() (metrics.Snapshot, error) {
+	var s core.Snapshot
+	var connectionCount int
+	if !n.loop.Call(func() { s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections() }) {
+		return metrics.Snapshot{}, errStopped
+	}
+	snapshot := metrics.Snapshot{
+		NodeID: n.identity.ID, Rack: n.identity.Rack, Feed: n.identity.Feed, Version: n.identity.Version,
+		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures,
+		WriteCounts: s.Replication.WriteResults, ReadCounts: s.Replication.ReadResults,
+		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency, RecoveryDuration: s.Replication.RecoveryTime,
+		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes, FollowerFlushCount: s.Replication.FollowerFlushCount,
+		OwnedShards: s.OwnedShards, RecoveringShards: s.RecoveringShards, WaitingShards: s.WaitingShards,
+		SuspectedPeers: s.SuspectedPeers, ConnectionCount: connectionCount, MapVersion: s.MapVersion, IsController: s.IsController,
+		Bucket:        metrics.BucketCounts(n.store.GetCounts()),
+		MemtableBytes: s.Storage.MemtableBytes, TableCount: int(s.Storage.TableCount),
+		CheckpointCount: uint64(s.Storage.CheckpointCount), CompactionCount: uint64(s.Storage.CompactionCount),
+		CacheHitCount: uint64(s.Storage.CacheHits), CacheMissCount: uint64(s.Storage.CacheMisses),
+	}
+	if s.IsController {
+		snapshot.Cluster = new(s.View.GetCluster())
+	}
+	return snapshot, nil
+}

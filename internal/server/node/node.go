@@ -1,0 +1,234 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/security"
+	"github.com/wuhollow/qshard/internal/server/transport"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	maxLabelBytes      = 128
+	startAttemptCount  = 4
+	startRetryInterval = time.Second
+)
+
+// node is one running process. Only the event loop uses core, peers and clients.
+type node struct {
+	config    Config
+	identity  clustermap.Identity
+	clusterID string
+	budget    memoryBudget
+	guard     *security.Guard
+	store     *s3store.Store
+	// affinity is nil without Config.LoopCPU.
+	affinity *loopAffinity
+
+	loop    *transport.Loop
+	core    *core.Core
+	peers   map[clustermap.Incarnation]*peerConnections
+	clients map[*clientHandler]struct{}
+
+	// admissionCount counts handshakes in progress and client connections.
+	admissionCount atomic.Int64
+	goroutines     sync.WaitGroup
+	exitErr        error
+}
+
+// Run runs a node until it fails or ctx ends. It then hands its shards over, flushes all that it
+// holds, and returns.
+func Run(ctx context.Context, config Config) error {
+	n := &node{config: config, peers: map[clustermap.Incarnation]*peerConnections{}, clients: map[*clientHandler]struct{}{}}
+	err := validateConfig(&config)
+	if err != nil {
+		return err
+	}
+	if n.budget, err = divideMemory(&config); err != nil {
+		return err
+	}
+	if bufferBytes := n.budget.limits.BufferBytes; bufferBytes < config.BufferLimitBytes {
+		config.Logger.Warn("the buffer limit is lowered to fit the memory limit", "requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
+	}
+	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
+		return err
+	}
+	if config.LoopCPU != nil {
+		if n.affinity, err = newLoopAffinity(*config.LoopCPU); err != nil {
+			return err
+		}
+	}
+	tuneRuntime(n.budget, &config)
+	// The port is held from before the map is read until the process ends, which is what proves
+	// that any other incarnation with this endpoint is dead.
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	httpListener, err := net.Listen("tcp", config.HTTPListenAddress)
+	if err != nil {
+		return err
+	}
+	defer httpListener.Close()
+	if n.identity, err = createIdentity(&config, listener.Addr().(*net.TCPAddr)); err != nil {
+		return err
+	}
+	if n.store, err = s3store.Open(ctx, s3store.Config{
+		URL: config.BucketURL, Endpoint: config.BucketEndpoint, ClientName: config.ID, Logger: config.Logger,
+		MaxInFlightCount: int(n.budget.totalBytes / memoryPerBucketRequestBytes),
+	}); err != nil {
+		return err
+	}
+	defer n.store.Close()
+	initial, err := n.openCluster(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return n.serve(ctx, initial, listener.(*net.TCPListener), httpListener)
+}
+
+func validateConfig(config *Config) error {
+	if config.CommitPolicy != "quorum" && config.CommitPolicy != "in-sync" {
+		return fmt.Errorf("the commit policy is %q, expected quorum or in-sync", config.CommitPolicy)
+	}
+	return cmp.Or(record.ValidateName("the node ID", []byte(config.ID), maxLabelBytes),
+		record.ValidateName("the rack", []byte(config.Rack), maxLabelBytes), record.ValidateName("the feed", []byte(config.Feed), maxLabelBytes))
+}
+
+func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, error) {
+	address := cmp.Or(config.AdvertiseAddress, bound.String())
+	endpoint, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return clustermap.Identity{}, fmt.Errorf("resolve the advertised address: %w", err)
+	}
+	if len(endpoint.IP) == 0 || endpoint.IP.IsUnspecified() {
+		return clustermap.Identity{}, fmt.Errorf("peers cannot dial %s: set --advertise to an address of this machine", address)
+	}
+	incarnation := clustermap.Incarnation(rand.Uint64() | 1)
+	held, err := findHeldEndpoint(bound, endpoint)
+	return clustermap.Identity{
+		Incarnation: incarnation, ID: config.ID, Rack: config.Rack, Feed: config.Feed,
+		Address: address, Endpoint: cmp.Or(held, "unproven "+incarnation.String()), Version: config.Version,
+	}, err
+}
+
+// findHeldEndpoint returns an IP address and port that no other live process can hold, or "". The
+// advertised address alone is not one: a name or a proxy can be pointed elsewhere while the old
+// process lives. Nor is the bound address alone: containers on two hosts can have the same one.
+func findHeldEndpoint(bound, advertised *net.TCPAddr) (string, error) {
+	if bound.IP.Equal(advertised.IP) {
+		return bound.String(), nil
+	}
+	if !bound.IP.IsUnspecified() {
+		return "", nil
+	}
+	addresses, err := net.InterfaceAddrs()
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.Equal(advertised.IP) {
+			return (&net.TCPAddr{IP: advertised.IP, Port: bound.Port}).String(), nil
+		}
+	}
+	return "", err
+}
+
+// openCluster checks the bucket and reads or creates the map. It outlasts a bucket outage.
+func (n *node) openCluster(ctx context.Context) (clustermap.Stored, error) {
+	client := bucket.Client{Store: n.store, Runtime: task.Goroutines{}}
+	for {
+		_, err := clustermap.Load(ctx, client.WithMaxAttempts(startAttemptCount))
+		if _, isCorrupt := errors.AsType[*record.Error](err); isCorrupt {
+			return clustermap.Stored{}, err
+		}
+		if err == nil || errors.Is(err, bucket.ErrNotFound) {
+			break
+		}
+		n.config.Logger.Warn("waiting for the bucket", "error", err)
+		if err := client.Runtime.Sleep(ctx, startRetryInterval); err != nil {
+			return clustermap.Stored{}, err
+		}
+	}
+	if err := n.store.CheckConditions(ctx); err != nil {
+		return clustermap.Stored{}, err
+	}
+	return clustermap.LoadOrCreate(ctx, client, n.identity, n.config.ShardCount)
+}
+
+func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, httpListener net.Listener) error {
+	config := &n.config
+	blockCache, err := cache.New(cache.Config{
+		MemoryLimitBytes: n.budget.cacheBytes, DiskLimitBytes: cmp.Or(config.CacheLimitBytes, defaultCacheLimitBytes),
+		Directory: config.CacheDirectory, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer blockCache.Close()
+	if n.loop, err = transport.NewLoop(int(n.budget.clientBacklogBytes)); err != nil {
+		return err
+	}
+	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
+	n.core = core.New(n.getCoreConfig(blockCache), initial)
+	stopHTTP, err := n.startHTTP(httpListener)
+	if err != nil {
+		return err
+	}
+	config.Logger.Info("node started", "incarnation", n.identity.Incarnation, "cluster", n.clusterID, "address", n.identity.Address,
+		"memory_limit_bytes", n.budget.totalBytes, "buffer_limit_bytes", n.budget.limits.BufferBytes)
+
+	n.goroutines.Go(func() { n.accept(listener) })
+	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()
+	err = n.loop.Run(n.advance)
+	// The loop has ended, so this incarnation will never answer again, and the port may go.
+	err = errors.Join(err, n.exitErr, listener.Close())
+	stopHTTP()
+	n.goroutines.Wait()
+	return err
+}
+
+func (n *node) advance() (deadline time.Duration) {
+	if n.affinity != nil {
+		n.affinity.apply(n.loop.Now())
+	}
+	return n.core.Advance()
+}
+
+func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
+	config := &n.config
+	return core.Config{
+		Identity: n.identity, Limits: n.budget.limits,
+		Storage: storage.Config{
+			MemtableLimitBytes: n.budget.memtableBytes, CheckpointAge: config.CheckpointAge, ErasureDelay: config.ErasureDelay,
+			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), Cache: blockCache, Logger: config.Logger,
+		},
+		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
+		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
+		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
+		HasHeapRoom: newHeapGuard(n.loop, n.budget).hasRoom,
+		AddFigures:  n.addFigures, OnRoutesChanged: n.announceMapVersion, Logger: config.Logger,
+		OnExit: func(err error) {
+			n.exitErr = err
+			n.loop.Stop()
+		},
+	}
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/server/security"
+)
+
+func TestMemoryBudgetFitsLimit(t *testing.T) {
+	for totalBytes := int64(minMemoryLimitBytes); totalBytes < 1<<41; totalBytes += totalBytes / 3 {
+		for _, bufferBytes := range []int64{0, minBufferLimitBytes, totalBytes} {
+			budget, err := divideMemory(&Config{MemoryLimitBytes: totalBytes, BufferLimitBytes: bufferBytes})
+			limits := budget.limits
+			// Unflushed entries are in the memtables or the follower logs, and held requests take BufferBytes.
+			heapBytes := budget.memtableBytes + budget.cacheBytes + limits.FollowerLogBytes + limits.BufferBytes
+			switch {
+			case err != nil:
+				t.Fatal(err)
+			case budget.runtimeBytes+unmanagedBytes > totalBytes || fixedBytes+heapBytes > budget.runtimeBytes:
+				t.Fatalf("budget %+v exceeds its limit", budget)
+			case limits.BufferBytes > budget.memtableBytes || 2*limits.BufferBytes > limits.FollowerLogBytes:
+				t.Fatalf("budget %+v has no room for a full buffer", budget)
+			case limits.SegmentBytes <= 0 || limits.SegmentBytes >= limits.BufferBytes:
+				t.Fatalf("budget %+v fills its buffer before it flushes", budget)
+			case budget.clientBacklogBytes <= wire.MaxPayloadBytes:
+				t.Fatalf("budget %+v would close a client for one frame", budget)
+			}
+		}
+	}
+}
+
+func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
+	for expected, change := range map[string]func(*Config){
+		"commit policy":      func(c *Config) { c.CommitPolicy = "majority" },
+		"node ID":            func(c *Config) { c.ID = "" },
+		"rack":               func(c *Config) { c.Rack = "a\nb" },
+		"feed":               func(c *Config) { c.Feed = strings.Repeat("f", maxLabelBytes+1) },
+		"memory limit is":    func(c *Config) { c.MemoryLimitBytes = minMemoryLimitBytes - 1 },
+		"loop's CPU is -1":   func(c *Config) { c.LoopCPU = new(-1) },
+		"loop's CPU is 9999": func(c *Config) { c.LoopCPU = new(9999) },
+		"buffer limit is -1": func(c *Config) { c.BufferLimitBytes = -1 },
+		"buffer limit":       func(c *Config) { c.BufferLimitBytes = c.MemoryLimitBytes + 1 },
+	} {
+		// Without a bucket URL, a config that passed would still start nothing.
+		config := Config{ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 1 << 30, ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0"}
+		change(&config)
+		if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("got %v, expected an error about %q", err, expected)
+		}
+	}
+}
+
+// Two incarnations with one endpoint prove that the first is dead, so the endpoint must be one
+// that the process itself holds. No address here is dialed or resolved through DNS.
+func TestEndpointIsHeldOrUnique(t *testing.T) {
+	loopback, wildcard := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7}, &net.TCPAddr{IP: net.IPv6unspecified, Port: 7}
+	for _, test := range []struct {
+		bound                *net.TCPAddr
+		advertised, expected string
+	}{
+		{loopback, "", "127.0.0.1:7"},
+		{loopback, "127.0.0.1:8", "127.0.0.1:7"},
+		{loopback, "192.0.2.1:8", ""},
+		{wildcard, "127.0.0.1:8", "127.0.0.1:7"},
+		{wildcard, "192.0.2.1:7", ""},
+	} {
+		first, err := createIdentity(&Config{AdvertiseAddress: test.advertised}, test.bound)
+		second, _ := createIdentity(&Config{AdvertiseAddress: test.advertised}, test.bound)
+		if err != nil || first.Incarnation == 0 || first.Incarnation == second.Incarnation {
+			t.Fatalf("got incarnations %v and %v, and error %v", first.Incarnation, second.Incarnation, err)
+		}
+		if test.expected == "" && first.Endpoint == second.Endpoint || test.expected != "" && first.Endpoint != test.expected {
+			t.Errorf("bound %v, advertised %q: got endpoints %q and %q, expected %q", test.bound, test.advertised, first.Endpoint, second.Endpoint, test.expected)
+		}
+	}
+	for _, advertised := range []string{"", ":7", "0.0.0.0:7", "127.0.0.1"} {
+		if _, err := createIdentity(&Config{AdvertiseAddress: advertised}, wildcard); err == nil {
+			t.Errorf("the advertised address %q was accepted", advertised)
+		}
+	}
+}
+
+func TestRequiredPermission(t *testing.T) {
+	for _, test := range []struct {
+		frameType wire.FrameType
+		body      string
+		expected  security.Permission
+	}{
+		{wire.FrameWrite, "", security.PermissionWrite},
+		{wire.FrameQuery, "", security.PermissionRead},
+		{wire.FrameRoutes, "", security.PermissionMonitor},
+		{wire.FrameAdmin, `{"action":"status"}`, security.PermissionMonitor},
+		{wire.FrameAdmin, `{"action":"drain"}`, security.PermissionAdmin},
+		{wire.FrameAdmin, `{"action":"status","ACTION":"declare-dead"}`, security.PermissionAdmin},
+		{wire.FrameAdmin, `{"action":"status"}` + strings.Repeat(" ", status.MaxRequestBytes), security.PermissionAdmin},
+		{wire.FrameAdmin, `{`, security.PermissionAdmin},
+	} {
+		if actual := getRequiredPermission(test.frameType, []byte(test.body)); actual != test.expected {
+			t.Errorf("frame type %d, body %.50q: got %v, expected %v", test.frameType, test.body, actual, test.expected)
+		}
+	}
+}

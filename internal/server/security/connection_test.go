@@ -1,0 +1,143 @@
+package security_test
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// dial connects to address, with TLS unless clientTLS is nil.
+func dial(t *testing.T, address string, clientTLS *tls.Config) net.Conn {
+	t.Helper()
+	connection, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	requireNoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
+	if clientTLS == nil {
+		return connection
+	}
+	secured := tls.Client(connection, clientTLS)
+	requireNoError(t, secured.Handshake())
+	return secured
+}
+
+func (c *securedCluster) dialAsClient(t *testing.T, nodeIndex int, credential string) (net.Conn, wire.Welcome) {
+	t.Helper()
+	connection := dial(t, c.Nodes[nodeIndex].Address, c.clientTLS)
+	welcome, err := wire.Greet(connection, wire.Hello{Token: c.tokens[credential]})
+	requireNoError(t, err)
+	return connection, welcome
+}
+
+func (c *securedCluster) getHTTPAddress() string {
+	return strings.TrimPrefix(c.Nodes[0].HTTPURL, "https://")
+}
+
+func send(t *testing.T, connection net.Conn, data []byte) {
+	t.Helper()
+	requireNoError(t, getError(connection.Write(data)))
+}
+
+// requireClosed waits until the node closes or resets connection.
+func requireClosed(t *testing.T, connection net.Conn, description string) {
+	t.Helper()
+	if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the node kept the connection open after %s", description)
+	}
+}
+
+// checkPeerHandshake claims the identity of a real node, which any client can learn.
+func (c *securedCluster) checkPeerHandshake(t *testing.T) {
+	_, identity := c.dialAsClient(t, 1, "monitor")
+	if identity.Incarnation == 0 {
+		t.Fatal("the Welcome has no incarnation to claim")
+	}
+	for credential, token := range c.tokens {
+		connection := dial(t, c.Nodes[0].Address, c.clientTLS)
+		welcome, err := wire.Greet(connection, wire.Hello{Token: token, ClusterID: identity.ClusterID, Incarnation: identity.Incarnation})
+		if welcome.Code != record.CodePermissionDenied && welcome.Code != record.CodeUnauthenticated {
+			t.Fatalf("a peer's Hello with the %s token: error %v", credential, err)
+		}
+		requireClosed(t, connection, "a refused Hello")
+	}
+}
+
+func (c *securedCluster) checkPeerFrames(t *testing.T) {
+	for _, credential := range strings.Fields(everyone) {
+		for frameType := wire.FramePeerBase; frameType < 2*wire.FramePeerBase; frameType++ {
+			connection, _ := c.dialAsClient(t, 0, credential)
+			send(t, connection, wire.EndFrame(wire.BeginRequest(nil, frameType, 1), 0))
+			requireClosed(t, connection, "a peer frame from a client")
+		}
+	}
+}
+
+func (c *securedCluster) checkPlaintext(t *testing.T) {
+	if _, err := wire.Greet(dial(t, c.Nodes[0].Address, nil), wire.Hello{Token: c.tokens["read"]}); err == nil {
+		t.Error("the binary port accepted a plaintext Hello")
+	}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.getHTTPAddress()+"/v1/status", nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.tokens["read"])
+	if statusCode, _ := performRoundTrip(t, nil, request); statusCode != http.StatusBadRequest {
+		t.Errorf("plaintext HTTP: status %d", statusCode)
+	}
+}
+
+func (c *securedCluster) checkOversizedInput(t *testing.T) {
+	encodeHeader := func(frameType wire.FrameType, payloadBytes uint32) []byte {
+		return append(binary.LittleEndian.AppendUint32(nil, payloadBytes), byte(frameType))
+	}
+	// The padding is valid JSON, so a node without the limit would welcome this Hello.
+	hello, err := json.Marshal(wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: c.tokens["read"]})
+	requireNoError(t, err)
+	hello = append(hello, strings.Repeat(" ", wire.MaxHandshakeBytes)...)
+	connection := dial(t, c.Nodes[0].Address, c.clientTLS)
+	// The node may close the connection after the header, while the rest is being written.
+	_, err = connection.Write(append(encodeHeader(wire.FrameHello, uint32(len(hello))), hello...))
+	if !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.ECONNRESET) {
+		requireNoError(t, err)
+	}
+	var welcome wire.Welcome
+	if wire.ReadHandshake(connection, wire.FrameWelcome, &welcome) == nil && welcome.Code == record.CodeOK {
+		t.Error("an oversized Hello was welcomed")
+	}
+	for _, payloadBytes := range []uint32{wire.MaxPayloadBytes + 1, math.MaxUint32} {
+		connection, _ := c.dialAsClient(t, 0, "write")
+		send(t, connection, encodeHeader(wire.FrameWrite, payloadBytes))
+		requireClosed(t, connection, "the header of an oversized frame")
+	}
+	if statusCode, _ := c.sendRequest(t, "missing", http.MethodGet, "/healthz?"+strings.Repeat("x", 48<<10), ""); statusCode != http.StatusRequestHeaderFieldsTooLarge {
+		t.Errorf("an oversized HTTP header: status %d", statusCode)
+	}
+}
+
+// checkSilentConnections opens all connections first, so that their timeouts run concurrently.
+func (c *securedCluster) checkSilentConnections(t *testing.T) {
+	connections := map[string]net.Conn{}
+	for port, address := range map[string]string{"binary": c.Nodes[0].Address, "HTTP": c.getHTTPAddress()} {
+		connections["no TLS handshake on the "+port+" port"] = dial(t, address, nil)
+		connections["silence after TLS on the "+port+" port"] = dial(t, address, c.clientTLS)
+		partial := dial(t, address, c.clientTLS)
+		send(t, partial, []byte("GET"))
+		connections["a partial header on the "+port+" port"] = partial
+	}
+	requireNoError(t, getError(c.newClient(t, "write").Put(clustertest.NewContext(t), "target", "c", "k", nil)))
+	for description, connection := range connections {
+		requireClosed(t, connection, description)
+	}
+}

@@ -1,0 +1,78 @@
+// Package security generates a cluster's credentials and decides what a connection or an HTTP
+// request may do.
+//
+// Nodes prove their identity with a certificate and clients with a bearer token. No token grants
+// PermissionPeer, so a client can never take part in replication.
+package security
+
+import (
+	"strings"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Permission is a set of operations.
+type Permission uint8
+
+const (
+	// PermissionRead permits reading records and listing accounts.
+	PermissionRead Permission = 1 << iota
+	// PermissionWrite permits writing and deleting records and accounts.
+	PermissionWrite
+	// PermissionAdmin permits draining a node and declaring one dead.
+	PermissionAdmin
+	// PermissionPeer permits the protocol between nodes.
+	PermissionPeer
+	// PermissionMonitor permits reading status, placement and metrics. Every token has it.
+	PermissionMonitor
+
+	// PermissionAll is what a node has, and what everyone has in a cluster without credentials.
+	PermissionAll = PermissionRead | PermissionWrite | PermissionAdmin | PermissionPeer | PermissionMonitor
+)
+
+// permissionNames is indexed by bit number.
+var permissionNames = [...]string{"read", "write", "admin", "peer", "monitor"}
+
+// Has reports whether p includes all of required.
+func (p Permission) Has(required Permission) bool { return p&required == required }
+
+// Require returns a permission_denied error unless p includes all of required.
+func (p Permission) Require(required Permission) *record.Error {
+	if p.Has(required) {
+		return nil
+	}
+	return record.Errorf(record.CodePermissionDenied, "the token lacks the %s permission", required&^p)
+}
+
+// String returns the names of the permissions, joined by "+".
+func (p Permission) String() string {
+	var names []string
+	for bit, name := range permissionNames {
+		if p.Has(1 << bit) {
+			names = append(names, name)
+		}
+	}
+	if names == nil {
+		return "none"
+	}
+	return strings.Join(names, "+")
+}
+
+// Role names a kind of token.
+type Role string
+
+// A writer can also read, because conditional writes depend on revisions that it has read. An
+// administrator has no access to data.
+const (
+	RoleRead    Role = "read"
+	RoleWrite   Role = "write"
+	RoleAdmin   Role = "admin"
+	RoleMonitor Role = "monitor"
+)
+
+var rolePermissions = map[Role]Permission{
+	RoleRead:    PermissionMonitor | PermissionRead,
+	RoleWrite:   PermissionMonitor | PermissionRead | PermissionWrite,
+	RoleAdmin:   PermissionMonitor | PermissionAdmin,
+	RoleMonitor: PermissionMonitor,
+}

@@ -1,0 +1,206 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// Empty send buffers return to the loop, so an idle connection holds no memory and a busy one
+	// gets a buffer that is in the CPU's cache.
+	maxFreeBufferCount = 32
+	maxFreeBufferBytes = 1 << 20
+)
+
+// Handler receives the events of a Connection.
+type Handler interface {
+	// HandleFrame closes the connection by returning an error. payload is valid only during the call.
+	HandleFrame(frameType wire.FrameType, payload []byte) error
+	// HandleClose is called unless the connection was ended by Close.
+	HandleClose(cause error)
+}
+
+// Connection is a socket on a Loop. It implements wire.Sender.
+type Connection struct {
+	loop    *Loop
+	socket  *Socket
+	handler Handler
+	// A peer is never paused: two nodes that waited for each other to read would deadlock.
+	isClient bool
+
+	// partial holds the start of an incomplete frame.
+	partial []byte
+	// output[writtenBytes:] is unwritten.
+	output       []byte
+	writtenBytes int
+	// progressAt is when output was last written or a frame was last completed or begun.
+	progressAt time.Duration
+	events     uint32
+
+	// isQueued is set while the connection is in Loop.largeFrames, and isWaiting until turnAt.
+	isQueued, isWaiting bool
+	turnAt              time.Duration
+
+	isDirty, isCongested, isHolding, isClosed bool
+}
+
+// Attach adds socket to the loop. The caller then calls Start.
+func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
+	c := &Connection{loop: l, socket: socket, isClient: isClient, events: unix.EPOLLIN}
+	if err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, socket.fd, &unix.EpollEvent{Events: c.events, Fd: int32(socket.fd)}); err != nil {
+		socket.Close()
+		return nil, fmt.Errorf("register socket: %w", err)
+	}
+	l.connections[int32(socket.fd)] = c
+	return c, nil
+}
+
+// Start delivers events to handler, beginning with any frames that TLS read along with the handshake.
+func (c *Connection) Start(handler Handler) {
+	c.handler = handler
+	c.read()
+}
+
+// Buffer implements wire.Sender.
+func (c *Connection) Buffer() []byte {
+	if free := c.loop.freeBuffers; c.output == nil && len(free) > 0 && !c.isClosed {
+		c.output, c.loop.freeBuffers = free[len(free)-1], free[:len(free)-1]
+	}
+	return c.output
+}
+
+// Commit implements wire.Sender.
+func (c *Connection) Commit(buffer []byte) {
+	if c.isClosed {
+		return
+	}
+	c.output = buffer
+	if !c.isCongested {
+		c.markDirty()
+	}
+}
+
+// Backlog implements wire.Sender.
+func (c *Connection) Backlog() int { return len(c.output) - c.writtenBytes + c.socket.countUnwritten() }
+
+// Close discards unwritten output and closes the socket.
+func (c *Connection) Close() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed, c.partial, c.output, c.writtenBytes = true, nil, nil, 0
+	delete(c.loop.connections, int32(c.socket.fd))
+	// Closing alone leaves the registration in place while a duplicate of the descriptor exists.
+	_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, c.socket.fd, nil)
+	c.socket.Close()
+}
+
+func (c *Connection) fail(cause error) {
+	if !c.isClosed {
+		c.Close()
+		c.handler.HandleClose(cause)
+	}
+}
+
+func (c *Connection) markDirty() {
+	if !c.isDirty {
+		c.isDirty = true
+		c.loop.dirty = append(c.loop.dirty, c)
+	}
+}
+
+// read delivers the complete frames of one read. They are parsed in the loop's shared buffer,
+// which stays in the CPU's cache, unless a large frame is being collected.
+func (c *Connection) read() {
+	if c.isClosed {
+		return
+	}
+	buffer, isShared := c.partial, len(c.partial) < readBytes/4
+	if isShared {
+		buffer = append(c.loop.readBuffer[:0], c.partial...)
+	} else if !c.isWaiting {
+		// One allocation holds the frame and the excess of its last read.
+		buffer = slices.Grow(buffer, c.getPartialFrameBytes()+readBytes-len(buffer))
+	}
+	buffer, readErr := c.socket.read(buffer, c.getReadBytes(), &c.loop.cipherBuffer)
+	rest, err := c.deliverFrames(buffer)
+	if len(c.partial) == 0 || len(rest) < len(buffer) {
+		c.progressAt = c.loop.now
+	}
+	switch {
+	case err != nil || readErr != nil:
+		c.fail(errors.Join(err, readErr))
+	case len(rest) == 0:
+		c.partial = nil
+	case !isShared && len(rest) == len(buffer):
+		c.partial = buffer
+	default:
+		c.partial = slices.Clone(rest)
+	}
+	c.queueLargeFrame(len(rest) < len(buffer))
+	c.trackHeldBytes()
+}
+
+func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
+	for len(buffer) >= wire.HeaderBytes && !c.isClosed && !c.loop.isStopping {
+		frameType, size, err := wire.ParseHeader(buffer, wire.MaxPayloadBytes)
+		end := wire.HeaderBytes + size
+		if err != nil || len(buffer) < end {
+			return buffer, err
+		}
+		c.loop.frameRate.count++
+		if err := c.handler.HandleFrame(frameType, buffer[wire.HeaderBytes:end:end]); err != nil {
+			return nil, err
+		}
+		buffer = buffer[end:]
+	}
+	return buffer, nil
+}
+
+func (c *Connection) write() {
+	c.isDirty = false
+	if c.isClosed {
+		return
+	}
+	count, err := c.socket.write(c.output[c.writtenBytes:])
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.writtenBytes, c.progressAt = c.writtenBytes+count, c.loop.now
+	switch unwritten := c.output[c.writtenBytes:]; {
+	case len(unwritten) == 0:
+		if c.output != nil && cap(c.output) <= maxFreeBufferBytes && len(c.loop.freeBuffers) < maxFreeBufferCount {
+			c.loop.freeBuffers = append(c.loop.freeBuffers, c.output[:0])
+		}
+		c.output, c.writtenBytes = nil, 0
+	case len(unwritten) <= c.writtenBytes:
+		c.output, c.writtenBytes = append(c.output[:0], unwritten...), 0
+	}
+	c.isCongested = c.Backlog() > 0
+	c.trackHeldBytes()
+	c.updateEvents()
+}
+
+func (c *Connection) updateEvents() {
+	var events uint32
+	if c.isCongested {
+		events = unix.EPOLLOUT
+	}
+	if !c.isClient || c.Backlog() < pauseBacklogBytes && !c.isWaiting {
+		events |= unix.EPOLLIN
+	}
+	if events == c.events {
+		return
+	}
+	c.events = events
+	if err := unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_MOD, c.socket.fd, &unix.EpollEvent{Events: events, Fd: int32(c.socket.fd)}); err != nil {
+		c.fail(err)
+	}
+}

@@ -1,0 +1,155 @@
+package checker
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/checker/history"
+	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+)
+
+func getSecond(second int64) time.Time { return time.Unix(second, 0) }
+
+func TestExemptionCoversOnlyItsPeriodAndShards(t *testing.T) {
+	exempt := exemptions{periods: []*exemption{{[]int{1}, getSecond(10), getSecond(30)}, {nil, getSecond(100), time.Time{}}}}
+	for _, c := range []struct {
+		shard                int
+		start, end, expected int64
+	}{{1, 8, 33, 3}, {1, 2, 31, 8}, {1, 12, 20, 0}, {2, 8, 33, 25}, {1, 40, 60, 20}, {2, 99, 500, 1}} {
+		if actual := exempt.measureLongestPart(c.shard, getSecond(c.start), getSecond(c.end)); actual != time.Duration(c.expected)*time.Second {
+			t.Errorf("%+v: the longest part is %v", c, actual)
+		}
+	}
+}
+
+func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
+	last := record.Position{Epoch: 2, Index: 50}
+	lost := record.Position{Epoch: 2, Index: 51}
+	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: last.String()}, {Shard: 3, Epoch: 3, LastRevision: last.String()}}}
+	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(20)}}
+	for name, c := range map[string]struct {
+		shard     int
+		position  record.Position
+		second    int64
+		isExcused bool
+	}{
+		"reported and allowed":  {1, lost, 15, true},
+		"not reported":          {2, lost, 15, false},
+		"not allowed":           {3, lost, 15, false},
+		"flush was overdue":     {1, lost, 9, false},
+		"reported as recovered": {1, last, 15, false},
+		"after the recovery":    {1, record.Position{Epoch: 3, Index: 52}, 15, false},
+	} {
+		if policy.excusesWrite(c.shard, c.position, getSecond(c.second)) != c.isExcused {
+			t.Errorf("%s: expected excused = %t", name, c.isExcused)
+		}
+	}
+}
+
+func TestHistoryIsExcusedOnlyAcrossLossOrStaleService(t *testing.T) {
+	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Time: getSecond(20)}}}
+	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(31)}}
+	policy.staleService.periods = []*exemption{{[]int{1, 2}, getSecond(30), getSecond(31)}}
+	for name, c := range map[string]struct {
+		shard      int
+		start, end int64
+		isExcused  bool
+	}{
+		"before the fault":         {1, 1, 9, false},
+		"across the loss":          {1, 9, 22, true},
+		"after the recovery":       {1, 21, 29, false},
+		"across the stale service": {1, 29, 32, true},
+		"after the exit":           {1, 32, 35, false},
+		"not reported":             {2, 9, 32, false},
+	} {
+		if policy.excusesHistory(c.shard, getSecond(c.start), getSecond(c.end)) != c.isExcused {
+			t.Errorf("%s: expected excused = %t", name, c.isExcused)
+		}
+	}
+}
+
+func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
+	first, second := record.Position{Epoch: 1, Index: 7}, record.Position{Epoch: 2, Index: 8}
+	entries := []record.Entry{record.NewEntry(first, record.EntryStart, nil), record.NewEntry(second, record.EntryStart, nil)}
+	for name, c := range map[string]struct {
+		position       record.Position
+		second         int64
+		violationCount int
+	}{
+		"in time":              {second, 96, 0},
+		"late":                 {first, 94, 1},
+		"replaced by an epoch": {record.Position{Epoch: 1, Index: 8}, 99, 1},
+	} {
+		monitor, r := newFlushMonitor(""), newReporter(io.Discard)
+		monitor.recordAcknowledgement(0, c.position, getSecond(c.second))
+		monitor.addRun(0, entries, getSecond(150))
+		monitor.addRun(0, entries, getSecond(100))
+		monitor.settleShard(0, getSecond(200))
+		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
+		if result := r.getResult(); result.ViolationCount != c.violationCount {
+			t.Errorf("%s: violations are %v, expected %d", name, result.Violations, c.violationCount)
+		}
+	}
+}
+
+func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
+	position := record.Position{Epoch: 1, Index: 7}
+	runs := []logstream.ShardRun{{Run: record.Run{Entries: []record.Entry{record.NewEntry(position, record.EntryStart, nil)}}}}
+	for name, c := range map[string]struct {
+		// gapEndSecond is 0 if the first slot stays free.
+		gapEndSecond int64
+		expected     []Class
+	}{"filled in time": {104, nil}, "filled late": {106, []Class{Timing}}, "never filled": {0, []Class{Safety}}} {
+		monitor, r := newFlushMonitor(""), newReporter(io.Discard)
+		monitor.recordAcknowledgement(0, position, getSecond(100))
+		monitor.addSegment(1, 1, storedSegment{runs, getSecond(101)})
+		if c.gapEndSecond != 0 {
+			monitor.addSegment(1, 0, storedSegment{nil, getSecond(c.gapEndSecond)})
+		}
+		monitor.settleShard(0, getSecond(200))
+		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
+		if violations := r.getResult().Violations; !slices.EqualFunc(violations, c.expected, func(v Violation, class Class) bool { return v.Class == class }) {
+			t.Errorf("%s: violations are %v, expected the classes %v", name, violations, c.expected)
+		}
+	}
+}
+
+func TestRouteWithoutAnswerIsReported(t *testing.T) {
+	account := &history.Account{}
+	for route, code := range map[string]record.Code{workload.RouteGo: record.CodeOK, workload.RouteHTTP: record.CodeOutcomeUnknown} {
+		for _, kind := range []history.Kind{history.KindWrite, history.KindList} {
+			account.Operations = append(account.Operations, history.Operation{Kind: kind, Attempts: []history.Attempt{{Route: route, Code: code}}})
+		}
+	}
+	a := &auditor{reporter: newReporter(io.Discard)}
+	a.checkRoutes([]*history.Account{account})
+	if violations := a.getResult().Violations; len(violations) != 1 || !strings.Contains(violations[0].Text, `"http"`) {
+		t.Errorf("violations are %v, expected one for the HTTP route", violations)
+	}
+}
+
+func FuzzDecodeRecording(f *testing.F) {
+	write := history.Operation{ID: 1, Changes: []history.Change{{Key: 1}}, Attempts: []history.Attempt{{Call: getSecond(1), Return: getSecond(2)}}}
+	var encoded bytes.Buffer
+	if err := (&Recording{ShardCount: 1, Accounts: []*history.Account{{Operations: []history.Operation{write}}}}).encode(&encoded); err != nil {
+		f.Fatal(err)
+	}
+	if _, err := decodeRecording(bytes.NewReader(encoded.Bytes())); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded.Bytes())
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		if recording, err := decodeRecording(bytes.NewReader(data)); err == nil {
+			for _, account := range recording.Accounts {
+				_ = account.Check(time.Second) // Any verdict will do, but no panic.
+			}
+		}
+	})
+}

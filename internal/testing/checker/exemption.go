@@ -1,0 +1,101 @@
+package checker
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// exemption is a period in which the design does not make a promise for some shards.
+type exemption struct {
+	// shards is sorted. Nil is all shards.
+	shards []int
+	// end is zero while the period lasts.
+	start, end time.Time
+}
+
+func (e *exemption) overlaps(shard int, start, end time.Time) bool {
+	_, hasShard := slices.BinarySearch(e.shards, shard)
+	return (e.shards == nil || hasShard) && !e.start.After(end) && (e.end.IsZero() || !e.end.Before(start))
+}
+
+// exemptions holds the periods for one promise. It is safe for concurrent use.
+type exemptions struct {
+	mutex   sync.Mutex
+	periods []*exemption
+}
+
+// begin opens a period, possibly in the past, and returns the function that ends it.
+func (x *exemptions) begin(start time.Time, shards []int) (end func()) {
+	period := &exemption{shards: shards, start: start}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.periods = append(x.periods, period)
+	return func() {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		period.end = time.Now()
+	}
+}
+
+func (x *exemptions) overlaps(shard int, start, end time.Time) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.ContainsFunc(x.periods, func(period *exemption) bool { return period.overlaps(shard, start, end) })
+}
+
+// measureLongestPart returns the longest part of an interval that no period covers.
+func (x *exemptions) measureLongestPart(shard int, start, end time.Time) time.Duration {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	slices.SortFunc(x.periods, func(a, b *exemption) int { return a.start.Compare(b.start) })
+	var longest time.Duration
+	for _, period := range x.periods {
+		if !period.overlaps(shard, start, end) {
+			continue
+		}
+		longest = max(longest, period.start.Sub(start))
+		if period.end.IsZero() {
+			return longest
+		}
+		start = period.end
+	}
+	return max(longest, end.Sub(start))
+}
+
+// lossPolicy decides which missing writes lie outside the durability promise. Both must hold: the
+// injected faults destroyed every holder of the write before its flush was due, and the cluster
+// itself reported the loss.
+type lossPolicy struct {
+	allowed exemptions
+	// staleService holds the periods in which a falsely declared owner and follower ran again. What
+	// they acknowledge then is lost under a report that is already in the map.
+	staleService exemptions
+	reports      []status.LossReport
+}
+
+func (p *lossPolicy) excusesWrite(shard int, position record.Position, scheduled time.Time) bool {
+	return p.allowed.overlaps(shard, scheduled, scheduled) && slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
+		last, err := record.ParseRevision(report.LastRevision)
+		return err == nil && report.Shard == shard && position.IsAfter(last) && uint32(position.Epoch) < report.Epoch
+	})
+}
+
+// excusesHistory reports whether a reported loss fell within a history's interval.
+func (p *lossPolicy) excusesHistory(shard int, start, end time.Time) bool {
+	return p.allowed.overlaps(shard, start, end) && slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
+		return report.Shard == shard && (report.Time.After(start) || p.staleService.overlaps(shard, start, end))
+	})
+}
+
+// exemptShards suspends the availability and flush bounds of the shards, or of all for nil.
+func (h *harness) exemptShards(start time.Time, shards []int) (end func()) {
+	endOutage, endFlush := h.outageExempt.begin(start, shards), h.flushExempt.begin(start, shards)
+	return func() {
+		endOutage()
+		endFlush()
+	}
+}

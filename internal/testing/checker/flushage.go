@@ -1,0 +1,225 @@
+package checker
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// storedRunLifetime exceeds the time for which a retry can return an old revision.
+	storedRunLifetime = 2 * record.RequestIDLifetime
+	// commitVisibilityDelay covers the time between an object's commit time and its file's rename.
+	commitVisibilityDelay = 200 * time.Millisecond
+)
+
+type acknowledgement struct {
+	position record.Position
+	time     time.Time
+}
+
+// storedRun is a range of one epoch's entries in a segment.
+type storedRun struct {
+	first, last record.Position
+	commitTime  time.Time
+}
+
+// storedSegment is a segment with the time of its PUT.
+type storedSegment struct {
+	runs       []logstream.ShardRun
+	commitTime time.Time
+}
+
+// streamPrefix tracks the gap-free prefix of a stream.
+type streamPrefix struct {
+	next logstream.Sequence
+	// completeTime is when the last of the slots before next was committed.
+	completeTime time.Time
+	beyondGap    map[logstream.Sequence]storedSegment
+}
+
+// flushMonitor measures the age of unflushed data as the bucket sees it: from a write's
+// acknowledgement until a segment that holds it and all earlier ones of that stream are committed.
+// A recovery ignores segments beyond a gap.
+//
+// It reads the stand-in's files rather than its S3 API, so that it is not subject to the injected
+// faults and adds nothing to the request counts and limits under test.
+type flushMonitor struct {
+	directory string
+
+	mutex   sync.Mutex
+	pending map[int][]acknowledgement
+
+	// Only the goroutine that scans uses the rest.
+	seenFiles map[string]bool
+	streams   map[clustermap.Incarnation]*streamPrefix
+	runs      map[int][]storedRun
+	ages      *bench.Histogram
+	// slowest has, for each shard, the oldest write that was acknowledged in each second.
+	slowest map[[2]int64]shardInterval
+}
+
+func newFlushMonitor(directory string) *flushMonitor {
+	return &flushMonitor{
+		directory: directory, pending: map[int][]acknowledgement{},
+		streams: map[clustermap.Incarnation]*streamPrefix{}, runs: map[int][]storedRun{},
+		ages: bench.NewHistogram(), slowest: map[[2]int64]shardInterval{},
+	}
+}
+
+func (m *flushMonitor) recordAcknowledgement(shard int, position record.Position, acknowledgedAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pending[shard] = append(m.pending[shard], acknowledgement{position, acknowledgedAt})
+}
+
+// scanBucket reads the new segments and settles the writes that they hold.
+func (m *flushMonitor) scanBucket() error {
+	// Every object committed before horizon is in the listing, so the first that holds a write is too.
+	horizon := time.Now().Add(-commitVisibilityDelay)
+	files, err := os.ReadDir(m.directory)
+	if err != nil {
+		return err
+	}
+	seenFiles := make(map[string]bool, len(files))
+	for _, file := range files {
+		seenFiles[file.Name()] = true
+		if m.seenFiles[file.Name()] || filepath.Ext(file.Name()) != ".object" {
+			continue
+		}
+		if err := m.readObject(filepath.Join(m.directory, file.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("read %s: %w", file.Name(), err)
+		}
+	}
+	m.seenFiles = seenFiles
+	for shard, runs := range m.runs {
+		m.settleShard(shard, horizon)
+		m.runs[shard] = slices.DeleteFunc(runs, func(run storedRun) bool { return horizon.Sub(run.commitTime) > storedRunLifetime })
+	}
+	return nil
+}
+
+// readObject decodes a file of the stand-in: the data, its metadata as JSON, and that JSON's length.
+func (m *flushMonitor) readObject(path string) error {
+	const lengthBytes = 4
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	metadataEnd := len(content) - lengthBytes
+	if metadataEnd < 0 || int(binary.BigEndian.Uint32(content[metadataEnd:])) > metadataEnd {
+		return errors.New("the file has no metadata")
+	}
+	data := content[:metadataEnd-int(binary.BigEndian.Uint32(content[metadataEnd:]))]
+	var metadata struct {
+		Name       string
+		CommitTime time.Time
+	}
+	if err := json.NewDecoder(bytes.NewReader(content[len(data):metadataEnd])).Decode(&metadata); err != nil {
+		return err
+	}
+	_, key, isStream := strings.Cut(metadata.Name, "/"+logstream.KeyPrefix)
+	stream, sequence, isSlot := logstream.ParseSlotKey(key)
+	if !isStream || !isSlot || logstream.IsSeal(len(data)) {
+		return nil
+	}
+	segment, err := logstream.DecodeSegment(data)
+	if err != nil {
+		return fmt.Errorf("object %s: %w", metadata.Name, err)
+	}
+	m.addSegment(stream, sequence, storedSegment{segment.Runs, metadata.CommitTime})
+	return nil
+}
+
+// addSegment accepts a stream's segments in any order. A late copy of a deleted one adds nothing.
+func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstream.Sequence, segment storedSegment) {
+	prefix := m.streams[stream]
+	if prefix == nil {
+		prefix = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
+		m.streams[stream] = prefix
+	}
+	if sequence >= prefix.next {
+		prefix.beyondGap[sequence] = segment
+	}
+	for segment, isStored := prefix.beyondGap[prefix.next]; isStored; segment, isStored = prefix.beyondGap[prefix.next] {
+		delete(prefix.beyondGap, prefix.next)
+		prefix.next++
+		if segment.commitTime.After(prefix.completeTime) {
+			prefix.completeTime = segment.commitTime
+		}
+		for _, run := range segment.runs {
+			m.addRun(int(run.Shard), run.Entries, prefix.completeTime)
+		}
+	}
+}
+
+func (m *flushMonitor) addRun(shard int, entries []record.Entry, commitTime time.Time) {
+	runs := m.runs[shard]
+	for index, entry := range entries {
+		if position := entry.Position(); index > 0 && position.Epoch == runs[len(runs)-1].last.Epoch {
+			runs[len(runs)-1].last = position
+		} else {
+			runs = append(runs, storedRun{position, position, commitTime})
+		}
+	}
+	m.runs[shard] = runs
+}
+
+func (m *flushMonitor) settleShard(shard int, horizon time.Time) {
+	m.mutex.Lock()
+	pending := m.pending[shard]
+	delete(m.pending, shard)
+	m.mutex.Unlock()
+	pending = slices.DeleteFunc(pending, func(write acknowledgement) bool {
+		flushTime := horizon
+		for _, run := range m.runs[shard] {
+			if !run.first.IsAfter(write.position) && !write.position.IsAfter(run.last) && run.commitTime.Before(flushTime) {
+				flushTime = run.commitTime
+			}
+		}
+		if flushTime.Equal(horizon) {
+			return false
+		}
+		interval := shardInterval{shard, write.time, flushTime}
+		m.ages.Record(interval.getDuration(), false)
+		// Keeping only ages near the limit bounds the memory of a long run.
+		if key := [2]int64{int64(shard), write.time.Unix()}; interval.getDuration() > max(flushDeadline/2, m.slowest[key].getDuration()) {
+			m.slowest[key] = interval
+		}
+		return true
+	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.pending[shard] = append(m.pending[shard], pending...)
+}
+
+// checkAges requires that scans and acknowledgements have ended.
+func (m *flushMonitor) checkAges(r *reporter, exempt *exemptions, losses *lossPolicy) {
+	ages := m.ages.Summarize()
+	r.addFigure("unflushed age", "%v, of %d writes", ages, ages.Count)
+	if slowest, age := findLongest(maps.Values(m.slowest), exempt); age > flushDeadline {
+		r.addViolation(Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v", roundDuration(age), flushDeadline, slowest)
+	}
+	for shard, writes := range m.pending {
+		for _, write := range writes {
+			if !losses.excusesWrite(shard, write.position, write.time) {
+				r.addViolation(Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
+			}
+		}
+	}
+}

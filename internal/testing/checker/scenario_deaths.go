@@ -1,0 +1,276 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+const (
+	// takeoverDeadline applies where the survivors have enough information to recover.
+	takeoverDeadline = 5 * time.Second
+	repairDeadline   = 30 * time.Second
+	maxMarkedShare   = 0.01
+)
+
+// deathTrial follows the shards through the simultaneous loss of several nodes.
+type deathTrial struct {
+	*harness
+	name      string
+	victims   []string
+	before    placement
+	faultTime time.Time
+	// waiting holds the shards that the design allows to wait for a victim.
+	waiting       []int
+	endExemptions []func()
+	closeWindow   func() *window
+}
+
+// beginDeathTrial calls inject, which must make the victims silent.
+func (h *harness) beginDeathTrial(name string, victims []int, inject func() time.Time) *deathTrial {
+	t := &deathTrial{harness: h, name: name, victims: h.getNodeIDs(victims), before: h.getShards(), waiting: []int{}}
+	t.closeWindow = h.traffic.openWindow(nil)
+	t.faultTime = inject()
+	return t
+}
+
+func (h *harness) silenceNodes(name string, victims []int) *deathTrial {
+	return h.beginDeathTrial(name, victims, func() time.Time { return h.signalNodes(syscall.SIGSTOP, victims...) })
+}
+
+// explainWait returns why a shard may wait, or "" if it must recover.
+func (t *deathTrial) explainWait(before, now status.Shard) string {
+	survivors := removeIDs(listReplicas(before), t.victims)
+	switch {
+	case len(survivors) == 0:
+		return "lost all replicas"
+	case len(survivors) > 1 || survivors[0] == before.Owner:
+		return ""
+	case len(before.Witnesses) == 0:
+		return "lost the owner and a follower under the quorum policy"
+	case len(removeIDs(before.Witnesses, t.victims)) < 2:
+		return "kept fewer than two witnesses"
+	case slices.Contains(before.Marked, survivors[0]) || slices.Contains(now.Marked, survivors[0]):
+		return "kept only a marked follower"
+	}
+	return ""
+}
+
+// checkTakeover requires that every shard is writable within limit or has a reason to wait.
+func (t *deathTrial) checkTakeover(limit time.Duration) {
+	slowest, unwritable := t.probeShards(t.faultTime, limit, nil)
+	now := t.getShards()
+	late, reasonCounts := []int{}, map[string]int{}
+	for _, shard := range unwritable {
+		reason := t.explainWait(t.before[shard], now[shard])
+		if reason == "" {
+			late = append(late, shard)
+			t.addViolation(Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.victims, t.before[shard], now[shard])
+			continue
+		}
+		t.waiting = append(t.waiting, shard)
+		reasonCounts[reason]++
+	}
+	t.endExemptions = []func(){t.exemptShards(t.faultTime, t.waiting)}
+	if len(late) > 0 {
+		slowest, _ = t.probeShards(t.faultTime, limit+failoverDeadline, late)
+	}
+	t.addFigure(t.name, "writable after %v (limit %v); %d shards late, %d waiting", roundDuration(slowest), limit, len(late), len(t.waiting))
+	for _, reason := range slices.Sorted(maps.Keys(reasonCounts)) {
+		t.addFigure(t.name+": waiting", "%d shards %s", reasonCounts[reason], reason)
+	}
+	if outage := t.closeWindow().getLongestOutage(unwritable); outage > limit {
+		t.addViolation(Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v", t.name, roundDuration(outage), limit)
+	}
+	t.checkWaitingStatus()
+}
+
+// checkWaitingStatus requires that the waiting shards name the victims that they wait for.
+func (t *deathTrial) checkWaitingStatus() {
+	t.waitUntil("see for whom shards wait", func(ctx context.Context) error {
+		shards, err := t.client.GetShards(ctx)
+		for _, shard := range shards {
+			isNamed := shard.State == status.ShardWaiting && len(shard.WaitingFor) > 0 && len(removeIDs(shard.WaitingFor, t.victims)) == 0
+			if _, isWaiting := slices.BinarySearch(t.waiting, shard.Shard); isWaiting && !isNamed && shard.State != status.ShardServing {
+				return fmt.Errorf("the status of a shard that waits for some of %v is %+v", t.victims, shard)
+			}
+		}
+		return err
+	})
+}
+
+// resolve calls release, which must bring the victims back or prove them dead, and requires that
+// the waiting shards resume. They may lose the writes of the last lossWindow before the fault, if
+// they report it. No other shard may lose anything.
+func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
+	if lossWindow > 0 {
+		t.endExemptions = append(t.endExemptions, t.losses.allowed.begin(t.faultTime.Add(-lossWindow), t.waiting))
+	}
+	release()
+	for _, end := range t.endExemptions {
+		end()
+	}
+	if len(t.waiting) > 0 {
+		t.checkBound(t.name+": waiting shards resume", t.waitUntilWritable(time.Now(), t.waiting), failoverDeadline)
+		t.collectLossReports()
+	}
+}
+
+// runDeathTrial silences the victims, checks the takeover, and only then replaces their processes.
+func (h *harness) runDeathTrial(name string, victims []int, limit time.Duration) *deathTrial {
+	t := h.silenceNodes(name, victims)
+	t.checkTakeover(limit)
+	h.sleep(time.Second)
+	t.resolve(flushDeadline, func() { h.restartNodes(victims...) })
+	return t
+}
+
+// repeatTrials stops early only if the scenario is aborted.
+func (h *harness) repeatTrials(run func(name string, index int)) {
+	for index := 0; index < h.config.TrialCount && h.isRunning(); index++ {
+		run(fmt.Sprint("trial ", index+1), index)
+	}
+	h.waitUntilReady()
+}
+
+func playCorrelatedLoss(h *harness) {
+	shards := h.waitUntilSettled()
+	feed := h.cluster.Nodes[h.random.IntN(h.config.NodeCount)].Feed
+	var racks []string
+	var victims []int
+	for index, node := range h.cluster.Nodes {
+		if node.Feed == feed && len(racks) < 2 && !slices.Contains(racks, node.Rack) {
+			racks = append(racks, node.Rack)
+		}
+		if slices.Contains(racks, node.Rack) {
+			victims = append(victims, index)
+		}
+	}
+	if len(racks) < 2 {
+		h.abortOnError("choose two racks", fmt.Errorf("feed %s has only the racks %v", feed, racks))
+	}
+	h.focusOn(shards.selectOwnedBy(h.getNodeIDs(victims)))
+	t := h.silenceNodes(fmt.Sprintf("racks %v of feed %s", racks, feed), victims)
+	t.checkTakeover(failoverDeadline)
+	if len(t.waiting) > 0 {
+		h.addViolation(Safety, "%d shards wait after the loss of one feed's racks, such as %+v", len(t.waiting), t.before[t.waiting[0]])
+	}
+	h.sleep(flushDeadline)
+	t.resolve(0, func() { h.restartNodes(victims...) })
+	h.waitUntilReady()
+}
+
+// chooseVictims adds random nodes to chosen until there are five, or fewer in a small cluster.
+func (h *harness) chooseVictims(chosen []int, spared ...int) []int {
+	victimCount := min(max(h.config.NodeCount-minNodeCount-1, 2), 5)
+	for _, node := range h.random.Perm(h.config.NodeCount) {
+		if len(chosen) < victimCount && !slices.Contains(chosen, node) && !slices.Contains(spared, node) {
+			chosen = append(chosen, node)
+		}
+	}
+	return chosen
+}
+
+func playRecoveryStorm(h *harness) {
+	_, replicas := h.chooseShard()
+	oldOwner := replicas[0]
+	h.waitUntilRepaired(h.signalNodes(syscall.SIGSTOP, oldOwner), []int{oldOwner}, nil)
+	h.impairBucket("300 writes and 500 reads a second", setLowLimits)
+	h.sleep(time.Second)
+	victims := h.chooseVictims(h.findNodes(h.getStatus().Controller), oldOwner)
+	t := h.silenceNodes("storm", victims)
+	h.sleep(500 * time.Millisecond)
+	h.signalNodes(syscall.SIGCONT, oldOwner)
+	t.checkTakeover(takeoverDeadline)
+	h.checkBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, victims, t.waiting), repairDeadline)
+	t.resolve(flushDeadline, func() {
+		returning, declared := victims[:len(victims)/2], victims[len(victims)/2:]
+		h.signalNodes(syscall.SIGKILL, declared...)
+		h.restartNodes(returning...)
+		h.declareDead(declared...)
+	})
+	h.healLinksAndBucket()
+	h.restartNodes(victims[len(victims)/2:]...)
+	h.waitUntilReady()
+}
+
+// waitUntilRepaired returns the time from faultTime until all but the waiting shards have three
+// current replicas outside the victims.
+func (h *harness) waitUntilRepaired(faultTime time.Time, victims, waiting []int) time.Duration {
+	ids := h.getNodeIDs(victims)
+	h.waitUntil("restore three replicas", func(ctx context.Context) error {
+		shards, err := h.client.GetShards(ctx)
+		if err != nil {
+			return err
+		}
+		for _, shard := range shards {
+			isRepaired := shard.State == status.ShardServing && len(removeIDs(listReplicas(shard), ids)) == 3
+			if _, isWaiting := slices.BinarySearch(waiting, shard.Shard); !isWaiting && !isRepaired {
+				return fmt.Errorf("a shard is %+v", shard)
+			}
+		}
+		cluster, err := h.client.GetStatus(ctx)
+		if cluster.Shards.UnderReplicated > len(waiting) {
+			return fmt.Errorf("shards are %+v", cluster.Shards)
+		}
+		return err
+	})
+	return time.Since(faultTime)
+}
+
+func playLastHolder(h *harness) {
+	// A waiting shard may lose only writes that had not reached the third replica. That replica is
+	// healthy, so those are the last few, well inside the owner's flush interval.
+	const lossWindow = 250 * time.Millisecond
+	_, replicas := h.chooseShard()
+	t := h.silenceNodes("owner and follower", replicas[:2])
+	// The kill is on time even if checkTakeover waits for late shards.
+	timer := time.AfterFunc(flushDeadline, func() { _ = h.cluster.Signal(replicas[2], syscall.SIGKILL) })
+	defer timer.Stop()
+	t.checkTakeover(takeoverDeadline)
+	h.sleepUntil(t.faultTime.Add(flushDeadline))
+	h.signalNodes(syscall.SIGKILL, replicas[2])
+	h.sleep(2 * time.Second)
+	t.resolve(lossWindow, func() { h.restartNodes(replicas...) })
+	h.waitUntilReady()
+}
+
+func playPairDeath(h *harness) {
+	var markedMs, elapsedMs int64
+	waitingTrialCount := 0
+	h.repeatTrials(func(name string, _ int) {
+		h.waitUntilReady()
+		start, before := time.Now(), h.sumMarkedMs()
+		_, replicas := h.chooseShard()
+		markedMs, elapsedMs = markedMs+h.sumMarkedMs()-before, elapsedMs+time.Since(start).Milliseconds()
+		if t := h.runDeathTrial(name, replicas[:2], takeoverDeadline); len(t.waiting) > 0 {
+			waitingTrialCount++
+		}
+	})
+	share := float64(markedMs) / float64(max(1, elapsedMs*2*int64(h.config.ShardCount)))
+	h.addFigure("trials with a waiting shard", "%d of %d", waitingTrialCount, h.config.TrialCount)
+	h.addFigure("time that healthy followers were marked", "%.3f%%", 100*share)
+	if share > maxMarkedShare {
+		h.addViolation(Timing, "healthy followers were marked %.3f%% of the time, the limit is %v%%", 100*share, 100*maxMarkedShare)
+	}
+}
+
+func (h *harness) sumMarkedMs() (totalMs int64) {
+	for _, node := range h.getStatus().Nodes {
+		totalMs += node.MarkedFollowerMs
+	}
+	return totalMs
+}
+
+func playFiveDeaths(h *harness) {
+	h.repeatTrials(func(name string, _ int) {
+		shards, victims := h.waitUntilSettled(), h.chooseVictims(nil)
+		h.focusOn(shards.selectOwnedBy(h.getNodeIDs(victims)))
+		h.runDeathTrial(name, victims, takeoverDeadline)
+	})
+}

@@ -1,0 +1,323 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/checker/partition"
+	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+)
+
+const (
+	// stepDuration is enough for a mark or a clear, and keeps four steps within the suspicion timeout.
+	stepDuration = 200 * time.Millisecond
+	// targetTimeout bounds a request that a waiting shard or a stale owner must not answer.
+	targetTimeout    = 2 * time.Second
+	targetCollection = "qshard.target"
+)
+
+// role is a node's part in the shard under test.
+type role int
+
+const (
+	roleOwner role = iota
+	// rolePartner is the follower that fails with the owner, and roleSurvivor is the other one.
+	rolePartner
+	roleSurvivor
+	roleWitness1
+	roleWitness2
+	roleWitness3
+	roleCount
+)
+
+// target is one record of one shard. The other workloads reach a shard at random times, but a
+// sequence of faults needs a request in each of its steps.
+type target struct {
+	*harness
+	name, account string
+	shard         int
+	nodes         [roleCount]int
+	// owner reaches the first owner without a proxy.
+	owner *workload.DirectClient
+	// acknowledged is the revision of the last acknowledged write.
+	acknowledged record.Position
+}
+
+// chooseTarget returns a random shard on which the controller has none of excludedRoles, or nil after an abort.
+func (h *harness) chooseTarget(name string, excludedRoles []role) *target {
+	for h.isRunning() {
+		shard, replicas := h.chooseShard()
+		t := &target{harness: h, name: name, shard: shard.Shard}
+		if copy(t.nodes[:], append(replicas, h.findNodes(shard.Witnesses...)...)) < len(t.nodes) {
+			h.abortOnError("choose a shard with three witnesses", fmt.Errorf("the ready cluster has the shard %+v", shard))
+		} else if !slices.Contains(h.getNodeIDs(t.selectNodes(excludedRoles...)), h.getStatus().Controller) {
+			return t
+		}
+	}
+	return nil
+}
+
+// repeatOnTargets gives each trial a new record.
+func (h *harness) repeatOnTargets(excludedRoles []role, run func(*target)) {
+	h.repeatTrials(func(name string, index int) {
+		t := h.chooseTarget(name, excludedRoles)
+		if t == nil {
+			return
+		}
+		h.logEvent("shard %d has the owner, partner, survivor and witnesses %v", t.shard, h.getNodeIDs(t.nodes[:]))
+		t.account = workload.FindAccount(fmt.Sprintf("target-%d-", index), t.shard, h.config.ShardCount)
+		t.owner = workload.NewDirectClient(h.cluster.Nodes[t.nodes[roleOwner]].Address, client.Options{})
+		defer t.owner.Close()
+		run(t)
+	})
+}
+
+func (t *target) selectNodes(roles ...role) (nodes []int) {
+	for _, selected := range roles {
+		nodes = append(nodes, t.nodes[selected])
+	}
+	return nodes
+}
+
+// checkWrite reports whether a write is acknowledged within timeout. Its revision must be the highest.
+func (t *target) checkWrite(store workload.BasicStore, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	revision, err := store.Write(ctx, client.Write{
+		Account: t.account, ID: client.NewRequestID(), Operations: []client.Operation{{Collection: targetCollection, Key: "target"}},
+	})
+	if err != nil {
+		return false
+	}
+	if position := workload.ParseRevision(revision); position.IsAfter(t.acknowledged) {
+		t.acknowledged = position
+	} else {
+		t.addViolation(Safety, "%s: shard %d acknowledged revision %v after revision %v", t.name, t.shard, position, t.acknowledged)
+	}
+	return true
+}
+
+// checkRead reports whether a read is answered within timeout. It must see the last acknowledged write.
+func (t *target) checkRead(store workload.BasicStore, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	page, err := store.List(ctx, t.account, targetCollection, client.ListOptions{Limit: 1})
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return false
+	}
+	var position record.Position
+	if len(page.Records) > 0 {
+		position = workload.ParseRevision(page.Records[0].Revision)
+	}
+	if t.acknowledged.IsAfter(position) {
+		t.addViolation(Safety, "%s: shard %d returned revision %v after it acknowledged revision %v", t.name, t.shard, position, t.acknowledged)
+	}
+	return true
+}
+
+// resolveWithoutLoss ends every fault, and requires that the record is readable and current.
+func (t *target) resolveWithoutLoss(trial *deathTrial) {
+	trial.resolve(0, func() {
+		t.signalNodes(syscall.SIGCONT, t.selectNodes(roleOwner, rolePartner)...)
+		t.healLinksAndBucket()
+	})
+	if !t.checkRead(t.client, recoveryTimeout) {
+		t.abortOnError("read the target record", fmt.Errorf("shard %d gave no answer within %v", t.shard, recoveryTimeout))
+	}
+}
+
+// linkStep names the nodes to which the owner's bytes are held, and those whose bytes to the owner are.
+type linkStep struct {
+	outbound, inbound []role
+	// endsAtAcknowledgement shortens the step, so that other requests are unlikely to fall within it.
+	endsAtAcknowledgement bool
+	// copiesMarks keeps the marks and clears that the owner sends during the step, and replaysMarks
+	// delivers them again at the end of the step.
+	copiesMarks, replaysMarks bool
+}
+
+func cutBothWays(roles ...role) linkStep { return linkStep{outbound: roles, inbound: roles} }
+
+// markSequence cuts the owner's links in steps, with a write in each, and then silences the owner
+// and the partner. The survivor lacks the last write, so it may take over only if that write was not
+// acknowledged.
+type markSequence struct {
+	// nonControllers are the roles that the controller must not have.
+	nonControllers []role
+	// prepare, unless nil, runs before the steps.
+	prepare func(*target)
+	steps   []linkStep
+	// requiresTakeover forbids the shard to wait if the last write was not acknowledged.
+	requiresTakeover bool
+	// pausedWitnesses fall silent with the pair, and resume once a new epoch has replaced them.
+	pausedWitnesses []role
+}
+
+var (
+	markOnThree     = markSequence{steps: []linkStep{cutBothWays(roleSurvivor)}}
+	markOnTwo       = markSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1)}}
+	markOnOne       = markSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2)}}
+	markOnNone      = markSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2, roleWitness3)}}
+	replacedWitness = markSequence{steps: markOnTwo.steps, pausedWitnesses: []role{roleWitness3}}
+
+	clearInFlight = markSequence{steps: []linkStep{
+		cutBothWays(roleSurvivor),
+		// The witnesses store the clear, but the owner does not hear so.
+		{inbound: []role{roleWitness1, roleWitness2, roleWitness3}},
+		markOnNone.steps[0],
+	}}
+	lateMarkReply = markSequence{steps: []linkStep{
+		// The first witness's replies to a mark and to its clear are held.
+		{outbound: []role{roleSurvivor}, inbound: []role{roleWitness1}},
+		{inbound: []role{roleWitness1}},
+		// They arrive when only the third witness has stored the next mark.
+		markOnOne.steps[0],
+		{outbound: markOnOne.steps[0].outbound},
+	}}
+	lateFollowerReply = markSequence{steps: []linkStep{
+		{inbound: []role{roleSurvivor}},
+		{outbound: []role{roleSurvivor}, inbound: []role{roleSurvivor}, endsAtAcknowledgement: true},
+		// The survivor confirms only the first write. No new mark could follow a clear now.
+		{outbound: []role{roleSurvivor}, inbound: []role{roleWitness1, roleWitness2, roleWitness3}},
+	}}
+	clearOnOne = markSequence{requiresTakeover: true, steps: []linkStep{
+		markOnTwo.steps[0],
+		// Only the third witness stores the clear. A new mark there would leave no two that show none.
+		cutBothWays(roleWitness1, roleWitness2),
+		markOnOne.steps[0],
+	}}
+	lateClear = markSequence{steps: []linkStep{
+		cutBothWays(roleSurvivor),
+		{copiesMarks: true},
+		{outbound: []role{roleSurvivor}, inbound: []role{roleSurvivor}, replaysMarks: true},
+	}}
+	markInNextEpoch = markSequence{
+		// The owner will lack the bucket, so it can neither be the controller nor succeed it.
+		nonControllers: []role{roleOwner, roleWitness3},
+		prepare:        (*target).clearMarkAndChangeEpoch, steps: markOnThree.steps, pausedWitnesses: []role{roleWitness3},
+	}
+)
+
+func (s markSequence) play(h *harness) {
+	h.repeatOnTargets(s.nonControllers, func(t *target) {
+		victims := t.selectNodes(append([]role{roleOwner, rolePartner}, s.pausedWitnesses...)...)
+		if s.prepare != nil {
+			s.prepare(t)
+		}
+		var acknowledgements []bool
+		trial := h.beginDeathTrial(t.name, victims, func() time.Time {
+			for _, step := range s.steps {
+				acknowledgements = append(acknowledgements, t.playStep(step))
+			}
+			return h.signalNodes(syscall.SIGSTOP, victims...)
+		})
+		trial.checkTakeover(takeoverDeadline)
+		h.signalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)
+		// Which writes are acknowledged depends on whether the survivor was marked before the first step.
+		isReadable := t.checkRead(h.client, targetTimeout)
+		h.addFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v", acknowledgements, isReadable)
+		if s.requiresTakeover && !isReadable && !acknowledgements[len(s.steps)-1] && h.isRunning() {
+			h.addViolation(Timing, "%s: shard %d waits although no mark was in force", t.name, t.shard)
+		}
+		t.resolveWithoutLoss(trial)
+	})
+}
+
+// playStep reports whether the owner acknowledges a write during step.
+func (t *target) playStep(step linkStep) bool {
+	owner, outbound, inbound := t.nodes[roleOwner], t.selectNodes(step.outbound...), t.selectNodes(step.inbound...)
+	description := fmt.Sprint(t.cluster.Nodes[owner].ID, " to ", t.getNodeIDs(outbound), " and from ", t.getNodeIDs(inbound))
+	if step.copiesMarks {
+		t.frames.SetRule(func(from, _ int, frameType wire.FrameType) partition.FrameAction {
+			if from == owner && frameType == wire.FrameMark {
+				return partition.Copy
+			}
+			return partition.Forward
+		})
+		defer t.frames.SetRule(nil)
+	}
+	start := t.cutLinks(description, func(from, to int) bool {
+		return from == owner && slices.Contains(outbound, to) || to == owner && slices.Contains(inbound, from)
+	})
+	isAcknowledged := t.checkWrite(t.owner, stepDuration)
+	if !step.endsAtAcknowledgement {
+		t.sleepUntil(start.Add(stepDuration))
+	}
+	if step.replaysMarks {
+		t.addFigure(t.name+": replayed marks and clears", "%d", t.frames.Replay())
+	}
+	return isAcknowledged
+}
+
+// clearMarkAndChangeEpoch leaves a clear on the witnesses, and has a paused witness replaced. The owner
+// cannot flush, so the new epoch supersedes nothing and the other witnesses keep the clear.
+func (t *target) clearMarkAndChangeEpoch() {
+	t.playStep(cutBothWays(roleSurvivor))
+	t.playStep(linkStep{})
+	epoch := t.getShards()[t.shard].Epoch
+	t.cutOffBucket(t.nodes[roleOwner])
+	t.signalNodes(syscall.SIGSTOP, t.nodes[roleWitness3])
+	t.waitUntil("replace a witness", func(ctx context.Context) error {
+		shards, err := t.client.GetShards(ctx)
+		if err == nil && shards[t.shard].Epoch == epoch {
+			return fmt.Errorf("the shard is still %+v", shards[t.shard])
+		}
+		return err
+	})
+}
+
+func playStalePair(h *harness) { h.runStalePairTrials(func([]int) {}) }
+
+// playStalePairWithoutMap drops the map that a witness sends before its other frames, and which
+// would make the owner step down before it reads any reply to a mark.
+func playStalePairWithoutMap(h *harness) {
+	h.runStalePairTrials(func(pair []int) {
+		h.logEvent("drop maps to %v", h.getNodeIDs(pair))
+		h.frames.SetRule(func(_, to int, frameType wire.FrameType) partition.FrameAction {
+			if slices.Contains(pair, to) && frameType == wire.FrameMap {
+				return partition.Drop
+			}
+			return partition.Forward
+		})
+	})
+}
+
+// runStalePairTrials keeps the new map from the pair by cutting off the bucket too. It calls addFault
+// just before each isolation.
+func (h *harness) runStalePairTrials(addFault func(pair []int)) {
+	// A stale owner's reads would wait behind any write that it cannot commit, and so prove nothing.
+	h.traffic.recorder.SetDirectSuspended(true)
+	h.repeatOnTargets(nil, func(t *target) {
+		pair, witnesses := t.selectNodes(roleOwner, rolePartner), t.selectNodes(roleWitness1, roleWitness2, roleWitness3)
+		isIsolated := partition.Isolate(pair...)
+		trial := h.beginDeathTrial(t.name, pair, func() time.Time {
+			addFault(pair)
+			h.cutOffBucket(pair...)
+			return h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(pair)), isIsolated)
+		})
+		trial.checkTakeover(takeoverDeadline)
+		isReplaced := t.checkWrite(h.client, targetTimeout)
+		isRead := t.checkRead(t.owner, targetTimeout)
+
+		// The write waits at the owner when the path opens.
+		var isWritten bool
+		var write sync.WaitGroup
+		write.Go(func() { isWritten = t.checkWrite(t.owner, targetTimeout) })
+		h.sleep(stepDuration)
+		h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(pair), " from all but ", h.getNodeIDs(witnesses)), func(from, to int) bool {
+			return isIsolated(from, to) && !slices.Contains(witnesses, from) && !slices.Contains(witnesses, to)
+		})
+		write.Wait()
+		isRead = t.checkRead(t.owner, targetTimeout) || isRead
+		h.addFigure(t.name+": target", "a new owner took a write: %v; the old one answered a read: %v, a write: %v", isReplaced, isRead, isWritten)
+		t.resolveWithoutLoss(trial)
+	})
+}

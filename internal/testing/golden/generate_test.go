@@ -1,0 +1,182 @@
+package golden
+
+import (
+	"cmp"
+	"crypto/sha512"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+const (
+	accountCount = 10
+	// checkpointedRoundCount is enough for a compaction.
+	checkpointedRoundCount = 4
+)
+
+var versionName = flag.String("generate", "", "write a new golden bucket to testdata/`NAME`")
+
+// generator derives the expected records from the replies to its writes, never from reads.
+type generator struct {
+	*fixture
+	accounts [accountCount]expectedAccount
+	// ends has the revision of the last write of each shard.
+	ends [shardCount]record.Position
+}
+
+func TestGenerate(t *testing.T) {
+	if *versionName == "" {
+		t.Skip("runs only with -generate")
+	}
+	g := &generator{fixture: newFixture(t)}
+	for index := range g.accounts {
+		g.accounts[index].Name = fmt.Sprintf("did:example:é%d", index)
+	}
+	cluster := g.startCluster("--checkpoint-age=1s")
+	for round := range checkpointedRoundCount {
+		g.writeRound(round)
+		g.waitForEnds(g.readCheckpoint)
+	}
+	// Small checkpoints with little garbage stay above the compacted tables.
+	for _, operation := range []client.Operation{{Collection: "follows", Key: "a"}, {Collection: "follows", Key: "a", Delete: true}} {
+		for index := checkpointedRoundCount; index < accountCount; index += 2 {
+			g.write(&g.accounts[index], client.Write{Operations: []client.Operation{operation}})
+		}
+		g.waitForEnds(g.readCheckpoint)
+	}
+	g.check(cluster.Stop())
+
+	cluster = g.startCluster()
+	g.writeRound(checkpointedRoundCount)
+	g.writeRound(checkpointedRoundCount + 1)
+	g.waitForEnds(g.readFlushedEnd)
+	g.stopOneOwnerAndKillOthers(cluster)
+
+	g.checkCoverage()
+	g.save(filepath.Join("testdata", *versionName))
+}
+
+// stopOneOwnerAndKillOthers leaves no node to take a shard over, which would checkpoint its log.
+func (g *generator) stopOneOwnerAndKillOthers(cluster *devcluster.Cluster) {
+	placement, err := g.client.GetPlacement(g.ctx, g.accounts[0].Name)
+	g.check(err)
+	ownerIndex := slices.IndexFunc(cluster.Nodes, func(node devcluster.NodeDescription) bool { return node.ID == placement.Owner })
+	for index := range cluster.Nodes {
+		if index != ownerIndex {
+			g.check(cluster.Signal(index, syscall.SIGKILL))
+		}
+	}
+	g.check(cluster.Signal(ownerIndex, syscall.SIGTERM))
+	g.check(cluster.WaitForExit(g.ctx, ownerIndex))
+}
+
+// writeRound adds, overwrites and deletes records of every account but one, which it deletes.
+func (g *generator) writeRound(round int) {
+	for index := range g.accounts {
+		account := &g.accounts[index]
+		if index == round {
+			g.write(account, client.Write{DeleteAccount: true})
+			continue
+		}
+		value := fmt.Appendf(nil, "round %d of account %d", round, index)
+		g.write(account, client.Write{Operations: []client.Operation{
+			{Collection: "posts", Key: fmt.Sprint(round), Value: fmt.Appendf(nil, "%x", sha512.Sum512(value)), IfAbsent: true},
+			{Collection: "profile", Key: "self", Value: value},
+			{Collection: "likes", Key: fmt.Sprint(round)},
+		}})
+		rejected := client.Write{Account: account.Name, Operations: []client.Operation{{Collection: "profile", Key: "self", IfAbsent: true}}}
+		if _, err := g.client.Write(g.ctx, rejected); !errors.Is(err, client.ErrConditionFailed) {
+			g.Fatalf("got %v, expected a failed condition", err)
+		}
+		g.write(account, client.Write{IfAccountRevision: account.Revision, Operations: []client.Operation{
+			{Collection: "likes", Key: fmt.Sprint(max(round-2, 0)), Delete: true},
+		}})
+	}
+}
+
+func (g *generator) write(account *expectedAccount, write client.Write) {
+	write.Account = account.Name
+	revision, err := g.client.Write(g.ctx, write)
+	g.check(err)
+	g.ends[record.SelectShard(record.HashAccount([]byte(account.Name)), shardCount)], err = record.ParseRevision(string(revision))
+	g.check(err)
+	account.Revision = revision
+	if write.DeleteAccount {
+		account.Revision = ""
+		for index := range account.Records {
+			account.Records[index].Revision, account.Records[index].Value = "", ""
+		}
+	}
+	for _, operation := range write.Operations {
+		expected := expectedRecord{Collection: operation.Collection, Key: operation.Key}
+		if !operation.Delete {
+			expected.Revision, expected.Value = revision, string(operation.Value)
+		}
+		index, exists := slices.BinarySearchFunc(account.Records, expected, func(a, b expectedRecord) int {
+			return cmp.Or(strings.Compare(a.Collection, b.Collection), strings.Compare(a.Key, b.Key))
+		})
+		if exists {
+			account.Records[index] = expected
+		} else {
+			account.Records = slices.Insert(account.Records, index, expected)
+		}
+	}
+}
+
+// waitForEnds waits until readPosition has reached the last write of every shard.
+func (g *generator) waitForEnds(readPosition func(record.ShardID) record.Position) {
+	for shard, end := range g.ends {
+		clustertest.WaitUntil(g, func() error {
+			if position := readPosition(record.ShardID(shard)); end.IsAfter(position) {
+				return fmt.Errorf("the bucket holds shard %d through %v, expected %v", shard, position, end)
+			}
+			return nil
+		})
+	}
+}
+
+func (g *generator) readCheckpoint(shard record.ShardID) record.Position {
+	checkpoint, err := storage.ReadCheckpoint(g.ctx, g.bucket, shard)
+	g.check(err)
+	return checkpoint.Position
+}
+
+func (g *generator) readFlushedEnd(shard record.ShardID) record.Position {
+	stored, err := clustermap.Load(g.ctx, g.bucket)
+	g.check(err)
+	contents, err := logstream.Stream{Client: g.bucket, ID: stored.Shards[shard].Current().Owner()}.Read(g.ctx, &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
+	g.check(err)
+	return cmp.Or(contents.Logs[shard], &logstream.ShardLog{}).End
+}
+
+// save fails if directory exists.
+func (g *generator) save(directory string) {
+	g.check(os.MkdirAll(filepath.Dir(directory), 0o755))
+	g.check(os.Mkdir(directory, 0o755))
+	objects, err := g.bucket.List(g.ctx, "")
+	g.check(err)
+	for _, info := range objects {
+		object, err := g.bucket.Get(g.ctx, info.Key, bucket.Range{})
+		path := filepath.Join(directory, "bucket", info.Key)
+		g.check(errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, object.Data, 0o644)))
+	}
+	encoded, err := json.MarshalIndent(g.accounts, "", "\t")
+	g.check(err)
+	g.check(os.WriteFile(filepath.Join(directory, "accounts.json"), append(encoded, '\n'), 0o644))
+}

@@ -1,0 +1,149 @@
+package golden
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+func TestNodesReadGoldenBuckets(t *testing.T) {
+	directories, err := filepath.Glob(filepath.Join("testdata", "v*"))
+	if err != nil || len(directories) == 0 {
+		t.Fatalf("testdata has no golden bucket: %v", err)
+	}
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			f := newFixture(t)
+			accounts := f.load(directory)
+			f.checkCoverage()
+			f.checkIntegrity()
+			f.startCluster()
+			f.checkAccounts(accounts)
+			for _, account := range accounts {
+				revision, err := f.client.Put(f.ctx, account.Name, "new", "key", nil)
+				if f.check(err); revision <= account.Revision {
+					t.Errorf("account %s went from revision %s back to %s", account.Name, account.Revision, revision)
+				}
+			}
+		})
+	}
+}
+
+func (f *fixture) load(directory string) (accounts []expectedAccount) {
+	objects := os.DirFS(filepath.Join(directory, "bucket"))
+	f.check(fs.WalkDir(objects, ".", func(key string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := fs.ReadFile(objects, key)
+		return errors.Join(err, f.bucket.Create(f.ctx, key, data))
+	}))
+	encoded, err := os.ReadFile(filepath.Join(directory, "accounts.json"))
+	f.check(err)
+	f.check(json.Unmarshal(encoded, &accounts))
+	return accounts
+}
+
+func (f *fixture) checkIntegrity() {
+	_, problems, err := logstream.Verify(f.ctx, f.bucket)
+	f.check(errors.Join(append(problems, err)...))
+	report, err := storage.Verify(f.ctx, f.bucket)
+	if f.check(err); len(report.Problems) > 0 {
+		f.Fatal(report.Problems)
+	}
+}
+
+// checkCoverage fails unless the bucket holds everything that a golden bucket is meant to exercise.
+func (f *fixture) checkCoverage() {
+	stored, err := clustermap.Load(f.ctx, f.bucket)
+	f.check(err)
+	found := map[string]bool{}
+	for shard := range record.ShardID(shardCount) {
+		tables, err := manifest.Load(f.ctx, f.bucket, shard)
+		f.check(err)
+		found["several runs of tables"] = found["several runs of tables"] || len(tables.Runs) > 1
+		for _, member := range stored.Members {
+			contents, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.Read(f.ctx, &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
+			if f.check(err); contents.Logs[shard] == nil {
+				continue
+			}
+			for _, run := range contents.Logs[shard].Runs {
+				for _, entry := range run.Entries {
+					if entry.Position().IsAfter(tables.Checkpoint.Position) {
+						found[describeEntry(entry, contents)] = true
+					}
+				}
+			}
+		}
+	}
+	for _, feature := range []string{"several runs of tables", "rejection", "account deletion", "write before a clean seal", "write in an unsealed stream"} {
+		if !found[feature] {
+			f.Fatalf("the bucket has no %s", feature)
+		}
+	}
+}
+
+func describeEntry(entry record.Entry, stream logstream.Contents) string {
+	switch {
+	case entry.Kind() == record.EntryRejection:
+		return "rejection"
+	case entry.Kind() != record.EntryWrite:
+	case entry.Write().DeleteAccount:
+		return "account deletion"
+	case stream.IsClean:
+		return "write before a clean seal"
+	case !stream.IsSealed:
+		return "write in an unsealed stream"
+	}
+	return "other"
+}
+
+func (f *fixture) checkAccounts(accounts []expectedAccount) {
+	listed := map[string]client.Revision{}
+	for account, err := range f.client.Accounts(f.ctx) {
+		f.check(err)
+		listed[account.Name] = account.Revision
+	}
+	for _, account := range accounts {
+		if listed[account.Name] != account.Revision {
+			f.Errorf("account %s has revision %q, expected %q", account.Name, listed[account.Name], account.Revision)
+		}
+		delete(listed, account.Name)
+		f.checkRecords(account)
+	}
+	if len(listed) > 0 {
+		f.Errorf("the accounts %v are unexpected", listed)
+	}
+}
+
+func (f *fixture) checkRecords(account expectedAccount) {
+	for _, expected := range account.Records {
+		actual, err := f.client.Get(f.ctx, account.Name, expected.Collection, expected.Key)
+		if err != nil && !errors.Is(err, client.ErrNotFound) || actual.Revision != expected.Revision || string(actual.Value) != expected.Value {
+			f.Errorf("account %s: got %+v, %v; expected %+v", account.Name, actual, err, expected)
+		}
+	}
+	if account.Revision == "" {
+		return
+	}
+	var exported []expectedRecord
+	for actual, err := range f.client.Export(f.ctx, account.Name) {
+		f.check(err)
+		exported = append(exported, expectedRecord{actual.Collection, actual.Key, actual.Revision, string(actual.Value)})
+	}
+	present := slices.DeleteFunc(slices.Clone(account.Records), func(expected expectedRecord) bool { return expected.Revision == "" })
+	if !slices.Equal(exported, present) {
+		f.Errorf("account %s exports %+v, expected %+v", account.Name, exported, present)
+	}
+}

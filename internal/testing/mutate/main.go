@@ -1,0 +1,80 @@
+// Command mutate proves that the tests can fail. It removes one rule of the protocol at a time,
+// through a build overlay that leaves the working tree unchanged, and fails unless a test notices.
+// Run it from the repository's root: go run ./internal/testing/mutate
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+type command struct {
+	Pattern *regexp.Regexp `arg:"" default:"." help:"Select the mutations whose name matches this regular expression."`
+	Suites  int            `default:"1" enum:"1,2,3" help:"Go on until this many of the three suites have caught a mutation: scenarios, seeds, unit tests."`
+	Binary  string         `placeholder:"FILE" help:"Run no test. Build qshard with the one selected mutation, for qshard-check --binary."`
+}
+
+func main() {
+	var c command
+	parser := kong.Parse(&c, kong.Description("Remove each rule of the protocol in turn, and name the tests that fail."))
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := c.execute(ctx)
+	stop()
+	parser.FatalIfErrorf(err)
+}
+
+func (c *command) execute(ctx context.Context) error {
+	selected := slices.DeleteFunc(listMutations(), func(m mutation) bool { return !c.Pattern.MatchString(m.name) })
+	if len(selected) == 0 || c.Binary != "" && len(selected) > 1 {
+		return fmt.Errorf("the pattern %q selects %d mutations, expected at least 1, and exactly 1 with --binary", c.Pattern, len(selected))
+	}
+	directory, err := os.MkdirTemp("", "qshard-mutate-")
+	if err != nil {
+		return err
+	}
+	w := workspace{directory, c.Suites}
+	if c.Binary != "" {
+		err = w.buildNode(ctx, selected[0], c.Binary)
+	} else {
+		err = w.testAll(ctx, selected)
+	}
+	return errors.Join(err, os.RemoveAll(directory))
+}
+
+// testAll prints one line for each mutation and each suite that catches it.
+func (w workspace) testAll(ctx context.Context, mutations []mutation) error {
+	failures, err := w.testMutation(ctx, mutation{name: "baseline"})
+	if err != nil {
+		return err
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("tests fail without a mutation: %v", failures)
+	}
+	var errs []error
+	for _, m := range mutations {
+		failures, err := w.testMutation(ctx, m)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err == nil && len(failures) == 0 {
+			err = errors.New("no test fails")
+		}
+		if err != nil {
+			fmt.Printf("%s\tNOT CAUGHT\n", m.name)
+			errs = append(errs, fmt.Errorf("%s: %w", m.name, err))
+		}
+		for _, f := range failures {
+			fmt.Printf("%s\t%s\t%s\t%s\n", m.name, f.suite, strings.Join(f.tests, ","), f.message)
+		}
+	}
+	fmt.Printf("%d of %d mutations were caught\n", len(mutations)-len(errs), len(mutations))
+	return errors.Join(errs...)
+}

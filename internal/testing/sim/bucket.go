@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// Method is the kind of a bucket request.
+type Method string
+
+// The methods.
+const (
+	MethodGet    Method = "GET"
+	MethodPut    Method = "PUT"
+	MethodList   Method = "LIST"
+	MethodDelete Method = "DELETE"
+)
+
+// maxListPageCount bounds the moments at which one listing looks at the bucket.
+const maxListPageCount = 3
+
+var errInjected = errors.New("injected bucket failure")
+
+// BucketRequest is a request to the bucket. Each page of a listing is one request.
+type BucketRequest struct {
+	Process  *Process
+	Method   Method
+	Priority bucket.Priority
+	// Key is the object's key, the prefix of a LIST, or the first key of a DELETE.
+	Key string
+	// Data is the body of a PUT.
+	Data []byte
+}
+
+type storedObject struct {
+	data []byte
+	etag string
+}
+
+type objectStore struct {
+	objects map[string]storedObject
+	// keys is sorted.
+	keys []string
+	// lastRequestAt leaves out the controller's polls of the map, unless two are within a second.
+	lastRequestAt, lastPollAt time.Duration
+}
+
+func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
+	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
+	if !isPoll || now-s.lastPollAt <= time.Second {
+		s.lastRequestAt = now
+	}
+	if isPoll {
+		s.lastPollAt = now
+	}
+}
+
+// remove requires that the object exists.
+func (s *objectStore) remove(key string) {
+	index, _ := slices.BinarySearch(s.keys, key)
+	s.keys = slices.Delete(s.keys, index, index+1)
+	delete(s.objects, key)
+}
+
+// ListKeys returns the keys in the bucket that start with prefix.
+func (c *Cluster) ListKeys(prefix string) []string {
+	start, _ := slices.BinarySearch(c.bucket.keys, prefix)
+	end := start
+	for end < len(c.bucket.keys) && strings.HasPrefix(c.bucket.keys[end], prefix) {
+		end++
+	}
+	return slices.Clone(c.bucket.keys[start:end])
+}
+
+// bucketStore implements bucket.Store for one process.
+type bucketStore struct{ *Process }
+
+// exchange suspends the running task for one request. apply performs the request, and may run
+// never, twice, or after exchange has returned.
+func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (T, error)) (result T, err error) {
+	if ctx.Err() != nil {
+		return result, ctx.Err()
+	}
+	p, c := request.Process, request.Process.cluster
+	request.Priority = bucket.GetPriority(ctx)
+	c.bucket.recordActivity(request, c.now)
+	action, rule := c.filterRequest(request)
+	c.recordRequest(request, action)
+	c.checker.observeRequest(request)
+	routine, latency := c.tasks.running, c.drawDuration(c.Settings.BucketLatency/10, c.Settings.BucketLatency)
+	outbound := c.drawDuration(0, latency)
+	perform := func() { result, err = apply() }
+	performUnseen := func() { _, _ = apply() }
+	reply := func() { p.post(latency-outbound, routine.resume) }
+	send := func(steps ...func()) {
+		c.After(outbound, func() {
+			for _, step := range steps {
+				step()
+			}
+		})
+	}
+	err = errInjected
+	switch action {
+	case Pass:
+		send(perform, reply)
+	case Drop:
+		send(reply)
+	case Hold:
+		rule.hold(func() { send(perform, reply) })
+	case Duplicate:
+		send(perform, reply, func() { rule.hold(performUnseen) })
+	case HoldReply:
+		send(perform, func() { rule.hold(reply) })
+	case LoseReply:
+		send(performUnseen, reply)
+	case ApplyLate:
+		send(reply, func() { rule.hold(performUnseen) })
+	case Hang:
+		rule.hold(reply)
+	}
+	if action != Pass {
+		p.disturbanceCount++
+		defer p.endDisturbance()
+	}
+	c.tasks.suspend()
+	return result, err
+}
+
+func (c *Cluster) filterRequest(request *BucketRequest) (Action, *Rule) {
+	for _, rule := range c.rules {
+		if rule.decideRequest != nil {
+			if action := rule.decideRequest(request); action != Pass {
+				return action, rule
+			}
+		}
+	}
+	return Pass, nil
+}
+
+func (s bucketStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	return exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodGet, Key: key}, func() (bucket.Object, error) {
+		object, exists := s.cluster.bucket.objects[key]
+		if !exists {
+			return bucket.Object{}, bucket.ErrNotFound
+		}
+		data := object.data[min(byteRange.Offset, int64(len(object.data))):]
+		if byteRange != (bucket.Range{}) {
+			data = data[:min(byteRange.Length, int64(len(data)))]
+		}
+		return bucket.Object{Data: bytes.Clone(data), ETag: object.etag}, nil
+	})
+}
+
+func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	c, request := s.cluster, &BucketRequest{Process: s.Process, Method: MethodPut, Key: key, Data: bytes.Clone(data)}
+	return exchange(ctx, request, func() (string, error) {
+		store := &c.bucket
+		if store.objects[key].etag != expectedETag {
+			c.tracef("bucket refuses %s from %v", key, s.Process)
+			return "", bucket.ErrPreconditionFailed
+		}
+		if index, exists := slices.BinarySearch(store.keys, key); !exists {
+			store.keys = slices.Insert(store.keys, index, key)
+		}
+		store.objects[key] = storedObject{request.Data, strconv.FormatUint(xxhash.Sum64(request.Data), 16)}
+		c.tracef("bucket stores %s from %v", key, s.Process)
+		c.checker.observeStored(request)
+		return store.objects[key].etag, nil
+	})
+}
+
+func (s bucketStore) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, error) {
+	c := s.cluster
+	type page struct {
+		objects []bucket.ObjectInfo
+		hasMore bool
+	}
+	var listed []bucket.ObjectInfo
+	for pageCount, cursor := 1, ""; ; pageCount, cursor = pageCount+1, listed[len(listed)-1].Key {
+		next, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodList, Key: prefix}, func() (result page, _ error) {
+			keys := slices.DeleteFunc(c.ListKeys(prefix), func(key string) bool { return key <= cursor })
+			if result.hasMore = len(keys) > 1 && pageCount < maxListPageCount && c.drawChance(c.Settings.ListSplitRatio); result.hasMore {
+				keys = keys[:1+c.random.IntN(len(keys)-1)]
+			}
+			for _, key := range keys {
+				result.objects = append(result.objects, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(c.bucket.objects[key].data))})
+			}
+			return result, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if listed = append(listed, next.objects...); !next.hasMore {
+			return listed, nil
+		}
+	}
+}
+
+func (s bucketStore) Delete(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	c, keys := s.cluster, slices.Clone(keys)
+	_, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodDelete, Key: keys[0]}, func() (struct{}, error) {
+		for _, key := range keys {
+			if _, exists := c.bucket.objects[key]; exists {
+				c.tracef("bucket deletes %s for %v", key, s.Process)
+				c.checker.observeDeletion(s.Process, key)
+				c.bucket.remove(key)
+			}
+		}
+		return struct{}{}, nil
+	})
+	return err
+}

@@ -1,0 +1,150 @@
+// Package sim runs whole clusters of the production core on one thread, in virtual time, over a
+// simulated network and bucket. A seed determines everything, so any failure can be replayed.
+//
+// The checkers see only what crosses a process's boundary: frames, replies and bucket requests.
+// They run in every Cluster, whether RunSeed or a test's script drives it. See docs/simulation.md.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// Violation is a broken promise.
+type Violation struct {
+	// Property is "P1" to "P5", "panic", "exit" or "protocol".
+	Property string
+	Time     time.Duration
+	Message  string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Property, v.Time, v.Message) }
+
+// Cluster is one simulated world. It is not safe for concurrent use, and must be closed.
+type Cluster struct {
+	Settings Settings
+	Nodes    []*Node
+	Coverage Coverage
+
+	random    *rand.Rand
+	now       time.Duration
+	events    eventQueue
+	violation *Violation
+	trace     trace
+
+	// processes lists every process ever started.
+	processes     []*Process
+	byIncarnation map[clustermap.Incarnation]*Process
+	// onExit, unless nil, is called when a process has ended by itself.
+	onExit func(*Process)
+
+	tasks   taskPool
+	network network
+	bucket  objectStore
+	rules   []*Rule
+	checker checker
+	client  *Client
+	// accountNames sorts the first accountCount names by shard.
+	accountNames [][]string
+	accountCount int
+}
+
+// NewCluster starts the nodes of a new cluster. A readable trace goes to traceOutput unless it is nil.
+func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
+	c := &Cluster{
+		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)), trace: trace{output: traceOutput, lastReports: map[*Process]string{}},
+		byIncarnation: map[clustermap.Incarnation]*Process{}, accountNames: make([][]string, settings.ShardCount),
+		network: network{listeners: map[string]*Process{}},
+		bucket:  objectStore{objects: map[string]storedObject{}},
+	}
+	c.checker = newChecker(c)
+	c.client = c.NewClient(nil)
+	for index := range settings.NodeCount {
+		rack := index % settings.RackCount
+		node := &Node{
+			ID: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", rack), Feed: fmt.Sprintf("f%d", rack*settings.FeedCount/settings.RackCount),
+			IsInSync: c.drawChance(settings.InSyncRatio), cluster: c, index: index, blockCounts: make([]uint8, settings.NodeCount),
+		}
+		c.Nodes = append(c.Nodes, node)
+		node.Restart()
+	}
+	return c
+}
+
+// Close releases the cluster's coroutines.
+func (c *Cluster) Close() { c.tasks.stopAll() }
+
+// Now returns the virtual time since the cluster was created.
+func (c *Cluster) Now() time.Duration { return c.now }
+
+// Err returns the first violation, or nil. After one, time no longer advances.
+func (c *Cluster) Err() error {
+	if c.violation == nil {
+		return nil
+	}
+	return c.violation
+}
+
+func (c *Cluster) failf(property, format string, arguments ...any) {
+	if c.violation == nil {
+		c.violation = &Violation{property, c.now, fmt.Sprintf(format, arguments...)}
+		c.tracef("VIOLATION %v", c.violation)
+	}
+}
+
+// After runs action once delay has passed.
+func (c *Cluster) After(delay time.Duration, action func()) { c.events.push(c.now+delay, nil, action) }
+
+// RunFor advances time by duration.
+func (c *Cluster) RunFor(duration time.Duration) { c.RunUntil(duration, func() bool { return false }) }
+
+// RunUntil advances time until condition holds, which it tests after every event. It returns false
+// after timeout or a violation.
+func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.failf("panic", "%v\n%s", cause, debug.Stack())
+		}
+	}()
+	for deadline := c.now + timeout; c.violation == nil; {
+		if condition() {
+			return true
+		}
+		if len(c.events.heap) == 0 || c.events.heap[0].at > deadline {
+			c.now = deadline
+			break
+		}
+		next := c.events.pop()
+		if c.now = next.at; next.process == nil {
+			next.action()
+		} else {
+			next.process.handle(next.action)
+		}
+	}
+	return false
+}
+
+func (c *Cluster) drawChance(probability float64) bool {
+	return probability > 0 && c.random.Float64() < probability
+}
+
+// drawDuration returns a uniform duration in [low, high].
+func (c *Cluster) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.random.Int64N(int64(high-low)+1))
+}
+
+// drawSkewedDuration returns a duration up to high, in which each of seven octaves is about as likely.
+func (c *Cluster) drawSkewedDuration(high time.Duration) time.Duration {
+	return c.drawDuration(high/2, high) >> c.random.IntN(7)
+}
+
+func drawOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func drawMilliseconds(random *rand.Rand, choices ...float64) time.Duration {
+	return time.Duration(drawOne(random, choices...) * float64(time.Millisecond))
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// startTwoFeedCluster returns a cluster, and the half of its nodes that shares the controller's feed.
+func startTwoFeedCluster(t *testing.T, seed uint64) (*Cluster, []*Node) {
+	settings := NewSettings(60)
+	settings.Seed, settings.RackCount, settings.FeedCount, settings.ShardCount = seed, 60, 2, 120
+	c := startCluster(t, settings)
+	c.RunFor(2 * time.Second)
+	return c, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Feed != c.GetController().Node.Feed })
+}
+
+func countDownMembers(c *Cluster) (count int) {
+	for _, member := range c.GetMap().Members {
+		if member.State == clustermap.Down {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLossOfControllersFeedCostsOneSilenceTimeout(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		c, feed := startTwoFeedCluster(t, seed)
+		for _, n := range feed {
+			n.Process.CrashSilently()
+		}
+		startedAt := c.Now()
+		waitUntil(t, c, "the whole feed down", func() bool { return countDownMembers(c) == len(feed) })
+		if elapsed := c.Now() - startedAt; elapsed >= 2*peer.SilenceTimeout {
+			t.Errorf("seed %d: the map shows the feed as down after %v, expected less than %v", seed, elapsed, 2*peer.SilenceTimeout)
+		}
+		c.RequireWritable()
+	}
+}
+
+func TestEqualSidesOfPartitionDoNotAlternate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		c, feed := startTwoFeedCluster(t, seed)
+		c.Isolate(feed...)
+		waitUntil(t, c, "a member down", func() bool { return countDownMembers(c) > 0 })
+		winner := c.GetController()
+		if c.RunUntil(FailoverDeadline, func() bool { return c.GetController() != winner }) {
+			t.Errorf("seed %d: %v took the map from %v", seed, c.GetController(), winner)
+		}
+		c.RequireWritable()
+	}
+}
+
+func TestSuccessorLearnsLoadsBeforeItsFirstMap(t *testing.T) {
+	settings := NewSettings(7)
+	settings.ShardCount = 7
+	c := startCluster(t, settings)
+	controller := c.GetController()
+	for shard := range record.ShardID(settings.ShardCount) {
+		startBusyShard(c, shard)
+	}
+	c.RunFor(FailoverDeadline)
+	var loads [][2]uint32
+	c.InterceptFrames(func(frame *Frame) Action {
+		var report struct{ Loads [][2]uint32 }
+		if frame.Type == wire.FrameReport && json.Unmarshal(frame.Payload, &report) == nil {
+			loads = append(loads, report.Loads...)
+		}
+		return Pass
+	})
+	if c.RunFor(time.Second); len(loads) > 0 {
+		t.Errorf("the established controller was sent the loads %v", loads)
+	}
+	controller.CrashSilently()
+	waitUntil(t, c, "another controller", func() bool { return c.GetController() != controller })
+	if len(loads) == 0 || slices.ContainsFunc(loads, func(load [2]uint32) bool { return load[1] < 75 || load[1] > 125 }) {
+		t.Errorf("the successor was sent the loads %v, expected about 100 for each shard", loads)
+	}
+}

@@ -1,0 +1,382 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	maxFaultDuration = 12 * time.Second
+	// maxHangTime is the longest that a faulty bucket request takes, which a client's timeout bounds.
+	maxHangTime = 4 * time.Second
+	// maxLateTime is the longest after its failure that a request is applied, or a frame delivered.
+	maxLateTime = 20 * time.Second
+)
+
+// fault disturbs victims, and arranges its own end.
+type fault func(victims []*Process)
+
+// injector injects a random subset of the kinds of faults, at random times and at chosen moments.
+type injector struct {
+	*Cluster
+	faults       []fault
+	meanInterval time.Duration
+	isStopped    bool
+	// repairs end the faults. Each may be called twice.
+	repairs []func()
+}
+
+func startInjector(c *Cluster) *injector {
+	i := &injector{Cluster: c, meanInterval: drawMilliseconds(c.random, 500, 1500, 1500, 4000)}
+	kinds := []fault{
+		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
+		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle, i.resetConnections, i.disturbFrames, i.disturbFrameType,
+		i.jumpClock, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
+	}
+	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {
+		i.faults = slices.DeleteFunc(slices.Clone(kinds), func(fault) bool { return !c.drawChance(enabledRatio) })
+	}
+	i.scheduleFault()
+	if c.drawChance(0.3) {
+		i.delayRequests(drawOne(c.random, bucket.PriorityFlush, bucket.PriorityFlush, bucket.PriorityRecovery, bucket.PriorityCheckpoint, bucket.PriorityBackground))
+	}
+	if c.drawChance(0.2) {
+		i.delayReplication()
+	}
+	return i
+}
+
+// delayRequests slows one kind of request until all faults end, so that other faults strike while
+// it is in progress.
+func (i *injector) delayRequests(priority bucket.Priority) {
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Priority == priority {
+			return drawOne(i.random, Hold, HoldReply, Pass)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxHangTime) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// delayReplication reorders the frames of the replication protocol until all faults end, so that
+// replicas differ whenever another fault strikes.
+func (i *injector) delayReplication() {
+	ratio := drawOne(i.random, 0.05, 0.3)
+	rule := i.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type >= wire.FrameAppend && i.drawChance(ratio) {
+			return drawOne(i.random, Hold, Hold, Duplicate)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawSkewedDuration(2 * time.Second) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// repairAll injects no more faults, and ends those in progress. Ended processes stay as they are.
+func (i *injector) repairAll() {
+	i.tracef("all faults end")
+	i.isStopped = true
+	for _, repair := range i.repairs {
+		repair()
+	}
+}
+
+// schedule runs action after delay, unless the faults have ended by then.
+func (i *injector) schedule(delay time.Duration, action func()) {
+	i.After(delay, func() {
+		if !i.isStopped {
+			action()
+		}
+	})
+}
+
+func (i *injector) scheduleRepair(repair func()) {
+	i.repairs = append(i.repairs, repair)
+	i.schedule(drawOne(i.random, i.drawSkewedDuration(maxFaultDuration), i.drawDuration(0, maxFaultDuration)), repair)
+}
+
+func (i *injector) scheduleFault() {
+	i.schedule(i.drawDuration(0, 2*i.meanInterval), func() {
+		victims := i.drawVictims()
+		drawOne(i.random, i.faults...)(victims)
+		if i.drawChance(0.2) {
+			i.schedule(i.drawSkewedDuration(4*time.Second), func() { drawOne(i.random, i.faults...)(victims) })
+		}
+		if i.drawChance(0.3) {
+			i.armTrigger()
+		}
+		i.scheduleFault()
+	})
+}
+
+// armTrigger injects a fault when some step of the protocol next occurs, into the processes that take it.
+func (i *injector) armTrigger() {
+	var rule *Rule
+	fire := func(isStep bool, actors ...*Process) Action {
+		if isStep {
+			rule.Remove()
+			victims := drawOne(i.random, actors[:1], actors[len(actors)-1:], actors, i.drawVictims())
+			i.schedule(drawOne(i.random, 0, i.drawSkewedDuration(i.Settings.BucketLatency)), func() { drawOne(i.random, i.faults...)(victims) })
+		}
+		return Pass
+	}
+	if i.drawChance(0.5) {
+		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch, wire.FrameMark, wire.FrameMarkReply, wire.FrameAppend)
+		rule = i.InterceptFrames(func(frame *Frame) Action {
+			entries := frame.Run.Entries
+			isStart := len(entries) > 0 && entries[len(entries)-1].Kind() == record.EntryStart
+			return fire(frame.Type == frameType && (isStart || frameType != wire.FrameAppend), frame.From, frame.To)
+		})
+	} else {
+		priority := drawOne(i.random, bucket.PriorityMap, bucket.PriorityFlush, bucket.PriorityRecovery, bucket.PriorityRecovery,
+			bucket.PriorityCheckpoint, bucket.PriorityCompaction, bucket.PriorityBackground)
+		rule = i.InterceptRequests(func(request *BucketRequest) Action {
+			return fire(request.Priority == priority && i.drawChance(0.4), request.Process)
+		})
+	}
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// drawVictims aims at the roles of a random shard. The result is never empty.
+func (i *injector) drawVictims() []*Process {
+	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
+	replicas, witnesses, anyone := i.findProcesses(i.GetConfig(shard).Replicas[:]), i.GetWitnesses(shard), drawOne(i.random, i.Nodes...).Process
+	if len(replicas) < 2 {
+		return []*Process{anyone}
+	}
+	owner, follower, witness := replicas[0], drawOne(i.random, replicas[1:]...), anyone
+	if len(witnesses) > 0 {
+		witness = drawOne(i.random, witnesses...)
+	}
+	var feed []*Process
+	for _, n := range i.Nodes {
+		if n.Feed == anyone.Node.Feed {
+			feed = append(feed, n.Process)
+		}
+	}
+	return drawOne(i.random, [][]*Process{
+		{owner}, {owner}, {owner}, {follower}, {follower}, {owner, follower}, {owner, follower}, {owner, follower}, replicas[1:], replicas,
+		{witness}, {owner, witness}, {follower, witness}, {owner, follower, witness}, append(witnesses, follower),
+		{i.GetController()}, {i.GetController(), owner}, {anyone}, feed,
+	}...)
+}
+
+func listNodes(processes []*Process) (nodes []*Node) {
+	for _, p := range processes {
+		nodes = append(nodes, p.Node)
+	}
+	return nodes
+}
+
+func (i *injector) crash(victims []*Process) {
+	isSilent, delay := i.drawChance(0.5), drawOne(i.random, 0, 0, 0, 100*time.Millisecond, 4*time.Second)
+	for _, p := range victims {
+		i.schedule(i.drawSkewedDuration(delay), func() {
+			p.end(isSilent)
+			i.scheduleReplacement(p)
+		})
+	}
+}
+
+// scheduleReplacement does one of the things that a supervisor or an operator does about an ended process.
+func (i *injector) scheduleReplacement(p *Process) {
+	choice := i.random.IntN(10)
+	if choice < 4 {
+		i.schedule(i.drawSkewedDuration(maxFaultDuration), func() { i.DeclareDead(p, maxFaultDuration/4) })
+	}
+	i.schedule(drawOne(i.random, i.drawSkewedDuration(maxFaultDuration), i.drawDuration(0, maxFaultDuration)), func() {
+		if p.Node.Process != p {
+			return
+		}
+		if p.Node.IsInSync = i.drawChance(i.Settings.InSyncRatio); choice%5 == 0 {
+			p.Node.RestartElsewhere()
+		} else {
+			p.Node.Restart()
+		}
+	})
+}
+
+func (i *injector) pause(victims []*Process) {
+	for _, p := range victims {
+		p.Pause()
+		i.scheduleRepair(p.Resume)
+	}
+}
+
+func (i *injector) stop(victims []*Process) {
+	for _, p := range victims {
+		p.Stop()
+	}
+}
+
+func (i *injector) drain(victims []*Process) { i.Drain(victims[0].Node) }
+
+func (i *injector) restartAll([]*Process) {
+	if !i.drawChance(0.4) {
+		return
+	}
+	running := slices.DeleteFunc(slices.Clone(i.processes), (*Process).IsEnded)
+	drawOne(i.random, i.crash, i.stop)(running)
+}
+
+func (i *injector) declareFalsely(victims []*Process) {
+	drawOne(i.random, i.pause, i.partition, i.partition)(victims)
+	if i.drawChance(0.5) {
+		i.cutOffBucket(victims)
+	}
+	for _, p := range victims {
+		i.schedule(i.drawDuration(time.Second, 3*time.Second), func() { i.DeclareDead(p, maxFaultDuration/4) })
+	}
+}
+
+// splitBrain declares an owner and a follower dead while they go on committing and flushing,
+// because they reach each other and the bucket, but get no map.
+func (i *injector) splitBrain([]*Process) {
+	replicas := i.findProcesses(i.GetConfig(0).Replicas[:])
+	pair := replicas[:min(len(replicas), 2)]
+	partition, delaysSeal := i.Isolate(listNodes(pair)...), i.drawChance(0.7)
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		switch {
+		case request.Key == clustermap.Key && slices.Contains(pair, request.Process):
+			return Drop
+		case delaysSeal && request.Method == MethodPut && request.Priority == bucket.PriorityRecovery:
+			return Hold
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxHangTime) }
+	duration := i.drawDuration(maxFaultDuration/2, maxFaultDuration)
+	for _, repair := range []func(){partition.Heal, rule.Remove} {
+		i.repairs = append(i.repairs, repair)
+		i.schedule(duration, repair)
+	}
+	for _, p := range pair {
+		i.DeclareDead(p, maxFaultDuration/4)
+	}
+}
+
+// moveWhileRunning starts a second process of a node whose first one is only unreachable.
+func (i *injector) moveWhileRunning(victims []*Process) {
+	p := victims[0]
+	i.pause(victims[:1])
+	i.schedule(i.drawSkewedDuration(maxFaultDuration), func() {
+		if p.Node.Process == p {
+			p.Node.RestartElsewhere()
+		}
+	})
+}
+
+func (i *injector) partition(victims []*Process) {
+	i.scheduleRepair(i.Isolate(listNodes(victims)...).Heal)
+}
+
+func (i *injector) partitionOneWay(victims []*Process) {
+	side := listNodes(victims)
+	sides := [2][]*Node{side, i.listOtherNodes(side)}
+	first := i.random.IntN(2)
+	i.scheduleRepair(i.PartitionOneWay(sides[first], sides[1-first]).Heal)
+}
+
+func (i *injector) partitionPartially(victims []*Process) {
+	block := drawOne(i.random, i.Partition, i.Partition, i.PartitionOneWay)
+	i.scheduleRepair(block(listNodes(victims), listNodes(i.drawVictims())).Heal)
+}
+
+func (i *injector) throttle(victims []*Process) {
+	sides := [2][]*Node{listNodes(victims), drawOne(i.random, i.Nodes, listNodes(i.drawVictims()))}
+	first := i.random.IntN(2)
+	i.scheduleRepair(i.Throttle(sides[first], sides[1-first], drawOne(i.random, 300, 1000, 5000)))
+}
+
+func (i *injector) resetConnections(victims []*Process) {
+	for range 1 + i.random.IntN(5) {
+		i.schedule(i.drawSkewedDuration(time.Second), drawOne(i.random, victims...).ResetConnections)
+	}
+}
+
+func (i *injector) disturbFrames(victims []*Process) {
+	ratio := drawOne(i.random, 0.02, 0.2, 0.5)
+	i.interceptFrames(victims, func(*Frame) bool { return i.drawChance(ratio) })
+}
+
+// disturbFrameType breaks one kind of message, while the heartbeats say that all is well.
+func (i *injector) disturbFrameType(victims []*Process) {
+	frameType := drawOne(i.random, wire.FrameAppend, wire.FrameAppend, wire.FrameAppendReply, wire.FrameMap, wire.FrameReport,
+		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameMark, wire.FrameMarkReply)
+	i.interceptFrames(victims, func(frame *Frame) bool { return frame.Type == frameType })
+}
+
+func (i *injector) interceptFrames(victims []*Process, isAffected func(*Frame) bool) {
+	actions, holdTime := drawOne(i.random, []Action{Drop}, []Action{Hold}, []Action{Drop, Hold, Duplicate}), i.drawSkewedDuration(maxFaultDuration)
+	rule := i.InterceptFrames(func(frame *Frame) Action {
+		if (slices.Contains(victims, frame.From) || slices.Contains(victims, frame.To)) && isAffected(frame) {
+			return drawOne(i.random, actions...)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawSkewedDuration(holdTime) }
+	i.scheduleRepair(func() {
+		// TCP loses frames only with their connection, so a process may rely on hearing of it.
+		if slices.Contains(i.rules, rule) {
+			rule.Remove()
+			for _, p := range victims {
+				p.ResetConnections()
+			}
+		}
+	})
+}
+
+// jumpClock moves one clock far, or several a little. A majority of far-off clocks is not a fault
+// that a cluster could outvote.
+func (i *injector) jumpClock(victims []*Process) {
+	limit := 2 * time.Second
+	if !slices.ContainsFunc(i.Nodes, func(n *Node) bool { return n.ClockOffset != 0 }) && i.drawChance(0.7) {
+		victims, limit = victims[:1], drawOne(i.random, 2*record.RequestIDLifetime, 24*time.Hour)
+	}
+	for _, n := range listNodes(victims) {
+		n.ClockOffset = i.drawDuration(-limit, limit)
+		i.tracef("%v has its clock off by %v", n, n.ClockOffset)
+		i.scheduleRepair(func() { n.ClockOffset = 0 })
+	}
+}
+
+func (i *injector) cutOffBucket(victims []*Process) {
+	action := drawOne(i.random, Drop, Hang, ApplyLate)
+	i.interceptRequests(victims, action, func(*BucketRequest) bool { return true })
+}
+
+func (i *injector) disturbBucket(victims []*Process) {
+	prefix := drawOne(i.random, "", "", "", clustermap.Key, logstream.KeyPrefix, "shards/")
+	method, ratio := drawOne(i.random, "", "", MethodPut, MethodPut, MethodGet, MethodList, MethodDelete), drawOne(i.random, 0.1, 0.5, 1)
+	for range 1 + i.random.IntN(3) {
+		i.interceptRequests(victims, drawOne(i.random, Drop, Hold, Hold, Duplicate, HoldReply, LoseReply, ApplyLate, Hang), func(request *BucketRequest) bool {
+			return strings.HasPrefix(request.Key, prefix) && (method == "" || request.Method == method) && i.drawChance(ratio)
+		})
+	}
+}
+
+// interceptRequests affects the nodes of victims, or all nodes.
+func (i *injector) interceptRequests(victims []*Process, action Action, isAffected func(*BucketRequest) bool) {
+	nodes := drawOne(i.random, listNodes(victims), listNodes(victims), i.Nodes)
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if slices.Contains(nodes, request.Process.Node) && isAffected(request) {
+			return action
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration {
+		if action == ApplyLate || action == Duplicate {
+			return i.drawSkewedDuration(maxLateTime)
+		}
+		return i.drawDuration(0, maxHangTime)
+	}
+	i.scheduleRepair(rule.Remove)
+}

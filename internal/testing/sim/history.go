@@ -1,0 +1,313 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+// checker rebuilds every shard's history from frames and bucket requests. The entries of a shard
+// form a tree: each epoch is a branch that starts at its base.
+type checker struct {
+	*Cluster
+	current *clustermap.Map
+	// isMapChanging is true from a PUT of the map until a map is stored.
+	isMapChanging bool
+	// quorumPairs has each owner and follower that a map has left without witnesses while both were
+	// up, because of its commit policy or for lack of nodes. It covers the maps since it was last cleared.
+	quorumPairs [][2]clustermap.Incarnation
+	shards      []*shardHistory
+	streams     map[clustermap.Incarnation]*streamHistory
+	writes      map[record.RequestID]*writeHistory
+
+	frameScratch Frame
+}
+
+type shardHistory struct {
+	id      record.ShardID
+	entries map[record.Position]*logEntry
+	// epochs is indexed by epoch.
+	epochs []*epochHistory
+	// committed is the highest position that a reply has relied on.
+	committed    record.Position
+	lastCommitAt time.Duration
+	// lastWriteAt is when the newest owner last acknowledged a new write. A read or a retry can also commit.
+	lastWriteAt  time.Duration
+	startedEpoch record.Epoch
+	lossReports  []clustermap.LossReport
+	manifest     *manifest.Manifest
+	// logEnds has the last position that each process has shown to be in its log.
+	logEnds map[*Process]record.Position
+}
+
+type epochHistory struct {
+	config clustermap.Config
+	// base precedes the epoch's first entry. It is known once isStarted is set.
+	base                 record.Position
+	isStarted, hasAppend bool
+	// acceptedIndexes has what the owner has heard each follower accept.
+	acceptedIndexes [2]uint64
+	// markCounters has the last counter sent for each follower, and markStores who has confirmed it.
+	markCounters [2]uint32
+	markStores   [2][]*Process
+	// quorumIndex is what the commit rule lets the owner commit, and committedIndex what replies rely on.
+	quorumIndex, committedIndex uint64
+	// storedIndex is the epoch's last entry in a checkpoint or the gap-free prefix of a stream.
+	// flushedIndex counts only the streams of the epoch's replicas, which a recovery must read.
+	storedIndex, flushedIndex uint64
+	answered                  []*Process
+}
+
+type logEntry struct {
+	record.Entry
+	previous record.Position
+	write    *writeHistory
+	// holders are the processes that the owner knew to hold the entry when it was first relied on.
+	holders []*Process
+	// isExcused is set once the entry's loss is known to be permitted.
+	isExcused bool
+	// rows is the content of the write's account after the entry, once isEvaluated is set.
+	rows        []record.Row
+	isEvaluated bool
+}
+
+func newChecker(c *Cluster) checker {
+	k := checker{
+		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
+		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
+	}
+	for id := range record.ShardID(c.Settings.ShardCount) {
+		k.shards = append(k.shards, &shardHistory{
+			id: id, entries: map[record.Position]*logEntry{}, manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
+			epochs: []*epochHistory{{isStarted: true}, {isStarted: true}},
+		})
+	}
+	return k
+}
+
+func (s *shardHistory) getEpoch(epoch record.Epoch) *epochHistory {
+	for int(epoch) >= len(s.epochs) {
+		s.epochs = append(s.epochs, &epochHistory{})
+	}
+	return s.epochs[epoch]
+}
+
+// findAncestor returns the last position of the log that ends at end whose epoch is at most epoch.
+// It fails if an owner has not yet revealed the start of an epoch on the way.
+func (s *shardHistory) findAncestor(end record.Position, epoch record.Epoch) (_ record.Position, isKnown bool) {
+	for ; end.Epoch > epoch; end = s.epochs[end.Epoch].base {
+		if !s.getEpoch(end.Epoch).isStarted {
+			return record.Position{}, false
+		}
+	}
+	return end, true
+}
+
+// contains reports whether the log that ends at end is known to contain position.
+func (s *shardHistory) contains(end, position record.Position) bool {
+	ancestor, isKnown := s.findAncestor(end, position.Epoch)
+	return isKnown && ancestor.Epoch == position.Epoch && ancestor.Index >= position.Index
+}
+
+func (k *checker) observeSent(frame *Frame) {
+	if frame.Type < wire.FrameAppend {
+		return
+	}
+	s := k.shards[frame.Shard]
+	switch frame.Type {
+	case wire.FrameAppend:
+		s.getEpoch(frame.Epoch).hasAppend = true
+		k.observeRun(s, frame.Run)
+	case wire.FrameFetchReply:
+		k.observeRun(s, frame.Run)
+	case wire.FrameMark:
+		k.observeMark(s.getEpoch(frame.Epoch), frame)
+	}
+	k.coverFrame(s, frame)
+}
+
+func (k *checker) observeMark(epoch *epochHistory, frame *Frame) {
+	if frame.Counter <= epoch.markCounters[frame.Follower] {
+		return
+	}
+	epoch.markCounters[frame.Follower], epoch.markStores[frame.Follower] = frame.Counter, nil
+	if quorum.IsMark(frame.Counter) {
+		k.Coverage[PathMark]++
+		return
+	}
+	k.Coverage[PathClear]++
+	// A clear says that nothing which the follower lacks has been committed.
+	epoch.quorumIndex = min(epoch.quorumIndex, epoch.acceptedIndexes[frame.Follower])
+}
+
+// applyCommitRule restates the rule of package quorum, so that a change there cannot hide itself.
+func (e *epochHistory) applyCommitRule() {
+	index := slices.Max(e.acceptedIndexes[:])
+	for slot, follower := range e.config.Followers() {
+		isMarked := e.markCounters[slot]%2 == 1 && len(e.markStores[slot]) >= 2
+		if e.config.IsInSync() && follower != 0 && !isMarked {
+			index = min(index, e.acceptedIndexes[slot])
+		}
+	}
+	e.quorumIndex = max(e.quorumIndex, index)
+}
+
+func (k *checker) observeReceived(frame *Frame) {
+	switch {
+	case frame.Type == wire.FrameAppendReply && frame.IsAccepted:
+		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
+		if slot := slices.Index(epoch.config.Replicas[1:], frame.From.Incarnation); slot >= 0 {
+			epoch.acceptedIndexes[slot] = max(epoch.acceptedIndexes[slot], frame.End.Index)
+			epoch.applyCommitRule()
+		}
+	case frame.Type == wire.FrameMarkReply:
+		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
+		if stores := &epoch.markStores[frame.Follower]; frame.Counter == epoch.markCounters[frame.Follower] && !slices.Contains(*stores, frame.From) {
+			*stores = append(*stores, frame.From)
+			epoch.applyCommitRule()
+		}
+	case frame.Type == wire.FrameLogAnswer:
+		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
+		epoch.answered = append(epoch.answered, frame.From)
+	}
+}
+
+// observeRun adds entries to the tree, and checks that no position ever names two entries.
+func (k *checker) observeRun(s *shardHistory, run record.Run) {
+	previous := run.Previous
+	for _, entry := range run.Entries {
+		position := entry.Position()
+		if known := s.entries[position]; known == nil {
+			k.addEntry(s, &logEntry{Entry: bytes.Clone(entry), previous: previous})
+		} else if known.previous != previous || !bytes.Equal(known.Entry, entry) {
+			k.failf("P2", "shard %d has two different entries at %v", s.id, tracePosition(position))
+		}
+		previous = position
+	}
+}
+
+func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
+	position := entry.Position()
+	s.entries[position] = entry
+	if entry.Kind() != record.EntryStart {
+		k.attributeEntry(entry)
+		return
+	}
+	epoch := s.getEpoch(position.Epoch)
+	if epoch.isStarted {
+		k.failf("P2", "epoch %d of shard %d starts a second time, at %v", position.Epoch, s.id, tracePosition(position))
+	}
+	epoch.base, epoch.isStarted, s.startedEpoch = entry.previous, true, max(s.startedEpoch, position.Epoch)
+	k.coverStart(s, epoch)
+	for earlier := record.Epoch(1); earlier < s.startedEpoch; earlier++ {
+		k.checkRetained(s, earlier, position.Epoch)
+	}
+	k.checkCheckpointRetained(s)
+}
+
+// findCommit returns the entry whose commit has committed position: position itself, or the start
+// of a later epoch that inherits it. It looks in the epochs of owner, or in all for nil.
+func (s *shardHistory) findCommit(position record.Position, owner *Process) (_ record.Position, isCommitted bool) {
+	for _, epoch := range slices.Backward(s.epochs) {
+		if !epoch.isStarted || owner != nil && epoch.config.Owner() != owner.Incarnation {
+			continue
+		}
+		candidate := position
+		if epoch.config.Epoch > max(position.Epoch, 1) {
+			candidate = record.Position{Epoch: epoch.config.Epoch, Index: epoch.base.Index + 1}
+		}
+		if epoch.config.Epoch >= position.Epoch && candidate.Index <= epoch.quorumIndex && s.contains(candidate, position) {
+			return candidate, true
+		}
+	}
+	return record.Position{}, false
+}
+
+// commit records that a reply relies on position and all before it in its epoch.
+func (k *checker) commit(s *shardHistory, position record.Position) {
+	epoch := s.getEpoch(position.Epoch)
+	if position.Index <= epoch.committedIndex {
+		return
+	}
+	for index := max(epoch.committedIndex, epoch.base.Index) + 1; index <= position.Index; index++ {
+		holders := []*Process{k.byIncarnation[epoch.config.Owner()]}
+		for slot, follower := range epoch.config.Followers() {
+			if epoch.acceptedIndexes[slot] >= index {
+				holders = append(holders, k.byIncarnation[follower])
+			}
+		}
+		s.entries[record.Position{Epoch: position.Epoch, Index: index}].holders = holders
+	}
+	epoch.committedIndex, s.committed = position.Index, record.MaxPosition(s.committed, position)
+	k.checkRetained(s, position.Epoch, position.Epoch)
+	committedAt := k.now
+	s.lastCommitAt = committedAt
+	k.After(logstream.FlushDeadline, func() { k.checkFlushed(s, position, committedAt) })
+}
+
+// checkRetained checks that each started epoch from firstLater on inherits what epoch committed.
+func (k *checker) checkRetained(s *shardHistory, epoch, firstLater record.Epoch) {
+	history := s.epochs[epoch]
+	for later := max(firstLater, epoch+1); later <= s.startedEpoch && history.committedIndex > 0; later++ {
+		kept, isKnown := s.findAncestor(record.Position{Epoch: later}, epoch)
+		if !isKnown {
+			continue
+		}
+		if kept.Epoch != epoch {
+			kept = history.base
+		}
+		for index := kept.Index + 1; index <= history.committedIndex; index++ {
+			k.checkLoss(s, s.entries[record.Position{Epoch: epoch, Index: index}], later)
+		}
+	}
+}
+
+// checkLoss checks that P1 permits the start of epoch without entry, which was committed.
+func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch) {
+	position := entry.Position()
+	fail := func(reason string) {
+		k.failf("P1", "epoch %d of shard %d starts after %v without the committed entry %v of %v, %s",
+			epoch, s.id, tracePosition(s.epochs[epoch].base), tracePosition(position), entry.holders, reason)
+	}
+	switch {
+	case entry.isExcused:
+	case position.Index <= s.epochs[position.Epoch].flushedIndex:
+		fail("which was in the bucket")
+	case slices.ContainsFunc(entry.holders, func(p *Process) bool { return !k.isDead(p) }):
+		fail("who are not all dead")
+	case !slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
+		return position.Epoch < report.Epoch && report.Epoch <= epoch && !s.contains(report.LastPosition, position)
+	}):
+		fail("and no loss report covers it")
+	default:
+		k.tracef("s%d loses %v, as P1 permits", s.id, tracePosition(position))
+		entry.isExcused = true
+		k.Coverage[PathPermittedLoss]++
+	}
+}
+
+// isDead reports whether the map counts p as dead. observeMap checks that it may.
+func (k *checker) isDead(p *Process) bool {
+	return k.current.GetState(p.Incarnation) == clustermap.Dead
+}
+
+// checkFlushed runs at the flush deadline of position.
+func (k *checker) checkFlushed(s *shardHistory, position record.Position, committedAt time.Duration) {
+	entry := s.entries[position]
+	if entry.isExcused || position.Index <= s.epochs[position.Epoch].storedIndex {
+		return
+	}
+	for _, p := range entry.holders {
+		if !p.isEnded && !k.isDead(p) && p.disturbanceCount == 0 && p.lastDisturbedAt < committedAt {
+			k.failf("P1", "entry %v of shard %d is not in the bucket %v after its commit, although %v was running",
+				tracePosition(position), s.id, logstream.FlushDeadline, p)
+		}
+	}
+}

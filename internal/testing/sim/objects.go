@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// streamHistory is every slot that a stream ever had, whether or not it has been deleted.
+type streamHistory struct {
+	segments map[logstream.Sequence]*logstream.Segment
+	// flushedCount is the length of the gap-free prefix. A seal in the next slot ends it.
+	flushedCount      logstream.Sequence
+	isSealed, isClean bool
+	// deletedCount is one more than the highest slot that has been deleted.
+	deletedCount logstream.Sequence
+}
+
+// isUncollected reports whether a slot of the prefix has never been deleted.
+func (s *streamHistory) isUncollected(sequence logstream.Sequence) bool {
+	return s.deletedCount <= sequence && sequence < s.flushedCount
+}
+
+func (k *checker) getStream(id clustermap.Incarnation) *streamHistory {
+	if k.streams[id] == nil {
+		k.streams[id] = &streamHistory{segments: map[logstream.Sequence]*logstream.Segment{}}
+	}
+	return k.streams[id]
+}
+
+func parseSlotKey(key string) (stream clustermap.Incarnation, sequence logstream.Sequence, ok bool) {
+	if !strings.HasPrefix(key, logstream.KeyPrefix) {
+		return 0, 0, false
+	}
+	return logstream.ParseSlotKey(key)
+}
+
+// observeStored runs when the bucket has applied a PUT.
+func (k *checker) observeStored(request *BucketRequest) {
+	var err error
+	if stream, sequence, isSlot := parseSlotKey(request.Key); isSlot {
+		err = k.observeSlot(request, stream, sequence)
+	} else if request.Key == clustermap.Key {
+		err = k.observeMap(request.Data)
+	} else if strings.HasSuffix(request.Key, "/manifest") {
+		err = k.observeManifest(request)
+	}
+	if err != nil {
+		k.failf("P4", "%v stored %s, which is malformed: %v", request.Process, request.Key, err)
+	}
+}
+
+func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation, sequence logstream.Sequence) error {
+	stream := k.getStream(id)
+	if logstream.IsSeal(len(request.Data)) {
+		k.observeSeal(request.Process, id, sequence)
+		return nil
+	}
+	segment, err := logstream.DecodeSegment(request.Data)
+	if err != nil {
+		return err
+	}
+	for _, run := range segment.Runs {
+		k.observeRun(k.shards[run.Shard], run.Run)
+	}
+	stream.segments[sequence] = segment
+	for ; !stream.isSealed && stream.segments[stream.flushedCount] != nil; stream.flushedCount++ {
+		for _, run := range stream.segments[stream.flushedCount].Runs {
+			for _, entry := range run.Entries {
+				k.observeFlushed(k.shards[run.Shard].getEpoch(entry.Position().Epoch), entry.Position().Index, id)
+			}
+		}
+	}
+	return nil
+}
+
+func (k *checker) observeFlushed(epoch *epochHistory, index uint64, stream clustermap.Incarnation) {
+	if index > epoch.storedIndex && stream != epoch.config.Owner() && epoch.config.HasReplica(stream) {
+		k.Coverage[PathFollowerFlush]++
+	}
+	epoch.storedIndex = max(epoch.storedIndex, index)
+	if epoch.config.HasReplica(stream) {
+		epoch.flushedIndex = max(epoch.flushedIndex, index)
+	}
+}
+
+func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequence logstream.Sequence) {
+	stream, owner := k.getStream(id), k.byIncarnation[id]
+	switch {
+	case writer != owner && !k.isDead(owner):
+		k.failf("P1", "%v sealed the stream of %v, which is not dead", writer, owner)
+	case sequence < stream.flushedCount:
+		k.Coverage[PathVoidSeal]++
+	case sequence > stream.flushedCount:
+		k.failf("P1", "%v sealed the stream of %v at %d, beyond its first free slot %d", writer, owner, sequence, stream.flushedCount)
+	case writer == owner:
+		stream.isSealed, stream.isClean = true, true
+		k.Coverage[PathCleanSeal]++
+	default:
+		stream.isSealed = true
+		k.Coverage[PathSeal]++
+	}
+}
+
+func (k *checker) observeMap(data []byte) error {
+	k.isMapChanging = false
+	next, err := clustermap.Decode(data)
+	if err != nil {
+		return err
+	}
+	previous := k.current
+	k.current = next
+	k.traceMap(previous, next)
+	if next.Version != previous.Version+1 {
+		k.failf("P4", "map version %d follows version %d", next.Version, previous.Version)
+	}
+	for _, member := range previous.Members {
+		if state := next.GetState(member.Incarnation); member.State == clustermap.Dead && state != clustermap.Dead {
+			k.failf("P4", "the dead process %v is %v again", k.byIncarnation[member.Incarnation], state)
+		} else if member.State != clustermap.Dead && state == clustermap.Dead {
+			k.checkDeath(k.byIncarnation[member.Incarnation])
+		}
+	}
+	for index, s := range k.shards {
+		k.observeConfigs(s, &previous.Shards[index], &next.Shards[index])
+		if config := next.Shards[index].Current(); previous.Shards[index].Current().IsInSync() && !config.IsInSync() {
+			k.recordQuorumPairs(config)
+		}
+	}
+	for _, report := range next.LossReports {
+		if s := k.shards[report.Shard]; !slices.Contains(s.lossReports, report) {
+			s.lossReports = append(s.lossReports, report)
+			k.checkLossReport(s, report)
+		}
+	}
+	return nil
+}
+
+func (k *checker) recordQuorumPairs(config *clustermap.Config) {
+	available := slices.DeleteFunc(slices.Clone(k.current.Members), func(member clustermap.Member) bool { return !member.IsAvailable() })
+	if k.current.IsInSync && len(available) >= len(config.Participants()) {
+		return
+	}
+	for _, follower := range config.Replicas[1:] {
+		if k.current.GetState(config.Owner()) == clustermap.Up && k.current.GetState(follower) == clustermap.Up {
+			k.quorumPairs = append(k.quorumPairs, [2]clustermap.Incarnation{config.Owner(), follower})
+		}
+	}
+}
+
+// checkLossReport checks that some owner and follower have both died without a clean seal.
+func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport) {
+	k.Coverage[PathLossReport]++
+	mayHaveLost := func(p *Process) bool { return k.isDead(p) && !k.getStream(p.Incarnation).isClean }
+	if !slices.ContainsFunc(s.epochs[:report.Epoch], func(epoch *epochHistory) bool {
+		replicas := k.findProcesses(epoch.config.Replicas[:])
+		return len(replicas) > 1 && mayHaveLost(replicas[0]) && slices.ContainsFunc(replicas[1:], mayHaveLost)
+	}) {
+		k.failf("P1", "epoch %d of shard %d has a loss report, but no two holders have died", report.Epoch, s.id)
+	}
+}
+
+// checkDeath checks that only an operator's choice makes a running process dead while shards need it.
+func (k *checker) checkDeath(p *Process) {
+	isReferenced := slices.ContainsFunc(k.current.Shards, func(shard clustermap.Shard) bool {
+		return slices.ContainsFunc(shard.Configs, func(config clustermap.Config) bool { return config.HasReplica(p.Incarnation) })
+	})
+	switch {
+	case p.isEnded, k.getStream(p.Incarnation).isClean, !isReferenced:
+	case p.isDeclared, k.Settings.DeclareDeadAfter > 0:
+		k.Coverage[PathFalseDeath]++
+	default:
+		k.failf("P1", "the map counts %v as dead, but it is running and nobody declared it", p)
+	}
+}
+
+func (k *checker) observeConfigs(s *shardHistory, previous, next *clustermap.Shard) {
+	config := next.Current()
+	if config.Epoch < previous.Current().Epoch || next.DurableEpoch < previous.DurableEpoch {
+		k.failf("P4", "the epoch or durable epoch of shard %d went backward in map version %d", s.id, k.current.Version)
+	}
+	epoch := s.getEpoch(config.Epoch)
+	if epoch.config.Epoch != 0 && epoch.config.Participants() != config.Participants() {
+		k.failf("P4", "epoch %d of shard %d changed its participants", config.Epoch, s.id)
+	}
+	if epoch.config.Epoch == 0 && config.Epoch > 1 && config.IsInSync() != previous.Current().IsInSync() {
+		k.Coverage[PathPolicyChange]++
+	}
+	epoch.config = *config
+}
+
+func (k *checker) observeManifest(request *BucketRequest) error {
+	id, _ := manifest.ParseObjectKey(request.Key)
+	next, err := manifest.Decode(id, bucket.Object{Data: request.Data})
+	if err != nil {
+		return err
+	}
+	s := k.shards[id]
+	previous, position := s.manifest, next.Checkpoint.Position
+	s.manifest = next
+	k.tracef("s%d has a manifest of epoch %d through %v", id, next.Epoch, tracePosition(position))
+	if next.Epoch < previous.Epoch || !s.contains(position, previous.Checkpoint.Position) {
+		k.failf("P4", "%v replaced the manifest of shard %d, of epoch %d through %v, by one of epoch %d through %v",
+			request.Process, id, previous.Epoch, tracePosition(previous.Checkpoint.Position), next.Epoch, tracePosition(position))
+	}
+	for info := range next.Tables() {
+		if _, exists := k.bucket.objects[info.ID.ObjectKey()]; !exists {
+			k.failf("P4", "%v stored a manifest that names the missing table %s", request.Process, info.ID.ObjectKey())
+		}
+	}
+	for end := position; !end.IsZero(); end = s.getEpoch(end.Epoch).base {
+		epoch := s.getEpoch(end.Epoch)
+		epoch.storedIndex, epoch.flushedIndex = max(epoch.storedIndex, end.Index), max(epoch.flushedIndex, end.Index)
+	}
+	if _, isCommitted := s.findCommit(position, nil); !isCommitted {
+		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed", request.Process, id, tracePosition(position))
+	}
+	k.checkCheckpointRetained(s)
+	k.Coverage[PathCheckpoint]++
+	return nil
+}
+
+// checkCheckpointRetained checks that every epoch after the manifest's inherits its checkpoint.
+func (k *checker) checkCheckpointRetained(s *shardHistory) {
+	position := s.manifest.Checkpoint.Position
+	for later := s.manifest.Epoch + 1; later <= s.startedEpoch; later++ {
+		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, position.Epoch); isKnown && !s.contains(kept, position) {
+			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v", later, s.id, tracePosition(position))
+		}
+	}
+}
+
+// observeDeletion runs before the bucket deletes an object that exists.
+func (k *checker) observeDeletion(p *Process, key string) {
+	if id, sequence, isSlot := parseSlotKey(key); isSlot {
+		k.checkSlotDeletion(p, key, k.getStream(id), sequence)
+	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
+		k.Coverage[PathTableDeletion]++
+	} else {
+		k.failf("P4", "%v deleted %s, which is needed", p, key)
+	}
+}
+
+func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistory, sequence logstream.Sequence) {
+	k.Coverage[PathSegmentDeletion]++
+	stream.deletedCount = max(stream.deletedCount, sequence+1)
+	if !stream.isSealed && sequence >= stream.flushedCount || stream.isSealed && sequence == stream.flushedCount {
+		k.failf("P4", "%v deleted %s, which is a seal or beyond a gap", p, key)
+	}
+	if sequence >= stream.flushedCount {
+		return
+	}
+	for _, run := range stream.segments[sequence].Runs {
+		if checkpointed := k.shards[run.Shard].manifest.Checkpoint.Position; run.End().IsAfter(checkpointed) {
+			k.failf("P4", "%v deleted %s, which holds shard %d through %v, but the checkpoint ends at %v",
+				p, key, run.Shard, tracePosition(run.End()), tracePosition(checkpointed))
+		}
+	}
+}
+
+// GetMap returns the map in the bucket. It has no members before the cluster is created.
+func (c *Cluster) GetMap() *clustermap.Map { return c.checker.current }
+
+// GetCheckpoint returns the position through which the manifest in the bucket covers shard.
+func (c *Cluster) GetCheckpoint(shard record.ShardID) record.Position {
+	return c.checker.shards[shard].manifest.Checkpoint.Position
+}

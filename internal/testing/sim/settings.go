@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+// Settings describes a cluster and its healthy environment.
+type Settings struct {
+	Seed                                        uint64
+	NodeCount, RackCount, FeedCount, ShardCount int
+	// InSyncRatio is the probability that a node's commit policy is in-sync.
+	InSyncRatio float64
+
+	// See core.Config. Storage.Cache must be nil.
+	Limits           replica.Limits
+	Storage          storage.Config
+	TrimInterval     time.Duration
+	InitialNodeCount int
+	DeclareDeadAfter time.Duration
+
+	// NetworkDelay, BucketLatency and TaskDelay are upper bounds: of a packet's way, of a request's
+	// round trip, and of the start and the completion of a task.
+	NetworkDelay, BucketLatency, TaskDelay time.Duration
+	// DelaySpikeRatio is the share of packets that take up to 100 ms.
+	DelaySpikeRatio float64
+	// BatchRatio is the share of events after which a process waits for more before it sends.
+	BatchRatio float64
+	// ListSplitRatio is the probability that a listing has another page.
+	ListSplitRatio float64
+	// SocketBufferBytes is how much a connection takes before its sender sees a backlog.
+	SocketBufferBytes int
+
+	measuresCPU bool
+}
+
+// NewSettings returns settings for scripts: in-sync nodes on their own racks, one shard, a fast
+// network and bucket, no limit that a few writes reach, and a checkpoint within about a minute.
+func NewSettings(nodeCount int) Settings {
+	return Settings{
+		NodeCount: nodeCount, RackCount: nodeCount, FeedCount: 3, ShardCount: 1, InSyncRatio: 1, InitialNodeCount: nodeCount,
+		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, BackfillBytes: 1 << 18, TransferBytes: 1 << 19, StreamReadBytes: 1 << 22},
+		Storage:      storage.Config{MemtableLimitBytes: 1 << 26, CheckpointAge: time.Minute, BackgroundParallelism: 2},
+		TrimInterval: time.Second, NetworkDelay: 500 * time.Microsecond, BucketLatency: 50 * time.Millisecond, TaskDelay: 50 * time.Microsecond,
+		SocketBufferBytes: 1 << 20,
+	}
+}
+
+// drawSettings varies everything by seed, with limits so small that every mechanism runs within seconds.
+func drawSettings(seed uint64) Settings {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := NewSettings(drawOne(random, 3, 3, 4, 4, 5, 6, 6, 7, 7, 8, 9))
+	s.Seed, s.ShardCount = seed, drawOne(random, 1, 1, 2, 2, 3, 4)
+	if random.IntN(50) == 0 {
+		// Rebalancing needs more shards than nodes.
+		s.ShardCount = 16
+	}
+	s.RackCount = drawOne(random, 1, 2, 3, s.NodeCount, s.NodeCount)
+	s.FeedCount = min(drawOne(random, 1, 2, 3), s.RackCount)
+	s.InSyncRatio, s.InitialNodeCount = drawOne(random, 0, 0.6, 1, 1), drawOne(random, 0, 3, s.NodeCount, s.NodeCount)
+	if random.IntN(10) == 0 {
+		s.DeclareDeadAfter = drawMilliseconds(random, 500, 2000, 5000)
+	}
+	s.Limits = replica.Limits{
+		BufferBytes: drawOne[int64](random, 3000, 20_000, 1<<20), FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
+		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), BackfillBytes: drawOne[int64](random, 300, 3000, 1<<20),
+		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
+	}
+	s.Storage = storage.Config{
+		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
+		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
+		BlockBytes: drawOne(random, 128, 1024), TableBytes: drawOne(random, 1000, 1<<16), BackgroundParallelism: drawOne(random, 1, 2),
+	}
+	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
+	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
+	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
+	// A node's window holds dozens of ordinary segments. One that holds a few meets P5 only on a fast bucket.
+	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
+	if s.BucketLatency > 100*time.Millisecond {
+		s.Limits.StreamReadBytes = 8 * s.Limits.BufferBytes
+	}
+	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
+	return s
+}

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// maxPendingCallCount bounds the retries that pile up during an outage.
+	maxPendingCallCount = 8
+	// maxLateCopyCount bounds the copies that reach a process long after their call has ended.
+	maxLateCopyCount = 16
+)
+
+var (
+	collectionNames = [][]byte{[]byte(defaultCollection), []byte("c1")}
+	keyNames        = [][]byte{[]byte("k0"), []byte("k1"), []byte("k2")}
+)
+
+// workload sends random calls on a few records of a few accounts, so that they conflict.
+type workload struct {
+	*Cluster
+	clients  []*Client
+	accounts [][]byte
+	// revisions has the last revision that was acknowledged for each account and each record.
+	revisions map[[3]string]record.Position
+	// pastWrites are candidates for a late copy.
+	pastWrites []*Call
+
+	meanInterval time.Duration
+	// maxRequestAge backdates request IDs, so that some expire while their copies are in flight.
+	maxRequestAge time.Duration
+	maxValueBytes int
+	isPaused      bool
+	pendingCount  int
+}
+
+func startWorkload(c *Cluster) *workload {
+	w := &workload{
+		Cluster: c, clients: []*Client{c.NewClient(nil), c.NewClient(drawOne(c.random, c.Nodes...))}, revisions: map[[3]string]record.Position{},
+		meanInterval:  drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
+		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
+	}
+	for shard := range record.ShardID(c.Settings.ShardCount) {
+		for index := range drawOne(c.random, 1, 2, 4) {
+			w.accounts = append(w.accounts, []byte(c.FindAccount(shard, index)))
+		}
+	}
+	w.startCalls()
+	return w
+}
+
+// startCalls starts a burst of calls, and schedules the next.
+func (w *workload) startCalls() {
+	count := drawOne(w.random, 1, 1, 1, 1, 3)
+	w.After(w.drawDuration(0, 2*time.Duration(count)*w.meanInterval), w.startCalls)
+	for ; count > 0 && !w.isPaused; count-- {
+		switch choice := w.random.IntN(20); {
+		case choice == 0 && len(w.pastWrites) > 0:
+			call := drawOne(w.random, w.pastWrites...)
+			w.Send(w.drawOwner(call.shard), call)
+		case choice <= 3 || w.pendingCount >= maxPendingCallCount && choice <= 8:
+			call := w.drawCall()
+			w.Send(w.drawOwner(call.shard), call)
+		case w.pendingCount < maxPendingCallCount:
+			w.startCall(w.drawCall())
+		}
+	}
+}
+
+// drawOwner returns one of the last owners of shard that may still run, or else any process.
+func (w *workload) drawOwner(shard record.ShardID) *Process {
+	epochs := w.checker.shards[shard].epochs
+	epoch := drawOne(w.random, epochs[max(len(epochs)-3, 1):]...)
+	if p := w.byIncarnation[epoch.config.Owner()]; p != nil && !p.isEnded {
+		return p
+	}
+	return drawOne(w.random, w.Nodes...).Process
+}
+
+func (w *workload) drawCall() *Call {
+	account := drawOne(w.random, w.accounts...)
+	if w.drawChance(0.4) {
+		return w.drawQuery(account)
+	}
+	call := w.drawWrite(account)
+	if len(w.pastWrites) < maxLateCopyCount {
+		w.pastWrites = append(w.pastWrites, call)
+	} else {
+		w.pastWrites[w.random.IntN(maxLateCopyCount)] = call
+	}
+	return call
+}
+
+func (w *workload) startCall(call *Call) {
+	w.pendingCount++
+	call.onDone = func() {
+		if w.pendingCount--; !call.IsOK() || call.write.Account == nil {
+			return
+		}
+		account := string(call.write.Account)
+		w.revisions[[3]string{account}] = call.GetRevision()
+		for _, operation := range call.write.Operations() {
+			w.revisions[[3]string{account, string(operation.Collection), string(operation.Key)}] = call.GetRevision()
+		}
+	}
+	drawOne(w.random, w.clients...).Start(call, drawOne(w.random, 0, time.Second, 5*time.Second))
+}
+
+func (w *workload) drawQuery(account []byte) *Call {
+	query := record.Query{
+		Kind:    drawOne(w.random, record.QueryRecord, record.QueryRecord, record.QueryRecords, record.QueryAccount, record.QueryCollections, record.QueryExport),
+		Account: account, Limit: record.MaxPageLimit,
+	}
+	switch query.Kind {
+	case record.QueryRecord:
+		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, keyNames...)
+	case record.QueryRecords:
+		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, nil, nil, drawOne(w.random, keyNames...))
+		query.Limit, query.Reverse = 1+w.random.IntN(len(keyNames)), w.drawChance(0.5)
+	default:
+	}
+	return w.NewQuery(query)
+}
+
+func (w *workload) drawWrite(account []byte) *Call {
+	header := record.WriteHeader{ID: w.newRequestID(w.maxRequestAge - w.drawSkewedDuration(w.maxRequestAge)), Account: account}
+	if w.drawChance(0.1) {
+		header.IfAccountRevision, header.HasIfAccountRevision = w.revisions[[3]string{string(account)}]
+	}
+	if header.DeleteAccount = w.drawChance(0.03); header.DeleteAccount {
+		return w.NewWrite(header)
+	}
+	var operations []record.Operation
+	for range drawOne(w.random, 1, 1, 2, 4) {
+		operation := w.drawOperation(account)
+		if !slices.ContainsFunc(operations, func(other record.Operation) bool {
+			return slices.Equal(other.Collection, operation.Collection) && slices.Equal(other.Key, operation.Key)
+		}) {
+			operations = append(operations, operation)
+		}
+	}
+	return w.NewWrite(header, operations...)
+}
+
+func (w *workload) drawOperation(account []byte) record.Operation {
+	operation := record.Operation{Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, keyNames...), Delete: w.drawChance(0.2)}
+	if !operation.Delete {
+		operation.Value = fmt.Appendf(nil, "%*x", w.random.IntN(w.maxValueBytes+1), w.random.Uint32())
+	}
+	switch w.random.IntN(12) {
+	case 0:
+		operation.IfAbsent = true
+	case 1:
+		operation.IfRevision, operation.HasIfRevision = w.revisions[[3]string{string(account), string(operation.Collection), string(operation.Key)}]
+	}
+	return operation
+}
+
+// audit reads every account and demands P5 meanwhile. The checker compares each reply with the
+// committed log. A read may outlast the failover, since one account can span dozens of tiny tables.
+func (w *workload) audit() {
+	var calls []*Call
+	for _, account := range w.accounts {
+		calls = append(calls, w.client.Start(w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}), readyTimeout))
+	}
+	w.RequireWritable()
+	for _, call := range calls {
+		if w.RunUntil(readyTimeout, func() bool { return call.IsDone }); !call.IsOK() && (call.Failure == nil || call.Failure.Code != record.CodeNotFound) {
+			w.failf("P5", "the audit's %v failed: %v", call, call.Failure)
+		}
+	}
+}
