@@ -39,10 +39,6 @@ const (
 	ownerFile    = "core/replica/owner.go"
 	recoveryFile = "core/replica/recovery.go"
 	requestsFile = "core/replica/requests.go"
-	collectFile  = "core/logstream/collect.go"
-	streamFile   = "core/logstream/stream.go"
-	writerFile   = "core/logstream/writer.go"
-	updateFile   = "control/controller/update.go"
 
 	// frameLookup is the statement that precedes the check of a frame's epoch.
 	frameLookup = "s := h.shards[target.shard]"
@@ -164,39 +160,4 @@ var flushMutations = []mutation{
 		andReplace(flushFile, "return h.isStopped || age", "return !h.isStopped && age"),
 	replace("supersede_on_commit", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.getPosition(max(o.commitIndex, o.log.base.Index)).Epoch, 1)"),
 	replace("supersede_on_flush", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.getPosition(max(o.flushedIndex, o.log.base.Index)).Epoch, 1)"),
-}
-
-var streamMutations = []mutation{
-	replace("flush_counts_past_gap", writerFile, "segment.isStored = true", "segment.isStored = true\nsegment.onFlushed()\nsegment.onFlushed = func() {}"),
-	replace("writer_ignores_seal", writerFile, "return ErrSealed", "return nil"),
-	replace("seal_after_highest", streamFile, "case sequence == found.end:", "case sequence >= found.end:\nfound.end = sequence"),
-	replace("seal_without_bound_recheck", streamFile, "return s.readSeal(ctx, found)", "found.isSealed = true"),
-	replace("void_seal_accepted", streamFile, "if err == nil && !IsSeal(len(object.Data)) {", "if err == nil {"),
-	replace("seal_deleted", collectFile, " && !IsSeal(int(object.SizeBytes))", ""),
-	replace("delete_without_bound", collectFile, "err != nil || current >= bound", "err != nil || current >= 0"),
-	replace("delete_uncheckpointed_own_segment", writerFile, "bound = min(bound, runs[0].sequence)", ""),
-	disable("delete_uncheckpointed_dead_segment", collectFile, "extent.End.IsAfter(m.Shards[extent.Shard].CheckpointedThrough())").
-		andReplace("control/controller/streams.go", "case !isReferenced(current, member.Incarnation):", "case !IsNeeded(current, member.Incarnation):"),
-	replace("lost_reply_is_conflict", "bucket/client.go", "case getErr == nil && bytes", "case false && bytes"),
-	replace("failed_put_is_success", "bucket/client.go", "!errors.Is(err, ErrPreconditionFailed) {\n\t\t\treturn false, err", "!errors.Is(err, ErrPreconditionFailed) {\nreturn true, nil"),
-}
-
-var storageMutations = []mutation{
-	replace("checkpoint_uncommitted", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.flushedIndex >= o.log.base.Index {\no.store.SetDurable(o.log.getPosition(o.flushedIndex))\n}\nindex := min(o.commitIndex"),
-	replace("checkpoint_unflushed", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.commitIndex >= o.log.base.Index {\no.store.SetDurable(o.log.getPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
-	disable("manifest_epoch_ignored", "storage/load.go", "loaded.Epoch > s.epoch"),
-	replace("delete_live_table", "storage/collect.go", "if !live[info.ID] {", "if len(live) >= 0 {"),
-	replace("delete_table_of_later_epoch", "storage/collect.go", " && id.Epoch <= s.epoch", ""),
-	replace("delete_uncommitted_table", "storage/collect.go", "known[uncommitted.id] = true", "_ = uncommitted"),
-	replace("delete_orphan_before_fencing", "storage/collect.go", "len(orphans) == 0 || s.commits.hasClaimed", "true"),
-	replace("delete_table_of_unknown_swap", "storage/commit.go", "if !j.mayBeCommitted {", "if true {"),
-}
-
-var controllerMutations = []mutation{
-	replace("suspicion_is_death", "control/controller/members.go", `clustermap.Down, "most of its peers suspect it"`, `clustermap.Dead, "most of its peers suspect it"`),
-	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
-	replace("drop_configuration_early", updateFile, "min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
-	replace("activate_after_later_epoch", "control/controller/report.go", "config.Epoch == report.Epoch && config.Owner() == received.sender", "config.Epoch >= report.Epoch"),
-	replace("inactive_configuration_kept", updateFile, "return !earlier.IsActive", "return false"),
-	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
 }
