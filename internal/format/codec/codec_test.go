@@ -84,6 +84,20 @@ func TestEnvelope(t *testing.T) {
 	}
 }
 
+func TestOpenAnyVersion(t *testing.T) {
+	for stored := range uint8(5) {
+		writer := codec.Format{Magic: "TEST", Version: stored}
+		envelope := writer.End(append(writer.Begin(nil), "payload"...), 0)
+		payload, version, err := testFormat.OpenAnyVersion(envelope)
+		if isReadable := 1 <= stored && stored <= 3; (err == nil) != isReadable || isReadable && (version != stored || string(payload) != "payload") {
+			t.Errorf("OpenAnyVersion of version %d gave payload %q, version %d and error %v", stored, payload, version, err)
+		}
+		if _, err := testFormat.Open(envelope); (err == nil) != (stored == 3) {
+			t.Errorf("Open of version %d gave error %v", stored, err)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(encodeFields(fields{1, 2, 300, true, "text"}))
 	f.Add(testFormat.End(testFormat.Begin(nil), 0))
