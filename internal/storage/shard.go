@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 
 // maxPrefetchedEntryBytes of a new entry are loaded while its digest is computed.
