@@ -46,7 +46,8 @@ func (c *Core) updateSuccession() {
 				for _, participant := range config.Participants() {
 					s.neighbors[participant] = true
 				}
-			} else if config.HasParticipant(c.self) {
+				s.neighbors[config.Learner] = true
+			} else if config.HasParticipant(c.self) || config.Learner == c.self {
 				s.neighbors[owner] = true
 			}
 		}

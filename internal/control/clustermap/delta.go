@@ -14,7 +14,7 @@ import (
 const digestChunkBytes = 8 << 10
 
 var (
-	deltaFormat       = codec.Format{Magic: "QDLT", Version: 1}
+	deltaFormat       = codec.Format{Magic: "QDLT", Version: format.Version}
 	errDigestMismatch = errors.New("the map built from the delta differs from the sender's")
 )
 
@@ -36,7 +36,7 @@ func EncodeDelta(base, next *Map) []byte {
 	}
 	for index := range next.Shards {
 		before, after := &base.Shards[index], &next.Shards[index]
-		isChanged := before.DurableEpoch != after.DurableEpoch || !slices.Equal(before.Configs, after.Configs)
+		isChanged := before.DurableEpoch != after.DurableEpoch || before.ManifestSequence != after.ManifestSequence || !slices.Equal(before.Configs, after.Configs)
 		if body = codec.AppendBool(body, isChanged); isChanged {
 			body = next.appendShard(body, after)
 		}
@@ -45,17 +45,21 @@ func EncodeDelta(base, next *Map) []byte {
 	if body = codec.AppendBool(body, hasLossChanges); hasLossChanges {
 		body = appendLossReports(body, next.LossReports)
 	}
+	hasTargetChanges := !base.Target.Equal(next.Target)
+	if body = codec.AppendBool(body, hasTargetChanges); hasTargetChanges {
+		body = appendTarget(body, next.Target)
+	}
 	return compressBody(deltaFormat, body)
 }
 
 // ApplyDelta returns the map that the delta was encoded from, which shares memory with base. The
 // delta has a digest of that whole map, so a wrong base gives an error and never another map.
 func ApplyDelta(base *Map, delta []byte) (*Map, error) {
-	body, err := decompressBody(deltaFormat, delta)
+	d, err := decompressBody(deltaFormat, delta)
 	if err != nil {
 		return nil, err
 	}
-	next, digest, err := decodeDeltaBody(base, body)
+	next, digest, err := decodeDeltaBody(base, d)
 	if err != nil {
 		return nil, err
 	}
@@ -65,14 +69,13 @@ func ApplyDelta(base *Map, delta []byte) (*Map, error) {
 	return next, nil
 }
 
-func decodeDeltaBody(base *Map, body []byte) (next *Map, digest uint64, err error) {
-	d := codec.NewDecoder(body)
+func decodeDeltaBody(base *Map, d *decoder) (next *Map, digest uint64, err error) {
 	digest = d.ReadUint64()
-	next, memberCount := readHeader(&d)
+	next, memberCount := readHeader(d)
 	for rest := base.Members; len(next.Members) < memberCount && !d.Failed(); {
 		switch step := d.ReadUvarint(); {
 		case step == 0:
-			next.Members = append(next.Members, readMember(&d))
+			next.Members = append(next.Members, readMember(d))
 		case step <= uint64(len(rest)):
 			next.Members, rest = append(next.Members, rest[step-1]), rest[step:]
 		default:
@@ -80,15 +83,18 @@ func decodeDeltaBody(base *Map, body []byte) (next *Map, digest uint64, err erro
 		}
 	}
 	next.IndexMembers()
-	next.Shards, next.LossReports = slices.Clone(base.Shards), base.LossReports
+	next.Shards, next.LossReports, next.Target = slices.Clone(base.Shards), base.LossReports, base.Target
 	for index := range next.Shards {
 		if d.ReadBool() {
 			// A shard has its own allocation, or one that never changes again would retain the others'.
-			next.Shards[index] = next.readShard(&d, &[]Config{})
+			next.Shards[index] = next.readShard(d, &[]Config{})
 		}
 	}
 	if d.ReadBool() {
-		next.LossReports = readLossReports(&d)
+		next.LossReports = readLossReports(d)
+	}
+	if d.ReadBool() {
+		next.Target = readTarget(&d.Decoder, len(next.Shards))
 	}
 	return next, digest, d.Finish()
 }
@@ -112,7 +118,7 @@ func (m *Map) computeDigest() uint64 {
 		buffer = appendShardFields(buffer, &m.Shards[index])
 		maybeFlush()
 	}
-	_, _ = digest.Write(appendLossReports(buffer, m.LossReports))
+	_, _ = digest.Write(appendTarget(appendLossReports(buffer, m.LossReports), m.Target))
 	return digest.Sum64()
 }
 
@@ -124,6 +130,7 @@ func appendShardFields(dst []byte, shard *Shard) []byte {
 		for slot := range config.Replicas {
 			dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(config.Replicas[slot])), uint64(config.Witnesses[slot]))
 		}
+		dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(config.Learner)), uint64(config.NextOwner))
 	}
-	return dst
+	return codec.AppendUint64(dst, shard.ManifestSequence)
 }

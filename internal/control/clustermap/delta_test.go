@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
 // generateSuccessor adds, removes and changes members, and changes changeCount shards. The result
@@ -18,7 +20,7 @@ func generateSuccessor(tb testing.TB, base *Map, seed uint64, changeCount int) *
 	next.Members[random.IntN(len(next.Members))].State = Dead
 	if seed%2 == 1 {
 		index := random.IntN(len(next.Members))
-		next.Members, next.LossReports = slices.Delete(next.Members, index, index+1), other.LossReports
+		next.Members, next.LossReports, next.Target = slices.Delete(next.Members, index, index+1), other.LossReports, other.Target
 	}
 	next.IndexMembers()
 	for range changeCount {
@@ -105,11 +107,11 @@ func TestDeltaSizeDoesNotDependOnMapSize(t *testing.T) {
 func FuzzApplyDelta(f *testing.F) {
 	base := generateMap(1, 3, 3)
 	for seed := range uint64(4) {
-		body, _ := decompressBody(deltaFormat, EncodeDelta(base, generateSuccessor(f, base, seed, 2)))
-		f.Add(body)
+		d, _ := decompressBody(deltaFormat, EncodeDelta(base, generateSuccessor(f, base, seed, 2)))
+		f.Add(d.ReadRest())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		first, _, err := decodeDeltaBody(base, body)
+		first, _, err := decodeDeltaBody(base, &decoder{codec.NewDecoder(body), deltaFormat.Version})
 		if !reflect.DeepEqual(base, generateMap(1, 3, 3)) {
 			t.Fatal("the base was changed")
 		}

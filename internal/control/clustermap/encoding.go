@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	format = codec.Format{Magic: "QMAP", Version: 1}
+	format = codec.Format{Magic: "QMAP", Version: 2}
 	// The constructors fail only on invalid options.
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
@@ -34,15 +34,21 @@ func Encode(m *Map) []byte {
 	for index := range m.Shards {
 		body = m.appendShard(body, &m.Shards[index])
 	}
-	return compressBody(format, appendLossReports(body, m.LossReports))
+	return compressBody(format, appendTarget(appendLossReports(body, m.LossReports), m.Target))
 }
 
 func compressBody(envelope codec.Format, body []byte) []byte {
 	return envelope.End(compressor.EncodeAll(body, envelope.Begin(nil)), 0)
 }
 
-func decompressBody(envelope codec.Format, encoded []byte) ([]byte, error) {
-	compressed, err := envelope.Open(encoded)
+// decoder reads a body of the given format version.
+type decoder struct {
+	codec.Decoder
+	version uint8
+}
+
+func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
+	compressed, version, err := envelope.OpenAnyVersion(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +56,7 @@ func decompressBody(envelope codec.Format, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decompress: %w", err)
 	}
-	return body, nil
+	return &decoder{codec.NewDecoder(body), version}, nil
 }
 
 func appendLossReports(dst []byte, reports []LossReport) []byte {
@@ -58,6 +64,7 @@ func appendLossReports(dst []byte, reports []LossReport) []byte {
 	for _, report := range reports {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(report.Shard)), uint64(report.Epoch))
 		dst = codec.AppendUint64(record.AppendPosition(dst, report.LastPosition), uint64(report.TimeMs))
+		dst = codec.AppendBool(dst, report.IsAcknowledged)
 	}
 	return dst
 }
@@ -69,7 +76,7 @@ func (m *Map) appendHeader(dst []byte) []byte {
 	return codec.AppendUvarint(dst, uint64(len(m.Members)))
 }
 
-func readHeader(d *codec.Decoder) (m *Map, memberCount int) {
+func readHeader(d *decoder) (m *Map, memberCount int) {
 	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
 	return m, d.ReadCount()
 }
@@ -83,37 +90,49 @@ func appendMember(dst []byte, member *Member) []byte {
 	return codec.AppendBool(codec.AppendBool(dst, member.IsDecommissioned), member.IsCollected)
 }
 
-// appendShard writes each participant as its index in Members plus 1, and an unused slot as 0.
 func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(shard.DurableEpoch)), uint64(len(shard.Configs)))
 	for index := range shard.Configs {
 		config := &shard.Configs[index]
 		dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(config.Epoch)), config.IsActive)
 		for _, participant := range config.Participants() {
-			reference := 0
-			if memberIndex, ok := m.memberIndexes[participant]; ok {
-				reference = memberIndex + 1
-			}
-			dst = codec.AppendUvarint(dst, uint64(reference))
+			dst = m.appendReference(dst, participant)
 		}
+		dst = m.appendReference(m.appendReference(dst, config.Learner), config.NextOwner)
 	}
-	return dst
+	return codec.AppendUvarint(dst, shard.ManifestSequence)
 }
 
-// Decode is the inverse of Encode.
+// appendReference writes a member as its index in Members plus 1, and an unused slot as 0.
+func (m *Map) appendReference(dst []byte, member Incarnation) []byte {
+	if index, ok := m.memberIndexes[member]; ok {
+		return codec.AppendUvarint(dst, uint64(index+1))
+	}
+	return append(dst, 0)
+}
+
+func (m *Map) readReference(d *decoder) Incarnation {
+	if reference := d.ReadUvarint(); reference > uint64(len(m.Members)) {
+		d.Fail()
+	} else if reference > 0 {
+		return m.Members[reference-1].Incarnation
+	}
+	return 0
+}
+
+// Decode is the inverse of Encode. It also reads format version 1.
 func Decode(encoded []byte) (*Map, error) {
-	body, err := decompressBody(format, encoded)
+	d, err := decompressBody(format, encoded)
 	if err != nil {
 		return nil, err
 	}
-	return decodeBody(body)
+	return decodeBody(d)
 }
 
-func decodeBody(body []byte) (*Map, error) {
-	d := codec.NewDecoder(body)
-	m, memberCount := readHeader(&d)
+func decodeBody(d *decoder) (*Map, error) {
+	m, memberCount := readHeader(d)
 	for remaining := memberCount; remaining > 0 && !d.Failed(); remaining-- {
-		m.Members = append(m.Members, readMember(&d))
+		m.Members = append(m.Members, readMember(d))
 	}
 	m.IndexMembers()
 	shardCount := d.ReadCount()
@@ -123,32 +142,39 @@ func decodeBody(body []byte) (*Map, error) {
 	m.Shards = make([]Shard, shardCount)
 	configs := make([]Config, 0, shardCount)
 	for index := range m.Shards {
-		m.Shards[index] = m.readShard(&d, &configs)
+		m.Shards[index] = m.readShard(d, &configs)
 	}
-	m.LossReports = readLossReports(&d)
+	m.LossReports = readLossReports(d)
+	if d.version > 1 {
+		m.Target = readTarget(&d.Decoder, shardCount)
+	}
 	return m, d.Finish()
 }
 
 // readShard appends the shard's configurations to configs, so that shards share allocations.
-func (m *Map) readShard(d *codec.Decoder, configs *[]Config) Shard {
+func (m *Map) readShard(d *decoder, configs *[]Config) Shard {
 	durableEpoch, start := record.Epoch(d.ReadUvarint()), len(*configs)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		*configs = append(*configs, m.readConfig(d))
 	}
-	return Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
+	shard := Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
+	if d.version > 1 {
+		shard.ManifestSequence = d.ReadUvarint()
+	}
+	return shard
 }
 
-func readLossReports(d *codec.Decoder) (reports []LossReport) {
+func readLossReports(d *decoder) (reports []LossReport) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		reports = append(reports, LossReport{
 			Shard: record.ShardID(d.ReadUvarint()), Epoch: record.Epoch(d.ReadUvarint()),
-			LastPosition: record.ReadPosition(d), TimeMs: int64(d.ReadUint64()),
+			LastPosition: record.ReadPosition(&d.Decoder), TimeMs: int64(d.ReadUint64()), IsAcknowledged: d.version > 1 && d.ReadBool(),
 		})
 	}
 	return reports
 }
 
-func readMember(d *codec.Decoder) Member {
+func readMember(d *decoder) Member {
 	return Member{
 		Identity: Identity{
 			Incarnation: Incarnation(d.ReadUint64()), ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString(),
@@ -158,16 +184,15 @@ func readMember(d *codec.Decoder) Member {
 	}
 }
 
-func (m *Map) readConfig(d *codec.Decoder) Config {
+func (m *Map) readConfig(d *decoder) Config {
 	config := Config{Epoch: record.Epoch(d.ReadUvarint()), IsActive: d.ReadBool()}
 	var participants [6]Incarnation
 	for slot := range participants {
-		if reference := d.ReadUvarint(); reference > uint64(len(m.Members)) {
-			d.Fail()
-		} else if reference > 0 {
-			participants[slot] = m.Members[reference-1].Incarnation
-		}
+		participants[slot] = m.readReference(d)
 	}
 	config.Replicas, config.Witnesses = [3]Incarnation(participants[:3]), [3]Incarnation(participants[3:])
+	if d.version > 1 {
+		config.Learner, config.NextOwner = m.readReference(d), m.readReference(d)
+	}
 	return config
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -21,6 +22,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		identity := Identity{Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1", "v1"}
 		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip()})
 		participants = append(participants, identity.Incarnation)
+		m.Target.Nodes = append(m.Target.Nodes, Node{fmt.Sprintf("n%03d", index), "rack", "feed"})
 	}
 	m.IndexMembers()
 	for index := range shardCount {
@@ -30,11 +32,19 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 			for slot := range 3 {
 				config.Replicas[slot], config.Witnesses[slot] = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
 			}
-			shard = Shard{append(shard.Configs, config), shard.Current().Epoch}
+			config.Learner, config.NextOwner = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
+			shard = Shard{append(shard.Configs, config), shard.Current().Epoch, random.Uint64N(1000)}
 		}
 		m.Shards = append(m.Shards, shard)
 		if random.IntN(4) == 0 {
-			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64()})
+			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64(), flip()})
+		}
+		if seed%3 != 0 {
+			var assignment Assignment
+			for slot := range assignment {
+				assignment[slot] = random.IntN(memberCount+1) - 1
+			}
+			m.Target.Shards = append(m.Target.Shards, assignment)
 		}
 	}
 	return m
@@ -98,12 +108,12 @@ func FuzzDecode(f *testing.F) {
 	for seed := range uint64(4) {
 		compressed, _ := format.Open(Encode(generateMap(seed, 3, 3)))
 		body, _ := decompressor.DecodeAll(compressed, nil)
-		f.Add(body)
-		f.Add(compressed)
+		f.Add(body, uint8(1))
+		f.Add(compressed, uint8(0))
 	}
-	f.Fuzz(func(t *testing.T, body []byte) {
+	f.Fuzz(func(t *testing.T, body []byte, version uint8) {
 		_, _ = Decode(format.End(append(format.Begin(nil), body...), 0))
-		first, err := decodeBody(body)
+		first, err := decodeBody(&decoder{codec.NewDecoder(body), 1 + version%format.Version})
 		if err != nil {
 			return
 		}

@@ -66,8 +66,12 @@ type Config struct {
 	Epoch record.Epoch
 	// Replicas holds the owner, then the followers.
 	Replicas [3]Incarnation
-	// Witnesses is set exactly when the commit policy is in-sync.
+	// Witnesses has one or three entries under the in-sync commit policy, and none under quorum.
 	Witnesses [3]Incarnation
+	// Learner and NextOwner prepare a planned move. They count for no commit, read or recovery, so
+	// they change without a new epoch, and only the current Config has them. The owner sends Learner
+	// the log. NextOwner, which is Learner or a follower, warms its cache.
+	Learner, NextOwner Incarnation
 	// IsActive is set before the owner appends anything, so recovery may skip an inactive Config.
 	IsActive bool
 }
@@ -91,6 +95,14 @@ func (c *Config) HasParticipant(incarnation Incarnation) bool {
 	return c.HasReplica(incarnation) || slices.Contains(c.Witnesses[:], incarnation)
 }
 
+// CountWitnesses returns 0, 1 or 3.
+func (c *Config) CountWitnesses() int {
+	if index := slices.Index(c.Witnesses[:], 0); index >= 0 {
+		return index
+	}
+	return len(c.Witnesses)
+}
+
 // Participants returns the replicas, then the witnesses.
 func (c *Config) Participants() (participants [6]Incarnation) {
 	copy(participants[:], c.Replicas[:])
@@ -107,6 +119,9 @@ type Shard struct {
 	// DurableEpoch is the highest epoch known to have a durable point. Earlier epochs are
 	// superseded: nothing in their replicas' or witnesses' memory is needed any more.
 	DurableEpoch record.Epoch
+	// ManifestSequence is a lower bound of the sequence of the shard's manifest, and only rises. A
+	// manifest that is older, or is missing while this is above 0, has been lost by the bucket.
+	ManifestSequence uint64
 }
 
 var unplaced Config
@@ -153,6 +168,8 @@ type LossReport struct {
 	Epoch        record.Epoch
 	LastPosition record.Position
 	TimeMs       int64
+	// IsAcknowledged is set once an operator has dealt with the report.
+	IsAcknowledged bool
 }
 
 // Map is one version of the cluster map. It is immutable once it has been shared.
@@ -166,6 +183,7 @@ type Map struct {
 	Members     []Member
 	Shards      []Shard
 	LossReports []LossReport
+	Target      Target
 
 	memberIndexes map[Incarnation]int
 }
@@ -222,8 +240,15 @@ func (m *Map) GetNodeIDs(incarnations ...Incarnation) []string {
 
 // HasLossReport reports whether a loss is recorded for the start of epoch.
 func (m *Map) HasLossReport(shard record.ShardID, epoch record.Epoch) bool {
-	_, found := slices.BinarySearchFunc(m.LossReports, LossReport{Shard: shard, Epoch: epoch}, CompareLossReports)
-	return found
+	return m.FindLossReport(shard, epoch) != nil
+}
+
+// FindLossReport returns the loss that is recorded for the start of epoch, or nil.
+func (m *Map) FindLossReport(shard record.ShardID, epoch record.Epoch) *LossReport {
+	if index, isFound := slices.BinarySearchFunc(m.LossReports, LossReport{Shard: shard, Epoch: epoch}, CompareLossReports); isFound {
+		return &m.LossReports[index]
+	}
+	return nil
 }
 
 // CompareLossReports is the order of Map.LossReports: by shard, then epoch.
@@ -234,8 +259,8 @@ func CompareLossReports(a, b LossReport) int {
 	return int(a.Epoch) - int(b.Epoch)
 }
 
-// Clone returns a copy whose slices may be changed, except that each Shard.Configs is still shared
-// and must be replaced rather than changed in place.
+// Clone returns a copy whose slices may be changed, except that Target and each Shard.Configs are
+// still shared and must be replaced rather than changed in place.
 func (m *Map) Clone() *Map {
 	clone := *m
 	clone.Members, clone.Shards, clone.LossReports = slices.Clone(m.Members), slices.Clone(m.Shards), slices.Clone(m.LossReports)

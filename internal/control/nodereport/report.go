@@ -1,0 +1,107 @@
+// Package nodereport defines what a node tells the controller. The node's components fill a Report,
+// and membership, the controller and status read it, so none of them imports another.
+package nodereport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// Report is everything that a node asks of the controller. Each one is complete, so a lost report
+// needs no retry and a new controller needs no state from the old one.
+type Report struct {
+	// Join is set until the node finds itself in the map.
+	Join *clustermap.Identity `json:",omitzero"`
+	// Replaces names the members with the sender's node ID and endpoint, in a map that the sender
+	// held while it held that endpoint. They are provably dead.
+	Replaces []clustermap.Incarnation `json:",omitzero"`
+	// MapVersion and MapController are from the sender's map.
+	MapVersion    uint64
+	MapController clustermap.Incarnation
+
+	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
+	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
+	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
+	// Redirected names the processes that report to the sender because they cannot reach the controller.
+	Redirected      []clustermap.Incarnation `json:",omitzero"`
+	IsBucketStalled bool                     `json:",omitzero"`
+	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
+	IsStopping, IsStopped bool `json:",omitzero"`
+	// Drain and DeclareDead relay an operator's requests.
+	Drain, DeclareDead []clustermap.Incarnation `json:",omitzero"`
+	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.
+	AcknowledgedLosses []LossID `json:",omitzero"`
+
+	Shards []Shard `json:",omitzero"`
+	// Manifests lists the stored manifests that are newer than clustermap.Shard.ManifestSequence.
+	Manifests []Manifest `json:",omitzero"`
+	// ColdShards lists the shards that have the sender as clustermap.Config.NextOwner in its map,
+	// and whose cache it is still warming.
+	ColdShards []record.ShardID `json:",omitzero"`
+	// RequestCounts has pairs of a shard ID and its requests since the previous report.
+	RequestCounts [][2]uint32 `json:",omitzero"`
+	// Loads has pairs of a shard ID and its average requests a second. It goes only to a new
+	// controller, which must plan a failover before it can have an average of its own.
+	Loads   [][2]uint32 `json:",omitzero"`
+	Figures status.Figures
+	Health
+}
+
+// LossID identifies a clustermap.LossReport.
+type LossID struct {
+	Shard record.ShardID
+	Epoch record.Epoch
+}
+
+// Manifest says that the bucket has stored version Sequence of a shard's manifest.
+type Manifest struct {
+	Shard    record.ShardID
+	Sequence uint64
+}
+
+// Received is a Report at its receiver. It is immutable, so a task may read it.
+type Received struct {
+	*Report
+	Sender     clustermap.Incarnation
+	ReceivedAt time.Duration
+}
+
+// Set has at most one report of each sender, and is sorted by sender.
+type Set []Received
+
+// Search returns the index at which the report of sender is, or would be inserted.
+func (s Set) Search(sender clustermap.Incarnation) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s, sender, func(report Received, sender clustermap.Incarnation) int {
+		return cmp.Compare(report.Sender, sender)
+	})
+}
+
+// Find returns the report of sender, or nil.
+func (s Set) Find(sender clustermap.Incarnation) *Received {
+	if index, isFound := s.Search(sender); isFound {
+		return &s[index]
+	}
+	return nil
+}
+
+// IndexShards returns, for each shard of m, its current owner's report about its current epoch, or nil.
+func (s Set) IndexShards(m *clustermap.Map) []*Shard {
+	indexed := make([]*Shard, len(m.Shards))
+	for _, received := range s {
+		for index := range received.Shards {
+			report := &received.Shards[index]
+			if int(report.Shard) >= len(m.Shards) {
+				continue
+			}
+			if config := m.Shards[report.Shard].Current(); config.Epoch == report.Epoch && config.Owner() == received.Sender {
+				indexed[report.Shard] = report
+			}
+		}
+	}
+	return indexed
+}
