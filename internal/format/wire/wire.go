@@ -50,6 +50,13 @@ const (
 	// FrameMapVersion carries an 8-byte version. A node sends it to a new client, and to all when it
 	// adopts a map that changes an owner or a node, before any reply that the change causes.
 	FrameMapVersion
+	// FrameCancel carries the call ID of a query or change request whose caller has left. It has no
+	// reply of its own, and the call may get none.
+	FrameCancel
+	// FrameChanges carries a call ID and a change.Request. The reply's body is a change.Reply.
+	FrameChanges
+	// FrameTiming carries a call ID and a Timing. It directly precedes the reply to a call whose ID has TimedCallFlag.
+	FrameTiming
 	// FramePeerBase is the first of the types that only peers may send.
 	FramePeerBase FrameType = 32
 )

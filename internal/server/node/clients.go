@@ -57,7 +57,7 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 	switch frameType {
 	case wire.FrameWrite:
 		return security.PermissionWrite
-	case wire.FrameQuery:
+	case wire.FrameQuery, wire.FrameChanges, wire.FrameCancel:
 		return security.PermissionRead
 	case wire.FrameAdmin:
 		var request status.Request
