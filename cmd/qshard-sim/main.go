@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/testing/sim"
 )
-
-// gcPercent trades memory for speed: a seed's live heap is a few megabytes.
-const gcPercent = 1000
 
 type commands struct {
 	CPUProfile string `placeholder:"FILE" help:"Write a CPU profile."`
@@ -39,7 +35,6 @@ func (c *seedsCommand) Run() error {
 		output := bufio.NewWriter(os.Stdout)
 		return errors.Join(sim.RunSeed(c.FirstSeed, output).Err, output.Flush())
 	}
-	debug.SetGCPercent(gcPercent)
 	parallelism := int(c.Parallel)
 	if parallelism == 0 {
 		parallelism = runtime.GOMAXPROCS(0)

@@ -51,6 +51,10 @@ type objectStore struct {
 	objects map[string]storedObject
 	// keys is sorted.
 	keys []string
+	// originals has the content that each damaged object should have, or nil if it should not exist.
+	originals map[string][]byte
+	// repairDeadline is when every node must have noticed the last repair of an object.
+	repairDeadline time.Duration
 	// lastRequestAt leaves out the controller's polls of the map, unless two are within a second.
 	lastRequestAt, lastPollAt time.Duration
 }
@@ -65,11 +69,18 @@ func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) 
 	}
 }
 
-// remove requires that the object exists.
+func (s *objectStore) store(key string, data []byte) {
+	if index, exists := slices.BinarySearch(s.keys, key); !exists {
+		s.keys = slices.Insert(s.keys, index, key)
+	}
+	s.objects[key] = storedObject{data, strconv.FormatUint(xxhash.Sum64(data), 16)}
+}
+
 func (s *objectStore) remove(key string) {
-	index, _ := slices.BinarySearch(s.keys, key)
-	s.keys = slices.Delete(s.keys, index, index+1)
-	delete(s.objects, key)
+	if index, exists := slices.BinarySearch(s.keys, key); exists {
+		s.keys = slices.Delete(s.keys, index, index+1)
+		delete(s.objects, key)
+	}
 }
 
 // ListKeys returns the keys in the bucket that start with prefix.
@@ -169,10 +180,9 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 			c.tracef("bucket refuses %s from %v", key, s.Process)
 			return "", bucket.ErrPreconditionFailed
 		}
-		if index, exists := slices.BinarySearch(store.keys, key); !exists {
-			store.keys = slices.Insert(store.keys, index, key)
-		}
-		store.objects[key] = storedObject{request.Data, strconv.FormatUint(xxhash.Sum64(request.Data), 16)}
+		c.checker.observeReplacement(key)
+		c.endDamage(key)
+		store.store(key, request.Data)
 		c.tracef("bucket stores %s from %v", key, s.Process)
 		c.checker.observeStored(request)
 		return store.objects[key].etag, nil
@@ -213,9 +223,10 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 	c, keys := s.cluster, slices.Clone(keys)
 	_, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodDelete, Key: keys[0]}, func() (struct{}, error) {
 		for _, key := range keys {
-			if _, exists := c.bucket.objects[key]; exists {
+			if _, exists := c.bucket.objects[key]; exists || c.bucket.originals[key] != nil {
 				c.tracef("bucket deletes %s for %v", key, s.Process)
 				c.checker.observeDeletion(s.Process, key)
+				c.endDamage(key)
 				c.bucket.remove(key)
 			}
 		}

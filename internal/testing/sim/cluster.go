@@ -60,7 +60,7 @@ func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)), trace: trace{output: traceOutput, lastReports: map[*Process]string{}},
 		byIncarnation: map[clustermap.Incarnation]*Process{}, accountNames: make([][]string, settings.ShardCount),
 		network: network{listeners: map[string]*Process{}},
-		bucket:  objectStore{objects: map[string]storedObject{}},
+		bucket:  objectStore{objects: map[string]storedObject{}, originals: map[string][]byte{}},
 	}
 	c.checker = newChecker(c)
 	c.client = c.NewClient(nil)

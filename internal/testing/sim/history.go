@@ -43,6 +43,8 @@ type shardHistory struct {
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
+	// manifestsByETag has every version that a node has stored.
+	manifestsByETag map[string]*manifest.Manifest
 	// logEnds has the last position that each process has shown to be in its log.
 	logEnds map[*Process]record.Position
 }
@@ -86,7 +88,7 @@ func newChecker(c *Cluster) checker {
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{
 			id: id, entries: map[record.Position]*logEntry{}, manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
-			epochs: []*epochHistory{{isStarted: true}, {isStarted: true}},
+			epochs: []*epochHistory{{isStarted: true}, {isStarted: true}}, manifestsByETag: map[string]*manifest.Manifest{},
 		})
 	}
 	return k

@@ -41,6 +41,17 @@ func parseSlotKey(key string) (stream clustermap.Incarnation, sequence logstream
 	return logstream.ParseSlotKey(key)
 }
 
+// observeReplacement runs before the bucket applies a PUT. An owner may continue from an older manifest
+// if no object that it needs has been deleted. The checks of its log and replies verify that.
+func (k *checker) observeReplacement(key string) {
+	if _, isDamaged := k.bucket.originals[key]; isDamaged && strings.HasSuffix(key, "/manifest") {
+		id, _ := manifest.ParseObjectKey(key)
+		if older := k.shards[id].manifestsByETag[k.bucket.objects[key].etag]; older != nil {
+			k.shards[id].manifest = older
+		}
+	}
+}
+
 // observeStored runs when the bucket has applied a PUT.
 func (k *checker) observeStored(request *BucketRequest) {
 	var err error
@@ -203,15 +214,15 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 	}
 	s := k.shards[id]
 	previous, position := s.manifest, next.Checkpoint.Position
-	s.manifest = next
+	s.manifest, s.manifestsByETag[k.bucket.objects[request.Key].etag] = next, next
 	k.tracef("s%d has a manifest of epoch %d through %v", id, next.Epoch, tracePosition(position))
 	if next.Epoch < previous.Epoch || !s.contains(position, previous.Checkpoint.Position) {
 		k.failf("P4", "%v replaced the manifest of shard %d, of epoch %d through %v, by one of epoch %d through %v",
 			request.Process, id, previous.Epoch, tracePosition(previous.Checkpoint.Position), next.Epoch, tracePosition(position))
 	}
 	for info := range next.Tables() {
-		if _, exists := k.bucket.objects[info.ID.ObjectKey()]; !exists {
-			k.failf("P4", "%v stored a manifest that names the missing table %s", request.Process, info.ID.ObjectKey())
+		if key := info.ID.ObjectKey(); k.GetObject(key) == nil && k.bucket.originals[key] == nil {
+			k.failf("P4", "%v stored a manifest that names the missing table %s", request.Process, key)
 		}
 	}
 	for end := position; !end.IsZero(); end = s.getEpoch(end.Epoch).base {

@@ -196,7 +196,7 @@ func (p *Process) exit() {
 		isExpected = c.GetMap().GetState(p.Incarnation) == clustermap.Dead
 	case p.ExitErr != nil:
 		// A process refuses to take the node ID of a live one, or of one that it has just heard.
-		isExpected = errors.Is(p.ExitErr, core.ErrNodeIDInUse) && p.Node.port > 0
+		isExpected = errors.Is(p.ExitErr, core.ErrNodeIDInUse) && p.Node.port > 0 || c.mayReportCorruption()
 	}
 	if !isExpected {
 		c.failf("exit", "%v exited without a request, with the error %v", p, p.ExitErr)

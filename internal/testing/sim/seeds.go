@@ -2,14 +2,19 @@ package sim
 
 import (
 	"iter"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
 
+// gcPercent trades memory for speed: a seed's live heap is a few megabytes.
+const gcPercent = 1000
+
 // RunSeeds runs count seeds from firstSeed on, parallelism at a time, and yields their results in
-// any order.
+// any order. It raises the process's garbage collection target meanwhile.
 func RunSeeds(firstSeed, count uint64, parallelism int) iter.Seq[Result] {
 	return func(yield func(Result) bool) {
+		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 		var startedCount atomic.Uint64
 		var workers sync.WaitGroup
 		results := make(chan Result)

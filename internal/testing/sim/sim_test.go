@@ -169,7 +169,7 @@ func TestCheckerNoticesLostSegment(t *testing.T) {
 	requirePut(t, c, "key", "value")
 	c.RunFor(logstream.FlushDeadline)
 	for _, key := range c.ListKeys(logstream.KeyPrefix) {
-		c.bucket.remove(key)
+		c.RemoveObject(key)
 	}
 	for _, n := range c.Nodes {
 		n.Restart()

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+)
+
+// GetObject returns the content of an object, or nil if it does not exist. The caller must not modify it.
+func (c *Cluster) GetObject(key string) []byte { return c.bucket.objects[key].data }
+
+// SnapshotBucket returns the content of every object, by key.
+func (c *Cluster) SnapshotBucket() map[string][]byte {
+	snapshot := make(map[string][]byte, len(c.bucket.objects))
+	for key, object := range c.bucket.objects {
+		snapshot[key] = object.data
+	}
+	return snapshot
+}
+
+// SetObject replaces an object as another program would, or deletes it if data is nil. The object
+// counts as damaged until its original content is back, or a node replaces or deletes it. While any
+// object is damaged, the checkers accept data_corrupt replies and exits, but no wrong result.
+func (c *Cluster) SetObject(key string, data []byte) {
+	original, isDamaged := c.bucket.originals[key]
+	if !isDamaged {
+		original = c.GetObject(key)
+	}
+	c.bucket.originals[key] = original
+	if bytes.Equal(data, original) {
+		c.endDamage(key)
+	}
+	c.tracef("an operator sets %s to %d bytes; the original has %d", key, len(data), len(original))
+	if data == nil {
+		c.bucket.remove(key)
+	} else {
+		c.bucket.store(key, data)
+	}
+}
+
+// RemoveObject deletes an object as another program would. See SetObject.
+func (c *Cluster) RemoveObject(key string) { c.SetObject(key, nil) }
+
+// RestoreObjects gives every damaged object its original content.
+func (c *Cluster) RestoreObjects() {
+	for _, key := range slices.Sorted(maps.Keys(c.bucket.originals)) {
+		c.SetObject(key, c.bucket.originals[key])
+	}
+}
+
+func (c *Cluster) endDamage(key string) {
+	if _, isDamaged := c.bucket.originals[key]; isDamaged {
+		delete(c.bucket.originals, key)
+		c.bucket.repairDeadline = c.now + readyTimeout
+	}
+}
+
+// mayReportCorruption reports whether an object is damaged, or a node may not have noticed its repair.
+func (c *Cluster) mayReportCorruption() bool {
+	return len(c.bucket.originals) > 0 || c.now < c.bucket.repairDeadline
+}
