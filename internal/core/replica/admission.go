@@ -37,6 +37,7 @@ var (
 // admission decides whether a write may be appended. Refusal is the only backpressure.
 type admission struct {
 	clusterTimeMs int64
+	refusal       *record.Error
 	// unflushedBytes counts the entries of owned shards beyond their durable points.
 	unflushedBytes int64
 	// inheritedBytes of logs became memtables in takeovers, the last at inheritedAt.
@@ -66,6 +67,8 @@ func (h *Host) admit(o *owner, accountHash uint64, sizeBytes int) *record.Error 
 	// The low bits of the hash select the shard, and so vary little on one node.
 	usage := &a.usage[accountHash>>32%usageSlotCount]
 	switch {
+	case a.refusal != nil:
+		return a.refusal
 	case o.isCommitLate:
 		return errCommitLate
 	case *usage > congestionBytes && o.isCongested(h.Executor.Now()):

@@ -18,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -66,6 +67,12 @@ type Stats struct {
 	MarkCount                   uint64
 	// MarkedTime sums the time that followers of owned shards were marked.
 	MarkedTime time.Duration
+	// HedgeCount counts the times that an owner turned to its witnesses.
+	HedgeCount uint64
+	// The bytes are those of the entries sent to followers, to witnesses, and to close followers' gaps.
+	AppendBytes, HedgeBytes, BackfillBytes uint64
+	// BucketAnswerCount counts the times that this process stored its answers in the bucket.
+	BucketAnswerCount uint64
 }
 
 // shard is what this process holds of one shard.
@@ -297,4 +304,17 @@ func (h *Host) Stop() {
 		}
 		h.dispatchParked(s)
 	}
+}
+
+// SetWriteRefusal makes the process refuse every new write with failure, until it is called with nil.
+func (h *Host) SetWriteRefusal(failure *record.Error) { h.admission.refusal = failure }
+
+// ListFailures returns the recoveries whose last attempt failed.
+func (h *Host) ListFailures() (failures []status.Failure) {
+	for _, s := range h.held {
+		if s.recovery != nil && s.recovery.failure != nil {
+			failures = append(failures, status.Failure{Job: status.JobRecovery, Shard: int(s.id), Message: s.recovery.failure.Message, RefusesWrites: true})
+		}
+	}
+	return failures
 }
