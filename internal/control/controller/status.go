@@ -56,7 +56,7 @@ func (v View) describeShard(id record.ShardID, report *replica.ShardReport) stat
 		State: state, WaitingFor: m.GetNodeIDs(waitingFor...),
 	}
 	if report != nil {
-		described.Marked, described.Error = m.GetNodeIDs(report.Marked...), report.Failure
+		described.Error = report.Failure
 	}
 	return described
 }
@@ -151,7 +151,7 @@ func (v View) countShard(cluster *status.Cluster, t *topology, shard *clustermap
 	if !isReplicated {
 		counts.UnderReplicated++
 	}
-	if !isReplicated || !hasWitnesses || report != nil && len(report.Marked) > 0 {
+	if !isReplicated || !hasWitnesses {
 		counts.Exposed++
 	}
 	if config.Epoch > 0 && placement.IsMisplaced(t.nodes, t.toAssignment(config)) {
