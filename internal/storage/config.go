@@ -11,6 +11,8 @@ import (
 
 // Config configures an Engine. Zero values select the defaults.
 type Config struct {
+	// ClusterID ties the stored objects to their cluster.
+	ClusterID string
 	// MemtableLimitBytes bounds the entries, indexes and request IDs of all shards; see
 	// Engine.FreeBytes. The buffers of checkpoints, compactions and reads take at most about as
 	// much again. The default is 256 MiB.
