@@ -49,6 +49,11 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 	if s.failure != nil {
 		return nil, s.failure, nil
 	}
+	if query.Kind == record.QueryRelease {
+		released := s.findSnapshot(query)
+		s.engine.releaseSnapshots(func(held *snapshot) bool { return held == released })
+		return record.AppendPageTrailer(dst, record.Position{}, 0, false), nil, nil
+	}
 	if query.Kind != record.QueryAccounts && query.Kind != record.QueryExport {
 		view := s.getView(query.Account)
 		page, _, err := view.AppendPage(dst, s.engine.cachedSource, query, 0)
@@ -59,6 +64,7 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 	}
 	pending = &PendingRead{shard: s, query: *query}
 	pending.query.Account, pending.query.Collection, pending.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
+	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)
 	return nil, nil, pending
 }
 

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
@@ -26,7 +27,12 @@ const (
 	// snapshot Snapshot. Snapshot 0 takes a new snapshot, or gives CodeNotFound for an absent account.
 	// A snapshot that the owner no longer holds gives CodeRequestExpired.
 	QueryExport
+	// QueryRelease frees the snapshot Snapshot of Account, if the owner holds it. Its page is empty.
+	QueryRelease
 )
+
+// MaxQueryTimeout is the highest Query.Timeout. The encoding lowers a higher one to it.
+const MaxQueryTimeout = time.Minute
 
 // Query is a read of one shard. An empty cursor starts at the beginning.
 type Query struct {
@@ -36,6 +42,20 @@ type Query struct {
 	Reverse                  bool
 	Shard                    ShardID
 	Snapshot                 uint64
+
+	// The remaining fields are an optional trailer of the encoding, which older clients omit.
+
+	// Start and End, unless empty, restrict a QueryRecords to the keys in [Start, End), whatever its
+	// direction. They need not be valid keys.
+	Start, End []byte
+	// KeysOnly leaves the values of the rows empty.
+	KeysOnly bool
+	// IfNotRevision leaves the value of a row empty if it has this revision.
+	IfNotRevision Position
+	// AtMs, unless 0, is the Unix time in milliseconds as of which a QueryExport reads.
+	AtMs int64
+	// Timeout is how long the caller waits for the reply. 0 selects the owner's default.
+	Timeout time.Duration
 }
 
 // AppendQuery appends the encoding of query.
@@ -43,7 +63,12 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(append(dst, byte(query.Kind)), query.Account)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
 	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
-	return codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
+	dst = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(dst, query.Start), query.End), query.KeysOnly)
+	dst = codec.AppendUvarint(AppendPosition(dst, query.IfNotRevision), uint64(query.AtMs))
+	// Rounding up keeps a short timeout from selecting the default.
+	timeoutMs := (min(max(query.Timeout, 0), MaxQueryTimeout) + time.Millisecond - 1).Milliseconds()
+	return codec.AppendUvarint(dst, uint64(timeoutMs))
 }
 
 // ParseQuery decodes and validates untrusted bytes. The names alias encoded.
@@ -52,6 +77,11 @@ func ParseQuery(encoded []byte) (Query, error) {
 	query := Query{
 		Kind: QueryKind(d.ReadUint8()), Account: d.ReadBytes(), Collection: d.ReadBytes(), Key: d.ReadBytes(),
 		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ShardID(d.ReadUvarint()), Snapshot: d.ReadUvarint(),
+	}
+	if d.Len() > 0 {
+		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
+		query.IfNotRevision, query.AtMs = ReadPosition(&d), int64(d.ReadUvarint())
+		query.Timeout = time.Duration(min(d.ReadUvarint(), uint64(MaxQueryTimeout.Milliseconds()))) * time.Millisecond
 	}
 	if d.Finish() != nil {
 		return query, Errorf(CodeInvalidArgument, "the query is malformed")
@@ -65,8 +95,9 @@ func (q *Query) Validate() error {
 	case QueryRecord:
 		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), ValidateKey(q.Key))
 	case QueryRecords:
-		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
-	case QueryAccount:
+		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), validateCursor(q.Key, MaxKeyBytes),
+			validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
+	case QueryAccount, QueryRelease:
 		return ValidateAccount(q.Account)
 	case QueryCollections, QueryExport:
 		return cmp.Or(ValidateAccount(q.Account), validateCursor(q.Collection, MaxCollectionBytes),
@@ -82,6 +113,13 @@ func validateCursor(cursor []byte, maxBytes int) error {
 		return nil
 	}
 	return ValidateName("cursor", cursor, maxBytes)
+}
+
+func validateBound(field string, bound []byte) error {
+	if len(bound) > MaxKeyBytes {
+		return Errorf(CodeTooLarge, "%s has %d bytes, the limit is %d", field, len(bound), MaxKeyBytes)
+	}
+	return nil
 }
 
 func (q *Query) validateLimit() error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -13,20 +14,29 @@ import (
 func TestQueryRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		query := record.Query{
-			Kind:    record.QueryKind(rapid.IntRange(0, int(record.QueryExport)).Draw(t, "kind")),
+			Kind:    record.QueryKind(rapid.IntRange(0, int(record.QueryRelease)).Draw(t, "kind")),
 			Account: names.Draw(t, "account"), Collection: names.Draw(t, "collection"), Key: names.Draw(t, "key"),
 			Limit: rapid.IntRange(1, record.MaxPageLimit).Draw(t, "limit"), Reverse: rapid.Bool().Draw(t, "reverse"),
 			Shard: record.ShardID(rapid.Uint32().Draw(t, "shard")), Snapshot: rapid.Uint64().Draw(t, "snapshot"),
+			Start: names.Draw(t, "start"), End: rapid.SliceOfN(rapid.Byte(), 0, record.MaxKeyBytes).Draw(t, "end"),
+			KeysOnly: rapid.Bool().Draw(t, "keysOnly"), IfNotRevision: rapid.Make[record.Position]().Draw(t, "ifNotRevision"),
+			AtMs: rapid.Int64().Draw(t, "atMs"), Timeout: time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
 		}
 		parsed, err := record.ParseQuery(record.AppendQuery(nil, &query))
 		expectSame(t, []any{parsed, err}, []any{query, nil})
 	})
 }
 
+func TestQueryWithoutTrailerParses(t *testing.T) {
+	parsed, err := record.ParseQuery([]byte("\x01\x01a\x01c\x01k\x0a\x01\x00\x00"))
+	expected := record.Query{Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k"), Limit: 10, Reverse: true}
+	expectSame(t, []any{parsed, err}, []any{expected, nil})
+}
+
 func TestInvalidQueriesAreRefused(t *testing.T) {
 	name := []byte("a")
 	for _, query := range []record.Query{
-		{Kind: record.QueryExport + 1, Account: name, Limit: 1},
+		{Kind: record.QueryRelease + 1, Account: name, Limit: 1},
 		{Kind: record.QueryRecord, Account: name, Collection: name},
 		{Kind: record.QueryAccount},
 		{Kind: record.QueryRecords, Account: name, Collection: name},

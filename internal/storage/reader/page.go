@@ -25,6 +25,7 @@ var (
 // pageWriter appends rows to a page until it reaches its limits.
 type pageWriter struct {
 	source              *Source
+	query               *record.Query
 	data                []byte
 	limit               int
 	rowCount, sizeBytes int
@@ -54,7 +55,11 @@ func (w *pageWriter) add(next *record.Row) error {
 }
 
 func (w *pageWriter) addRecord(next *row.Row) error {
-	return w.add(&record.Row{Collection: next.Collection, Key: next.Name, Value: next.Value, Revision: next.Revision})
+	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
+	if !w.query.KeysOnly && next.Revision != w.query.IfNotRevision {
+		result.Value = next.Value
+	}
+	return w.add(&result)
 }
 
 // readRecord returns the next row of rows that is not a tombstone, or nil.
@@ -79,7 +84,7 @@ func (w *pageWriter) finish(err error) ([]byte, error) {
 // AppendPage appends the result of any query but QueryAccounts, and reports its HasMore. The
 // page of an export names snapshot.
 func (v *View) AppendPage(dst []byte, s *Source, query *record.Query, snapshot uint64) (page []byte, hasMore bool, err error) {
-	w := pageWriter{source: s, data: dst, limit: query.Limit, snapshot: snapshot}
+	w := pageWriter{source: s, query: query, data: dst, limit: query.Limit, snapshot: snapshot}
 	switch query.Kind {
 	case record.QueryRecord:
 		err = v.writeRecord(&w, query)
@@ -125,14 +130,20 @@ func getAccountRange(account, collection, name []byte) row.Range {
 }
 
 func newListScan(s *Source, query *record.Query) *scan {
-	c := &scan{source: s, bounds: getAccountRange(query.Account, query.Collection, nil), isReverse: query.Reverse, expectedRowCount: query.Limit + 1}
+	c := &scan{source: s, bounds: getAccountRange(query.Account, query.Collection, query.Start), isReverse: query.Reverse, expectedRowCount: query.Limit + 1}
 	c.bounds.End.Collection, c.bounds.End.Name = query.Collection, row.MaxName
+	if len(query.End) > 0 {
+		c.bounds.End.Name = query.End
+	}
 	switch {
 	case len(query.Key) == 0:
-	case query.Reverse:
+	case query.Reverse && bytes.Compare(query.Key, c.bounds.End.Name) < 0:
 		c.bounds.End.Name = query.Key
-	default:
+	case !query.Reverse && bytes.Compare(query.Key, query.Start) >= 0:
 		c.bounds.Start.Name = row.GetSuccessor(query.Key)
+	}
+	if c.bounds.Start.Compare(&c.bounds.End) > 0 {
+		c.bounds.End = c.bounds.Start
 	}
 	return c
 }
