@@ -21,13 +21,15 @@ const (
 	CodeDataCorrupt
 	// CodeNotOwner tells a client to refresh its routes and retry. Applications never see it.
 	CodeNotOwner
+	// CodeCursorExpired reports a cursor or a time that precedes the retained history.
+	CodeCursorExpired
 	// CodeCount is the number of codes.
 	CodeCount
 )
 
 var codeNames = [CodeCount]string{
 	"ok", "invalid_argument", "too_large", "unauthenticated", "permission_denied", "not_found", "condition_failed",
-	"buffer_full", "unavailable", "outcome_unknown", "request_expired", "data_corrupt", "not_owner",
+	"buffer_full", "unavailable", "outcome_unknown", "request_expired", "data_corrupt", "not_owner", "cursor_expired",
 }
 
 // String returns the name used in the HTTP API and in metrics.
