@@ -64,9 +64,14 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 		arguments = []string{"--help"}
 	}
 	command, err := newParser(ctx, &commands{}, streams).Parse(arguments)
+	if parseError, ok := errors.AsType[*kong.ParseError](err); ok {
+		command = parseError.Context
+	} else if err == nil {
+		err = refuseEmptyFlags(command)
+	}
 	if err != nil {
 		printError(streams, err)
-		fmt.Fprintf(streams.Error, "Run '%s --help' for usage.\n", getCommandPath(err))
+		fmt.Fprintf(streams.Error, "Run '%s --help' for usage.\n", getCommandPath(command))
 		return exitUsage
 	}
 	if err := command.Run(); err != nil {
@@ -98,10 +103,10 @@ func decodeVerbatim(decoder *kong.DecodeContext, target reflect.Value) error {
 	return err
 }
 
-// getCommandPath names the subcommand whose arguments caused err.
-func getCommandPath(err error) string {
-	if parseError, ok := errors.AsType[*kong.ParseError](err); ok && parseError.Context != nil && parseError.Context.Selected() != nil {
-		return "qshard " + parseError.Context.Selected().Name
+// getCommandPath names the subcommand, as far as it was parsed.
+func getCommandPath(command *kong.Context) string {
+	if command != nil && command.Selected() != nil {
+		return "qshard " + command.Selected().Name
 	}
 	return "qshard"
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/server/node"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
@@ -78,6 +79,7 @@ func TestArgumentsAreVerbatim(t *testing.T) {
 
 func TestBadArgumentsNameTheCause(t *testing.T) {
 	t.Chdir(t.TempDir())
+	t.Setenv("QSHARD_ENDPOINT", wiretest.Start(t, 1, 1).Nodes[0].Address)
 	for _, test := range []struct {
 		arguments []string
 		exitCode  int
@@ -93,6 +95,13 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{append(nodeArguments, "--declare-dead-after=-1s"), exitUsage, "must not be negative"},
 		{[]string{"verify", "--bucket-endpoint=http://"}, exitUsage, "--bucket"},
 		{[]string{"get", "a", "c"}, exitUsage, "qshard get --help"},
+		{[]string{"put", "a", "c", "k", "v", "--if-revision", ""}, exitUsage, "--if-revision"},
+		{[]string{"put", "a", "c", "k", "v", "--if-revision=null"}, exitUsage, "--if-revision"},
+		{[]string{"put", "a", "c", "k", "v", "--if-absent="}, exitUsage, "--if-absent"},
+		{[]string{"delete", "a", "c", "k", "--if-revision="}, exitUsage, "--if-revision"},
+		{[]string{"declare-dead", "n1", "--dry-run="}, exitUsage, "--dry-run"},
+		{[]string{"status", "--ca-file", ""}, exitUsage, "--ca-file is empty"},
+		{[]string{"dev", "--nodes=2", "--credentials-dir="}, exitUsage, "--credentials-dir is empty"},
 		{[]string{"list", "a", "c", "--limit=-1"}, exitUsage, "--limit is -1"},
 		{[]string{"import", "-", "--concurrency=0"}, exitUsage, "--concurrency is 0"},
 		{[]string{"import", "-", "--rate=NaN"}, exitUsage, "--rate is NaN"},
@@ -109,6 +118,17 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		if exitCode, _, errorOutput := runArguments(t, test.arguments...); exitCode != test.exitCode || !strings.Contains(errorOutput, test.cause) {
 			t.Errorf("%q exited with %d and printed %q, expected %d and %q", test.arguments, exitCode, errorOutput, test.exitCode, test.cause)
 		}
+	}
+}
+
+func TestEmptyConditionVariableIsRefused(t *testing.T) {
+	for _, name := range []string{"QSHARD_IF_REVISION", "QSHARD_IF_ABSENT"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, "")
+			if _, err := newParser(t.Context(), &commands{}, &Streams{}).Parse([]string{"put", "a", "c", "k", "v"}); err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("parsing returned %v, expected an error that names the variable", err)
+			}
+		})
 	}
 }
 

@@ -9,12 +9,12 @@ import (
 // DeleteCommand removes one record.
 type DeleteCommand struct {
 	ClientFlags
-	IfRevision string `placeholder:"REVISION" help:"Fail unless the record has this revision."`
+	IfRevision RevisionFlag `placeholder:"REVISION" help:"Fail unless the record has this revision."`
 
 	RecordArguments
 }
 
 // Run implements the command.
 func (c *DeleteCommand) Run(ctx context.Context, streams *Streams) error {
-	return c.applyOperation(ctx, &c.ClientFlags, streams, client.Operation{Delete: true, IfRevision: client.Revision(c.IfRevision)})
+	return c.applyOperation(ctx, &c.ClientFlags, streams, client.Operation{Delete: true, IfRevision: c.IfRevision.revision})
 }

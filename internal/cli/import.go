@@ -23,6 +23,8 @@ type ImportCommand struct {
 	Rate        float64 `placeholder:"N" help:"Most records written in a second (default: no limit)."`
 	KeepGoing   bool    `help:"Report each bad line and import the others. The exit code is still 1."`
 
+	KeepDeletedAccounts bool `help:"Skip the Jetstream events that delete an account."`
+
 	File string `arg:"" help:"JSON Lines file of records or Jetstream events, or - for standard input."`
 }
 
@@ -55,7 +57,7 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 	}
 
 	progress := newProgressLine(streams.Error)
-	config := importer.Config{Writer: cluster, Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout}
+	config := importer.Config{Writer: cluster, Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout, KeepDeletedAccounts: c.KeepDeletedAccounts}
 	if c.KeepGoing {
 		config.OnBadLine = func(err *importer.LineError) { progress.printAbove("qshard: " + escapeText(err.Error())) }
 	}
@@ -79,7 +81,7 @@ func (c *ImportCommand) openInput(ctx context.Context, streams *Streams) (io.Rea
 }
 
 func formatImportCounts(counts importer.Counts, elapsed time.Duration) string {
-	return fmt.Sprintf("%s put, %s deleted, %s skipped, %s bad in %.1fs (%s/s)",
-		humanize.Comma(counts.Put), humanize.Comma(counts.Deleted), humanize.Comma(counts.Skipped), humanize.Comma(counts.Bad),
+	return fmt.Sprintf("%s put, %s deleted, %s accounts deleted, %s skipped, %s bad in %.1fs (%s/s)",
+		humanize.Comma(counts.Put), humanize.Comma(counts.Deleted), humanize.Comma(counts.AccountsDeleted), humanize.Comma(counts.Skipped), humanize.Comma(counts.Bad),
 		elapsed.Seconds(), humanize.Comma(int64(float64(counts.Put+counts.Deleted)/elapsed.Seconds())))
 }

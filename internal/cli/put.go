@@ -31,8 +31,8 @@ func (a *RecordArguments) applyOperation(ctx context.Context, flags *ClientFlags
 // PutCommand stores one record.
 type PutCommand struct {
 	ClientFlags
-	IfRevision string `xor:"condition" placeholder:"REVISION" help:"Fail unless the record has this revision."`
-	IfAbsent   bool   `xor:"condition" help:"Fail if the record exists."`
+	IfRevision RevisionFlag `xor:"condition" placeholder:"REVISION" help:"Fail unless the record has this revision."`
+	IfAbsent   bool         `xor:"condition" help:"Fail if the record exists."`
 
 	RecordArguments
 	Value string `arg:"" help:"Value of the record, or - to read it from standard input."`
@@ -44,7 +44,7 @@ func (c *PutCommand) Run(ctx context.Context, streams *Streams) error {
 	if err != nil {
 		return err
 	}
-	operation := client.Operation{Value: value, IfAbsent: c.IfAbsent, IfRevision: client.Revision(c.IfRevision)}
+	operation := client.Operation{Value: value, IfAbsent: c.IfAbsent, IfRevision: c.IfRevision.revision}
 	return c.applyOperation(ctx, &c.ClientFlags, streams, operation)
 }
 

@@ -42,16 +42,19 @@ type Config struct {
 	Rate float64
 	// Timeout bounds each write, apart from its waits under backpressure.
 	Timeout time.Duration
+	// KeepDeletedAccounts skips the Jetstream events that delete an account.
+	KeepDeletedAccounts bool
 	// OnBadLine, if set, is told of each bad line, and the import continues after it.
 	OnBadLine func(*LineError)
 }
 
 // Counts classifies the lines handled so far. Blank lines are not counted.
 type Counts struct {
-	// Put and Deleted count acknowledged lines.
-	Put     int64 `json:"put"`
-	Deleted int64 `json:"deleted"`
-	// Skipped counts Jetstream events without a commit.
+	// Put, Deleted and AccountsDeleted count acknowledged lines.
+	Put             int64 `json:"put"`
+	Deleted         int64 `json:"deleted"`
+	AccountsDeleted int64 `json:"accounts_deleted"`
+	// Skipped counts the Jetstream events that change nothing.
 	Skipped int64 `json:"skipped"`
 	Bad     int64 `json:"bad"`
 }
@@ -86,7 +89,7 @@ type Importer struct {
 	// lineNumber is the line being queued. All earlier lines are queued or counted.
 	lineNumber int64
 
-	putCount, deleteCount, skipCount, badCount atomic.Int64
+	putCount, deleteCount, accountDeletionCount, skipCount, badCount atomic.Int64
 }
 
 // New returns an Importer that has not started.
@@ -99,7 +102,10 @@ func New(config Config) *Importer {
 
 // GetCounts may be called during Run.
 func (i *Importer) GetCounts() Counts {
-	return Counts{Put: i.putCount.Load(), Deleted: i.deleteCount.Load(), Skipped: i.skipCount.Load(), Bad: i.badCount.Load()}
+	return Counts{
+		Put: i.putCount.Load(), Deleted: i.deleteCount.Load(), AccountsDeleted: i.accountDeletionCount.Load(),
+		Skipped: i.skipCount.Load(), Bad: i.badCount.Load(),
+	}
 }
 
 // Run imports input and closes it. Closing must interrupt a blocked Read. Any error is an
@@ -153,12 +159,12 @@ func (i *Importer) handleLine(ctx context.Context, parsed change, err error) err
 	if errors.Is(err, errBlankLine) {
 		return nil
 	}
-	if err == nil {
-		return i.queue.push(ctx, parsed, i.lineNumber)
-	}
-	if errors.Is(err, errNoCommit) {
+	if errors.Is(err, errNoCommit) || err == nil && parsed.isAccountDeletion && i.config.KeepDeletedAccounts {
 		i.skipCount.Add(1)
 		return nil
+	}
+	if err == nil {
+		return i.queue.push(ctx, parsed, i.lineNumber)
 	}
 	i.badCount.Add(1)
 	lineError := &LineError{Line: i.lineNumber, Cause: err}
@@ -178,8 +184,12 @@ func (i *Importer) writeBatches(ctx context.Context) error {
 		if err := i.writeBatch(ctx, b); err != nil {
 			return fmt.Errorf("write account %q from line %d: %w", b.account, b.firstLine, err)
 		}
-		i.putCount.Add(b.lineCount - b.deleteCount)
-		i.deleteCount.Add(b.deleteCount)
+		if b.isAccountDeletion {
+			i.accountDeletionCount.Add(1)
+		} else {
+			i.putCount.Add(b.lineCount - b.deleteCount)
+			i.deleteCount.Add(b.deleteCount)
+		}
 		i.queue.complete(b)
 	}
 	return nil
@@ -194,7 +204,7 @@ func (i *Importer) writeBatch(ctx context.Context, b *batch) error {
 	deadline := time.Now().Add(maxBackpressure)
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		attemptContext, cancel := context.WithTimeout(ctx, i.config.Timeout)
-		_, err := i.config.Writer.Write(attemptContext, client.Write{Account: b.account, Operations: b.operations})
+		_, err := i.config.Writer.Write(attemptContext, client.Write{Account: b.account, Operations: b.operations, DeleteAccount: b.isAccountDeletion})
 		cancel()
 		if !errors.Is(err, client.ErrBufferFull) || time.Now().After(deadline) {
 			return err

@@ -56,6 +56,9 @@ func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revis
 	if err != nil {
 		return "", err
 	}
+	if write.DeleteAccount {
+		maps.DeleteFunc(f.records, func(name recordName, _ string) bool { return name.account == write.Account })
+	}
 	keys, valueBytes := map[string]bool{}, 0
 	for _, operation := range write.Operations {
 		keys[operation.Key], valueBytes = true, valueBytes+len(operation.Value)
@@ -64,7 +67,7 @@ func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revis
 			delete(f.records, recordName{write.Account, operation.Key})
 		}
 	}
-	if len(keys) != len(write.Operations) || len(keys) > record.MaxOperationCount || valueBytes > record.MaxWriteValueBytes {
+	if len(keys) != len(write.Operations) || write.DeleteAccount != (len(keys) == 0) || len(keys) > record.MaxOperationCount || valueBytes > record.MaxWriteValueBytes {
 		f.t.Errorf("invalid write: %d operations on %d keys with %d bytes", len(write.Operations), len(keys), valueBytes)
 	}
 	return "revision", nil
@@ -74,21 +77,29 @@ func formatLine(account, key, value string) string {
 	return fmt.Sprintf(`{"account":%q,"collection":"c","key":%q,"value":%q}`+"\n", account, key, value)
 }
 
+func formatAccountEvent(account, status string) string {
+	return fmt.Sprintf(`{"did":%[1]q,"time_us":1,"kind":"account","account":{"active":false,"did":%[1]q,"status":%q}}`+"\n", account, status)
+}
+
 func importText(t *testing.T, config Config, text string) (Counts, error) {
 	job := New(config)
 	err := job.Run(t.Context(), io.NopCloser(strings.NewReader(text)))
 	return job.GetCounts(), err
 }
 
-// generateLines returns puts and deletes on few keys of skewed accounts, with their sequential result.
+// generateLines returns puts, deletes and account deletions on few keys of skewed accounts, with their sequential result.
 func generateLines(random *rand.Rand) (lines []string, expected map[recordName]string) {
 	expected = map[recordName]string{}
 	for index := range 2000 {
 		name := recordName{fmt.Sprint("a", random.IntN(1+random.IntN(12))), fmt.Sprint("k", random.IntN(60))}
-		if random.IntN(4) == 0 {
+		switch choice := random.IntN(200); {
+		case choice == 0:
+			lines = append(lines, formatAccountEvent(name.account, "deleted"))
+			maps.DeleteFunc(expected, func(other recordName, _ string) bool { return other.account == name.account })
+		case choice <= 50:
 			lines = append(lines, fmt.Sprintf(`{"did":%q,"commit":{"operation":"delete","collection":"c","rkey":%q}}`+"\n", name.account, name.key))
 			delete(expected, name)
-		} else {
+		default:
 			expected[name] = fmt.Sprint(index)
 			lines = append(lines, formatLine(name.account, name.key, expected[name]))
 		}
@@ -104,7 +115,7 @@ func TestImportEqualsSequentialApplicationUnderBackpressure(t *testing.T) {
 			cluster := newFakeCluster(t)
 			cluster.decide = func(int) error { return []error{nil, client.ErrBufferFull}[random.IntN(2)] }
 			counts, err := importText(t, Config{Writer: cluster, Concurrency: 4}, strings.Join(lines, ""))
-			if err != nil || counts.Put+counts.Deleted != int64(len(lines)) || !maps.Equal(cluster.records, expected) {
+			if err != nil || counts.Put+counts.Deleted+counts.AccountsDeleted != int64(len(lines)) || !maps.Equal(cluster.records, expected) {
 				t.Fatalf("seed %d: error %v, counts %+v, records %v; expected %v", seed, err, counts, cluster.records, expected)
 			}
 			if cluster.maxInFlight != 4 {
@@ -133,6 +144,19 @@ func TestResumeAfterFailedWriteGivesTheSameRecords(t *testing.T) {
 			_, err = importText(t, Config{Writer: cluster}, strings.Join(lines[incomplete.ResumeLine-1:], ""))
 			if err != nil || !maps.Equal(cluster.records, expected) {
 				t.Fatalf("seed %d: resuming at line %d gave %v and different records", seed, incomplete.ResumeLine, err)
+			}
+		})
+	}
+}
+
+func TestOnlyDeletedStatusDeletesAccount(t *testing.T) {
+	text := formatLine("a", "1", "v") + formatAccountEvent("a", "deleted") + formatLine("a", "2", "v") + formatAccountEvent("a", "deactivated")
+	for isKept, expected := range map[bool]Counts{false: {Put: 2, AccountsDeleted: 1, Skipped: 1}, true: {Put: 2, Skipped: 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCluster(t)
+			counts, err := importText(t, Config{Writer: cluster, KeepDeletedAccounts: isKept}, text)
+			if _, hasFirst := cluster.records[recordName{"a", "1"}]; err != nil || counts != expected || hasFirst != isKept || cluster.records[recordName{"a", "2"}] != "v" {
+				t.Errorf("KeepDeletedAccounts %t: error %v, counts %+v, records %v", isKept, err, counts, cluster.records)
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -17,12 +18,17 @@ import (
 type change struct {
 	account   string
 	operation client.Operation
+	// isAccountDeletion marks a change that has no operation.
+	isAccountDeletion bool
 }
 
 // errNoCommit is the result of a Jetstream event that changes no record.
 var errNoCommit = errors.New("the event has no commit")
 
-// inputLine is the union of both formats. Other members are ignored.
+// directiveName matches the members that ask for something other than a plain put of the value.
+var directiveName = regexp.MustCompile(`^if[A-Z]|(?i:^(if[_-].*|op|operations?|delete|deleted|(value[_-]?|content[_-]?)?encoding)$)`)
+
+// inputLine is the union of both formats.
 type inputLine struct {
 	// Account is a string in a record line, and an object in a Jetstream account event.
 	Account     jsontext.Value `json:"account"`
@@ -33,6 +39,18 @@ type inputLine struct {
 
 	DID    *string          `json:"did"`
 	Commit *jetstreamCommit `json:"commit"`
+	Kind   jsontext.Value   `json:"kind"`
+	// Time is unused. Naming it keeps Others empty for an ordinary event.
+	Time jsontext.Value `json:"time_us"`
+
+	// Others is an object of the remaining members.
+	Others jsontext.Value `json:",embed"`
+}
+
+type jetstreamAccount struct {
+	DID    string `json:"did"`
+	Active bool   `json:"active"`
+	Status string `json:"status"`
 }
 
 type jetstreamCommit struct {
@@ -80,6 +98,9 @@ func (l *inputLine) parseRecord() (change, error) {
 	case (l.Value == nil) == (l.ValueBase64 == nil):
 		return parsed, errors.New(`expected exactly one of "value" and "value_base64"`)
 	}
+	if err := l.refuseDirectives(); err != nil {
+		return parsed, err
+	}
 	parsed.operation = client.Operation{Collection: *l.Collection, Key: *l.Key}
 	err := json.Unmarshal(l.Account, &parsed.account)
 	if l.Value != nil {
@@ -90,10 +111,57 @@ func (l *inputLine) parseRecord() (change, error) {
 	return parsed, err
 }
 
-func (l *inputLine) parseEvent() (change, error) {
-	commit := l.Commit
-	if commit == nil {
+// refuseDirectives lets a line carry annotations, but no instruction that the import would ignore.
+// Conditions are not honored, because a resumed import repeats lines and must give the same records.
+func (l *inputLine) refuseDirectives() error {
+	if len(l.Others) == 0 {
+		return nil
+	}
+	var members map[string]jsontext.Value
+	if err := json.Unmarshal(l.Others, &members); err != nil {
+		return err
+	}
+	for name, value := range members {
+		switch string(value) {
+		case "null", "false", `"put"`, `"utf-8"`:
+		default:
+			if directiveName.MatchString(name) {
+				return fmt.Errorf("%.64q is not supported: an import applies each line unconditionally, and stores its value as it is", name)
+			}
+		}
+	}
+	return nil
+}
+
+// parseAccountEvent ignores the statuses that can be reversed, such as "deactivated" and "takendown".
+func (l *inputLine) parseAccountEvent() (change, error) {
+	if l.Account.Kind() != '{' {
 		return change{}, errNoCommit
+	}
+	var account jetstreamAccount
+	switch err := json.Unmarshal(l.Account, &account); {
+	case err != nil:
+		return change{}, errors.New(`in "account", expected "did" and "status" to be strings and "active" a boolean`)
+	case account.Status != "deleted":
+		return change{}, errNoCommit
+	case account.Active:
+		return change{}, errors.New(`"account.status" is "deleted", but "account.active" is true`)
+	case cmp.Or(account.DID, *l.DID) != *l.DID:
+		return change{}, errors.New(`"account.did" differs from "did"`)
+	}
+	return change{account: *l.DID, isAccountDeletion: true}, nil
+}
+
+func (l *inputLine) parseEvent() (change, error) {
+	if err := l.refuseDirectives(); err != nil {
+		return change{}, err
+	}
+	commit := l.Commit
+	if commit == nil && string(l.Kind) == `"commit"` {
+		return change{}, errors.New(`"commit" is missing, but "kind" is "commit"`)
+	}
+	if commit == nil {
+		return l.parseAccountEvent()
 	}
 	operation := client.Operation{Collection: commit.Collection, Key: commit.RecordKey}
 	switch commit.Operation {
@@ -112,6 +180,9 @@ func (l *inputLine) parseEvent() (change, error) {
 
 // validate applies the server's checks here, where the line is known and no other shares its fate.
 func (c *change) validate() error {
+	if c.isAccountDeletion {
+		return record.ValidateAccount([]byte(c.account))
+	}
 	if len(c.operation.Value) > record.MaxValueBytes {
 		return record.Errorf(record.CodeTooLarge, "value has %d bytes, the limit is %d", len(c.operation.Value), record.MaxValueBytes)
 	}

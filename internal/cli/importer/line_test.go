@@ -18,13 +18,14 @@ func formatEvent(operation, members string) string {
 }
 
 var validLines = map[string]client.Operation{
-	`{` + names + `,"value":"h\u00e9\n"}`:                             {Value: []byte("hé\n")},
-	`{` + names + `,"value":""}`:                                      {Value: []byte{}},
-	`{` + names + `,"value_base64":"/wA="}`:                           {Value: []byte{0xff, 0}},
-	` {"revision":"r","did":"other",` + names + `,"value":"v"} `:      {Value: []byte("v")},
-	formatEvent("create", `,"record": {"b": 1.50, "a":"\u00e9<\/"} `): {Value: []byte(`{"b": 1.50, "a":"\u00e9<\/"}`)},
-	formatEvent("update", `,"record":{}`):                             {Value: []byte(`{}`)},
-	formatEvent("delete", ``):                                         {Delete: true},
+	`{` + names + `,"value":"h\u00e9\n"}`:                                 {Value: []byte("hé\n")},
+	`{` + names + `,"value":""}`:                                          {Value: []byte{}},
+	`{` + names + `,"value_base64":"/wA="}`:                               {Value: []byte{0xff, 0}},
+	` {"revision":"r","did":"other",` + names + `,"value":"v"} `:          {Value: []byte("v")},
+	formatEvent("create", `,"record": {"b": 1.50, "a":"\u00e9<\/"} `):     {Value: []byte(`{"b": 1.50, "a":"\u00e9<\/"}`)},
+	formatEvent("update", `,"record":{}`):                                 {Value: []byte(`{}`)},
+	`{` + names + `,"value":"v","op":"put","if_absent":false,"iframe":1}`: {Value: []byte("v")},
+	formatEvent("delete", ``):                                             {Delete: true},
 }
 
 func TestParseLineAcceptsBothFormats(t *testing.T) {
@@ -68,6 +69,14 @@ func TestParseLineNamesTheCause(t *testing.T) {
 		`{"account":"a","collection":"c","value":"v"}`:                                  `"key" is missing`,
 		`{"account":"a","collection":"c","key":"\t","value":"v"}`:                       "key has the control character",
 		`{"account":"..","collection":"c","key":"k","value":"v"}`:                       "account must not be",
+		`{` + names + `,"value":"v","if_absent":true}`:                                  `"if_absent" is not supported`,
+		`{` + names + `,"value":"v","ifRevision":""}`:                                   `"ifRevision" is not supported`,
+		`{` + names + `,"value":"v","op":"delete"}`:                                     `"op" is not supported`,
+		`{` + names + `,"value":"dg==","encoding":"base64"}`:                            `"encoding" is not supported`,
+		`{"if_absent":true,` + formatEvent("delete", ``)[1:]:                            `"if_absent" is not supported`,
+		`{"did":"a","kind":"commit"}`:                                                   `"commit" is missing`,
+		`{"did":"a","account":{"did":"b","status":"deleted"}}`:                          `"account.did" differs`,
+		`{"did":"a","account":{"active":true,"status":"deleted"}}`:                      `"account.active" is true`,
 		`{"did":"a","commit":"x"}`:                                                      `"commit" is not an object`,
 		formatEvent("create", ``):                                                       `"commit.record" is missing`,
 		formatEvent("create", `,"record":null`):                                         `"commit.record" is missing`,
@@ -87,7 +96,7 @@ func FuzzParseLine(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		parsed, err := parseLine(text)
-		if err != nil || parsed.operation.Delete {
+		if err != nil || parsed.operation.Delete || parsed.isAccountDeletion {
 			return
 		}
 		operation := parsed.operation

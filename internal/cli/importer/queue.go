@@ -34,11 +34,19 @@ type batch struct {
 	lineCount, deleteCount int64
 	memoryBytes            int64
 	isTaken                bool
+	// isAccountDeletion marks a batch of one line and no operations.
+	isAccountDeletion bool
 }
 
 // add replaces an earlier operation on the same key. The write is atomic, so no reader could have
 // seen that operation's effect.
-func (b *batch) add(operation client.Operation, memoryBytes int64) {
+func (b *batch) add(c change, memoryBytes int64) {
+	b.lineCount++
+	b.memoryBytes += memoryBytes
+	if b.isAccountDeletion = c.isAccountDeletion; b.isAccountDeletion {
+		return
+	}
+	operation := c.operation
 	index := slices.IndexFunc(b.operations, func(earlier client.Operation) bool {
 		return earlier.Key == operation.Key && earlier.Collection == operation.Collection
 	})
@@ -47,15 +55,13 @@ func (b *batch) add(operation client.Operation, memoryBytes int64) {
 	} else {
 		b.operations[index] = operation
 	}
-	b.lineCount++
-	b.memoryBytes += memoryBytes
 	if operation.Delete {
 		b.deleteCount++
 	}
 }
 
 func (b *batch) hasRoom(memoryBytes int64) bool {
-	return !b.isTaken && b.lineCount < maxBatchLineCount && b.memoryBytes+memoryBytes <= maxBatchBytes
+	return !b.isTaken && !b.isAccountDeletion && b.lineCount < maxBatchLineCount && b.memoryBytes+memoryBytes <= maxBatchBytes
 }
 
 // queue hands batches from one reader to many writers. Only an account's oldest batch is ever
@@ -88,14 +94,14 @@ func (q *queue) push(ctx context.Context, c change, lineNumber int64) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batches := q.pending[c.account]
-	if len(batches) == 0 || !batches[len(batches)-1].hasRoom(memoryBytes) {
+	if len(batches) == 0 || c.isAccountDeletion || !batches[len(batches)-1].hasRoom(memoryBytes) {
 		batches = append(batches, &batch{account: c.account, firstLine: lineNumber})
 		q.pending[c.account] = batches
 		if len(batches) == 1 {
 			q.ready <- batches[0]
 		}
 	}
-	batches[len(batches)-1].add(operation, memoryBytes)
+	batches[len(batches)-1].add(c, memoryBytes)
 	return nil
 }
 

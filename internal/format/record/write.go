@@ -61,6 +61,15 @@ func encodeFlag(isSet bool, flag byte) byte {
 	return 0
 }
 
+// readFlags fails on an unknown flag, which could be a condition of a newer client.
+func readFlags(d *codec.Decoder, knownFlags byte) byte {
+	flags := d.ReadUint8()
+	if flags&^knownFlags != 0 {
+		d.Fail()
+	}
+	return flags
+}
+
 // AppendWriteHeader begins a write. The caller appends header.OperationCount operations.
 func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 	dst = append(dst, header.ID[:]...)
@@ -87,7 +96,7 @@ func AppendOperation(dst []byte, operation *Operation) []byte {
 }
 
 func readOperation(d *codec.Decoder) Operation {
-	flags := d.ReadUint8()
+	flags := readFlags(d, flagDelete|flagIfRevision|flagIfAbsent)
 	operation := Operation{
 		Collection: d.ReadBytes(), Key: d.ReadBytes(),
 		Delete: flags&flagDelete != 0, HasIfRevision: flags&flagIfRevision != 0, IfAbsent: flags&flagIfAbsent != 0,
@@ -106,7 +115,7 @@ func ViewWrite(encoded []byte) Write {
 	d := codec.NewDecoder(encoded)
 	write := Write{Encoded: encoded}
 	copy(write.ID[:], d.ReadFixed(len(write.ID)))
-	flags := d.ReadUint8()
+	flags := readFlags(&d, flagDelete|flagIfRevision)
 	write.DeleteAccount, write.HasIfAccountRevision = flags&flagDelete != 0, flags&flagIfRevision != 0
 	write.Account = d.ReadBytes()
 	if write.HasIfAccountRevision {

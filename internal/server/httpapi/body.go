@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -25,7 +26,7 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if declaredBytes > maxBytes {
 		return record.Errorf(record.CodeTooLarge, "the body has %d bytes, the limit is %d", declaredBytes, maxBytes)
 	}
-	if encoding := x.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+	if encoding := strings.Join(x.request.Header["Content-Encoding"], ", "); encoding != "" && !strings.EqualFold(encoding, "identity") {
 		return newInvalidArgumentError("Content-Encoding is %.64q, expected none", encoding)
 	}
 	small := smallBodyPool.Get().(*[smallBodyBytes + 1]byte)
@@ -59,6 +60,22 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 		return record.Errorf(record.CodeTooLarge, "the body has more than %d bytes, which is the limit", maxBytes)
 	}
 	return consume(body.Bytes())
+}
+
+// withoutBody wraps a mutation that takes no body, where a condition or dry_run would go unnoticed.
+// Some libraries send an empty JSON object with every request.
+func (s *server) withoutBody(handle func(*exchange) error) func(*exchange) error {
+	return func(x *exchange) error {
+		if x.request.ContentLength == 0 {
+			return handle(x)
+		}
+		return s.consumeBody(x, smallBodyBytes, func(body []byte) error {
+			if text := string(bytes.TrimSpace(body)); text != "" && text != "{}" {
+				return newInvalidArgumentError("this request takes no body; its conditions and options are headers and query parameters")
+			}
+			return handle(x)
+		})
+	}
 }
 
 // fillBuffer reads until buffer is at its capacity or body ends. io.ReadFull would give the same

@@ -39,6 +39,7 @@ var errorStatuses = map[record.Code]int{
 	record.CodeUnavailable:      http.StatusServiceUnavailable,
 	record.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
 	record.CodeRequestExpired:   http.StatusConflict,
+	record.CodeCursorExpired:    http.StatusGone,
 	record.CodeDataCorrupt:      http.StatusInternalServerError,
 }
 

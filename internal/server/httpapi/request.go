@@ -109,6 +109,11 @@ type writeHeaders struct {
 // parseWriteHeaders refuses what it cannot honor: ignoring a header would make the write
 // unconditional or repeatable. An empty or repeated header is therefore malformed.
 func parseWriteHeaders(header http.Header) (parsed writeHeaders, err error) {
+	for name := range header {
+		if isUnsupportedWriteHeader(name) {
+			return parsed, newInvalidArgumentError("header %.64s is not supported: a write replaces whole values, and takes only If-Match, If-None-Match and Idempotency-Key", name)
+		}
+	}
 	if values := header["Idempotency-Key"]; values != nil {
 		text := strings.Join(values, ", ")
 		if parsed.id, err = client.ParseRequestID(text); err != nil {
@@ -133,4 +138,16 @@ func parseWriteHeaders(header http.Header) (parsed writeHeaders, err error) {
 		return parsed, newInvalidArgumentError("If-Match and If-None-Match cannot both hold")
 	}
 	return parsed, nil
+}
+
+// isUnsupportedWriteHeader reports whether the sender of a header expects it to change what is written.
+func isUnsupportedWriteHeader(canonicalName string) bool {
+	switch canonicalName {
+	case "If-Match", "If-None-Match", "If-Modified-Since": // RFC 9110 requires that writes ignore the last.
+		return false
+	case "Content-Range", "Range", "X-Update-Range", "If", "X-Http-Method-Override", "X-Idempotency-Key", "Idempotency_key":
+		return true
+	default:
+		return strings.HasPrefix(canonicalName, "If-") || strings.HasPrefix(canonicalName, "If_")
+	}
 }

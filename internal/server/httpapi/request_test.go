@@ -131,7 +131,8 @@ func TestWriteHeaders(t *testing.T) {
 	for _, headers := range [][]string{
 		{"If-Match: *"}, {`If-Match: ""`}, {"If-Match:"}, {ifMatch, ifMatch}, {strings.Replace(ifMatch, ` "`, ` W/"`, 1)},
 		{`If-None-Match: "1"`}, {"If-None-Match: *", ifMatch}, {"Idempotency-Key:"}, {"Idempotency-Key: 0b0e7f0e-8f5a-4c3e-9d55-0123456789ab"},
-		{"Content-Encoding: gzip"},
+		{"Content-Encoding: gzip"}, {"Content-Encoding: identity", "Content-Encoding: gzip"}, {"Content-Range: bytes 0-3/10"}, {"Range: bytes=0-3"},
+		{"If-Unmodified-Since: Fri, 08 Jan 2027 00:00:00 GMT"}, {"If-Absent: true"}, {"If_match: 1"}, {"X-Http-Method-Override: DELETE"},
 	} {
 		name, _, _ := strings.Cut(headers[0], ":")
 		e.send(http.MethodPut, recordPath, "text", headers...).expectInvalid(name)
@@ -139,6 +140,17 @@ func TestWriteHeaders(t *testing.T) {
 	e.send(http.MethodPost, batchPath, formatBatch(`"op":"delete"`), ifMatch).expectInvalid("If-Match")
 	e.send(http.MethodDelete, "/v1/accounts/alice", "", "If-None-Match: *").expectInvalid("If-None-Match")
 	expectNoWrite(t, writes)
+}
+
+func TestUnreadBodiesAreRefused(t *testing.T) {
+	e, node, _ := startScripted(t)
+	writes := recordWrites(node)
+	e.send(http.MethodDelete, recordPath, `{"if_revision":"`+scriptedRevision.String()+`"}`).expectInvalid("no body")
+	e.send(http.MethodDelete, "/v1/accounts/alice", `{"collection":"drafts"}`).expectInvalid("no body")
+	e.send(http.MethodPost, "/v1/nodes/n0/declare-dead", "dry_run=true").expectInvalid("no body")
+	e.send(http.MethodPost, "/v1/nodes/n0/drain", `{"dry_run":true}`).expectInvalid("no body")
+	expectNoWrite(t, writes)
+	e.send(http.MethodDelete, recordPath, "{}\n").expectOK()
 }
 
 // formatBatch returns a batch of one operation with the given further members.

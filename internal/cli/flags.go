@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// flagsWithEmptyValue are those for which the empty string is a meaningful value: no bound, AWS, no cache.
+var flagsWithEmptyValue = []string{"cursor", "start", "prefix", "bucket-endpoint", "from-endpoint", "to-endpoint", "advertise", "cache-dir"}
+
+// refuseEmptyFlags catches an unset shell variable, which would otherwise act as if its flag were absent.
+func refuseEmptyFlags(command *kong.Context) error {
+	for _, element := range command.Path {
+		flag := element.Flag
+		if flag != nil && flag.Target.Kind() == reflect.String && flag.Target.Len() == 0 && !slices.Contains(flagsWithEmptyValue, flag.Name) {
+			return fmt.Errorf("--%s is empty; give it a value or leave it out", flag.Name)
+		}
+	}
+	return nil
+}
+
+// RevisionFlag is a condition. Unlike the field of client.Write, it cannot be set to the empty string.
+type RevisionFlag struct{ revision client.Revision }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *RevisionFlag) UnmarshalText(text []byte) error {
+	_, err := record.ParseRevision(string(text))
+	f.revision = client.Revision(text)
+	return err
+}
