@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
+	"github.com/wuhollow/qshard/internal/prefetch"
 )
 
 // hashSeed is secret, so that no client can choose names that collide. No result depends on it.

@@ -4,7 +4,7 @@ import (
 	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
+	"github.com/wuhollow/qshard/internal/prefetch"
 )
 
 const (

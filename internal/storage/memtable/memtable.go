@@ -15,8 +15,8 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
 )
 
 // MaxRowCount is the number of rows or entries at which a memtable is full.

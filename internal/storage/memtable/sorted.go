@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 

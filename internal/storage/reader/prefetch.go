@@ -1,9 +1,9 @@
 package reader
 
 import (
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )

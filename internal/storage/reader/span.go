@@ -7,8 +7,8 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/cache"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )

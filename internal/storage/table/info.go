@@ -60,7 +60,22 @@ type Info struct {
 	// MaxRequestTimeMs is meaningful if RequestBytes is positive.
 	MaxRequestTimeMs int64
 	MaxDeletionIndex uint64
+
+	// The remaining fields are 0 in format version 1.
+
+	// RootBytes is the size of the root, which ends the metadata.
+	RootBytes int64
+	// MaxIndex is the highest log index of any row.
+	MaxIndex uint64
+	// HeadRowCount is the part of RowCount that is among the last MaxHeadRowCount of its collection.
+	HeadRowCount int64
 }
+
+// MaxHeadRowCount is the number of a collection's highest records that are its head.
+const MaxHeadRowCount = 10
+
+// IsVersion1 reports whether the table has the format without partitions.
+func (i *Info) IsVersion1() bool { return i.RootBytes == 0 }
 
 // SizeBytes returns the size of the object.
 func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footerBytes }
@@ -86,6 +101,21 @@ func AppendInfo(dst []byte, info *Info) []byte {
 		dst = codec.AppendUvarint(dst, value)
 	}
 	return row.AppendKey(row.AppendKey(codec.AppendUint32(dst, info.MetadataChecksum), &info.First), &info.Last)
+}
+
+// AppendInfoExtension appends the fields that follow AppendInfo's in a manifest of version 2.
+func AppendInfoExtension(dst []byte, info *Info) []byte {
+	dst = codec.AppendUvarint(dst, uint64(info.RootBytes))
+	return codec.AppendUvarint(codec.AppendUvarint(dst, info.MaxIndex), uint64(info.HeadRowCount))
+}
+
+// ReadInfoExtension is the inverse of AppendInfoExtension.
+func ReadInfoExtension(d *codec.Decoder, info *Info) {
+	info.RootBytes = int64(d.ReadUvarint())
+	info.MaxIndex, info.HeadRowCount = d.ReadUvarint(), int64(d.ReadUvarint())
+	if uint64(info.RootBytes) > uint64(info.MetadataBytes) || uint64(info.HeadRowCount) > uint64(info.RowCount) {
+		d.Fail()
+	}
 }
 
 // maxTableBytes bounds the sizes that a decoder accepts.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -105,6 +105,9 @@ func (m *Metadata) FindBlocks(bounds *row.Range) (start, end int) {
 
 // MayContain reports whether the filter passes the key with the hash keyHash.
 func (m *Metadata) MayContain(keyHash uint64) bool { return m.filter.mayContain(keyHash) }
+
+// MayContainKey reports whether the filter passes key.
+func (m *Metadata) MayContainKey(key *row.Key) bool { return m.MayContain(key.Hash()) }
 
 // PrefetchFilter loads what MayContain reads.
 func (m *Metadata) PrefetchFilter(keyHash uint64) { prefetch.Load(m.filter.getGroup(keyHash)) }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
-	"github.com/wuhollow/qshard/internal/storage/prefetch"
+	"github.com/wuhollow/qshard/internal/prefetch"
 )
 
 // PrefetchDepth selects one of the dependent loads with which a search begins. A caller with several
