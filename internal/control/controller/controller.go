@@ -11,8 +11,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/peer"
-	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -147,7 +147,7 @@ func (c *Controller) hasLasted(since, duration time.Duration) bool {
 // Tick expires reports and schedules a decision.
 func (c *Controller) Tick() {
 	now, lifetime := c.executor.Now(), reportLifetimeIntervals*c.GetReportInterval()
-	c.reports = slices.DeleteFunc(c.reports, func(report receivedReport) bool { return now-report.receivedAt > lifetime })
+	c.reports = slices.DeleteFunc(c.reports, func(report receivedReport) bool { return now-report.ReceivedAt > lifetime })
 	c.isDue = true
 	if elapsed := now - c.lastDecayAt; elapsed >= minReportInterval {
 		c.lastDecayAt = now
@@ -194,7 +194,7 @@ func (c *Controller) isUrgent(hasMemberChanges bool, supporters []receivedReport
 // listSupporters returns the reports of the nodes that now rely on this process as the controller.
 func (c *Controller) listSupporters() []receivedReport {
 	return slices.DeleteFunc(slices.Clone(c.reports), func(report receivedReport) bool {
-		isHeard := report.sender == c.config.Self || report.IsStopped || c.config.Peers.IsRecentlyHeard(report.sender)
+		isHeard := report.Sender == c.config.Self || report.IsStopped || c.config.Peers.IsRecentlyHeard(report.Sender)
 		return !isHeard || !c.IsActing() && report.MapController != c.current.Controller
 	})
 }
@@ -259,8 +259,8 @@ func (c *Controller) isOutageGrowing(supporters []receivedReport) bool {
 func (c *Controller) isPlanDue(supporters []receivedReport) bool {
 	interval := planInterval
 	if slices.ContainsFunc(supporters, func(report receivedReport) bool {
-		member := c.current.FindMember(report.sender)
-		return member != nil && member.IsDraining && IsNeeded(c.current.Map, report.sender)
+		member := c.current.FindMember(report.Sender)
+		return member != nil && member.IsDraining && IsNeeded(c.current.Map, report.Sender)
 	}) {
 		interval = drainInterval
 	}
@@ -271,7 +271,7 @@ func (c *Controller) hasPendingActivation(report receivedReport) bool {
 	return slices.ContainsFunc(report.Shards, c.needsActivation)
 }
 
-func (c *Controller) needsActivation(report replica.ShardReport) bool {
+func (c *Controller) needsActivation(report nodereport.Shard) bool {
 	if !report.CanStart || int(report.Shard) >= len(c.current.Shards) {
 		return false
 	}

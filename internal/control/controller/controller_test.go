@@ -11,8 +11,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/peer"
-	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
@@ -104,7 +104,7 @@ var ownerSuspected = Report{Suspected: []clustermap.Incarnation{2}}
 
 // startCompetingUpdates leaves the swap of a progress update waiting, and then those of a failover.
 func (f *swapFixture) startCompetingUpdates() {
-	f.deliverReports(Report{Shards: []replica.ShardReport{{Epoch: 1, DurableEpoch: 1}}})
+	f.deliverReports(Report{Shards: []nodereport.Shard{{Epoch: 1, DurableEpoch: 1}}})
 	f.tasks.RunTask(0)
 	f.expectTaskCount(1)
 	f.deliverReports(ownerSuspected, 2)

@@ -93,7 +93,7 @@ func (m membership) evictSuspected() {
 	}
 	balance := map[clustermap.Incarnation]int{}
 	for _, report := range m.supporters {
-		if m.next.GetState(report.sender) == clustermap.Down && report.sender != m.config.Self {
+		if m.next.GetState(report.Sender) == clustermap.Down && report.Sender != m.config.Self {
 			continue
 		}
 		for _, member := range report.Suspected {
@@ -114,7 +114,7 @@ func (m membership) evictSuspected() {
 func (m membership) listBrokenLinks() (links [][2]clustermap.Incarnation) {
 	for _, report := range m.supporters {
 		for _, suspect := range report.Suspected {
-			links = append(links, [2]clustermap.Incarnation{report.sender, suspect})
+			links = append(links, [2]clustermap.Incarnation{report.Sender, suspect})
 		}
 	}
 	return links
@@ -183,10 +183,10 @@ func (m membership) evictStalled() {
 		}
 	}
 	for _, report := range m.supporters {
-		h := m.getHistory(report.sender)
+		h := m.getHistory(report.Sender)
 		m.trackCondition(&h.stalledSince, report.IsBucketStalled && 2*stalledCount < len(m.supporters))
-		if m.hasLasted(h.stalledSince, partialFailureDelay) && report.sender != m.config.Self {
-			m.setState(report.sender, clustermap.Down, "it cannot write to the bucket")
+		if m.hasLasted(h.stalledSince, partialFailureDelay) && report.Sender != m.config.Self {
+			m.setState(report.Sender, clustermap.Down, "it cannot write to the bucket")
 		}
 	}
 }
@@ -206,11 +206,11 @@ func (m membership) applyRequests() {
 				member.IsDraining, member.IsDecommissioned = true, true
 			}
 		}
-		if member := m.next.FindMember(report.sender); member != nil && report.IsStopping {
+		if member := m.next.FindMember(report.Sender); member != nil && report.IsStopping {
 			member.IsDraining = true
 		}
 		if report.IsStopped {
-			m.setState(report.sender, clustermap.Dead, "it stopped cleanly")
+			m.setState(report.Sender, clustermap.Dead, "it stopped cleanly")
 		}
 	}
 }
@@ -247,7 +247,7 @@ func (m membership) reviewDownMembers() {
 // admitJoiners adds new processes. One whose node ID belongs to a member that is up is not added.
 func (m membership) admitJoiners() {
 	for _, report := range m.supporters {
-		if report.Join == nil || report.Join.Incarnation != report.sender || report.IsStopping || m.next.FindMember(report.sender) != nil {
+		if report.Join == nil || report.Join.Incarnation != report.Sender || report.IsStopping || m.next.FindMember(report.Sender) != nil {
 			continue
 		}
 		if previous := m.next.FindNode(report.Join.ID); previous != nil && previous.State == clustermap.Up {

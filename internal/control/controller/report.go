@@ -1,13 +1,11 @@
 package controller
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/replica"
-	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 )
 
 const (
@@ -32,48 +30,18 @@ func (c *Controller) getLoadWindow() time.Duration {
 	return loadWindowIntervals * c.GetReportInterval()
 }
 
-// Report is everything that a node asks of the controller. Each one is complete, so a lost report
-// needs no retry and a new controller needs no state from the old one.
-type Report struct {
-	// Join is set until the node finds itself in the map.
-	Join *clustermap.Identity `json:",omitzero"`
-	// Replaces names the members with the sender's node ID and endpoint, in a map that the sender
-	// held while it held that endpoint. They are provably dead.
-	Replaces []clustermap.Incarnation `json:",omitzero"`
-	// MapController is the controller in the sender's map.
-	MapController clustermap.Incarnation
+// Report is what a node sends to the controller.
+type Report = nodereport.Report
 
-	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
-	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
-	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
-	// Redirected names the processes that report to the sender because they cannot reach the controller.
-	Redirected      []clustermap.Incarnation `json:",omitzero"`
-	IsBucketStalled bool                     `json:",omitzero"`
-	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
-	IsStopping, IsStopped bool `json:",omitzero"`
-	// Drain and DeclareDead relay an operator's requests.
-	Drain, DeclareDead []clustermap.Incarnation `json:",omitzero"`
+type receivedReport = nodereport.Received
 
-	Shards []replica.ShardReport `json:",omitzero"`
-	// RequestCounts has pairs of a shard ID and its requests since the previous report.
-	RequestCounts [][2]uint32 `json:",omitzero"`
-	// Loads has pairs of a shard ID and its average requests a second. It goes only to a new
-	// controller, which must plan a failover before it can have an average of its own.
-	Loads   [][2]uint32 `json:",omitzero"`
-	Figures status.Figures
-}
-
-// receivedReport is immutable, so a task may read it.
-type receivedReport struct {
-	*Report
-	sender     clustermap.Incarnation
-	receivedAt time.Duration
-}
+// ListReports returns the reports of the nodes that rely on this process as the controller.
+func (c *Controller) ListReports() nodereport.Set { return c.listSupporters() }
 
 // HandleReport replaces the sender's previous report.
 func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report) {
-	received := receivedReport{report, sender, c.executor.Now()}
-	index, found := slices.BinarySearchFunc(c.reports, sender, compareSender)
+	received := receivedReport{Report: report, Sender: sender, ReceivedAt: c.executor.Now()}
+	index, found := nodereport.Set(c.reports).Search(sender)
 	if found {
 		c.isDue = c.isDue || !slices.Equal(c.reports[index].Suspected, report.Suspected)
 		c.reports[index] = received
@@ -114,23 +82,15 @@ func (c *Controller) ListRedirected() (senders []clustermap.Incarnation) {
 		return nil
 	}
 	for _, report := range c.listSupporters() {
-		if report.sender != c.config.Self {
-			senders = append(senders, report.sender)
+		if report.Sender != c.config.Self {
+			senders = append(senders, report.Sender)
 		}
 	}
 	return senders
 }
 
-func compareSender(report receivedReport, sender clustermap.Incarnation) int {
-	return cmp.Compare(report.sender, sender)
-}
-
-// findReport returns the report of sender in reports, which is sorted by sender, or nil.
-func findReport(reports []receivedReport, sender clustermap.Incarnation) *receivedReport {
-	if index, found := slices.BinarySearchFunc(reports, sender, compareSender); found {
-		return &reports[index]
-	}
-	return nil
+func findReport(reports nodereport.Set, sender clustermap.Incarnation) *receivedReport {
+	return reports.Find(sender)
 }
 
 // isWidelySuspected reports whether more of reports suspect member than reach it.
@@ -147,18 +107,6 @@ func isWidelySuspected(reports []receivedReport, member clustermap.Incarnation) 
 }
 
 // indexShardReports returns, for each shard, its current owner's report about its current epoch, or nil.
-func indexShardReports(m *clustermap.Map, reports []receivedReport) []*replica.ShardReport {
-	indexed := make([]*replica.ShardReport, len(m.Shards))
-	for _, received := range reports {
-		for index := range received.Shards {
-			report := &received.Shards[index]
-			if int(report.Shard) >= len(m.Shards) {
-				continue
-			}
-			if config := m.Shards[report.Shard].Current(); config.Epoch == report.Epoch && config.Owner() == received.sender {
-				indexed[report.Shard] = report
-			}
-		}
-	}
-	return indexed
+func indexShardReports(m *clustermap.Map, reports nodereport.Set) []*nodereport.Shard {
+	return reports.IndexShards(m)
 }

@@ -42,15 +42,15 @@ func (p *slowPeriod) extend(now time.Duration, report *receivedReport) {
 		*p = slowPeriod{stalledSince: now}
 	}
 	p.lastSlowAt = now
-	if report == nil || p.reportedAt != 0 && report.receivedAt-p.reportedAt < minReportInterval {
+	if report == nil || p.reportedAt != 0 && report.ReceivedAt-p.reportedAt < minReportInterval {
 		return
 	}
 	// The count can fall, because reports are reordered across reconnections.
-	writesPerSecond := (float64(report.Figures.WriteCount) - float64(p.writeCount)) / (report.receivedAt - p.reportedAt).Seconds()
+	writesPerSecond := (float64(report.Figures.WriteCount) - float64(p.writeCount)) / (report.ReceivedAt - p.reportedAt).Seconds()
 	if p.reportedAt != 0 && writesPerSecond >= busyWritesPerSecond {
 		p.stalledSince, p.wasBusy = now, true
 	}
-	p.writeCount, p.reportedAt = report.Figures.WriteCount, report.receivedAt
+	p.writeCount, p.reportedAt = report.Figures.WriteCount, report.ReceivedAt
 }
 
 // evictSlow marks down a member, even this process, that accounts for slow links and acknowledges
@@ -134,10 +134,10 @@ type slowLink struct{ sender, receiver clustermap.Incarnation }
 func (m membership) listSlowLinks() (links []slowLink) {
 	for _, report := range m.supporters {
 		for _, sender := range report.SlowFrom {
-			links = append(links, slowLink{sender, report.sender})
+			links = append(links, slowLink{sender, report.Sender})
 		}
 		for _, receiver := range report.SlowTo {
-			links = append(links, slowLink{report.sender, receiver})
+			links = append(links, slowLink{report.Sender, receiver})
 		}
 	}
 	return slices.DeleteFunc(links, func(l slowLink) bool { return !m.isUp(l.sender) || !m.isUp(l.receiver) })

@@ -33,7 +33,7 @@ func TestSlowOwnerStaysWhileBothFollowersLackItsLog(t *testing.T) {
 	const largeBytes = maxTakeoverBytes + 1
 	m := membership{Controller: &Controller{current: clustermap.Stored{Map: newMapWithOwnerDown()}}}
 	for gapBytes, expected := range map[[2]int64]bool{{1, 1}: true, {largeBytes, 0}: true, {largeBytes, largeBytes}: false} {
-		m.supporters = []receivedReport{{sender: 1, Report: &Report{Shards: []replica.ShardReport{{GapBytes: gapBytes}}}}}
+		m.supporters = []receivedReport{{Sender: 1, Report: &Report{Shards: []nodereport.Shard{{GapBytes: gapBytes}}}}}
 		if actual := m.isWorthEvicting(1); actual != expected {
 			t.Errorf("with gaps of %v bytes, isWorthEvicting = %v, expected %v", gapBytes, actual, expected)
 		}

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/control/placement"
 	"github.com/wuhollow/qshard/internal/core/quorum"
-	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -45,6 +45,9 @@ func (u *update) plan() {
 			u.applyShardReport(report)
 		}
 	}
+	for _, report := range u.reports {
+		u.applyNodeReport(report.Report)
+	}
 	t := newTopology(u.next)
 	input := placement.Input{
 		Nodes: t.nodes, Shards: make([]placement.Shard, len(u.next.Shards)), MayMoveWitnesses: true,
@@ -67,7 +70,20 @@ func (u *update) plan() {
 	}
 }
 
-func (u *update) applyShardReport(report *replica.ShardReport) {
+func (u *update) applyNodeReport(report *Report) {
+	for _, manifest := range report.Manifests {
+		if int(manifest.Shard) < len(u.next.Shards) && manifest.Sequence > u.next.Shards[manifest.Shard].ManifestSequence {
+			u.next.Shards[manifest.Shard].ManifestSequence, u.hasChanges = manifest.Sequence, u.hasChanges || u.mayTrim
+		}
+	}
+	for _, loss := range report.AcknowledgedLosses {
+		if found := u.next.FindLossReport(loss.Shard, loss.Epoch); found != nil && !found.IsAcknowledged {
+			found.IsAcknowledged, u.hasChanges = true, true
+		}
+	}
+}
+
+func (u *update) applyShardReport(report *nodereport.Shard) {
 	shard := &u.next.Shards[report.Shard]
 	if report.DurableEpoch > shard.DurableEpoch && report.DurableEpoch <= report.Epoch {
 		shard.DurableEpoch, u.hasChanges = report.DurableEpoch, true
@@ -99,7 +115,7 @@ func (u *update) recordLoss(loss clustermap.LossReport) {
 }
 
 // describeShard translates a shard's incarnations into the planner's nodes.
-func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *replica.ShardReport) placement.Shard {
+func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *nodereport.Shard) placement.Shard {
 	config := shard.Current()
 	described := placement.Shard{Assignment: t.toAssignment(config)}
 	if config.Epoch == 0 {
@@ -140,7 +156,7 @@ func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *rep
 
 // findNewFollower returns the slot of a follower that should not succeed a failed owner, or 0. One that
 // joined after the last checkpoint may lack most of the log, while the other follower has all of it.
-func (u *update) findNewFollower(shard *clustermap.Shard, report *replica.ShardReport) int {
+func (u *update) findNewFollower(shard *clustermap.Shard, report *nodereport.Shard) int {
 	replicas := shard.Current().Replicas
 	if u.next.GetState(replicas[0]) == clustermap.Up || u.next.GetState(replicas[1]) != clustermap.Up || u.next.GetState(replicas[2]) != clustermap.Up {
 		return 0
@@ -164,7 +180,7 @@ func (u *update) findNewFollower(shard *clustermap.Shard, report *replica.ShardR
 }
 
 // isCurrent reports whether the shard's current epoch is durable and its followers keep up.
-func isCurrent(shard *clustermap.Shard, report *replica.ShardReport) bool {
+func isCurrent(shard *clustermap.Shard, report *nodereport.Shard) bool {
 	config := shard.Current()
 	return config.Epoch > 0 && shard.DurableEpoch == config.Epoch && (report == nil || !report.IsRecovering && !report.HasLaggingFollower)
 }
@@ -184,26 +200,4 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool { return !earlier.IsActive })
 	shard.Configs, u.hasChanges = append(configs, config), true
 	u.newEpochCount++
-}
-
-// expectedEvidence is the best that a recovery could learn now. A shard for which even that is
-// insufficient keeps its configuration, so a controller on the small side of a partition cannot
-// disturb it, and a paused owner that returns simply goes on.
-type expectedEvidence struct {
-	current *clustermap.Map
-	reports []receivedReport
-}
-
-// HasAnswered implements quorum.Evidence.
-func (e expectedEvidence) HasAnswered(process clustermap.Incarnation) bool {
-	state := e.current.GetState(process)
-	return state == clustermap.Up || state == clustermap.Down && findReport(e.reports, process) != nil
-}
-
-// GetMarkCounter implements quorum.Evidence.
-func (expectedEvidence) GetMarkCounter(clustermap.Incarnation, record.Epoch, int) uint32 { return 0 }
-
-// IsPairRecovered implements quorum.Evidence.
-func (e expectedEvidence) IsPairRecovered(owner, follower clustermap.Incarnation) bool {
-	return e.current.GetState(owner) == clustermap.Dead && e.current.GetState(follower) == clustermap.Dead
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -46,12 +46,12 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 	new(update).beginEpoch(&base.Shards[0], clustermap.Config{Replicas: processes{4, 5, 6}})
 	u := &update{next: base.Clone()}
 	shard := &u.next.Shards[0]
-	u.applyShardReport(&replica.ShardReport{Epoch: 2, CanStart: true})
-	u.applyShardReport(&replica.ShardReport{Epoch: 2, DurableEpoch: 2})
+	u.applyShardReport(&nodereport.Shard{Epoch: 2, CanStart: true})
+	u.applyShardReport(&nodereport.Shard{Epoch: 2, DurableEpoch: 2})
 	if !shard.Current().IsActive || shard.DurableEpoch != 2 || len(shard.Configs) != 2 {
 		t.Errorf("got %+v, expected epoch 2 active and durable, and epoch 1 kept until a checkpoint", shard)
 	}
-	if u.applyShardReport(&replica.ShardReport{Epoch: 2, CheckpointEpoch: 2}); len(shard.Configs) != 1 {
+	if u.applyShardReport(&nodereport.Shard{Epoch: 2, CheckpointEpoch: 2}); len(shard.Configs) != 1 {
 		t.Errorf("the epochs are %v after a checkpoint in epoch 2", listEpochs(shard))
 	}
 	if base.Shards[0].Current().IsActive || len(base.Shards[0].Configs) != 2 {
@@ -62,8 +62,8 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 	m := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
 	reports := []receivedReport{
-		{sender: 1, Report: &Report{Shards: []replica.ShardReport{{Epoch: 2}, {Shard: 1, Epoch: 1}}}},
-		{sender: 2, Report: &Report{Shards: []replica.ShardReport{{Epoch: 1}}}},
+		{Sender: 1, Report: &Report{Shards: []nodereport.Shard{{Epoch: 2}, {Shard: 1, Epoch: 1}}}},
+		{Sender: 2, Report: &Report{Shards: []nodereport.Shard{{Epoch: 1}}}},
 	}
 	if report := indexShardReports(m, reports)[0]; report != nil {
 		t.Errorf("the report %+v was used", report)
