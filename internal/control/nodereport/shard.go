@@ -17,6 +17,10 @@ type Shard struct {
 	IsRecovering bool                     `json:",omitzero"`
 	WaitingFor   []clustermap.Incarnation `json:",omitzero"`
 	Failure      string                   `json:",omitzero"`
+	// Cause says what a recovering shard is doing.
+	Cause string `json:",omitzero"`
+	// IsQueued says that the recovery waits for memory and holds no entries, so it is free to move.
+	IsQueued bool `json:",omitzero"`
 	// CanStart asks the controller to activate the epoch, and to record a loss after LossAfter if
 	// that is set. The zero position is a valid LossAfter, which omitzero would drop.
 	CanStart  bool             `json:",omitzero"`
@@ -28,6 +32,8 @@ type Shard struct {
 	// fetch that before it could take over.
 	GapBytes [2]int64                 `json:",omitzero"`
 	Marked   []clustermap.Incarnation `json:",omitzero"`
+	// ReadyLearner is the learner, once it holds the log from the checkpoint through the durable point.
+	ReadyLearner clustermap.Incarnation `json:",omitzero"`
 }
 
 // HasFollowerGap reports whether either follower has a gap.

@@ -2,37 +2,12 @@ package replica
 
 import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/quorum"
-	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// ShardReport is what an owner tells the controller about a shard. An owner reports nothing about
-// a shard that is healthy and whose progress the map already shows.
-type ShardReport struct {
-	Shard record.ShardID
-	Epoch record.Epoch
-	// DurableEpoch and CheckpointEpoch are set when they are higher than the map shows.
-	DurableEpoch    record.Epoch `json:",omitzero"`
-	CheckpointEpoch record.Epoch `json:",omitzero"`
-
-	IsRecovering bool                     `json:",omitzero"`
-	WaitingFor   []clustermap.Incarnation `json:",omitzero"`
-	Failure      string                   `json:",omitzero"`
-	// CanStart asks the controller to activate the epoch, and to record a loss after LossAfter if
-	// that is set. The zero position is a valid LossAfter, which omitzero would drop.
-	CanStart  bool             `json:",omitzero"`
-	LossAfter *record.Position `json:",omitempty"`
-
-	// HasLaggingFollower says that a follower is unreachable or lacks durable entries.
-	HasLaggingFollower bool `json:",omitzero"`
-	// GapBytes is how much each follower lacks between the checkpoint and its log. It would have to
-	// fetch that before it could take over.
-	GapBytes [2]int64                 `json:",omitzero"`
-	Marked   []clustermap.Incarnation `json:",omitzero"`
-}
-
-// HasFollowerGap reports whether either follower has a gap.
-func (r *ShardReport) HasFollowerGap() bool { return r.GapBytes != [2]int64{} }
+// ShardReport is what an owner tells the controller about a shard.
+type ShardReport = nodereport.Shard
 
 // TakeReportRequest reports whether the controller should hear from this node at once.
 func (h *Host) TakeReportRequest() bool {
