@@ -42,12 +42,15 @@ func (c *Core) updateSuccession() {
 		shard := &m.Shards[index]
 		owner := shard.Current().Owner()
 		for _, config := range shard.Unsuperseded() {
-			if owner == c.self {
+			// The next owner connects in advance, so that a planned move waits for no dial.
+			if owner == c.self || config.NextOwner == c.self {
 				for _, participant := range config.Participants() {
 					s.neighbors[participant] = true
 				}
-				s.neighbors[config.Learner] = true
-			} else if config.HasParticipant(c.self) || config.Learner == c.self {
+				for _, learner := range config.Learners {
+					s.neighbors[learner] = true
+				}
+			} else if config.HasParticipant(c.self) || slices.Contains(config.Learners[:], c.self) {
 				s.neighbors[owner] = true
 			}
 		}

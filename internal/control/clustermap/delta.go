@@ -36,7 +36,7 @@ func EncodeDelta(base, next *Map) []byte {
 	}
 	for index := range next.Shards {
 		before, after := &base.Shards[index], &next.Shards[index]
-		isChanged := before.DurableEpoch != after.DurableEpoch || before.ManifestSequence != after.ManifestSequence || !slices.Equal(before.Configs, after.Configs)
+		isChanged := before.DurableEpoch != after.DurableEpoch || !slices.Equal(before.Configs, after.Configs)
 		if body = codec.AppendBool(body, isChanged); isChanged {
 			body = next.appendShard(body, after)
 		}
@@ -130,7 +130,10 @@ func appendShardFields(dst []byte, shard *Shard) []byte {
 		for slot := range config.Replicas {
 			dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(config.Replicas[slot])), uint64(config.Witnesses[slot]))
 		}
-		dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(config.Learner)), uint64(config.NextOwner))
+		for _, learner := range config.Learners {
+			dst = codec.AppendUvarint(dst, uint64(learner))
+		}
+		dst = codec.AppendUvarint(dst, uint64(config.NextOwner))
 	}
-	return codec.AppendUint64(dst, shard.ManifestSequence)
+	return dst
 }

@@ -87,7 +87,7 @@ func appendMember(dst []byte, member *Member) []byte {
 		dst = codec.AppendBytes(dst, field)
 	}
 	dst = codec.AppendBool(append(dst, byte(member.State)), member.IsDraining)
-	return codec.AppendBool(codec.AppendBool(dst, member.IsDecommissioned), member.IsCollected)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, member.IsDecommissioned), member.IsCollected), member.IsQuarantined)
 }
 
 func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
@@ -98,9 +98,12 @@ func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
 		for _, participant := range config.Participants() {
 			dst = m.appendReference(dst, participant)
 		}
-		dst = m.appendReference(m.appendReference(dst, config.Learner), config.NextOwner)
+		for _, learner := range config.Learners {
+			dst = m.appendReference(dst, learner)
+		}
+		dst = m.appendReference(dst, config.NextOwner)
 	}
-	return codec.AppendUvarint(dst, shard.ManifestSequence)
+	return dst
 }
 
 // appendReference writes a member as its index in Members plus 1, and an unused slot as 0.
@@ -157,11 +160,7 @@ func (m *Map) readShard(d *decoder, configs *[]Config) Shard {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		*configs = append(*configs, m.readConfig(d))
 	}
-	shard := Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
-	if d.version > 1 {
-		shard.ManifestSequence = d.ReadUvarint()
-	}
-	return shard
+	return Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
 }
 
 func readLossReports(d *decoder) (reports []LossReport) {
@@ -181,6 +180,7 @@ func readMember(d *decoder) Member {
 			Address: d.ReadString(), Endpoint: d.ReadString(), Version: d.ReadString(),
 		},
 		State: MemberState(d.ReadUint8()), IsDraining: d.ReadBool(), IsDecommissioned: d.ReadBool(), IsCollected: d.ReadBool(),
+		IsQuarantined: d.version > 1 && d.ReadBool(),
 	}
 }
 
@@ -192,7 +192,8 @@ func (m *Map) readConfig(d *decoder) Config {
 	}
 	config.Replicas, config.Witnesses = [3]Incarnation(participants[:3]), [3]Incarnation(participants[3:])
 	if d.version > 1 {
-		config.Learner, config.NextOwner = m.readReference(d), m.readReference(d)
+		config.Learners = [3]Incarnation{m.readReference(d), m.readReference(d), m.readReference(d)}
+		config.NextOwner = m.readReference(d)
 	}
 	return config
 }

@@ -20,7 +20,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	participants := []Incarnation{0}
 	for index := range memberCount {
 		identity := Identity{Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1", "v1"}
-		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip()})
+		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip()})
 		participants = append(participants, identity.Incarnation)
 		m.Target.Nodes = append(m.Target.Nodes, Node{fmt.Sprintf("n%03d", index), "rack", "feed"})
 	}
@@ -32,8 +32,8 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 			for slot := range 3 {
 				config.Replicas[slot], config.Witnesses[slot] = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
 			}
-			config.Learner, config.NextOwner = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
-			shard = Shard{append(shard.Configs, config), shard.Current().Epoch, random.Uint64N(1000)}
+			config.Learners[index%3], config.NextOwner = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
+			shard = Shard{append(shard.Configs, config), shard.Current().Epoch}
 		}
 		m.Shards = append(m.Shards, shard)
 		if random.IntN(4) == 0 {

@@ -56,6 +56,9 @@ type Member struct {
 	IsDecommissioned bool
 	// IsCollected is set once a dead member's log segments are deleted.
 	IsCollected bool
+	// IsQuarantined members have just failed repeatedly or partially. For some seconds they get
+	// only the roles that no other member can fill.
+	IsQuarantined bool
 }
 
 // IsAvailable reports whether the member may be given shards.
@@ -68,10 +71,11 @@ type Config struct {
 	Replicas [3]Incarnation
 	// Witnesses has one or three entries under the in-sync commit policy, and none under quorum.
 	Witnesses [3]Incarnation
-	// Learner and NextOwner prepare a planned move. They count for no commit, read or recovery, so
-	// they change without a new epoch, and only the current Config has them. The owner sends Learner
-	// the log. NextOwner, which is Learner or a follower, warms its cache.
-	Learner, NextOwner Incarnation
+	// Learners and NextOwner prepare a planned move. They count for no commit, read or recovery, so
+	// they change without a new epoch, and only the current Config has them. The owner sends Learners
+	// the log. NextOwner, which is a learner or a follower, warms its cache.
+	Learners  [3]Incarnation
+	NextOwner Incarnation
 	// IsActive is set before the owner appends anything, so recovery may skip an inactive Config.
 	IsActive bool
 }
@@ -119,9 +123,6 @@ type Shard struct {
 	// DurableEpoch is the highest epoch known to have a durable point. Earlier epochs are
 	// superseded: nothing in their replicas' or witnesses' memory is needed any more.
 	DurableEpoch record.Epoch
-	// ManifestSequence is a lower bound of the sequence of the shard's manifest, and only rises. A
-	// manifest that is older, or is missing while this is above 0, has been lost by the bucket.
-	ManifestSequence uint64
 }
 
 var unplaced Config

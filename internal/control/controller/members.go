@@ -235,7 +235,7 @@ func (m membership) reviewDownMembers() {
 			m.setState(id, clustermap.Dead, "its log stream is sealed")
 		case id == m.config.Self && m.next.IsNewest(index) || m.hasLasted(h.healthySince, max(h.readmissionDelay, initialReadmissionDelay)) && !m.isHeldAsSlow(id):
 			m.setState(id, clustermap.Up, "it is reachable again")
-		case h.isCollected && (!m.next.IsNewest(index) || member.IsDecommissioned) && !isReferenced(m.current.Map, id):
+		case h.isCollected && (!m.next.IsNewest(index) || member.IsDecommissioned) && !m.current.IsReferenced(id):
 			m.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
 		case m.config.DeclareDeadAfter > 0 && report == nil && m.hasLasted(h.downSince, m.config.DeclareDeadAfter) && len(m.supporters) > 1:
 			// A process that hears nobody is probably the one that is cut off, and could serve no shard alone.

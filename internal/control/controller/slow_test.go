@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
@@ -23,7 +23,7 @@ func newMapWithOwnerDown() *clustermap.Map {
 func TestFollowerWithGapDoesNotSucceedOwner(t *testing.T) {
 	u := &update{next: newMapWithOwnerDown()}
 	for gapBytes, expected := range map[[2]int64]int{{0, 0}: 0, {9, 0}: 1, {0, 9}: 2, {1, 9}: 2} {
-		if slot := u.findNewFollower(&u.next.Shards[0], &replica.ShardReport{GapBytes: gapBytes}); slot != expected {
+		if slot := u.findNewFollower(&u.next.Shards[0], &nodereport.Shard{GapBytes: gapBytes}); slot != expected {
 			t.Errorf("with gaps of %v bytes, slot %d is passed over, expected %d", gapBytes, slot, expected)
 		}
 	}

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -16,19 +15,8 @@ const (
 	maxStreamAttempts   = 5
 )
 
-func hasParticipant(configs []clustermap.Config, member clustermap.Incarnation) bool {
-	return slices.ContainsFunc(configs, func(config clustermap.Config) bool { return config.HasParticipant(member) })
-}
-
-// isReferenced reports whether any kept configuration names member.
-func isReferenced(m *clustermap.Map, member clustermap.Incarnation) bool {
-	return slices.ContainsFunc(m.Shards, func(shard clustermap.Shard) bool { return hasParticipant(shard.Configs, member) })
-}
-
-// IsNeeded reports whether a current or recovering epoch may still need member's memory.
-func IsNeeded(m *clustermap.Map, member clustermap.Incarnation) bool {
-	return slices.ContainsFunc(m.Shards, func(shard clustermap.Shard) bool { return hasParticipant(shard.Unsuperseded(), member) })
-}
+// IsNeeded is clustermap.Map.IsNeeded.
+func IsNeeded(m *clustermap.Map, member clustermap.Incarnation) bool { return m.IsNeeded(member) }
 
 // maintainStreams checks the streams of members that are not up. It deletes those that no
 // shard needs, and looks for the clean seal of a member that stopped without the controller hearing.
@@ -46,7 +34,7 @@ func (c *Controller) maintainStreams() {
 		}
 		h.nextStreamCheckAt = now + streamCheckInterval
 		switch {
-		case !isReferenced(current, member.Incarnation):
+		case !current.IsReferenced(member.Incarnation):
 			c.inspectStream(member.Incarnation, func(ctx context.Context, stream logstream.Stream) (bool, bool, error) {
 				isCollected, err := stream.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current)
 				return isCollected && member.State == clustermap.Dead, isCollected, err

@@ -7,7 +7,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/control/placement"
 	"github.com/wuhollow/qshard/internal/core/quorum"
-	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -71,11 +70,6 @@ func (u *update) plan() {
 }
 
 func (u *update) applyNodeReport(report *Report) {
-	for _, manifest := range report.Manifests {
-		if int(manifest.Shard) < len(u.next.Shards) && manifest.Sequence > u.next.Shards[manifest.Shard].ManifestSequence {
-			u.next.Shards[manifest.Shard].ManifestSequence, u.hasChanges = manifest.Sequence, u.hasChanges || u.mayTrim
-		}
-	}
 	for _, loss := range report.AcknowledgedLosses {
 		if found := u.next.FindLossReport(loss.Shard, loss.Epoch); found != nil && !found.IsAcknowledged {
 			found.IsAcknowledged, u.hasChanges = true, true

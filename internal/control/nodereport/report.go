@@ -38,11 +38,9 @@ type Report struct {
 	AcknowledgedLosses []LossID `json:",omitzero"`
 
 	Shards []Shard `json:",omitzero"`
-	// Manifests lists the stored manifests that are newer than clustermap.Shard.ManifestSequence.
-	Manifests []Manifest `json:",omitzero"`
-	// ColdShards lists the shards that have the sender as clustermap.Config.NextOwner in its map,
-	// and whose cache it is still warming.
-	ColdShards []record.ShardID `json:",omitzero"`
+	// WarmShards lists the shards that have the sender as clustermap.Config.NextOwner, and whose
+	// cache it has warmed.
+	WarmShards []record.ShardID `json:",omitzero"`
 	// RequestCounts has pairs of a shard ID and its requests since the previous report.
 	RequestCounts [][2]uint32 `json:",omitzero"`
 	// Loads has pairs of a shard ID and its average requests a second. It goes only to a new
@@ -56,12 +54,6 @@ type Report struct {
 type LossID struct {
 	Shard record.ShardID
 	Epoch record.Epoch
-}
-
-// Manifest says that the bucket has stored version Sequence of a shard's manifest.
-type Manifest struct {
-	Shard    record.ShardID
-	Sequence uint64
 }
 
 // Received is a Report at its receiver. It is immutable, so a task may read it.

@@ -1,0 +1,22 @@
+package clustermap
+
+import "slices"
+
+// IsNeeded reports whether a current or recovering epoch may still need member's memory.
+func (m *Map) IsNeeded(member Incarnation) bool {
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return hasParticipant(shard.Unsuperseded(), member) })
+}
+
+// IsReferenced reports whether any kept configuration has member as a participant.
+func (m *Map) IsReferenced(member Incarnation) bool {
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return hasParticipant(shard.Configs, member) })
+}
+
+func hasParticipant(configs []Config, member Incarnation) bool {
+	for index := range configs {
+		if configs[index].HasParticipant(member) {
+			return true
+		}
+	}
+	return false
+}
