@@ -56,7 +56,7 @@ func (s *interleavedStore) Put(ctx context.Context, key string, data []byte, exp
 }
 
 func TestRacingFoundersJoinOneCluster(t *testing.T) {
-	for requestIndex := range 3 {
+	for requestIndex := range 4 {
 		for _, writtenKey := range []string{"probe/1", "streams/1", "shards/1"} {
 			store := memstore.New()
 			var winner Stored
@@ -103,6 +103,23 @@ func TestSwapReturnsWinningVersion(t *testing.T) {
 		next.Version, next.Controller = 2, controller
 		if stored, err := Swap(t.Context(), newClient(store), next, base.ETag); err != nil || stored.Controller != 7 {
 			t.Errorf("controller %d: got %+v, %v; expected the map of controller 7", controller, stored.Map, err)
+		}
+	}
+}
+
+func TestSwapReplacesOnlyItsPredecessor(t *testing.T) {
+	for expected, change := range map[string]func(*Map){
+		"":            func(*Map) {},
+		"rolled back": func(m *Map) { m.Version++ },
+		"belongs to":  func(m *Map) { m.ClusterID = "other" },
+	} {
+		store := memstore.New()
+		next := mustLoadOrCreate(t, store, 1).Clone()
+		next.Version++
+		change(next)
+		stored, err := Swap(t.Context(), newClient(store), next, "the ETag before a restore")
+		if expected == "" && (err != nil || stored.Version != next.Version) || expected != "" && (err == nil || !strings.Contains(err.Error(), expected)) {
+			t.Errorf("got %+v, %v; expected the error %q", stored.Map, err, expected)
 		}
 	}
 }

@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// ProtocolVersion changes whenever two builds can no longer talk to each other.
+	// ProtocolVersion covers the handshake and the frames of clients. It changes only if a released
+	// client can no longer use a node.
 	ProtocolVersion = 2
+	// PeerProtocolVersion covers the frames between nodes. A node that sends none speaks version 0.
+	PeerProtocolVersion = 1
 	// HeaderBytes is the size of a frame without its payload.
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
@@ -131,6 +134,8 @@ type Hello struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Target is the incarnation that a peer means to reach. Another one only introduces itself.
 	Target uint64 `json:"target,omitempty"`
+	// PeerProtocolVersion is sent by a peer.
+	PeerProtocolVersion int `json:"peer_protocol_version,omitempty"`
 }
 
 // Welcome answers Hello. After a refusal the node closes the connection.
@@ -140,6 +145,10 @@ type Welcome struct {
 	ClusterID   string      `json:"cluster_id,omitempty"`
 	NodeID      string      `json:"node_id,omitempty"`
 	Incarnation uint64      `json:"incarnation,omitempty"`
+	// PeerProtocolVersion is sent to a peer of the same cluster, also with a refusal.
+	PeerProtocolVersion int `json:"peer_protocol_version,omitempty"`
+	// IsUnregistered marks the refusal of a peer whose registration is not in the node's bucket.
+	IsUnregistered bool `json:"unregistered,omitempty"`
 }
 
 // WriteHandshake sends a Hello or a Welcome.

@@ -1,0 +1,53 @@
+package bucketguard
+
+import (
+	"context"
+	"errors"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// GetStore returns the Store that the rest of the node must use. A map fault looks like an outage of
+// its PUTs and DELETEs, which every job already outlasts.
+func (g *Guard) GetStore() bucket.Store { return guardedStore{g.config.Store, g} }
+
+type guardedStore struct {
+	bucket.Store
+	guard *Guard
+}
+
+func (s guardedStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	s.guard.RequestCheck()
+	object, err := s.Store.Get(ctx, key, byteRange)
+	if key == clustermap.Key && object.ETag == s.guard.current.Load().ETag {
+		s.guard.isConfirmed.Store(true)
+	}
+	return object, err
+}
+
+// Put lets flushes pass: their writes are acknowledged, and no other process uses their keys.
+func (s guardedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	s.guard.RequestCheck()
+	if fault := s.guard.GetMapFault(); fault != nil && bucket.GetPriority(ctx) != bucket.PriorityFlush {
+		return "", newTransientError(fault)
+	}
+	return s.Store.Put(ctx, key, data, expectedETag)
+}
+
+// Delete checks the map itself, because a deletion between a fault and the next check cannot be undone.
+func (s guardedStore) Delete(ctx context.Context, keys []string) error {
+	s.guard.RequestCheck()
+	err := clustermap.Check(ctx, s.guard.client.WithMaxAttempts(1), s.guard.current.Load().Map)
+	if fault, ok := errors.AsType[*record.Error](err); ok {
+		return newTransientError(fault)
+	}
+	if err != nil {
+		return err
+	}
+	return s.Store.Delete(ctx, keys)
+}
+
+// newTransientError drops the code of fault, which callers would take for a result about their own object.
+func newTransientError(fault *record.Error) error { return errors.New(fault.Message) }
