@@ -270,6 +270,9 @@ func (client *Client) refreshRoutes() {
 	}
 	client.nextRefreshAt = c.now + maxRetryDelay/4
 	(&attempt{call: newCall(wire.FrameRoutes), process: drawOne(c.random, c.Nodes...).Process, home: client.home, onReply: func(reply wire.Reply) {
+		if reply.Failure != nil {
+			return
+		}
 		routes, err := wire.ParseRoutes(reply.Body)
 		if err != nil {
 			c.failf("protocol", "the routes are malformed: %v", err)

@@ -253,7 +253,7 @@ func (k *checker) observeDeletion(p *Process, key string) {
 		k.checkSlotDeletion(p, key, k.getStream(id), sequence)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
-	} else {
+	} else if copies := k.ListKeys(clustermap.CopyKeyPrefix); !slices.Contains(copies, key) || key == copies[len(copies)-1] {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}
 }

@@ -201,7 +201,9 @@ func TestSilentPairIsRestartedOnlyIfItsShardLostItsWitnesses(t *testing.T) {
 		owner, follower := c.GetOwner(0), c.GetFollowers(0)[0]
 		c.GetWitnesses(0)[0].Crash()
 		c.RunFor(10 * time.Millisecond)
-		(&run{Cluster: c}).silencePair(owner, follower)
+		r := &run{Cluster: c}
+		r.silencePair(owner, follower)
+		r.operate()
 		c.RequireWritable()
 		if c.RunFor(suspicionWindow); (owner.Node.Process != owner) != expectsRestart {
 			t.Errorf("%d nodes: the node of the silent owner %v has the process %v", nodeCount, owner, owner.Node.Process)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -305,7 +306,7 @@ func (s *scenario) freezeMap() *interception { return s.matchRequests(Drop, isMa
 func (s *scenario) hideMapFrom(processes ...*Process) *interception {
 	i := s.matchFramesTo(Drop, wire.FrameMap, processes...)
 	i.decideRequest = func(request *BucketRequest) Action {
-		return i.decide(request.Key == clustermap.Key && slices.Contains(processes, request.Process), Drop)
+		return i.decide(request.Key == clustermap.Key && request.Priority == bucket.PriorityMap && slices.Contains(processes, request.Process), Drop)
 	}
 	return i
 }

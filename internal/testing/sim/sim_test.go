@@ -74,6 +74,9 @@ func TestScaleModeMeasuresFailovers(t *testing.T) {
 func startCluster(t *testing.T, settings Settings) *Cluster {
 	t.Helper()
 	c := NewCluster(settings, nil)
+	if *tracesScenarios {
+		c.trace.output = os.Stdout
+	}
 	t.Cleanup(func() {
 		c.Close()
 		if err := c.Err(); err != nil {
