@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -54,11 +55,18 @@ func (n *node) welcome(socket *transport.Socket) error {
 	if err := wire.ReadHandshake(socket, wire.FrameHello, &hello); err != nil {
 		return err
 	}
+	var welcome wire.Welcome
 	permission, failure := n.authorize(socket, &hello)
-	if failure != nil {
-		return errors.Join(failure, wire.WriteHandshake(socket, wire.FrameWelcome, wire.Welcome{Code: failure.Code, Message: failure.Message}))
+	if failure == nil {
+		welcome = wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation)}
+		if hello.Incarnation != 0 {
+			failure = n.checkPeer(&hello, &welcome)
+		}
 	}
-	welcome := wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation)}
+	if failure != nil {
+		welcome.Code, welcome.Message = failure.Code, failure.Message
+		return errors.Join(failure, wire.WriteHandshake(socket, wire.FrameWelcome, welcome))
+	}
 	if err := wire.WriteHandshake(socket, wire.FrameWelcome, welcome); err != nil {
 		return err
 	}
@@ -80,6 +88,31 @@ func (n *node) welcome(socket *transport.Socket) error {
 		return errStopped
 	}
 	return nil
+}
+
+// checkPeer refuses a process of this cluster that speaks another protocol or uses another bucket.
+func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error {
+	if welcome.PeerProtocolVersion = wire.PeerProtocolVersion; hello.PeerProtocolVersion != wire.PeerProtocolVersion {
+		return record.Errorf(record.CodeInvalidArgument, "the dialer speaks peer protocol version %d, but node %s speaks version %d; %s",
+			hello.PeerProtocolVersion, n.identity.ID, wire.PeerProtocolVersion, upgradeAdvice)
+	}
+	if hello.Target != 0 && hello.Target != welcome.Incarnation {
+		return nil
+	}
+	results := make(chan error, 1)
+	n.loop.Post(func() {
+		n.core.VerifyPeer(clustermap.Incarnation(hello.Incarnation), func(err error) { results <- err })
+	})
+	err := os.ErrDeadlineExceeded
+	select {
+	case err = <-results:
+	case <-time.After(handshakeTimeout):
+	}
+	if err == nil {
+		return nil
+	}
+	welcome.IsUnregistered = errors.Is(err, clustermap.ErrUnregistered)
+	return record.Errorf(record.CodeUnavailable, "node %s cannot verify that the dialer shares its bucket: %v", n.identity.ID, err)
 }
 
 func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) (security.Permission, *record.Error) {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -153,25 +155,37 @@ func findHeldEndpoint(bound, advertised *net.TCPAddr) (string, error) {
 }
 
 // openCluster checks the bucket and reads or creates the map. It outlasts a bucket outage.
-func (n *node) openCluster(ctx context.Context) (clustermap.Stored, error) {
+func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err error) {
 	client := bucket.Client{Store: n.store, Runtime: task.Goroutines{}}
+	hasMap, err := n.waitForBucket(ctx, client)
+	if err != nil {
+		return initial, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if hasMap {
+		group.Go(func() error { return n.store.CheckConditions(ctx) })
+	} else if err := n.store.CheckConditions(ctx); err != nil {
+		return initial, err
+	}
+	group.Go(func() (err error) {
+		initial, err = clustermap.LoadOrCreate(ctx, client, n.identity, n.config.ShardCount)
+		return err
+	})
+	err = group.Wait()
+	return initial, err
+}
+
+func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap bool, err error) {
 	for {
-		_, err := clustermap.Load(ctx, client.WithMaxAttempts(startAttemptCount))
-		if _, isCorrupt := errors.AsType[*record.Error](err); isCorrupt {
-			return clustermap.Stored{}, err
-		}
+		_, err := client.WithMaxAttempts(startAttemptCount).Get(bucket.WithPriority(ctx, bucket.PriorityMap), clustermap.Key, bucket.Range{})
 		if err == nil || errors.Is(err, bucket.ErrNotFound) {
-			break
+			return err == nil, nil
 		}
 		n.config.Logger.Warn("waiting for the bucket", "error", err)
 		if err := client.Runtime.Sleep(ctx, startRetryInterval); err != nil {
-			return clustermap.Stored{}, err
+			return false, err
 		}
 	}
-	if err := n.store.CheckConditions(ctx); err != nil {
-		return clustermap.Stored{}, err
-	}
-	return clustermap.LoadOrCreate(ctx, client, n.identity, n.config.ShardCount)
 }
 
 func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, httpListener net.Listener) error {

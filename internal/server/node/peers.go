@@ -1,22 +1,32 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/transport"
 )
 
-// dialTimeout is short, because a dial that began during a partition delays the first one after it.
-const dialTimeout = 1500 * time.Millisecond
+const (
+	// dialTimeout is short, because a dial that began during a partition delays the first one after
+	// it. It starts once the address is resolved.
+	dialTimeout = 1500 * time.Millisecond
+	// resolveTimeout lets the resolver pass over two name servers that do not answer.
+	resolveTimeout = 15 * time.Second
+
+	upgradeAdvice = "to upgrade, stop all nodes before starting any of the new version"
+)
 
 type direction int
 
@@ -43,8 +53,11 @@ type peerHandler struct {
 // Dial implements peer.Network.
 func (n *node) Dial(peer clustermap.Incarnation, address string) {
 	n.loop.Spawn(func(ctx context.Context) func() {
-		socket, found, err := n.dialPeer(ctx, peer, address)
-		if err == nil && found == peer {
+		socket, welcome, err := n.dialPeer(ctx, peer, address)
+		found, incompatibility := clustermap.Incarnation(welcome.Incarnation), n.findIncompatibility(&welcome)
+		if err = cmp.Or(incompatibility, err); err != nil {
+			found = 0
+		} else if found == peer {
 			return func() {
 				n.attachPeer(socket, peer, outbound)
 				n.core.HandleDialResult(peer, false, 0)
@@ -53,33 +66,70 @@ func (n *node) Dial(peer clustermap.Incarnation, address string) {
 		if socket != nil {
 			socket.Close()
 		}
-		_, isRejected := errors.AsType[*record.Error](err)
+		isRejected := incompatibility != nil || welcome.Code != record.CodeOK && welcome.Code != record.CodeUnavailable
 		isRefused := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 		networkErr, isNetworkErr := errors.AsType[net.Error](err)
-		if isExpected := isRefused || isNetworkErr && networkErr.Timeout() || ctx.Err() != nil; err != nil && !isExpected {
+		isSilent := isNetworkErr && networkErr.Timeout() && !errors.As(err, new(*net.DNSError))
+		if err != nil && !isRefused && !isSilent && ctx.Err() == nil {
 			n.config.Logger.Warn("connecting to a peer failed", "address", address, "error", err)
 		}
-		return func() { n.core.HandleDialResult(peer, isRefused || isRejected, found) }
+		return func() {
+			n.core.HandleDialResult(peer, isRefused || isRejected, found)
+			if incompatibility != nil {
+				n.core.HandleIncompatiblePeer(peer, incompatibility)
+			}
+		}
 	})
 }
 
-// dialPeer returns a detached socket and the incarnation that answered. The socket may be set even
-// after an error.
-func (n *node) dialPeer(ctx context.Context, peer clustermap.Incarnation, address string) (*transport.Socket, clustermap.Incarnation, error) {
-	dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+// findIncompatibility returns why this process can never link to the one of its cluster that sent welcome, or nil.
+func (n *node) findIncompatibility(welcome *wire.Welcome) error {
+	switch {
+	case welcome.ClusterID != n.clusterID:
+	case welcome.PeerProtocolVersion != wire.PeerProtocolVersion:
+		return fmt.Errorf("it speaks peer protocol version %d, but this node speaks version %d; %s",
+			welcome.PeerProtocolVersion, wire.PeerProtocolVersion, upgradeAdvice)
+	case welcome.IsUnregistered:
+		return bucketguard.ErrOtherBucket
+	}
+	return nil
+}
+
+// dialPeer returns a detached socket and the answer to its Hello. Both may be set even after an error.
+func (n *node) dialPeer(ctx context.Context, peer clustermap.Incarnation, address string) (*transport.Socket, wire.Welcome, error) {
+	connection, err := dialTCP(ctx, net.DefaultResolver, address)
 	if err != nil {
-		return nil, 0, err
+		return nil, wire.Welcome{}, err
 	}
-	socket := transport.NewSocket(connection.(*net.TCPConn), n.guard.PeerTLS(), tls.Client)
-	if err := connection.SetDeadline(dialer.Deadline); err != nil {
-		return socket, 0, err
-	}
-	welcome, err := wire.Greet(socket, wire.Hello{ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(peer)})
+	socket := transport.NewSocket(connection, n.guard.PeerTLS(), tls.Client)
+	welcome, err := wire.Greet(socket, wire.Hello{
+		ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(peer), PeerProtocolVersion: wire.PeerProtocolVersion,
+	})
 	if err != nil {
-		return socket, 0, err
+		return socket, welcome, err
 	}
-	return socket, clustermap.Incarnation(welcome.Incarnation), socket.Detach()
+	return socket, welcome, socket.Detach()
+}
+
+// dialTCP tries each IP address of a host for dialTimeout. What remains of that is the connection's deadline.
+func dialTCP(ctx context.Context, resolver *net.Resolver, address string) (*net.TCPConn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	resolveContext, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	hosts, firstErr := resolver.LookupHost(resolveContext, host)
+	for _, host := range hosts {
+		dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
+		connection, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, port))
+		if err == nil {
+			_ = connection.SetDeadline(dialer.Deadline) // It fails only on a closed connection.
+			return connection.(*net.TCPConn), nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return nil, firstErr
 }
 
 // Disconnect implements peer.Network.

@@ -1,0 +1,62 @@
+package core
+
+import (
+	"errors"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+var errNotTrusted = record.Errorf(record.CodeUnavailable, "this node has not joined the cluster yet")
+
+// VerifyPeer must succeed before the driver accepts a connection that a peer has dialed. See
+// bucketguard.Guard.VerifyPeer.
+func (c *Core) VerifyPeer(from clustermap.Incarnation, done func(error)) {
+	c.guard.VerifyPeer(from, done)
+}
+
+// HandleIncompatiblePeer follows the HandleDialResult of a dial that reached a process of this cluster
+// with another bucket or peer protocol. A process that has not joined holds nothing, and ends: it
+// would otherwise take the running members for failed ones, and replace them.
+func (c *Core) HandleIncompatiblePeer(to clustermap.Incarnation, cause error) {
+	if err := c.guard.RecordIncompatiblePeer(to, cause); err != nil && !c.isAdmitted {
+		c.exit(err)
+	}
+}
+
+// guardedNetwork dials only processes that share this one's bucket.
+type guardedNetwork struct {
+	peer.Network
+	core *Core
+}
+
+func (n guardedNetwork) Dial(to clustermap.Incarnation, address string) {
+	n.core.VerifyPeer(to, func(err error) {
+		if err != nil {
+			n.core.HandleDialResult(to, errors.Is(err, clustermap.ErrUnregistered), 0)
+			return
+		}
+		n.Network.Dial(to, address)
+	})
+}
+
+// handleGuardedRoutes withholds the routes of a map that may be a copy. See bucketguard.Guard.IsTrusted.
+func (c *Core) handleGuardedRoutes(call replica.Call) {
+	if !c.guard.IsTrusted() {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, errNotTrusted))
+		return
+	}
+	c.handleRoutes(call)
+}
+
+// tickGuard lets idle nodes learn of a map fault from the controller, which reads the map even when idle.
+func (c *Core) tickGuard() {
+	if c.current.Controller != c.self && c.peers.Get(c.current.Controller).IsBucketStalled() {
+		c.guard.RequestCheck()
+	}
+	c.guard.Tick()
+	c.host.SetWriteRefusal(c.guard.GetMapFault())
+}
