@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/replica"
@@ -75,6 +76,7 @@ type Core struct {
 	current clustermap.Stored
 	routes  []byte
 
+	guard      *bucketguard.Guard
 	peers      *peer.Table
 	stream     *logstream.Writer
 	engine     *storage.Engine
@@ -97,9 +99,11 @@ type Core struct {
 
 // New returns the Core of a new process. initial is the result of clustermap.LoadOrCreate.
 func New(config Config, initial clustermap.Stored) *Core {
-	c := &Core{config: config, self: config.Identity.Incarnation, bucket: bucket.Client{Store: config.Store, Runtime: config.Executor}}
+	c := &Core{config: config, self: config.Identity.Incarnation}
 	executor, logger, shardCount := config.Executor, config.Logger, len(initial.Shards)
-	c.peers = peer.NewTable(peer.Config{Network: config.Network, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
+	c.guard = bucketguard.New(bucketguard.Config{Self: c.self, Store: config.Store, Executor: executor, Logger: logger}, initial)
+	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
+	c.peers = peer.NewTable(peer.Config{Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval,
 		OnFatal: c.exit, Logger: logger,
@@ -132,11 +136,8 @@ func (c *Core) exit(err error) {
 
 func (c *Core) adoptMap(next clustermap.Stored) {
 	previous := c.current.Map
-	if previous != nil && next.ClusterID != previous.ClusterID {
-		c.exit(fmt.Errorf("the bucket now holds cluster %s, but this node belongs to cluster %s", next.ClusterID, previous.ClusterID))
-		return
-	}
-	if previous != nil && next.Version <= previous.Version {
+	// The guard reports a map that is foreign or was rolled back.
+	if previous != nil && (next.Version <= previous.Version || clustermap.CheckLineage(previous, next.Map) != nil) {
 		return
 	}
 	c.current, c.routes = next, nil
@@ -145,6 +146,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 		c.checkOwnSeal()
 	}
 	c.peers.SetMap(next)
+	c.guard.SetMap(next)
 	if c.isAdmitted && next.GetState(c.self) == clustermap.Dead {
 		c.exitAsDead()
 		return
@@ -159,6 +161,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 
 // HandleConnected installs the connection on which frames to a peer are sent from now on.
 func (c *Core) HandleConnected(from clustermap.Incarnation, sender wire.Sender) {
+	c.guard.RecordConnection(from)
 	c.host.HandleConnected(c.peers.HandleConnected(from, sender))
 }
 
@@ -208,7 +211,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameWrite, wire.FrameQuery:
 		c.host.HandleRequest(call, body)
 	case wire.FrameRoutes:
-		c.handleRoutes(call)
+		c.handleGuardedRoutes(call)
 	case wire.FrameAdmin:
 		c.handleAdmin(call, body)
 	default:
@@ -236,7 +239,8 @@ func (c *Core) Advance() time.Duration {
 func (c *Core) tick() {
 	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
 	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
-	if isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.controller.IsStalled(); isStalled != c.peers.IsBucketStalled {
+	c.tickGuard()
+	if isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.controller.IsStalled() || c.guard.GetMapFault() != nil; isStalled != c.peers.IsBucketStalled {
 		c.peers.IsBucketStalled, c.reporter.needsReport = isStalled, true
 		c.chooseTarget()
 	}

@@ -68,9 +68,8 @@ func TestPipelinedRoutesRequestsAreRefusedAtBacklogLimit(t *testing.T) {
 
 func TestProcessExitsOnceMapExcludesIt(t *testing.T) {
 	for name, change := range map[string]func(*clustermap.Map){
-		"dead":          func(m *clustermap.Map) { m.Members[0].State = clustermap.Dead },
-		"removed":       func(m *clustermap.Map) { m.Members = m.Members[1:]; m.IndexMembers() },
-		"other cluster": func(m *clustermap.Map) { m.ClusterID = "other" },
+		"dead":    func(m *clustermap.Map) { m.Members[0].State = clustermap.Dead },
+		"removed": func(m *clustermap.Map) { m.Members = m.Members[1:]; m.IndexMembers() },
 	} {
 		f := newFixture(t)
 		err := errors.Join(f.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)), f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(change)))
@@ -80,6 +79,15 @@ func TestProcessExitsOnceMapExcludesIt(t *testing.T) {
 		if codes := f.takeCodes(); !slices.Equal(codes, []record.Code{record.CodeOutcomeUnknown}) {
 			t.Errorf("%s: the waiting write got %v", name, codes)
 		}
+	}
+}
+
+// An exit would discard the unflushed writes.
+func TestMapOfOtherClusterIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	err := f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.ClusterID = "other" }))
+	if err != nil || len(f.exitErrs) > 0 || f.core.GetMap().ClusterID == "other" {
+		t.Errorf("got error %v, exits %v and cluster %s", err, f.exitErrs, f.core.GetMap().ClusterID)
 	}
 }
 
