@@ -11,6 +11,9 @@ info:
 
     A failed write was not applied, unless the code is `outcome_unknown`. Then repeat it with the same
     `Idempotency-Key`.
+
+    The reply to each data request has a `Server-Timing` header, with the milliseconds that it spent in
+    `queue`, in `replication`, waiting for the `bucket`, and in `total`.
   license:
     name: Apache-2.0
 servers:
@@ -49,17 +52,18 @@ paths:
       operationId: getRecord
       tags: [data]
       summary: Read a record
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/KnownRevisions"
       responses:
         "200":
           description: The value.
           headers:
-            ETag:
-              description: The record's revision, in double quotes.
-              required: true
-              schema: {type: string}
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/octet-stream:
               schema: {type: string, format: binary}
+        "304": {$ref: "#/components/responses/NotModified"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteRecord
@@ -86,6 +90,10 @@ paths:
           in: query
           description: List in descending order.
           schema: {type: boolean, default: false}
+        - {name: start, in: query, description: "The lowest key to list, in either direction.", schema: {type: string}}
+        - {name: end, in: query, description: "The lowest key not to list, in either direction.", schema: {type: string}}
+        - {name: prefix, in: query, description: List only the keys that begin with this., schema: {type: string}}
+        - {name: keys_only, in: query, description: Leave out the values., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -93,6 +101,41 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/RecordPage"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reads:
+    post:
+      operationId: readMany
+      tags: [data]
+      summary: Run gets and lists of any accounts concurrently
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [reads]
+              properties:
+                reads: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Read"}}
+      responses:
+        "200":
+          description: A result for each read, in order. Each is linearizable by itself, and fails by itself.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      oneOf:
+                        - $ref: "#/components/schemas/Record"
+                        - $ref: "#/components/schemas/RecordPage"
+                        - $ref: "#/components/schemas/Error"
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/writes:
     post:
@@ -159,15 +202,24 @@ paths:
       summary: Export an account at one revision
       parameters:
         - $ref: "#/components/parameters/Account"
+        - name: at
+          in: query
+          description: Export the state at this time, within the history's retention. The default is now.
+          schema: {type: string, format: date-time}
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/KnownRevisions"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: |
             One line for each record, with `account`, `collection`, `key`, and `value` or `value_base64`.
             If the export fails midway, the last line is an Error and the connection is aborted.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/x-ndjson:
               schema: {type: string}
+        "304": {$ref: "#/components/responses/NotModified"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     get:
@@ -363,7 +415,21 @@ components:
       in: header
       description: Requires that the record is absent.
       schema: {type: string, enum: ["*"]}
+    KnownRevisions:
+      name: If-None-Match
+      in: header
+      description: Revisions that the caller has, in double quotes and separated by commas.
+      schema: {type: string}
+  headers:
+    ETag:
+      description: The revision of the record or account, in double quotes.
+      required: true
+      schema: {type: string}
   responses:
+    NotModified:
+      description: The revision is one of those in If-None-Match.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
     Revision:
       description: The revision.
       content:
@@ -397,6 +463,7 @@ components:
         | 403 | `permission_denied` |
         | 404 | `not_found` |
         | 409 | `request_expired` |
+        | 410 | `cursor_expired` |
         | 412 | `condition_failed` |
         | 413 | `too_large` |
         | 429 | `buffer_full` |
@@ -433,6 +500,7 @@ components:
             - outcome_unknown
             - request_expired
             - data_corrupt
+            - cursor_expired
         message: {type: string}
         operation_index:
           type: integer
@@ -462,9 +530,25 @@ components:
         value_base64: {type: string, format: byte}
         if_revision: {$ref: "#/components/schemas/Revision"}
         if_absent: {type: boolean}
+    Read:
+      type: object
+      description: A get has a key. A list has none, and takes the parameters of listRecords.
+      additionalProperties: false
+      required: [account, collection]
+      properties:
+        account: {type: string}
+        collection: {type: string}
+        key: {type: string}
+        limit: {type: integer, minimum: 1, maximum: 1000}
+        cursor: {type: string}
+        reverse: {type: boolean}
+        start: {type: string}
+        end: {type: string}
+        prefix: {type: string}
+        keys_only: {type: boolean}
     Record:
       type: object
-      description: It has value if the value is valid UTF-8, and value_base64 otherwise.
+      description: It has value if the value is valid UTF-8, value_base64 otherwise, and neither with keys_only.
       additionalProperties: false
       required: [key, revision]
       properties:

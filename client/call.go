@@ -24,6 +24,11 @@ const (
 // noDeadline is later than any real deadline.
 var noDeadline = time.Now().AddDate(100, 0, 0)
 
+func getDeadline(ctx context.Context) time.Time {
+	deadline, _ := ctx.Deadline()
+	return cmp.Or(deadline, noDeadline)
+}
+
 // request is the part of a call that is the same for all attempts.
 type request struct {
 	// shardHash selects the shard: an account's hash, or a shard's index.
@@ -39,6 +44,10 @@ type request struct {
 	// isMutation marks a call whose unanswered attempt leaves the outcome unknown.
 	isMutation     bool
 	hasGeneratedID bool
+	isKeysOnly     bool
+	// isCancelable marks a call whose node is told when an attempt is given up. isOneWay marks the
+	// message that tells it, which is finished when it is sent.
+	isCancelable, isOneWay bool
 }
 
 func (r *request) isAsynchronous() bool {
@@ -53,7 +62,7 @@ func (r *request) invokeCallback(body []byte, err error) {
 	case r.onRecord != nil:
 		r.onRecord(decodeRecord(r.collection, r.key, body, err))
 	case r.onPage != nil:
-		r.onPage(decodePage(r.collection, body, err))
+		r.onPage(decodePage(r.collection, r.isKeysOnly, body, err))
 	}
 }
 
@@ -73,6 +82,12 @@ type call struct {
 	finished chan struct{}
 	body     []byte
 	err      error
+	// reserve, unless nil, decides whether body is kept. It is called under mutex.
+	reserve func(sizeBytes int) bool
+	// If recorder is not nil, it receives timing, which is that of the last attempt.
+	recorder  *TimingRecorder
+	timing    Timing
+	startTime time.Time
 
 	// mutex guards the history of attempts, which a synchronous caller reads when it gives up.
 	mutex       sync.Mutex
@@ -184,33 +199,67 @@ func (k *call) finish(body []byte, err error) {
 		k.invokeCallback(body, err)
 		k.release()
 	} else {
+		if err == nil && !k.reserveReply(len(body)) {
+			body, err = nil, newDroppedReplyError()
+		}
 		k.body, k.err = bytes.Clone(body), err
 		k.finished <- struct{}{}
 	}
 }
 
+func (k *call) reserveReply(sizeBytes int) bool {
+	if k.reserve == nil {
+		return true
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return !k.isAbandoned && k.reserve(sizeBytes)
+}
+
 // execute runs a synchronous call on the owner of its shard, or on node if it is pinned.
 func (c *Client) execute(ctx context.Context, k *call, node *link) ([]byte, error) {
-	if ctx.Err() != nil {
-		return nil, k.abandon(nil, ctx.Err())
+	c.submit(ctx, k, node)
+	return c.waitForResult(ctx, k, node)
+}
+
+// submit is the first half of execute.
+func (c *Client) submit(ctx context.Context, k *call, node *link) {
+	k.deadline = getDeadline(ctx)
+	if k.recorder, _ = ctx.Value(timingKey{}).(*TimingRecorder); k.recorder != nil {
+		k.startTime = time.Now()
 	}
-	deadline, _ := ctx.Deadline()
-	k.deadline = cmp.Or(deadline, noDeadline)
-	if k.isPinned {
+	switch {
+	case ctx.Err() != nil:
+		k.fail(nil, ctx.Err())
+	case k.isPinned:
 		node.enqueue(k, nil)
-	} else {
+	default:
 		c.dispatch(k)
 	}
+}
+
+// waitForResult is the second half of execute.
+func (c *Client) waitForResult(ctx context.Context, k *call, node *link) ([]byte, error) {
 	select {
 	case <-k.finished:
 	case <-ctx.Done():
 		if len(k.finished) == 0 {
 			// The holder drops the call when it next looks at it, so it cannot return to the pool.
-			return nil, k.abandon(c.explainDelay(k, node), ctx.Err())
+			err := k.abandon(c.explainDelay(k, node), ctx.Err())
+			if node = cmp.Or(node, c.routes.Load().getOwner(k.shardHash)); node != nil && k.isCancelable {
+				node.requestSweep()
+			}
+			return nil, err
 		}
 		<-k.finished
 	}
 	defer k.release()
+	if k.recorder != nil {
+		if k.retryTime.After(k.startTime) {
+			k.timing.Queued += min(k.retryTime.Sub(k.startTime), time.Since(k.startTime))
+		}
+		k.recorder.record(k.timing)
+	}
 	return k.body, k.err
 }
 

@@ -60,12 +60,18 @@ func (log *callLog) append(k *call) {
 		log.addChunk(len(k.frame))
 	}
 	c := log.tail
-	binary.LittleEndian.PutUint64(k.frame[wire.HeaderBytes:], c.number<<slotIndexBits|uint64(len(c.slots)))
+	callID := c.number<<slotIndexBits | uint64(len(c.slots))
+	if k.recorder != nil {
+		callID |= wire.TimedCallFlag
+	}
+	if !k.isOneWay {
+		binary.LittleEndian.PutUint64(k.frame[wire.HeaderBytes:], callID)
+	}
 	s := slot{request: k.request, frameStart: int32(len(c.frames)), frameEnd: int32(len(c.frames) + len(k.frame)), isPending: true}
 	c.frames = append(c.frames, k.frame...)
 	memoryBytes := len(k.frame) + int(unsafe.Sizeof(s))
 	log.unsentBytes += len(k.frame)
-	if k.isAsynchronous() && !k.hasHistory {
+	if k.isOneWay || k.isAsynchronous() && !k.hasHistory {
 		k.release()
 	} else {
 		s.retained, memoryBytes = k, memoryBytes+k.getMemoryBytes()
@@ -129,6 +135,10 @@ func (log *callLog) takeBatch() (*chunk, []byte) {
 // beginAttempt returns false for a call that has been removed, or whose caller has left.
 func (log *callLog) beginAttempt(c *chunk, index int) bool {
 	s := &c.slots[index]
+	if s.isPending && s.isOneWay {
+		log.remove(c, index)
+		return true
+	}
 	if s.isPending && s.retained != nil && !s.retained.beginAttempt() {
 		log.remove(c, index)
 	}
@@ -165,7 +175,7 @@ func (c *chunk) restore(index int) *call {
 // answer removes the call that a reply belongs to, and stores it in a. A reply to a call that has
 // been removed already matches nothing.
 func (log *callLog) answer(a *answeredCall) {
-	c, index := log.chunks[a.CallID>>slotIndexBits], int(a.CallID&(1<<slotIndexBits-1))
+	c, index := log.chunks[(a.CallID&^wire.TimedCallFlag)>>slotIndexBits], int(a.CallID&(1<<slotIndexBits-1))
 	if c == nil || index >= c.sentCount || !c.slots[index].isPending {
 		return
 	}
@@ -177,23 +187,30 @@ func (log *callLog) answer(a *answeredCall) {
 	log.remove(c, index)
 }
 
-// extract removes and returns the calls that match, and drops those whose caller has left.
-func (log *callLog) extract(matches func(r *request, isSent bool) bool) (extracted []*call) {
+// extract removes and returns the calls that match, and drops those whose caller has left. It also
+// returns the IDs of the removed attempts that the node should stop working on.
+func (log *callLog) extract(matches func(r *request, isSent bool) bool) (extracted []*call, canceledIDs []uint64) {
 	for _, c := range log.chunks {
 		c.referenceCount++
 		for index := range c.slots {
-			switch s := &c.slots[index]; {
+			s, isSent := &c.slots[index], index < c.sentCount
+			switch {
 			case !s.isPending:
+				continue
 			case s.retained != nil && s.retained.hasCallerLeft():
-				log.remove(c, index)
-			case matches(&s.request, index < c.sentCount):
+			case !matches(&s.request, isSent):
+				continue
+			case !s.isOneWay:
 				extracted = append(extracted, c.restore(index))
-				log.remove(c, index)
 			}
+			if isSent && s.isCancelable {
+				canceledIDs = append(canceledIDs, binary.LittleEndian.Uint64(c.frames[s.frameStart+wire.HeaderBytes:]))
+			}
+			log.remove(c, index)
 		}
 		log.unreference(c)
 	}
-	return extracted
+	return extracted, canceledIDs
 }
 
 func (log *callLog) hasCalls() bool { return log.unsentBytes > 0 || log.inFlightCount > 0 }

@@ -125,6 +125,7 @@ func (l *link) isBatchWorthWaitingFor() bool {
 // its callback. It has neither if the reply is late.
 type answeredCall struct {
 	wire.Reply
+	timing  Timing
 	call    *call
 	request request
 }
@@ -134,6 +135,8 @@ type replyBuffer struct {
 	// received is an incomplete frame, in standard unless it is longer than that.
 	received, standard []byte
 	answers            []answeredCall
+	// timing belongs to the next reply.
+	timing Timing
 }
 
 func newReplyBuffer() replyBuffer {
@@ -180,7 +183,7 @@ func (l *link) deliverFrames(b *replyBuffer) error {
 			nextFrameBytes = frameBytes
 			break
 		}
-		if answers, err = l.parseFrame(answers, frameType, unparsed[wire.HeaderBytes:frameBytes]); err != nil {
+		if answers, err = l.parseFrame(b, answers, frameType, unparsed[wire.HeaderBytes:frameBytes]); err != nil {
 			return err
 		}
 		unparsed = unparsed[frameBytes:]
@@ -192,11 +195,16 @@ func (l *link) deliverFrames(b *replyBuffer) error {
 	return nil
 }
 
-func (l *link) parseFrame(answers []answeredCall, frameType wire.FrameType, payload []byte) ([]answeredCall, error) {
+func (l *link) parseFrame(b *replyBuffer, answers []answeredCall, frameType wire.FrameType, payload []byte) ([]answeredCall, error) {
 	switch frameType {
 	case wire.FrameReply:
 		reply, err := wire.ParseReply(payload)
-		return append(answers, answeredCall{Reply: reply}), err
+		answers, b.timing = append(answers, answeredCall{Reply: reply, timing: b.timing}), Timing{}
+		return answers, err
+	case wire.FrameTiming:
+		var err error
+		_, b.timing, err = wire.ParseTiming(payload)
+		return answers, err
 	case wire.FrameMapVersion:
 		d := codec.NewDecoder(payload)
 		l.client.handleAnnouncement(l, d.ReadUint64())
@@ -222,12 +230,12 @@ func (l *link) deliver(answers []answeredCall) {
 	}
 	l.mutex.Unlock()
 	for index := range answers {
-		switch answer := &answers[index]; {
-		case answer.call == nil:
+		answer := &answers[index]
+		if answer.call == nil {
 			answer.request.invokeCallback(answer.Body, nil)
-		case answer.Failure == nil:
+		} else if answer.call.timing = answer.timing; answer.Failure == nil {
 			answer.call.finish(answer.Body, nil)
-		default:
+		} else {
 			l.client.handleRefusal(answer.call, l, answer.Failure)
 		}
 	}

@@ -38,6 +38,8 @@ var (
 	ErrRequestExpired error = record.Errorf(record.CodeRequestExpired, "the request ID has expired")
 	// ErrDataCorrupt reports a missing or damaged bucket object.
 	ErrDataCorrupt error = record.Errorf(record.CodeDataCorrupt, "a stored object is damaged")
+	// ErrCursorExpired reports a cursor or a time that precedes the retained history, or a cursor of another cluster.
+	ErrCursorExpired error = record.Errorf(record.CodeCursorExpired, "the history is no longer retained")
 )
 
 // ErrClosed is matched, in addition to its code, by the error of a call that Close ended or preceded.
@@ -68,6 +70,11 @@ func isTransient(failure *Error) bool {
 	default:
 		return false
 	}
+}
+
+func hasCode(err error, code record.Code) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Code == code
 }
 
 func isCredentialFailure(failure *Error) bool {

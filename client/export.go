@@ -1,61 +1,139 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
-	"sync"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// releaseTimeout bounds the attempts to release a snapshot, which otherwise expires on its owner.
+const releaseTimeout = time.Second
+
+// Snapshot is an account at one revision, to be read once. It is not safe for concurrent use.
+type Snapshot struct {
+	// Revision is that of the last write that the snapshot includes.
+	Revision Revision
+
+	client   *Client
+	revision record.Position
+	// query continues after the last record that was yielded.
+	query record.Query
+	// page has the rows that have arrived and were not yet yielded.
+	page record.Page
+}
+
 // Export iterates over all records of an account at one revision, ordered by collection and key.
-// An absent account gives ErrNotFound. If the owner loses the snapshot midway and the account has
-// changed since, the iteration ends with ErrUnavailable, and the records so far are incomplete.
-// It reads one page ahead of the caller.
+// An absent account gives ErrNotFound. See Snapshot.Records for the other errors.
 func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		var prefetch sync.WaitGroup
-		defer prefetch.Wait()
-		defer cancel()
-		query := record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit}
-		page, err := c.query(ctx, &query)
-		for err == nil {
-			current := page
-			if current.HasMore {
-				last := current.Rows[len(current.Rows)-1]
-				query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, current.Snapshot
-				prefetch.Go(func() { page, err = c.continueExport(ctx, &query, current.Revision) })
-			}
-			if !yieldRows(current.Rows, yield) || !current.HasMore {
-				return
-			}
-			prefetch.Wait()
+		snapshot, err := c.OpenSnapshot(ctx, account, time.Time{})
+		if err != nil {
+			yield(Record{}, err)
+			return
 		}
-		yield(Record{}, err)
+		defer snapshot.Close()
+		snapshot.Records(ctx)(yield)
 	}
 }
 
-func yieldRows(rows []record.Row, yield func(Record, error) bool) bool {
-	for _, row := range rows {
-		if !yield(Record{Collection: string(row.Collection), Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value}, nil) {
-			return false
+// OpenSnapshot returns an account as it was at a time, or as it is now for the zero time. An account
+// that did not exist then, or was deleted since, gives ErrNotFound. A time before the retained
+// history gives ErrCursorExpired.
+func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
+	query := record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtMs: convertTime(at)}
+	page, err := c.query(ctx, &query)
+	if err != nil {
+		return nil, err
+	}
+	s := &Snapshot{Revision: Revision(page.Revision.String()), client: c, revision: page.Revision, query: query}
+	s.setPage(page)
+	return s, nil
+}
+
+// convertTime returns 0 only for the zero time, which stands for now.
+func convertTime(t time.Time) (unixMs int64) {
+	if t.IsZero() {
+		return 0
+	}
+	return max(t.UnixMilli(), 1)
+}
+
+func (s *Snapshot) setPage(page record.Page) {
+	if s.page, s.query.Snapshot = page, 0; page.HasMore {
+		s.query.Snapshot = page.Snapshot
+	}
+}
+
+// Records iterates over the records that earlier iterations have not reached, ordered by collection
+// and key. It reads one page ahead, and holds no page after the caller stops it. If the owner loses
+// the snapshot and the account has changed since, the iteration ends with ErrUnavailable, and the
+// records so far are incomplete.
+func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for s.page.HasMore {
+			next := s.query
+			if rows := s.page.Rows; len(rows) > 0 {
+				next.Collection, next.Key = rows[len(rows)-1].Collection, rows[len(rows)-1].Key
+			}
+			prefetch := startPrefetch(ctx, func(ctx context.Context) (record.Page, error) { return s.readPage(ctx, &next) })
+			if !s.yieldRows(yield) {
+				prefetch.cancel()
+				_, _ = prefetch.wait()
+				return
+			}
+			page, err := prefetch.wait()
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			s.setPage(page)
+		}
+		s.yieldRows(yield)
+	}
+}
+
+// yieldRows empties the page. The rows that the caller declines will be read again.
+func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) {
+	rows := s.page.Rows
+	s.page.Rows = nil
+	for index, row := range rows {
+		isContinued := yield(Record{Collection: string(row.Collection), Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value}, nil)
+		if isLast := index == len(rows)-1; isLast || !isContinued {
+			s.query.Collection, s.query.Key = bytes.Clone(row.Collection), bytes.Clone(row.Key)
+			s.page.HasMore = s.page.HasMore || !isLast
+			return isContinued
 		}
 	}
 	return true
 }
 
-// continueExport reads a later page. A revision determines an account's content, so a new snapshot
-// with the same revision can replace one that a change of owner has discarded.
-func (c *Client) continueExport(ctx context.Context, query *record.Query, revision record.Position) (record.Page, error) {
-	page, err := c.query(ctx, query)
+// readPage reads a later page. A revision determines an account's content, so a new snapshot with
+// the same revision can replace one that a change of owner has discarded.
+func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Page, error) {
+	page, err := s.client.query(ctx, query)
 	if errors.Is(err, ErrRequestExpired) {
 		query.Snapshot = 0
-		page, err = c.query(ctx, query)
+		page, err = s.client.query(ctx, query)
 	}
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || err == nil && page.Revision != revision {
-		return record.Page{}, record.Errorf(record.CodeUnavailable, "the owner no longer holds the snapshot at revision %s, so the export must start again", revision)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || err == nil && page.Revision != s.revision {
+		return record.Page{}, record.Errorf(record.CodeUnavailable, "the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
 	}
 	return page, err
+}
+
+// Close lets the owner free a snapshot that was not read to its end. It does not wait.
+func (s *Snapshot) Close() {
+	if s.query.Snapshot == 0 {
+		return
+	}
+	now, release := time.Now(), record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: s.query.Snapshot}
+	if k, err := newQueryCall(&release, now.Add(releaseTimeout)); err == nil {
+		k.onPage = func(Page, error) {}
+		s.client.start(k, now, now.Add(releaseTimeout))
+	}
+	s.query.Snapshot = 0
 }

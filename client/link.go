@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // link holds the calls for one node, across any number of connections to it. Callers only append to
@@ -95,13 +96,35 @@ func (l *link) extract(matches func(r *request, isSent bool) bool) []*call {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.earliestDeadline = noDeadline
-	return l.calls.extract(func(r *request, isSent bool) bool {
+	extracted, canceledIDs := l.calls.extract(func(r *request, isSent bool) bool {
 		isMatch := matches(r, isSent)
 		if !isMatch && r.deadline.Before(l.earliestDeadline) {
 			l.earliestDeadline = r.deadline
 		}
 		return isMatch
 	})
+	// The end of a connection cancels all of its calls.
+	if l.disconnect != nil && len(canceledIDs) > 0 {
+		for _, callID := range canceledIDs {
+			l.calls.append(newCancellation(callID))
+		}
+		l.sendSignal.notify()
+	}
+	return extracted
+}
+
+func newCancellation(callID uint64) *call {
+	k := callPool.Get().(*call)
+	k.frame = wire.EndFrame(wire.BeginRequest(k.frame[:0], wire.FrameCancel, callID), 0)
+	k.isOneWay, k.isPinned, k.deadline = true, true, noDeadline
+	return k
+}
+
+// requestSweep makes the monitor look for calls whose caller has left, as it does at a deadline.
+func (l *link) requestSweep() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.earliestDeadline = time.Time{}
 }
 
 // connect dials the node even if no call is waiting.

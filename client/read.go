@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -27,6 +29,31 @@ type ListOptions struct {
 	Cursor string
 	// Reverse lists in descending key order.
 	Reverse bool
+	// Start is the lowest key to list, and End the lowest not to list, in either direction. Prefix
+	// narrows the range to the keys that begin with it. Empty is no bound. Later pages repeat them.
+	Start, End, Prefix string
+	// KeysOnly leaves each Record.Value nil.
+	KeysOnly bool
+}
+
+// getBounds returns the intersection of the range and the prefix.
+func (o *ListOptions) getBounds() (start, end string, err error) {
+	for index, bound := range [...]string{o.Start, o.End, o.Prefix} {
+		name := [...]string{"start", "end", "prefix"}[index]
+		if len(bound) > record.MaxKeyBytes {
+			return "", "", record.Errorf(record.CodeTooLarge, "%s has %d bytes, the limit is %d", name, len(bound), record.MaxKeyBytes)
+		}
+	}
+	if !utf8.ValidString(o.Prefix) {
+		return "", "", record.Errorf(record.CodeInvalidArgument, "prefix is not valid UTF-8")
+	}
+	if o.Prefix == "" {
+		return o.Start, o.End, nil
+	}
+	// UTF-8 has no byte 0xff, so this cannot overflow.
+	successor := []byte(o.Prefix)
+	successor[len(successor)-1]++
+	return max(o.Start, o.Prefix), min(cmp.Or(o.End, string(successor)), string(successor)), nil
 }
 
 // Page is a part of a collection in bytewise key order.
@@ -38,17 +65,32 @@ type Page struct {
 
 // Get returns a record, or ErrNotFound.
 func (c *Client) Get(ctx context.Context, account, collection, key string) (Record, error) {
-	k, err := newGetCall(account, collection, key)
+	stored, _, err := c.GetIfChanged(ctx, account, collection, key, "")
+	return stored, err
+}
+
+// GetIfChanged is Get for a caller that has the value of a revision. If the record still has that
+// revision, its value is neither sent nor returned.
+func (c *Client) GetIfChanged(ctx context.Context, account, collection, key string, known Revision) (_ Record, isChanged bool, err error) {
+	query := newGetQuery(account, collection, key)
+	if query.IfNotRevision, err = parseCondition(known); err != nil {
+		return Record{}, false, err
+	}
+	k, err := newQueryCall(&query, getDeadline(ctx))
 	if err != nil {
-		return Record{}, err
+		return Record{}, false, err
 	}
 	body, err := c.execute(ctx, k, nil)
-	return decodeRecord(collection, key, body, err)
+	stored, err := decodeRecord(collection, key, body, err)
+	if isChanged = err == nil && !strings.EqualFold(string(stored.Revision), string(known)); !isChanged {
+		stored.Value = nil
+	}
+	return stored, isChanged, err
 }
 
 // GetAsync is the asynchronous form of Get.
 func (c *Client) GetAsync(account, collection, key string, deadline time.Time, done func(Record, error)) {
-	k, err := newGetCall(account, collection, key)
+	k, err := newQueryCall(new(newGetQuery(account, collection, key)), deadline)
 	if err != nil {
 		done(Record{}, err)
 		return
@@ -69,22 +111,22 @@ func (c *Client) GetAccountRevision(ctx context.Context, account string) (Revisi
 
 // List returns one page of a collection. An absent account or collection gives an empty page.
 func (c *Client) List(ctx context.Context, account, collection string, options ListOptions) (Page, error) {
-	k, err := newListCall(account, collection, options)
+	k, err := newListCall(account, collection, options, getDeadline(ctx))
 	if err != nil {
 		return Page{}, err
 	}
 	body, err := c.execute(ctx, k, nil)
-	return decodePage(collection, body, err)
+	return decodePage(collection, options.KeysOnly, body, err)
 }
 
 // ListAsync is the asynchronous form of List.
 func (c *Client) ListAsync(account, collection string, options ListOptions, deadline time.Time, done func(Page, error)) {
-	k, err := newListCall(account, collection, options)
+	k, err := newListCall(account, collection, options, deadline)
 	if err != nil {
 		done(Page{}, err)
 		return
 	}
-	k.onPage, k.collection = done, collection
+	k.onPage, k.collection, k.isKeysOnly = done, collection, options.KeysOnly
 	c.start(k, time.Now(), deadline)
 }
 
@@ -92,7 +134,9 @@ func (c *Client) ListAsync(account, collection string, options ListOptions, dead
 // Each page is read at its own revision. An error ends the iteration.
 func (c *Client) Records(ctx context.Context, account, collection string, options ListOptions) iter.Seq2[Record, error] {
 	return iteratePages(options.Cursor, func(cursor string) ([]Record, string, error) {
-		page, err := c.List(ctx, account, collection, ListOptions{Limit: options.Limit, Cursor: cursor, Reverse: options.Reverse})
+		pageOptions := options
+		pageOptions.Cursor = cursor
+		page, err := c.List(ctx, account, collection, pageOptions)
 		return page.Records, page.Cursor, err
 	})
 }
@@ -114,44 +158,29 @@ func (c *Client) Collections(ctx context.Context, account string) iter.Seq2[stri
 	})
 }
 
-// iteratePages concatenates the pages of fetchPage, which returns an empty cursor with the last one.
-func iteratePages[T any](firstCursor string, fetchPage func(cursor string) ([]T, string, error)) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for cursor := firstCursor; ; {
-			elements, next, err := fetchPage(cursor)
-			if err != nil {
-				var zero T
-				yield(zero, err)
-				return
-			}
-			for _, element := range elements {
-				if !yield(element, nil) {
-					return
-				}
-			}
-			if cursor = next; cursor == "" {
-				return
-			}
-		}
+func newGetQuery(account, collection, key string) record.Query {
+	return record.Query{Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(collection), Key: []byte(key)}
+}
+
+func newListCall(account, collection string, options ListOptions, deadline time.Time) (*call, error) {
+	start, end, err := options.getBounds()
+	if err != nil {
+		return nil, err
 	}
-}
-
-func newGetCall(account, collection, key string) (*call, error) {
-	return newQueryCall(&record.Query{Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(collection), Key: []byte(key)})
-}
-
-func newListCall(account, collection string, options ListOptions) (*call, error) {
 	return newQueryCall(&record.Query{
 		Kind: record.QueryRecords, Account: []byte(account), Collection: []byte(collection), Key: []byte(options.Cursor),
 		Limit: cmp.Or(options.Limit, record.DefaultPageLimit), Reverse: options.Reverse,
-	})
+		Start: []byte(start), End: []byte(end), KeysOnly: options.KeysOnly,
+	}, deadline)
 }
 
-func newQueryCall(query *record.Query) (*call, error) {
+func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
+	query.Timeout = time.Until(cmp.Or(deadline, noDeadline))
 	if err := query.Validate(); err != nil {
 		return nil, err
 	}
 	k := newCall(wire.FrameQuery)
+	k.isCancelable = true
 	k.frame, k.shardHash = wire.EndFrame(record.AppendQuery(k.frame, query), 0), record.HashAccount(query.Account)
 	if query.Kind == record.QueryAccounts {
 		k.shardHash = uint64(query.Shard)
@@ -160,7 +189,7 @@ func newQueryCall(query *record.Query) (*call, error) {
 }
 
 func (c *Client) query(ctx context.Context, query *record.Query) (record.Page, error) {
-	k, err := newQueryCall(query)
+	k, err := newQueryCall(query, getDeadline(ctx))
 	if err != nil {
 		return record.Page{}, err
 	}
@@ -195,7 +224,7 @@ func decodeRecord(collection, key string, body []byte, err error) (Record, error
 	return Record{Collection: collection, Key: key, Revision: Revision(page.Rows[0].Revision.String()), Value: page.Rows[0].Value}, nil
 }
 
-func decodePage(collection string, body []byte, err error) (Page, error) {
+func decodePage(collection string, isKeysOnly bool, body []byte, err error) (Page, error) {
 	var scratch [record.DefaultPageLimit]record.Row
 	rows, err := decodeRows(scratch[:], body, err)
 	if err != nil {
@@ -203,6 +232,9 @@ func decodePage(collection string, body []byte, err error) (Page, error) {
 	}
 	page := Page{Records: make([]Record, len(rows.Rows))}
 	for index, row := range rows.Rows {
+		if isKeysOnly {
+			row.Value = nil
+		}
 		page.Records[index] = Record{Collection: collection, Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value}
 	}
 	if rows.HasMore {

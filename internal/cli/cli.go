@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 )
 
@@ -28,12 +29,14 @@ type commands struct {
 	Node         NodeCommand         `cmd:"" group:"Servers" help:"Run one node."`
 	BucketServer BucketServerCommand `cmd:"" group:"Servers" help:"Run the S3 stand-in."`
 
-	Put    PutCommand    `cmd:"" group:"Data" help:"Store a record and print its revision."`
-	Get    GetCommand    `cmd:"" group:"Data" help:"Print a record's value."`
-	Delete DeleteCommand `cmd:"" group:"Data" help:"Delete a record."`
-	List   ListCommand   `cmd:"" group:"Data" help:"Print the records of a collection."`
-	Import ImportCommand `cmd:"" group:"Data" help:"Store the records in a JSON Lines file."`
-	Export ExportCommand `cmd:"" group:"Data" help:"Print an account at one revision, as JSON Lines."`
+	Put      PutCommand      `cmd:"" group:"Data" help:"Store a record and print its revision."`
+	Get      GetCommand      `cmd:"" group:"Data" help:"Print a record's value."`
+	Delete   DeleteCommand   `cmd:"" group:"Data" help:"Delete a record."`
+	List     ListCommand     `cmd:"" group:"Data" help:"Print the records of a collection."`
+	Read     ReadCommand     `cmd:"" group:"Data" help:"Run the gets and lists in a JSON Lines file concurrently."`
+	Accounts AccountsCommand `cmd:"" group:"Data" help:"Print the names of all accounts."`
+	Import   ImportCommand   `cmd:"" group:"Data" help:"Store the records in a JSON Lines file."`
+	Export   ExportCommand   `cmd:"" group:"Data" help:"Print accounts as JSON Lines, each at one revision."`
 
 	Status      StatusCommand      `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
 	Drain       DrainCommand       `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
@@ -73,6 +76,14 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 		printError(streams, err)
 		fmt.Fprintf(streams.Error, "Run '%s --help' for usage.\n", getCommandPath(command))
 		return exitUsage
+	}
+	if flags, ok := command.Selected().Target.Addr().Interface().(interface{ isTimed() bool }); ok && flags.isTimed() {
+		var recorder client.TimingRecorder
+		command.BindTo(client.WithTimingRecorder(ctx, &recorder), (*context.Context)(nil))
+		defer func() {
+			timing := recorder.GetLongest()
+			fmt.Fprintf(streams.Error, "queue %v, replication %v, bucket %v\n", timing.Queued, timing.Replicating, timing.Bucket)
+		}()
 	}
 	if err := command.Run(); err != nil {
 		printError(streams, err)

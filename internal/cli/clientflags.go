@@ -25,8 +25,11 @@ type ClientFlags struct {
 	TokenFile string        `group:"Connection" placeholder:"FILE" help:"File that holds the token. Without it, the token is the value of QSHARD_TOKEN."`
 	CAFile    string        `group:"Connection" name:"ca-file" placeholder:"FILE" help:"CA certificate of the cluster. Turns on TLS, without which no token is sent."`
 	Timeout   time.Duration `group:"Connection" default:"20s" help:"How long each request is retried. The default outlasts a failover."`
+	Timing    bool          `group:"Connection" help:"Print the longest time that a request was queued, replicating and waiting for the bucket, on standard error."`
 	JSON      bool          `name:"json" help:"Print JSON."`
 }
+
+func (f *ClientFlags) isTimed() bool { return f.Timing }
 
 // Options returns the client's options.
 func (f *ClientFlags) Options() (client.Options, error) {

@@ -1,25 +1,67 @@
 package cli
 
 import (
+	"bufio"
 	"context"
-	"iter"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/cli/exporter"
 )
 
-// ExportCommand prints an account at one revision, in the import format.
+// ExportCommand prints accounts in the import format, each at one revision.
 type ExportCommand struct {
 	ClientFlags
-	Account string `arg:"" help:"Name of the account."`
+	AccountSelection
+	At          TimeFlag `placeholder:"TIME" help:"Export the state at this RFC 3339 time, within the history's retention (default: now)."`
+	Concurrency int      `default:"512" help:"Most accounts that are read at once."`
+
+	Account string `arg:"" optional:"" help:"Name of the one account to export."`
+}
+
+// Validate is called by the parser.
+func (c *ExportCommand) Validate() error {
+	if (c.Account != "") == (c.All || c.Accounts != "") {
+		return errors.New("expected exactly one of an account, --accounts and --all")
+	}
+	return validateConcurrency(c.Concurrency)
 }
 
 // Run implements the command.
 func (c *ExportCommand) Run(ctx context.Context, streams *Streams) error {
-	source := func(ctx context.Context, cluster *client.Client) iter.Seq2[client.Record, error] {
-		return cluster.Export(ctx, c.Account)
-	}
-	return printRecords(ctx, &c.ClientFlags, streams.Output, 0, source, func(line []byte, found client.Record) []byte {
-		return jsonl.AppendRecord(line, c.Account, found)
+	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
+		job := &exporter.Exporter{Client: cluster, At: c.At.time, Timeout: c.Timeout, Concurrency: c.Concurrency}
+		if c.Account != "" {
+			return job.ExportAccount(ctx, c.Account, output)
+		}
+		return c.exportSelection(ctx, streams, job, output)
 	})
+}
+
+func (c *ExportCommand) exportSelection(ctx context.Context, streams *Streams, job *exporter.Exporter, output *bufio.Writer) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	names, progress, absentCount := listAccountNames(ctx, job.Client, c.Timeout), newProgressLine(streams.Error), 0
+	if !c.All {
+		if names, err = readAccountFile(ctx, streams, c.Accounts); err != nil {
+			return err
+		}
+		job.OnAbsent = func(account string) {
+			absentCount++
+			progress.printAbove(fmt.Sprintf("qshard: not_found: account %q", account))
+		}
+	}
+	if startTime := time.Now(); !isTerminal(streams.Output) {
+		defer progress.start(func() string {
+			return fmt.Sprintf("%s accounts in %.0fs", humanize.Comma(job.GetAccountCount()), time.Since(startTime).Seconds())
+		})()
+	}
+	if err = job.ExportAccounts(ctx, names, output); err == nil && absentCount > 0 {
+		return fmt.Errorf("listed accounts that were not found: %d", absentCount)
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -33,4 +34,21 @@ func (f *RevisionFlag) UnmarshalText(text []byte) error {
 	_, err := record.ParseRevision(string(text))
 	f.revision = client.Revision(text)
 	return err
+}
+
+// TimeFlag is an RFC 3339 time. It is zero only if the flag is absent.
+type TimeFlag struct{ time time.Time }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *TimeFlag) UnmarshalText(text []byte) (err error) {
+	f.time, err = record.ParseTime("the time", string(text))
+	return err
+}
+
+func validateConcurrency(concurrency int) error {
+	const maxConcurrency = 4096
+	if concurrency < 1 || concurrency > maxConcurrency {
+		return fmt.Errorf("--concurrency is %d, but must be from 1 to %d", concurrency, maxConcurrency)
+	}
+	return nil
 }

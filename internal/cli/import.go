@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -13,8 +11,6 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/importer"
 )
-
-const maxImportConcurrency = 4096
 
 // ImportCommand writes a file of JSON Lines to the cluster.
 type ImportCommand struct {
@@ -30,13 +26,10 @@ type ImportCommand struct {
 
 // Validate is called by the parser.
 func (c *ImportCommand) Validate() error {
-	if c.Concurrency < 1 || c.Concurrency > maxImportConcurrency {
-		return fmt.Errorf("--concurrency is %d, but must be from 1 to %d", c.Concurrency, maxImportConcurrency)
-	}
 	if !(c.Rate >= 0) {
 		return fmt.Errorf("--rate is %v, but must not be negative", c.Rate)
 	}
-	return nil
+	return validateConcurrency(c.Concurrency)
 }
 
 // Run implements the command.
@@ -51,7 +44,7 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	defer cluster.Close()
-	input, err := c.openInput(ctx, streams)
+	input, err := openInput(ctx, streams, c.File)
 	if err != nil {
 		return err
 	}
@@ -71,13 +64,6 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 		err = fmt.Errorf("bad lines that were not imported: %d", counts.Bad)
 	}
 	return errors.Join(err, c.printReport(streams.Output, counts, formatImportCounts(counts, time.Since(startTime))))
-}
-
-func (c *ImportCommand) openInput(ctx context.Context, streams *Streams) (io.ReadCloser, error) {
-	if c.File == standardInputName {
-		return openStandardInput(ctx, streams), nil
-	}
-	return os.Open(c.File)
 }
 
 func formatImportCounts(counts importer.Counts, elapsed time.Duration) string {

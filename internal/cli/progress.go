@@ -23,10 +23,15 @@ type progressLine struct {
 
 func newProgressLine(output io.Writer) *progressLine {
 	line := &progressLine{output: output}
-	if file, ok := output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+	if isTerminal(output) {
 		line.eraseSequence = "\r\x1b[K"
 	}
 	return line
+}
+
+func isTerminal(output io.Writer) bool {
+	file, ok := output.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }
 
 func (p *progressLine) isVisible() bool { return p.eraseSequence != "" }

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"iter"
-	"time"
 
 	"github.com/wuhollow/qshard/client"
 )
@@ -15,37 +13,32 @@ import (
 // outputBufferBytes is the capacity of a pipe on Linux.
 const outputBufferBytes = 64 << 10
 
-// recordSource starts a paged call.
-type recordSource func(context.Context, *client.Client) iter.Seq2[client.Record, error]
-
-// printRecords prints up to limit records, or all for 0. The timeout applies to the wait for each
-// record, so it bounds neither a long listing nor a slow reader of the output.
-func printRecords(ctx context.Context, flags *ClientFlags, output io.Writer, limit int, source recordSource,
-	appendLine func([]byte, client.Record) []byte,
-) error {
-	cluster, err := flags.newClient()
+// printWithClient flushes what print has written, even if it fails.
+func (f *ClientFlags) printWithClient(output io.Writer, print func(*client.Client, *bufio.Writer) error) error {
+	cluster, err := f.newClient()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(flags.Timeout, func() { cancel(fmt.Errorf("no reply within --timeout (%v)", flags.Timeout)) })
-	defer timer.Stop()
+	writer := bufio.NewWriterSize(output, outputBufferBytes)
+	return cmp.Or(print(cluster, writer), writer.Flush())
+}
 
-	writer, recordCount := bufio.NewWriterSize(output, outputBufferBytes), 0
-	for found, err := range source(ctx, cluster) {
-		if err != nil {
-			return errors.Join(err, context.Cause(ctx), writer.Flush())
+// printElements prints up to limit elements of a paged call, or all for 0. The timeout applies to the
+// wait for each of them.
+func printElements[T any](ctx context.Context, flags *ClientFlags, output io.Writer, limit int,
+	source func(*client.Client, context.Context) iter.Seq2[T, error], appendLine func([]byte, T) []byte,
+) error {
+	return flags.printWithClient(output, func(cluster *client.Client, output *bufio.Writer) error {
+		count, open := 0, func(ctx context.Context) iter.Seq2[T, error] { return source(cluster, ctx) }
+		for element, err := range client.WithElementTimeout(ctx, flags.Timeout, open) {
+			if err == nil {
+				_, err = output.Write(appendLine(output.AvailableBuffer(), element))
+			}
+			if count++; err != nil || count == limit {
+				return err
+			}
 		}
-		timer.Stop()
-		if _, err := writer.Write(appendLine(writer.AvailableBuffer(), found)); err != nil {
-			return err
-		}
-		if recordCount++; recordCount == limit {
-			break
-		}
-		timer.Reset(flags.Timeout)
-	}
-	return writer.Flush()
+		return nil
+	})
 }

@@ -42,7 +42,7 @@ type parsedLine struct {
 // readBlocks sends the blocks of input in order, and closes blocks when input or ctx ends.
 func readBlocks(ctx context.Context, input io.Reader, blocks chan<- *block, parsers *sync.WaitGroup) {
 	defer close(blocks)
-	scanner := bufio.NewScanner(decodeText(input))
+	scanner := bufio.NewScanner(DecodeText(input))
 	scanner.Buffer(make([]byte, blockBytes), maxLineBytes)
 	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
 		// After a read error, the partial last line must not be taken for a bad one.
@@ -65,9 +65,9 @@ func readBlocks(ctx context.Context, input io.Reader, blocks chan<- *block, pars
 	}
 }
 
-// decodeText applies a byte order mark. Text that cannot have one skips the decoder, which reads only
+// DecodeText applies a byte order mark. Text that cannot have one skips the decoder, which reads only
 // 4 KiB at a time.
-func decodeText(input io.Reader) io.Reader {
+func DecodeText(input io.Reader) io.Reader {
 	buffered := bufio.NewReader(input)
 	if first, err := buffered.Peek(1); err == nil && first[0] < utf8.RuneSelf {
 		return buffered

@@ -1,6 +1,9 @@
 package record
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Code classifies the outcome of a request. The values are part of the wire protocol.
 type Code uint8
@@ -67,6 +70,14 @@ func NewConditionError(operationIndex int) *Error {
 // NewCorruptionError reports that a bucket object is missing or damaged.
 func NewCorruptionError(objectKey string, cause error) *Error {
 	return Errorf(CodeDataCorrupt, "object %s: %v", objectKey, cause)
+}
+
+// ConvertError returns the Error in err, or else one with CodeUnavailable.
+func ConvertError(err error) *Error {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure
+	}
+	return Errorf(CodeUnavailable, "%v", err)
 }
 
 func (e *Error) Error() string { return e.Code.String() + ": " + e.Message }

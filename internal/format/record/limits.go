@@ -1,6 +1,7 @@
 package record
 
 import (
+	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -60,4 +61,13 @@ func ValidateName(field string, name []byte, maxBytes int) error {
 		offset += size
 	}
 	return nil
+}
+
+// ParseTime parses the RFC 3339 time of the parameter field. It never returns the zero time, which stands for now.
+func ParseTime(field, text string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil {
+		return parsed, Errorf(CodeInvalidArgument, "%s is %.64q, expected an RFC 3339 time such as 2027-01-08T12:00:00Z", field, text)
+	}
+	return time.UnixMilli(max(parsed.UnixMilli(), 1)), nil
 }

@@ -1,17 +1,11 @@
 package httpapi
 
 import (
-	"bytes"
-	"errors"
-
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
-
-const byteOrderMark = "\xef\xbb\xbf"
 
 // batchBody is the body of POST /v1/accounts/{account}/writes. A null member counts as absent.
 type batchBody struct {
@@ -31,42 +25,22 @@ type operationBody struct {
 
 type operationList []client.Operation
 
-// parseBatch uses the json v2 package, because encoding/json accepts duplicate and wrongly cased
-// names, and replaces invalid UTF-8 and lone surrogates without an error.
 func parseBatch(body []byte) (client.Write, error) {
 	var batch batchBody
-	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), &batch, json.RejectUnknownMembers(true)); err != nil {
-		return client.Write{}, describeJSONError(err)
+	if err := decodeBody(body, &batch); err != nil {
+		return client.Write{}, err
 	}
 	revision, err := convertRevision(batch.IfAccountRevision)
 	return client.Write{IfAccountRevision: revision, Operations: batch.Operations}, err
 }
 
-// UnmarshalJSONFrom stops at the limit, so that a long array costs no more than a full write.
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (list *operationList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	token, err := decoder.ReadToken()
-	if err != nil {
-		return err
-	}
-	if token.Kind() != '[' {
-		return newInvalidArgumentError("operations must be an array")
-	}
-	for decoder.PeekKind() != ']' {
-		var body operationBody
-		if err := json.UnmarshalDecode(decoder, &body); err != nil {
-			return err
-		}
-		if len(*list) == record.MaxOperationCount {
-			return record.Errorf(record.CodeTooLarge, "the write has more than %d operations, which is the limit", record.MaxOperationCount)
-		}
-		operation, err := body.convert(len(*list))
-		if err != nil {
-			return err
-		}
+	return decodeArray(decoder, "operations", record.MaxOperationCount, func(index int, body *operationBody) error {
+		operation, err := body.convert(index)
 		*list = append(*list, operation)
-	}
-	_, err = decoder.ReadToken()
-	return err
+		return err
+	})
 }
 
 func (body *operationBody) convert(index int) (operation client.Operation, err error) {
@@ -96,23 +70,4 @@ func convertRevision(text *string) (client.Revision, error) {
 	}
 	_, err := record.ParseRevision(*text)
 	return client.Revision(*text), err
-}
-
-// describeJSONError names the place in the body, instead of the Go types that the library names.
-func describeJSONError(err error) error {
-	if failure, ok := errors.AsType[*record.Error](err); ok {
-		return failure
-	}
-	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return newInvalidArgumentError("the body is not valid JSON at byte %d: %.200v", syntax.ByteOffset, syntax.Err)
-	}
-	semantic, ok := errors.AsType[*json.SemanticError](err)
-	switch {
-	case !ok:
-		return newInvalidArgumentError("the body is not valid JSON: %.200v", err)
-	case semantic.Err != nil:
-		return newInvalidArgumentError("the body is invalid at %.200q: %.200v", semantic.JSONPointer, semantic.Err)
-	default:
-		return newInvalidArgumentError("the body has a value of the wrong JSON type at %.200q", semantic.JSONPointer)
-	}
 }

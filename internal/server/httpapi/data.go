@@ -10,6 +10,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// recordOverheadBytes is about what a listed record has besides its key and value.
+const recordOverheadBytes = 64
+
 func (s *server) putRecord(x *exchange) error {
 	return s.consumeBody(x, record.MaxValueBytes, func(value []byte) error {
 		return s.writeRecord(x, client.Operation{Value: value})
@@ -63,15 +66,16 @@ func (s *server) deleteAccount(x *exchange) error {
 
 func (s *server) getRecord(x *exchange) error {
 	stored, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Record, int, error) {
-		stored, err := s.Client.Get(ctx, x.account, x.collection, x.key)
+		stored, _, err := s.Client.GetIfChanged(ctx, x.account, x.collection, x.key, x.findKnownRevision())
 		return stored, len(stored.Value), err
 	})
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err
 	}
-	// Header.Set would send the name as "Etag".
-	x.writer.Header()["ETag"] = []string{`"` + string(stored.Revision) + `"`}
+	if isAnswered, err := x.checkPreconditions(stored.Revision); isAnswered {
+		return err
+	}
 	x.reply(http.StatusOK, binaryType, stored.Value)
 	return nil
 }
@@ -81,66 +85,52 @@ func (s *server) getAccount(x *exchange) error {
 }
 
 func (s *server) listRecords(x *exchange) (err error) {
-	options := client.ListOptions{Cursor: x.query.Get("cursor")}
+	options := client.ListOptions{Cursor: x.query.Get("cursor"), Start: x.query.Get("start"), End: x.query.Get("end"), Prefix: x.query.Get("prefix")}
 	if options.Limit, err = x.parseLimit(); err != nil {
 		return err
 	}
 	if options.Reverse, err = x.parseBoolean("reverse"); err != nil {
 		return err
 	}
-	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (page client.Page, sizeBytes int, err error) {
-		page, err = s.Client.List(ctx, x.account, x.collection, options)
-		for _, stored := range page.Records {
-			sizeBytes += len(stored.Key) + len(stored.Value)
-		}
-		return page, sizeBytes, err
+	if options.KeysOnly, err = x.parseBoolean("keys_only"); err != nil {
+		return err
+	}
+	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Page, int, error) {
+		page, err := s.Client.List(ctx, x.account, x.collection, options)
+		return page, measurePage(&page), err
 	})
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err
 	}
-	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"records":[`)}
-	separator := ""
-	for _, stored := range page.Records {
-		body := jsonl.AppendString(append(append(reply.buffer, separator...), `{"key":`...), stored.Key)
-		body = jsonl.AppendString(append(body, `,"revision":`...), stored.Revision)
-		reply.buffer, separator = append(jsonl.AppendValue(append(body, ','), stored.Value), '}'), ","
-		reply.maybeSendChunk()
-	}
-	reply.buffer = append(reply.buffer, ']')
-	if page.Cursor != "" {
-		reply.buffer = jsonl.AppendString(append(reply.buffer, `,"cursor":`...), page.Cursor)
-	}
-	reply.buffer = append(reply.buffer, "}\n"...)
+	reply := chunkedReply{exchange: x, contentType: jsonType}
+	buffer := make([]byte, 0, min(measurePage(&page)*5/4+(len(page.Records)+1)*recordOverheadBytes, chunkBytes))
+	reply.buffer = append(jsonl.AppendPage(buffer, &page, reply.drain), '\n')
 	reply.finish()
 	return nil
+}
+
+func measurePage(page *client.Page) (sizeBytes int) {
+	for index := range page.Records {
+		sizeBytes += len(page.Records[index].Key) + len(page.Records[index].Value)
+	}
+	return sizeBytes
 }
 
 func (s *server) listCollections(x *exchange) error {
 	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"collections":[`)}
 	separator := ""
 	open := func(ctx context.Context) iter.Seq2[string, error] { return s.Client.Collections(ctx, x.account) }
-	err := streamSequence(s, &reply, open, func(dst []byte, name string) []byte {
-		dst, separator = append(dst, separator...), ","
-		return jsonl.AppendString(dst, name)
-	})
-	if err == nil {
-		reply.buffer = append(reply.buffer, "]}\n"...)
-		reply.finish()
+	for name, err := range limitEachWait(x, open) {
+		if err != nil {
+			return s.failStream(&reply, err)
+		}
+		reply.buffer, separator = jsonl.AppendString(append(reply.buffer, separator...), name), ","
+		reply.maybeSendChunk()
 	}
-	return err
-}
-
-func (s *server) exportAccount(x *exchange) error {
-	reply := chunkedReply{exchange: x, contentType: jsonLinesType}
-	open := func(ctx context.Context) iter.Seq2[client.Record, error] { return s.Client.Export(ctx, x.account) }
-	err := streamSequence(s, &reply, open, func(dst []byte, stored client.Record) []byte {
-		return jsonl.AppendRecord(dst, x.account, stored)
-	})
-	if err == nil {
-		reply.finish()
-	}
-	return err
+	reply.buffer = append(reply.buffer, "]}\n"...)
+	reply.finish()
+	return nil
 }
 
 func (s *server) listAccounts(x *exchange) error {

@@ -12,7 +12,7 @@ const (
 	memoryPerConnectionBytes = 512 << 10
 	maxConnectionCount       = 8192
 
-	// budgetDivisor gives each of the two byte budgets its share of the node's limit. A body is held
+	// budgetDivisor gives each of the three byte budgets its share of the node's limit. A body is held
 	// up to three times: as received, decoded, and encoded for the owner.
 	budgetDivisor  = 32
 	maxBudgetBytes = 64 << 20
@@ -42,7 +42,9 @@ type limits struct {
 	connectionLimit int64
 	smallBodyBudget budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
-	bodyBudget, resultBudget                      budget
+	bodyBudget, resultBudget budget
+	// readAheadBudget counts results that wait for their turn in a reply. Nothing waits for it.
+	readAheadBudget                               budget
 	exportSlots, accountListSlots, shardListSlots budget
 }
 
@@ -54,15 +56,24 @@ func newLimits(memoryBytes int64) limits {
 		smallBodyBudget: newBudget(memoryBytes / smallBodyDivisor),
 		bodyBudget:      newBudget(max(budgetBytes, minBodyBudgetBytes)),
 		resultBudget:    newBudget(max(budgetBytes, record.MaxPageBytes)),
+		readAheadBudget: newBudget(budgetBytes),
 		exportSlots:     newBudget(listingCount), accountListSlots: newBudget(listingCount), shardListSlots: newBudget(listingCount),
 	}
 }
 
-// limitConcurrency returns a handler that waits for one of slots. name is the plural of the request.
+// acquireSlot waits for one unit. name is the plural of the request.
+func (b budget) acquireSlot(x *exchange, name string) error {
+	if b.Acquire(x.startTimeout(), 1) != nil {
+		return record.Errorf(record.CodeUnavailable, "this node has %d %s in progress, which is the limit", b.size, name)
+	}
+	return nil
+}
+
+// limitConcurrency returns a handler that waits for one of slots.
 func limitConcurrency(slots budget, name string, handle func(*exchange) error) func(*exchange) error {
 	return func(x *exchange) error {
-		if slots.Acquire(x.startTimeout(), 1) != nil {
-			return record.Errorf(record.CodeUnavailable, "this node has %d %s in progress, which is the limit", slots.size, name)
+		if err := slots.acquireSlot(x, name); err != nil {
+			return err
 		}
 		defer slots.Release(1)
 		return handle(x)

@@ -72,8 +72,27 @@ func (s *server) releaseResult(reservedBytes int64) {
 func (x *exchange) reply(status int, contentType []string, body []byte) {
 	header := x.writer.Header()
 	header["Content-Type"], header["Content-Length"] = contentType, []string{strconv.Itoa(len(body))}
-	x.writer.WriteHeader(status)
+	x.writeHeader(status)
 	_ = x.send(body)
+}
+
+// writeHeader adds Server-Timing to the reply of a data request.
+func (x *exchange) writeHeader(status int) {
+	if !x.startTime.IsZero() {
+		timing, text := x.timing.GetLongest(), make([]byte, 0, 128)
+		text = appendMilliseconds(append(text, "queue;dur="...), timing.Queued)
+		text = appendMilliseconds(append(text, ", replication;dur="...), timing.Replicating)
+		text = appendMilliseconds(append(text, ", bucket;dur="...), timing.Bucket)
+		text = appendMilliseconds(append(text, ", total;dur="...), time.Since(x.startTime))
+		x.writer.Header()["Server-Timing"] = []string{string(text)}
+	}
+	x.writer.WriteHeader(status)
+}
+
+// appendMilliseconds appends three decimals, at a fraction of the cost of formatting a float.
+func appendMilliseconds(dst []byte, duration time.Duration) []byte {
+	fraction := duration.Microseconds() % 1000
+	return append(strconv.AppendInt(dst, duration.Milliseconds(), 10), '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10))
 }
 
 // send gives the client transferTimeout to take data, however long the request has run.
@@ -118,7 +137,8 @@ func (s *server) replyWithError(x *exchange, err error) {
 	if x.errorStatus != 0 {
 		status = x.errorStatus
 	}
-	x.replyBeforeBody(func() { x.reply(status, jsonType, appendError(nil, failure)) })
+	delete(x.writer.Header(), "ETag")
+	x.replyBeforeBody(func() { x.reply(status, jsonType, append(jsonl.AppendError(nil, failure), '\n')) })
 }
 
 // classifyError logs the errors that need an operator. An error of no known kind promises nothing.
@@ -132,13 +152,4 @@ func (s *server) classifyError(err error) *record.Error {
 		s.Logger.Error("HTTP request met corrupt data", "error", err)
 	}
 	return failure
-}
-
-func appendError(dst []byte, failure *record.Error) []byte {
-	dst = jsonl.AppendString(append(dst, `{"code":`...), failure.Code.String())
-	dst = jsonl.AppendString(append(dst, `,"message":`...), failure.Message)
-	if failure.Code == record.CodeConditionFailed && failure.OperationIndex != record.NoOperation {
-		dst = strconv.AppendInt(append(dst, `,"operation_index":`...), int64(failure.OperationIndex), 10)
-	}
-	return append(dst, "}\n"...)
 }

@@ -143,7 +143,7 @@ func TestExportsAreBounded(t *testing.T) {
 	if err := s.exportSlots.Acquire(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
-	e.send(http.MethodGet, exportPath+"?timeout=10ms", "").expectError(http.StatusServiceUnavailable, "unavailable", "limit")
+	e.send(http.MethodGet, exportPath+"?timeout=1s", "").expectError(http.StatusServiceUnavailable, "unavailable", "limit")
 }
 
 func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {

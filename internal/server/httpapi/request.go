@@ -24,17 +24,30 @@ type exchange struct {
 	// errorStatus, unless zero, replaces the status that an error's code implies.
 	errorStatus int
 	cancel      context.CancelFunc
+	// isRead marks a request that has a body, and still ends with its caller.
+	isRead bool
+	// startTime is zero unless this is a data request, whose calls report to timing.
+	startTime time.Time
+	timing    client.TimingRecorder
+}
+
+func (x *exchange) getContext() context.Context {
+	ctx := x.request.Context()
+	if x.request.ContentLength != 0 && !x.isRead {
+		// The client holds a body until its deadline, so a disconnect must not release its budget.
+		ctx = context.WithoutCancel(ctx)
+	}
+	if x.startTime.IsZero() {
+		return ctx
+	}
+	return client.WithTimingRecorder(ctx, &x.timing)
 }
 
 // startTimeout returns the context for one wait, and ends that of the previous one. The timeout
 // starts here, so that a slow upload does not use it up.
 func (x *exchange) startTimeout() (ctx context.Context) {
 	x.stopTimeout()
-	if ctx = x.request.Context(); x.request.ContentLength != 0 {
-		// The client holds a body until its deadline, so a disconnect must not release its budget.
-		ctx = context.WithoutCancel(ctx)
-	}
-	ctx, x.cancel = context.WithTimeout(ctx, x.timeout)
+	ctx, x.cancel = context.WithTimeout(x.getContext(), x.timeout)
 	return ctx
 }
 
@@ -97,6 +110,16 @@ func (x *exchange) parseBoolean(name string) (bool, error) {
 		return false, newInvalidArgumentError("%s is %.64q, expected true or false", name, x.query.Get(name))
 	}
 	return value, nil
+}
+
+// parseTime returns the zero time for an absent parameter. It refuses an empty one, which would
+// silently mean now.
+func (x *exchange) parseTime(name string) (time.Time, error) {
+	if !x.query.Has(name) {
+		return time.Time{}, nil
+	}
+	// The plus sign of an offset arrives as a space unless it was percent-encoded.
+	return record.ParseTime(name, strings.ReplaceAll(x.query.Get(name), " ", "+"))
 }
 
 // writeHeaders are the request headers that affect a write.

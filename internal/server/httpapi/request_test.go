@@ -222,6 +222,8 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 		switch {
 		case strings.HasPrefix(path, "/v1/nodes/"):
 			return "admin"
+		case path == "/v1/reads" || path == "/v1/changes":
+			return "read write"
 		case method != http.MethodGet:
 			return "write"
 		case strings.HasPrefix(path, "/v1/accounts") && !strings.HasSuffix(path, "/placement"):

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -42,12 +43,13 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPut, recordPath, write, s.putRecord)
 	add(http.MethodGet, recordPath, read, s.getRecord)
 	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord))
-	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords, "limit", "cursor", "reverse")
+	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords, "limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
+	add(http.MethodPost, "/v1/reads", read, s.readMany)
 	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch)
 	add(http.MethodGet, accountPath, read, s.getAccount)
 	add(http.MethodDelete, accountPath, write, s.withoutBody(s.deleteAccount))
 	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
-	add(http.MethodGet, accountPath+"/export", read, limitConcurrency(s.exportSlots, "exports", s.exportAccount))
+	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")
 	add(http.MethodGet, "/v1/accounts", read, limitConcurrency(s.accountListSlots, "account lists", s.listAccounts), "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, limitConcurrency(s.shardListSlots, "shard lists", s.listShards))
@@ -99,6 +101,9 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	}
 	if failure := s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
 		return failure
+	}
+	if route.permission == security.PermissionRead || route.permission == security.PermissionWrite {
+		x.startTime = time.Now()
 	}
 	// Probes and scrapers add parameters of their own, so only the versioned API is strict.
 	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
 // chunkedReply sends a body that is too long to build in memory. Until its first chunk is full, the
@@ -24,12 +26,29 @@ func (r *chunkedReply) maybeSendChunk() {
 	}
 }
 
-func (r *chunkedReply) sendChunk() {
-	r.exchange.writer.Header()["Content-Type"], r.hasChunks = r.contentType, true
-	if r.exchange.send(r.buffer) != nil {
+// drain is maybeSendChunk for an encoder that holds the buffer.
+func (r *chunkedReply) drain(buffer []byte) []byte {
+	r.buffer = buffer
+	r.maybeSendChunk()
+	return r.buffer
+}
+
+func (r *chunkedReply) sendChunk() { abortOnError(r.sendBuffer()) }
+
+func (r *chunkedReply) sendBuffer() error {
+	if !r.hasChunks {
+		r.exchange.writer.Header()["Content-Type"], r.hasChunks = r.contentType, true
+		r.exchange.writeHeader(http.StatusOK)
+	}
+	err := r.exchange.send(r.buffer)
+	r.buffer = r.buffer[:0]
+	return err
+}
+
+func abortOnError(sendErr error) {
+	if sendErr != nil {
 		panic(http.ErrAbortHandler)
 	}
-	r.buffer = r.buffer[:0]
 }
 
 func (r *chunkedReply) finish() {
@@ -40,33 +59,20 @@ func (r *chunkedReply) finish() {
 	}
 }
 
-// streamSequence appends each element of a paged call to reply. The request's timeout limits each
-// wait for the cluster, not the whole reply.
-func streamSequence[T any](s *server, reply *chunkedReply, open func(context.Context) iter.Seq2[T, error], appendElement func([]byte, T) []byte) error {
-	x := reply.exchange
-	ctx, cancel := context.WithCancel(x.request.Context())
-	defer cancel()
-	timer := time.AfterFunc(x.timeout, cancel)
-	defer timer.Stop()
-	for element, err := range open(ctx) {
-		timer.Stop()
-		if err != nil {
-			if reply.hasChunks {
-				s.abortStream(reply, err)
-			}
-			return err
-		}
-		reply.buffer = appendElement(reply.buffer, element)
-		reply.maybeSendChunk()
-		timer.Reset(x.timeout)
-	}
-	return nil
+// limitEachWait applies the request's timeout to the wait for each element of a paged call, instead
+// of to the whole reply.
+func limitEachWait[T any](x *exchange, open func(context.Context) iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return client.WithElementTimeout(x.getContext(), x.timeout, open)
 }
 
-// abortStream ends the body with the error, and closes the connection without the final chunk. A
-// client that misses the truncation, as over HTTP/1.0, still cannot parse the body as a result.
-func (s *server) abortStream(reply *chunkedReply, err error) {
-	reply.buffer = appendError(reply.buffer, s.classifyError(err))
+// failStream returns err if the reply has not begun. Otherwise it ends the body with the error, and
+// closes the connection without the final chunk. A client that misses the truncation, as over
+// HTTP/1.0, still cannot parse the body as a result.
+func (s *server) failStream(reply *chunkedReply, err error) error {
+	if !reply.hasChunks {
+		return err
+	}
+	reply.buffer = append(jsonl.AppendError(reply.buffer, s.classifyError(err)), '\n')
 	reply.sendChunk()
 	_ = http.NewResponseController(reply.exchange.writer).Flush()
 	panic(http.ErrAbortHandler)

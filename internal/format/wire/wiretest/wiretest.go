@@ -34,6 +34,8 @@ type Node struct {
 
 	t        testing.TB
 	requests chan *Request
+	// canceledIDs drops those that do not fit.
+	canceledIDs chan uint64
 
 	mutex sync.Mutex
 	// sessions has true for those that have been welcomed.
@@ -149,6 +151,21 @@ func (n *Node) Receive() *Request {
 	}
 }
 
+// WaitForCancellation waits until the client cancels request.
+func (n *Node) WaitForCancellation(request *Request) {
+	n.t.Helper()
+	for timeout := time.After(Timeout); ; {
+		select {
+		case callID := <-n.canceledIDs:
+			if callID == request.callID {
+				return
+			}
+		case <-timeout:
+			n.t.Fatalf("node %s received no cancellation within %v", n.Address, Timeout)
+		}
+	}
+}
+
 // Stop closes all connections, and each later one until Restart. The node keeps its port, which
 // another process could otherwise take.
 func (n *Node) Stop() {
@@ -177,7 +194,7 @@ func startNode(t testing.TB) *Node {
 	}
 	n := &Node{
 		Address: listener.Addr().String(), t: t, requests: make(chan *Request, 1<<12), sessions: map[*session]bool{},
-		welcome: wire.Welcome{ClusterID: "scripted"},
+		welcome: wire.Welcome{ClusterID: "scripted"}, canceledIDs: make(chan uint64, 1<<12),
 	}
 	n.sessionEnded.L = &n.mutex
 	var acceptor sync.WaitGroup
@@ -236,6 +253,11 @@ func (n *Node) serve(s *session) {
 			request.Refuse(record.CodeUnavailable)
 		case request.Type == wire.FrameRoutes:
 			request.Reply(routes)
+		case request.Type == wire.FrameCancel:
+			select {
+			case n.canceledIDs <- request.callID:
+			default:
+			}
 		case handler != nil:
 			handler(request)
 		default:
@@ -317,6 +339,11 @@ func (r *Request) Query() record.Query {
 func (r *Request) Reply(body []byte) {
 	r.reply = wire.AppendReply(r.reply[:0], r.callID, body)
 	r.session.send(r.reply)
+}
+
+// SendTiming precedes the answer, if the client has asked for it.
+func (r *Request) SendTiming(timing wire.Timing) {
+	r.session.send(wire.AppendTiming(nil, r.callID, timing))
 }
 
 // Acknowledge answers a write with a revision.

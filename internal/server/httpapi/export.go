@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+)
+
+const (
+	// stallDelay is how long an export whose client is not reading may keep the last free slot.
+	stallDelay = 100 * time.Millisecond
+	// stallTimeout ends such an export if no memory is left for its chunk to wait in.
+	stallTimeout = 2 * time.Second
+)
+
+// export is the reply to one export request. Once it is longer than a chunk it holds pages, and so
+// needs a slot. A client that stops reading loses the pages and the slot, and later resumes.
+type export struct {
+	chunkedReply
+	server  *server
+	hasSlot bool
+	// stalledSend receives the result of the send that outlasted the slot, for which stalledBytes of
+	// the read-ahead budget are reserved.
+	stalledSend  chan error
+	stalledBytes int64
+}
+
+func (s *server) exportAccount(x *exchange) error {
+	at, err := x.parseTime("at")
+	if err != nil {
+		return err
+	}
+	snapshot, err := s.Client.OpenSnapshot(x.startTimeout(), x.account, at)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if isAnswered, err := x.checkPreconditions(snapshot.Revision); isAnswered {
+		return err
+	}
+	e := &export{chunkedReply: chunkedReply{exchange: x, contentType: jsonLinesType}, server: s}
+	defer e.releaseSlot()
+	for {
+		isComplete, err := e.appendRecords(snapshot)
+		if isComplete {
+			e.finish()
+			return nil
+		}
+		if err == nil {
+			err = e.waitForSlot()
+		}
+		if err != nil {
+			return s.failStream(&e.chunkedReply, err)
+		}
+	}
+}
+
+// appendRecords returns at the end of the snapshot, or when the export must wait for a slot.
+func (e *export) appendRecords(snapshot *client.Snapshot) (isComplete bool, _ error) {
+	for stored, err := range limitEachWait(e.exchange, snapshot.Records) {
+		if err != nil {
+			return false, err
+		}
+		if e.buffer = jsonl.AppendRecord(e.buffer, e.exchange.account, stored); len(e.buffer) < chunkBytes {
+			continue
+		}
+		if e.hasSlot = e.hasSlot || e.server.exportSlots.TryAcquire(1); !e.hasSlot || !e.sendUnlessStalled() {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// sendUnlessStalled returns false if it leaves the send running, so that another export gets the slot.
+func (e *export) sendUnlessStalled() bool {
+	s, sizeBytes, sent := e.server, int64(cap(e.buffer)), make(chan error, 1)
+	go func() { sent <- e.sendBuffer() }()
+	ticker := time.NewTicker(stallDelay)
+	defer ticker.Stop()
+	for stall := stallDelay; ; stall += stallDelay {
+		select {
+		case err := <-sent:
+			abortOnError(err)
+			return true
+		case <-ticker.C:
+		}
+		switch {
+		case s.exportSlots.TryAcquire(1):
+			s.exportSlots.Release(1)
+		case s.readAheadBudget.TryAcquire(sizeBytes):
+			e.stalledSend, e.stalledBytes = sent, sizeBytes
+			return false
+		case stall >= stallTimeout:
+			// This fails only on a connection that is lost already.
+			_ = http.NewResponseController(e.exchange.writer).SetWriteDeadline(time.Now())
+		}
+	}
+}
+
+func (e *export) waitForSlot() error {
+	if e.releaseSlot(); e.stalledSend != nil {
+		err := <-e.stalledSend
+		e.stalledSend = nil
+		e.server.readAheadBudget.Release(e.stalledBytes)
+		abortOnError(err)
+	}
+	err := e.server.exportSlots.acquireSlot(e.exchange, "exports")
+	e.hasSlot = err == nil
+	return err
+}
+
+func (e *export) releaseSlot() {
+	if e.hasSlot {
+		e.hasSlot = false
+		e.server.exportSlots.Release(1)
+	}
+}
