@@ -44,3 +44,11 @@ func CountPendingReturns(m *clustermap.Map) (count int) {
 	}
 	return count
 }
+
+// GetWitnessCount returns how many witnesses a shard has under the in-sync policy.
+func GetWitnessCount(nodeCount int) int {
+	if nodeCount < 2*replicaCount {
+		return 0
+	}
+	return replicaCount
+}
