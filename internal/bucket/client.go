@@ -47,7 +47,7 @@ func (c Client) retry(ctx context.Context, operation, key string, attempt func()
 		if isDefinite || err == nil {
 			return err
 		}
-		if attemptCount == c.MaxAttempts || c.Runtime.Sleep(ctx, c.Runtime.Jitter(delay)) != nil {
+		if attemptCount == c.MaxAttempts || errors.Is(err, ErrOverloaded) || c.Runtime.Sleep(ctx, c.Runtime.Jitter(delay)) != nil {
 			return fmt.Errorf("%s %s: %w", operation, key, err)
 		}
 	}

@@ -5,6 +5,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 var (
@@ -13,6 +14,8 @@ var (
 	// ErrPreconditionFailed reports that the condition of a PUT did not hold. The object may still
 	// be the caller's own, written by an earlier or hedged attempt.
 	ErrPreconditionFailed = errors.New("precondition failed")
+	// ErrOverloaded reports that a request could not be sent within its queue timeout. Client does not retry it.
+	ErrOverloaded = errors.New("the bucket's request rate is exhausted")
 )
 
 // Range selects bytes of an object. The zero Range is the whole object. A range that extends
@@ -32,7 +35,7 @@ type ObjectInfo struct {
 }
 
 // Store is an object store, with keys relative to the cluster's prefix. Every call returns within
-// a bounded time. Any error but the two above is transient and leaves the outcome unknown: a
+// a bounded time. Any error but the first two above is transient and leaves the outcome unknown: a
 // failed PUT or DELETE may have been applied, or may be applied later.
 type Store interface {
 	Get(ctx context.Context, key string, byteRange Range) (Object, error)
@@ -74,6 +77,20 @@ func GetPriority(ctx context.Context) Priority {
 		return priority
 	}
 	return PriorityRead
+}
+
+type queueTimeoutKey struct{}
+
+// WithQueueTimeout returns a context whose requests fail with ErrOverloaded after being queued or
+// throttled for timeout, and at once if a request of their priority has been queued for half of that.
+func WithQueueTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, queueTimeoutKey{}, timeout)
+}
+
+// GetQueueTimeout returns the queue timeout of ctx, or 0.
+func GetQueueTimeout(ctx context.Context) time.Duration {
+	timeout, _ := ctx.Value(queueTimeoutKey{}).(time.Duration)
+	return timeout
 }
 
 type allocatorKey struct{}

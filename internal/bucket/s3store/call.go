@@ -27,7 +27,10 @@ const (
 	minTimeout     = 8 * time.Second
 )
 
-var errAdmissionTimeout = fmt.Errorf("the request was queued or throttled for %v", admissionTimeout)
+var (
+	errAdmissionTimeout = fmt.Errorf("the request was queued or throttled for %v", admissionTimeout)
+	errStalled          = errors.New("the bucket does not respond")
+)
 
 // call is one S3 request, which is safe to send more than once and concurrently.
 type call[Result any] struct {
@@ -42,11 +45,18 @@ type call[Result any] struct {
 // run sends c when its lane admits it, and again for as long as the bucket throttles it.
 func run[Result any](ctx context.Context, s *Store, c call[Result]) (result Result, err error) {
 	needed := demand{priority: bucket.GetPriority(ctx), requestCount: c.requestCount}
-	admissionContext, cancel := context.WithTimeoutCause(ctx, admissionTimeout, errAdmissionTimeout)
+	timeout, timeoutErr := admissionTimeout, errAdmissionTimeout
+	if queueTimeout := bucket.GetQueueTimeout(ctx); queueTimeout > 0 {
+		timeout, timeoutErr = queueTimeout, bucket.ErrOverloaded
+	}
+	admissionContext, cancel := context.WithTimeoutCause(ctx, timeout, timeoutErr)
 	defer cancel()
 	for retryDelay := initialUrgentRetryDelay; ; retryDelay = min(2*retryDelay, maxUrgentRetryDelay) {
 		if admissionContext.Err() != nil {
 			return result, context.Cause(admissionContext)
+		}
+		if err := c.lane.breaker.wait(admissionContext, needed.priority); err != nil {
+			return result, err
 		}
 		if err := c.lane.acquire(admissionContext, needed); err != nil {
 			return result, err
@@ -128,6 +138,10 @@ func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed
 			}
 		case <-timer.C:
 			isAdmitted, wait, err := hedger.decide()
+			if err != nil || isAdmitted && needed.priority <= bucket.PriorityRecovery {
+				// Whatever silenced one connection may have silenced the whole pool.
+				s.httpClient.CloseIdleConnections()
+			}
 			if err != nil {
 				s.counters.failed.Add(1)
 				return last.result, err
@@ -178,13 +192,16 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 		stalls[index], _ = attempt.getStalls()
 	}
 	shortest, longest := slices.Min(stalls), slices.Max(stalls)
+	if shortest >= limits.rescue {
+		h.lane.breaker.recordFailure(h.needed.priority, errStalled)
+	}
 	switch {
 	case shortest < limits.hedge: // One attempt is new, or is transferring data.
 		return false, limits.hedge - shortest, nil
 	case longest >= limits.timeout:
 		return false, 0, fmt.Errorf("no response for %v", longest.Round(time.Millisecond))
 	case shortest >= limits.rescue || len(h.attempts) == 1 && h.lane.latency.spendHedge():
-		return h.lane.tryAcquire(h.needed), limits.hedge, nil
+		return h.lane.breaker.allow(h.needed.priority) && h.lane.tryAcquire(h.needed), limits.hedge, nil
 	}
 	return false, min(limits.rescue-shortest, limits.timeout-longest), nil
 }
@@ -198,12 +215,18 @@ func sendAttempt[Result any](ctx context.Context, s *Store, c call[Result], held
 	if throttled, ok := errors.AsType[*throttledError](err); ok {
 		throttledCount = throttled.requestCount
 		s.counters.throttled.Add(1)
+		c.lane.breaker.recordFailure(held.priority, err)
 	} else if isDefinite(err) {
 		_, latency := observed.getStalls()
 		c.lane.latency.record(latency)
+		c.lane.breaker.recordSuccess()
 	} else if ctx.Err() == nil {
 		s.counters.failed.Add(1)
 		s.logger.Warn("bucket request failed", "error", err)
+		c.lane.breaker.recordFailure(held.priority, err)
+		if isCredentialFailure(err) {
+			s.reloadCredentials(ctx)
+		}
 	}
 	c.lane.release(held, sendTime, throttledCount)
 	return result, err

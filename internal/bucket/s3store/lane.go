@@ -51,6 +51,7 @@ type demand struct {
 type waiter struct {
 	demand
 	admitted chan struct{}
+	queuedAt time.Time
 }
 
 // lane admits the requests of one class in strict order of priority. It has no goroutine, and a
@@ -58,12 +59,20 @@ type waiter struct {
 type lane struct {
 	latency         latencyTracker
 	deferrableLimit int
+	// breaker is nil in the read lane, whose callers bound their own attempts.
+	breaker *breaker
 
 	mutex                              sync.Mutex
 	queues                             [bucket.PriorityCount]list.List // Of *waiter.
 	urgentInFlight, deferrableInFlight int
 	tiers                              []tier
 	timer                              *time.Timer
+}
+
+func newWriteLane(deferrableLimit int) *lane {
+	l := newLane(writeFairnessGain, deferrableLimit)
+	l.breaker = new(breaker)
+	return l
 }
 
 func newLane(fairnessGain float64, deferrableLimit int) *lane {
@@ -91,8 +100,11 @@ func (l *lane) acquire(ctx context.Context, needed demand) error {
 	if queue.Len() >= maxWaitersPerPriority {
 		return errQueueFull
 	}
+	if timeout := bucket.GetQueueTimeout(ctx); timeout > 0 && queue.Len() > 0 && time.Since(queue.Front().Value.(*waiter).queuedAt) > timeout/2 {
+		return bucket.ErrOverloaded
+	}
 	admitted := make(chan struct{})
-	element := queue.PushBack(&waiter{demand: needed, admitted: admitted})
+	element := queue.PushBack(&waiter{demand: needed, admitted: admitted, queuedAt: time.Now()})
 	l.dispatch()
 
 	l.mutex.Unlock()

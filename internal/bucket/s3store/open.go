@@ -66,12 +66,25 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return nil, err
 	}
 	inFlightLimit := min(cmp.Or(config.MaxInFlightCount, maxDeferrableInFlight), maxDeferrableInFlight)
-	httpClient := newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport(), inFlightLimit)
-	client := s3.NewFromConfig(sdkConfig, func(options *s3.Options) {
+	s := &Store{
+		httpClient: newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport(), inFlightLimit),
+		url:        config.URL, bucketName: bucketName, prefix: prefix,
+		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		readLane: newLane(readFairnessGain, inFlightLimit), writeLane: newWriteLane(inFlightLimit),
+	}
+	s.sdk.config, s.sdk.reloads.Interval = config, minReloadInterval
+	s.sdk.Store(s.newSDKClient(sdkConfig))
+	return s, nil
+}
+
+func (s *Store) newSDKClient(sdkConfig aws.Config) *s3.Client {
+	config := &s.sdk.config
+	return s3.NewFromConfig(sdkConfig, func(options *s3.Options) {
 		if config.Endpoint != "" {
 			options.BaseEndpoint, options.UsePathStyle = &config.Endpoint, true
 		}
-		options.HTTPClient = httpClient
+		options.HTTPClient = s.httpClient
+		options.Credentials = markedProvider{sdkConfig.Credentials}
 		options.Retryer = aws.NopRetryer{}
 		options.AppID = config.ClientName
 		options.APIOptions = append(options.APIOptions, awsmiddleware.AddUserAgentKey(userAgentKey))
@@ -81,11 +94,6 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		options.Logger = logging.Nop{}
 	})
-	return &Store{
-		client: client, httpClient: httpClient, url: config.URL, bucketName: bucketName, prefix: prefix,
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		readLane: newLane(readFairnessGain, inFlightLimit), writeLane: newLane(writeFairnessGain, inFlightLimit),
-	}, nil
 }
 
 // parseBucketURL returns a prefix that is empty or ends with a slash.
@@ -101,8 +109,8 @@ func parseBucketURL(text string) (bucketName, prefix string, err error) {
 	return bucketName, prefix, nil
 }
 
-func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
-	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithHTTPClient(awshttp.NewBuildableClient())}
+func loadSDKConfig(ctx context.Context, config Config, options ...func(*awsconfig.LoadOptions) error) (aws.Config, error) {
+	options = append(options, awsconfig.WithHTTPClient(awshttp.NewBuildableClient()))
 	if config.Endpoint != "" {
 		endpoint, err := url.Parse(config.Endpoint)
 		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil {
@@ -113,7 +121,7 @@ func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
 			// An instance role is valid only at AWS.
 			options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 		}
-		hasCredentials := config.AccessKeyID != "" || os.Getenv("AWS_ACCESS_KEY_ID") != "" || os.Getenv("AWS_PROFILE") != ""
+		hasCredentials := cmp.Or(config.AccessKeyID, os.Getenv(accessKeyVariable), os.Getenv(profileVariable), os.Getenv(credentialsFileVariable)) != ""
 		if isLoopback(endpoint.Hostname()) && !hasCredentials {
 			config.AccessKeyID, config.SecretAccessKey = placeholderCredential, placeholderCredential
 		}

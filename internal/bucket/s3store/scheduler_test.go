@@ -29,7 +29,7 @@ type modelBucket struct {
 	mutex                         sync.Mutex
 	random                        *rand.Rand
 	minLatency, maxLatency        time.Duration
-	hangRatio                     float64
+	hangRatio, errorRatio         float64
 	acceptedCount, throttledCount int
 }
 
@@ -63,6 +63,8 @@ func (b *modelBucket) send(ctx context.Context, _ *progress) (struct{}, error) {
 			latency, result = 50*time.Millisecond, &throttledError{requestCount: 1}
 		case b.random.Float64() < b.hangRatio:
 			latency = time.Hour
+		case b.errorRatio > 0 && b.random.Float64() < b.errorRatio:
+			result = errors.New("internal error")
 		default:
 			b.acceptedCount++
 		}
@@ -91,7 +93,7 @@ type modelNode struct {
 }
 
 func newModelNode(target *modelBucket) *modelNode {
-	return &modelNode{Store: Store{readLane: newLane(readFairnessGain, maxDeferrableInFlight), writeLane: newLane(writeFairnessGain, maxDeferrableInFlight), logger: slog.New(slog.DiscardHandler)}, bucket: target}
+	return &modelNode{Store: Store{readLane: newLane(readFairnessGain, maxDeferrableInFlight), writeLane: newWriteLane(maxDeferrableInFlight), httpClient: new(httpClient), logger: slog.New(slog.DiscardHandler)}, bucket: target}
 }
 
 func (n *modelNode) request(ctx context.Context, priority bucket.Priority) error {

@@ -35,7 +35,7 @@ const (
 // Store is the bucket.Store of a node. It is safe for concurrent use, and makes no request of its
 // own accord.
 type Store struct {
-	client     *s3.Client
+	sdk        sdkClient
 	httpClient *httpClient
 	logger     *slog.Logger
 	// prefix is empty or ends with a slash.
@@ -84,7 +84,7 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 	}
 	send := func(ctx context.Context, progress *progress) (bucket.Object, error) {
 		growStack()
-		output, err := s.client.GetObject(ctx, new(input))
+		output, err := s.sdk.Load().GetObject(ctx, new(input))
 		switch {
 		case getCode(err) == "NoSuchKey":
 			return bucket.Object{}, bucket.ErrNotFound
@@ -148,7 +148,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 		} else {
 			input.IfMatch = &expectedETag
 		}
-		output, err := s.client.PutObject(context.WithValue(ctx, payloadKey{}, body), input,
+		output, err := s.sdk.Load().PutObject(context.WithValue(ctx, payloadKey{}, body), input,
 			s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		switch {
 		case getStatus(err) == http.StatusPreconditionFailed, getCode(err) == "NoSuchKey":
@@ -169,7 +169,7 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 	var objects []bucket.ObjectInfo
 	var token *string
 	send := func(ctx context.Context, _ *progress) (*s3.ListObjectsV2Output, error) {
-		page, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+		page, err := s.sdk.Load().ListObjectsV2(ctx, &s3.ListObjectsV2Input{
 			Bucket: &s.bucketName, Prefix: new(s.prefix + prefix), ContinuationToken: token,
 		})
 		return page, s.classifyError(err, 1)
@@ -228,7 +228,7 @@ func (s *Store) Delete(ctx context.Context, keys []string) error {
 // deleteBatch returns the keys that failed within a 200 response, or else the request's error.
 func (s *Store) deleteBatch(ctx context.Context, batch []types.ObjectIdentifier) ([]types.Error, error) {
 	send := func(ctx context.Context, _ *progress) ([]types.Error, error) {
-		output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+		output, err := s.sdk.Load().DeleteObjects(ctx, &s3.DeleteObjectsInput{
 			Bucket: &s.bucketName, Delete: &types.Delete{Objects: batch, Quiet: new(true)},
 		})
 		if err != nil {

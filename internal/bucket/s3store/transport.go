@@ -13,6 +13,9 @@ type httpClient struct{ http.Client }
 func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
 	maxConnectionCount := 2 * (min(maxUrgentInFlight, inFlightLimit/4) + inFlightLimit) // Both lanes.
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxConnectionCount, maxConnectionCount
+	// HTTP/2 would send a hedge on the connection that has stalled, and share one TCP window among all requests.
+	transport.Protocols, transport.TLSClientConfig.NextProtos = new(http.Protocols), nil
+	transport.Protocols.SetHTTP1(true)
 	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dial(ctx, network, address)

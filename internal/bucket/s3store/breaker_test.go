@@ -1,0 +1,106 @@
+package s3store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+// Put lets a bucket.Client retry against the model.
+func (n *modelNode) Put(ctx context.Context, _ string, _ []byte, _ string) (string, error) {
+	return "etag", n.request(ctx, bucket.GetPriority(ctx))
+}
+
+// measureOutage returns the mean request rate during outages in which five flushes and some
+// checkpoints are retried, and the mean time from the end of one until all those flushes are stored.
+func measureOutage(t *testing.T, hasBreaker bool, setFault func(b *modelBucket, ratio float64)) (ratePerS float64, recoveryTime time.Duration) {
+	const runCount = 40
+	for run := range runCount {
+		synctest.Test(t, func(t *testing.T) {
+			target, duration := newModelBucket(3500), 30*time.Second+time.Duration(run)*37*time.Millisecond
+			node := newModelNode(target)
+			if !hasBreaker {
+				node.writeLane.breaker = nil
+			}
+			create := func(priority bucket.Priority) {
+				_ = bucket.Client{Store: node, Runtime: task.Goroutines{}}.Create(bucket.WithPriority(t.Context(), priority), "key", nil)
+			}
+			for range initialTailLifetime {
+				create(bucket.PriorityFlush)
+			}
+			target.update(func() { setFault(target, 1) })
+			var flushes sync.WaitGroup
+			for index := range 5 {
+				flushes.Go(func() {
+					time.Sleep(time.Duration(index) * time.Second)
+					go create(bucket.PriorityCheckpoint)
+					create(bucket.PriorityFlush)
+				})
+			}
+			time.Sleep(duration)
+			ratePerS += float64(node.GetCounts().Put-initialTailLifetime) / duration.Seconds() / runCount
+			target.update(func() { setFault(target, 0) })
+			endTime := time.Now()
+			flushes.Wait()
+			recoveryTime += time.Since(endTime) / runCount
+		})
+	}
+	return ratePerS, recoveryTime
+}
+
+func TestOutageCausesNoRetryStorm(t *testing.T) {
+	for name, setFault := range map[string]func(*modelBucket, float64){
+		"500":  func(b *modelBucket, ratio float64) { b.errorRatio = ratio },
+		"hang": func(b *modelBucket, ratio float64) { b.hangRatio = ratio },
+		"503":  func(b *modelBucket, ratio float64) { b.limiter = rate.NewLimiter(3500, int(3500*(1-ratio))) },
+	} {
+		unlimitedPerS, unlimitedTime := measureOutage(t, false, setFault)
+		ratePerS, recoveryTime := measureOutage(t, true, setFault)
+		t.Logf("%s: %.1f requests a second and recovery in %v; without the breaker %.1f and %v", name, ratePerS, recoveryTime, unlimitedPerS, unlimitedTime)
+		if ratePerS > 3 || recoveryTime > unlimitedTime+foregroundProbeInterval {
+			t.Errorf("%s: expected at most 3 requests a second, and recovery within one probe interval of that without the breaker", name)
+		}
+	}
+}
+
+func TestFailingBackgroundRequestsDoNotDelayFlushes(t *testing.T) {
+	var b breaker
+	for range maxFailureCount {
+		b.recordFailure(bucket.PriorityBackground, errStalled)
+	}
+	if !b.allow(bucket.PriorityBackground) || b.allow(bucket.PriorityBackground) || !b.allow(bucket.PriorityFlush) || !b.allow(bucket.PriorityFlush) {
+		t.Error("expected one background probe, and any number of flushes")
+	}
+}
+
+func TestQueueTimeoutRefusesMostReadsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, ctx := newModelNode(newReadBucket(100)), bucket.WithQueueTimeout(t.Context(), time.Second)
+		var reads sync.WaitGroup
+		var refusals latencyLog
+		for range 10_000 {
+			time.Sleep(2 * time.Millisecond)
+			reads.Go(func() {
+				if start := time.Now(); errors.Is(node.request(ctx, bucket.PriorityRead), bucket.ErrOverloaded) {
+					refusals.mutex.Lock()
+					defer refusals.mutex.Unlock()
+					refusals.latencies = append(refusals.latencies, time.Since(start))
+				}
+			})
+		}
+		reads.Wait()
+		servedCount := node.completedCount[bucket.PriorityRead].Load()
+		t.Logf("%d reads served; refusals took %v at the median and %v at most", servedCount, refusals.getQuantile(0.5), refusals.getQuantile(1))
+		if servedCount < 1500 || refusals.getQuantile(0.5) > 0 || refusals.getQuantile(1) > 1100*time.Millisecond {
+			t.Error("expected 1500 reads served, most refusals at once, and none much after the timeout")
+		}
+	})
+}
