@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/bucketguard"
 )
 
 const (
@@ -177,7 +180,7 @@ func (d dialer) Dial(peer clustermap.Incarnation, address string) {
 		case isReachable && target.isServing() && target.Incarnation != peer:
 			finish(false, target.Incarnation)
 		case isReachable && target.isServing():
-			d.connect(target)
+			d.verifyAndConnect(target, deadline)
 		case c.now >= deadline:
 			finish(false, 0)
 		case isReachable && !target.isEnded:
@@ -188,6 +191,31 @@ func (d dialer) Dial(peer clustermap.Incarnation, address string) {
 		}
 	}
 	c.After(c.drawNetworkDelay(), attempt)
+}
+
+// verifyAndConnect connects once target has found that the dialer shares its bucket, as a real handshake does.
+func (d dialer) verifyAndConnect(target *Process, deadline time.Duration) {
+	c, isFinished := d.cluster, false
+	finish := func(err error) {
+		if isFinished || d.isEnded {
+			return
+		}
+		isFinished = true
+		if err == nil && target.isServing() {
+			d.connect(target)
+			return
+		}
+		d.post(c.drawNetworkDelay(), func() {
+			isRefused := errors.Is(err, clustermap.ErrUnregistered)
+			if d.Core.HandleDialResult(target.Incarnation, isRefused, 0); isRefused {
+				d.Core.HandleIncompatiblePeer(target.Incarnation, bucketguard.ErrOtherBucket)
+			}
+		})
+	}
+	c.After(max(deadline-c.now, 0), func() { finish(context.DeadlineExceeded) })
+	target.handle(func() {
+		target.Core.VerifyPeer(d.Incarnation, func(err error) { c.After(0, func() { finish(err) }) })
+	})
 }
 
 func (d dialer) connect(target *Process) {

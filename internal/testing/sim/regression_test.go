@@ -200,7 +200,6 @@ func TestSilentPairIsRestartedOnlyIfItsShardLostItsWitnesses(t *testing.T) {
 		c := startCluster(t, NewSettings(nodeCount))
 		owner, follower := c.GetOwner(0), c.GetFollowers(0)[0]
 		c.GetWitnesses(0)[0].Crash()
-		c.RunFor(10 * time.Millisecond)
 		r := &run{Cluster: c}
 		r.silencePair(owner, follower)
 		r.operate()
