@@ -16,6 +16,7 @@ const (
 	reportHedgeDelay = 500 * time.Millisecond
 	// changeHedgeDelay is longer, because a change may wait for the bucket.
 	changeHedgeDelay = time.Second
+	redirectTimeout  = time.Second
 	adminRetryDelay  = 100 * time.Millisecond
 )
 
@@ -28,10 +29,12 @@ type (
 	ShardStatus = status.Shard
 	// Impact describes the effect of a drain or a declaration of death.
 	Impact = status.Impact
+	// Acknowledgement describes the loss reports that AcknowledgeLosses acknowledged.
+	Acknowledgement = status.Acknowledgement
 )
 
 // GetStatus returns the controller's report. If the controller does not answer it returns that of
-// another node, which lacks the nodes' own figures.
+// its successor or, failing that, of another node, which knows only its own state.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	return administer[ClusterStatus](ctx, c, status.Request{Action: status.ActionStatus}, false)
 }
@@ -66,6 +69,23 @@ func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Imp
 	return administer[Impact](ctx, c, status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: dryRun}, !dryRun)
 }
 
+// AcknowledgeLosses records that an operator has dealt with the loss reports up to the time through,
+// or with all if that is zero, and waits until the cluster map shows it. They then stay in the status,
+// but are no longer a problem.
+func (c *Client) AcknowledgeLosses(ctx context.Context, through time.Time) (Acknowledgement, error) {
+	request := status.Request{Action: status.ActionAcknowledgeLosses, Through: through}
+	acknowledged, err := administer[Acknowledgement](ctx, c, request, true)
+	// A node counts only the reports that its map does not show as acknowledged.
+	request.Through = acknowledged.Through
+	for pending := acknowledged; err == nil && pending.ReportCount > 0; {
+		sleep(ctx, adminRetryDelay)
+		if pending, err = administer[Acknowledgement](ctx, c, request, true); err != nil {
+			err = attachCause(record.Errorf(record.CodeOutcomeUnknown, "the acknowledgement is not in the cluster map yet: %v", err), ctx.Err())
+		}
+	}
+	return acknowledged, err
+}
+
 // administer repeats an idempotent request until some node answers it or ctx ends.
 func administer[Report any](ctx context.Context, c *Client, request status.Request, isMutation bool) (report Report, err error) {
 	payload, err := json.Marshal(request)
@@ -86,7 +106,7 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 		body, failure := c.askNodes(ctx, &hedged, c.rankNodes(table, func(node *link) bool { return node == table.controller }))
 		switch {
 		case failure == nil:
-			if err := json.Unmarshal(body, &report); err != nil {
+			if err := json.Unmarshal(c.followRedirect(ctx, table, payload, body), &report); err != nil {
 				return report, newMalformedReplyError(err)
 			}
 			return report, nil
@@ -99,6 +119,21 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 			return report, attachCause(failure, ctx.Err())
 		}
 	}
+}
+
+// followRedirect returns the report of the node that body's status.Origin names, or body if there is
+// none or it does not answer in time. Routes cannot name a controller's successor while the bucket is down.
+func (c *Client) followRedirect(ctx context.Context, table *routeTable, payload, body []byte) []byte {
+	var origin status.Origin
+	if json.Unmarshal(body, &origin) != nil || table.links[origin.Redirect] == nil {
+		return body
+	}
+	ctx, cancel := context.WithTimeout(ctx, redirectTimeout)
+	defer cancel()
+	if redirected, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), table.links[origin.Redirect]); err == nil {
+		return redirected
+	}
+	return body
 }
 
 // hedgedRequest is a request that any node can answer.

@@ -1,31 +1,190 @@
 # Prometheus alert rules. They assume one scrape job for each cluster, scraped at least every 15 s.
 groups:
-  # An acknowledged write is saved, and is flushed within 5 s.
-  - name: qshard-durability
+  # One rule for each kind of problem that `qshard status` lists. Status has the details and the action.
+  # keep_firing_for spans a change of controller. A rule with no fixed severity takes that of the problem.
+  - name: qshard-problems
     rules:
-      - alert: QshardLossReported
-        expr: time() - max by (job) (max_over_time(qshard_cluster_last_loss_timestamp_seconds[5m]) > 0) < 86400
+      - alert: QshardDataCorrupt
+        expr: max by (job) (qshard_cluster_problem{kind="data_corrupt"})
+        keep_firing_for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "A recovery in the last 24 hours may have lost acknowledged writes."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlossreported
+          summary: "A bucket object is missing, damaged, stale or from another cluster."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddatacorrupt
 
       - alert: QshardFlushOverdue
-        expr: count by (job) (qshard_unflushed_age_seconds > 5)
+        expr: max by (job) (qshard_cluster_problem{kind="flush_overdue"}) or max by (job) (qshard_unflushed_age_seconds > 5)
+        keep_firing_for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "Nodes with a write that is unflushed after 5 s: {{ $value }}."
+          summary: "Acknowledged writes are overdue for their flush. Restart nothing."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardflushoverdue
 
-      - alert: QshardBucketSlow
-        expr: histogram_quantile(0.9, sum by (job, le) (rate(qshard_flush_duration_seconds_bucket[2m]))) > 2
-        for: 2m
-        labels: { severity: warning }
+      - alert: QshardBucketErrors
+        expr: max by (job, severity) (qshard_cluster_problem{kind="bucket_errors"})
+        for: 30s
+        keep_firing_for: 30s
+        labels: { severity: '{{ reReplaceAll "unknown" "critical" $labels.severity }}' }
         annotations:
-          summary: "More than 10% of flushes take over 2 s."
+          summary: "Bucket requests keep failing."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrors
+
+      - alert: QshardBucketSlow
+        expr: max by (job, severity) (qshard_cluster_problem{kind="bucket_slow"})
+        for: 2m
+        keep_firing_for: 30s
+        labels: { severity: '{{ reReplaceAll "unknown" "critical" $labels.severity }}' }
+        annotations:
+          summary: "PUTs to the bucket are slow."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketslow
 
-      - alert: QshardBucketErrors
+      - alert: QshardDeclarationNeeded
+        expr: max by (job) (qshard_cluster_problem{kind="declaration_needed"})
+        for: 15s
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shards wait for processes whose death only an operator can declare."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddeclarationneeded
+
+      - alert: QshardShardsWaiting
+        expr: max by (job) (qshard_cluster_problem{kind="shards_waiting"})
+        for: 15s
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shards refuse all requests."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
+
+      - alert: QshardNoController
+        expr: max by (job) (qshard_cluster_problem{kind="no_controller"}) or max by (job) (qshard_controller) == 0
+        for: 1m
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node is the controller, so no shard can fail over."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnocontroller
+
+      - alert: QshardNodeSilent
+        expr: max by (job) (qshard_cluster_problem{kind="node_silent"})
+        for: 15s
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A node is silent, and its shards have not failed over."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodesilent
+
+      - alert: QshardNodeDown
+        expr: max by (job) (qshard_cluster_problem{kind="node_down"})
+        for: 5m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A node is down."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedown
+
+      - alert: QshardLinksBroken
+        expr: max by (job) (qshard_cluster_problem{kind="links_broken"})
+        for: 2m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Links between running nodes are broken or slow."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlinksbroken
+
+      - alert: QshardJobFailing
+        expr: max by (job, severity) (qshard_cluster_problem{kind="job_failing"})
+        for: 2m
+        keep_firing_for: 30s
+        labels: { severity: '{{ reReplaceAll "unknown" "critical" $labels.severity }}' }
+        annotations:
+          summary: "A background job keeps failing."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardjobfailing
+
+      - alert: QshardWritesRefused
+        expr: max by (job, severity) (qshard_cluster_problem{kind="writes_refused"})
+        for: 30s
+        keep_firing_for: 30s
+        labels: { severity: '{{ reReplaceAll "unknown" "critical" $labels.severity }}' }
+        annotations:
+          summary: "Nodes refuse writes."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardwritesrefused
+
+      - alert: QshardRequestsFailing
+        expr: max by (job) (qshard_cluster_problem{kind="requests_failing"})
+        for: 1m
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "More than 1% of the callers' reads or writes fail."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardrequestsfailing
+
+      - alert: QshardNodeStopped
+        expr: max by (job) (qshard_cluster_problem{kind="node_stopped"})
+        for: 30m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A node is stopped, and has been neither started nor drained."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodestopped
+
+      - alert: QshardShardsRecovering
+        expr: max by (job) (qshard_cluster_problem{kind="shards_recovering"})
+        for: 1m
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shards have been recovering for a minute."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsrecovering
+
+      - alert: QshardShardsUnderReplicated
+        expr: max by (job) (qshard_cluster_problem{kind="shards_under_replicated"})
+        for: 5m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Shards have fewer than three current replicas."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunderreplicated
+
+      - alert: QshardShardsExposed
+        expr: max by (job) (qshard_cluster_problem{kind="shards_exposed"})
+        for: 30m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Two failures at once could make shards wait."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsexposed
+
+      - alert: QshardShardsMisplaced
+        expr: max by (job) (qshard_cluster_problem{kind="shards_misplaced"})
+        for: 30m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Shards have replicas that share a rack or a power feed."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
+
+      - alert: QshardShardsMoving
+        expr: max by (job) (qshard_cluster_problem{kind="shards_moving"})
+        for: 30m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A drain, or the return of shards to a node, does not finish."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmoving
+
+      - alert: QshardLossReported
+        expr: max by (job) (qshard_cluster_problem{kind="loss_reported"})
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A recovery may have lost acknowledged writes, and nobody has acknowledged its report."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlossreported
+
+  # Trends, and faults that status cannot see.
+  - name: qshard-measurements
+    rules:
+      - alert: QshardBucketErrorRate
         expr: |
           (
             sum by (job) (rate(qshard_bucket_failed_requests_total[2m]))
@@ -35,36 +194,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than 5% of bucket requests fail or are throttled."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrors
-
-      - alert: QshardShardsUnderReplicated
-        expr: max by (job) (qshard_cluster_under_replicated_shards) > 0
-        for: 5m
-        labels: { severity: warning }
-        annotations:
-          summary: "Shards with fewer than three current replicas: {{ $value }}."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunderreplicated
-
-      - alert: QshardShardsMisplaced
-        expr: max by (job) (qshard_cluster_misplaced_shards) > 0
-        for: 30m
-        labels: { severity: warning }
-        annotations:
-          summary: "Shards with replicas that share a rack or a power feed: {{ $value }}."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
-
-  # Reads see acknowledged writes, and a stale owner overwrites nothing. The protocol enforces both, so
-  # these rules report what it has detected or fenced.
-  - name: qshard-consistency
-    rules:
-      - alert: QshardDataCorrupt
-        expr: |
-          sum by (job) (increase(qshard_reads_total{code="data_corrupt"}[15m]))
-          + sum by (job) (increase(qshard_writes_total{code="data_corrupt"}[15m])) > 0
-        labels: { severity: critical }
-        annotations:
-          summary: "Requests failed because a bucket object is missing or damaged."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddatacorrupt
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrorrate
 
       - alert: QshardMapStale
         expr: qshard_map_version < on (job) group_left max by (job) (qshard_map_version offset 1m)
@@ -73,19 +203,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a cluster map that is over a minute old."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardmapstale
-
-  # A write that can't be kept safe is refused. Others are saved within 20 ms.
-  - name: qshard-writes
-    rules:
-      - alert: QshardWritesRefused
-        expr: |
-          sum by (job, code) (rate(qshard_writes_total{code=~"buffer_full|unavailable|outcome_unknown"}[1m]))
-          / on (job) group_left sum by (job) (rate(qshard_writes_total[1m])) > 0.01
-        for: 2m
-        labels: { severity: critical }
-        annotations:
-          summary: "More than 1% of write attempts end with {{ $labels.code }}."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardwritesrefused
 
       - alert: QshardBufferNearlyFull
         expr: qshard_unflushed_bytes / qshard_buffer_limit_bytes > 0.7
@@ -103,28 +220,6 @@ groups:
           summary: "More than 1% of writes take over 20 ms to commit."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardcommitslow
 
-  # A shard whose owner dies accepts writes again within 15 s.
-  - name: qshard-failover
-    rules:
-      # Only the controller knows of shards that have no running owner. Without one, the owners' counts remain.
-      - alert: QshardShardsWaiting
-        expr: |
-          max by (job) (qshard_cluster_shards{state="waiting"}) > 0
-          or sum by (job) (qshard_owned_shards{state="waiting"}) > 0
-        for: 15s
-        labels: { severity: critical }
-        annotations:
-          summary: "Shards that refuse requests while they wait for a silent node: {{ $value }}."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
-
-      - alert: QshardShardsRecovering
-        expr: max by (job) (qshard_cluster_shards{state="recovering"}) > 0
-        for: 1m
-        labels: { severity: critical }
-        annotations:
-          summary: "Shards have been recovering for a minute: {{ $value }} now."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsrecovering
-
       # Prometheus 3 rewrites le="15" as "15.0".
       - alert: QshardFailoverSlow
         expr: |
@@ -135,26 +230,11 @@ groups:
           summary: "A shard took over 15 s to recover."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardfailoverslow
 
-      - alert: QshardNoController
-        expr: max by (job) (qshard_controller) == 0
-        for: 1m
-        labels: { severity: critical }
-        annotations:
-          summary: "No node is the controller, so no shard can fail over."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnocontroller
-
-  - name: qshard-nodes
-    rules:
-      - alert: QshardNodeDown
-        expr: max by (job) (qshard_cluster_nodes{state="down"}) > 0
-        for: 5m
-        labels: { severity: warning }
-        annotations:
-          summary: "Silent nodes: {{ $value }}."
-          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedown
-
+      # absent() needs the name of each job. The second part covers any job that had a node in the last day.
       - alert: QshardUnreachable
-        expr: absent(qshard_node_info)
+        expr: |
+          absent(qshard_node_info{job="qshard"})
+          or group by (job) (last_over_time(qshard_node_info[1d])) unless group by (job) (qshard_node_info)
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -3,26 +3,195 @@ rule_files: [alerts.yml]
 evaluation_interval: 15s
 
 tests:
-  - name: QshardLossReported keeps firing across a change of controller
+  - name: Each lasting problem fires its alert
     interval: 1m
     input_series:
-      - { series: 'qshard_cluster_last_loss_timestamp_seconds{job="qshard", instance="n0"}', values: 0x9 600x5 stale }
-      - { series: 'qshard_cluster_last_loss_timestamp_seconds{job="qshard", instance="n1"}', values: _x18 600x5 }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="data_corrupt", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="flush_overdue", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="bucket_errors", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="bucket_slow", severity="unknown"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="declaration_needed", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_waiting", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="no_controller", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_silent", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_down", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="links_broken", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="job_failing", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="writes_refused", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="requests_failing", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_stopped", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_recovering", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_under_replicated", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_exposed", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_misplaced", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_moving", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="loss_reported", severity="warning"}', values: 1x31 stale }
     alert_rule_test:
-      - { alertname: QshardLossReported, eval_time: 5m, exp_alerts: [] }
-      - alertname: QshardLossReported
-        eval_time: 17m
+      - alertname: QshardDataCorrupt
+        eval_time: 31m
         exp_alerts:
           - exp_labels: { job: qshard, severity: critical }
             exp_annotations:
-              summary: "A recovery in the last 24 hours may have lost acknowledged writes."
+              summary: "A bucket object is missing, damaged, stale or from another cluster."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddatacorrupt
+      - { alertname: QshardDataCorrupt, eval_time: 34m, exp_alerts: [] }
+      - alertname: QshardFlushOverdue
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Acknowledged writes are overdue for their flush. Restart nothing."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardflushoverdue
+      - { alertname: QshardFlushOverdue, eval_time: 34m, exp_alerts: [] }
+      - alertname: QshardBucketErrors
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Bucket requests keep failing."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrors
+      - { alertname: QshardBucketErrors, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardBucketSlow
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "PUTs to the bucket are slow."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketslow
+      - { alertname: QshardBucketSlow, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardDeclarationNeeded
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Shards wait for processes whose death only an operator can declare."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddeclarationneeded
+      - { alertname: QshardDeclarationNeeded, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardShardsWaiting
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Shards refuse all requests."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
+      - { alertname: QshardShardsWaiting, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardNoController
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "No node is the controller, so no shard can fail over."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnocontroller
+      - { alertname: QshardNoController, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardNodeSilent
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "A node is silent, and its shards have not failed over."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodesilent
+      - { alertname: QshardNodeSilent, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardNodeDown
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A node is down."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedown
+      - { alertname: QshardNodeDown, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardLinksBroken
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Links between running nodes are broken or slow."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlinksbroken
+      - { alertname: QshardLinksBroken, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardJobFailing
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A background job keeps failing."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardjobfailing
+      - { alertname: QshardJobFailing, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardWritesRefused
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Nodes refuse writes."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardwritesrefused
+      - { alertname: QshardWritesRefused, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardRequestsFailing
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "More than 1% of the callers' reads or writes fail."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardrequestsfailing
+      - { alertname: QshardRequestsFailing, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardNodeStopped
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A node is stopped, and has been neither started nor drained."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodestopped
+      - { alertname: QshardNodeStopped, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardShardsRecovering
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Shards have been recovering for a minute."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsrecovering
+      - { alertname: QshardShardsRecovering, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardShardsUnderReplicated
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Shards have fewer than three current replicas."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunderreplicated
+      - { alertname: QshardShardsUnderReplicated, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardShardsExposed
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Two failures at once could make shards wait."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsexposed
+      - { alertname: QshardShardsExposed, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardShardsMisplaced
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Shards have replicas that share a rack or a power feed."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
+      - { alertname: QshardShardsMisplaced, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardShardsMoving
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A drain, or the return of shards to a node, does not finish."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmoving
+      - { alertname: QshardShardsMoving, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardLossReported
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "A recovery may have lost acknowledged writes, and nobody has acknowledged its report."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlossreported
+      - { alertname: QshardLossReported, eval_time: 34m, exp_alerts: [] }
 
-  - name: QshardFlushOverdue counts the nodes past 5 s
+  - name: QshardFlushOverdue includes a node that does not report to the controller
     interval: 15s
     input_series:
       - { series: 'qshard_unflushed_age_seconds{job="qshard", instance="n0"}', values: 1 4.9 5 9 }
-      - { series: 'qshard_unflushed_age_seconds{job="qshard", instance="n1"}', values: 1x3 }
     alert_rule_test:
       - { alertname: QshardFlushOverdue, eval_time: 30s, exp_alerts: [] }
       - alertname: QshardFlushOverdue
@@ -30,84 +199,39 @@ tests:
         exp_alerts:
           - exp_labels: { job: qshard, severity: critical }
             exp_annotations:
-              summary: "Nodes with a write that is unflushed after 5 s: 1."
+              summary: "Acknowledged writes are overdue for their flush. Restart nothing."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardflushoverdue
 
-  - name: QshardBucketSlow fires when flushes move past 2 s
+  - name: QshardNoController ignores an election
     interval: 15s
     input_series:
-      - { series: 'qshard_flush_duration_seconds_bucket{job="qshard", instance="n0", le="2"}', values: 0+15x40 600x40 }
-      - { series: 'qshard_flush_duration_seconds_bucket{job="qshard", instance="n0", le="5"}', values: 0+15x81 }
-      - { series: 'qshard_flush_duration_seconds_bucket{job="qshard", instance="n0", le="+Inf"}', values: 0+15x81 }
+      - { series: 'qshard_controller{job="qshard", instance="n0"}', values: 1 0x20 }
+      - { series: 'qshard_controller{job="qshard", instance="n1"}', values: 0 0 1x5 0x12 }
     alert_rule_test:
-      - { alertname: QshardBucketSlow, eval_time: 10m, exp_alerts: [] }
-      - alertname: QshardBucketSlow
-        eval_time: 16m
+      - { alertname: QshardNoController, eval_time: 90s, exp_alerts: [] }
+      - alertname: QshardNoController
+        eval_time: 4m
         exp_alerts:
-          - exp_labels: { job: qshard, severity: warning }
+          - exp_labels: { job: qshard, severity: critical }
             exp_annotations:
-              summary: "More than 10% of flushes take over 2 s."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketslow
+              summary: "No node is the controller, so no shard can fail over."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnocontroller
 
-  - name: QshardBucketErrors adds throttled to failed requests
+  - name: QshardBucketErrorRate adds throttled to failed requests
     interval: 15s
     input_series:
       - { series: 'qshard_bucket_requests_total{job="qshard", instance="n0", kind="put"}', values: 0+100x81 }
       - { series: 'qshard_bucket_failed_requests_total{job="qshard", instance="n0"}', values: 0+3x81 }
       - { series: 'qshard_bucket_throttled_requests_total{job="qshard", instance="n0"}', values: 0x40 3+3x40 }
     alert_rule_test:
-      - { alertname: QshardBucketErrors, eval_time: 10m, exp_alerts: [] }
-      - alertname: QshardBucketErrors
+      - { alertname: QshardBucketErrorRate, eval_time: 10m, exp_alerts: [] }
+      - alertname: QshardBucketErrorRate
         eval_time: 19m
         exp_alerts:
           - exp_labels: { job: qshard, severity: warning }
             exp_annotations:
               summary: "More than 5% of bucket requests fail or are throttled."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrors
-
-  - name: QshardShardsUnderReplicated ignores a short repair
-    interval: 1m
-    input_series:
-      - { series: 'qshard_cluster_under_replicated_shards{job="qshard", instance="n0"}', values: 0 205 205 0 7x10 }
-    alert_rule_test:
-      - { alertname: QshardShardsUnderReplicated, eval_time: 2m, exp_alerts: [] }
-      - alertname: QshardShardsUnderReplicated
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: warning }
-            exp_annotations:
-              summary: "Shards with fewer than three current replicas: 7."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunderreplicated
-
-  - name: QshardShardsMisplaced ignores a rebalance
-    interval: 1m
-    input_series:
-      - { series: 'qshard_cluster_misplaced_shards{job="qshard", instance="n0"}', values: 12x10 0 3x40 }
-    alert_rule_test:
-      - { alertname: QshardShardsMisplaced, eval_time: 10m, exp_alerts: [] }
-      - alertname: QshardShardsMisplaced
-        eval_time: 45m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: warning }
-            exp_annotations:
-              summary: "Shards with replicas that share a rack or a power feed: 3."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
-
-  - name: QshardDataCorrupt fires on one failed read
-    interval: 1m
-    input_series:
-      - { series: 'qshard_reads_total{job="qshard", instance="n0", code="data_corrupt"}', values: 0x4 1x5 }
-      - { series: 'qshard_reads_total{job="qshard", instance="n0", code="not_found"}', values: 0+9x10 }
-      - { series: 'qshard_writes_total{job="qshard", instance="n0", code="data_corrupt"}', values: 0x10 }
-    alert_rule_test:
-      - { alertname: QshardDataCorrupt, eval_time: 4m, exp_alerts: [] }
-      - alertname: QshardDataCorrupt
-        eval_time: 5m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: critical }
-            exp_annotations:
-              summary: "Requests failed because a bucket object is missing or damaged."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddatacorrupt
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrorrate
 
   - name: QshardMapStale ignores a node that is one scrape behind
     interval: 15s
@@ -123,24 +247,6 @@ tests:
             exp_annotations:
               summary: "n1 lacks a cluster map that is over a minute old."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardmapstale
-
-  - name: QshardWritesRefused ignores failed conditions and a failover
-    interval: 15s
-    input_series:
-      - { series: 'qshard_writes_total{job="qshard", instance="n0", code="ok"}', values: 0+1000x60 }
-      - { series: 'qshard_writes_total{job="qshard", instance="n0", code="condition_failed"}', values: 0+500x60 }
-      - { series: 'qshard_writes_total{job="qshard", instance="n0", code="unavailable"}', values: 0x8 900x52 }
-      - { series: 'qshard_writes_total{job="qshard", instance="n0", code="buffer_full"}', values: 0x30 0+50x30 }
-    alert_rule_test:
-      - { alertname: QshardWritesRefused, eval_time: 150s, exp_alerts: [] }
-      - { alertname: QshardWritesRefused, eval_time: 270s, exp_alerts: [] }
-      - alertname: QshardWritesRefused
-        eval_time: 12m
-        exp_alerts:
-          - exp_labels: { job: qshard, code: buffer_full, severity: critical }
-            exp_annotations:
-              summary: "More than 1% of write attempts end with buffer_full."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardwritesrefused
 
   - name: QshardBufferNearlyFull ignores a burst
     interval: 1m
@@ -173,49 +279,6 @@ tests:
               summary: "More than 1% of writes take over 20 ms to commit."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardcommitslow
 
-  - name: QshardShardsWaiting adds the owners' counts
-    interval: 15s
-    input_series:
-      - { series: 'qshard_owned_shards{job="qshard", instance="n0", state="waiting"}', values: 0 4 0 4x3 }
-      - { series: 'qshard_owned_shards{job="qshard", instance="n1", state="waiting"}', values: 0 0 0 2x3 }
-    alert_rule_test:
-      - { alertname: QshardShardsWaiting, eval_time: 15s, exp_alerts: [] }
-      - alertname: QshardShardsWaiting
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: critical }
-            exp_annotations:
-              summary: "Shards that refuse requests while they wait for a silent node: 6."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
-
-  - name: QshardShardsWaiting includes shards that no running node owns
-    interval: 15s
-    input_series:
-      - { series: 'qshard_cluster_shards{job="qshard", instance="n0", state="waiting"}', values: 0 4 0 4x3 }
-    alert_rule_test:
-      - { alertname: QshardShardsWaiting, eval_time: 15s, exp_alerts: [] }
-      - alertname: QshardShardsWaiting
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: critical }
-            exp_annotations:
-              summary: "Shards that refuse requests while they wait for a silent node: 4."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
-
-  - name: QshardShardsRecovering ignores an ordinary failover
-    interval: 15s
-    input_series:
-      - { series: 'qshard_cluster_shards{job="qshard", instance="n0", state="recovering"}', values: 0 68 0 5x8 }
-    alert_rule_test:
-      - { alertname: QshardShardsRecovering, eval_time: 15s, exp_alerts: [] }
-      - alertname: QshardShardsRecovering
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: critical }
-            exp_annotations:
-              summary: "Shards have been recovering for a minute: 5 now."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsrecovering
-
   - name: QshardFailoverSlow fires on one recovery past 15 s
     interval: 1m
     input_series:
@@ -231,50 +294,26 @@ tests:
               summary: "A shard took over 15 s to recover."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardfailoverslow
 
-  - name: QshardNoController ignores an election
-    interval: 15s
-    input_series:
-      - { series: 'qshard_controller{job="qshard", instance="n0"}', values: 1 0x20 }
-      - { series: 'qshard_controller{job="qshard", instance="n1"}', values: 0 0 1x5 0x12 }
-    alert_rule_test:
-      - { alertname: QshardNoController, eval_time: 15s, exp_alerts: [] }
-      - { alertname: QshardNoController, eval_time: 90s, exp_alerts: [] }
-      - alertname: QshardNoController
-        eval_time: 4m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: critical }
-            exp_annotations:
-              summary: "No node is the controller, so no shard can fail over."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnocontroller
-
-  - name: QshardNodeDown ignores a reboot
-    interval: 1m
-    input_series:
-      - { series: 'qshard_cluster_nodes{job="qshard", instance="n0", state="down"}', values: 0 1 1 0 2x8 }
-    alert_rule_test:
-      - { alertname: QshardNodeDown, eval_time: 2m, exp_alerts: [] }
-      - alertname: QshardNodeDown
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: { job: qshard, severity: warning }
-            exp_annotations:
-              summary: "Silent nodes: 2."
-              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedown
-
-  - name: QshardUnreachable fires when the last node disappears
+  - name: QshardUnreachable fires for each job whose last node disappears
     interval: 1m
     input_series:
       - { series: 'qshard_node_info{job="qshard", instance="n0"}', values: 1 stale }
       - { series: 'qshard_node_info{job="qshard", instance="n1"}', values: 1x5 stale }
+      - { series: 'qshard_node_info{job="staging", instance="n0"}', values: 1x10 stale }
     alert_rule_test:
       - { alertname: QshardUnreachable, eval_time: 5m, exp_alerts: [] }
       - alertname: QshardUnreachable
         eval_time: 9m
         exp_alerts:
-          - exp_labels: { severity: critical }
-            exp_annotations:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations: &unreachable
               summary: "Prometheus can scrape no qshard node."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardunreachable
+      - alertname: QshardUnreachable
+        eval_time: 15m
+        exp_alerts:
+          - { exp_labels: { job: qshard, severity: critical }, exp_annotations: *unreachable }
+          - { exp_labels: { job: staging, severity: critical }, exp_annotations: *unreachable }
 
   - name: QshardMemoryHigh permits use up to the limit
     interval: 1m

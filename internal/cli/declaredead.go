@@ -46,7 +46,7 @@ func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 	if c.DryRun {
 		return fmt.Sprintf("Dry run: %s can be declared dead. Nothing has changed.", c.Node), nil
 	}
-	node, err := c.waitForNode(ctx, c.Node, c.Timeout, func(node status.Node) bool { return node.State == status.NodeDown })
+	node, err := c.waitForNode(ctx, c.Node, c.Timeout, func(node status.Node) bool { return node.State == status.NodeDown || node.State == status.NodeUnknown })
 	if err != nil {
 		return "", fmt.Errorf("the declaration was sent and may still take effect; see 'qshard status': %w", err)
 	}

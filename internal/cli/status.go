@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -45,8 +46,8 @@ func formatStatus(report *status.Cluster) string {
 		count int
 		name  string
 	}{
-		{shards.Recovering, "recovering"}, {shards.Waiting, "waiting"}, {shards.UnderReplicated, "under-replicated"},
-		{shards.Exposed, "exposed to a double failure"}, {shards.Misplaced, "misplaced"},
+		{shards.ReadOnly, "of them refusing writes"}, {shards.Recovering - shards.Unknown, "recovering"}, {shards.Unknown, "unknown"}, {shards.Waiting, "waiting"},
+		{shards.UnderReplicated, "under-replicated"}, {shards.Exposed, "exposed to a double failure"}, {shards.Misplaced, "misplaced"},
 	} {
 		if class.count > 0 {
 			fmt.Fprintf(&text, ", %d %s", class.count, class.name)
@@ -54,6 +55,7 @@ func formatStatus(report *status.Cluster) string {
 	}
 	text.WriteString("\n")
 	printLossReports(&text, report.LossReports)
+	printFailures(&text, report)
 	for _, problem := range report.Problems {
 		fmt.Fprintf(&text, "\nProblem: %s\n Action: %s\n", escapeText(problem.Summary), escapeText(problem.Action))
 	}
@@ -67,8 +69,8 @@ func printNodeTable(text io.Writer, nodes []status.Node) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT P99\tVERSION")
 	for _, node := range nodes {
-		figures := "-\t-\t-" // The last figures of a silent node would mislead.
-		if node.State != status.NodeDown && node.State != status.NodeDead {
+		figures := "-\t-\t-"
+		if !node.IsSilent && node.State != status.NodeDown {
 			figures = fmt.Sprintf("%s\t%d ms\t%.1f ms", humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
@@ -78,14 +80,33 @@ func printNodeTable(text io.Writer, nodes []status.Node) {
 	table.Flush()
 }
 
+func printFailures(text io.Writer, report *status.Cluster) {
+	listed := report.Failures[:min(len(report.Failures), maxListedCount)]
+	if len(listed) == 0 {
+		return
+	}
+	fmt.Fprintf(text, "\nFailing jobs (%d):\n", report.FailureCount)
+	for _, failure := range listed {
+		subject := string(failure.Job)
+		if failure.Shard != status.NoShard {
+			subject += fmt.Sprintf(" of shard %d", failure.Shard)
+		}
+		fmt.Fprintf(text, "  %s, %s: %s\n", escapeText(failure.Node), escapeText(subject), escapeText(failure.Message))
+	}
+	if report.FailureCount > len(listed) {
+		fmt.Fprintf(text, "  and %d more; see --json\n", report.FailureCount-len(listed))
+	}
+}
+
 func printLossReports(text io.Writer, reports []status.LossReport) {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report status.LossReport) bool { return report.IsAcknowledged })
 	if len(reports) == 0 {
 		return
 	}
 	fmt.Fprintf(text, "\nLoss reports (%d): acknowledged writes after these revisions may be missing.\n", len(reports))
 	for _, report := range reports[:min(len(reports), maxListedCount)] {
 		fmt.Fprintf(text, "  %s  shard %d, epoch %d, last recovered revision %s\n",
-			report.Time.UTC().Format(time.RFC3339), report.Shard, report.Epoch, escapeText(report.LastRevision))
+			report.Time.UTC().Format(time.RFC3339Nano), report.Shard, report.Epoch, escapeText(report.LastRevision))
 	}
 	if len(reports) > maxListedCount {
 		fmt.Fprintf(text, "  and %d more; --json prints all\n", len(reports)-maxListedCount)

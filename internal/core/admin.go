@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/control/health"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -30,6 +31,12 @@ type operatorRequest struct {
 	expiresAt time.Duration
 }
 
+// lossAcknowledgement travels like an operatorRequest.
+type lossAcknowledgement struct {
+	losses    []nodereport.LossID
+	expiresAt time.Duration
+}
+
 // handleAdmin builds the reply in a task, because a description of every shard takes milliseconds.
 func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	var request status.Request
@@ -39,6 +46,10 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 		return
 	}
 	c.pendingAdminCount++
+	if request.Action == status.ActionStatus {
+		c.AwaitConfirmation(func() { c.replyToAdmin(call, describe, func() {}) })
+		return
+	}
 	if request.Action != status.ActionShards {
 		c.replyToAdmin(call, describe, func() {})
 		return
@@ -56,9 +67,10 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	}
 }
 
-func (c *Core) replyToAdmin(call replica.Call, describe func() any, done func()) {
+func (c *Core) replyToAdmin(call replica.Call, describe func(health.View) any, done func()) {
+	view := c.getView()
 	c.config.Executor.Spawn(func(context.Context) func() {
-		encoded, failure := encodeAdminReply(describe())
+		encoded, failure := encodeAdminReply(describe(view))
 		return func() {
 			c.pendingAdminCount--
 			done()
@@ -84,7 +96,7 @@ func encodeAdminReply(reply any) ([]byte, *record.Error) {
 	return encoded, nil
 }
 
-func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func() any, failure *record.Error) {
+func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(health.View) any, failure *record.Error) {
 	if len(body) > status.MaxRequestBytes {
 		return nil, record.Errorf(record.CodeTooLarge, "the request has %d bytes, the limit is %d", len(body), status.MaxRequestBytes)
 	}
@@ -94,25 +106,30 @@ func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(
 	if c.pendingAdminCount >= maxPendingAdminCount {
 		return nil, record.Errorf(record.CodeUnavailable, "%d administrative requests are in progress", c.pendingAdminCount)
 	}
-	view := c.controller.GetView()
 	switch request.Action {
 	case status.ActionStatus:
-		return func() any { return view.GetCluster() }, nil
+		return func(view health.View) any { return view.GetCluster() }, nil
 	case status.ActionShards:
-		return func() any { return status.Shards{Shards: view.ListShards()} }, nil
+		return func(view health.View) any { return view.ListShards() }, nil
 	case status.ActionPlacement:
 		if request.Shard < 0 || request.Shard >= len(c.current.Shards) {
 			return nil, record.Errorf(record.CodeInvalidArgument, "shard is %d, expected 0 to %d", request.Shard, len(c.current.Shards)-1)
 		}
-		return func() any { return view.GetShard(record.ShardID(request.Shard)) }, nil
+		return func(view health.View) any { return view.GetShard(record.ShardID(request.Shard)) }, nil
 	case status.ActionDrain, status.ActionDeclareDead:
-		members, failure := c.acceptOperatorRequest(*request, view)
-		return func() any { return view.GetImpact(members) }, failure
+		members, failure := c.acceptOperatorRequest(*request)
+		return func(view health.View) any { return view.GetImpact(members) }, failure
+	case status.ActionAcknowledgeLosses:
+		acknowledgement := c.acknowledgeLosses(request.Through)
+		return func(health.View) any { return acknowledgement }, nil
+	case status.ActionCountFailures:
+		c.monitor.failedCalls.Add(request.Failed)
+		return func(health.View) any { return struct{}{} }, nil
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)
 }
 
-func (c *Core) acceptOperatorRequest(request status.Request, view controller.View) ([]*clustermap.Member, *record.Error) {
+func (c *Core) acceptOperatorRequest(request status.Request) ([]*clustermap.Member, *record.Error) {
 	newest := c.current.FindNode(request.Node)
 	if newest == nil {
 		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", request.Node)
@@ -122,7 +139,7 @@ func (c *Core) acceptOperatorRequest(request status.Request, view controller.Vie
 	if request.Action == status.ActionDrain {
 		failure = c.checkDrain(newest)
 	} else {
-		members, failure = c.listDeclarable(newest, view)
+		members, failure = c.listDeclarable(newest)
 	}
 	if failure != nil || request.DryRun {
 		return members, failure
@@ -155,11 +172,12 @@ func (c *Core) checkDrain(member *clustermap.Member) *record.Error {
 
 // listDeclarable returns the incarnations that a declaration of newest's node applies to: all that
 // are silent. There are several if the node has restarted elsewhere without proof of its death.
-func (c *Core) listDeclarable(newest *clustermap.Member, view controller.View) (members []*clustermap.Member, failure *record.Error) {
+func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.Member, failure *record.Error) {
+	reports := c.controller.ListReports()
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		id := member.Incarnation
-		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self || view.IsReporting(id) || c.peers.IsRecentlyHeard(id) {
+		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self || reports.Find(id) != nil || c.peers.IsRecentlyHeard(id) {
 			continue
 		}
 		if member.State == clustermap.Down || len(members) == 0 && c.peers.Get(id).IsSuspected() {
@@ -191,6 +209,36 @@ func (c *Core) listOperatorRequests() (drain, declareDead []clustermap.Incarnati
 		return false
 	})
 	return drain, declareDead
+}
+
+// acknowledgeLosses names each report, so that a loss which is recorded meanwhile is not hidden.
+func (c *Core) acknowledgeLosses(through time.Time) (acknowledgement status.Acknowledgement) {
+	pending := lossAcknowledgement{expiresAt: c.config.Executor.Now() + operatorRequestLifetime}
+	for _, loss := range c.current.LossReports {
+		lossTime := time.UnixMilli(loss.TimeMs).UTC()
+		if loss.IsAcknowledged || !through.IsZero() && lossTime.After(through) {
+			continue
+		}
+		pending.losses = append(pending.losses, nodereport.LossID{Shard: loss.Shard, Epoch: loss.Epoch})
+		if acknowledgement.ReportCount++; lossTime.After(acknowledgement.Through) {
+			acknowledgement.Through = lossTime
+		}
+	}
+	// Both lists hold the unacknowledged reports up to some time, so the longer includes the other.
+	if len(pending.losses) >= len(c.listAcknowledgedLosses()) {
+		c.monitor.acknowledgement, c.reporter.needsReport = pending, true
+	}
+	return acknowledgement
+}
+
+// listAcknowledgedLosses returns nodereport.Report.AcknowledgedLosses.
+func (c *Core) listAcknowledgedLosses() []nodereport.LossID {
+	pending := &c.monitor.acknowledgement
+	pending.losses = slices.DeleteFunc(slices.Clone(pending.losses), func(id nodereport.LossID) bool {
+		loss := c.current.FindLossReport(id.Shard, id.Epoch)
+		return loss == nil || loss.IsAcknowledged || c.config.Executor.Now() > pending.expiresAt
+	})
+	return pending.losses
 }
 
 // CheckReady returns an error unless this process is a working member of the cluster.

@@ -1,15 +1,34 @@
 package core
 
 import (
+	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/control/health"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/storage"
 )
+
+// confirmationTimeout bounds the wait for a probe of the bucket. It leaves /readyz time to answer
+// within a second.
+const confirmationTimeout = 650 * time.Millisecond
+
+// monitor measures this process for status.
+type monitor struct {
+	bucket *health.BucketMonitor
+	// observers wait for the bucket's confirmation, the oldest first.
+	observers         []observer
+	needsConfirmation bool
+
+	failedCalls     status.FailedCalls
+	calls           health.CallWindow
+	acknowledgement lossAcknowledgement
+}
 
 // recentLatencies has the commit latencies of the last whole second.
 type recentLatencies struct {
@@ -18,30 +37,93 @@ type recentLatencies struct {
 	commitP50Ms, commitP99Ms float64
 }
 
-func (c *Core) addHealth(report *controller.Report) { report.Figures = c.getFigures() }
+type observer struct {
+	observe  func()
+	deadline time.Duration
+}
+
+func (c *Core) listFailures() []status.Failure {
+	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(), c.host.ListFailures())
+}
+
+func (c *Core) addHealth(report *nodereport.Report) {
+	figures := c.getFigures()
+	report.Figures, report.PutLatency = figures, c.monitor.bucket.GetPutLatency()
+	report.IsFlushOverdue, report.IsFlushTooSlow = figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
+	report.Recent = c.monitor.calls.GetRecent(nodereport.Calls{
+		WriteCount: figures.WriteCount, FailedWriteCount: figures.RefusedCount + figures.UnknownOutcomeCount,
+		ReadCount: figures.ReadCount, FailedReadCount: figures.FailedReadCount, BufferFullCount: c.host.Stats.WriteResults[record.CodeBufferFull],
+	}, c.config.Executor.Now())
+	health.SetFailures(&report.Health, c.listFailures())
+	report.AcknowledgedLosses = c.listAcknowledgedLosses()
+}
 
 func (c *Core) getFigures() status.Figures {
-	r, stats := &c.reporter.latencies, &c.host.Stats
-	if now := c.config.Executor.Now(); now-r.latenciesTakenAt >= time.Second {
-		r.latenciesTakenAt, r.commitP50Ms, r.commitP99Ms = now, 0, 0
-		if stats.CommitLatency.Count() > r.earlierLatencies.Count() {
-			recent := stats.CommitLatency.Subtract(&r.earlierLatencies)
-			r.commitP50Ms, r.commitP99Ms = recent.GetQuantile(0.5).Seconds()*1000, recent.GetQuantile(0.99).Seconds()*1000
-			r.earlierLatencies = stats.CommitLatency
+	m, stats := &c.reporter.latencies, &c.host.Stats
+	if now := c.config.Executor.Now(); now-m.latenciesTakenAt >= time.Second {
+		m.latenciesTakenAt, m.commitP50Ms, m.commitP99Ms = now, 0, 0
+		if stats.CommitLatency.Count() > m.earlierLatencies.Count() {
+			recent := stats.CommitLatency.Subtract(&m.earlierLatencies)
+			m.commitP50Ms, m.commitP99Ms = recent.GetQuantile(0.5).Seconds()*1000, recent.GetQuantile(0.99).Seconds()*1000
+			m.earlierLatencies = stats.CommitLatency
 		}
 	}
 	unflushedBytes, unflushedAge := c.host.GetUnflushed()
 	figures := status.Figures{
-		UnflushedBytes: unflushedBytes, UnflushedAgeMs: unflushedAge.Milliseconds(),
-		WriteCount:   stats.WriteResults[record.CodeOK],
-		ReadCount:    stats.ReadResults[record.CodeOK] + stats.ReadResults[record.CodeNotFound],
-		RefusedCount: stats.WriteResults[record.CodeBufferFull] + stats.WriteResults[record.CodeUnavailable],
-		CommitP50Ms:  r.commitP50Ms, CommitP99Ms: r.commitP99Ms, StoredBytes: c.engine.GetStats().StoredBytes,
+		UnflushedBytes: unflushedBytes, UnflushedAgeMs: unflushedAge.Milliseconds(), FailedCalls: c.monitor.failedCalls,
+		WriteCount: stats.WriteResults[record.CodeOK], ReadCount: stats.ReadResults[record.CodeOK] + stats.ReadResults[record.CodeNotFound],
+		CommitP50Ms: m.commitP50Ms, CommitP99Ms: m.commitP99Ms, StoredBytes: c.engine.GetStats().StoredBytes,
+		HedgeCount: stats.HedgeCount, HedgeBytes: stats.HedgeBytes, AppendBytes: stats.AppendBytes,
 	}
 	if c.config.AddFigures != nil {
 		c.config.AddFigures(&figures)
 	}
 	return figures
+}
+
+// isCollector reports whether the other nodes should be sending their reports to this one.
+func (c *Core) isCollector() bool { return c.succession.target == c.self }
+
+// AwaitConfirmation calls observe once a view would know whether the bucket answers, or after a
+// timeout. The bucket is probed only while someone asks, so an unobserved idle cluster costs no PUT.
+func (c *Core) AwaitConfirmation(observe func()) {
+	if !c.isCollector() {
+		observe()
+		return
+	}
+	c.monitor.bucket.RenewConfirmation(c.releaseObservers)
+	c.monitor.observers = append(c.monitor.observers, observer{observe, c.config.Executor.Now() + confirmationTimeout})
+	c.releaseObservers()
+}
+
+func (c *Core) tickMonitor() {
+	c.monitor.bucket.Tick()
+	if c.monitor.needsConfirmation {
+		c.monitor.needsConfirmation = false
+		c.monitor.bucket.RenewConfirmation(c.releaseObservers)
+	}
+	c.releaseObservers()
+}
+
+func (c *Core) releaseObservers() {
+	m := &c.monitor
+	for len(m.observers) > 0 && (m.bucket.IsConfirmed() || c.config.Executor.Now() >= m.observers[0].deadline) {
+		observe := m.observers[0].observe
+		m.observers = slices.Delete(m.observers, 0, 1)
+		observe()
+	}
+}
+
+func (c *Core) getView() health.View {
+	reports := c.controller.ListReports()
+	if index, isFound := reports.Search(c.self); !isFound {
+		own := nodereport.Received{Report: new(nodereport.Report), Sender: c.self}
+		c.addHealth(own.Report)
+		reports = slices.Insert(slices.Clip(reports), index, own)
+	}
+	return health.View{
+		Map: c.current.Map, Reports: reports, Self: c.config.Identity, Collector: c.succession.target, IsBucketConfirmed: c.monitor.bucket.IsConfirmed(),
+	}
 }
 
 // Snapshot is a copy of the core's measurements.
@@ -50,18 +132,21 @@ type Snapshot struct {
 	Replication  replica.Stats
 	Storage      storage.Stats
 	FlushLatency histogram.Histogram
-	View         controller.View
+	View         health.View
+	Failures     []status.Failure
 
 	OwnedShards, RecoveringShards, WaitingShards, SuspectedPeers int
 	MapVersion                                                   uint64
 	IsController                                                 bool
 }
 
-// GetSnapshot returns the current measurements.
+// GetSnapshot returns the current measurements. A caller that does not poll should use AwaitConfirmation.
 func (c *Core) GetSnapshot() Snapshot {
+	c.monitor.needsConfirmation = c.isCollector()
+	_, suspected := c.peers.ListWatched()
 	snapshot := Snapshot{
 		Figures: c.getFigures(), Replication: c.host.Stats, Storage: c.engine.GetStats(), FlushLatency: c.stream.PutLatency,
-		View: c.controller.GetView(), SuspectedPeers: c.reporter.suspectedCount,
+		View: c.getView(), Failures: c.listFailures(), SuspectedPeers: len(suspected),
 		MapVersion: c.current.Version, IsController: c.controller.IsActing(),
 	}
 	snapshot.OwnedShards, snapshot.RecoveringShards, snapshot.WaitingShards = c.host.CountShards()

@@ -1,8 +1,31 @@
 package nodereport
 
-import "github.com/wuhollow/qshard/internal/format/status"
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
 
 // Health is the part of a Report from which status is derived.
 type Health struct {
-	Failures []status.Failure `json:",omitzero"`
+	// Failures has the first of the node's FailureCount failures.
+	Failures     []status.Failure `json:",omitzero"`
+	FailureCount int              `json:",omitzero"`
+	// ReadOnlyShards lists every shard that refuses writes because of a failure.
+	ReadOnlyShards []record.ShardID `json:",omitzero"`
+	// IsFlushOverdue and IsFlushTooSlow each make the node refuse all writes: the first for the age of
+	// an unflushed one, and the second for the latency of the last flush.
+	IsFlushOverdue, IsFlushTooSlow bool `json:",omitzero"`
+	// PutLatency is that of the node's last urgent PUT, if it was recent.
+	PutLatency time.Duration `json:",omitzero"`
+	Recent     Calls         `json:",omitzero"`
+}
+
+// Calls counts calls by their outcome.
+type Calls struct {
+	WriteCount, ReadCount             uint64 `json:",omitzero"`
+	FailedWriteCount, FailedReadCount uint64 `json:",omitzero"`
+	// BufferFullCount counts attempts, which a client may retry without telling its caller.
+	BufferFullCount uint64 `json:",omitzero"`
 }

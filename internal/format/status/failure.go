@@ -24,7 +24,9 @@ type Failure struct {
 	Job   Job `json:"job"`
 	Shard int `json:"shard"`
 	// Object, unless empty, is the key of an object that is missing, damaged, stale or foreign.
-	Object  string `json:"object,omitempty"`
+	Object string `json:"object,omitempty"`
+	// Method, unless empty, is that of a bucket request that keeps failing.
+	Method  string `json:"method,omitempty"`
 	Message string `json:"message"`
 	// RefusesWrites says that the shard, or the whole node, refuses writes because of this failure.
 	RefusesWrites bool `json:"refuses_writes,omitempty"`

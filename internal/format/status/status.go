@@ -7,9 +7,9 @@ import "time"
 type Action string
 
 const (
-	// ActionStatus returns a Cluster. Only the controller's answer has the nodes' own figures.
+	// ActionStatus returns a Cluster. See Origin.
 	ActionStatus Action = "status"
-	// ActionShards returns Shards. Only the controller's answer has the owners' own states.
+	// ActionShards returns Shards. See Origin.
 	ActionShards Action = "shards"
 	// ActionPlacement returns the Shard of Request.Shard, from any node.
 	ActionPlacement Action = "placement"
@@ -19,11 +19,16 @@ const (
 	// ActionDeclareDead declares that the process of Request.Node has ended, and returns an Impact.
 	// Any node accepts it. A node that is visibly alive is refused with invalid_argument.
 	ActionDeclareDead Action = "declare-dead"
+	// ActionAcknowledgeLosses acknowledges the loss reports up to Request.Through, and returns an
+	// Acknowledgement. Any node accepts it. It is complete when status shows them as acknowledged.
+	ActionAcknowledgeLosses Action = "acknowledge-losses"
+	// ActionCountFailures adds Request.Failed to the node's Figures.
+	ActionCountFailures Action = "count-failures"
 )
 
-// IsReadOnly reports whether the action changes nothing.
+// IsReadOnly reports whether the action changes nothing but measurements.
 func (a Action) IsReadOnly() bool {
-	return a == ActionStatus || a == ActionShards || a == ActionPlacement
+	return a == ActionStatus || a == ActionShards || a == ActionPlacement || a == ActionCountFailures
 }
 
 // MaxRequestBytes bounds an encoded Request.
@@ -36,6 +41,40 @@ type Request struct {
 	Shard  int    `json:"shard,omitempty"`
 	// DryRun returns the Impact and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Through, unless zero, leaves later loss reports unacknowledged.
+	Through time.Time   `json:"through,omitzero"`
+	Failed  FailedCalls `json:"failed,omitzero"`
+}
+
+// FailedCalls counts the calls that the cluster failed to serve, once each, as their callers saw
+// them. Only a client can count them: nodes see every retry, and no call to a shard without an owner.
+type FailedCalls struct {
+	// RefusedCount writes were not applied, and UnknownOutcomeCount writes may have been.
+	RefusedCount        uint64 `json:"refused_count"`
+	UnknownOutcomeCount uint64 `json:"unknown_outcome_count"`
+	FailedReadCount     uint64 `json:"failed_read_count"`
+}
+
+// Add adds the counts of other.
+func (f *FailedCalls) Add(other FailedCalls) {
+	f.RefusedCount += other.RefusedCount
+	f.UnknownOutcomeCount += other.UnknownOutcomeCount
+	f.FailedReadCount += other.FailedReadCount
+}
+
+// Acknowledgement describes the loss reports that a request acknowledges.
+type Acknowledgement struct {
+	ReportCount int `json:"report_count"`
+	// Through is the time of the newest of them.
+	Through time.Time `json:"through,omitzero"`
+}
+
+// Origin says which node built a report. Only the controller, or the node that is about to succeed
+// it, hears from all others.
+type Origin struct {
+	ReportedBy string `json:"reported_by"`
+	// Redirect, unless empty, is the address of a node that knows more.
+	Redirect string `json:"redirect,omitempty"`
 }
 
 // Impact describes the effect of a drain or a declaration of death.
@@ -52,6 +91,8 @@ const (
 	NodeUp       = "up"
 	NodeDraining = "draining"
 	NodeDrained  = "drained"
+	// NodeUnknown is a silent node that the map has not marked down, as while the bucket fails.
+	NodeUnknown = "unknown"
 	// NodeDown is a silent node, which may still hold acknowledged writes.
 	NodeDown = "down"
 	// NodeDead is a node whose process is known or declared to have ended.
@@ -71,12 +112,20 @@ type Cluster struct {
 	Controller   string `json:"controller"`
 	MapVersion   uint64 `json:"map_version"`
 	CommitPolicy string `json:"commit_policy"`
-	// Ready is true when it is safe to stop one node.
-	Ready       bool         `json:"ready"`
-	Shards      ShardCounts  `json:"shard_counts"`
-	Nodes       []Node       `json:"nodes"`
-	Problems    []Problem    `json:"problems"`
-	LossReports []LossReport `json:"loss_reports"`
+	Origin
+	// Health is the highest severity among Problems.
+	Health Severity `json:"health"`
+	// Ready is true when no problem blocks a stop: any one node can be killed, with no write lost and
+	// no shard left waiting.
+	Ready       bool             `json:"ready"`
+	Shards      ShardCounts      `json:"shard_counts"`
+	Nodes       []Node           `json:"nodes"`
+	Problems    []Problem        `json:"problems"`
+	LossReports []LossReport     `json:"loss_reports"`
+	Awaited     []AwaitedProcess `json:"awaited_processes"`
+	// Failures has the first of each node's failures. FailureCount counts all.
+	Failures     []NodeFailure `json:"failures"`
+	FailureCount int           `json:"failure_count"`
 }
 
 // ShardCounts classifies the shards. Serving, Recovering and Waiting add up to Total.
@@ -85,18 +134,16 @@ type ShardCounts struct {
 	Serving    int `json:"serving"`
 	Recovering int `json:"recovering"`
 	Waiting    int `json:"waiting"`
+	// Unknown shards are those of Recovering whose owner is silent but has not been replaced.
+	Unknown int `json:"unknown"`
+	// ReadOnly shards are those of Serving that refuse all writes.
+	ReadOnly int `json:"read_only"`
 	// UnderReplicated shards have fewer than three current replicas.
 	UnderReplicated int `json:"under_replicated"`
 	// Exposed shards could not survive the death of any two nodes without waiting.
 	Exposed int `json:"exposed"`
 	// Misplaced shards have replicas that share a rack, or an acknowledging pair on one feed.
 	Misplaced int `json:"misplaced"`
-}
-
-// Problem says what is wrong and what an operator can do about it.
-type Problem struct {
-	Summary string `json:"summary"`
-	Action  string `json:"action"`
 }
 
 // Node is the newest incarnation of a node ID.
@@ -110,22 +157,28 @@ type Node struct {
 	Version      string `json:"version"`
 	OwnedShards  int    `json:"owned_shards"`
 	ReplicaCount int    `json:"replica_count"`
+	// IsSilent says that the node does not report. Its Figures are then unknown, and all 0.
+	IsSilent bool `json:"silent"`
 	Figures
 }
 
 // Figures are the measurements that a node reports to the controller. Counts are cumulative since
 // the node started.
 type Figures struct {
-	UnflushedBytes    int64   `json:"unflushed_bytes"`
-	UnflushedAgeMs    int64   `json:"unflushed_age_ms"`
-	WriteCount        uint64  `json:"write_count"`
-	ReadCount         uint64  `json:"read_count"`
-	RefusedCount      uint64  `json:"refused_count"`
-	CommitP50Ms       float64 `json:"commit_p50_ms"`
-	CommitP99Ms       float64 `json:"commit_p99_ms"`
-	BucketWriteCount  uint64  `json:"bucket_write_count"`
-	BucketReadCount   uint64  `json:"bucket_read_count"`
-	StoredBytes       int64   `json:"stored_bytes"`
+	UnflushedBytes int64  `json:"unflushed_bytes"`
+	UnflushedAgeMs int64  `json:"unflushed_age_ms"`
+	WriteCount     uint64 `json:"write_count"`
+	ReadCount      uint64 `json:"read_count"`
+	FailedCalls
+	CommitP50Ms      float64 `json:"commit_p50_ms"`
+	CommitP99Ms      float64 `json:"commit_p99_ms"`
+	BucketWriteCount uint64  `json:"bucket_write_count"`
+	BucketReadCount  uint64  `json:"bucket_read_count"`
+	StoredBytes      int64   `json:"stored_bytes"`
+	HedgeCount       uint64  `json:"hedge_count"`
+	HedgeBytes       uint64  `json:"hedge_bytes"`
+	AppendBytes      uint64  `json:"append_bytes"`
+	// MarkCount and MarkedFollowerMs are always 0. They remain for programs that read them.
 	MarkCount         uint64  `json:"mark_count"`
 	MarkedFollowerMs  int64   `json:"marked_follower_ms"`
 	ProcessCPUSeconds float64 `json:"process_cpu_seconds"`
@@ -134,10 +187,11 @@ type Figures struct {
 // LossReport records a recovery in which both holders of possibly acknowledged writes were dead.
 // Writes after LastRevision and before Epoch may be missing.
 type LossReport struct {
-	Shard        int       `json:"shard"`
-	Epoch        uint32    `json:"epoch"`
-	LastRevision string    `json:"last_revision"`
-	Time         time.Time `json:"time"`
+	Shard          int       `json:"shard"`
+	Epoch          uint32    `json:"epoch"`
+	LastRevision   string    `json:"last_revision"`
+	Time           time.Time `json:"time"`
+	IsAcknowledged bool      `json:"acknowledged"`
 }
 
 // Shard is the placement and state of one shard, with node IDs.
@@ -157,5 +211,6 @@ type Shard struct {
 
 // Shards lists every shard.
 type Shards struct {
+	Origin
 	Shards []Shard `json:"shards"`
 }

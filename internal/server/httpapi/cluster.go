@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/api"
@@ -11,6 +13,21 @@ import (
 
 // readinessTimeout lets /readyz fall back from a silent controller, and still answer a probe promptly.
 const readinessTimeout = 900 * time.Millisecond
+
+// RefuseUntilOpened makes a server that is not yet serving refuse all requests but /healthz, until open is called.
+func RefuseUntilOpened(httpServer *http.Server) (open func()) {
+	var isOpen atomic.Bool
+	s := httpServer.Handler.(*server)
+	httpServer.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isOpen.Load() || r.URL.Path == "/healthz" {
+			s.ServeHTTP(w, r)
+			return
+		}
+		s.replyWithError(&exchange{writer: w, request: r},
+			record.Errorf(record.CodeUnavailable, "this node is starting, and has yet to read the cluster map from the bucket; its log has any error"))
+	})
+	return func() { isOpen.Store(true) }
+}
 
 func (s *server) getPlacement(x *exchange) error {
 	return x.replyWithJSON(s.Client.GetPlacement(x.startTimeout(), x.account))
@@ -41,16 +58,41 @@ func (s *server) declareNodeDead(x *exchange) error {
 	return x.replyWithJSON(s.Client.DeclareDead(x.startTimeout(), x.node, dryRun))
 }
 
+func (s *server) acknowledgeLosses(x *exchange) (err error) {
+	var through time.Time
+	if x.query.Has("through") {
+		if through, err = time.Parse(time.RFC3339, x.query.Get("through")); err != nil {
+			return newInvalidArgumentError("through is %.64q, expected an RFC 3339 time", x.query.Get("through"))
+		}
+	}
+	return x.replyWithJSON(s.Client.AcknowledgeLosses(x.startTimeout(), through))
+}
+
 func (s *server) checkHealth(x *exchange) error {
 	return x.replyWithJSON(map[string]string{"status": "ok"}, nil)
 }
 
-// checkReadiness needs no credential, so its errors say nothing about other nodes.
-func (s *server) checkReadiness(x *exchange) error {
+func (s *server) checkMembership() error {
 	if s.CheckReady != nil {
 		if err := s.CheckReady(); err != nil {
 			return record.Errorf(record.CodeUnavailable, "this node is not ready: %v", err)
 		}
+	}
+	return nil
+}
+
+// checkNodeReadiness depends on no other node and not on the bucket, so it never fails on all nodes at once.
+func (s *server) checkNodeReadiness(x *exchange) error {
+	if err := s.checkMembership(); err != nil {
+		return err
+	}
+	return s.checkHealth(x)
+}
+
+// checkReadiness needs no credential, so its errors name only the kinds of the problems.
+func (s *server) checkReadiness(x *exchange) error {
+	if err := s.checkMembership(); err != nil {
+		return err
 	}
 	x.timeout = min(x.timeout, readinessTimeout)
 	cluster, err := s.Client.GetStatus(x.startTimeout())
@@ -58,7 +100,13 @@ func (s *server) checkReadiness(x *exchange) error {
 	case err != nil:
 		return record.Errorf(record.CodeUnavailable, "no node has reported the cluster's status")
 	case !cluster.Ready:
-		return record.Errorf(record.CodeUnavailable, "it is not safe to stop a node now; /v1/status lists the problems")
+		var kinds []status.Kind
+		for _, problem := range cluster.Problems {
+			if problem.BlocksStop {
+				kinds = append(kinds, problem.Kind)
+			}
+		}
+		return record.Errorf(record.CodeUnavailable, "it is not safe to stop a node now; /v1/status explains the problems %v", slices.Compact(kinds))
 	}
 	return s.checkHealth(x)
 }

@@ -13,8 +13,11 @@ func (e exporter) exportSnapshot(s *Snapshot) {
 	e.exportDurability(s)
 	e.exportBucket(&s.Bucket)
 	e.exportStorage(s)
-	if s.IsController && s.Cluster != nil {
+	e.exportReplication(s)
+	e.exportFailures(s.Failures)
+	if s.Cluster != nil {
 		e.exportCluster(s.Cluster)
+		e.exportProblems(s.Cluster.Problems)
 	}
 }
 
@@ -44,6 +47,11 @@ func (e exporter) exportRequests(s *Snapshot) {
 		e.sendCounter("writes_total", "Replies to write attempts, by code.", float64(s.WriteCounts[code]), "code", code.String())
 		e.sendCounter("reads_total", "Replies to read attempts, by code.", float64(s.ReadCounts[code]), "code", code.String())
 	}
+	for outcome, count := range map[string]uint64{
+		"write_refused": s.Figures.RefusedCount, "write_unknown": s.Figures.UnknownOutcomeCount, "read_failed": s.Figures.FailedReadCount,
+	} {
+		e.sendCounter("failed_calls_total", "Calls that failed after all retries, as clients reported them to this node.", float64(count), "outcome", outcome)
+	}
 	e.sendHistogram("commit_duration_seconds", "Time from a write's arrival at its owner to its commit.", &s.CommitLatency)
 }
 
@@ -53,8 +61,36 @@ func (e exporter) exportDurability(s *Snapshot) {
 	e.sendGauge("buffer_limit_bytes", "Limit of the unflushed entries.", float64(s.BufferLimitBytes))
 	e.sendHistogram("flush_duration_seconds", "Duration of a log segment's PUT.", &s.FlushLatency)
 	e.sendCounter("follower_flushes_total", "Flushes made as a follower because the owner did not flush in time.", float64(s.FollowerFlushCount))
-	e.sendCounter("follower_marks_total", "Times that a follower was marked as lagging.", float64(s.Figures.MarkCount))
-	e.sendCounter("marked_follower_seconds_total", "Time that followers spent marked as lagging.", float64(s.Figures.MarkedFollowerMs)/millisecondsPerSecond)
+}
+
+func (e exporter) exportReplication(s *Snapshot) {
+	e.sendCounter("replication_hedges_total", "Times that an owner turned to its witnesses because a follower was late.", float64(s.Figures.HedgeCount))
+	for kind, count := range map[string]uint64{"append": s.Figures.AppendBytes, "hedge": s.Figures.HedgeBytes, "backfill": s.BackfillBytes} {
+		e.sendCounter("replication_bytes_total", "Size of the entries sent to followers, to witnesses, and to close followers' gaps.", float64(count), "kind", kind)
+	}
+	e.sendCounter("bucket_answers_total", "Times that the node was cut off, and answered recoveries through the bucket.", float64(s.BucketAnswerCount))
+}
+
+func (e exporter) exportFailures(failures []status.Failure) {
+	counts := map[status.Job]int{}
+	for _, failure := range failures {
+		counts[failure.Job]++
+	}
+	// Prometheus reserves the label "job".
+	for job, count := range counts {
+		e.sendGauge("failing_jobs", "Background jobs and bucket requests of this node that keep failing, by kind.", float64(count), "kind", string(job))
+	}
+}
+
+// exportProblems sends the highest severity of each kind.
+func (e exporter) exportProblems(problems []status.Problem) {
+	isSent := map[status.Kind]bool{}
+	for _, problem := range problems {
+		if !isSent[problem.Kind] {
+			isSent[problem.Kind] = true
+			e.sendGauge("cluster_problem", "1 for each problem that status lists.", 1, "kind", string(problem.Kind), "severity", string(problem.Severity))
+		}
+	}
 }
 
 func (e exporter) exportBucket(b *BucketCounts) {
@@ -96,7 +132,7 @@ func (e exporter) exportCluster(c *status.Cluster) {
 	e.sendGauge("cluster_exposed_shards", "Shards that the death of two nodes could make wait.", float64(c.Shards.Exposed))
 	e.sendGauge("cluster_misplaced_shards", "Shards with replicas that share a rack, or an acknowledging pair on one feed.", float64(c.Shards.Misplaced))
 
-	nodeCounts := map[string]int{status.NodeUp: 0, status.NodeDraining: 0, status.NodeDrained: 0, status.NodeDown: 0, status.NodeDead: 0}
+	nodeCounts := map[string]int{status.NodeUp: 0, status.NodeDraining: 0, status.NodeDrained: 0, status.NodeUnknown: 0, status.NodeDown: 0, status.NodeDead: 0}
 	for index := range c.Nodes {
 		nodeCounts[c.Nodes[index].State]++
 	}

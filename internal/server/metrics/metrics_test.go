@@ -27,6 +27,12 @@ func newControllerSnapshot() Snapshot {
 			LossReports: []status.LossReport{{Time: time.Unix(900, 0)}, {Time: time.Unix(800, 0)}},
 		},
 	}
+	snapshot.Failures = []status.Failure{{Job: status.JobCheckpoint}, {Job: status.JobCheckpoint}}
+	for _, severity := range []status.Severity{status.SeverityCritical, status.SeverityWarning} {
+		for _, kind := range status.Kinds {
+			snapshot.Cluster.Problems = append(snapshot.Cluster.Problems, status.Problem{Kind: kind, Severity: severity})
+		}
+	}
 	snapshot.WriteCounts[record.CodeBufferFull] = 4
 	snapshot.CommitLatency.Observe(20 * time.Millisecond)
 	snapshot.CommitLatency.Observe(20*time.Millisecond + 1)
@@ -83,6 +89,8 @@ func TestSnapshotIsExported(t *testing.T) {
 		`qshard_bucket_requests_total{kind="list"} 6`,
 		`qshard_bucket_uploaded_bytes_total 7`,
 		`qshard_cluster_nodes{state="up"} 2`,
+		`qshard_cluster_problem{kind="node_down",severity="critical"} 1`,
+		`qshard_failing_jobs{kind="checkpoint"} 2`,
 		`qshard_cluster_nodes{state="dead"} 0`,
 		`qshard_cluster_last_loss_timestamp_seconds 900`,
 		`qshard_certificate_expiry_timestamp_seconds 2000`,
@@ -96,11 +104,23 @@ func TestSnapshotIsExported(t *testing.T) {
 	}
 }
 
-func TestOnlyTheControllerExportsClusterMetrics(t *testing.T) {
+func TestOnlyANodeWithTheClusterStatusExportsClusterMetrics(t *testing.T) {
 	snapshot := newControllerSnapshot()
-	snapshot.IsController = false
+	snapshot.IsController, snapshot.Cluster = false, nil
 	if strings.Contains(scrape(t, snapshot), "qshard_cluster_") {
-		t.Error("a node that is not the controller exports qshard_cluster_ metrics")
+		t.Error("a node that collects no reports exports qshard_cluster_ metrics")
+	}
+}
+
+func TestEveryKindOfProblemHasAnAlertOfItsName(t *testing.T) {
+	alertNames := map[status.Kind]string{}
+	for _, match := range findAll(t, `- alert: (\w+)\n.*qshard_cluster_problem\{kind="(\w+)"`, readRepositoryFile(t, "monitoring/alerts.yml")) {
+		alertNames[status.Kind(match[2])] = match[1]
+	}
+	for _, kind := range status.Kinds {
+		if !strings.EqualFold(alertNames[kind], "qshard"+strings.ReplaceAll(string(kind), "_", "")) {
+			t.Errorf("the alert for the kind %s is %q", kind, alertNames[kind])
+		}
 	}
 }
 
@@ -112,7 +132,7 @@ func TestAlertsUseExportedSeries(t *testing.T) {
 		// Prometheus 3 rewrites integer bounds, so a rule names both forms.
 		for value := range strings.SplitSeq(selector[3], "|") {
 			pattern := "(?m)^" + name + "[ {]"
-			if label != "" {
+			if label != "" && label != "job" {
 				pattern += label + `="` + strings.TrimSuffix(value, ".0") + `"`
 			}
 			if !regexp.MustCompile(pattern).MatchString(exposition) {

@@ -34,7 +34,9 @@ type Snapshot struct {
 
 	BufferLimitBytes, MemoryLimitBytes int64
 	// FollowerFlushCount counts the flushes that the node made because an owner did not.
-	FollowerFlushCount uint64
+	FollowerFlushCount               uint64
+	BackfillBytes, BucketAnswerCount uint64
+	Failures                         []status.Failure
 
 	// OwnedShards includes RecoveringShards and WaitingShards.
 	OwnedShards, RecoveringShards, WaitingShards int
@@ -43,7 +45,7 @@ type Snapshot struct {
 	MapVersion                                   uint64
 
 	IsController bool
-	// Cluster is exported only while IsController is true, so that each figure has one source.
+	// Cluster is set only on the node that collects the reports, so that each figure has one source.
 	Cluster *status.Cluster
 
 	Bucket BucketCounts

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,27 +23,41 @@ import (
 // nodes serve them.
 const httpShutdownTimeout = 5 * time.Second
 
+const snapshotTimeout = 4 * time.Second
+
 var errStopped = errors.New("this node has stopped")
 
-// startHTTP serves the HTTP API, through a client of the cluster. stop waits for requests in flight.
 func (n *node) startHTTP(listener net.Listener) (stop func(), err error) {
+	open, stop, err := n.listenHTTP(listener)
+	if err == nil {
+		open()
+	}
+	return stop, err
+}
+
+// listenHTTP serves the HTTP API, through a client of the cluster. Only /healthz succeeds until open
+// is called, which requires n.loop and n.core. stop waits for requests in flight.
+func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) {
 	gateway, err := client.New(client.Options{Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	server := httpapi.NewServer(httpapi.Config{
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger, Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(), CheckReady: n.checkReady,
 	})
+	open = httpapi.RefuseUntilOpened(server)
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
 		listener = tls.NewListener(listener, serverTLS)
 	}
-	n.goroutines.Go(func() {
+	var serving sync.WaitGroup
+	serving.Go(func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.config.Logger.Error("the HTTP server failed", "error", err)
 		}
 	})
-	return func() {
+	return open, func() {
+		defer serving.Wait()
 		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
 		defer cancel()
 		if err := errors.Join(server.Shutdown(ctx), server.Close(), gateway.Close()); err != nil {
@@ -69,8 +85,17 @@ func (n *node) addFigures(figures *status.Figures) {
 func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	var s core.Snapshot
 	var connectionCount int
-	if !n.loop.Call(func() { s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections() }) {
-		return metrics.Snapshot{}, errStopped
+	isTaken := make(chan struct{})
+	n.loop.Post(func() {
+		n.core.AwaitConfirmation(func() {
+			s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections()
+			close(isTaken)
+		})
+	})
+	select {
+	case <-isTaken:
+	case <-time.After(snapshotTimeout):
+		return metrics.Snapshot{}, fmt.Errorf("the event loop has stopped, or did not answer within %v", snapshotTimeout)
 	}
 	snapshot := metrics.Snapshot{
 		NodeID: n.identity.ID, Rack: n.identity.Rack, Feed: n.identity.Feed, Version: n.identity.Version,
@@ -78,6 +103,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		WriteCounts: s.Replication.WriteResults, ReadCounts: s.Replication.ReadResults,
 		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency, RecoveryDuration: s.Replication.RecoveryTime,
 		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes, FollowerFlushCount: s.Replication.FollowerFlushCount,
+		BackfillBytes: s.Replication.BackfillBytes, BucketAnswerCount: s.Replication.BucketAnswerCount, Failures: s.Failures,
 		OwnedShards: s.OwnedShards, RecoveringShards: s.RecoveringShards, WaitingShards: s.WaitingShards,
 		SuspectedPeers: s.SuspectedPeers, ConnectionCount: connectionCount, MapVersion: s.MapVersion, IsController: s.IsController,
 		Bucket:        metrics.BucketCounts(n.store.GetCounts()),
@@ -85,7 +111,8 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		CheckpointCount: uint64(s.Storage.CheckpointCount), CompactionCount: uint64(s.Storage.CompactionCount),
 		CacheHitCount: uint64(s.Storage.CacheHits), CacheMissCount: uint64(s.Storage.CacheMisses),
 	}
-	if s.IsController {
+	// While the bucket is down, a controller's successor gets the reports but cannot take over.
+	if s.IsController || s.View.Collector == n.identity.Incarnation && len(s.View.Reports) > 1 {
 		snapshot.Cluster = new(s.View.GetCluster())
 	}
 	return snapshot, nil

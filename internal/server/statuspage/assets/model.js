@@ -12,10 +12,12 @@
  * @property {string} version
  * @property {number} owned_shards
  * @property {number} replica_count
+ * @property {boolean} silent
  * @property {number} unflushed_bytes
  * @property {number} unflushed_age_ms
  * @property {number} write_count
  * @property {number} refused_count
+ * @property {number} unknown_outcome_count
  * @property {number} commit_p50_ms
  * @property {number} commit_p99_ms
  * @property {number} bucket_write_count
@@ -23,19 +25,24 @@
  * @property {number} stored_bytes
  * @property {number} process_cpu_seconds
  *
- * @typedef {Record<"total" | "serving" | "recovering" | "waiting" | "under_replicated" | "exposed" | "misplaced", number>} ShardCounts
- * @typedef {{shard: number, epoch: number, last_revision: string, time: string}} LossReport
+ * @typedef {Record<"total" | "serving" | "recovering" | "waiting" | "unknown" | "read_only" | "under_replicated" | "exposed" | "misplaced", number>} ShardCounts
+ * @typedef {{shard: number, epoch: number, last_revision: string, time: string, acknowledged: boolean}} LossReport
+ * @typedef {{kind: string, severity: string, summary: string, action: string}} Problem
+ * @typedef {{node: string, job: string, shard: number, message: string}} Failure
  *
  * @typedef {object} ClusterStatus
  * @property {string} cluster_id
  * @property {string} controller
  * @property {number} map_version
  * @property {string} commit_policy
+ * @property {string} reported_by
  * @property {boolean} ready
  * @property {ShardCounts} shard_counts
  * @property {NodeStatus[]} nodes
- * @property {{summary: string, action: string}[] | null} problems
- * @property {LossReport[] | null} loss_reports
+ * @property {Problem[]} problems
+ * @property {Failure[]} failures
+ * @property {number} failure_count
+ * @property {LossReport[]} loss_reports
  *
  * @typedef {Record<typeof COUNTER_NAMES[number], number>} Counters
  *
@@ -50,7 +57,7 @@
  * @typedef {{label: string, quantity: number, unit: string, dollars: number}} BillItem
  */
 
-const COUNTER_NAMES = /** @type {const} */ (["write_count", "refused_count", "bucket_write_count", "bucket_read_count"]);
+const COUNTER_NAMES = /** @type {const} */ (["write_count", "refused_count", "unknown_outcome_count", "bucket_write_count", "bucket_read_count"]);
 // Ten minutes of samples span a checkpoint cycle, which the bill must average over.
 const MAX_SAMPLE_COUNT = 600;
 // Nodes report out of phase with the page's polls, so a rate over one interval would oscillate.
@@ -70,13 +77,7 @@ const computeRates = (earlier, timeMs, totals) =>
   buildCounters((name) => (1000 * (totals[name] - earlier.totals[name])) / (timeMs - earlier.timeMs));
 
 /** @type {(node: NodeStatus) => boolean} */
-export const isRunning = (node) => node.state !== "down" && node.state !== "dead";
-
-/**
- * A new controller shows zeros for a node until that node reports to it.
- * @type {(node: NodeStatus) => boolean}
- */
-const hasFigures = (node) => isRunning(node) && node.process_cpu_seconds > 0;
+const hasFigures = (node) => !node.silent;
 
 /** History is the recent samples of one cluster. */
 export class History {
@@ -125,7 +126,7 @@ export class History {
     const first = this.samples[0];
     const last = this.samples[this.samples.length - 1];
     const { bucket_write_count: writeRate, bucket_read_count: readRate } = computeRates(first, last.timeMs, last.totals);
-    const storedGiB = status.nodes.filter(isRunning).reduce((sum, node) => sum + node.stored_bytes, 0) / 2 ** 30;
+    const storedGiB = status.nodes.filter(hasFigures).reduce((sum, node) => sum + node.stored_bytes, 0) / 2 ** 30;
     return {
       observedSeconds: (last.timeMs - first.timeMs) / 1000,
       items: [
@@ -156,16 +157,18 @@ export function groupNodes(nodes, field) {
   return [...groups];
 }
 
+/** @type {(problem: Problem) => "warning" | "bad"} */
+export const getProblemStyle = (problem) => (problem.severity === "critical" ? "bad" : "warning");
+
 /**
+ * Names the first problem, which is the most urgent.
  * @param {ClusterStatus} status
  * @returns {{severity: "good" | "warning" | "bad", text: string}}
  */
 export function summarizeHealth(status) {
-  const { total, serving, waiting } = status.shard_counts;
-  if (waiting > 0) return { severity: "bad", text: `${waiting} of ${total} shards are waiting and refuse requests` };
-  if (serving < total) return { severity: "warning", text: `${total - serving} of ${total} shards are recovering` };
-  if (!status.ready) return { severity: "warning", text: "Serving · do not stop a node now" };
-  if (status.loss_reports?.length) return { severity: "warning", text: "Serving · writes may have been lost" };
-  if (status.problems?.length) return { severity: "warning", text: "Serving · needs attention" };
-  return { severity: "good", text: "Healthy · safe to stop one node" };
+  const first = status.problems.at(0);
+  const advice = status.ready ? "safe to stop one node" : "do not stop a node now";
+  if (!first) return { severity: "good", text: `Healthy · ${advice}` };
+  const severity = first.severity.charAt(0).toUpperCase() + first.severity.slice(1);
+  return { severity: getProblemStyle(first), text: `${severity}: ${first.kind.replaceAll("_", " ")} · ${advice}` };
 }

@@ -36,6 +36,7 @@ const PLOTS = [
     series: [
       { label: "acknowledged", color: "primary", getValue: (sample) => sample.rates?.write_count },
       { label: "refused", color: "bad", getValue: (sample) => sample.rates?.refused_count },
+      { label: "unknown", color: "warning", getValue: (sample) => sample.rates?.unknown_outcome_count },
     ],
   },
   {

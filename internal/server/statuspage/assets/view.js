@@ -2,19 +2,19 @@
 // Renders everything but the plots.
 
 import { createElement, createHeading, formatBytes, formatDollars, formatNumber, updateChildren } from "./dom.js";
-import { groupNodes, isRunning, summarizeHealth } from "./model.js";
+import { getProblemStyle, groupNodes, summarizeHealth } from "./model.js";
 
 /**
  * @typedef {import("./model.js").ClusterStatus} ClusterStatus
  * @typedef {import("./model.js").NodeStatus} NodeStatus
  */
 
-const MAX_LISTED_LOSS_COUNT = 5;
+const MAX_LISTED_COUNT = 5;
 // Larger clusters get compact tiles, with the details in a tooltip.
 const MAX_DETAILED_NODE_COUNT = 18;
 
 /** @type {Record<string, string>} */
-const NODE_SEVERITIES = { up: "good", draining: "warning", drained: "neutral", down: "bad", dead: "bad" };
+const NODE_SEVERITIES = { up: "good", draining: "warning", drained: "neutral", unknown: "bad", down: "bad", dead: "bad" };
 
 /** @type {(severity: string, text: string) => void} */
 export const renderHealth = (severity, text) => updateChildren("health", createElement("span", `badge ${severity}`, text));
@@ -26,7 +26,8 @@ export const renderHealth = (severity, text) => updateChildren("health", createE
 export function renderStatus(status, history) {
   const health = summarizeHealth(status);
   renderHealth(health.severity, health.text);
-  const identity = `cluster ${status.cluster_id} · controller ${status.controller} · ${status.commit_policy} policy · map ${status.map_version}`;
+  const identity = `cluster ${status.cluster_id} · controller ${status.controller} · ${status.commit_policy} policy · map ${status.map_version}` +
+    (status.reported_by === status.controller ? "" : ` · reported by ${status.reported_by}`);
   updateChildren("identity", createElement("span", "", identity));
   renderProblems(status);
   renderShards(status.shard_counts);
@@ -40,17 +41,27 @@ export function renderStatus(status, history) {
  */
 const formatCommands = (text) => text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", "", part) : part));
 
+/** @type {(status: ClusterStatus) => HTMLElement[]} */
+function createLossLines(status) {
+  const losses = status.loss_reports.filter((loss) => !loss.acknowledged).sort((a, b) => Date.parse(b.time) - Date.parse(a.time));
+  return createLines(losses.map((loss) => `${loss.time}: shard ${loss.shard} may lack writes after revision ${loss.last_revision}.`), losses.length);
+}
+
+/** @type {(lines: string[], totalCount: number) => HTMLElement[]} */
+function createLines(lines, totalCount) {
+  const listed = lines.slice(0, MAX_LISTED_COUNT);
+  if (totalCount > listed.length) listed.push(`and ${totalCount - listed.length} more; see /v1/status.`);
+  return listed.map((line) => createElement("div", "muted", line));
+}
+
 /** @param {ClusterStatus} status */
 function renderProblems(status) {
-  const notices = (status.problems ?? []).map((problem) =>
-    createElement("div", "notice warning", createElement("strong", "", problem.summary), createElement("div", "", ...formatCommands(problem.action))));
-  const losses = (status.loss_reports ?? []).toSorted((a, b) => Date.parse(b.time) - Date.parse(a.time));
-  if (losses.length > 0) {
-    const lines = losses.slice(0, MAX_LISTED_LOSS_COUNT).map((loss) =>
-      `${loss.time}: shard ${loss.shard} may lack writes after revision ${loss.last_revision} and before epoch ${loss.epoch}.`);
-    if (losses.length > lines.length) lines.push(`${losses.length - lines.length} more are in /v1/status.`);
-    notices.unshift(createElement("div", "notice bad",
-      createElement("strong", "", `Loss reports: ${losses.length}`), ...lines.map((line) => createElement("div", "", line))));
+  const notices = status.problems.map((problem) => createElement("div", `notice ${getProblemStyle(problem)}`,
+    createElement("strong", "", problem.summary), createElement("div", "", ...formatCommands(problem.action)),
+    ...(problem.kind === "loss_reported" ? createLossLines(status) : [])));
+  if (status.failures.length > 0) {
+    const lines = status.failures.map((failure) => `${failure.node}, ${failure.job}${failure.shard < 0 ? "" : ` of shard ${failure.shard}`}: ${failure.message}`);
+    notices.push(createElement("div", "notice neutral", createElement("strong", "", "Failing jobs"), ...createLines(lines, status.failure_count)));
   }
   updateChildren("problems", ...notices);
 }
@@ -59,14 +70,16 @@ function renderProblems(status) {
 function renderShards(counts) {
   /** @type {[number, string, string, string][]} Count, label, severity and explanation. */
   const rows = [
-    [counts.serving, "serving", "good", "Accept reads and writes."],
-    [counts.recovering, "recovering", "warning", "A new owner is collecting the log."],
+    [counts.serving - counts.read_only, "serving", "good", "Accept reads and writes."],
+    [counts.read_only, "read-only", "bad", "Refuse all writes, because they could not be kept."],
+    [counts.recovering - counts.unknown, "recovering", "warning", "A new owner is collecting the log."],
+    [counts.unknown, "unknown", "neutral", "The owner is silent, and has not been replaced."],
     [counts.waiting, "waiting", "bad", "Refuse requests until a silent node returns or is declared dead."],
     [counts.under_replicated, "under-replicated", "warning", "Have fewer than three current replicas."],
     [counts.exposed, "exposed", "warning", "The death of two nodes could make them wait."],
     [counts.misplaced, "misplaced", "warning", "Replicas share a rack, or an acknowledging pair shares a feed."],
   ];
-  const segments = rows.slice(0, 3).filter(([count]) => count > 0).map(([count, , severity]) => {
+  const segments = rows.slice(0, 5).filter(([count]) => count > 0).map(([count, , severity]) => {
     const segment = createElement("div", severity);
     segment.style.flexGrow = String(count);
     return segment;
@@ -125,9 +138,9 @@ function renderNodes(status) {
  */
 function createDetailedTile(node, isController) {
   const lines = [`${node.address} · owns ${formatNumber(node.owned_shards)} shards · holds ${formatNumber(node.replica_count)}`];
-  lines.push(isRunning(node)
+  lines.push(!node.silent
     ? `p99 ${formatNumber(node.commit_p99_ms)} ms · ${formatBytes(node.unflushed_bytes)} unflushed for ${formatNumber(node.unflushed_age_ms / 1000)} s`
-    : "not reporting");
+    : "silent, so its figures are unknown");
   const tile = createElement("div", `node detailed ${NODE_SEVERITIES[node.state] ?? "neutral"}`,
     createElement("div", "heading",
       createElement("strong", "", node.id),

@@ -42,8 +42,9 @@ test("a cluster without credentials", async (t) => {
     const json = createStatus({
       cluster_id: name,
       nodes: [createNode({ id: name, rack: name, feed: name, state: name, address: name })],
-      problems: [{ summary: name, action: name }],
-      loss_reports: [{ shard: 1, epoch: 2, last_revision: name, time: "2027-01-01T00:00:00Z" }],
+      problems: [{ kind: "loss_reported", severity: name, summary: name, action: name }],
+      failures: [{ node: name, job: name, shard: 1, message: name }],
+      loss_reports: [{ shard: 1, epoch: 2, last_revision: name, time: "2027-01-01T00:00:00Z", acknowledged: false }],
     });
     await page.route("**/v1/status", (route) => route.fulfill({ json }));
     await page.goto(origin);

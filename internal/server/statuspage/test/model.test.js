@@ -25,19 +25,19 @@ test("the rate excludes what a node counted before the page opened", () => {
 
 test("a restart resets a node's counts without a negative rate or a spike", () => {
   const history = recordReports([
-    { write_count: 9000 }, { write_count: 9100 }, { state: "down" }, { incarnation: "2", write_count: 5 }, { incarnation: "2", write_count: 25 },
+    { write_count: 9000 }, { write_count: 9100 }, { silent: true }, { incarnation: "2", write_count: 5 }, { incarnation: "2", write_count: 25 },
   ]);
   assert.deepEqual(getWriteTotals(history), [0, 100, 100, 120]);
 });
 
 test("a new controller's missing figures add no sample and cause no spike", () => {
-  const history = recordReports([{ process_cpu_seconds: 0 }, { write_count: 9000 }, { process_cpu_seconds: 0 }, { write_count: 9200 }]);
+  const history = recordReports([{ silent: true }, { write_count: 9000 }, { silent: true }, { write_count: 9200 }]);
   assert.deepEqual(getWriteTotals(history), [0, 200]);
 });
 
 test("a silent node's last figures are not plotted", () => {
   const history = new History();
-  const nodes = [createNode({ unflushed_age_ms: 200 }), createNode({ id: "n1", state: "down", unflushed_age_ms: 900 })];
+  const nodes = [createNode({ unflushed_age_ms: 200 }), createNode({ id: "n1", silent: true, unflushed_age_ms: 900 })];
   history.addSample(createStatus({ nodes }), 0);
   assert.equal(history.samples[0].unflushedAgeMs, 200);
 });
@@ -58,10 +58,12 @@ test("nodes are grouped in natural order", () => {
   assert.deepEqual(groups, ["r2: n2,n10", "r10: n1"]);
 });
 
-test("only a ready cluster without problems or losses is healthy", () => {
-  const waitingCounts = { ...createStatus({}).shard_counts, serving: 7, waiting: 1 };
-  const loss = { shard: 1, epoch: 2, last_revision: "r", time: "2027-01-01T00:00:00Z" };
-  const severities = [{}, { ready: false }, { loss_reports: [loss] }, { shard_counts: waitingCounts }]
-    .map((fields) => summarizeHealth(createStatus(fields)).severity);
-  assert.deepEqual(severities, ["good", "warning", "warning", "bad"]);
+test("the headline names the first problem, and only a cluster without any is healthy", () => {
+  const loss = { kind: "loss_reported", severity: "warning", summary: "", action: "" };
+  const overdue = { ...loss, kind: "flush_overdue", severity: "critical" };
+  assert.deepEqual([{}, { problems: [loss] }, { problems: [overdue, loss], ready: false }].map((fields) => summarizeHealth(createStatus(fields))), [
+    { severity: "good", text: "Healthy · safe to stop one node" },
+    { severity: "warning", text: "Warning: loss reported · safe to stop one node" },
+    { severity: "bad", text: "Critical: flush overdue · do not stop a node now" },
+  ]);
 });

@@ -1,0 +1,225 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	// minFailureDuration keeps the errors that a retry hides out of status.
+	minFailureDuration = 2 * time.Second
+	// retryDelay is how long a failed request is left to its sender before the monitor repeats it.
+	retryDelay = time.Second
+	// An answer confirms the bucket for confirmationLifetime, and is renewed on demand after confirmationInterval.
+	confirmationLifetime = 4 * time.Second
+	confirmationInterval = 2 * time.Second
+	latencyLifetime      = 10 * time.Second
+
+	// ProbeSuffix ends the key of each PUT and DELETE of the monitor. No such object ever exists,
+	// because the PUT's condition requires one.
+	ProbeSuffix     = ".probe"
+	probeETag       = `"00000000000000000000000000000000"`
+	confirmationKey = "probe/health"
+)
+
+type method uint8
+
+const (
+	methodPut method = iota
+	methodGet
+	methodList
+	methodDelete
+	methodCount
+)
+
+var (
+	methodNames = [methodCount]string{"PUT", "GET", "LIST", "DELETE"}
+	jobs        = [bucket.PriorityCount]status.Job{
+		bucket.PriorityMap: status.JobMap, bucket.PriorityFlush: status.JobFlush, bucket.PriorityRecovery: status.JobRecovery,
+		bucket.PriorityRead: status.JobRead, bucket.PriorityCheckpoint: status.JobCheckpoint,
+		bucket.PriorityCompaction: status.JobCompaction, bucket.PriorityBackground: status.JobCollection,
+	}
+)
+
+// failingRequest stands for all failing requests of one method and priority, until it succeeds.
+// Successes with other keys prove nothing, because a policy or a fault can concern one prefix.
+type failingRequest struct {
+	key                       string
+	err                       error
+	firstSentAt, lastFailedAt time.Duration
+	isRetrying                bool
+}
+
+// BucketMonitor is a bucket.Store that observes another. It sees the failures that no job can report,
+// because the job is still retrying or its caller has left. The Store methods run in tasks, and the
+// others on the event loop.
+type BucketMonitor struct {
+	store    bucket.Store
+	executor task.Executor
+	// nextConfirmationAt paces the confirmations, of PUT and of GET.
+	nextConfirmationAt [methodGet + 1]time.Duration
+
+	mutex sync.Mutex
+	// now is the time of the last Tick, since tasks have no clock.
+	now                    time.Duration
+	failing                [methodCount][bucket.PriorityCount]*failingRequest
+	confirmedUntil         [methodCount]time.Duration
+	putLatency, putEndedAt time.Duration
+}
+
+// NewBucketMonitor returns a monitor of store.
+func NewBucketMonitor(store bucket.Store, executor task.Executor) *BucketMonitor {
+	return &BucketMonitor{store: store, executor: executor, now: executor.Now()}
+}
+
+// Get implements bucket.Store.
+func (m *BucketMonitor) Get(ctx context.Context, key string, byteRange bucket.Range) (object bucket.Object, err error) {
+	m.observeRequest(ctx, methodGet, key, func() error {
+		object, err = m.store.Get(ctx, key, byteRange)
+		return err
+	})
+	return object, err
+}
+
+// Put implements bucket.Store.
+func (m *BucketMonitor) Put(ctx context.Context, key string, data []byte, expectedETag string) (etag string, err error) {
+	m.observeRequest(ctx, methodPut, key, func() error {
+		etag, err = m.store.Put(ctx, key, data, expectedETag)
+		return err
+	})
+	return etag, err
+}
+
+// List implements bucket.Store.
+func (m *BucketMonitor) List(ctx context.Context, prefix string) (objects []bucket.ObjectInfo, err error) {
+	m.observeRequest(ctx, methodList, prefix, func() error {
+		objects, err = m.store.List(ctx, prefix)
+		return err
+	})
+	return objects, err
+}
+
+// Delete implements bucket.Store.
+func (m *BucketMonitor) Delete(ctx context.Context, keys []string) (err error) {
+	if len(keys) > 0 {
+		m.observeRequest(ctx, methodDelete, keys[0], func() error {
+			err = m.store.Delete(ctx, keys)
+			return err
+		})
+	}
+	return err
+}
+
+func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key string, send func() error) {
+	m.mutex.Lock()
+	sentAt := m.now
+	m.mutex.Unlock()
+	err, priority := send(), bucket.GetPriority(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch failing := m.failing[method][priority]; {
+	case err == nil, errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrPreconditionFailed):
+		m.confirmedUntil[method] = m.now + confirmationLifetime
+		if failing != nil && failing.key == key {
+			m.failing[method][priority] = nil
+		}
+		if method == methodPut && priority <= bucket.PriorityFlush {
+			m.putLatency, m.putEndedAt = m.now-sentAt, m.now
+		}
+	case ctx.Err() != nil:
+	case failing == nil:
+		m.failing[method][priority] = &failingRequest{key: key, err: err, firstSentAt: sentAt, lastFailedAt: m.now}
+	case failing.key == key:
+		failing.err, failing.lastFailedAt = err, m.now
+	}
+}
+
+// startProbe sends a request that changes nothing, but meets the same policy and faults as one for key.
+func (m *BucketMonitor) startProbe(method method, priority bucket.Priority, key string, done func()) {
+	m.executor.Spawn(func(ctx context.Context) func() {
+		ctx = bucket.WithPriority(ctx, priority)
+		m.observeRequest(ctx, method, key, func() (err error) {
+			switch method {
+			case methodPut:
+				_, err = m.store.Put(ctx, key+ProbeSuffix, []byte(ProbeSuffix), probeETag)
+			case methodGet:
+				_, err = m.store.Get(ctx, key, bucket.Range{Length: 1})
+			case methodList:
+				_, err = m.store.List(ctx, key+ProbeSuffix)
+			default:
+				err = m.store.Delete(ctx, []string{key + ProbeSuffix})
+			}
+			return err
+		})
+		return done
+	})
+}
+
+// Tick repeats the failed requests that their senders have given up, so that each failure is listed
+// for exactly as long as it lasts.
+func (m *BucketMonitor) Tick() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.now = m.executor.Now()
+	for method := range methodCount {
+		for priority, failing := range m.failing[method] {
+			if failing != nil && !failing.isRetrying && m.now-failing.lastFailedAt >= retryDelay {
+				failing.isRetrying = true
+				m.startProbe(method, bucket.Priority(priority), failing.key, func() { failing.isRetrying = false })
+			}
+		}
+	}
+}
+
+// RenewConfirmation probes the bucket, unless other requests have recently shown that it answers. done runs
+// after each probe.
+func (m *BucketMonitor) RenewConfirmation(done func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, method := range []method{methodPut, methodGet} {
+		if m.now >= max(m.nextConfirmationAt[method], m.confirmedUntil[method]-confirmationLifetime+confirmationInterval) {
+			m.nextConfirmationAt[method] = m.now + confirmationInterval
+			m.startProbe(method, bucket.PriorityMap, confirmationKey, done)
+		}
+	}
+}
+
+// IsConfirmed returns View.IsBucketConfirmed.
+func (m *BucketMonitor) IsConfirmed() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.executor.Now() < min(m.confirmedUntil[methodPut], m.confirmedUntil[methodGet])
+}
+
+// GetPutLatency returns nodereport.Health.PutLatency.
+func (m *BucketMonitor) GetPutLatency() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.now-m.putEndedAt > latencyLifetime {
+		return 0
+	}
+	return m.putLatency
+}
+
+// ListFailures returns one failure for each method and job whose requests keep failing.
+func (m *BucketMonitor) ListFailures() (failures []status.Failure) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for method, name := range methodNames {
+		for priority, failing := range m.failing[method] {
+			if failing != nil && failing.lastFailedAt-failing.firstSentAt >= minFailureDuration {
+				failures = append(failures, status.Failure{
+					Job: jobs[priority], Shard: status.NoShard, Method: name, Message: fmt.Sprintf("%s %s: %v", name, failing.key, failing.err),
+				})
+			}
+		}
+	}
+	return failures
+}

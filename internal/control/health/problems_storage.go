@@ -1,0 +1,184 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+const (
+	// Above about slowPutLatency nodes flush more often, and above about maxPutLatency they refuse writes.
+	slowPutLatency = 1700 * time.Millisecond
+	maxPutLatency  = 4400 * time.Millisecond
+	// maxFailedPercent of reads, or of writes, may fail without being a problem.
+	maxFailedPercent = 1
+
+	keepNodesRunning = "Do not kill or restart any node: acknowledged writes may be only in their memory, and none is lost while they run. "
+)
+
+func (d *diagnosis) filterFailures(matches func(*status.Failure) bool) (failures []status.NodeFailure, nodes []string) {
+	for _, failure := range d.cluster.Failures {
+		if matches(&failure.Failure) {
+			failures, nodes = append(failures, failure), append(nodes, failure.Node)
+		}
+	}
+	return failures, sortUnique(nodes)
+}
+
+// rateFailures returns the rating and the message of the worst of failures.
+func rateFailures(failures []status.NodeFailure) (worst rating, message string) {
+	ratings := []rating{warning, blockingWarning, blockingCritical}
+	for _, failure := range failures {
+		if rated := rateFailure(&failure.Failure); slices.Index(ratings, rated) > slices.Index(ratings, worst) {
+			worst, message = rated, failure.Message
+		}
+	}
+	return worst, message
+}
+
+func rateFailure(failure *status.Failure) rating {
+	switch job := failure.Job; {
+	case failure.RefusesWrites, job == status.JobMap, job == status.JobFlush, job == status.JobRecovery, job == status.JobRead:
+		return blockingCritical
+	case job == status.JobCheckpoint:
+		// The logs grow meanwhile, and a successor may have no memory for those that it inherits.
+		return blockingWarning
+	}
+	return warning
+}
+
+func (d *diagnosis) checkObjects() {
+	failures, _ := d.filterFailures(func(failure *status.Failure) bool { return failure.Object != "" })
+	if len(failures) == 0 {
+		return
+	}
+	var keys []string
+	for _, failure := range failures {
+		keys = append(keys, failure.Object)
+	}
+	d.addProblem(status.KindDataCorrupt, blockingCritical,
+		fmt.Sprintf("Bucket objects are missing, damaged, stale or from another cluster: %s. First error: %s", formatNames(sortUnique(keys)), failures[0].Message),
+		"Keep the nodes running: their memory may hold what the bucket has lost. Stop whatever else changes the bucket, run `qshard verify` "+
+			"to find all such objects, and put back the newest version of each. Service then resumes by itself.")
+}
+
+func (d *diagnosis) checkFlushes() {
+	var oldestMs int64
+	nodes := d.listReporters(func(report *nodereport.Report) bool {
+		oldestMs = max(oldestMs, report.Figures.UnflushedAgeMs)
+		return report.IsFlushOverdue
+	})
+	if len(nodes) > 0 {
+		d.addProblem(status.KindFlushOverdue, blockingCritical,
+			fmt.Sprintf("Flushes to the bucket are overdue on %s. The oldest has waited %d s.", formatNames(nodes), oldestMs/1000),
+			keepNodesRunning+"Check the bucket, its credentials and the network path to it.")
+	}
+}
+
+func (d *diagnosis) checkBucketRequests() {
+	failures, nodes := d.filterFailures(func(failure *status.Failure) bool { return failure.Method != "" })
+	if len(failures) == 0 {
+		return
+	}
+	var requests []string
+	for _, failure := range failures {
+		requests = append(requests, fmt.Sprintf("%s for %s", failure.Method, failure.Job))
+	}
+	rated, message := rateFailures(failures)
+	action := "Check the bucket's policy, its credentials and the network path to it. The nodes retry by themselves."
+	if rated.blocksStop {
+		action = keepNodesRunning + action
+	}
+	d.addProblem(status.KindBucketErrors, rated,
+		fmt.Sprintf("Bucket requests keep failing on %s: %s. Error: %s", formatNames(nodes), formatNames(sortUnique(requests)), message), action)
+}
+
+func (d *diagnosis) checkBucketLatency() {
+	var slowest time.Duration
+	rated := warning
+	nodes := d.listReporters(func(report *nodereport.Report) bool {
+		if slowest = max(slowest, report.PutLatency); report.IsFlushTooSlow || report.PutLatency > maxPutLatency {
+			rated = blockingCritical
+		}
+		return report.PutLatency > slowPutLatency
+	})
+	const action = "Postpone restarts and imports. If all nodes are affected check the store, and otherwise their network path to it."
+	if len(nodes) > 0 {
+		d.addProblem(status.KindBucketSlow, rated, fmt.Sprintf("PUTs to the bucket take up to %.1f s on %s.", slowest.Seconds(), formatNames(nodes)), action)
+	}
+	isExplained := slices.ContainsFunc(d.problems, func(problem status.Problem) bool { return problem.BlocksStop })
+	if d.Collector == d.Self.Incarnation && !d.IsBucketConfirmed && !isExplained {
+		d.addProblem(status.KindBucketSlow, blockingUnknown,
+			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.", d.Self.ID), action)
+	}
+}
+
+// checkJobs reports the failures that neither an object nor a failing request of the same job explains.
+func (d *diagnosis) checkJobs() {
+	isReported := map[status.Job]bool{}
+	for _, failure := range d.cluster.Failures {
+		isReported[failure.Job] = isReported[failure.Job] || failure.Method != ""
+	}
+	for _, first := range d.cluster.Failures {
+		if first.Object != "" || isReported[first.Job] {
+			continue
+		}
+		isReported[first.Job] = true
+		failures, nodes := d.filterFailures(func(failure *status.Failure) bool { return failure.Job == first.Job && failure.Object == "" })
+		rated, message := rateFailures(failures)
+		d.addProblem(status.KindJobFailing, rated, fmt.Sprintf("The %s job keeps failing on %s. Error: %s", first.Job, formatNames(nodes), message),
+			"Remove the cause that the error names. The job is retried by itself, and needs no restart.")
+	}
+}
+
+func (d *diagnosis) checkRefusals() {
+	if count := d.shards.ReadOnly; count > 0 {
+		nodes := d.listReporters(func(report *nodereport.Report) bool {
+			return refusesAllWrites(report) || len(report.ReadOnlyShards) > 0
+		})
+		d.addProblem(status.KindWritesRefused, blockingCritical,
+			fmt.Sprintf("%s all writes, because %s could not keep them.", formatShards(count, "refuses", "refuse"), formatNames(nodes)),
+			"Resolve the bucket's problem. Writes are then accepted again, with no restart.")
+	} else if nodes := d.listReporters(func(report *nodereport.Report) bool { return report.Recent.BufferFullCount > 0 }); len(nodes) > 0 {
+		d.addProblem(status.KindWritesRefused, warning,
+			fmt.Sprintf("Some writes got buffer_full on %s in the last %v.", formatNames(nodes), callWindow),
+			"Slow down imports and the heaviest accounts. If the load is normal, add nodes or raise --buffer-limit and --memory-limit.")
+	}
+}
+
+// checkCalls blocks no stop, because the cause may lie with one client.
+func (d *diagnosis) checkCalls() {
+	var writeCount, failedWriteCount, readCount, failedReadCount uint64
+	for _, report := range d.Reports {
+		recent := &report.Recent
+		writeCount, failedWriteCount = writeCount+recent.WriteCount+recent.FailedWriteCount, failedWriteCount+recent.FailedWriteCount
+		readCount, failedReadCount = readCount+recent.ReadCount+recent.FailedReadCount, failedReadCount+recent.FailedReadCount
+	}
+	if 100*failedWriteCount > maxFailedPercent*writeCount || 100*failedReadCount > maxFailedPercent*readCount {
+		d.addProblem(status.KindRequestsFailing, critical,
+			fmt.Sprintf("In the last %v, callers got errors for %d of %d writes and %d of %d reads.", callWindow, failedWriteCount, writeCount, failedReadCount, readCount),
+			"Resolve any other problem first. Without one, check for overloaded nodes, the clients' network and too short timeouts.")
+	}
+}
+
+func (d *diagnosis) checkLosses() {
+	count, newest := 0, time.Time{}
+	for _, loss := range d.cluster.LossReports {
+		if !loss.IsAcknowledged {
+			if count++; loss.Time.After(newest) {
+				newest = loss.Time
+			}
+		}
+	}
+	if count > 0 {
+		d.addProblem(status.KindLossReported, warning,
+			fmt.Sprintf("%s may have lost unflushed writes, because all their holders had died. The last was at %s.",
+				english.Plural(count, "past recovery", "past recoveries"), newest.Format(time.RFC3339)),
+			"Replay the application's writes after each report's last revision, if it has them. Then run `qshard acknowledge-losses`.")
+	}
+}
