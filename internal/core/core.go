@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/control/health"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
@@ -85,6 +86,7 @@ type Core struct {
 
 	succession succession
 	reporter   reporter
+	monitor    monitor
 	shutdown   shutdown
 
 	nextTickAt        time.Duration
@@ -99,9 +101,10 @@ type Core struct {
 
 // New returns the Core of a new process. initial is the result of clustermap.LoadOrCreate.
 func New(config Config, initial clustermap.Stored) *Core {
-	c := &Core{config: config, self: config.Identity.Incarnation}
+	store := health.NewBucketMonitor(config.Store, config.Executor)
+	c := &Core{config: config, monitor: monitor{bucket: store}, self: config.Identity.Incarnation}
 	executor, logger, shardCount := config.Executor, config.Logger, len(initial.Shards)
-	c.guard = bucketguard.New(bucketguard.Config{Self: c.self, Store: config.Store, Executor: executor, Logger: logger}, initial)
+	c.guard = bucketguard.New(bucketguard.Config{Self: c.self, Store: store, Executor: executor, Logger: logger}, initial)
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
 	c.peers = peer.NewTable(peer.Config{Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
@@ -244,6 +247,7 @@ func (c *Core) tick() {
 		c.peers.IsBucketStalled, c.reporter.needsReport = isStalled, true
 		c.chooseTarget()
 	}
+	c.tickMonitor()
 	c.peers.Tick()
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)
