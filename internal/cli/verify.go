@@ -16,21 +16,18 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-const (
-	verifyAttemptCount      = 8
-	verifyStreamBufferBytes = 64 << 20
-)
+const verifyAttemptCount = 8
 
 // VerifyCommand reads a cluster's objects and reports those that are missing or damaged. It needs
 // no running node and changes nothing.
 type VerifyCommand struct {
-	Bucket         string `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. That of 'qshard dev' is ${default_bucket}."`
-	BucketEndpoint string `placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS. That of 'qshard dev' is http://127.0.0.1:7400."`
-	JSON           bool   `help:"Print the report as JSON."`
+	Bucket         string          `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. That of 'qshard dev' is ${default_bucket}."`
+	BucketEndpoint string          `placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS. That of 'qshard dev' is http://127.0.0.1:7400."`
+	Shard          *record.ShardID `placeholder:"N" help:"Check only this shard."`
+	JSON           bool            `help:"Print the report as JSON."`
 }
 
 type verifyReport struct {
@@ -52,7 +49,11 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	defer store.Close()
-	report, err := verifyBucket(ctx, bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: verifyAttemptCount})
+	check := new(bucketCheck)
+	check.Client, check.Shard = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: verifyAttemptCount}, c.Shard
+	stopProgress := newProgressLine(streams.Error).start(check.formatProgress)
+	report, err := check.buildReport(ctx)
+	stopProgress()
 	if err != nil {
 		return fmt.Errorf("verify %s: %w", c.Bucket, err)
 	}
@@ -67,30 +68,45 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 	return err
 }
 
-func verifyBucket(ctx context.Context, client bucket.Client) (*verifyReport, error) {
-	stored, mapErr := clustermap.Load(ctx, client)
-	if _, isCorrupt := errors.AsType[*record.Error](mapErr); mapErr != nil && !isCorrupt && !errors.Is(mapErr, bucket.ErrNotFound) {
-		return nil, mapErr
+// bucketCheck is one run of the command.
+type bucketCheck struct {
+	storage.Verifier
+	streams logstream.Report
+}
+
+func (c *bucketCheck) formatProgress() string {
+	totalBytes := c.TotalBytes.Load()
+	if totalBytes == 0 {
+		return "Reading log streams and manifests"
 	}
-	streamObjectCount, problems, err := logstream.Verify(ctx, client)
+	return fmt.Sprintf("Checked %s of %s of tables", humanize.IBytes(uint64(c.CheckedBytes.Load())), humanize.IBytes(uint64(totalBytes)))
+}
+
+func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
+	stored, mapErr := clustermap.Load(ctx, c.Client)
+	var err error
+	switch _, isCorrupt := errors.AsType[*record.Error](mapErr); {
+	case isCorrupt || errors.Is(mapErr, bucket.ErrNotFound):
+		c.streams, err = logstream.Verify(ctx, c.Client, c.Shard)
+	case mapErr != nil:
+		err = mapErr
+	case c.Shard != nil && int(*c.Shard) >= len(stored.Shards):
+		err = fmt.Errorf("--shard is %d, expected 0 to %d", *c.Shard, len(stored.Shards)-1)
+	}
 	if err != nil {
 		return nil, err
 	}
-	tables, err := storage.Verify(ctx, client)
+	c.Map, c.ReadEvidence = stored.Map, c.readEvidence
+	tables, err := c.Run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	problems = append(problems, tables.Problems...)
+	problems := slices.Concat(c.streams.Problems, tables.Problems)
 	switch {
 	case mapErr == nil:
-		lost, err := findLostManifests(ctx, client, stored.Map, tables.ShardsWithoutManifest)
-		if err != nil {
-			return nil, err
-		}
-		problems = append(problems, lost...)
 	case !errors.Is(mapErr, bucket.ErrNotFound):
 		problems = append(problems, mapErr)
-	case streamObjectCount+tables.ManifestCount+tables.OrphanCount+len(problems) == 0:
+	case c.streams.ObjectCount+tables.ManifestCount+tables.OrphanCount+len(problems) == 0:
 		return nil, errors.New("no cluster exists under this prefix")
 	default:
 		problems = append(problems, record.NewCorruptionError(clustermap.Key, mapErr))
@@ -98,7 +114,7 @@ func verifyBucket(ctx context.Context, client bucket.Client) (*verifyReport, err
 	report := &verifyReport{
 		OK: len(problems) == 0, ManifestCount: tables.ManifestCount, TableCount: tables.TableCount, RowCount: tables.RowCount,
 		TableBytes: tables.StoredBytes, OrphanCount: tables.OrphanCount, OrphanBytes: tables.OrphanBytes,
-		StreamObjectCount: streamObjectCount, Problems: []string{},
+		StreamObjectCount: c.streams.ObjectCount, Problems: []string{},
 	}
 	for _, problem := range problems {
 		report.Problems = append(report.Problems, problem.Error())
@@ -106,30 +122,37 @@ func verifyBucket(ctx context.Context, client bucket.Client) (*verifyReport, err
 	return report, nil
 }
 
-// findLostManifests checks shards that have tables but no manifest. That is normal during a
-// shard's first checkpoint, and a log stream then still holds its first entry.
-func findLostManifests(ctx context.Context, client bucket.Client, m *clustermap.Map, shards []record.ShardID) (problems []error, err error) {
-	for index := 0; index < len(m.Members) && len(shards) > 0; index++ {
-		contents, err := logstream.Stream{Client: client, ID: m.Members[index].Incarnation}.Read(ctx, &logstream.Request{Shards: shards, Window: &logstream.Window{LimitBytes: verifyStreamBufferBytes}})
-		if _, isCorrupt := errors.AsType[*record.Error](err); err != nil && !isCorrupt {
-			return nil, err
-		}
-		shards = slices.DeleteFunc(shards, func(shard record.ShardID) bool {
-			log := contents.Logs[shard]
-			return log != nil && slices.ContainsFunc(log.Runs, func(run record.Run) bool { return run.Previous.IsZero() })
-		})
+// readEvidence checks the streams, and returns what they and the map say about each shard.
+func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []storage.Evidence, err error) {
+	if c.streams, err = logstream.Verify(ctx, c.Client, c.Shard); err != nil {
+		return nil, err
 	}
-	for _, shard := range shards {
-		// The checkpoint may have ended since the listing.
-		checkpoint, err := storage.ReadCheckpoint(ctx, client, shard)
-		if err != nil {
-			return nil, err
+	// Only a map that is read after the streams has issued all their epochs.
+	current, err := clustermap.Load(ctx, c.Client)
+	if err != nil {
+		return nil, err
+	}
+	for index, shard := range current.Shards {
+		known := storage.Evidence{Shard: record.ShardID(index), Epoch: shard.Current().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		for _, stream := range c.streams.Streams {
+			// The map's floor covers the stream of a member that it has dropped.
+			if current.FindMember(stream.ID) != nil {
+				known.Floor = known.Floor.Merge(stream.Floors.Get(known.Shard))
+			}
 		}
-		if checkpoint.Position.IsZero() {
-			problems = append(problems, record.NewCorruptionError(manifest.GetObjectKey(shard), bucket.ErrNotFound))
+		evidence = append(evidence, known)
+	}
+	for _, stream := range c.streams.Streams {
+		for _, extent := range stream.Extents {
+			if int(extent.Shard) >= len(evidence) || extent.End.Epoch > evidence[extent.Shard].Epoch {
+				c.streams.Problems = append(c.streams.Problems, record.NewCorruptionError(clustermap.Key,
+					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v", extent.End.Epoch, extent.Shard, logstream.KeyPrefix, stream.ID)))
+				break
+			}
+			evidence[extent.Shard].LogEnd = record.MaxPosition(evidence[extent.Shard].LogEnd, extent.End)
 		}
 	}
-	return problems, nil
+	return evidence, nil
 }
 
 func printVerifyReport(output io.Writer, report *verifyReport) {

@@ -1,11 +1,11 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -149,20 +149,16 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
 			return false
 		}
 		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
-		if run := j.getRun(); len(run) > 0 {
-			next.Runs = slices.Insert(next.Runs, 0, run)
-		}
+		next.ReplaceRuns(0, 0, manifest.Output{Main: j.getRun()}.ListRuns())
+		next.History = manifest.History{StartIndex: end.Position.Index}
 		return true
 	}
 	j.finish = func(err error) {
 		e.checkpointCount--
 		e.pacedCheckpointBytes -= pacedBytes
-		state.isRunning = false
+		state.isRunning, state.retryAt = false, s.noteJobResult(status.JobCheckpoint, err)
 		if err != nil {
 			state.isScheduled = state.scheduledBytes > 0
-			if !errors.Is(err, errSuperseded) {
-				state.retryAt = s.noteBackgroundFailure("checkpoint", err)
-			}
 			return
 		}
 		e.stats.CheckpointCount++

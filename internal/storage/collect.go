@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -19,9 +21,12 @@ type garbageQueue struct {
 	tables    []garbageTable
 	isRunning bool
 	retryAt   time.Duration
+	// err is the result of the last DELETE.
+	err error
 }
 
 type garbageTable struct {
+	shard    *Shard
 	id       table.ID
 	queuedAt time.Duration
 }
@@ -47,7 +52,7 @@ func (s *Shard) deleteTables(ids []table.ID) {
 	e, pinned := s.engine, s.collectPinnedTables()
 	for _, id := range ids {
 		if !pinned[id] {
-			e.garbage.tables = append(e.garbage.tables, garbageTable{id, e.executor.Now()})
+			e.garbage.tables = append(e.garbage.tables, garbageTable{s, id, e.executor.Now()})
 		} else if !slices.Contains(s.collection.pinned, id) {
 			s.collection.pinned = append(s.collection.pinned, id)
 		}
@@ -70,9 +75,10 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 		return
 	}
 	var keys []string
-	for _, garbage := range queue.tables[:min(len(queue.tables), maxDeleteCount)] {
-		// The youngest stay, so that reads that are still using them need not start again.
-		if now-garbage.queuedAt >= delay/8 {
+	count := 0
+	// The youngest stay, so that reads that are still using them need not start again.
+	for ; count < min(len(queue.tables), maxDeleteCount) && now-queue.tables[count].queuedAt >= delay/8; count++ {
+		if garbage := queue.tables[count]; garbage.shard.getQuarantine() == nil {
 			keys = append(keys, garbage.id.ObjectKey())
 		}
 	}
@@ -81,14 +87,14 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 	e.executor.Spawn(func(ctx context.Context) func() {
 		err := client.Delete(bucket.WithPriority(ctx, bucket.PriorityBackground), keys)
 		return func() {
-			if queue.isRunning = false; err != nil {
+			if queue.isRunning, queue.err = false, err; err != nil {
 				e.stats.FailureCount++
 				e.config.Logger.Warn("deleting replaced tables failed", "count", len(keys), "error", err)
 				queue.retryAt = e.executor.Now() + e.executor.Jitter(failureDelay)
 				return
 			}
 			e.stats.DeletedTableCount += int64(len(keys))
-			queue.tables = slices.Delete(queue.tables, 0, len(keys))
+			queue.tables = slices.Delete(queue.tables, 0, count)
 		}
 	})
 }
@@ -99,6 +105,9 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 type collectionState struct {
 	hasPredecessor      bool
 	isNeeded, isRunning bool
+	// needsAudit is true until the listing has confirmed a manifest that another ownership wrote. A commit
+	// waits for that, because a version built on an old one could not be repaired by restoring the newest.
+	needsAudit bool
 	// dueAt applies to a busy shard, and retryAt to any.
 	dueAt, retryAt time.Duration
 	// pinned is the garbage that exports still read.
@@ -112,45 +121,75 @@ func (s *Shard) requireCollection(now time.Duration) {
 }
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {
-	state := &s.collection
-	if !state.isNeeded || state.isRunning || s.loads.isNeeded || now < state.retryAt || now < state.dueAt && !s.isQuiet(now) {
+	e, state := s.engine, &s.collection
+	if !state.isNeeded || state.isRunning || s.loads.isNeeded || s.failures.manifestDamage != nil || now < state.retryAt {
 		return
 	}
+	// The listing runs beside the job that will wait for it.
+	isAwaited := state.needsAudit && (s.checkpoints.isRunning || s.compactions.runningCount > 0 || len(s.commits.queue) > 0 || s.failures.auditDamage != nil)
+	if !isAwaited && (now < state.dueAt && !s.isQuiet(now) || e.listingCount >= maxInspectionCount) {
+		return
+	}
+	priority := bucket.PriorityBackground
+	if state.needsAudit {
+		priority = bucket.PriorityCheckpoint
+	}
 	state.isNeeded, state.isRunning = false, true
-	client, id := s.engine.client.WithMaxAttempts(maxBackgroundAttemptCount), s.id
-	var orphans []table.ID
-	s.inspect(func(ctx context.Context) (func(), error) {
-		objects, err := client.List(bucket.WithPriority(ctx, bucket.PriorityBackground), table.GetKeyPrefix(id))
-		return func() { orphans = s.selectOrphans(objects) }, err
-	}, func(err error) {
-		switch {
-		case err != nil:
-			state.isNeeded, state.isRunning, state.retryAt = true, false, s.noteBackgroundFailure("listing tables", err)
-		case len(orphans) == 0 || s.commits.hasClaimed:
-			state.isRunning = false
-			s.deleteTables(orphans)
-		default:
-			// An earlier owner could still commit one of them. Fence it, and then look again.
-			s.enqueueCommit(&job{
-				shard: s, edit: func(*manifest.Manifest) bool { return true },
-				finish: func(error) { state.isNeeded, state.isRunning = true, false },
-			})
+	e.listingCount++
+	client, m, epoch := e.client.WithMaxAttempts(maxBackgroundAttemptCount), s.manifest, s.epoch
+	e.executor.Spawn(func(ctx context.Context) func() {
+		objects, err := client.List(bucket.WithPriority(ctx, priority), table.GetKeyPrefix(m.Shard))
+		audit := auditTables(m, objects, epoch)
+		return func() {
+			e.listingCount--
+			switch state.retryAt = s.noteJobResult(status.JobCollection, err); {
+			case err != nil || s.failure != nil:
+				state.isNeeded, state.isRunning = true, false
+			case len(audit.damage) > 0:
+				s.reloadManifest(func(failure *record.Error) { s.finishAudit(audit, failure == nil && s.manifest == m) })
+			default:
+				s.finishAudit(audit, s.manifest == m || s.commits.hasClaimed)
+			}
 		}
 	})
 }
 
-// selectOrphans returns the tables among objects that no manifest can name once this ownership
-// has written one. Every later manifest adds only tables that are uncommitted here, or that belong
-// to a higher epoch.
-func (s *Shard) selectOrphans(objects []bucket.ObjectInfo) (orphans []table.ID) {
+// finishAudit reports the damage of audit and deletes its orphans, or lists again unless isConclusive.
+func (s *Shard) finishAudit(audit *tableAudit, isConclusive bool) {
+	state := &s.collection
+	if state.isRunning = false; !isConclusive {
+		state.isNeeded = true
+		return
+	}
+	audit.unreferenced = s.selectOrphans(audit.unreferenced)
+	for _, damage := range audit.damage {
+		s.noteDamage(damage)
+	}
+	if state.needsAudit {
+		s.setQuarantine(&s.failures.auditDamage, audit.checkManifest())
+		state.needsAudit = s.failures.auditDamage != nil
+	}
+	switch {
+	case s.getQuarantine() != nil:
+	case len(audit.unreferenced) == 0 || s.commits.hasClaimed:
+		s.deleteTables(audit.unreferenced)
+		s.maybeCommit()
+	default:
+		// An earlier owner could still commit one of them. Fence it, and then look again.
+		state.isRunning = true
+		s.enqueueCommit(&job{
+			shard: s, edit: func(*manifest.Manifest) bool { return true },
+			finish: func(error) { state.isNeeded, state.isRunning = true, false },
+		})
+	}
+}
+
+// selectOrphans returns the candidates that no manifest can name once this ownership has written one.
+// Every later manifest adds only tables that are uncommitted here, or that belong to a higher epoch.
+func (s *Shard) selectOrphans(candidates []table.ID) []table.ID {
 	known := s.manifest.CollectTableIDs()
 	for _, uncommitted := range s.commits.uncommitted {
 		known[uncommitted.id] = true
 	}
-	for _, object := range objects {
-		if id, isTable := table.ParseObjectKey(object.Key); isTable && id.Epoch <= s.epoch && !known[id] {
-			orphans = append(orphans, id)
-		}
-	}
-	return orphans
+	return slices.DeleteFunc(candidates, func(id table.ID) bool { return known[id] })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -38,11 +39,12 @@ func (s *Shard) enqueueCommit(j *job) {
 
 func (s *Shard) maybeCommit() {
 	e, state := s.engine, &s.commits
-	if state.isRunning || len(state.queue) == 0 || s.failure == nil && e.executor.Now() < state.retryAt {
+	mustWait := e.executor.Now() < state.retryAt || s.collection.needsAudit || s.getQuarantine() != nil
+	if state.isRunning || len(state.queue) == 0 || s.failure == nil && mustWait {
 		return
 	}
 	previous, next := s.manifest, *s.manifest
-	next.Epoch, next.Sequence, next.Runs = s.epoch, previous.Sequence+1, slices.Clone(previous.Runs)
+	next.ClusterID, next.Epoch, next.Sequence, next.Runs = e.config.ClusterID, s.epoch, previous.Sequence+1, slices.Clone(previous.Runs)
 	var applied, rejected []*job
 	for _, j := range state.queue {
 		if !j.hasFailed() && j.edit(&next) {
@@ -53,67 +55,79 @@ func (s *Shard) maybeCommit() {
 	}
 	state.queue, state.isRunning = nil, len(applied) > 0
 	if state.isRunning {
-		// Unlimited attempts: until a swap has a definite result, nothing may be built on it or deleted.
-		client := e.client.WithMaxAttempts(0)
-		e.executor.Spawn(func(ctx context.Context) func() {
-			ctx = bucket.WithPriority(ctx, bucket.PriorityCheckpoint)
-			etag, err := client.Swap(ctx, manifest.GetObjectKey(next.Shard), next.Encode(), previous.ETag)
-			next.ETag = etag
-			return func() { s.finishCommit(applied, previous, &next, err) }
-		})
+		s.startSwap(applied, previous, &next)
 	}
 	for _, j := range rejected {
 		s.abandonJob(j)
 	}
 }
 
-func (s *Shard) finishCommit(jobs []*job, previous, next *manifest.Manifest, err error) {
-	state := &s.commits
-	state.isRunning = false
-	conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
-	switch {
-	case err == nil:
-		state.hasClaimed = true
-		if s.failure != nil {
-			s.discardTables(slices.Concat(previous.Runs...), next)
-		} else if next.Sequence > s.manifest.Sequence {
-			s.installManifest(next)
+// startSwap repeats the same swap until it has a definite result. Until then, nothing may be built on
+// it or deleted.
+func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
+	e := s.engine
+	client := e.client.WithMaxAttempts(maxBackgroundAttemptCount)
+	e.executor.Spawn(func(ctx context.Context) func() {
+		ctx = bucket.WithPriority(ctx, bucket.PriorityCheckpoint)
+		etag, err := client.Swap(ctx, manifest.GetObjectKey(next.Shard), next.Encode(), previous.ETag)
+		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
+		var current *manifest.Manifest
+		if isConflict {
+			if current, err = manifest.Decode(next.Shard, conflict.Current); err == nil {
+				err = checkOrigin(ctx, client, current, next.ClusterID, next.Epoch)
+			}
 		}
-		for _, j := range jobs {
-			s.releaseTables(j)
-			j.finish(nil)
+		return func() {
+			switch {
+			case isConflict:
+				s.resolveConflict(jobs, previous, current, err)
+			case err != nil:
+				s.noteJobResult(status.JobCheckpoint, err)
+				s.startSwap(jobs, previous, next)
+				return
+			default:
+				next.ETag = etag
+				s.finishCommit(jobs, previous, next)
+			}
+			s.commits.isRunning = false
+			s.maybeCommit()
+			s.schedule(e.executor.Now())
 		}
-	case isConflict:
-		s.resolveConflict(jobs, previous, conflict.Current)
-	default:
-		s.retryCommit(jobs, err)
-	}
-	s.maybeCommit()
-	s.schedule(s.engine.executor.Now())
+	})
 }
 
-// resolveConflict continues after another writer has replaced the manifest. The failed swap may
-// have been applied before that, so current decides which of the jobs' tables are garbage.
-func (s *Shard) resolveConflict(jobs []*job, previous *manifest.Manifest, object bucket.Object) {
-	current, err := manifest.Decode(s.id, object)
+func (s *Shard) finishCommit(jobs []*job, previous, next *manifest.Manifest) {
+	s.commits.hasClaimed, s.collection.needsAudit = true, false
+	s.noteManifestResult(nil)
+	s.noteJobResult(status.JobCheckpoint, nil)
+	if s.failure == nil && next.Sequence > s.manifest.Sequence {
+		s.installManifest(next)
+	}
+	s.discardTables(slices.Collect(previous.AllTables()), next)
+	for _, j := range jobs {
+		s.releaseTables(j)
+		j.finish(nil)
+	}
+}
+
+// resolveConflict continues after another writer has replaced the manifest with current, unless err
+// is set. The failed swap may have been applied before that, so current decides which of the jobs'
+// tables are garbage.
+func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifest, err error) {
+	s.commits.queue = append(jobs, s.commits.queue...)
 	if err == nil && s.failure == nil {
 		err = s.adoptManifest(current, previous)
 	}
-	if err != nil {
-		s.retryCommit(jobs, err)
+	s.describeFailure(err)
+	s.noteJobResult(status.JobCheckpoint, nil)
+	if s.noteManifestResult(err); err != nil {
+		s.commits.retryAt = s.loads.retryAt
 		return
 	}
 	live := current.CollectTableIDs()
 	for _, j := range jobs {
-		j.mayBeCommitted = slices.ContainsFunc(j.getRun(), func(info *table.Info) bool { return live[info.ID] })
+		j.mayBeCommitted = !current.IsSuccessorOf(previous) || slices.ContainsFunc(j.getRun(), func(info *table.Info) bool { return live[info.ID] })
 	}
-	s.commits.queue = append(jobs, s.commits.queue...)
-}
-
-// retryCommit queues jobs again after a swap whose outcome is unknown.
-func (s *Shard) retryCommit(jobs []*job, err error) {
-	s.commits.retryAt = s.noteBackgroundFailure("writing the manifest", err)
-	s.commits.queue = append(jobs, s.commits.queue...)
 }
 
 // releaseTables returns the tables of j, which no later swap will add.
@@ -151,6 +165,7 @@ func (s *Shard) abandonJob(j *job) {
 func (s *Shard) explainFailure(err error, done func(error)) {
 	missing, isMissing := errors.AsType[*reader.MissingTableError](err)
 	if !isMissing || s.failure != nil {
+		s.describeFailure(err)
 		done(err)
 		return
 	}

@@ -2,11 +2,11 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -128,7 +128,7 @@ func (s *Shard) startMerge(start, end int) {
 		next.HorizonMs = max(next.HorizonMs, rules.HorizonMs)
 		return true
 	}
-	s.startCompaction(j, "compaction", func(error) {
+	s.startCompaction(j, func(error) {
 		state.busyRuns = slices.DeleteFunc(state.busyRuns, func(id table.ID) bool {
 			return slices.ContainsFunc(runs, func(run manifest.Run) bool { return run[0].ID == id })
 		})
@@ -136,7 +136,7 @@ func (s *Shard) startMerge(start, end int) {
 }
 
 // startCompaction runs a job that reads tables, and calls finish when it has ended.
-func (s *Shard) startCompaction(j *job, operation string, finish func(error)) {
+func (s *Shard) startCompaction(j *job, finish func(error)) {
 	e, state := s.engine, &s.compactions
 	e.compactionCount++
 	state.runningCount++
@@ -147,19 +147,17 @@ func (s *Shard) startCompaction(j *job, operation string, finish func(error)) {
 		if err == nil {
 			e.stats.CompactionCount++
 			e.stats.CompactionBytes += j.getRun().SizeBytes()
-		} else {
-			s.noteCompactionFailure(operation, err)
 		}
+		s.noteCompactionResult(err)
 		finish(err)
 	}
 	j.start()
 }
 
-func (s *Shard) noteCompactionFailure(operation string, err error) {
+func (s *Shard) noteCompactionResult(err error) {
 	state := &s.compactions
-	state.quietEstimate = estimateInput{}
-	if !errors.Is(err, errSuperseded) {
-		state.retryAt = s.noteBackgroundFailure(operation, err)
+	if state.retryAt = s.noteJobResult(status.JobCompaction, err); err != nil {
+		state.quietEstimate = estimateInput{}
 	}
 }
 
@@ -186,9 +184,8 @@ func (s *Shard) maybeEstimateGarbage(now time.Duration) {
 			state.needsFullMerge = garbage > maxGarbage && isCurrent
 		}, err
 	}, func(err error) {
-		if state.isEstimating = false; err != nil {
-			s.noteCompactionFailure("estimating garbage", err)
-		}
+		state.isEstimating = false
+		s.noteCompactionResult(err)
 	})
 }
 

@@ -56,6 +56,8 @@ type Engine struct {
 
 	requests      dedupe.Index
 	memtableBytes int64
+	// quarantinedBytes of memtableBytes do not count against the limit. See getUsedBytes.
+	quarantinedBytes int64
 	// appendedBytes counts the writes that this node has added to its shards' logs.
 	appendedBytes int64
 	pressure      pressure
@@ -67,6 +69,7 @@ type Engine struct {
 	snapshots    snapshotSet
 
 	checkpointCount, compactionCount   int
+	listingCount                       int
 	pacedCheckpointBytes               int64
 	checkpointMemory, compactionMemory limiter
 	processors, inspections            limiter
@@ -96,6 +99,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.requests.Expire(horizonMs)
 	e.pressure.observe(now)
 	e.expireSnapshots(now)
+	e.quarantinedBytes = min(e.countQuarantinedBytes(), e.config.MemtableLimitBytes/4)
 	e.relievePressure(now)
 	// A shard's onCheckpoint may open or close shards.
 	for count := min(len(e.shards), sweepShardCount); count > 0 && len(e.shards) > 0; count-- {
@@ -105,8 +109,10 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.maybeDeleteGarbage(now)
 }
 
+// getUsedBytes leaves out up to a quarter of the limit for quarantined shards, so that the others
+// have room even if one of them had filled the memory.
 func (e *Engine) getUsedBytes() int64 {
-	return e.memtableBytes + e.requests.SizeBytes() + e.snapshots.pinnedBytes
+	return e.memtableBytes - min(e.quarantinedBytes, e.memtableBytes) + e.requests.SizeBytes() + e.snapshots.pinnedBytes
 }
 
 // FreeBytes returns the unused part of MemtableLimitBytes. The caller must refuse writes as it

@@ -85,7 +85,7 @@ func (s *Shard) startErasure() {
 		next.ErasedIndex = max(next.ErasedIndex, m.Checkpoint.Position.Index)
 		return true
 	}
-	s.startCompaction(j, "erasure", func(err error) {
+	s.startCompaction(j, func(err error) {
 		if state.isRunning = false; err == nil {
 			e.stats.ErasureCount++
 			s.noteErased(e.executor.Now())

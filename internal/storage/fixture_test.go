@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math/rand/v2"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
@@ -48,6 +50,7 @@ type node struct {
 }
 
 func newFixture(tb testing.TB, seed uint64, config storage.Config) *fixture {
+	config.ClusterID = "test"
 	f := &fixture{
 		scheduler: &scheduler{random: rand.New(rand.NewPCG(seed, 0))}, tb: tb, config: config,
 		bucket:          &testBucket{objects: memstore.New(), maxLatency: 50 * time.Millisecond},
@@ -248,7 +251,12 @@ func (f *fixture) getAuditClient() bucket.Client {
 
 func (f *fixture) verify() storage.Report {
 	f.tb.Helper()
-	report, err := storage.Verify(f.tb.Context(), f.getAuditClient())
+	verifier := storage.Verifier{Client: f.getAuditClient(), Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
+	verifier.ReadEvidence = func(context.Context) ([]storage.Evidence, error) {
+		floor := record.Floor{Position: f.checkpoints[len(f.checkpoints)-1].Position}
+		return []storage.Evidence{{Epoch: f.epoch, Floor: floor, LogEnd: record.Run{Entries: f.log}.End()}}, nil
+	}
+	report, err := verifier.Run(f.tb.Context())
 	if err != nil {
 		f.tb.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 var createGolden = flag.Bool("create-golden", false, "write the golden bucket of a new format version")
@@ -61,7 +62,7 @@ func TestOpensGoldenBucket(t *testing.T) {
 		return err
 	})
 	encodedLog, logErr := os.ReadFile(goldenDirectory + ".entries")
-	base, manifestErr := storage.ReadCheckpoint(t.Context(), f.getAuditClient(), 0)
+	stored, manifestErr := manifest.Load(t.Context(), f.getAuditClient(), 0)
 	if err := errors.Join(err, logErr, manifestErr, errors.Join(f.verify().Problems...)); err != nil {
 		t.Fatal(err)
 	}
@@ -71,7 +72,7 @@ func TestOpensGoldenBucket(t *testing.T) {
 		state = state.apply(entry)
 	}
 	first := f.log[0].Write()
-	f.open(f.startNode(), base)
+	f.open(f.startNode(), stored.Checkpoint)
 	queries := []record.Query{newGet("alice", "0000005"), newGet("alice", "0000002"), newGet("bob", "text"), {Kind: record.QueryAccounts}}
 	for _, account := range []string{"alice", "bob", "carol"} {
 		queries = append(queries, record.Query{Kind: record.QueryExport, Account: []byte(account)})

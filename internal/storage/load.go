@@ -3,12 +3,12 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -28,7 +28,12 @@ func ReadCheckpoint(ctx context.Context, client bucket.Client, shard record.Shar
 type loadState struct {
 	// isNeeded stays true until the first load succeeds.
 	isNeeded, isRunning bool
-	retryAt             time.Duration
+	// hasFailed says that the last load must be repeated at retryAt.
+	hasFailed bool
+	retryAt   time.Duration
+	// The stored manifest was last seen at checkedAt. The log then ended at checkedIndex.
+	checkedAt    time.Duration
+	checkedIndex uint64
 	// waiters get the result of the running load, and nextWaiters that of the one after it.
 	waiters, nextWaiters []func(*record.Error)
 }
@@ -48,15 +53,41 @@ func (s *Shard) reloadManifest(done func(*record.Error)) {
 	s.maybeLoadManifest()
 }
 
+// maybeCheckManifest repeats a failed load, and checks that a shard that takes writes still has its manifest.
+func (s *Shard) maybeCheckManifest(now time.Duration) {
+	state, known := &s.loads, s.manifest
+	switch {
+	case state.isRunning:
+	case state.hasFailed:
+		if now >= state.retryAt {
+			s.reloadManifest(func(*record.Error) {})
+		}
+	case now-state.checkedAt >= bucket.AuditInterval && s.applied.Index > state.checkedIndex && known != nil && known.Sequence > 0:
+		state.checkedAt, state.checkedIndex = now, s.applied.Index
+		client := s.engine.client.WithMaxAttempts(maxAttemptCount)
+		s.engine.executor.Spawn(func(ctx context.Context) func() {
+			object, _ := client.Get(bucket.WithPriority(ctx, bucket.PriorityBackground), manifest.GetObjectKey(known.Shard), bucket.Range{Length: 1})
+			return func() {
+				if object.ETag != known.ETag && s.manifest == known && !s.commits.isRunning {
+					s.reloadManifest(func(*record.Error) {})
+				}
+			}
+		})
+	}
+}
+
 func (s *Shard) maybeLoadManifest() {
-	state := &s.loads
+	e, state := s.engine, &s.loads
 	if state.isRunning || len(state.nextWaiters) == 0 && !state.isNeeded {
 		return
 	}
 	state.isRunning, state.waiters, state.nextWaiters = true, state.nextWaiters, nil
-	client, id, known := s.engine.client.WithMaxAttempts(maxAttemptCount), s.id, s.manifest
-	s.engine.executor.Spawn(func(ctx context.Context) func() {
-		loaded, err := manifest.Load(bucket.WithPriority(ctx, bucket.PriorityRead), client, id)
+	client, id, epoch, known := e.client.WithMaxAttempts(maxAttemptCount), s.id, s.epoch, s.manifest
+	e.executor.Spawn(func(ctx context.Context) func() {
+		loaded, err := manifest.Load(ctx, client, id)
+		if err == nil {
+			err = checkOrigin(ctx, client, loaded, e.config.ClusterID, epoch)
+		}
 		return func() {
 			if err == nil && s.failure == nil {
 				err = s.adoptManifest(loaded, known)
@@ -74,9 +105,7 @@ func (s *Shard) finishLoad(err error) {
 		s.compactions.estimated = s.totals
 		s.warmMetadata()
 	}
-	if err != nil {
-		state.retryAt = s.noteBackgroundFailure("loading the manifest", err)
-	}
+	s.noteManifestResult(err)
 	state.isRunning, state.waiters = false, nil
 	state.isNeeded = state.isNeeded && err != nil && s.failure == nil
 	if len(state.nextWaiters) > 0 {
@@ -88,31 +117,48 @@ func (s *Shard) finishLoad(err error) {
 	s.schedule(s.engine.executor.Now())
 }
 
-// adoptManifest takes a manifest from the bucket. known is the shard's from before the request,
-// if it had one.
+// noteManifestResult records what a load or a swap has found out about the stored manifest.
+func (s *Shard) noteManifestResult(err error) {
+	state, executor := &s.loads, s.engine.executor
+	state.hasFailed = err != nil
+	damage, isDamaged := errors.AsType[*record.Error](err)
+	if err != nil && !isDamaged {
+		state.retryAt = s.noteJobResult(status.JobRead, err)
+		return
+	}
+	state.checkedAt, state.retryAt = executor.Now(), executor.Now()+bucket.RepairCheckInterval
+	s.noteJobResult(status.JobRead, nil)
+	s.setQuarantine(&s.failures.manifestDamage, damage)
+}
+
+// adoptManifest takes a manifest that checkOrigin has accepted. known is the shard's from before the
+// request, if it had one.
 func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
-	switch {
-	case loaded.Epoch > s.epoch:
+	if loaded.Epoch > s.epoch {
 		s.stop(record.Errorf(record.CodeNotOwner, "shard %d has an owner in epoch %d, after this node's epoch %d", s.id, loaded.Epoch, s.epoch))
-	case loaded.Sequence == 0 && (!s.base.Position.IsZero() || known != nil && known.Sequence > 0):
-		return record.NewCorruptionError(manifest.GetObjectKey(s.id), bucket.ErrNotFound)
-	case s.base.Position.IsAfter(loaded.Checkpoint.Position) || known != nil && known.Sequence > loaded.Sequence:
-		return record.NewCorruptionError(manifest.GetObjectKey(s.id),
-			fmt.Errorf("version %d at revision %s is older than one that was stored before", loaded.Sequence, loaded.Checkpoint.Position))
-	case s.manifest == nil || loaded.Sequence > s.manifest.Sequence:
+		return nil
+	}
+	if known != nil && !loaded.IsSuccessorOf(known) {
+		return newManifestError(loaded, "version %d at revision %s was stored before", known.Sequence, known.Checkpoint.Position)
+	}
+	if err := checkFloor(loaded, s.base.Position); err != nil {
+		return err
+	}
+	if s.manifest == nil || loaded.Sequence > s.manifest.Sequence {
 		s.installManifest(loaded)
+		if !s.commits.hasClaimed {
+			s.collection.needsAudit = true
+			s.requireCollection(s.engine.executor.Now())
+		}
 	}
 	return nil
 }
 
-// installManifest makes next the shard's state, and discards what it replaces.
+// installManifest makes next the shard's state.
 func (s *Shard) installManifest(next *manifest.Manifest) {
-	previous := s.manifest
 	s.retireMemtables(next)
 	s.setManifest(next)
-	if previous != nil {
-		s.discardTables(slices.Concat(previous.Runs...), next)
-	}
+	s.loads.checkedIndex = max(s.loads.checkedIndex, next.Checkpoint.Position.Index)
 	s.noteCheckpointed()
 	s.noteTablesChanged()
 }
@@ -137,37 +183,6 @@ func (s *Shard) resolveMissingTable(id table.ID, done func(*record.Error)) {
 		}
 		done(failure)
 	})
-}
-
-// describeFailure converts the result of a task into what a client gets.
-func (s *Shard) describeFailure(err error) *record.Error {
-	if s.failure != nil || err == nil {
-		return s.failure
-	}
-	failure, isDescribed := errors.AsType[*record.Error](err)
-	if !isDescribed {
-		return record.Errorf(record.CodeUnavailable, "shard %d cannot read its tables: %v", s.id, err)
-	}
-	if failure.Code == record.CodeDataCorrupt {
-		s.engine.stats.CorruptionCount++
-	}
-	return failure
-}
-
-// noteBackgroundFailure records a failed task and returns the time of the next attempt.
-func (s *Shard) noteBackgroundFailure(operation string, err error) (retryAt time.Duration) {
-	e, delay := s.engine, failureDelay
-	if s.failure != nil {
-		return 0
-	}
-	e.stats.FailureCount++
-	if isCorruption(err) {
-		delay = corruptionDelay
-		e.config.Logger.Error("a stored object is missing or damaged", "shard", s.id, "operation", operation, "error", err)
-	} else {
-		e.config.Logger.Warn("a storage task failed", "shard", s.id, "operation", operation, "error", err)
-	}
-	return e.executor.Now() + e.executor.Jitter(delay)
 }
 
 // newBackgroundSource returns the Source of a background task.

@@ -58,7 +58,7 @@ func (e *Engine) relievePressure(now time.Duration) {
 	limitBytes := e.config.MemtableLimitBytes
 	excessBytes := e.getUsedBytes() - (limitBytes - e.pressure.getReserveBytes(limitBytes))
 	// When request IDs fill the memory, ever smaller checkpoints would cost PUTs and free nothing.
-	excessBytes = min(excessBytes, e.memtableBytes-limitBytes/16)
+	excessBytes = min(excessBytes, e.memtableBytes-e.countQuarantinedBytes()-limitBytes/16)
 	if excessBytes <= 0 {
 		return
 	}
@@ -70,11 +70,11 @@ func (e *Engine) relievePressure(now time.Duration) {
 	var candidates []candidate
 	for _, s := range e.shards {
 		state := &s.checkpoints
-		isStalled := now < state.retryAt || !state.isRunning && now-state.scheduledAt >= stallTimeout
+		isStalled := s.getQuarantine() != nil || now < state.retryAt || !state.isRunning && now-state.scheduledAt >= stallTimeout
 		if !isStalled && (state.isUrgent || !state.isScheduled) {
 			excessBytes -= state.scheduledBytes
 		}
-		if sizeBytes := s.getRelievableBytes(); sizeBytes > 0 {
+		if sizeBytes := s.getRelievableBytes(); sizeBytes > 0 && s.getQuarantine() == nil {
 			candidates = append(candidates, candidate{s, sizeBytes, float64(sizeBytes) * (now - state.dirtyAt + time.Millisecond).Seconds()})
 		}
 	}

@@ -86,7 +86,7 @@ func TestDamageIsReportedWithObjectKey(t *testing.T) {
 					t.Errorf("the tables are %v, expected the original to be kept", f.listTables())
 				}
 				report := f.verify()
-				if !strings.Contains(fmt.Sprint(report.Problems), key) && len(report.ShardsWithoutManifest) == 0 {
+				if !strings.Contains(fmt.Sprint(report.Problems), key) {
 					t.Errorf("the report %+v does not name %s", report, key)
 				}
 			})

@@ -31,7 +31,9 @@ type Shard struct {
 	scope         dedupe.Scope
 	// maxRequestTimeMs covers the applied entries, and base covers those before them.
 	maxRequestTimeMs int64
-	base             record.Checkpoint
+	// mayRefuseWrites spares CheckWritable a look at failures.
+	mayRefuseWrites bool
+	base            record.Checkpoint
 
 	id      record.ShardID
 	epoch   record.Epoch
@@ -51,6 +53,7 @@ type Shard struct {
 	checkpoints checkpointState
 	compactions compactionState
 	collection  collectionState
+	failures    failureState
 	lookups     []*Lookup
 }
 
@@ -227,16 +230,17 @@ func (s *Shard) schedule(now time.Duration) {
 	if s.failure != nil {
 		return
 	}
-	if now >= s.loads.retryAt {
-		s.maybeLoadManifest()
-	}
+	s.maybeCheckManifest(now)
 	if s.manifest == nil {
 		return
 	}
-	s.maybeCommit()
-	s.maybeScheduleCheckpoint(now)
-	s.maybeStartCheckpoint(now)
-	s.maybeCompact(now)
+	s.maybeCheckRepairs(now)
+	if s.getQuarantine() == nil {
+		s.maybeCommit()
+		s.maybeScheduleCheckpoint(now)
+		s.maybeStartCheckpoint(now)
+		s.maybeCompact(now)
+	}
 	s.maybeCollectOrphans(now)
 	if checkpoint := s.manifest.Checkpoint; checkpoint.Position.IsAfter(s.reported) && checkpoint.Position.Index <= s.applied.Index {
 		s.reported = checkpoint.Position

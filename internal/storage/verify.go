@@ -4,184 +4,230 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/bits"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
-	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const (
-	// verifyParallelism is the number of shards that Verify checks at once.
-	verifyParallelism = 64
-	// verifyChunkBytes is about the most that Verify reads of a shard at once.
-	verifyChunkBytes = 4 << 20
-	// maxManifestVersionCount bounds how often Verify follows a running owner to a newer manifest.
+	// A Verifier makes up to verifyParallelism requests at once, for up to verifyBufferBytes of tables.
+	verifyParallelism = 512
+	verifyBufferBytes = 512 << 20
+	// maxManifestVersionCount bounds how often a Verifier follows a running owner to a newer manifest.
 	maxManifestVersionCount = 16
 )
 
-// Report is the result of Verify.
+// Report is the result of a Verifier.
 type Report struct {
 	ManifestCount, TableCount int
-	// RowCount includes tombstones and replaced versions that compaction has not yet dropped.
+	// RowCount includes tombstones, replaced versions and the history.
 	RowCount, StoredBytes int64
 	// Orphans are listed tables that no manifest names. They are garbage or about to be committed.
 	OrphanCount int
 	OrphanBytes int64
-	// ShardsWithoutManifest have tables but no manifest: it is lost, or their first checkpoint has
-	// not ended. Only the log streams tell which.
-	ShardsWithoutManifest []record.ShardID
 	// Problems are the missing and damaged objects, as *record.Error with CodeDataCorrupt.
 	Problems []error
 }
 
-// Verify reads every manifest and all of every table that they name, and changes nothing. The
-// cluster may be running. An error means that the bucket could not be read.
+// Verifier reads manifests and all of every table that they name, and changes nothing. The cluster
+// may be running.
+type Verifier struct {
+	Client bucket.Client
+	// Shard, unless nil, is the only shard to check.
+	Shard *record.ShardID
+	// With a Map, manifests get the checks of a recovery. ReadEvidence must then return the floor and log
+	// end of each shard of the map, from the streams. It is called between the listing and the manifests.
+	Map          *clustermap.Map
+	ReadEvidence func(context.Context) ([]Evidence, error)
+	// CheckedBytes of TotalBytes of tables have been read. Any goroutine may load them.
+	CheckedBytes, TotalBytes atomic.Int64
+}
+
+// Verify checks the manifests and tables of all shards against each other.
 func Verify(ctx context.Context, client bucket.Client) (Report, error) {
-	objects, err := client.List(ctx, "shards/")
-	if err != nil {
-		return Report{}, err
-	}
-	var shards []record.ShardID
-	listedBytes := map[table.ID]int64{}
-	for _, object := range objects {
-		if shard, isManifest := manifest.ParseObjectKey(object.Key); isManifest {
-			shards = append(shards, shard)
-		} else if id, isTable := table.ParseObjectKey(object.Key); isTable {
-			listedBytes[id] = object.SizeBytes
+	return (&Verifier{Client: client}).Run(ctx)
+}
+
+type shardCheck struct {
+	evidence Evidence
+	objects  []bucket.ObjectInfo
+	manifest *manifest.Manifest
+	// manifestProblem ends the shard's check.
+	manifestProblem error
+	tables          map[table.ID]*tableCheck
+	// unchecked has the tables of the current round.
+	unchecked []*tableCheck
+}
+
+type tableCheck struct {
+	info       *table.Info
+	checkpoint record.Position
+	problem    *record.Error
+	isMissing  bool
+}
+
+// Run performs the check. An error means that the bucket could not be read.
+func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
+	shards, err := v.listShards(ctx)
+	// After a 404 the manifest is read again: only a table that it still names is lost.
+	for round, pending := 0, slices.Clone(shards); len(pending) > 0 && err == nil; round++ {
+		if round == maxManifestVersionCount {
+			return report, fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", pending[0].evidence.Shard, round)
 		}
-	}
-	slices.Sort(shards)
-	results := make([]shardReport, len(shards))
-	err = client.Runtime.RunParallel(ctx, len(shards), verifyParallelism, func(ctx context.Context, index int) error {
-		return results[index].verify(ctx, client, shards[index])
-	})
-	var report Report
-	for _, result := range results {
-		report.add(result, listedBytes)
-	}
-	for id, sizeBytes := range listedBytes {
-		report.OrphanCount++
-		report.OrphanBytes += sizeBytes
-		if _, hasManifest := slices.BinarySearch(shards, id.Shard); !hasManifest {
-			report.ShardsWithoutManifest = append(report.ShardsWithoutManifest, id.Shard)
+		err = v.Client.Runtime.RunParallel(ctx, len(pending), verifyParallelism, func(ctx context.Context, index int) error {
+			return v.checkManifest(ctx, pending[index])
+		})
+		if err == nil {
+			err = v.checkTables(ctx, pending)
 		}
+		pending = slices.DeleteFunc(pending, func(shard *shardCheck) bool {
+			return !slices.ContainsFunc(shard.unchecked, func(check *tableCheck) bool { return check.isMissing })
+		})
 	}
-	slices.Sort(report.ShardsWithoutManifest)
-	report.ShardsWithoutManifest = slices.Compact(report.ShardsWithoutManifest)
+	for index := 0; index < len(shards) && err == nil; index++ {
+		report.addShard(shards[index])
+	}
 	return report, err
 }
 
-// add counts a shard, and removes its tables from listedBytes.
-func (r *Report) add(result shardReport, listedBytes map[table.ID]int64) {
-	r.Problems = append(r.Problems, result.problems...)
-	if result.manifest == nil {
-		return
+// listObjects divides the keys by their first digits, because the pages of one listing are sequential.
+func (v *Verifier) listObjects(ctx context.Context) ([]bucket.ObjectInfo, error) {
+	if v.Shard != nil {
+		return v.Client.List(ctx, fmt.Sprintf("shards/%d/", *v.Shard))
 	}
-	r.ManifestCount++
-	for info := range result.manifest.Tables() {
-		r.TableCount++
-		r.RowCount += info.RowCount
-		r.StoredBytes += info.SizeBytes()
-		delete(listedBytes, info.ID)
-	}
+	parts := make([][]bucket.ObjectInfo, 100)
+	err := v.Client.Runtime.RunParallel(ctx, len(parts), verifyParallelism, func(ctx context.Context, index int) (err error) {
+		prefix := fmt.Sprintf("shards/%d/", index)
+		if index >= 10 {
+			prefix = strings.TrimSuffix(prefix, "/")
+		}
+		parts[index], err = v.Client.List(ctx, prefix)
+		return err
+	})
+	return slices.Concat(parts...), err
 }
 
-type shardReport struct {
-	manifest *manifest.Manifest
-	problems []error
-}
-
-func isCorruption(err error) bool { return errors.Is(err, &record.Error{Code: record.CodeDataCorrupt}) }
-
-// verify checks a shard's tables. After a 404 it reloads the manifest: only a table that is still
-// named is lost.
-func (r *shardReport) verify(ctx context.Context, client bucket.Client, shard record.ShardID) error {
-	checked, missing := map[table.ID]bool{}, map[table.ID]bool{}
-	for range maxManifestVersionCount {
-		var err error
-		if r.manifest, err = manifest.Load(ctx, client, shard); isCorruption(err) {
-			r.problems = append(r.problems, err)
-			return nil
-		} else if err != nil {
-			return err
-		}
-		isComplete := true
-		for info := range r.manifest.Tables() {
-			switch {
-			case checked[info.ID]:
-				continue
-			case missing[info.ID]:
-				err = record.NewCorruptionError(info.ID.ObjectKey(), bucket.ErrNotFound)
-			default:
-				err = verifyTable(reader.NewSource(ctx, client, nil, nil), info, r.manifest.Checkpoint.Position)
-			}
-			if _, missing[info.ID] = errors.AsType[*reader.MissingTableError](err); missing[info.ID] {
-				isComplete = false
-				continue
-			}
-			if checked[info.ID] = true; isCorruption(err) {
-				r.problems = append(r.problems, err)
-			} else if err != nil {
-				return err
-			}
-		}
-		if isComplete {
-			return nil
+// listShards returns, in order, the shards that have an object or should have a manifest.
+func (v *Verifier) listShards(ctx context.Context) (shards []*shardCheck, err error) {
+	objects, err := v.listObjects(ctx)
+	byShard := map[record.ShardID][]bucket.ObjectInfo{}
+	for _, object := range objects {
+		if id, isTable := table.ParseObjectKey(object.Key); isTable {
+			byShard[id.Shard] = append(byShard[id.Shard], object)
+		} else if shard, isManifest := manifest.ParseObjectKey(object.Key); isManifest {
+			byShard[shard] = append(byShard[shard], object)
 		}
 	}
-	return fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", shard, maxManifestVersionCount)
+	var evidence []Evidence
+	if err == nil && v.Map != nil {
+		evidence, err = v.ReadEvidence(ctx)
+	}
+	for _, known := range evidence {
+		needsManifest := checkFloor(&manifest.Manifest{}, known.Floor.Position) != nil
+		if needsManifest && byShard[known.Shard] == nil && (v.Shard == nil || *v.Shard == known.Shard) {
+			byShard[known.Shard] = nil
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		check := &shardCheck{evidence: Evidence{Shard: shard}, objects: byShard[shard], tables: map[table.ID]*tableCheck{}}
+		if int(shard) < len(evidence) {
+			check.evidence = evidence[shard]
+		}
+		shards = append(shards, check)
+	}
+	return shards, err
 }
 
-// verifyTable checks the checksums, and that the rows agree with the metadata and the manifest.
-func verifyTable(source *reader.Source, info *table.Info, checkpoint record.Position) error {
-	loaded, err := source.LoadMetadata(info)
-	if err != nil {
+func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
+	m, err := manifest.Load(ctx, v.Client, shard.evidence.Shard)
+	if err == nil && v.Map != nil {
+		err = checkEvidence(ctx, v.Client, m, v.Map.ClusterID, shard.evidence, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
+	}
+	if shard.manifest, shard.unchecked = m, nil; isCorruption(err) {
+		shard.manifestProblem = err
+		return nil
+	} else if err != nil {
 		return err
 	}
-	metadata, rowCount := loaded[0], int64(0)
-	var previous row.Key
-	for rows := source.StreamRows(metadata, verifyChunkBytes); ; {
-		next, err := rows.Next()
-		if err != nil {
-			return err
+	for info := range m.AllTables() {
+		if shard.tables[info.ID] == nil {
+			shard.tables[info.ID] = &tableCheck{info: info, checkpoint: m.Checkpoint.Position}
+			shard.unchecked = append(shard.unchecked, shard.tables[info.ID])
+			v.TotalBytes.Add(info.SizeBytes())
 		}
-		if next == nil {
-			break
-		}
-		if problem := describeRowProblem(metadata, next, &previous, checkpoint); problem != "" {
-			return record.NewCorruptionError(info.ID.ObjectKey(), fmt.Errorf("the row with revision %s %s", next.Revision, problem))
-		}
-		if previous.Set(&next.Key); !next.IsRequest() {
-			rowCount++
-		}
-	}
-	if rowCount != info.RowCount {
-		return record.NewCorruptionError(info.ID.ObjectKey(), fmt.Errorf("it has %d rows, expected %d", rowCount, info.RowCount))
 	}
 	return nil
 }
 
-func describeRowProblem(metadata *table.Metadata, next *row.Row, previous *row.Key, checkpoint record.Position) string {
-	var account row.Row
-	switch {
-	case next.Compare(previous) <= 0:
-		return "is out of order"
-	case next.Compare(&metadata.Info.First) < 0 || next.Compare(&metadata.Info.Last) > 0:
-		return "is outside the table's bounds"
-	case next.Revision.IsAfter(checkpoint):
-		return "is beyond the manifest's checkpoint"
-	case !metadata.MayContain(next.Hash()):
-		return "is missing from the filter"
-	case next.IsRequest():
-		return ""
-	case !metadata.FindAccount(next.Account, &account):
-		return "has no account in the directory"
-	case next.Revision.IsAfter(account.Revision) || next.Revision.Index < account.DeletionIndex:
-		return "contradicts its account's revision or deletion"
+// checkTables reads tables of similar size together, so that their count can fill the buffer.
+func (v *Verifier) checkTables(ctx context.Context, shards []*shardCheck) error {
+	var bySizeClass [64][]*tableCheck
+	for _, shard := range shards {
+		for _, check := range shard.unchecked {
+			class := bits.Len64(uint64(check.info.SizeBytes()))
+			bySizeClass[class] = append(bySizeClass[class], check)
+		}
 	}
-	return ""
+	for class, checks := range bySizeClass {
+		limit := min(max(verifyBufferBytes>>class, 1), verifyParallelism)
+		if err := v.Client.Runtime.RunParallel(ctx, len(checks), limit, func(ctx context.Context, index int) error {
+			return v.checkTable(ctx, checks[index])
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *Verifier) checkTable(ctx context.Context, check *tableCheck) error {
+	defer v.CheckedBytes.Add(check.info.SizeBytes())
+	client, err := downloadTable(ctx, v.Client, check.info)
+	if err == nil {
+		err = verifyTable(ctx, client, check.info, check.checkpoint)
+	}
+	if _, check.isMissing = errors.AsType[*reader.MissingTableError](err); check.isMissing {
+		err = record.NewCorruptionError(check.info.ID.ObjectKey(), bucket.ErrNotFound)
+	}
+	if errors.As(err, &check.problem) {
+		return nil
+	}
+	return err
+}
+
+func (r *Report) addShard(shard *shardCheck) {
+	if shard.manifestProblem != nil {
+		r.Problems = append(r.Problems, shard.manifestProblem)
+		return
+	}
+	if shard.manifest.Sequence > 0 {
+		r.ManifestCount++
+	}
+	// The listing is older than the manifest, so only the GETs tell which tables are missing.
+	audit := auditTables(shard.manifest, shard.objects, ^record.Epoch(0))
+	audit.damage = nil
+	for info := range shard.manifest.AllTables() {
+		r.TableCount, r.RowCount, r.StoredBytes = r.TableCount+1, r.RowCount+info.RowCount, r.StoredBytes+info.SizeBytes()
+		check := shard.tables[info.ID]
+		if check.problem != nil {
+			r.Problems = append(r.Problems, check.problem)
+		}
+		if check.isMissing {
+			audit.damage = append(audit.damage, check.problem)
+		}
+	}
+	if problem := audit.checkManifest(); problem != nil {
+		r.Problems = append(r.Problems, problem)
+	}
+	for _, id := range audit.unreferenced {
+		r.OrphanCount, r.OrphanBytes = r.OrphanCount+1, r.OrphanBytes+audit.listing[id.ObjectKey()]
+	}
 }

@@ -2,43 +2,22 @@ package logstream
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
-// raiseBound stores a lower bound of at least bound. It must precede every deletion, because a
-// reader relies on it to tell a deleted segment from a free slot.
-func (s Stream) raiseBound(ctx context.Context, bound Sequence) error {
-	for {
-		current, etag, err := s.readBound(ctx)
-		if err != nil || current >= bound {
-			return err
-		}
-		encoded := boundFormat.End(codec.AppendUint64(boundFormat.Begin(nil), uint64(bound)), 0)
-		_, err = s.Client.Swap(ctx, getBoundKey(s.ID), encoded, etag)
-		if _, isConflict := errors.AsType[*bucket.ConflictError](err); !isConflict {
-			return err
-		}
-	}
-}
-
-// trim deletes the segments below bound, all of which must be checkpointed, and with isSealed
-// those beyond it too. It lists them, to catch the ones that a late PUT created again. Seals stay.
-func (s Stream) trim(ctx context.Context, bound Sequence, isSealed bool) error {
+// trim deletes the listed segments below bound, all of which must be checkpointed, and with isSealed
+// those beyond it too. A listing has the ones that a late PUT created again. Seals stay.
+func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isSealed bool) error {
 	if err := s.raiseBound(ctx, bound); err != nil {
-		return err
-	}
-	objects, err := s.Client.List(ctx, getSlotPrefix(s.ID))
-	if err != nil {
 		return err
 	}
 	var keys []string
 	for _, object := range objects {
-		if _, sequence, ok := ParseSlotKey(object.Key); ok && (sequence < bound || isSealed) && !IsSeal(int(object.SizeBytes)) {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if isSlot && (sequence < bound.sequence || isSealed) && !IsSeal(int(object.SizeBytes)) || isSealed && object.Key == GetAnswersKey(s.ID) {
 			keys = append(keys, object.Key)
 		}
 	}
@@ -58,6 +37,12 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map) (isCollected boo
 	}) {
 		return false, nil
 	}
-	err = s.trim(ctx, found.end, found.isSealed)
+	for _, extent := range extents {
+		found.floors.raise(extent.Shard, extent.End)
+	}
+	objects, err := s.Client.List(ctx, KeyPrefix+s.ID.String()+"/")
+	if err == nil {
+		err = s.trim(ctx, objects, lowerBound{found.end, found.floors}, found.isSealed)
+	}
 	return err == nil, err
 }

@@ -30,6 +30,8 @@ type Request struct {
 	// HeldIndexes has, for some shards, the index through which the reader holds the log. The read
 	// goes back only to a run from that index, so the reader must ask again if it then lacks an entry.
 	HeldIndexes map[record.ShardID]uint64
+	// Admit, unless nil, is called before a run is copied, possibly by several tasks at once. A run that it refuses is dropped.
+	Admit func(shard record.ShardID, sizeBytes int64) bool
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
 	ShouldSeal bool
 	// Window is required unless Shards is empty.
@@ -50,6 +52,14 @@ func (r *Request) selectFirst(extent Extent, tailCount Sequence) Sequence {
 	return max(extent.First+tailCount, extent.Last+1) - tailCount
 }
 
+func (r *Request) admitRun(run *ShardRun) bool {
+	var sizeBytes int64
+	for _, entry := range run.Entries {
+		sizeBytes += int64(len(entry))
+	}
+	return r.Admit == nil || r.Admit(run.Shard, sizeBytes)
+}
+
 // ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
 type ShardLog struct {
 	// Runs is in the order written.
@@ -64,8 +74,12 @@ type ShardLog struct {
 type Contents struct {
 	IsSealed, IsClean bool
 	// Logs has an element for each requested shard that the stream holds.
-	Logs map[record.ShardID]*ShardLog
+	Logs   map[record.ShardID]*ShardLog
+	floors Floors
 }
+
+// GetFloor returns what the stream has dropped of shard. A manifest that is read later must cover it.
+func (c *Contents) GetFloor(shard record.ShardID) record.Floor { return c.floors.Get(shard) }
 
 // Read returns the stream's entries of the requested shards. A missing or damaged
 // object gives a *record.Error if it hides where the shards' logs end, and otherwise ShardLog.Damage.
@@ -75,7 +89,7 @@ func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 		return Contents{}, err
 	}
 	extents = slices.DeleteFunc(extents, func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
-	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}}
+	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}, floors: found.floors}
 	reader := segmentReader{s, request, found, map[record.ShardID]Sequence{}, make([]segmentResult, found.end-found.bound)}
 	for _, extent := range extents {
 		reader.firstSequences[extent.Shard] = extent.First
@@ -165,7 +179,7 @@ func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) ([]Shar
 	}
 	runs := slices.DeleteFunc(segment.Runs, func(run ShardRun) bool {
 		first, isRequested := r.firstSequences[run.Shard]
-		return !isRequested || sequence < first || run.End().Index < r.request.HeldIndexes[run.Shard]
+		return !isRequested || sequence < first || run.End().Index < r.request.HeldIndexes[run.Shard] || !r.request.admitRun(&run)
 	})
 	for _, run := range runs {
 		for index, entry := range run.Entries {

@@ -3,10 +3,12 @@
 // number of nodes and not the number of shards or writes.
 //
 // Only a gap-free prefix of a stream counts as flushed. A seal in the first free slot ends the
-// stream for good, and a lower bound records which segments may have been deleted.
+// stream for good, and a lower bound records which segments may have been deleted. Whatever drops
+// entries, from the extents or from the bucket, records their floor.
 package logstream
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,13 +23,15 @@ import (
 const KeyPrefix = "streams/"
 
 var (
-	segmentFormat = codec.Format{Magic: "QSEG", Version: 1}
-	sealFormat    = codec.Format{Magic: "QSEL", Version: 1}
-	boundFormat   = codec.Format{Magic: "QBND", Version: 1}
+	segmentFormat = codec.Format{Magic: "QSEG", Version: 2}
+	sealFormat    = codec.Format{Magic: "QSEL", Version: 2}
 )
 
-// sealBytes is below the size of any segment, so a listing tells the two apart.
-const sealBytes = codec.EnvelopeOverheadBytes + 1
+// A seal is smaller than any segment, so a listing tells the two apart.
+const (
+	version1SealBytes = codec.EnvelopeOverheadBytes + 1
+	sealBytes         = version1SealBytes + 8
+)
 
 // Sequence numbers the slots of a stream from 0.
 type Sequence uint64
@@ -40,14 +44,24 @@ func getSlotKey(stream clustermap.Incarnation, sequence Sequence) string {
 	return fmt.Sprintf("%s%012d", getSlotPrefix(stream), sequence)
 }
 
-func getBoundKey(stream clustermap.Incarnation) string { return KeyPrefix + stream.String() + "/bound" }
+// GetAnswersKey returns the key of a process's answers to recoveries, which are deleted with its segments.
+func GetAnswersKey(stream clustermap.Incarnation) string {
+	return KeyPrefix + stream.String() + "/answers"
+}
 
 // ParseSlotKey returns the stream and sequence of a segment or seal, and false for any other key.
 func ParseSlotKey(key string) (stream clustermap.Incarnation, sequence Sequence, ok bool) {
-	streamText, sequenceText, _ := strings.Cut(strings.TrimPrefix(key, KeyPrefix), "/log/")
-	streamValue, streamErr := strconv.ParseUint(streamText, 16, 64)
-	sequenceValue, sequenceErr := strconv.ParseUint(sequenceText, 10, 64)
-	return clustermap.Incarnation(streamValue), Sequence(sequenceValue), streamErr == nil && sequenceErr == nil
+	stream, name, isInStream := parseKey(key)
+	sequenceText, isSlot := strings.CutPrefix(name, "log/")
+	value, err := strconv.ParseUint(sequenceText, 10, 64)
+	return stream, Sequence(value), isInStream && isSlot && err == nil
+}
+
+// parseKey splits the key of any object of a stream.
+func parseKey(key string) (stream clustermap.Incarnation, name string, ok bool) {
+	streamText, name, _ := strings.Cut(strings.TrimPrefix(key, KeyPrefix), "/")
+	value, err := strconv.ParseUint(streamText, 16, 64)
+	return clustermap.Incarnation(value), name, err == nil
 }
 
 // ShardRun is a run of one shard's log.
@@ -74,7 +88,9 @@ type Segment struct {
 	// object from the end of the stream.
 	FlushedCount Sequence
 	Extents      []Extent
-	Runs         []ShardRun
+	// Floors has those that the writer did not know to be in the stored bound.
+	Floors Floors
+	Runs   []ShardRun
 }
 
 // AppendSegment appends the stored form of segment.
@@ -88,7 +104,7 @@ func AppendSegment(dst []byte, segment *Segment) []byte {
 		dst = codec.AppendUvarint(dst, uint64(extent.Last))
 		dst = record.AppendPosition(record.AppendPosition(dst, extent.End), extent.Durable)
 	}
-	dst = codec.AppendUvarint(dst, uint64(len(segment.Runs)))
+	dst = codec.AppendUvarint(appendFloors(dst, segment.Floors), uint64(len(segment.Runs)))
 	for index, run := range segment.Runs {
 		if index+1 < len(segment.Runs) {
 			prefetchRun(&segment.Runs[index+1])
@@ -109,7 +125,7 @@ func prefetchRun(run *ShardRun) {
 
 // DecodeSegment is the inverse of AppendSegment. The entries alias data.
 func DecodeSegment(data []byte) (*Segment, error) {
-	payload, err := segmentFormat.Open(data)
+	payload, version, err := segmentFormat.OpenAnyVersion(data)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +141,7 @@ func DecodeSegment(data []byte) (*Segment, error) {
 		}
 		segment.Extents = append(segment.Extents, extent)
 	}
+	segment.Floors = readFloors(&d, version)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		segment.Runs = append(segment.Runs, ShardRun{record.ShardID(d.ReadUvarint()), record.ReadRun(&d, nil)})
 	}
@@ -133,18 +150,19 @@ func DecodeSegment(data []byte) (*Segment, error) {
 
 // encodeSeal returns a seal. A clean seal is written by the stream's own process, after it has
 // stopped accepting entries and flushed all that it held.
-func encodeSeal(isClean bool) []byte {
-	return sealFormat.End(codec.AppendBool(sealFormat.Begin(nil), isClean), 0)
+func (s Stream) encodeSeal(isClean bool) []byte {
+	return sealFormat.End(codec.AppendUint64(codec.AppendBool(sealFormat.Begin(nil), isClean), uint64(s.ID)), 0)
 }
 
 // IsSeal reports whether a slot of the given size holds a seal rather than a segment.
-func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes }
+func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes || sizeBytes == version1SealBytes }
 
-func decodeSeal(data []byte) (isClean bool, err error) {
-	payload, err := sealFormat.Open(data)
+func (s Stream) decodeSeal(data []byte) (isClean bool, err error) {
+	payload, version, err := sealFormat.OpenAnyVersion(data)
 	if err != nil {
 		return false, err
 	}
 	d := codec.NewDecoder(payload)
-	return d.ReadBool(), d.Finish()
+	isClean, streamErr := d.ReadBool(), s.readStreamID(&d, version)
+	return isClean, cmp.Or(d.Finish(), streamErr)
 }

@@ -30,7 +30,7 @@ func TestSegmentRoundTrips(t *testing.T) {
 }
 
 func TestSizeDistinguishesSealFromSegment(t *testing.T) {
-	if !IsSeal(len(encodeSeal(true))) || !IsSeal(len(encodeSeal(false))) || len(AppendSegment(nil, &Segment{})) <= sealBytes {
+	if !IsSeal(len(Stream{}.encodeSeal(true))) || !IsSeal(len(Stream{}.encodeSeal(false))) || len(AppendSegment(nil, &Segment{})) <= sealBytes {
 		t.Error("expected seals of sealBytes, and larger segments")
 	}
 }

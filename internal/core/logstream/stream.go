@@ -3,10 +3,10 @@ package logstream
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -27,28 +27,11 @@ type layout struct {
 	isSealed, isClean bool
 	// segmentBytes has the size of each segment.
 	segmentBytes []int64
+	floors       Floors
 }
 
 func (l *layout) addSegment(sizeBytes int64) {
 	l.end, l.segmentBytes = l.end+1, append(l.segmentBytes, sizeBytes)
-}
-
-func (s Stream) readBound(ctx context.Context) (bound Sequence, etag string, err error) {
-	key := getBoundKey(s.ID)
-	object, err := s.Client.Get(ctx, key, bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		return 0, "", nil
-	}
-	if err != nil {
-		return 0, "", err
-	}
-	payload, err := boundFormat.Open(object.Data)
-	d := codec.NewDecoder(payload)
-	bound = Sequence(d.ReadUint64())
-	if err = errors.Join(err, d.Finish()); err != nil {
-		return 0, "", record.NewCorruptionError(key, err)
-	}
-	return bound, object.ETag, nil
 }
 
 // readSlot returns a slot that is known to have been written.
@@ -65,9 +48,11 @@ func (s Stream) readSlot(ctx context.Context, sequence Sequence) ([]byte, error)
 	switch {
 	case boundErr != nil:
 		return nil, boundErr
-	case sequence < bound:
+	case sequence < bound.sequence:
 		// A seal here is void: it took the slot of a deleted segment.
 		return nil, errCollected
+	case err != nil && sequence == bound.sequence:
+		return nil, record.NewCorruptionError(key, fmt.Errorf("%w: either it is lost, or it was collected and %s is missing or older", err, getBoundKey(s.ID)))
 	case err != nil:
 		return nil, record.NewCorruptionError(key, err)
 	}
@@ -105,12 +90,12 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 	if err != nil {
 		return layout{}, err
 	}
-	found := layout{bound: bound, end: bound}
+	found := layout{bound: bound.sequence, end: bound.sequence, floors: bound.floors}
 	var lastListed, lastSeal Sequence
 	for _, object := range objects {
 		_, sequence, ok := ParseSlotKey(object.Key)
 		switch {
-		case !ok || sequence < bound:
+		case !ok || sequence < found.bound:
 		case IsSeal(int(object.SizeBytes)):
 			found.isSealed, lastSeal = found.isSealed || sequence == found.end, sequence
 		case sequence == found.end:
@@ -140,7 +125,7 @@ func (s Stream) readSeal(ctx context.Context, found *layout) error {
 		return err
 	}
 	found.isSealed = true
-	if found.isClean, err = decodeSeal(data); err != nil {
+	if found.isClean, err = s.decodeSeal(data); err != nil {
 		return record.NewCorruptionError(getSlotKey(s.ID, found.end), err)
 	}
 	return nil
@@ -166,7 +151,7 @@ func (s Stream) checkGap(ctx context.Context, gap, later Sequence) error {
 // so everything that it ever counts as flushed is before the seal.
 func (s Stream) seal(ctx context.Context, found *layout) error {
 	for !found.isSealed {
-		err := s.Client.Create(ctx, getSlotKey(s.ID, found.end), encodeSeal(false))
+		err := s.Client.Create(ctx, getSlotKey(s.ID, found.end), s.encodeSeal(false))
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		switch {
 		case err != nil && !isConflict:
@@ -193,6 +178,7 @@ func (s Stream) open(ctx context.Context, shouldSeal bool) (layout, []Extent, er
 		}
 		switch {
 		case err == nil:
+			found.floors.merge(last.Floors)
 			return found, last.Extents, nil
 		case !errors.Is(err, errCollected):
 			return layout{}, nil, err

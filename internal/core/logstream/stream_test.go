@@ -152,7 +152,8 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 					err = contents.Logs[0].Damage
 				}
 				f.expectCorruption(err, key)
-				_, problems, err := Verify(t.Context(), f.reader.Client)
+				report, err := Verify(t.Context(), f.reader.Client, nil)
+				problems := report.Problems
 				if err != nil || len(problems) != 1 {
 					t.Fatalf("Verify = %v, %v; expected one problem", problems, err)
 				}
@@ -204,8 +205,8 @@ func TestTrimDeletesOnlyReleasedPrefix(t *testing.T) {
 		t.Errorf("got logs %v, expected none", contents.Logs)
 	}
 	f.expectSlots(4)
-	if objectCount, problems, err := Verify(t.Context(), f.reader.Client); objectCount != 2 || problems != nil || err != nil {
-		t.Errorf("Verify = %d, %v, %v; expected the bound and the seal, intact", objectCount, problems, err)
+	if report, err := Verify(t.Context(), f.reader.Client, nil); report.ObjectCount != 2 || report.Problems != nil || err != nil {
+		t.Errorf("Verify = %+v, %v; expected the bound and the seal, intact", report, err)
 	}
 }
 

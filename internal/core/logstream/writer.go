@@ -18,10 +18,6 @@ import (
 const (
 	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
 	maxPendingSegments = 16
-	// DefaultTrimInterval is the usual time between two deletions of a stream's own segments.
-	DefaultTrimInterval = time.Minute
-	// earlyTrimBytes of new segments bring the next deletion forward, to bound a busy node's garbage.
-	earlyTrimBytes = 256 << 20
 	// extentBytes estimates the encoding of an extent, or of a run without its entries.
 	extentBytes = 40
 )
@@ -37,7 +33,10 @@ type WriterConfig struct {
 	TrimInterval time.Duration
 	// OnFatal is called when the stream can no longer be written.
 	OnFatal func(error)
-	Logger  *slog.Logger
+	// OnDamage, unless nil, is called when an object of the stream is found missing or damaged. The
+	// flushed entries are then safe only once they are checkpointed.
+	OnDamage func()
+	Logger   *slog.Logger
 }
 
 // Batch is the content of the next segment.
@@ -54,6 +53,7 @@ type pendingSegment struct {
 	submittedAt time.Duration
 	onFlushed   func()
 	isStored    bool
+	sizeBytes   int64
 }
 
 type writtenRun struct {
@@ -65,6 +65,8 @@ type writtenRun struct {
 type shardHistory struct {
 	runs         []writtenRun
 	end, durable record.Position
+	// floor is the end of the released runs, and storedFloor its value in the stored bound.
+	floor, storedFloor record.Position
 }
 
 // Writer appends to this process's own stream. It runs on the event loop.
@@ -79,11 +81,7 @@ type Writer struct {
 	pending      []*pendingSegment
 	flushedCount Sequence
 	histories    []shardHistory
-
-	bound          Sequence
-	isTrimming     bool
-	nextTrimAt     time.Duration
-	bytesSinceTrim int64
+	maintenance  maintenance
 }
 
 // NewWriter returns the Writer of an empty stream.
@@ -118,20 +116,24 @@ func (w *Writer) Submit(batch Batch) {
 		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
 	}
 	for shard := range w.histories {
-		if history := &w.histories[shard]; len(history.runs) > 0 {
+		history := &w.histories[shard]
+		if history.floor != history.storedFloor {
+			segment.Floors.raise(record.ShardID(shard), history.floor)
+		}
+		if len(history.runs) > 0 {
 			first, last := history.runs[0].sequence, history.runs[len(history.runs)-1].sequence
 			segment.Extents = append(segment.Extents, Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
 	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
-	w.pending, w.bytesSinceTrim = append(w.pending, pending), w.bytesSinceTrim+batch.SizeBytes
+	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
-		buffer := bufferpool.Get(int(batch.SizeBytes) + (len(segment.Extents)+len(segment.Runs))*extentBytes)
+		buffer := bufferpool.Get(int(batch.SizeBytes) + (len(segment.Extents)+len(segment.Floors.Positions)+len(segment.Runs))*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
 		err := w.createSlot(ctx, segment.Sequence, buffer)
 		bufferpool.Put(buffer)
-		return func() { w.completePut(pending, err) }
+		return func() { w.completePut(pending, int64(len(buffer)), err) }
 	})
 }
 
@@ -144,11 +146,12 @@ func (w *Writer) createSlot(ctx context.Context, sequence Sequence, data []byte)
 	return err
 }
 
-func (w *Writer) completePut(segment *pendingSegment, err error) {
+func (w *Writer) completePut(segment *pendingSegment, sizeBytes int64, err error) {
 	if err != nil {
 		w.config.OnFatal(fmt.Errorf("flush: %w", err))
 		return
 	}
+	segment.sizeBytes = sizeBytes
 	segment.isStored = true
 	latency := w.executor.Now() - segment.submittedAt
 	w.RecordLatency(latency)
@@ -157,6 +160,7 @@ func (w *Writer) completePut(segment *pendingSegment, err error) {
 		flushed := w.pending[0]
 		w.pending = slices.Delete(w.pending, 0, 1)
 		w.flushedCount++
+		w.maintenance.segmentBytes = append(w.maintenance.segmentBytes, flushed.sizeBytes)
 		flushed.onFlushed()
 	}
 }
@@ -165,7 +169,7 @@ func (w *Writer) completePut(segment *pendingSegment, err error) {
 func (w *Writer) SealCleanly(done func(error)) {
 	sequence := w.flushedCount
 	w.executor.Spawn(func(ctx context.Context) func() {
-		err := w.createSlot(ctx, sequence, encodeSeal(true))
+		err := w.createSlot(ctx, sequence, w.config.Stream.encodeSeal(true))
 		return func() { done(err) }
 	})
 }
@@ -174,35 +178,6 @@ func (w *Writer) SealCleanly(done func(error)) {
 func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 	history := &w.histories[shard]
 	for len(history.runs) > 0 && !history.runs[0].end.IsAfter(checkpointed) {
-		history.runs = history.runs[1:]
+		history.floor, history.runs = record.MaxPosition(history.floor, history.runs[0].end), history.runs[1:]
 	}
-}
-
-// Tick deletes the prefix of the stream whose runs are all released.
-func (w *Writer) Tick() {
-	if w.isTrimming || w.bound == w.flushedCount || w.executor.Now() < w.nextTrimAt && w.bytesSinceTrim < earlyTrimBytes {
-		return
-	}
-	w.nextTrimAt, w.bytesSinceTrim = w.executor.Now()+w.executor.Jitter(w.config.TrimInterval), 0
-	bound := w.flushedCount
-	for shard := range w.histories {
-		if runs := w.histories[shard].runs; len(runs) > 0 {
-			bound = min(bound, runs[0].sequence)
-		}
-	}
-	if bound <= w.bound {
-		return
-	}
-	w.isTrimming = true
-	w.executor.Spawn(func(ctx context.Context) func() {
-		err := w.config.Stream.trim(bucket.WithPriority(ctx, bucket.PriorityBackground), bound, false)
-		return func() {
-			w.isTrimming = false
-			if err != nil {
-				w.config.Logger.Warn("deleting log segments failed", "error", err)
-				return
-			}
-			w.bound = bound
-		}
-	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
-// Entry is an encoded log entry: position, kind, body. It is immutable, so the log, the memtable
+// Entry is an encoded log entry: position, kind, body and, optionally, commit time. It is immutable, so the log, the memtable
 // and background tasks share it without copies.
 type Entry []byte
 
@@ -27,6 +27,13 @@ const (
 // EntryHeaderBytes is the size of an entry without a body.
 const EntryHeaderBytes = PositionBytes + 1
 
+const (
+	// flagHasTime, in the byte of the kind, says that the commit time follows the body.
+	flagHasTime = 0x80
+	// EntryTimeBytes is the size of a commit time.
+	EntryTimeBytes = 8
+)
+
 // Rejection is the body of an EntryRejection.
 type Rejection struct {
 	ID             RequestID
@@ -44,6 +51,16 @@ func NewEntry(position Position, kind EntryKind, body []byte) Entry {
 	return bytes.Join([][]byte{header[:], body}, nil)
 }
 
+// NewWriteEntry returns the entry of an encoded write with the commit time timeUs. It fills buffer,
+// which must be empty, or allocates if that is nil.
+func NewWriteEntry(buffer []byte, position Position, timeUs int64, write []byte) Entry {
+	if buffer == nil {
+		buffer = make([]byte, 0, EntryHeaderBytes+len(write)+EntryTimeBytes)
+	}
+	buffer = append(append(AppendPosition(buffer, position), byte(EntryWrite)|flagHasTime), write...)
+	return codec.AppendUint64(buffer, uint64(timeUs))
+}
+
 // EncodeRejection returns the body of the entry that rejects write because of operationIndex.
 func EncodeRejection(write *Write, operationIndex int) []byte {
 	body := append(make([]byte, 0, 32), write.ID[:]...)
@@ -57,14 +74,34 @@ func (e Entry) Position() Position {
 }
 
 // Kind returns the entry's kind.
-func (e Entry) Kind() EntryKind { return EntryKind(e[PositionBytes]) }
+func (e Entry) Kind() EntryKind { return EntryKind(e[PositionBytes] &^ flagHasTime) }
+
+func (e Entry) hasTime() bool {
+	return e[PositionBytes]&flagHasTime != 0 && len(e) >= EntryHeaderBytes+EntryTimeBytes
+}
+
+// TimeUs returns a write's commit time in Unix microseconds, which never falls within a shard. It is
+// 0 for other kinds, and for a write of format version 1.
+func (e Entry) TimeUs() int64 {
+	if !e.hasTime() {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint64(e[len(e)-EntryTimeBytes:]))
+}
+
+func (e Entry) getBody() []byte {
+	if e.hasTime() {
+		return e[EntryHeaderBytes : len(e)-EntryTimeBytes]
+	}
+	return e[EntryHeaderBytes:]
+}
 
 // Write returns the body of an EntryWrite.
-func (e Entry) Write() Write { return ViewWrite(e[EntryHeaderBytes:]) }
+func (e Entry) Write() Write { return ViewWrite(e.getBody()) }
 
 // Rejection returns the body of an EntryRejection.
 func (e Entry) Rejection() Rejection {
-	d := codec.NewDecoder(e[EntryHeaderBytes:])
+	d := codec.NewDecoder(e.getBody())
 	var rejection Rejection
 	copy(rejection.ID[:], d.ReadFixed(len(rejection.ID)))
 	rejection.AccountHash, rejection.Digest = d.ReadUint64(), d.ReadUint32()

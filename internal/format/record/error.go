@@ -52,6 +52,8 @@ type Error struct {
 	Message string
 	// OperationIndex is the operation whose condition failed, or NoOperation.
 	OperationIndex int
+	// ObjectKey names the bucket object of a CodeDataCorrupt. Clients get it only within Message.
+	ObjectKey string
 }
 
 // Errorf returns an Error that concerns no single operation.
@@ -64,12 +66,14 @@ func NewConditionError(operationIndex int) *Error {
 	if operationIndex == NoOperation {
 		return Errorf(CodeConditionFailed, "the account revision differs from if_account_revision")
 	}
-	return &Error{CodeConditionFailed, fmt.Sprintf("the condition of operation %d does not hold", operationIndex), operationIndex}
+	return &Error{Code: CodeConditionFailed, Message: fmt.Sprintf("the condition of operation %d does not hold", operationIndex), OperationIndex: operationIndex}
 }
 
 // NewCorruptionError reports that a bucket object is missing or damaged.
 func NewCorruptionError(objectKey string, cause error) *Error {
-	return Errorf(CodeDataCorrupt, "object %s: %v", objectKey, cause)
+	failure := Errorf(CodeDataCorrupt, "object %s: %v", objectKey, cause)
+	failure.ObjectKey = objectKey
+	return failure
 }
 
 // ConvertError returns the Error in err, or else one with CodeUnavailable.

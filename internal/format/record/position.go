@@ -92,6 +92,8 @@ type Checkpoint struct {
 	// MaxRequestTimeMs is the highest request ID timestamp in the prefix. A request with a later
 	// ID cannot duplicate anything in it, so a new owner accepts that request without a GET.
 	MaxRequestTimeMs int64
+	// TimeUs is the last commit time in the prefix. See Entry.TimeUs.
+	TimeUs int64
 }
 
 // MaxCheckpoint returns the checkpoint with the higher position.
@@ -102,12 +104,25 @@ func MaxCheckpoint(a, b Checkpoint) Checkpoint {
 	return a
 }
 
-// AppendCheckpoint appends c as 20 bytes.
+// AppendCheckpoint appends c as 28 bytes.
 func AppendCheckpoint(dst []byte, c Checkpoint) []byte {
-	return codec.AppendUint64(AppendPosition(dst, c.Position), uint64(c.MaxRequestTimeMs))
+	return codec.AppendUint64(codec.AppendUint64(AppendPosition(dst, c.Position), uint64(c.MaxRequestTimeMs)), uint64(c.TimeUs))
 }
 
 // ReadCheckpoint is the inverse of AppendCheckpoint.
 func ReadCheckpoint(d *codec.Decoder) Checkpoint {
-	return Checkpoint{ReadPosition(d), int64(d.ReadUint64())}
+	return Checkpoint{ReadPosition(d), int64(d.ReadUint64()), int64(d.ReadUint64())}
+}
+
+// Floor is a lower bound on a shard's checkpoint. Whatever drops log entries because a checkpoint
+// covers them stores their floor first, so a manifest below it is missing or old, and not merely empty.
+type Floor struct {
+	Position Position
+	// IsPartial says that more may have been dropped, by format version 1, which stored no floors.
+	IsPartial bool
+}
+
+// Merge returns the bound that f and other give together.
+func (f Floor) Merge(other Floor) Floor {
+	return Floor{MaxPosition(f.Position, other.Position), f.IsPartial || other.IsPartial}
 }

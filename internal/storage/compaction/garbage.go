@@ -67,7 +67,7 @@ func probeRun(source *reader.Source, run manifest.Run, keys []sample) (hiddenByt
 	}
 	err = visitMetadata(source, tables, func(metadata *table.Metadata) {
 		for _, next := range keysByTable[metadata.Info.ID] {
-			if metadata.MayContain(next.key.Hash()) {
+			if metadata.MayContainKey(&next.key) {
 				hiddenBytes += next.sizeBytes
 			} else {
 				visible = append(visible, next)

@@ -7,18 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-var format = codec.Format{Magic: "QMAN", Version: 1}
-
 // Manifest is a shard's state after a prefix of its log. It is immutable once shared.
 type Manifest struct {
-	Shard record.ShardID
+	// ClusterID is empty in an absent manifest, and in one of format version 1.
+	ClusterID string
+	Shard     record.ShardID
 	// Epoch is that of the writer. No writer replaces a manifest with a higher one.
 	Epoch record.Epoch
 	// Sequence counts the versions, so that no two have the same ETag. It is 0 for an absent manifest.
@@ -30,6 +30,12 @@ type Manifest struct {
 	ErasedIndex uint64
 	// Runs cover disjoint intervals of the log, the newest first.
 	Runs []Run
+	// Heads is a copy of each account's newest records as of the log index HeadsIndex, which is 0 for none.
+	Heads      Run
+	HeadsIndex uint64
+	// Merges has the unfinished merges, in the order of their runs.
+	Merges  []Merge
+	History History
 	// ETag is that of the stored object. It is not encoded.
 	ETag string
 }
@@ -43,10 +49,16 @@ func ParseObjectKey(key string) (shard record.ShardID, isManifest bool) {
 	return shard, err == nil && GetObjectKey(shard) == key
 }
 
-// Tables iterates over the tables of all runs, the newest run first.
+// IsSuccessorOf reports whether m is the same version as earlier, or can have replaced it.
+func (m *Manifest) IsSuccessorOf(earlier *Manifest) bool {
+	return m.ETag == earlier.ETag || m.Sequence > earlier.Sequence && m.Epoch >= earlier.Epoch &&
+		!earlier.Checkpoint.Position.IsAfter(m.Checkpoint.Position) && (earlier.ClusterID == "" || m.ClusterID == earlier.ClusterID)
+}
+
+// Tables iterates over the tables that reads use: those of all runs, the newest run first, and the heads.
 func (m *Manifest) Tables() iter.Seq[*table.Info] {
 	return func(yield func(*table.Info) bool) {
-		for _, run := range m.Runs {
+		for _, run := range append(slices.Clip(m.Runs), m.Heads) {
 			for _, info := range run {
 				if !yield(info) {
 					return
@@ -56,10 +68,29 @@ func (m *Manifest) Tables() iter.Seq[*table.Info] {
 	}
 }
 
-// CollectTableIDs returns the set of the manifest's tables.
+// ListCurrentTables returns all tables but those that only the history has.
+func (m *Manifest) ListCurrentTables() []*table.Info {
+	tables := slices.Collect(m.Tables())
+	for _, merge := range m.Merges {
+		tables = append(append(tables, merge.Output.Main...), merge.Output.Overflow...)
+	}
+	return tables
+}
+
+// AllTables iterates once over every table that the manifest names.
+func (m *Manifest) AllTables() iter.Seq[*table.Info] {
+	retained, isRetained := m.History.ListTables(), map[table.ID]bool{}
+	for _, info := range retained {
+		isRetained[info.ID] = true
+	}
+	current := slices.DeleteFunc(m.ListCurrentTables(), func(info *table.Info) bool { return isRetained[info.ID] })
+	return slices.Values(append(current, retained...))
+}
+
+// CollectTableIDs returns the set of AllTables.
 func (m *Manifest) CollectTableIDs() map[table.ID]bool {
 	ids := map[table.ID]bool{}
-	for info := range m.Tables() {
+	for info := range m.AllTables() {
 		ids[info.ID] = true
 	}
 	return ids
@@ -74,55 +105,13 @@ type Totals struct {
 
 // ComputeTotals returns the sums over all tables.
 func (m *Manifest) ComputeTotals() (totals Totals) {
-	for info := range m.Tables() {
+	for info := range m.AllTables() {
 		totals.TableCount++
 		totals.SizeBytes += info.SizeBytes()
 		totals.RowCount += info.RowCount
 		totals.HasUnerasedDeletion = totals.HasUnerasedDeletion || info.MaxDeletionIndex > m.ErasedIndex
 	}
 	return totals
-}
-
-// Encode returns the stored form.
-func (m *Manifest) Encode() []byte {
-	data := codec.AppendUint32(codec.AppendUint32(format.Begin(nil), uint32(m.Shard)), uint32(m.Epoch))
-	data = record.AppendCheckpoint(codec.AppendUint64(data, m.Sequence), m.Checkpoint)
-	data = codec.AppendUint64(codec.AppendUint64(data, uint64(m.HorizonMs)), m.ErasedIndex)
-	data = codec.AppendUvarint(data, uint64(len(m.Runs)))
-	for _, run := range m.Runs {
-		data = codec.AppendUvarint(data, uint64(len(run)))
-		for _, info := range run {
-			data = table.AppendInfo(data, info)
-		}
-	}
-	return format.End(data, 0)
-}
-
-// Decode parses a shard's manifest. The zero Object gives the manifest of an empty shard. Any
-// error is a *record.Error with CodeDataCorrupt.
-func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
-	if object.ETag == "" && len(object.Data) == 0 {
-		return &Manifest{Shard: shard}, nil
-	}
-	payload, err := format.Open(object.Data)
-	if err != nil {
-		return nil, record.NewCorruptionError(GetObjectKey(shard), err)
-	}
-	d := codec.NewDecoder(payload)
-	m := &Manifest{
-		Shard: record.ShardID(d.ReadUint32()), Epoch: record.Epoch(d.ReadUint32()), Sequence: d.ReadUint64(),
-		Checkpoint: record.ReadCheckpoint(&d), HorizonMs: int64(d.ReadUint64()), ErasedIndex: d.ReadUint64(), ETag: object.ETag,
-	}
-	for runCount := d.ReadCount(); runCount > 0 && !d.Failed(); runCount-- {
-		m.Runs = append(m.Runs, readRun(&d, shard))
-	}
-	if err = d.Finish(); err == nil && m.Shard != shard {
-		err = fmt.Errorf("the manifest belongs to shard %d", m.Shard)
-	}
-	if err != nil {
-		return nil, record.NewCorruptionError(GetObjectKey(shard), err)
-	}
-	return m, nil
 }
 
 // Load reads a shard's manifest. See Decode.

@@ -14,19 +14,47 @@ import (
 // version of a record, and none that is older than its account's deletion in the same run.
 type Run []*table.Info
 
-func readRun(d *codec.Decoder, shard record.ShardID) (run Run) {
+func readRun(d *codec.Decoder, shard record.ShardID, version uint8) (run Run) {
 	for tableCount := d.ReadCount(); tableCount > 0 && !d.Failed(); tableCount-- {
 		info := table.ReadInfo(d, shard)
+		if version > 1 {
+			table.ReadInfoExtension(d, info)
+		}
 		if len(run) > 0 && run[len(run)-1].Last.Compare(&info.First) >= 0 {
 			d.Fail()
 		}
 		run = append(run, info)
 	}
-	if len(run) == 0 {
-		d.Fail()
-	}
 	return run
 }
+
+func readRuns(d *codec.Decoder, shard record.ShardID, version uint8) (runs []Run) {
+	for runCount := d.ReadCount(); runCount > 0 && !d.Failed(); runCount-- {
+		runs = append(runs, readRun(d, shard, version))
+	}
+	if slices.ContainsFunc(runs, Run.isEmpty) {
+		d.Fail()
+	}
+	return runs
+}
+
+func appendRun(dst []byte, run Run) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(run)))
+	for _, info := range run {
+		dst = table.AppendInfoExtension(table.AppendInfo(dst, info), info)
+	}
+	return dst
+}
+
+func appendRuns(dst []byte, runs []Run) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(runs)))
+	for _, run := range runs {
+		dst = appendRun(dst, run)
+	}
+	return dst
+}
+
+func (r Run) isEmpty() bool { return len(r) == 0 }
 
 // search returns the index of the first table that does not end before key.
 func (r Run) search(key *row.Key) int {

@@ -21,7 +21,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 const (
@@ -152,9 +152,9 @@ func (g *generator) waitForEnds(readPosition func(record.ShardID) record.Positio
 }
 
 func (g *generator) readCheckpoint(shard record.ShardID) record.Position {
-	checkpoint, err := storage.ReadCheckpoint(g.ctx, g.bucket, shard)
+	stored, err := manifest.Load(g.ctx, g.bucket, shard)
 	g.check(err)
-	return checkpoint.Position
+	return stored.Checkpoint.Position
 }
 
 func (g *generator) readFlushedEnd(shard record.ShardID) record.Position {

@@ -56,8 +56,8 @@ func (f *fixture) load(directory string) (accounts []expectedAccount) {
 }
 
 func (f *fixture) checkIntegrity() {
-	_, problems, err := logstream.Verify(f.ctx, f.bucket)
-	f.check(errors.Join(append(problems, err)...))
+	streams, err := logstream.Verify(f.ctx, f.bucket, nil)
+	f.check(errors.Join(append(streams.Problems, err)...))
 	report, err := storage.Verify(f.ctx, f.bucket)
 	if f.check(err); len(report.Problems) > 0 {
 		f.Fatal(report.Problems)

@@ -13,10 +13,10 @@ var streamMutations = []mutation{
 	replace("seal_without_bound_recheck", streamFile, "return s.readSeal(ctx, found)", "found.isSealed = true"),
 	replace("void_seal_accepted", streamFile, "if err == nil && !IsSeal(len(object.Data)) {", "if err == nil {"),
 	replace("seal_deleted", collectFile, " && !IsSeal(int(object.SizeBytes))", ""),
-	replace("delete_without_bound", collectFile, "err != nil || current >= bound", "err != nil || current >= 0"),
-	replace("delete_uncheckpointed_own_segment", writerFile, "bound = min(bound, runs[0].sequence)", ""),
+	replace("delete_without_bound", "core/logstream/bound.go", "current.sequence >= bound.sequence", "true"),
+	replace("delete_uncheckpointed_own_segment", "core/logstream/maintenance.go", "bound.sequence = min(bound.sequence, runs[0].sequence)", ""),
 	disable("delete_uncheckpointed_dead_segment", collectFile, "extent.End.IsAfter(m.Shards[extent.Shard].CheckpointedThrough())").
-		andReplace("control/controller/streams.go", "case !isReferenced(current, member.Incarnation):", "case !IsNeeded(current, member.Incarnation):"),
+		andReplace("control/controller/streams.go", "case !current.IsReferenced(member.Incarnation):", "case !current.IsNeeded(member.Incarnation):"),
 	replace("lost_reply_is_conflict", "bucket/client.go", "case getErr == nil && bytes", "case false && bytes"),
 	replace("failed_put_is_success", "bucket/client.go", "!errors.Is(err, ErrPreconditionFailed) {\n\t\t\treturn false, err", "!errors.Is(err, ErrPreconditionFailed) {\nreturn true, nil"),
 }
@@ -26,8 +26,8 @@ var storageMutations = []mutation{
 	replace("checkpoint_unflushed", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.commitIndex >= o.log.base.Index {\no.store.SetDurable(o.log.getPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
 	disable("manifest_epoch_ignored", "storage/load.go", "loaded.Epoch > s.epoch"),
 	replace("delete_live_table", "storage/collect.go", "if !live[info.ID] {", "if len(live) >= 0 {"),
-	replace("delete_table_of_later_epoch", "storage/collect.go", " && id.Epoch <= s.epoch", ""),
+	replace("delete_table_of_later_epoch", "storage/evidence.go", " && id.Epoch <= maxEpoch", ""),
 	replace("delete_uncommitted_table", "storage/collect.go", "known[uncommitted.id] = true", "_ = uncommitted"),
-	replace("delete_orphan_before_fencing", "storage/collect.go", "len(orphans) == 0 || s.commits.hasClaimed", "true"),
+	replace("delete_orphan_before_fencing", "storage/collect.go", "len(audit.unreferenced) == 0 || s.commits.hasClaimed", "true"),
 	replace("delete_table_of_unknown_swap", "storage/commit.go", "if !j.mayBeCommitted {", "if true {"),
 }

@@ -1,0 +1,161 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+const (
+	// DefaultTrimInterval is the usual time between two deletions of a stream's own segments.
+	DefaultTrimInterval = time.Minute
+	// earlyTrimBytes of new segments bring the next deletion forward, to bound a busy node's garbage.
+	earlyTrimBytes = 256 << 20
+	// maxMaintenanceAttemptCount bounds the attempts of a request of a trim or an audit.
+	maxMaintenanceAttemptCount = 8
+)
+
+// maintenance is the state of a Writer's trims and audits. At most one of them runs at a time.
+type maintenance struct {
+	// bound is the highest lower bound that is known to be stored.
+	bound Sequence
+	// segmentBytes has the size of each flushed segment from bound on.
+	segmentBytes []int64
+
+	isRunning               bool
+	nextTrimAt, nextAuditAt time.Duration
+	bytesSinceTrim          int64
+	trimErr                 error
+	// damage is the result of the last audit that could read the bucket.
+	damage *record.Error
+}
+
+// Tick deletes the prefix of the stream whose runs are all released, and audits the rest.
+func (w *Writer) Tick() {
+	m, now := &w.maintenance, w.executor.Now()
+	switch {
+	case m.isRunning:
+	case m.bound == w.flushedCount && m.damage == nil:
+		m.nextAuditAt = now + bucket.AuditInterval
+	case now >= m.nextTrimAt || m.bytesSinceTrim >= earlyTrimBytes:
+		m.nextTrimAt, m.bytesSinceTrim = now+w.executor.Jitter(w.config.TrimInterval), 0
+		if bound := w.selectBound(); bound.sequence > m.bound || m.damage != nil {
+			w.startMaintenance(&bound)
+		}
+	case now >= m.nextAuditAt:
+		w.startMaintenance(nil)
+	}
+}
+
+func (w *Writer) selectBound() lowerBound {
+	bound := lowerBound{sequence: w.flushedCount}
+	for shard := range w.histories {
+		if runs := w.histories[shard].runs; len(runs) > 0 {
+			bound.sequence = min(bound.sequence, runs[0].sequence)
+		}
+		bound.floors.raise(record.ShardID(shard), w.histories[shard].floor)
+	}
+	return bound
+}
+
+// startMaintenance audits the stream and, unless bound is nil, trims it. New damage postpones the
+// trim, so that it is reported before a higher bound makes it harmless.
+func (w *Writer) startMaintenance(bound *lowerBound) {
+	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(maxMaintenanceAttemptCount), w.config.Stream.ID}
+	m.isRunning = true
+	knownBound, segmentBytes, wasDamaged := m.bound, slices.Clip(m.segmentBytes), m.damage != nil
+	w.executor.Spawn(func(ctx context.Context) func() {
+		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
+		objects, err := stream.audit(ctx, knownBound, segmentBytes)
+		damage, isDamaged := errors.AsType[*record.Error](err)
+		isAudited := err == nil || isDamaged
+		if isDamaged && !wasDamaged {
+			bound = nil
+		}
+		if isAudited && bound != nil {
+			err = stream.trim(ctx, objects, *bound, false)
+		}
+		return func() {
+			m.isRunning, m.nextAuditAt = false, w.executor.Now()+bucket.AuditInterval
+			if isAudited {
+				w.setDamage(damage)
+			}
+			if bound != nil {
+				w.finishTrim(*bound, err)
+			}
+		}
+	})
+}
+
+// audit lists the stream's slots. It returns a *record.Error, with the listing, unless the stored
+// bound is at least knownBound and the segments above it have the sizes in segmentBytes.
+func (s Stream) audit(ctx context.Context, knownBound Sequence, segmentBytes []int64) ([]bucket.ObjectInfo, error) {
+	objects, err := s.Client.List(ctx, getSlotPrefix(s.ID))
+	if err != nil {
+		return nil, err
+	}
+	stored, _, err := s.readBound(ctx)
+	if err != nil {
+		return objects, err
+	}
+	end := knownBound + Sequence(len(segmentBytes))
+	if stored.sequence < knownBound {
+		return objects, record.NewCorruptionError(getBoundKey(s.ID), fmt.Errorf("it is missing or older than the bound %d that was stored", knownBound))
+	}
+	listing := bucket.NewListing(objects)
+	for sequence := stored.sequence; sequence < end; sequence++ {
+		key := getSlotKey(s.ID, sequence)
+		if err := listing.CheckObject(key, segmentBytes[sequence-knownBound]); err != nil {
+			return objects, record.NewCorruptionError(key, err)
+		}
+	}
+	return objects, nil
+}
+
+func (w *Writer) setDamage(damage *record.Error) {
+	m, now := &w.maintenance, w.executor.Now()
+	if damage != nil {
+		m.nextAuditAt = now + bucket.RepairCheckInterval
+	}
+	if damage != nil && m.damage == nil {
+		w.config.Logger.Error("an object of this node's log stream is missing or damaged", "error", damage)
+		m.nextTrimAt = now + w.config.TrimInterval
+		if w.config.OnDamage != nil {
+			w.config.OnDamage()
+		}
+	}
+	m.damage = damage
+}
+
+func (w *Writer) finishTrim(bound lowerBound, err error) {
+	m := &w.maintenance
+	if m.trimErr = err; err != nil {
+		w.config.Logger.Warn("deleting log segments failed", "error", err)
+		return
+	}
+	m.bound, m.segmentBytes = bound.sequence, m.segmentBytes[bound.sequence-m.bound:]
+	for shard, position := range bound.floors.Positions {
+		w.histories[shard].storedFloor = position
+	}
+}
+
+// ListFailures describes a late flush, a damaged object of the stream, and a failed trim.
+func (w *Writer) ListFailures() (failures []status.Failure) {
+	if w.GetPendingAge() > FlushDeadline {
+		key := getSlotKey(w.config.Stream.ID, w.flushedCount)
+		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard, fmt.Errorf("PUT %s has not succeeded within %v", key, FlushDeadline), true))
+	}
+	if damage := w.maintenance.damage; damage != nil {
+		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard, damage, false))
+	}
+	if err := w.maintenance.trimErr; err != nil {
+		failures = append(failures, status.NewFailure(status.JobCollection, status.NoShard, err, false))
+	}
+	return failures
+}

@@ -1,0 +1,219 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+const (
+	// maxDamagedTableCount bounds the damaged tables that one shard reports and checks.
+	maxDamagedTableCount = 16
+	// repairCheckBytesPerSecond spaces the checks of damaged tables, each of which may read all of one.
+	repairCheckBytesPerSecond = 4 << 20
+)
+
+// failureState is what is wrong with a shard's objects and jobs.
+type failureState struct {
+	// manifestDamage is set while the manifest is missing, old or foreign, and auditDamage while its
+	// tables suggest so. Either quarantines the shard: it refuses writes, and commits and deletes nothing,
+	// so that putting the right object back repairs it.
+	manifestDamage, auditDamage *record.Error
+
+	damagedTables []damagedTable
+	isChecking    bool
+	checkAt       time.Duration
+
+	// jobErrors has the jobs whose last attempt failed.
+	jobErrors map[status.Job]error
+}
+
+type damagedTable struct {
+	id     table.ID
+	damage *record.Error
+}
+
+func isCorruption(err error) bool { return errors.Is(err, &record.Error{Code: record.CodeDataCorrupt}) }
+
+// getQuarantine returns the reason for the shard's quarantine, or nil.
+func (s *Shard) getQuarantine() *record.Error {
+	if s.failures.manifestDamage != nil {
+		return s.failures.manifestDamage
+	}
+	return s.failures.auditDamage
+}
+
+// setQuarantine sets or clears one of the two reasons in failureState.
+func (s *Shard) setQuarantine(reason **record.Error, damage *record.Error) {
+	wasQuarantined := s.getQuarantine() != nil
+	switch *reason = damage; {
+	case damage != nil && !wasQuarantined:
+		s.engine.config.Logger.Error("a shard refuses writes until its manifest is restored", "shard", s.id, "error", damage)
+	case wasQuarantined && s.getQuarantine() == nil:
+		s.engine.config.Logger.Info("a shard's manifest was restored", "shard", s.id)
+		// The garbage that came due meanwhile was kept.
+		s.requireCollection(s.engine.executor.Now())
+		s.resumeJobs()
+	}
+	s.updateRefusal()
+}
+
+func (s *Shard) updateRefusal() {
+	s.mayRefuseWrites = s.getQuarantine() != nil || s.failures.jobErrors[status.JobCheckpoint] != nil
+}
+
+// CheckWritable returns why the shard must refuse a new write, or nil. A shard whose checkpoints fail
+// may use only as much memory as is still free, so that it leaves room for the others.
+func (s *Shard) CheckWritable() *record.Error {
+	switch {
+	case !s.mayRefuseWrites:
+		return nil
+	case s.getQuarantine() != nil:
+		return s.getQuarantine()
+	case s.memtableBytes > s.engine.FreeBytes():
+		return record.Errorf(record.CodeBufferFull, "shard %d has used its share of the node's memory, and its checkpoints fail", s.id)
+	}
+	return nil
+}
+
+// resumeJobs forgets the failures that a repaired object has caused.
+func (s *Shard) resumeJobs() {
+	s.checkpoints.retryAt, s.commits.retryAt, s.compactions.retryAt, s.collection.retryAt = 0, 0, 0, 0
+	s.compactions.needsReview = true
+	maps.DeleteFunc(s.failures.jobErrors, func(_ status.Job, err error) bool { return isCorruption(err) })
+}
+
+// noteJobResult records how a background task has ended, and returns the time of the next attempt.
+func (s *Shard) noteJobResult(job status.Job, err error) (retryAt time.Duration) {
+	e, state, delay := s.engine, &s.failures, failureDelay
+	defer s.updateRefusal()
+	if err == nil || s.failure != nil || errors.Is(err, errSuperseded) {
+		delete(state.jobErrors, job)
+		return 0
+	}
+	if state.jobErrors == nil {
+		state.jobErrors = map[status.Job]error{}
+	}
+	e.stats.FailureCount++
+	if isCorruption(err) {
+		delay = corruptionDelay
+	} else {
+		e.config.Logger.Warn("a storage task failed", "shard", s.id, "operation", job, "error", err)
+	}
+	state.jobErrors[job] = err
+	return e.executor.Now() + e.executor.Jitter(delay)
+}
+
+// describeFailure converts the result of a task into what a client gets.
+func (s *Shard) describeFailure(err error) *record.Error {
+	if s.failure != nil || err == nil {
+		return s.failure
+	}
+	failure, isDescribed := errors.AsType[*record.Error](err)
+	if !isDescribed {
+		return record.Errorf(record.CodeUnavailable, "shard %d cannot read its tables: %v", s.id, err)
+	}
+	if failure.Code == record.CodeDataCorrupt {
+		s.noteDamage(failure)
+	}
+	return failure
+}
+
+// noteDamage counts a damaged object and, if it is a table, reports it until it is repaired or replaced.
+func (s *Shard) noteDamage(damage *record.Error) {
+	e, state := s.engine, &s.failures
+	e.stats.CorruptionCount++
+	id, isTable := table.ParseObjectKey(damage.ObjectKey)
+	if !isTable || s.isDamaged(id) || len(state.damagedTables) == maxDamagedTableCount {
+		return
+	}
+	e.config.Logger.Error("a stored object is missing or damaged", "shard", s.id, "error", damage)
+	state.damagedTables = append(state.damagedTables, damagedTable{id, damage})
+	// A pending audit tells whether the manifest is the cause.
+	s.collection.dueAt = 0
+}
+
+func (s *Shard) isDamaged(id table.ID) bool {
+	return slices.ContainsFunc(s.failures.damagedTables, func(damaged damagedTable) bool { return damaged.id == id })
+}
+
+// maybeCheckRepairs reads the damaged tables again, and forgets those that are intact or no longer needed.
+func (s *Shard) maybeCheckRepairs(now time.Duration) {
+	e, state := s.engine, &s.failures
+	if len(state.damagedTables) == 0 || state.isChecking || now < state.checkAt {
+		return
+	}
+	checkedCount, delay := len(state.damagedTables), bucket.RepairCheckInterval
+	tables := slices.DeleteFunc(slices.Collect(s.manifest.AllTables()), func(info *table.Info) bool { return !s.isDamaged(info.ID) })
+	client, checkpoint := e.client.WithMaxAttempts(maxBackgroundAttemptCount), s.manifest.Checkpoint.Position
+	state.isChecking = true
+	s.inspect(func(ctx context.Context) (func(), error) {
+		remaining := map[table.ID]bool{}
+		for _, info := range tables {
+			err := verifyTable(bucket.WithPriority(ctx, bucket.PriorityBackground), client, info, checkpoint)
+			if remaining[info.ID] = err != nil; isCorruption(err) {
+				delay += time.Duration(info.SizeBytes()) * time.Second / repairCheckBytesPerSecond
+			}
+		}
+		return func() { s.forgetRepairedTables(checkedCount, remaining) }, nil
+	}, func(error) { state.isChecking, state.checkAt = false, e.executor.Now()+delay })
+}
+
+func (s *Shard) forgetRepairedTables(checkedCount int, remaining map[table.ID]bool) {
+	state := &s.failures
+	kept := slices.DeleteFunc(slices.Clone(state.damagedTables[:checkedCount]), func(damaged damagedTable) bool { return !remaining[damaged.id] })
+	if len(kept) == checkedCount {
+		return
+	}
+	if state.auditDamage != nil || checkedCount == maxDamagedTableCount {
+		s.collection.isNeeded, s.collection.dueAt = true, 0
+	}
+	state.damagedTables = append(kept, state.damagedTables[checkedCount:]...)
+	s.resumeJobs()
+}
+
+// ListFailures describes the damaged objects and the failed jobs of all open shards.
+func (e *Engine) ListFailures() (failures []status.Failure) {
+	for _, s := range e.shards {
+		failures = s.appendFailures(failures)
+	}
+	if e.garbage.err != nil {
+		failures = append(failures, status.NewFailure(status.JobCollection, status.NoShard, e.garbage.err, false))
+	}
+	return failures
+}
+
+func (s *Shard) appendFailures(failures []status.Failure) []status.Failure {
+	add := func(job status.Job, err error, refusesWrites bool) {
+		failures = append(failures, status.NewFailure(job, int(s.id), err, refusesWrites))
+	}
+	if damage := s.getQuarantine(); damage != nil {
+		add(status.JobCheckpoint, damage, true)
+	}
+	for _, damaged := range s.failures.damagedTables {
+		add(status.JobRead, damaged.damage, false)
+	}
+	for _, job := range [...]status.Job{status.JobRead, status.JobCheckpoint, status.JobCompaction, status.JobCollection} {
+		if err := s.failures.jobErrors[job]; err != nil {
+			add(job, err, job == status.JobCheckpoint && s.CheckWritable() != nil)
+		}
+	}
+	return failures
+}
+
+// countQuarantinedBytes returns the memtables that no checkpoint can free.
+func (e *Engine) countQuarantinedBytes() (sizeBytes int64) {
+	for _, s := range e.shards {
+		if s.mayRefuseWrites && s.getQuarantine() != nil {
+			sizeBytes += s.memtableBytes
+		}
+	}
+	return sizeBytes
+}

@@ -1,0 +1,92 @@
+package manifest
+
+import (
+	"fmt"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+var format = codec.Format{Magic: "QMAN", Version: 2}
+
+// Encode returns the stored form.
+func (m *Manifest) Encode() []byte {
+	data := codec.AppendUint32(codec.AppendUint32(format.Begin(nil), uint32(m.Shard)), uint32(m.Epoch))
+	data = record.AppendCheckpoint(codec.AppendUint64(data, m.Sequence), m.Checkpoint)
+	data = codec.AppendUint64(codec.AppendUint64(data, uint64(m.HorizonMs)), m.ErasedIndex)
+	data = codec.AppendBytes(appendRuns(data, m.Runs), m.ClusterID)
+	data = appendRun(codec.AppendUint64(data, m.HeadsIndex), m.Heads)
+
+	data = codec.AppendUvarint(data, uint64(len(m.Merges)))
+	for _, merge := range m.Merges {
+		data = codec.AppendUvarint(codec.AppendUvarint(data, uint64(merge.Start)), uint64(merge.End))
+		data = appendRun(appendRun(row.AppendKey(data, &merge.NextKey), merge.Output.Main), merge.Output.Overflow)
+	}
+
+	data = codec.AppendUint64(codec.AppendUint64(data, m.History.StartIndex), uint64(m.History.StartTimeUs))
+	data = codec.AppendUvarint(data, uint64(len(m.History.Intervals)))
+	for _, interval := range m.History.Intervals {
+		data = appendRuns(codec.AppendUint64(codec.AppendUint64(data, interval.EndIndex), uint64(interval.EndTimeUs)), interval.Runs)
+	}
+	return format.End(data, 0)
+}
+
+// Decode parses a shard's manifest. The zero Object gives the manifest of an empty shard. Any
+// error is a *record.Error with CodeDataCorrupt.
+func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
+	if object.ETag == "" && len(object.Data) == 0 {
+		return &Manifest{Shard: shard}, nil
+	}
+	payload, version, err := format.OpenAnyVersion(object.Data)
+	if err != nil {
+		return nil, record.NewCorruptionError(GetObjectKey(shard), err)
+	}
+	d := codec.NewDecoder(payload)
+	m := &Manifest{Shard: record.ShardID(d.ReadUint32()), Epoch: record.Epoch(d.ReadUint32()), Sequence: d.ReadUint64(), ETag: object.ETag}
+	if version == 1 {
+		m.Checkpoint = record.Checkpoint{Position: record.ReadPosition(&d), MaxRequestTimeMs: int64(d.ReadUint64())}
+	} else {
+		m.Checkpoint = record.ReadCheckpoint(&d)
+	}
+	m.HorizonMs, m.ErasedIndex, m.Runs = int64(d.ReadUint64()), d.ReadUint64(), readRuns(&d, shard, version)
+	if version == 1 {
+		m.History.StartIndex = m.Checkpoint.Position.Index
+	} else {
+		m.ClusterID, m.HeadsIndex, m.Heads = d.ReadString(), d.ReadUint64(), readRun(&d, shard, version)
+		m.readMerges(&d, version)
+		m.readHistory(&d, version)
+	}
+	if err = d.Finish(); err == nil && m.Shard != shard {
+		err = fmt.Errorf("the manifest belongs to shard %d", m.Shard)
+	}
+	if err != nil {
+		return nil, record.NewCorruptionError(GetObjectKey(shard), err)
+	}
+	return m, nil
+}
+
+func (m *Manifest) readMerges(d *codec.Decoder, version uint8) {
+	var previousEnd uint64
+	for count := d.ReadCount(); count > 0 && !d.Failed(); count-- {
+		start, end := d.ReadUvarint(), d.ReadUvarint()
+		if start < previousEnd || end <= start || end > uint64(len(m.Runs)) {
+			d.Fail()
+		}
+		m.Merges = append(m.Merges, Merge{int(start), int(end), row.ReadKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)}})
+		previousEnd = end
+	}
+}
+
+func (m *Manifest) readHistory(d *codec.Decoder, version uint8) {
+	m.History = History{StartIndex: d.ReadUint64(), StartTimeUs: int64(d.ReadUint64())}
+	endIndex := m.History.StartIndex
+	for count := d.ReadCount(); count > 0 && !d.Failed(); count-- {
+		interval := Interval{EndIndex: d.ReadUint64(), EndTimeUs: int64(d.ReadUint64()), Runs: readRuns(d, m.Shard, version)}
+		if interval.EndIndex <= endIndex {
+			d.Fail()
+		}
+		m.History.Intervals, endIndex = append(m.History.Intervals, interval), interval.EndIndex
+	}
+}

@@ -1,0 +1,70 @@
+package manifest
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// History is the part of a shard's log that is retained after its checkpoint.
+type History struct {
+	// The entries through StartIndex are not retained. None has a commit time after StartTimeUs, which
+	// is 0 in a manifest of format version 1.
+	StartIndex  uint64
+	StartTimeUs int64
+	// Intervals follow each other without gaps, from StartIndex on. Any entries between the last one and
+	// the checkpoint are not writes.
+	Intervals []Interval
+}
+
+// Interval is the log entries of one checkpoint.
+type Interval struct {
+	EndIndex uint64
+	// EndTimeUs is the commit time of the last write.
+	EndTimeUs int64
+	// Runs are as the checkpoint wrote them, but for erased accounts. They hold every version and every
+	// commit time, and share their tables with Manifest.Runs until those are merged.
+	Runs []Run
+}
+
+// FindIndex returns the number of the first interval that ends after logIndex.
+func (h *History) FindIndex(logIndex uint64) int {
+	return sort.Search(len(h.Intervals), func(number int) bool { return h.Intervals[number].EndIndex > logIndex })
+}
+
+// FindTime returns the number of the first interval that has a write after timeUs.
+func (h *History) FindTime(timeUs int64) int {
+	return sort.Search(len(h.Intervals), func(number int) bool { return h.Intervals[number].EndTimeUs > timeUs })
+}
+
+// ListTables returns the tables of all intervals.
+func (h *History) ListTables() (tables []*table.Info) {
+	for _, interval := range h.Intervals {
+		for _, run := range interval.Runs {
+			tables = append(tables, run...)
+		}
+	}
+	return tables
+}
+
+// The methods below change a copy of a History, and no slice that it shares with the original.
+
+// Append adds the next interval.
+func (h *History) Append(interval Interval) { h.Intervals = append(slices.Clip(h.Intervals), interval) }
+
+// Expire drops the intervals that have no write after timeUs.
+func (h *History) Expire(timeUs int64) {
+	if count := h.FindTime(timeUs); count > 0 {
+		last := &h.Intervals[count-1]
+		*h = History{last.EndIndex, max(h.StartTimeUs, last.EndTimeUs), slices.Clone(h.Intervals[count:])}
+	}
+}
+
+// ReplaceTables applies replacements to all intervals.
+func (h *History) ReplaceTables(replacements Replacements) {
+	h.Intervals = slices.Clone(h.Intervals)
+	for index := range h.Intervals {
+		h.Intervals[index].Runs = replaceTables(h.Intervals[index].Runs, replacements)
+	}
+}
