@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// fixedSeedCount is the share of seeds that every test run covers.
-const fixedSeedCount = 2000
+// TestSeeds runs minSeedCount seeds, and up to maxSeedCount until it has reached every path.
+const minSeedCount, maxSeedCount = 2000, 10_000
 
 var replayedSeed = flag.Uint64("seed", 0, "make TestSeeds run only this seed, and print its trace")
 
@@ -26,11 +27,15 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	var coverage Coverage
-	for result := range RunSeeds(1, fixedSeedCount, runtime.GOMAXPROCS(0)) {
+	seedCount := 0
+	for result := range RunSeeds(1, maxSeedCount, runtime.GOMAXPROCS(0)) {
 		if result.Err != nil {
 			t.Fatal(result.Err)
 		}
 		coverage.Add(&result.Coverage)
+		if seedCount++; seedCount >= minSeedCount && slices.Min(coverage[:]) > 0 {
+			break
+		}
 	}
 	for path := range PathCount {
 		if coverage[path] == 0 {
