@@ -112,6 +112,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		OnFatal: c.exit, Logger: logger,
 	}, executor)
 	config.Storage.CheckpointSpanBytes = streamWindowCount * config.Limits.StreamReadBytes
+	config.Storage.ClusterID = initial.ClusterID
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
