@@ -1,0 +1,161 @@
+// Package change defines the protocol of the change stream: a consumer's cursor, its request to one
+// node for the shards that the node owns, and the reply. It performs no I/O.
+//
+// The cursor is the only state. A consumer builds requests from it, and applies as much of each reply
+// as it wants to; whatever it drops, it gets again.
+package change
+
+import (
+	"encoding/base64"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	cursorVersion = 1
+	// clockMargin is how far before the present a shard starts if it could not tell its position when
+	// the cursor was opened.
+	clockMargin = 2 * time.Second
+)
+
+// Position is how far a consumer has read one shard.
+type Position struct {
+	Shard record.ShardID
+	// NextIndex is the first log index that is not consumed, or 0 while only Origin says where to start.
+	NextIndex uint64
+	// LossEpoch is the epoch of the last loss report that is consumed.
+	LossEpoch record.Epoch
+}
+
+// Origin is where a consumer began.
+type Origin struct {
+	// SinceUs is a commit time in Unix microseconds. With IsPresent it is 0 until a node has replied.
+	SinceUs int64
+	// IsPresent starts each shard at its commit point, which depends on no clock. SinceUs then serves
+	// only the shards that did not answer the first request.
+	IsPresent bool
+}
+
+// Cursor is a consumer's position in one partition: the shards whose index modulo PartitionCount is Partition.
+type Cursor struct {
+	ClusterHash               uint64
+	Partition, PartitionCount int
+	Origin
+	// IssuedUs is the cluster's time at the last reply, or 0.
+	IssuedUs int64
+	// Positions is ordered by shard.
+	Positions []Position
+}
+
+// NewCursor returns a cursor that starts at the commit time sinceUs, or at the present for 0.
+func NewCursor(clusterID string, shardCount, partition, partitionCount int, sinceUs int64) (*Cursor, error) {
+	if partitionCount < 1 || partitionCount > shardCount {
+		return nil, record.Errorf(record.CodeInvalidArgument, "partition_count is %d, expected 1 to %d, the number of shards", partitionCount, shardCount)
+	}
+	if partition < 0 || partition >= partitionCount {
+		return nil, record.Errorf(record.CodeInvalidArgument, "partition is %d, expected 0 to %d for a partition_count of %d", partition, partitionCount-1, partitionCount)
+	}
+	c := &Cursor{ClusterHash: xxhash.Sum64String(clusterID), Partition: partition, PartitionCount: partitionCount, Origin: Origin{sinceUs, sinceUs == 0}}
+	c.Positions = make([]Position, 0, shardCount/partitionCount+1)
+	for shard := partition; shard < shardCount; shard += partitionCount {
+		c.Positions = append(c.Positions, Position{Shard: record.ShardID(shard)})
+	}
+	return c, nil
+}
+
+// FindPosition returns nil for a shard of another partition.
+func (c *Cursor) FindPosition(shard record.ShardID) *Position {
+	if index := int(shard) / c.PartitionCount; index < len(c.Positions) && c.Positions[index].Shard == shard {
+		return &c.Positions[index]
+	}
+	return nil
+}
+
+// HasReached reports whether c has consumed all that precedes end, which includes c's shards. A shard
+// for which end has no position is never reached.
+func (c *Cursor) HasReached(end *Cursor) bool {
+	return !slices.ContainsFunc(c.Positions, func(position Position) bool {
+		target := end.FindPosition(position.Shard)
+		return target == nil || target.NextIndex == 0 || position.NextIndex < target.NextIndex || position.LossEpoch < target.LossEpoch
+	})
+}
+
+// String returns the public form. Most shards have had about as many writes as their neighbor, so
+// each index is stored as the difference, in about two bytes.
+func (c *Cursor) String() string {
+	encoded := codec.AppendUint64(append(make([]byte, 0, 64+4*len(c.Positions)), cursorVersion), c.ClusterHash)
+	for _, value := range [...]int64{int64(c.Partition), int64(c.PartitionCount), c.SinceUs, c.IssuedUs} {
+		encoded = codec.AppendUvarint(encoded, uint64(value))
+	}
+	encoded = codec.AppendBool(encoded, c.IsPresent)
+	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return position.NextIndex })
+	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return uint64(position.LossEpoch) })
+	return sealCursor(encoded)
+}
+
+func sealCursor(payload []byte) string {
+	return base64.RawURLEncoding.EncodeToString(codec.AppendUint32(payload, codec.Checksum(payload)))
+}
+
+// ParseCursor is the inverse of Cursor.String. The cursor of another cluster gives CodeCursorExpired.
+func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
+	const checksumBytes = 4
+	malformed := record.Errorf(record.CodeInvalidArgument, "cursor %.32q is damaged, or does not come from the change stream", text)
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	envelope := codec.NewDecoder(encoded)
+	payload := envelope.ReadFixed(len(encoded) - checksumBytes)
+	d := codec.NewDecoder(payload)
+	if err != nil || envelope.ReadUint32() != codec.Checksum(payload) || d.ReadUint8() != cursorVersion {
+		return nil, malformed
+	}
+	if d.ReadUint64() != xxhash.Sum64String(clusterID) {
+		return nil, record.Errorf(record.CodeCursorExpired, "the cursor does not come from this cluster, which is %s", clusterID)
+	}
+	c, err := NewCursor(clusterID, shardCount, int(d.ReadUvarint()), int(d.ReadUvarint()), int64(d.ReadUvarint()))
+	if err != nil {
+		return nil, malformed
+	}
+	c.IssuedUs, c.IsPresent = int64(d.ReadUvarint()), d.ReadBool()
+	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.NextIndex = value })
+	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.LossEpoch = record.Epoch(value) })
+	if d.Finish() != nil {
+		return nil, malformed
+	}
+	return c, nil
+}
+
+// appendColumn appends each value's zigzag difference from the previous one. A zero is followed by
+// the number of further zeros.
+func appendColumn(dst []byte, positions []Position, getValue func(*Position) uint64) []byte {
+	var previous uint64
+	for index := 0; index < len(positions); index++ {
+		difference := int64(getValue(&positions[index]) - previous)
+		dst, previous = codec.AppendUvarint(dst, uint64(difference<<1^difference>>63)), previous+uint64(difference)
+		if first := index; difference == 0 {
+			for index+1 < len(positions) && getValue(&positions[index+1]) == previous {
+				index++
+			}
+			dst = codec.AppendUvarint(dst, uint64(index-first))
+		}
+	}
+	return dst
+}
+
+func readColumn(d *codec.Decoder, positions []Position, setValue func(*Position, uint64)) {
+	var value, repeatCount uint64
+	for index := range positions {
+		if repeatCount > 0 {
+			repeatCount--
+		} else if zigzag := d.ReadUvarint(); zigzag == 0 {
+			repeatCount = d.ReadUvarint()
+		} else {
+			value += zigzag>>1 ^ -(zigzag & 1)
+		}
+		setValue(&positions[index], value)
+	}
+}

@@ -1,0 +1,180 @@
+package change
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// The limits of one Request. A node lowers higher values to them.
+const (
+	// MaxItemCount is also the limit of a consumer's page.
+	MaxItemCount = 10_000
+	// MaxReplyBytes keeps a reply from delaying the writes on its event loop and its connection.
+	MaxReplyBytes = 256 << 10
+	// MaxWait bounds how long a lost connection can pass for an idle one.
+	MaxWait = 2 * time.Second
+)
+
+// Request asks one node for the changes of the shards that it owns.
+type Request struct {
+	Origin
+	IssuedUs int64
+	// The reply ends with the item that reaches MaxCount or MaxBytes.
+	MaxCount, MaxBytes int
+	// Wait is how long the node holds a request that finds no item.
+	Wait time.Duration
+	// Positions are served in order, so the consumer varies which comes first.
+	Positions []Position
+}
+
+// Item is a write, or a loss report if LossEpoch is not 0.
+type Item struct {
+	// Revision is that of the write, or the last one that was recovered before the loss.
+	Revision  record.Position
+	TimeUs    int64
+	LossEpoch record.Epoch
+	// Write is for record.ViewWrite. Its request ID and its conditions mean nothing.
+	Write []byte
+}
+
+// State says what a further request would find in a shard.
+type State uint8
+
+const (
+	// CaughtUp means nothing, until more writes become durable.
+	CaughtUp State = iota
+	// HasMore means progress at once.
+	HasMore
+	// Loading means progress after the node has read from the bucket.
+	Loading
+	// Failed means Section.Failure.
+	Failed
+)
+
+// Section is the result for one shard.
+type Section struct {
+	// End is the position after Items, of which only the last can be a loss report.
+	End     Position
+	Items   []Item
+	State   State
+	Failure *record.Error
+}
+
+// Reply leaves out each shard that is caught up at the position of the request.
+type Reply struct {
+	NowUs    int64
+	Sections []Section
+}
+
+// NewRequest returns a request for shards of the cursor's partition, with the highest limits and no wait.
+func (c *Cursor) NewRequest(shards []record.ShardID) *Request {
+	request := &Request{Origin: c.Origin, IssuedUs: c.IssuedUs, MaxCount: MaxItemCount, MaxBytes: MaxReplyBytes, Positions: make([]Position, len(shards))}
+	for index, shard := range shards {
+		request.Positions[index] = *c.FindPosition(shard)
+	}
+	return request
+}
+
+// IsOpening reports whether the request asks for the present positions.
+func (o Origin) IsOpening() bool { return o.SinceUs == 0 }
+
+// RecordTime must be called with the time of each reply.
+func (c *Cursor) RecordTime(nowUs int64) {
+	if c.IssuedUs = nowUs; c.IsOpening() {
+		c.SinceUs = max(nowUs-clockMargin.Microseconds(), 1)
+	}
+}
+
+// Consume moves the cursor past the first itemCount items of a section. The shard's position must
+// still be that of the request.
+func (c *Cursor) Consume(section *Section, itemCount int) {
+	position := c.FindPosition(section.End.Shard)
+	if itemCount == len(section.Items) {
+		*position = section.End
+	} else if itemCount > 0 {
+		position.NextIndex = section.Items[itemCount-1].Revision.Index + 1
+		// The loss reports that precede the origin were skipped, and must stay so.
+		if position.LossEpoch = section.End.LossEpoch; section.Items[len(section.Items)-1].LossEpoch != 0 {
+			position.LossEpoch--
+		}
+	}
+}
+
+func appendPosition(dst []byte, position Position) []byte {
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(position.Shard)), position.NextIndex)
+	return codec.AppendUvarint(dst, uint64(position.LossEpoch))
+}
+
+func readPosition(d *codec.Decoder) Position {
+	return Position{Shard: record.ShardID(d.ReadUvarint()), NextIndex: d.ReadUvarint(), LossEpoch: record.Epoch(d.ReadUvarint())}
+}
+
+// AppendRequest appends the encoding of request.
+func AppendRequest(dst []byte, request *Request) []byte {
+	dst = codec.AppendBool(dst, request.IsPresent)
+	for _, value := range [...]int64{
+		request.SinceUs, request.IssuedUs, int64(request.MaxCount), int64(request.MaxBytes), int64(request.Wait), int64(len(request.Positions)),
+	} {
+		dst = codec.AppendUvarint(dst, uint64(value))
+	}
+	for _, position := range request.Positions {
+		dst = appendPosition(dst, position)
+	}
+	return dst
+}
+
+// ParseRequest decodes and validates untrusted bytes.
+func ParseRequest(encoded []byte, shardCount int) (*Request, error) {
+	const maxTimeUs = 1 << 62
+	d := codec.NewDecoder(encoded)
+	request := &Request{
+		Origin: Origin{IsPresent: d.ReadBool(), SinceUs: int64(min(d.ReadUvarint(), maxTimeUs))}, IssuedUs: int64(min(d.ReadUvarint(), maxTimeUs)),
+		MaxCount: int(min(d.ReadUvarint(), MaxItemCount)), MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)),
+		Wait: time.Duration(min(d.ReadUvarint(), uint64(MaxWait))), Positions: make([]Position, min(d.ReadCount(), shardCount)),
+	}
+	for index := range request.Positions {
+		if request.Positions[index] = readPosition(&d); int(request.Positions[index].Shard) >= shardCount {
+			d.Fail()
+		}
+	}
+	if d.Finish() != nil {
+		return nil, record.Errorf(record.CodeInvalidArgument, "the request for changes is malformed")
+	}
+	return request, nil
+}
+
+// AppendReply appends the encoding of reply.
+func AppendReply(dst []byte, reply *Reply) []byte {
+	dst = codec.AppendUvarint(codec.AppendUint64(dst, uint64(reply.NowUs)), uint64(len(reply.Sections)))
+	for index := range reply.Sections {
+		section := &reply.Sections[index]
+		if dst = append(appendPosition(dst, section.End), byte(section.State)); section.State == Failed {
+			dst = codec.AppendBytes(append(dst, byte(section.Failure.Code)), section.Failure.Message)
+		}
+		dst = codec.AppendUvarint(dst, uint64(len(section.Items)))
+		for _, item := range section.Items {
+			dst = codec.AppendUint64(record.AppendPosition(dst, item.Revision), uint64(item.TimeUs))
+			dst = codec.AppendBytes(codec.AppendUvarint(dst, uint64(item.LossEpoch)), item.Write)
+		}
+	}
+	return dst
+}
+
+// ParseReply is the inverse of AppendReply. The writes alias encoded.
+func ParseReply(encoded []byte) (*Reply, error) {
+	d := codec.NewDecoder(encoded)
+	reply := &Reply{NowUs: int64(d.ReadUint64()), Sections: make([]Section, d.ReadCount())}
+	for index := range reply.Sections {
+		section := &reply.Sections[index]
+		if section.End, section.State = readPosition(&d), State(d.ReadUint8()); section.State == Failed {
+			section.Failure = record.Errorf(record.Code(d.ReadUint8()), "%s", d.ReadBytes())
+		}
+		section.Items = make([]Item, min(d.ReadCount(), MaxItemCount))
+		for index := range section.Items {
+			section.Items[index] = Item{Revision: record.ReadPosition(&d), TimeUs: int64(d.ReadUint64()), LossEpoch: record.Epoch(d.ReadUvarint()), Write: d.ReadBytes()}
+		}
+	}
+	return reply, d.Finish()
+}
