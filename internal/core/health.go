@@ -43,7 +43,7 @@ type observer struct {
 }
 
 func (c *Core) listFailures() []status.Failure {
-	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(), c.host.ListFailures())
+	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(), c.engine.ListFailures(), c.stream.ListFailures(), c.host.ListFailures())
 }
 
 func (c *Core) addHealth(report *nodereport.Report) {
