@@ -81,3 +81,23 @@ may be lost, and the caller resolves a 412 by reading the object back anyway.
 
 The rescue delay was first twice the tail. After a spell of 2 s PUTs that is 4 s, and writes resumed 4.4 to 4.9 s after a
 hanging bucket returned, against a limit of 5 s. It is now 1.25 times the tail.
+
+## Dead connections
+
+Against a store that speaks HTTP/2, a silent connection caused 45 s of refusals, because every hedge shared it. Health-check pings would
+shorten that; HTTP/1.1 removes it, and S3 itself speaks nothing else. That alone was not enough: with 32 dead connections in the pool, each hedge took
+the next one, and a flush timed out after 8 s. A hedge of an urgent request now closes the idle connections first, and succeeds.
+
+## Retries during an outage
+
+Every pending segment and checkpoint retried by itself. A longer backoff would cut the rate and lengthen the recovery by as much. A circuit
+breaker keeps one probe every 0.5 s and releases everything at its first success. Means of 40 outages of 30 s in the model, with five flushes and
+five checkpoints pending on a node that normally makes one request a second:
+
+| Outage | Requests a second, before | After | Until all flushes are stored, before | After |
+|---|---|---|---|---|
+| 500 | 15.2 | 2.4 | 0.89 s | 0.98 s |
+| 503 | 26.6 | 2.5 | 0.53 s | 0.98 s |
+| Hang | 3.2 | 2.3 | 2.07 s | 1.96 s |
+
+The price is that the probe's PUT precedes the others. Leaving the 503s of checkpoints to the rate limit, whose floor is 2 a second, gave 4.2.

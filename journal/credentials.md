@@ -53,3 +53,13 @@ A second series, on a later build and a less loaded machine:
 
 Here TLS costs 10 to 15% more CPU in each pair, and the difference in latency did not recur. Neither series ran on an
 idle machine.
+
+## Replacing credentials under a running node
+
+A rejected S3 key could be replaced only by a restart, which lost 41 of 41 unflushed writes. The node now loads the SDK's configuration again
+after a rejection. Wrong guess: that a credentials provider which rereads the file is enough. The SDK's signer caches its derived key by access
+key ID and day, so a new secret under the same ID would be ignored until midnight. The whole SDK client is replaced instead, over the same
+connections. An expired session token gets 400, not 403, so the error codes are checked too.
+
+SIGHUP reloads the tokens and certificates. The HTTP gateway holds one `tls.Config` for its lifetime and `RootCAs` cannot change, so dials
+between nodes verify in `VerifyConnection`. A binary connection is authenticated once, so a reload closes those whose permission has changed.

@@ -4,6 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/server/logging"
@@ -31,7 +37,7 @@ type NodeCommand struct {
 	CredentialsDir string `group:"Network" placeholder:"DIR" help:"The 'node' directory made by 'qshard credentials'. Turns on TLS and tokens."`
 	Insecure       bool   `group:"Network" help:"Listen off loopback without credentials. Anyone who can connect can read, write and act as a peer."`
 
-	CacheDir    string        `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache (default: no disk cache)."`
+	CacheDir    string        `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache, or 'none' (default: a directory for this node under the user's cache directory)."`
 	MemoryLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
 	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: 8GiB)."`
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
@@ -49,6 +55,8 @@ type NodeCommand struct {
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"Lowest level to log: debug, info, warn or error."`
 	LogFormat string     `group:"Logging" enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
+
+	SlowRequestThreshold time.Duration `group:"Logging" placeholder:"DURATION" help:"Log each read and write that takes this node longer, with its account (default: none)."`
 }
 
 // Validate is called by the parser.
@@ -60,6 +68,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
 	case c.Processors < 0:
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
+	case c.SlowRequestThreshold < 0:
+		return fmt.Errorf("--slow-request-threshold is %v, but must not be negative", c.SlowRequestThreshold)
 	case c.InitialNodes < 0:
 		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
 	case min(c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay) < 0:
@@ -72,11 +82,38 @@ func (c *NodeCommand) Validate() error {
 // Run implements the command. The end of ctx is the graceful stop.
 func (c *NodeCommand) Run(ctx context.Context, streams *Streams) error {
 	logger := logging.New(streams.Error, c.LogFormat, c.LogLevel)
-	err := node.Run(ctx, c.buildConfig(logger))
+	// By default, SIGHUP and a write to a closed standard error end the process without its last flush.
+	config, reloads := c.buildConfig(logger), make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE)
+	config.Reloads = reloads
+	err := node.Run(ctx, config)
 	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), logFlushTimeout)
 	defer cancel()
 	_ = logging.Flush(flushContext, logger) // A failure of the log has nowhere to be reported.
 	return err
+}
+
+// findCacheDirectory returns "" for no disk cache. The default has the port too, because clusters
+// that share a machine can have the same node IDs.
+func (c *NodeCommand) findCacheDirectory(logger *slog.Logger) string {
+	if c.CacheDir == "none" {
+		return ""
+	}
+	if c.CacheDir != "" {
+		return c.CacheDir
+	}
+	parents := filepath.SplitList(os.Getenv("CACHE_DIRECTORY")) // Set by systemd's CacheDirectory=.
+	if len(parents) == 0 {
+		userDirectory, err := os.UserCacheDir()
+		if err != nil {
+			logger.Warn("there is no disk cache: set --cache-dir", "error", err)
+			return ""
+		}
+		parents = []string{filepath.Join(userDirectory, "qshard")}
+	}
+	_, port, _ := net.SplitHostPort(c.Listen)
+	return filepath.Join(parents[0], url.PathEscape(c.ID+"-"+port))
 }
 
 func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
@@ -85,11 +122,11 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint,
 		ListenAddress: c.Listen, AdvertiseAddress: c.Advertise, HTTPListenAddress: c.HTTPListen,
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
-		CacheDirectory:   c.CacheDir,
+		CacheDirectory:   c.findCacheDirectory(logger),
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
 		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
 		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay,
-		Version: getVersion(), Logger: logger,
+		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

@@ -23,7 +23,11 @@ contents:
   - src: packaging/debian/qshard.env
     dst: /etc/qshard/qshard.env
     type: config|noreplace
-    file_info: { mode: 0600 } # It may hold the bucket's secret key.
+    file_info: { mode: 0600 }
+  - src: packaging/debian/bucket-credentials
+    dst: /etc/qshard/bucket-credentials
+    type: config|noreplace
+    file_info: { mode: 0640 } # postinst gives it to the group qshard.
   - src: LICENSE
     dst: /usr/share/doc/qshard/copyright
     file_info: { mode: 0644 }

@@ -3,14 +3,15 @@
 # A replacement pod gets a new IP address, so it cannot prove that its predecessor has ended. A pod
 # that ended without its last flush (a failed machine, a forced deletion) is only `down` until
 # `qshard declare-dead` is run for it. A container that restarts inside its pod keeps the address.
+#
+# Where a replacement pod can get its predecessor's IP address, `kubectl delete --force` amounts to
+# that declaration, and can lose acknowledged writes if the old pod still runs.
 apiVersion: v1
 kind: Service
 metadata:
   name: qshard
 spec:
   clusterIP: None
-  # /readyz describes the whole cluster. It gates disruptions, and must not affect routing.
-  publishNotReadyAddresses: true
   selector: { app.kubernetes.io/name: qshard }
   ports:
     - { name: https, port: 7401 }
@@ -22,7 +23,7 @@ metadata:
   name: qshard
 spec:
   maxUnavailable: 1
-  # While any shard lacks a replica every pod is unready, and none of them may be evicted.
+  # A pod that is unready may still hold unflushed writes.
   unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
     matchLabels: { app.kubernetes.io/name: qshard }
@@ -34,10 +35,11 @@ metadata:
 spec:
   serviceName: qshard
   replicas: 6
-  # No pod is ready until the cluster has formed, so they must start together.
+  # After a stop of the whole cluster, the pods must start together.
   podManagementPolicy: Parallel
   updateStrategy: { type: RollingUpdate }
-  minReadySeconds: 10
+  # A pod is ready once it has joined. Its shards then need time to return to it.
+  minReadySeconds: 60
   selector:
     matchLabels: { app.kubernetes.io/name: qshard }
   template:
@@ -75,9 +77,10 @@ spec:
             - --rack=$(MACHINE)
             - --feed=$(ZONE)
             - --bucket=s3://my-bucket/production
-            - --listen=0.0.0.0:7528
-            - --advertise=$(POD_IP):7528
-            - --http-listen=0.0.0.0:7401
+            - --listen=:7528
+            # The brackets suit both IPv4 and IPv6.
+            - --advertise=[$(POD_IP)]:7528
+            - --http-listen=:7401
             - --credentials-dir=/etc/qshard/credentials
             - --initial-nodes=6
             - --memory-limit=14GiB
@@ -90,14 +93,16 @@ spec:
             - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             # Kubernetes 1.35 and later copy this label from the machine.
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
-          envFrom:
-            - secretRef: { name: qshard-bucket }
+            - { name: AWS_REGION, value: us-east-1 }
+            # Unlike a variable, a mounted Secret can be replaced under a running node.
+            - { name: AWS_SHARED_CREDENTIALS_FILE, value: /etc/qshard/bucket/credentials }
           ports:
             - { name: https, containerPort: 7401 }
             - { name: binary, containerPort: 7528 }
           # There is no liveness probe, because killing a slow node discards its replicas.
+          # /readyz would make all pods unready at once, and a rollout deletes unready pods together.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: https, path: /readyz }
+            httpGet: { scheme: HTTPS, port: https, path: /readyz/node }
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 1
@@ -112,8 +117,11 @@ spec:
           volumeMounts:
             - { name: cache, mountPath: /var/cache/qshard }
             - { name: credentials, mountPath: /etc/qshard/credentials, readOnly: true }
+            - { name: bucket, mountPath: /etc/qshard/bucket, readOnly: true }
       volumes:
         - name: cache
           emptyDir: { sizeLimit: 100Gi }
         - name: credentials
           secret: { secretName: qshard-credentials, defaultMode: 0440 }
+        - name: bucket
+          secret: { secretName: qshard-bucket, defaultMode: 0440 }

@@ -56,7 +56,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		return err
 	}
 	var welcome wire.Welcome
-	permission, failure := n.authorize(socket, &hello)
+	failure := n.authorize(socket, &hello)
 	if failure == nil {
 		welcome = wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation)}
 		if hello.Incarnation != 0 {
@@ -81,7 +81,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
 			n.attachPeer(socket, peer, inbound)
 		} else {
-			n.attachClient(socket, permission)
+			n.attachClient(socket, hello.Token)
 		}
 	})
 	if !isAttached {
@@ -115,7 +115,7 @@ func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error
 	return record.Errorf(record.CodeUnavailable, "node %s cannot verify that the dialer shares its bucket: %v", n.identity.ID, err)
 }
 
-func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) (security.Permission, *record.Error) {
+func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Error {
 	permission, failure := n.guard.AuthorizeConnection(socket.GetTLSState(), hello.Token)
 	isPeer := hello.Incarnation != 0
 	switch {
@@ -131,5 +131,5 @@ func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) (security.
 	case !isPeer && n.admissionCount.Load() > maxClientCount:
 		failure = record.Errorf(record.CodeUnavailable, "node %s has %d client connections", n.identity.ID, maxClientCount)
 	}
-	return permission, failure
+	return failure
 }

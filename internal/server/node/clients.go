@@ -18,16 +18,28 @@ const callIDBytes = 8
 type clientHandler struct {
 	node       *node
 	connection *transport.Connection
+	// sender is connection, or its slowRequestLog.
+	sender     wire.Sender
 	permission security.Permission
+	// authorize returns the permission of the connection's token or certificate under the current credentials.
+	authorize func() security.Permission
 }
 
-func (n *node) attachClient(socket *transport.Socket, permission security.Permission) {
+func (n *node) attachClient(socket *transport.Socket, token string) {
+	tlsState := socket.GetTLSState()
 	connection, err := n.loop.Attach(socket, true)
 	if err != nil {
 		n.config.Logger.Warn("attaching a connection failed", "error", err)
 		return
 	}
-	handler := &clientHandler{n, connection, permission}
+	handler := &clientHandler{node: n, connection: connection, sender: connection, authorize: func() security.Permission {
+		permission, _ := n.guard.AuthorizeConnection(tlsState, token)
+		return permission
+	}}
+	handler.permission = handler.authorize()
+	if threshold := n.config.SlowRequestThreshold; threshold > 0 {
+		handler.sender = newSlowRequestLog(connection, threshold, n.loop, n.config.Logger)
+	}
 	n.clients[handler] = struct{}{}
 	n.admissionCount.Add(1)
 	handler.sendMapVersion(n.core.GetMap().Version)
@@ -43,7 +55,10 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 		h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(payload), failure))
 		return nil
 	}
-	return h.node.core.HandleClientFrame(h.connection, frameType, payload)
+	if log, ok := h.sender.(*slowRequestLog); ok {
+		log.recordRequest(frameType, payload)
+	}
+	return h.node.core.HandleClientFrame(h.sender, frameType, payload)
 }
 
 // HandleClose implements transport.Handler.
@@ -61,7 +76,12 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 		return security.PermissionRead
 	case wire.FrameAdmin:
 		var request status.Request
-		if len(body) > status.MaxRequestBytes || json.Unmarshal(body, &request) != nil || !request.Action.IsReadOnly() {
+		switch {
+		case len(body) > status.MaxRequestBytes || json.Unmarshal(body, &request) != nil:
+			return security.PermissionAdmin
+		case request.Action == status.ActionCountFailures:
+			return security.PermissionRead
+		case !request.Action.IsReadOnly():
 			return security.PermissionAdmin
 		}
 	default:

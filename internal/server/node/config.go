@@ -4,6 +4,7 @@ package node
 
 import (
 	"log/slog"
+	"os"
 	"time"
 )
 
@@ -49,6 +50,11 @@ type Config struct {
 	// requires Insecure.
 	CredentialsDirectory string
 	Insecure             bool
+	// Reloads makes the node read CredentialsDirectory again for each value received.
+	Reloads <-chan os.Signal
+	// SlowRequestThreshold, unless 0, logs the reads and writes that take longer. It is off because it costs
+	// an allocation for each request and puts account names in the log. Turn it on to explain a slow tail.
+	SlowRequestThreshold time.Duration
 	// Version is the build's version, shown in the cluster's status.
 	Version string
 	Logger  *slog.Logger

@@ -93,6 +93,11 @@ func Run(ctx context.Context, config Config) error {
 	if n.identity, err = createIdentity(&config, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
+	openHTTP, stopHTTP, err := n.listenHTTP(httpListener)
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
 	if n.store, err = s3store.Open(ctx, s3store.Config{
 		URL: config.BucketURL, Endpoint: config.BucketEndpoint, ClientName: config.ID, Logger: config.Logger,
 		MaxInFlightCount: int(n.budget.totalBytes / memoryPerBucketRequestBytes),
@@ -107,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	return n.serve(ctx, initial, listener.(*net.TCPListener), httpListener)
+	return n.serve(ctx, initial, listener.(*net.TCPListener), openHTTP)
 }
 
 func validateConfig(config *Config) error {
@@ -127,6 +132,9 @@ func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, er
 	if len(endpoint.IP) == 0 || endpoint.IP.IsUnspecified() {
 		return clustermap.Identity{}, fmt.Errorf("peers cannot dial %s: set --advertise to an address of this machine", address)
 	}
+	// A template can put any IP address in brackets.
+	host, port, _ := net.SplitHostPort(address)
+	address = net.JoinHostPort(host, port)
 	incarnation := clustermap.Incarnation(rand.Uint64() | 1)
 	held, err := findHeldEndpoint(bound, endpoint)
 	return clustermap.Identity{
@@ -146,12 +154,15 @@ func findHeldEndpoint(bound, advertised *net.TCPAddr) (string, error) {
 		return "", nil
 	}
 	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return "", fmt.Errorf("a wildcard --listen needs the list of this machine's addresses, from an AF_NETLINK socket: %w", err)
+	}
 	for _, address := range addresses {
 		if network, ok := address.(*net.IPNet); ok && network.IP.Equal(advertised.IP) {
 			return (&net.TCPAddr{IP: advertised.IP, Port: bound.Port}).String(), nil
 		}
 	}
-	return "", err
+	return "", nil
 }
 
 // openCluster checks the bucket and reads or creates the map. It outlasts a bucket outage.
@@ -188,7 +199,7 @@ func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap 
 	}
 }
 
-func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, httpListener net.Listener) error {
+func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, openHTTP func()) error {
 	config := &n.config
 	blockCache, err := cache.New(cache.Config{
 		MemoryLimitBytes: n.budget.cacheBytes, DiskLimitBytes: cmp.Or(config.CacheLimitBytes, defaultCacheLimitBytes),
@@ -203,19 +214,16 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	}
 	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
 	n.core = core.New(n.getCoreConfig(blockCache), initial)
-	stopHTTP, err := n.startHTTP(httpListener)
-	if err != nil {
-		return err
-	}
+	openHTTP()
 	config.Logger.Info("node started", "incarnation", n.identity.Incarnation, "cluster", n.clusterID, "address", n.identity.Address,
 		"memory_limit_bytes", n.budget.totalBytes, "buffer_limit_bytes", n.budget.limits.BufferBytes)
 
 	n.goroutines.Go(func() { n.accept(listener) })
+	n.loop.Spawn(n.reloadCredentials)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()
 	err = n.loop.Run(n.advance)
 	// The loop has ended, so this incarnation will never answer again, and the port may go.
 	err = errors.Join(err, n.exitErr, listener.Close())
-	stopHTTP()
 	n.goroutines.Wait()
 	return err
 }

@@ -107,7 +107,7 @@ func TestRenewExtendsAnExpiredCertificateAndAddsHosts(t *testing.T) {
 			t.Errorf("the lifetime is %v, expected %v", lifetime, nodeLifetime)
 		}
 		for _, host := range []string{"n1.db.example", "192.0.2.7", "new.example", "localhost", "127.0.0.1", "::1"} {
-			requireNoError(t, guard.ServerTLS().Certificates[0].Leaf.VerifyHostname(host))
+			requireNoError(t, guard.getCertificate().Leaf.VerifyHostname(host))
 		}
 	})
 }

@@ -9,18 +9,25 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Guard authenticates a node's callers. It is immutable, and safe for concurrent use.
+// Guard authenticates a node's callers. It is safe for concurrent use.
 type Guard struct {
-	// serverTLS, peerTLS and tokenHashes are nil without credentials.
-	serverTLS, peerTLS *tls.Config
-	tokenHashes        []tokenHash
-	certificateExpiry  time.Time
-	isLoopbackOnly     bool
+	directory string
+	// credentials holds nil exactly if directory is empty.
+	credentials    atomic.Pointer[credentials]
+	isLoopbackOnly bool
+}
+
+// credentials are the immutable result of reading the directory once.
+type credentials struct {
+	serverTLS         *tls.Config
+	tokenHashes       []tokenHash
+	certificateExpiry time.Time
 }
 
 // NewGuard loads credentialsDirectory, a copy of Layout.NodeDirectory. With an empty
@@ -28,7 +35,11 @@ type Guard struct {
 // listenAddresses are on loopback or insecure is set.
 func NewGuard(credentialsDirectory string, insecure bool, listenAddresses ...string) (*Guard, error) {
 	if credentialsDirectory != "" {
-		return loadGuard(credentialsDirectory)
+		guard := &Guard{directory: credentialsDirectory}
+		if err := guard.Reload(); err != nil {
+			return nil, err
+		}
+		return guard, nil
 	}
 	guard := &Guard{isLoopbackOnly: true}
 	for _, address := range listenAddresses {
@@ -54,7 +65,20 @@ func isLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
 }
 
-func loadGuard(directory string) (*Guard, error) {
+// Reload reads the credentials directory again, if there is one. The configurations that the Guard has
+// returned then use the new credentials. After an error, all of the old ones stay in use.
+func (g *Guard) Reload() error {
+	if g.directory == "" {
+		return nil
+	}
+	loaded, err := loadCredentials(g.directory)
+	if err == nil {
+		g.credentials.Store(loaded)
+	}
+	return err
+}
+
+func loadCredentials(directory string) (*credentials, error) {
 	certificate, err := loadNodeCertificate(directory)
 	if err != nil {
 		return nil, err
@@ -63,7 +87,6 @@ func loadGuard(directory string) (*Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	peerTLS.Certificates = []tls.Certificate{certificate}
 	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: peerTLS.RootCAs, DNSName: nodeName})
 	if err != nil {
 		return nil, fmt.Errorf("peers would refuse %s: %w", filepath.Join(directory, nodeCertificateName), err)
@@ -79,11 +102,11 @@ func loadGuard(directory string) (*Guard, error) {
 	}
 	serverTLS := &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: peerTLS.Certificates,
+		Certificates: []tls.Certificate{certificate},
 		ClientAuth:   tls.VerifyClientCertIfGiven,
 		ClientCAs:    peerTLS.RootCAs,
 	}
-	return &Guard{serverTLS: serverTLS, peerTLS: peerTLS, tokenHashes: hashes, certificateExpiry: findFirstExpiry(chains[0])}, nil
+	return &credentials{serverTLS: serverTLS, tokenHashes: hashes, certificateExpiry: findFirstExpiry(chains[0])}, nil
 }
 
 func loadNodeCertificate(directory string) (tls.Certificate, error) {
@@ -106,23 +129,63 @@ func findFirstExpiry(chain []*x509.Certificate) time.Time {
 
 // ServerTLS returns a new configuration for a listener, or nil without credentials. It verifies a
 // client certificate if one is given.
-func (g *Guard) ServerTLS() *tls.Config { return g.serverTLS.Clone() }
+func (g *Guard) ServerTLS() *tls.Config {
+	if g.directory == "" {
+		return nil
+	}
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return g.credentials.Load().serverTLS, nil }}
+}
 
 // PeerTLS returns a new configuration for dialling a node at any address, or nil without
 // credentials. It presents the node certificate.
-func (g *Guard) PeerTLS() *tls.Config { return g.peerTLS.Clone() }
+func (g *Guard) PeerTLS() *tls.Config {
+	if g.directory == "" {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: nodeName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return g.getCertificate(), nil },
+		// RootCAs cannot change once it is in use, so VerifyConnection replaces the built-in verification.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return g.verifyNode(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+		},
+	}
+}
+
+func (g *Guard) getCertificate() *tls.Certificate {
+	return &g.credentials.Load().serverTLS.Certificates[0]
+}
+
+// verifyNode checks the name too, because the CA may also sign certificates for other services.
+func (g *Guard) verifyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{
+		Roots: g.credentials.Load().serverTLS.ClientCAs, Intermediates: x509.NewCertPool(), DNSName: nodeName, KeyUsages: []x509.ExtKeyUsage{usage},
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
+	}
+	return nil
+}
 
 // CertificateExpiry is when peers begin to refuse this node. It is zero without credentials.
-func (g *Guard) CertificateExpiry() time.Time { return g.certificateExpiry }
+func (g *Guard) CertificateExpiry() time.Time {
+	if g.directory == "" {
+		return time.Time{}
+	}
+	return g.credentials.Load().certificateExpiry
+}
 
 // AuthorizeConnection returns the permission of a connection that was accepted with ServerTLS and
-// presented token. state is nil for a plaintext connection.
+// presented token, under the current credentials. state is nil for a plaintext connection.
 func (g *Guard) AuthorizeConnection(state *tls.ConnectionState, token string) (Permission, *record.Error) {
-	if g.serverTLS == nil {
+	if g.directory == "" {
 		return PermissionAll, nil
 	}
-	// The name check matters where the CA also signs certificates for other services.
-	if state != nil && len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].VerifyHostname(nodeName) == nil {
+	if state != nil && len(state.PeerCertificates) > 0 && g.verifyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth) == nil {
 		return PermissionAll, nil
 	}
 	return g.authenticateToken(token)
@@ -132,7 +195,7 @@ func (g *Guard) authenticateToken(token string) (Permission, *record.Error) {
 	if token == "" {
 		return 0, record.Errorf(record.CodeUnauthenticated, "this cluster requires a bearer token")
 	}
-	permission := lookUpToken(g.tokenHashes, token)
+	permission := lookUpToken(g.credentials.Load().tokenHashes, token)
 	if permission == 0 {
 		return 0, record.Errorf(record.CodeUnauthenticated, "the token is not valid for this cluster")
 	}

@@ -76,9 +76,13 @@ func TestOtherCertificatesGrantNothing(t *testing.T) {
 		t.Error("a client accepted another cluster's node")
 	}
 
+	if _, err := authorizeClient(t, foreignGuard, guard.PeerTLS(), ""); !errors.As(err, new(*tls.CertificateVerificationError)) {
+		t.Errorf("a node that dialed another cluster's node got %v", err)
+	}
+
 	clientTLS := loadTestClientTLS(t, layout)
 	clientTLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &foreignGuard.PeerTLS().Certificates[0], nil
+		return foreignGuard.getCertificate(), nil
 	}
 	if _, err := authorizeClient(t, guard, clientTLS, ""); err == nil {
 		t.Error("a node accepted another cluster's certificate")

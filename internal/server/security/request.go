@@ -14,7 +14,7 @@ func (g *Guard) AuthorizeRequest(r *http.Request, required Permission) *record.E
 	if required == 0 {
 		return nil
 	}
-	if g.serverTLS == nil {
+	if g.directory == "" {
 		return g.refuseForeignPage(r)
 	}
 	// A browser never attaches a bearer token by itself, so a foreign page has no authority here.

@@ -15,6 +15,8 @@ import (
 // maxTokenFileBytes bounds what ReadTokenFile reads. A generated token has under 50 bytes.
 const maxTokenFileBytes = 256
 
+const byteOrderMark = "\ufeff"
+
 // A tokenHash grants a permission to the token with that digest. Tokens have at least 128 random
 // bits, so an unsalted fast hash can't be searched.
 type tokenHash struct {
@@ -33,7 +35,7 @@ func formatTokenHash(role Role, token string) string {
 // rotation. Errors never quote the text, which may be a token pasted by mistake.
 func parseTokenHashes(text string) ([]tokenHash, error) {
 	var hashes []tokenHash
-	for index, line := range strings.Split(text, "\n") {
+	for index, line := range strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
@@ -77,7 +79,7 @@ func ReadTokenFile(path string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("read the token: %w", err)
 	}
-	token := strings.TrimSpace(string(content))
+	token := strings.TrimSpace(strings.TrimPrefix(string(content), byteOrderMark))
 	isInvalid := func(character rune) bool { return character <= ' ' || character > '~' }
 	if token == "" || len(content) > maxTokenFileBytes || strings.ContainsFunc(token, isInvalid) {
 		return "", fmt.Errorf("%s is not a token file: expected one word of 1 to %d ASCII characters", path, maxTokenFileBytes)
