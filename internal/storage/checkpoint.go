@@ -36,6 +36,13 @@ func (s *Shard) RequestCheckpoint(throughIndex uint64) {
 	s.checkpoints.requestedIndex = max(s.checkpoints.requestedIndex, throughIndex)
 }
 
+// RequestCheckpoints asks for a checkpoint of every shard's applied entries soon.
+func (e *Engine) RequestCheckpoints() {
+	for _, s := range e.shards {
+		s.RequestCheckpoint(s.applied.Index)
+	}
+}
+
 // noteDirty starts the age of the unscheduled entries, if there were none.
 func (s *Shard) noteDirty() {
 	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {

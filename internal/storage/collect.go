@@ -176,10 +176,9 @@ func (s *Shard) finishAudit(audit *tableAudit, isConclusive bool) {
 		s.maybeCommit()
 	default:
 		// An earlier owner could still commit one of them. Fence it, and then look again.
-		state.isRunning = true
 		s.enqueueCommit(&job{
 			shard: s, edit: func(*manifest.Manifest) bool { return true },
-			finish: func(error) { state.isNeeded, state.isRunning = true, false },
+			finish: func(error) { state.isNeeded = true },
 		})
 	}
 }

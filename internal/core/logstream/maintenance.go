@@ -141,7 +141,9 @@ func (w *Writer) finishTrim(bound lowerBound, err error) {
 	}
 	m.bound, m.segmentBytes = bound.sequence, m.segmentBytes[bound.sequence-m.bound:]
 	for shard, position := range bound.floors.Positions {
-		w.histories[shard].storedFloor = position
+		history := &w.histories[shard]
+		history.storedFloor = position
+		history.released = slices.DeleteFunc(history.released, func(run writtenRun) bool { return run.sequence < bound.sequence })
 	}
 }
 

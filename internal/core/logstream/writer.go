@@ -58,7 +58,9 @@ type pendingSegment struct {
 
 type writtenRun struct {
 	sequence Sequence
-	end      record.Position
+	// firstIndex is that of the run's first entry.
+	firstIndex uint64
+	end        record.Position
 }
 
 // shardHistory lists a shard's runs that are not known to be checkpointed.
@@ -67,6 +69,8 @@ type shardHistory struct {
 	end, durable record.Position
 	// floor is the end of the released runs, and storedFloor its value in the stored bound.
 	floor, storedFloor record.Position
+	// released has the runs that are checkpointed, until their segments are deleted.
+	released []writtenRun
 }
 
 // Writer appends to this process's own stream. It runs on the event loop.
@@ -111,7 +115,7 @@ func (w *Writer) Submit(batch Batch) {
 	}
 	for index, run := range batch.Runs {
 		history := &w.histories[run.Shard]
-		history.runs = append(history.runs, writtenRun{segment.Sequence, run.End()})
+		history.runs = append(history.runs, writtenRun{segment.Sequence, run.Previous.Index + 1, run.End()})
 		history.end = record.MaxPosition(history.end, run.End())
 		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
 	}
@@ -178,6 +182,13 @@ func (w *Writer) SealCleanly(done func(error)) {
 func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 	history := &w.histories[shard]
 	for len(history.runs) > 0 && !history.runs[0].end.IsAfter(checkpointed) {
+		history.released = append(history.released, history.runs[0])
 		history.floor, history.runs = record.MaxPosition(history.floor, history.runs[0].end), history.runs[1:]
 	}
+}
+
+// HoldsEntries reports whether a segment that is not deleted yet has an entry of shard through throughIndex.
+func (w *Writer) HoldsEntries(shard record.ShardID, throughIndex uint64) bool {
+	history := &w.histories[shard]
+	return slices.ContainsFunc(slices.Concat(history.released, history.runs), func(run writtenRun) bool { return run.firstIndex <= throughIndex })
 }
