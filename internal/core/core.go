@@ -109,7 +109,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.peers = peer.NewTable(peer.Config{Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval,
-		OnFatal: c.exit, Logger: logger,
+		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.CheckpointSpanBytes = streamWindowCount * config.Limits.StreamReadBytes
 	config.Storage.ClusterID = initial.ClusterID
