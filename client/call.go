@@ -48,6 +48,8 @@ type request struct {
 	// isCancelable marks a call whose node is told when an attempt is given up. isOneWay marks the
 	// message that tells it, which is finished when it is sent.
 	isCancelable, isOneWay bool
+	// isLongPoll marks a call that its node may hold, so that silence means nothing.
+	isLongPoll bool
 }
 
 func (r *request) isAsynchronous() bool {
@@ -247,7 +249,7 @@ func (c *Client) waitForResult(ctx context.Context, k *call, node *link) ([]byte
 			// The holder drops the call when it next looks at it, so it cannot return to the pool.
 			err := k.abandon(c.explainDelay(k, node), ctx.Err())
 			if node = cmp.Or(node, c.routes.Load().getOwner(k.shardHash)); node != nil && k.isCancelable {
-				node.requestSweep()
+				node.sweep(k.isLongPoll)
 			}
 			return nil, err
 		}

@@ -30,6 +30,8 @@ type callLog struct {
 	sendNumber uint64
 
 	memoryBytes, unsentBytes, inFlightCount int
+	// owedCount counts the pending calls that the node should answer promptly.
+	owedCount int
 }
 
 type chunk struct {
@@ -70,7 +72,9 @@ func (log *callLog) append(k *call) {
 	s := slot{request: k.request, frameStart: int32(len(c.frames)), frameEnd: int32(len(c.frames) + len(k.frame)), isPending: true}
 	c.frames = append(c.frames, k.frame...)
 	memoryBytes := len(k.frame) + int(unsafe.Sizeof(s))
-	log.unsentBytes += len(k.frame)
+	if log.unsentBytes += len(k.frame); !s.isLongPoll && !s.isOneWay {
+		log.owedCount++
+	}
 	if k.isOneWay || k.isAsynchronous() && !k.hasHistory {
 		k.release()
 	} else {
@@ -152,6 +156,9 @@ func (log *callLog) beginAttempt(c *chunk, index int) bool {
 // remove may free the chunk.
 func (log *callLog) remove(c *chunk, index int) {
 	s := &c.slots[index]
+	if !s.isLongPoll && !s.isOneWay {
+		log.owedCount--
+	}
 	if s.isPending = false; index < c.sentCount {
 		log.inFlightCount--
 	} else {

@@ -95,7 +95,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, refreshSignal: newSignal(), urgencySignal: newSignal(), monitorSignal: newSignal()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.retries.changed = newSignal()
-	table := &routeTable{links: map[string]*link{}}
+	table := &routeTable{links: map[string]*link{}, replaced: make(chan struct{})}
 	for _, endpoint := range options.Endpoints {
 		if table.links[endpoint] == nil {
 			table.links[endpoint] = c.startLink(endpoint)

@@ -53,7 +53,7 @@ func (l *link) serveBlocking(ctx context.Context, cancel context.CancelCauseFunc
 // recordProgress notes that the node has responded. It requires the mutex.
 func (l *link) recordProgress() {
 	l.silentSince, l.isProbed = time.Time{}, false
-	if l.calls.hasCalls() {
+	if l.calls.owedCount > 0 {
 		l.silentSince = time.Now()
 	}
 }

@@ -44,7 +44,7 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 // that did not exist then, or was deleted since, gives ErrNotFound. A time before the retained
 // history gives ErrCursorExpired.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
-	query := record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtMs: convertTime(at)}
+	query := record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at)}
 	page, err := c.query(ctx, &query)
 	if err != nil {
 		return nil, err
@@ -55,11 +55,11 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 }
 
 // convertTime returns 0 only for the zero time, which stands for now.
-func convertTime(t time.Time) (unixMs int64) {
+func convertTime(t time.Time) (unixUs int64) {
 	if t.IsZero() {
 		return 0
 	}
-	return max(t.UnixMilli(), 1)
+	return max(t.UnixMicro(), 1)
 }
 
 func (s *Snapshot) setPage(page record.Page) {
@@ -81,8 +81,7 @@ func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 			}
 			prefetch := startPrefetch(ctx, func(ctx context.Context) (record.Page, error) { return s.readPage(ctx, &next) })
 			if !s.yieldRows(yield) {
-				prefetch.cancel()
-				_, _ = prefetch.wait()
+				prefetch.abandon()
 				return
 			}
 			page, err := prefetch.wait()

@@ -84,7 +84,7 @@ func (l *link) hold(k *call) {
 	if k.deadline.Before(l.earliestDeadline) {
 		l.earliestDeadline = k.deadline
 	}
-	if l.silentSince.IsZero() {
+	if l.silentSince.IsZero() && !k.isLongPoll {
 		l.silentSince = time.Now()
 		l.client.wakeMonitor()
 	}
@@ -120,8 +120,13 @@ func newCancellation(callID uint64) *call {
 	return k
 }
 
-// requestSweep makes the monitor look for calls whose caller has left, as it does at a deadline.
-func (l *link) requestSweep() {
+// sweep drops the calls whose caller has left. It leaves that to the monitor, which then needs one pass
+// for any number of them. The monitor does not watch long polls.
+func (l *link) sweep(isLongPoll bool) {
+	if isLongPoll {
+		l.extract(func(*request, bool) bool { return false })
+		return
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.earliestDeadline = time.Time{}
@@ -141,6 +146,13 @@ func (l *link) isUnresponsive(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.failure != nil && now.Sub(l.failureTime) < probeDelay || !l.silentSince.IsZero() && now.Sub(l.silentSince) > unresponsiveDelay
+}
+
+// isSilent reports whether the node is unreachable, or has owed a reply for longer than a busy node does.
+func (l *link) isSilent(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failure != nil || !l.silentSince.IsZero() && now.Sub(l.silentSince) > probeDelay
 }
 
 func (l *link) explainDelay() *Error {

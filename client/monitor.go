@@ -55,7 +55,7 @@ func (l *link) inspect(now time.Time) bool {
 		l.mutex.Unlock()
 		return false
 	}
-	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.hasCalls(), !now.Before(l.earliestDeadline)
+	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.owedCount > 0, !now.Before(l.earliestDeadline)
 	switch uploadTime := time.Duration(l.largestBatchBytes) * time.Second / minUploadBytesPerSecond; {
 	case l.disconnect == nil:
 	case silence > silenceTimeout+uploadTime:

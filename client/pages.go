@@ -36,7 +36,7 @@ type prefetch[T any] struct {
 	err      error
 }
 
-// startPrefetch requires a later call of wait.
+// startPrefetch requires a later call of wait or abandon.
 func startPrefetch[T any](ctx context.Context, read func(context.Context) (T, error)) *prefetch[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	p := &prefetch[T]{cancel: cancel, finished: make(chan struct{})}
@@ -51,6 +51,11 @@ func startPrefetch[T any](ctx context.Context, read func(context.Context) (T, er
 func (p *prefetch[T]) wait() (T, error) {
 	<-p.finished
 	return p.result, p.err
+}
+
+func (p *prefetch[T]) abandon() {
+	p.cancel()
+	<-p.finished
 }
 
 // iteratePages concatenates the pages of fetchPage, which returns an empty cursor with the last one.

@@ -32,6 +32,8 @@ type routeTable struct {
 	// links has the nodes and the seeds, by endpoint, and linkList has the same.
 	links    map[string]*link
 	linkList []*link
+	// replaced is closed when a newer table is published.
+	replaced chan struct{}
 }
 
 func (t *routeTable) selectShard(shardHash uint64) record.ShardID {
@@ -163,6 +165,7 @@ func (c *Client) refreshRoutes() bool {
 func (c *Client) adoptRoutes(previous *routeTable, routes *wire.Routes) {
 	table := c.buildRouteTable(previous, routes)
 	c.routes.Store(table)
+	close(previous.replaced)
 	for endpoint, node := range previous.links {
 		moved := node.extract(func(r *request, _ bool) bool { return !r.isPinned && table.getOwner(r.shardHash) != node })
 		for _, k := range moved {
@@ -184,7 +187,7 @@ func (c *Client) adoptRoutes(previous *routeTable, routes *wire.Routes) {
 }
 
 func (c *Client) buildRouteTable(previous *routeTable, routes *wire.Routes) *routeTable {
-	table := &routeTable{version: routes.MapVersion, owners: make([]*link, len(routes.Owners)), links: map[string]*link{}}
+	table := &routeTable{version: routes.MapVersion, owners: make([]*link, len(routes.Owners)), links: map[string]*link{}, replaced: make(chan struct{})}
 	for _, seed := range c.seeds {
 		table.links[seed.endpoint] = seed
 	}

@@ -76,13 +76,34 @@ func (c *Cursor) FindPosition(shard record.ShardID) *Position {
 	return nil
 }
 
-// HasReached reports whether c has consumed all that precedes end, which includes c's shards. A shard
-// for which end has no position is never reached.
-func (c *Cursor) HasReached(end *Cursor) bool {
-	return !slices.ContainsFunc(c.Positions, func(position Position) bool {
+// NewPresent returns an unopened cursor for the present of c's partition. It starts with the positions
+// of known, which is nil or includes that partition.
+func (c *Cursor) NewPresent(known *Cursor) *Cursor {
+	present := &Cursor{ClusterHash: c.ClusterHash, Partition: c.Partition, PartitionCount: c.PartitionCount, Origin: Origin{IsPresent: true}}
+	for _, position := range c.Positions {
+		if position = (Position{Shard: position.Shard}); known != nil {
+			position = *known.FindPosition(position.Shard)
+		}
+		present.Positions = append(present.Positions, position)
+	}
+	return present
+}
+
+// IsResolved reports whether every shard has a position.
+func (c *Cursor) IsResolved() bool {
+	return !slices.ContainsFunc(c.Positions, func(position Position) bool { return position.NextIndex == 0 })
+}
+
+// MeasureDistance returns about how many log entries c is behind end, which includes c's partition. It
+// is 0 only if c has consumed all that precedes end, and end has a position for each of c's shards.
+func (c *Cursor) MeasureDistance(end *Cursor) (distance uint64) {
+	for _, position := range c.Positions {
 		target := end.FindPosition(position.Shard)
-		return target == nil || target.NextIndex == 0 || position.NextIndex < target.NextIndex || position.LossEpoch < target.LossEpoch
-	})
+		if distance += target.NextIndex - min(position.NextIndex, target.NextIndex); target.NextIndex == 0 || position.LossEpoch < target.LossEpoch {
+			distance++
+		}
+	}
+	return distance
 }
 
 // String returns the public form. Most shards have had about as many writes as their neighbor, so

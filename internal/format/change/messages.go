@@ -55,7 +55,8 @@ const (
 
 // Section is the result for one shard.
 type Section struct {
-	// End is the position after Items, of which only the last can be a loss report.
+	// End is the position after Items, of which only the last can be a loss report. If the shard
+	// has Failed, only End.Shard is valid.
 	End     Position
 	Items   []Item
 	State   State
@@ -77,7 +78,7 @@ func (c *Cursor) NewRequest(shards []record.ShardID) *Request {
 	return request
 }
 
-// IsOpening reports whether the request asks for the present positions.
+// IsOpening reports whether the request asks for no items, but for the present position of each shard that has none.
 func (o Origin) IsOpening() bool { return o.SinceUs == 0 }
 
 // RecordTime must be called with the time of each reply.
@@ -90,6 +91,9 @@ func (c *Cursor) RecordTime(nowUs int64) {
 // Consume moves the cursor past the first itemCount items of a section. The shard's position must
 // still be that of the request.
 func (c *Cursor) Consume(section *Section, itemCount int) {
+	if section.State == Failed {
+		return
+	}
 	position := c.FindPosition(section.End.Shard)
 	if itemCount == len(section.Items) {
 		*position = section.End

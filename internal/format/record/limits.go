@@ -69,5 +69,5 @@ func ParseTime(field, text string) (time.Time, error) {
 	if err != nil {
 		return parsed, Errorf(CodeInvalidArgument, "%s is %.64q, expected an RFC 3339 time such as 2027-01-08T12:00:00Z", field, text)
 	}
-	return time.UnixMilli(max(parsed.UnixMilli(), 1)), nil
+	return time.UnixMicro(max(parsed.UnixMicro(), 1)), nil
 }

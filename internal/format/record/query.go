@@ -29,6 +29,25 @@ const (
 	QueryExport
 	// QueryRelease frees the snapshot Snapshot of Account, if the owner holds it. Its page is empty.
 	QueryRelease
+	// QueryDifference returns the keys of Account after the exclusive cursor (Collection, Key) whose state
+	// differs from that at AtUs. Row.Revision is that of the key's last put or delete, Row.Value is a
+	// Difference, and Page.Revision is the account's current revision.
+	QueryDifference
+	// QueryErasure asks any node about the deletion of Account at the log index Snapshot. Its reply is no
+	// page, but one byte: an ErasureState.
+	QueryErasure
+)
+
+// ErasureState is what one node knows about the bytes that precede an account's deletion.
+type ErasureState uint8
+
+const (
+	// ErasurePending means that an object may still have them.
+	ErasurePending ErasureState = iota
+	// ErasedFromStream means that the node's own log stream has none.
+	ErasedFromStream
+	// ErasedByOwner adds that the shard's tables and the streams of stopped processes have none.
+	ErasedByOwner
 )
 
 // MaxQueryTimeout is the highest Query.Timeout. The encoding lowers a higher one to it.
@@ -52,8 +71,8 @@ type Query struct {
 	KeysOnly bool
 	// IfNotRevision leaves the value of a row empty if it has this revision.
 	IfNotRevision Position
-	// AtMs, unless 0, is the Unix time in milliseconds as of which a QueryExport reads.
-	AtMs int64
+	// AtUs, unless 0, is the Unix time in microseconds as of which a QueryExport or QueryDifference reads.
+	AtUs int64
 	// Timeout is how long the caller waits for the reply. 0 selects the owner's default.
 	Timeout time.Duration
 }
@@ -65,7 +84,7 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(dst, query.Start), query.End), query.KeysOnly)
-	dst = codec.AppendUvarint(AppendPosition(dst, query.IfNotRevision), uint64(query.AtMs))
+	dst = codec.AppendUvarint(AppendPosition(dst, query.IfNotRevision), uint64(query.AtUs))
 	// Rounding up keeps a short timeout from selecting the default.
 	timeoutMs := (min(max(query.Timeout, 0), MaxQueryTimeout) + time.Millisecond - 1).Milliseconds()
 	return codec.AppendUvarint(dst, uint64(timeoutMs))
@@ -80,7 +99,7 @@ func ParseQuery(encoded []byte) (Query, error) {
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
-		query.IfNotRevision, query.AtMs = ReadPosition(&d), int64(d.ReadUvarint())
+		query.IfNotRevision, query.AtUs = ReadPosition(&d), int64(d.ReadUvarint())
 		query.Timeout = time.Duration(min(d.ReadUvarint(), uint64(MaxQueryTimeout.Milliseconds()))) * time.Millisecond
 	}
 	if d.Finish() != nil {
@@ -97,9 +116,9 @@ func (q *Query) Validate() error {
 	case QueryRecords:
 		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), validateCursor(q.Key, MaxKeyBytes),
 			validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
-	case QueryAccount, QueryRelease:
+	case QueryAccount, QueryRelease, QueryErasure:
 		return ValidateAccount(q.Account)
-	case QueryCollections, QueryExport:
+	case QueryCollections, QueryExport, QueryDifference:
 		return cmp.Or(ValidateAccount(q.Account), validateCursor(q.Collection, MaxCollectionBytes),
 			validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
 	case QueryAccounts:

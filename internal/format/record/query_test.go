@@ -20,7 +20,7 @@ func TestQueryRoundTrips(t *testing.T) {
 			Shard: record.ShardID(rapid.Uint32().Draw(t, "shard")), Snapshot: rapid.Uint64().Draw(t, "snapshot"),
 			Start: names.Draw(t, "start"), End: rapid.SliceOfN(rapid.Byte(), 0, record.MaxKeyBytes).Draw(t, "end"),
 			KeysOnly: rapid.Bool().Draw(t, "keysOnly"), IfNotRevision: rapid.Make[record.Position]().Draw(t, "ifNotRevision"),
-			AtMs: rapid.Int64().Draw(t, "atMs"), Timeout: time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
+			AtUs: rapid.Int64().Draw(t, "atUs"), Timeout: time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
 		}
 		parsed, err := record.ParseQuery(record.AppendQuery(nil, &query))
 		expectSame(t, []any{parsed, err}, []any{query, nil})
@@ -36,7 +36,7 @@ func TestQueryWithoutTrailerParses(t *testing.T) {
 func TestInvalidQueriesAreRefused(t *testing.T) {
 	name := []byte("a")
 	for _, query := range []record.Query{
-		{Kind: record.QueryRelease + 1, Account: name, Limit: 1},
+		{Kind: record.QueryErasure + 1, Account: name, Limit: 1},
 		{Kind: record.QueryRecord, Account: name, Collection: name},
 		{Kind: record.QueryAccount},
 		{Kind: record.QueryRecords, Account: name, Collection: name},

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// The limits of ChangeOptions.Limit.
+const (
+	DefaultChangeLimit = 1000
+	MaxChangeLimit     = change.MaxItemCount
+)
+
+// ChangeKind says what a Change is.
+type ChangeKind string
+
+// The kinds of changes.
+const (
+	// ChangeWrite is a batch of puts and deletes.
+	ChangeWrite ChangeKind = "write"
+	// ChangeAccountDeleted is all that the stream keeps of a deleted account.
+	ChangeAccountDeleted ChangeKind = "account_deleted"
+	// ChangeLoss says that acknowledged writes of a shard after Revision may have been lost. It has no Account.
+	ChangeLoss ChangeKind = "loss"
+)
+
+// Change is an element of the change stream.
+type Change struct {
+	Kind     ChangeKind
+	Shard    int
+	Account  string
+	Revision Revision
+	// Time is the commit time, which never falls within an account.
+	Time time.Time
+	// Operations have distinct keys, are ordered by collection and key, and have no conditions.
+	Operations []Operation
+}
+
+// ChangeOptions selects a page of the change stream.
+type ChangeOptions struct {
+	// Cursor is that of an earlier page, from any Client of the cluster.
+	Cursor string
+	// Since is the commit time to start from if there is no Cursor. Zero is now.
+	Since time.Time
+	// Partition, from 0, is one of PartitionCount disjoint sets of accounts. The Cursor remembers both.
+	Partition, PartitionCount int
+	// Limit is the most changes in the page: DefaultChangeLimit for zero. A page is also cut at 4 MiB.
+	Limit int
+	// Wait is how long to wait for a first change.
+	Wait time.Duration
+}
+
+// ChangePage is a part of the change stream. Each account's changes are in its write order, within a
+// page and across pages. Different accounts have no order.
+type ChangePage struct {
+	Changes []Change
+	// Cursor continues after Changes. It is never empty.
+	Cursor string
+	// HasMore is false if the consumer has caught up on all shards that are not stalled.
+	HasMore bool
+	// StalledShardCount is the number of shards that could not be read, as during their failover. Their
+	// changes come in later pages.
+	StalledShardCount int
+}
+
+// ReadChanges returns the next durable changes. A consumer that stores each page's Cursor with its
+// results gets every write exactly once, except those of an account that was deleted before it got to
+// them. History that is no longer retained gives ErrCursorExpired. A shard with a damaged object gives
+// ErrDataCorrupt, but only when no other shard has a change.
+func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (ChangePage, error) {
+	if options.Limit < 0 || options.Limit > MaxChangeLimit {
+		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "limit is %d, expected 1 to %d", options.Limit, MaxChangeLimit)
+	}
+	if options.Wait < 0 {
+		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "wait is %v, but must not be negative", options.Wait)
+	}
+	cursor, err := c.resolveCursor(ctx, &options)
+	if err != nil {
+		return ChangePage{}, err
+	}
+	return c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), options.Wait)
+}
+
+func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*change.Cursor, error) {
+	table, err := c.waitForRoutes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	clusterID, partitionCount := *cmp.Or(c.clusterID.Load(), new(string)), cmp.Or(options.PartitionCount, 1)
+	if options.Cursor == "" {
+		return change.NewCursor(clusterID, len(table.owners), options.Partition, partitionCount, convertTime(options.Since))
+	}
+	cursor, err := change.ParseCursor(options.Cursor, clusterID, len(table.owners))
+	isPartitionGiven := options.Partition != 0 || options.PartitionCount != 0
+	if err == nil && isPartitionGiven && (cursor.Partition != options.Partition || cursor.PartitionCount != partitionCount) {
+		return nil, record.Errorf(record.CodeInvalidArgument, "the cursor belongs to partition %d of %d, not to partition %d of %d",
+			cursor.Partition, cursor.PartitionCount, options.Partition, partitionCount)
+	}
+	return cursor, err
+}
+
+// openPresent returns a cursor at the commit points of the shards of partition, as far as they answer.
+// The positions that known has are kept, unless it is nil.
+func (c *Client) openPresent(ctx context.Context, partition, known *change.Cursor) (*change.Cursor, error) {
+	present := partition.NewPresent(known)
+	if present.IsResolved() {
+		return present, nil
+	}
+	_, err := c.gatherChanges(ctx, present, 0, 0)
+	return present, err
+}
+
+// FollowChanges iterates over pages until ctx ends, an error occurs or the caller stops. It reads one
+// page ahead. An idle stream gives an empty page after each options.Wait, which is 1 s for zero.
+func (c *Client) FollowChanges(ctx context.Context, options ChangeOptions) iter.Seq2[ChangePage, error] {
+	return func(yield func(ChangePage, error) bool) {
+		options, wait := options, cmp.Or(options.Wait, time.Second)
+		// The first page comes at once, so that a new consumer can store its starting point.
+		options.Wait = 0
+		page, err := c.ReadChanges(ctx, options)
+		for err == nil {
+			options.Cursor, options.Wait = page.Cursor, wait
+			next := startPrefetch(ctx, func(ctx context.Context) (ChangePage, error) { return c.ReadChanges(ctx, options) })
+			if !yield(page, nil) {
+				next.abandon()
+				return
+			}
+			page, err = next.wait()
+		}
+		yield(ChangePage{}, err)
+	}
+}
+
+// CatchUpChanges is FollowChanges that ends once it has passed every write that was acknowledged before
+// it began. It waits for those that are not durable yet, and for stalled shards, but ends with
+// ErrUnavailable if it has had nothing else to do for stallTimeout.
+func (c *Client) CatchUpChanges(ctx context.Context, options ChangeOptions, stallTimeout time.Duration) iter.Seq2[ChangePage, error] {
+	return c.readChangesUntil(ctx, options, nil, stallTimeout)
+}
+
+// readChangesUntil ends at end or, for the shards that it lacks, at their position when they first answer.
+func (c *Client) readChangesUntil(ctx context.Context, options ChangeOptions, end *change.Cursor, stallTimeout time.Duration) iter.Seq2[ChangePage, error] {
+	options.Wait = cmp.Or(options.Wait, loadWait)
+	return func(yield func(ChangePage, error) bool) {
+		end, progressTime, lastDistance := end, time.Now(), uint64(0)
+		for page, err := range c.FollowChanges(ctx, options) {
+			if !yield(page, err) || err != nil {
+				return
+			}
+			cursor, err := c.resolveCursor(ctx, &ChangeOptions{Cursor: page.Cursor})
+			if err == nil {
+				end, err = c.openPresent(ctx, cursor, end)
+			}
+			if err == nil {
+				distance := cursor.MeasureDistance(end)
+				if distance == 0 {
+					return
+				} else if distance != lastDistance || page.HasMore && len(page.Changes) == 0 {
+					progressTime, lastDistance = time.Now(), distance
+				} else if time.Since(progressTime) > stallTimeout {
+					err = record.Errorf(record.CodeUnavailable, "the remaining changes have not arrived in %v: %d shards are stalled, or their writes are not flushed",
+						stallTimeout, page.StalledShardCount)
+				}
+			}
+			if err != nil {
+				yield(ChangePage{}, err)
+				return
+			}
+		}
+	}
+}

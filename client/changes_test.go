@@ -1,0 +1,126 @@
+package client_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+const scriptedLogLength = 200
+
+// serveChanges answers with up to 7 entries of the first shard of a request.
+func serveChanges(request *wiretest.Request) {
+	parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+	section := change.Section{End: parsed.Positions[0]}
+	for section.End.NextIndex = max(section.End.NextIndex, 1); section.End.NextIndex <= scriptedLogLength; section.End.NextIndex++ {
+		if len(section.Items) == min(parsed.MaxCount, 7) {
+			section.State = change.HasMore
+			break
+		}
+		write := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte(findAccount(section.End.Shard)), DeleteAccount: true})
+		section.Items = append(section.Items, change.Item{Revision: record.Position{Epoch: 1, Index: section.End.NextIndex}, Write: write})
+	}
+	replyWithSection(request, section)
+}
+
+func replyWithSection(request *wiretest.Request, section change.Section) {
+	request.Reply(change.AppendReply(nil, &change.Reply{NowUs: time.Now().UnixMicro(), Sections: []change.Section{section}}))
+}
+
+// consumer checks that each shard's entries arrive once and in order.
+type consumer struct {
+	t      *testing.T
+	client *client.Client
+	cursor string
+	counts [scriptedShardCount]uint64
+}
+
+func startConsumer(t *testing.T) (*wiretest.Cluster, *consumer) {
+	cluster, c := startScripted(t, client.Options{})
+	cluster.Announce(cluster.AssignShards(0, 1))
+	cluster.Nodes[0].SetHandler(serveChanges)
+	return cluster, &consumer{t: t, client: c}
+}
+
+func (c *consumer) readPage(limit int, wait time.Duration) (client.ChangePage, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), wiretest.Timeout)
+	defer cancel()
+	page, err := c.client.ReadChanges(ctx, client.ChangeOptions{Cursor: c.cursor, Since: time.Unix(1, 0), Limit: limit, Wait: wait})
+	if err != nil {
+		return page, err
+	}
+	for _, changed := range page.Changes {
+		if c.counts[changed.Shard]++; string(changed.Revision) != (record.Position{Epoch: 1, Index: c.counts[changed.Shard]}).String() || len(page.Changes) > limit {
+			c.t.Errorf("change %d of shard %d has revision %s, in a page of %d for limit %d", c.counts[changed.Shard], changed.Shard, changed.Revision, len(page.Changes), limit)
+		}
+	}
+	c.cursor = page.Cursor
+	return page, nil
+}
+
+// drain reads until the consumer has caught up, and checks how far that is.
+func (c *consumer) drain(expectedCounts [scriptedShardCount]uint64, expectedStalledCount int) {
+	c.t.Helper()
+	page := client.ChangePage{HasMore: true}
+	for random := rand.New(rand.NewPCG(1, 1)); page.HasMore; {
+		var err error
+		page, err = c.readPage(1+random.IntN(30), 0)
+		expectError(c.t, err)
+	}
+	if c.counts != expectedCounts || page.StalledShardCount != expectedStalledCount {
+		c.t.Errorf("the consumer has %v changes and %d stalled shards, expected %v and %d", c.counts, page.StalledShardCount, expectedCounts, expectedStalledCount)
+	}
+}
+
+func TestSilentOwnerStallsOnlyItsShards(t *testing.T) {
+	cluster, c := startConsumer(t)
+	cluster.Nodes[1].SetPaused(true)
+	c.drain([...]uint64{scriptedLogLength, 0}, 1)
+	cluster.Nodes[2].SetHandler(serveChanges)
+	cluster.Announce(cluster.AssignShards(0, 2))
+	c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+}
+
+func TestGapsAreErrors(t *testing.T) {
+	cluster, c := startConsumer(t)
+	failShard := func(code record.Code) {
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+			replyWithSection(request, change.Section{End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(code, "scripted")})
+		})
+	}
+	failShard(record.CodeDataCorrupt)
+	if page, err := c.readPage(client.MaxChangeLimit, 0); err != nil || len(page.Changes) != scriptedLogLength {
+		t.Fatalf("the intact shard gave %d changes and error %v", len(page.Changes), err)
+	}
+	_, err := c.readPage(1, 0)
+	expectError(t, err, client.ErrDataCorrupt)
+	failShard(record.CodeCursorExpired)
+	_, err = c.readPage(1, 0)
+	expectError(t, err, client.ErrCursorExpired)
+	cluster.Nodes[1].SetHandler(serveChanges)
+	c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+}
+
+func TestLongPollEndsWithFirstChangeAndCancelsTheOthers(t *testing.T) {
+	cluster, c := startConsumer(t)
+	cluster.Nodes[0].SetHandler(nil)
+	pending := startCall(t, func(context.Context) error {
+		_, err := c.readPage(1, time.Minute)
+		return err
+	})
+	for _, node := range cluster.Nodes[:2] {
+		node.Receive().Reply(change.AppendReply(nil, &change.Reply{NowUs: 1}))
+	}
+	idle := cluster.Nodes[0].Receive()
+	serveChanges(cluster.Nodes[1].Receive())
+	if pending.expect(); c.counts != [...]uint64{0, 1} {
+		t.Errorf("the consumer has %v changes", c.counts)
+	}
+	cluster.Nodes[0].WaitForCancellation(idle)
+}

@@ -1,0 +1,269 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// fetchRetryDelay separates the requests to a node that has failed one.
+	fetchRetryDelay = 50 * time.Millisecond
+	// loadWait is the long poll for progress that may bring no item, which a node does not report early.
+	loadWait = 100 * time.Millisecond
+)
+
+// gathering collects one page of changes from the owners of a cursor's shards.
+//
+// It first asks each owner for an equal share of the page, and then those that have more for the rest.
+// While the page is empty, owners with nothing hold a long poll. Only the goroutine of gatherChanges
+// moves the cursor, so a reply that comes too late for the page is simply dropped.
+type gathering struct {
+	client *Client
+	cursor *change.Cursor
+	// waitEnd is when an empty page is due.
+	waitEnd time.Time
+
+	changes              []Change
+	roomCount, roomBytes int
+	sources              []*changeSource
+	hasReply             bool
+	// failure is the last one of any source, except that damaged data is never replaced.
+	failure *Error
+}
+
+// changeSource is the owner of some shards.
+type changeSource struct {
+	// node is nil for the shards that have no owner.
+	node   *link
+	shards []record.ShardID
+	// state sums up the last reply: Failed if there was none, and else the state of its readiest shard.
+	state             change.State
+	stalledShardCount int
+	isFetching        bool
+}
+
+type fetchResult struct {
+	source *changeSource
+	reply  *change.Reply
+	err    error
+}
+
+// gatherChanges advances cursor by up to limit changes. With a limit of 0 it only opens the cursor.
+func (c *Client) gatherChanges(ctx context.Context, cursor *change.Cursor, limit int, wait time.Duration) (ChangePage, error) {
+	g := &gathering{client: c, cursor: cursor, waitEnd: time.Now().Add(wait), roomCount: limit, roomBytes: record.MaxPageBytes}
+	for isFinished := false; !isFinished; {
+		var err error
+		if isFinished, err = g.gatherFromOwners(ctx, c.routes.Load()); err != nil {
+			return ChangePage{}, err
+		}
+	}
+	if len(g.changes) == 0 && (!g.hasReply || errors.Is(ctx.Err(), context.Canceled) || g.isCorrupt()) {
+		return ChangePage{}, attachCause(cmp.Or(g.failure, record.Errorf(record.CodeUnavailable, "no change has arrived")), ctx.Err())
+	}
+	page := ChangePage{Changes: g.changes, Cursor: cursor.String()}
+	for _, source := range g.sources {
+		page.HasMore = page.HasMore || source.state == change.HasMore || source.state == change.Loading
+		page.StalledShardCount += source.stalledShardCount
+	}
+	return page, nil
+}
+
+func (g *gathering) isCorrupt() bool {
+	return g.failure != nil && g.failure.Code == record.CodeDataCorrupt
+}
+
+// gatherFromOwners returns false if table is replaced before the page is due.
+func (g *gathering) gatherFromOwners(ctx context.Context, table *routeTable) (isFinished bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	g.sources = groupByOwner(g.cursor, table)
+	results, waitTimer := make(chan fetchResult, len(g.sources)), time.After(time.Until(g.waitEnd))
+	// A node falls silent with no event.
+	silenceTicks := time.Tick(unresponsiveDelay)
+	for !g.isPageDue() {
+		g.startFetches(ctx, results)
+		select {
+		case result := <-results:
+			if err := g.applyResult(result); err != nil {
+				return true, err
+			}
+		case <-waitTimer:
+		case <-silenceTicks:
+		case <-table.replaced:
+			return false, nil
+		case <-ctx.Done():
+			return true, nil
+		}
+	}
+	return true, nil
+}
+
+func groupByOwner(cursor *change.Cursor, table *routeTable) (sources []*changeSource) {
+	byOwner := make(map[*link]*changeSource, len(table.nodes))
+	for _, position := range cursor.Positions {
+		owner := table.owners[position.Shard]
+		source := byOwner[owner]
+		if source == nil {
+			source = &changeSource{node: owner, state: change.HasMore}
+			byOwner[owner], sources = source, append(sources, source)
+		}
+		source.shards = append(source.shards, position.Shard)
+	}
+	if unowned := byOwner[nil]; unowned != nil {
+		unowned.state, unowned.stalledShardCount = change.Failed, len(unowned.shards)
+	}
+	return sources
+}
+
+// isPageDue lets a page with changes wait for no node that is silent, and for no bucket read. An empty
+// page waits for both, so that it means that the consumer has caught up.
+func (g *gathering) isPageDue() bool {
+	now := time.Now()
+	if len(g.changes) > 0 {
+		return g.roomCount <= 0 || g.roomBytes <= 0 ||
+			!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore && !s.node.isSilent(now) })
+	}
+	return g.hasReply && !now.Before(g.waitEnd) &&
+		!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore || s.state == change.Loading })
+}
+
+func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult) {
+	readyCount := 0
+	for _, source := range g.sources {
+		if source.state != change.HasMore {
+			continue
+		}
+		// A round ends before the next begins, so that a fast node cannot take the share of a slow one.
+		if readyCount++; len(g.changes) > 0 && source.isFetching && !source.node.isSilent(time.Now()) {
+			return
+		}
+	}
+	remainingWait := time.Until(g.waitEnd)
+	for _, source := range g.sources {
+		var wait time.Duration
+		switch {
+		case source.isFetching || source.node == nil || source.state != change.HasMore && len(g.changes) > 0:
+			continue
+		case source.state == change.Loading:
+			wait = loadWait
+		case source.state != change.HasMore && remainingWait <= 0 && g.hasReply:
+			continue
+		case source.state == change.CaughtUp:
+			wait = min(remainingWait, change.MaxWait)
+		}
+		first := rand.IntN(len(source.shards))
+		request := g.cursor.NewRequest(slices.Concat(source.shards[first:], source.shards[:first]))
+		request.MaxCount, request.MaxBytes, request.Wait = g.roomCount/max(readyCount, 1)+1, g.roomBytes/max(readyCount, 1)+1, wait
+		isRetry := source.state == change.Failed
+		source.isFetching = true
+		go func() {
+			if isRetry {
+				sleep(ctx, fetchRetryDelay)
+			}
+			reply, err := g.client.fetchChanges(ctx, source.node, request)
+			results <- fetchResult{source, reply, err}
+		}()
+	}
+}
+
+func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.Request) (*change.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, request.Wait+silenceTimeout)
+	defer cancel()
+	k := newPinnedCall(wire.FrameChanges, change.AppendRequest(nil, request), false)
+	k.isCancelable, k.isLongPoll = true, request.Wait > 0
+	body, err := c.execute(ctx, k, node)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := change.ParseReply(body)
+	if err != nil {
+		return nil, newMalformedReplyError(err)
+	}
+	return reply, nil
+}
+
+// applyResult returns the errors that no retry can overcome.
+func (g *gathering) applyResult(result fetchResult) error {
+	source := result.source
+	if source.isFetching = false; result.err != nil {
+		source.state, source.stalledShardCount = change.Failed, len(source.shards)
+		return g.recordFailure(result.err)
+	}
+	g.hasReply, source.state, source.stalledShardCount = true, change.CaughtUp, 0
+	g.cursor.RecordTime(result.reply.NowUs)
+	for index := range result.reply.Sections {
+		section := &result.reply.Sections[index]
+		if section.State == change.Failed {
+			source.stalledShardCount++
+			if err := g.recordFailure(section.Failure); err != nil {
+				return err
+			}
+		}
+		isComplete, err := g.consumeSection(section)
+		switch {
+		case err != nil:
+			return newMalformedReplyError(err)
+		case section.State == change.HasMore || !isComplete:
+			source.state = change.HasMore
+		case section.State == change.Loading && source.state == change.CaughtUp:
+			source.state = change.Loading
+		}
+	}
+	return nil
+}
+
+func (g *gathering) recordFailure(err error) error {
+	failure := record.ConvertError(err)
+	if errors.Is(err, ErrClosed) || !isTransient(failure) && failure.Code != record.CodeDataCorrupt {
+		return err
+	}
+	if !g.isCorrupt() {
+		g.failure = failure
+	}
+	g.client.refreshSignal.notify()
+	return nil
+}
+
+// consumeSection takes the items for which the page has room, and reports whether those are all.
+func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ error) {
+	if g.cursor.FindPosition(section.End.Shard) == nil {
+		return false, errors.New("it has a shard that was not requested")
+	}
+	itemCount := 0
+	for ; itemCount < len(section.Items) && g.roomCount > 0 && g.roomBytes > 0; itemCount++ {
+		item := &section.Items[itemCount]
+		g.changes = append(g.changes, decodeChange(section.End.Shard, item))
+		g.roomCount, g.roomBytes = g.roomCount-1, g.roomBytes-len(item.Write)
+	}
+	g.cursor.Consume(section, itemCount)
+	return itemCount == len(section.Items), nil
+}
+
+func decodeChange(shard record.ShardID, item *change.Item) Change {
+	decoded := Change{Kind: ChangeLoss, Shard: int(shard), Revision: Revision(item.Revision.String()), Time: time.UnixMicro(item.TimeUs).UTC()}
+	if item.LossEpoch != 0 {
+		return decoded
+	}
+	write := record.ViewWrite(item.Write)
+	if decoded.Kind, decoded.Account = ChangeAccountDeleted, string(write.Account); write.DeleteAccount {
+		return decoded
+	}
+	decoded.Kind, decoded.Operations = ChangeWrite, make([]Operation, max(write.OperationCount, 0))
+	for index, operation := range write.Operations() {
+		decoded.Operations[index] = Operation{Collection: string(operation.Collection), Key: string(operation.Key), Value: operation.Value, Delete: operation.Delete}
+	}
+	// Tables do not keep the order within a write, and a change must not depend on where it was read.
+	slices.SortFunc(decoded.Operations, func(a, b Operation) int {
+		return cmp.Or(strings.Compare(a.Collection, b.Collection), strings.Compare(a.Key, b.Key))
+	})
+	return decoded
+}
