@@ -279,7 +279,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The report. The nodes' figures are zero if the controller did not answer.
+          description: The report. The figures of a silent node are zero.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
@@ -328,6 +328,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Impact"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/loss-reports/acknowledge:
+    post:
+      operationId: acknowledgeLosses
+      tags: [cluster]
+      summary: Record that loss reports have been dealt with
+      description: Needs the admin role. The reports stay in the status, but are no longer a problem.
+      parameters:
+        - {name: through, in: query, description: Leaves later reports unacknowledged., schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The cluster map holds the acknowledgement.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [report_count]
+                properties:
+                  report_count: {type: integer}
+                  through: {type: string, format: date-time, description: The time of the newest of the reports.}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: checkHealth
@@ -342,6 +363,15 @@ paths:
       tags: [cluster]
       summary: Check that it is safe to stop the next node
       description: This gates deploys. Do not route traffic by it.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz/node:
+    get:
+      operationId: checkNodeReadiness
+      tags: [cluster]
+      summary: Check that this node is an up member and is not stopping
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
@@ -615,7 +645,9 @@ components:
         controller: {type: string, description: A node ID.}
         map_version: {type: integer, format: int64}
         commit_policy: {type: string}
-        ready: {type: boolean, description: True when it is safe to stop one node.}
+        reported_by: {type: string, description: The ID of the node that built the report.}
+        health: {type: string, description: "The highest severity of the problems: critical, unknown, warning or ok."}
+        ready: {type: boolean, description: "True when any one node can be killed, with no write lost and no shard left waiting."}
         shard_counts:
           type: object
           required: [total, serving, recovering, waiting, under_replicated, exposed, misplaced]
@@ -624,6 +656,8 @@ components:
             serving: {type: integer}
             recovering: {type: integer}
             waiting: {type: integer}
+            unknown: {type: integer, description: Those of recovering whose owner is silent but has not been replaced.}
+            read_only: {type: integer, description: Those of serving that refuse all writes.}
             under_replicated: {type: integer}
             exposed: {type: integer}
             misplaced: {type: integer}
@@ -636,6 +670,34 @@ components:
             properties:
               summary: {type: string}
               action: {type: string}
+              kind: {type: string, description: Names the alert and the runbook section.}
+              severity: {type: string, enum: [critical, unknown, warning]}
+              blocks_stop: {type: boolean}
+        awaited_processes:
+          type: array
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              incarnation: {type: string}
+              address: {type: string}
+              shard_count: {type: integer}
+              needs_declaration: {type: boolean, description: A restart can no longer prove its death.}
+        failure_count: {type: integer}
+        failures:
+          description: Jobs and bucket requests that keep failing, up to 64 for each node.
+          type: array
+          items:
+            type: object
+            required: [node, job, shard, message]
+            properties:
+              node: {type: string}
+              job: {type: string}
+              shard: {type: integer, description: -1 for the whole node.}
+              object: {type: string, description: "The key of an object that is missing, damaged, stale or foreign."}
+              method: {type: string, description: That of a failing bucket request.}
+              message: {type: string}
+              refuses_writes: {type: boolean}
         loss_reports:
           type: array
           items:
@@ -647,6 +709,7 @@ components:
               epoch: {type: integer, format: int64}
               last_revision: {$ref: "#/components/schemas/Revision"}
               time: {type: string, format: date-time}
+              acknowledged: {type: boolean}
     Node:
       type: object
       description: Counts are cumulative since the node started.
@@ -655,7 +718,8 @@ components:
         id: {type: string}
         rack: {type: string}
         feed: {type: string}
-        state: {type: string, enum: [up, draining, drained, down, dead]}
+        state: {type: string, enum: [up, draining, drained, unknown, down, dead]}
+        silent: {type: boolean, description: "The node does not report, so its figures are unknown and zero."}
         address: {type: string}
         incarnation: {type: string}
         version: {type: string}
@@ -665,7 +729,12 @@ components:
         unflushed_age_ms: {type: integer, format: int64}
         write_count: {type: integer, format: int64}
         read_count: {type: integer, format: int64}
-        refused_count: {type: integer, format: int64}
+        refused_count: {type: integer, format: int64, description: "Writes whose callers got a refusal, as clients reported them to this node."}
+        unknown_outcome_count: {type: integer, format: int64}
+        failed_read_count: {type: integer, format: int64}
+        hedge_count: {type: integer, format: int64}
+        hedge_bytes: {type: integer, format: int64}
+        append_bytes: {type: integer, format: int64}
         commit_p50_ms: {type: number}
         commit_p99_ms: {type: number}
         bucket_write_count: {type: integer, format: int64}

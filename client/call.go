@@ -39,6 +39,8 @@ type request struct {
 	onRecord        func(Record, error)
 	onPage          func(Page, error)
 	collection, key string
+	// failures is nil for a call that is not about data.
+	failures *failureCounter
 	// isPinned marks a call that makes one attempt on a chosen node, and has no shard.
 	isPinned bool
 	// isMutation marks a call whose unanswered attempt leaves the outcome unknown.
@@ -172,7 +174,6 @@ func (k *call) maybeRenewRequestID(now time.Time) bool {
 func (k *call) abandon(fallback *Error, cause error) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.isAbandoned = true
 	failure := cmp.Or(k.lastFailure, fallback)
 	if failure == nil {
 		failure = record.Errorf(record.CodeUnavailable, "no node has replied")
@@ -186,6 +187,10 @@ func (k *call) abandon(fallback *Error, cause error) error {
 		// One failure can end many calls, and each caller owns its error.
 		failure = new(*failure)
 	}
+	if !k.isAbandoned {
+		k.failures.countFailure(k.isMutation, failure.Code, cause)
+	}
+	k.isAbandoned = true
 	return attachCause(failure, cause)
 }
 
@@ -236,6 +241,7 @@ func (c *Client) submit(ctx context.Context, k *call, node *link) {
 	case k.isPinned:
 		node.enqueue(k, nil)
 	default:
+		k.failures = &c.failures
 		c.dispatch(k)
 	}
 }
@@ -269,6 +275,7 @@ func (c *Client) waitForResult(ctx context.Context, k *call, node *link) ([]byte
 func (c *Client) start(k *call, now, deadline time.Time) {
 	k.deadline = cmp.Or(deadline, noDeadline)
 	if now.Before(k.deadline) {
+		k.failures = &c.failures
 		c.dispatch(k)
 	} else {
 		k.fail(nil, context.DeadlineExceeded)

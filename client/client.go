@@ -63,6 +63,7 @@ type Client struct {
 	// nextFetch is closed when the next fetch of routes to begin has ended.
 	nextFetch atomic.Pointer[chan struct{}]
 	retries   retryQueue
+	failures  failureCounter
 
 	// refreshSignal requests a fetch of routes, and urgencySignal exempts it from pacing.
 	refreshSignal, urgencySignal signal
@@ -94,7 +95,7 @@ func New(options Options) (*Client, error) {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	c := &Client{options: options, refreshSignal: newSignal(), urgencySignal: newSignal(), monitorSignal: newSignal()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.retries.changed = newSignal()
+	c.retries.changed, c.failures.changed = newSignal(), newSignal()
 	table := &routeTable{links: map[string]*link{}, replaced: make(chan struct{})}
 	for _, endpoint := range options.Endpoints {
 		if table.links[endpoint] == nil {
@@ -108,11 +109,15 @@ func New(options Options) (*Client, error) {
 	c.goroutines.Go(c.runRefresher)
 	c.goroutines.Go(c.runMonitor)
 	c.goroutines.Go(c.runRetries)
+	c.goroutines.Go(c.runFailureReporter)
 	return c, nil
 }
 
 // Close fails all pending calls, closes the connections and waits for the Client's goroutines.
 func (c *Client) Close() error {
+	if !c.options.ManualPolling {
+		c.reportFailures(finalReportTimeout)
+	}
 	c.cancel()
 	c.goroutines.Wait()
 	return nil

@@ -38,13 +38,14 @@ type commands struct {
 	Import   ImportCommand   `cmd:"" group:"Data" help:"Store the records in a JSON Lines file."`
 	Export   ExportCommand   `cmd:"" group:"Data" help:"Print accounts as JSON Lines, each at one revision."`
 
-	Status      StatusCommand      `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
-	Drain       DrainCommand       `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
-	DeclareDead DeclareDeadCommand `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
-	Verify      VerifyCommand      `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
-	Credentials CredentialsCommand `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
-	Bench       BenchCommand       `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
-	Version     VersionCommand     `cmd:"" group:"Operations" help:"Print the version."`
+	Status            StatusCommand            `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
+	Drain             DrainCommand             `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
+	DeclareDead       DeclareDeadCommand       `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
+	AcknowledgeLosses AcknowledgeLossesCommand `cmd:"" group:"Operations" help:"Record that the loss reports have been dealt with."`
+	Verify            VerifyCommand            `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
+	Credentials       CredentialsCommand       `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
+	Bench             BenchCommand             `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
+	Version           VersionCommand           `cmd:"" group:"Operations" help:"Print the version."`
 }
 
 // Streams are a command's standard streams.

@@ -38,11 +38,11 @@ func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
 	t.Setenv("QSHARD_CACHE_LIMIT", "1GiB")
 	t.Setenv("QSHARD_HTTP_LISTEN", "127.0.0.1:1")
 	t.Setenv("QSHARD_LOG_LEVEL", "warn")
-	command := parseArguments(t, append(nodeArguments, "--cache-limit=2MiB", "--cache-limit", "256MiB", "--erasure-delay=1h")...).Node
+	command := parseArguments(t, append(nodeArguments, "--cache-limit=2MiB", "--cache-limit", "256MiB", "--erasure-delay=1h", "--cache-dir=c")...).Node
 	expected := node.Config{
 		ID: "n", Rack: "r", Feed: "f", BucketURL: "s3://b/p", ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1",
 		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20, ShardCount: 4096, CommitPolicy: "in-sync", ErasureDelay: time.Hour,
-		Version: getVersion(),
+		CacheDirectory: "c", Version: getVersion(),
 	}
 	if config := command.buildConfig(nil); !reflect.DeepEqual(config, expected) || command.LogLevel != slog.LevelWarn {
 		t.Errorf("the configuration is %+v at level %v, expected %+v at WARN", config, command.LogLevel, expected)

@@ -220,7 +220,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 	node.SetHandler(func(request *wiretest.Request) { request.Refuse(record.CodeNotFound) })
 	getAllowedRoles := func(method, path string) string {
 		switch {
-		case strings.HasPrefix(path, "/v1/nodes/"):
+		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"):
 			return "admin"
 		case path == "/v1/reads" || path == "/v1/changes":
 			return "read write"
@@ -234,7 +234,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 	}
 	for _, route := range s.routes {
 		path := "/" + strings.Join(route.segments, "/")
-		isPublic := slices.Contains([]string{"/healthz", "/readyz", "/openapi.yaml"}, path)
+		isPublic := slices.Contains([]string{"/healthz", "/readyz", "/readyz/node", "/openapi.yaml"}, path)
 		for _, header := range []string{"Accept: */*", "Authorization: Bearer wrong"} {
 			if r := e.send(route.method, path, "", header); (r.status == http.StatusUnauthorized && r.header.Get("WWW-Authenticate") != "") == isPublic {
 				t.Errorf("%s with %s gave %d", r.name, header, r.status)

@@ -57,8 +57,10 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, s.withoutBody(s.drainNode))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin, s.withoutBody(s.declareNodeDead), "dry_run")
+	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin, s.acknowledgeLosses, "through")
 	add(http.MethodGet, "/healthz", public, s.checkHealth)
 	add(http.MethodGet, "/readyz", public, s.checkReadiness)
+	add(http.MethodGet, "/readyz/node", public, s.checkNodeReadiness)
 	add(http.MethodGet, "/openapi.yaml", public, s.getOpenAPI)
 	if s.Metrics != nil {
 		add(http.MethodGet, "/metrics", monitor, s.getMetrics)

@@ -4,6 +4,7 @@ package wiretest
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -253,6 +255,8 @@ func (n *Node) serve(s *session) {
 			request.Refuse(record.CodeUnavailable)
 		case request.Type == wire.FrameRoutes:
 			request.Reply(routes)
+		case request.Type == wire.FrameAdmin && bytes.Contains(request.Body, []byte(status.ActionCountFailures)):
+			request.Reply([]byte("{}"))
 		case request.Type == wire.FrameCancel:
 			select {
 			case n.canceledIDs <- request.callID:
