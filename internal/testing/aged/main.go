@@ -1,0 +1,169 @@
+// Command aged is the main benchmark: reads and writes on a data set whose records are in tables.
+// docs/aged-benchmark.md describes it.
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	spikeFactor     = 3
+	maxAttemptCount = 20
+)
+
+// Size defines a data set. The builder and the load must be given the same one.
+type Size struct {
+	Nodes           int `default:"6" help:"Number of nodes."`
+	AccountsPerNode int `default:"667000" help:"Accounts for each node. Lower it for a rehearsal."`
+	Shards          int `help:"Number of shards (default: 68 for each node)."`
+}
+
+func (s Size) countAccounts() int { return s.Nodes * s.AccountsPerNode }
+
+func (s Size) countShards() int { return cmp.Or(s.Shards, 68*s.Nodes) }
+
+func (s Size) check() error {
+	if s.Nodes < 1 || s.AccountsPerNode < 1 || s.Shards < 0 || s.countAccounts() > math.MaxUint32 {
+		return fmt.Errorf("the size is %+v, expected positive numbers and under 2^32 accounts", s)
+	}
+	return nil
+}
+
+// ShardRange is one of several equal ranges of the shards.
+type ShardRange struct {
+	Part      int `help:"Index of this process's range of shards, from 0."`
+	PartCount int `default:"1" help:"Number of equal ranges into which the shards are divided."`
+}
+
+func (r ShardRange) contains(shard, shardCount int) bool {
+	return shard*r.PartCount/shardCount == r.Part
+}
+
+func (r ShardRange) check(size Size) error {
+	if r.Part < 0 || r.Part >= r.PartCount || r.PartCount > size.countShards() {
+		return fmt.Errorf("--part is %d and --part-count is %d, expected 0 <= part < count <= %d", r.Part, r.PartCount, size.countShards())
+	}
+	return size.check()
+}
+
+type buildCommand struct {
+	Size           Size       `embed:""`
+	Range          ShardRange `embed:""`
+	Bucket         string     `required:"" placeholder:"s3://NAME/PREFIX" help:"An empty prefix, or one with other ranges of the same data set."`
+	BucketEndpoint string     `required:"" placeholder:"URL" help:"S3 endpoint."`
+}
+
+func (c *buildCommand) Run(ctx context.Context) error {
+	return c.build(ctx, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint})
+}
+
+func (c *buildCommand) build(ctx context.Context, config s3store.Config) error {
+	if err := c.Range.check(c.Size); err != nil {
+		return err
+	}
+	store, err := s3store.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return buildDataSet(ctx, bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: maxAttemptCount}, c.Size, c.Range)
+}
+
+// LoadOptions are shared by the commands that send load.
+type LoadOptions struct {
+	Size          Size          `embed:""`
+	WritesPerNode int           `default:"1000" help:"Writes a second for each node, outside a spike. Each comes with two reads."`
+	Duration      time.Duration `default:"30s" help:"Length of a phase."`
+	Output        string        `placeholder:"FILE" help:"Append each phase's result, with its timeline, to this file as a line of JSON."`
+}
+
+type loadCommand struct {
+	LoadOptions
+	Range    ShardRange `embed:""`
+	Endpoint []string   `required:"" placeholder:"URL" help:"Nodes of the cluster."`
+	StandIn  string     `placeholder:"URL" help:"The stand-in, whose requests are then reported."`
+	Phases   []string   `arg:"" enum:"steady,spike,uniform,history-lists,history-gets" help:"Phases to run: ${enum}."`
+}
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	r, err := newRunner(&c.LoadOptions, c.Range, c.Endpoint, c.StandIn)
+	if err != nil {
+		return err
+	}
+	defer r.client.Close()
+	for _, name := range c.Phases {
+		if err := r.runPhase(ctx, r.newPhase(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// bucketStats is a part of the stand-in's /_admin/stats.
+type bucketStats struct {
+	Put       int64 `json:"put"`
+	Get       int64 `json:"get"`
+	List      int64 `json:"list"`
+	Delete    int64 `json:"delete"`
+	Throttled int64 `json:"throttled"`
+	BytesOut  int64 `json:"bytes_out"`
+}
+
+// countRequestsSince returns nil without a stand-in.
+func countRequestsSince(ctx context.Context, standInURL string, before *bucketStats) (*bucketStats, error) {
+	if standInURL == "" {
+		return nil, nil
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, standInURL+"/_admin/stats", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var s bucketStats
+	err = json.NewDecoder(response.Body).Decode(&s)
+	return &bucketStats{
+		s.Put - before.Put, s.Get - before.Get, s.List - before.List, s.Delete - before.Delete, s.Throttled - before.Throttled, s.BytesOut - before.BytesOut,
+	}, err
+}
+
+func appendJSONLine(path string, value any) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(value), file.Close())
+}
+
+func report(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	var commands struct {
+		Run   runCommand   `cmd:"" default:"withargs" help:"Build the data set unless it exists, and measure a cluster on this machine."`
+		Build buildCommand `cmd:"" help:"Build a range of the data set's shards in a bucket."`
+		Load  loadCommand  `cmd:"" help:"Send the load of a range of shards to a running cluster."`
+	}
+	command := kong.Parse(&commands, kong.Name("aged"), kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}
