@@ -43,11 +43,11 @@ func (s *Store) reloadCredentials(ctx context.Context) {
 	s.sdk.reloads.Do(func() {
 		// Keys in the environment hide the file and can never change, so the two take turns.
 		s.sdk.ignoresEnvironment = !s.sdk.ignoresEnvironment && os.Getenv(accessKeyVariable) != "" && os.Getenv(credentialsFileVariable) != ""
-		var options []func(*awsconfig.LoadOptions) error
+		config := s.sdk.config
 		if s.sdk.ignoresEnvironment {
-			options = append(options, awsconfig.WithSharedConfigProfile(cmp.Or(os.Getenv(profileVariable), awsconfig.DefaultSharedConfigProfile)))
+			config.Profile = cmp.Or(config.Profile, os.Getenv(profileVariable), awsconfig.DefaultSharedConfigProfile)
 		}
-		sdkConfig, err := loadSDKConfig(ctx, s.sdk.config, options...)
+		sdkConfig, err := loadSDKConfig(ctx, config)
 		if err != nil {
 			s.logger.Warn("reloading the bucket's credentials failed", "error", err)
 			return

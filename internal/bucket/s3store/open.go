@@ -48,6 +48,8 @@ type Config struct {
 	ClientName string
 	// AccessKeyID and SecretAccessKey replace the SDK's standard credentials, if set.
 	AccessKeyID, SecretAccessKey string
+	// Profile, unless empty, names the profile in the SDK's shared files, and overrides keys in the environment.
+	Profile string
 	// MaxInFlightCount, unless 0, lowers the limit on concurrent reads, and on concurrent writes. Map
 	// and flush requests have their own limit.
 	MaxInFlightCount int
@@ -109,8 +111,8 @@ func parseBucketURL(text string) (bucketName, prefix string, err error) {
 	return bucketName, prefix, nil
 }
 
-func loadSDKConfig(ctx context.Context, config Config, options ...func(*awsconfig.LoadOptions) error) (aws.Config, error) {
-	options = append(options, awsconfig.WithHTTPClient(awshttp.NewBuildableClient()))
+func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
+	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithHTTPClient(awshttp.NewBuildableClient()), awsconfig.WithSharedConfigProfile(config.Profile)}
 	if config.Endpoint != "" {
 		endpoint, err := url.Parse(config.Endpoint)
 		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil {
@@ -121,7 +123,7 @@ func loadSDKConfig(ctx context.Context, config Config, options ...func(*awsconfi
 			// An instance role is valid only at AWS.
 			options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 		}
-		hasCredentials := cmp.Or(config.AccessKeyID, os.Getenv(accessKeyVariable), os.Getenv(profileVariable), os.Getenv(credentialsFileVariable)) != ""
+		hasCredentials := cmp.Or(config.AccessKeyID, config.Profile, os.Getenv(accessKeyVariable), os.Getenv(profileVariable), os.Getenv(credentialsFileVariable)) != ""
 		if isLoopback(endpoint.Hostname()) && !hasCredentials {
 			config.AccessKeyID, config.SecretAccessKey = placeholderCredential, placeholderCredential
 		}
