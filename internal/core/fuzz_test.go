@@ -57,9 +57,9 @@ func listPeerSeeds() [][]byte {
 	}
 	first, zero := record.AppendPosition(nil, record.Position{Epoch: 1, Index: 1}), record.AppendPosition(nil, record.Position{})
 	round, index, checkpoint := codec.AppendUint64(nil, 1), codec.AppendUint64(nil, 0), record.AppendCheckpoint(nil, record.Checkpoint{})
-	accepted := encodeStep(2, wire.FrameAppendReply, header(ownedShard, 1), round, []byte{1}, first, index)
+	accepted := encodeStep(2, wire.FrameAppendReply, header(ownedShard, 1), round, []byte{1, 0}, first, index)
 	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, run(followedShard))
-	mark := []byte{1, 1, 0, 0, 0}
+	hedgeReply := slices.Concat(header(ownedShard, 1), round, []byte{1, 0}, first, index)
 	return [][]byte{
 		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round, []byte{1, 0, 0}),
 		encodeStep(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[5].State = clustermap.Down })),
@@ -67,10 +67,15 @@ func listPeerSeeds() [][]byte {
 			`"Join":{"Incarnation":2,"ID":"n2"},"Shards":[{"Shard":1,"Epoch":1,"DurableEpoch":1,"CheckpointEpoch":1,"CanStart":true,"LossAfter":{"Index":1}}]}`)),
 		slices.Concat(appended, appended, encodeStep(3, wire.FrameLogQuery, header(followedShard, 1)),
 			encodeStep(3, wire.FrameFetch, header(followedShard, 1), first, index, zero, []byte{0})),
-		slices.Concat(accepted, encodeStep(4, wire.FrameMarkReply, header(ownedShard, 1), mark), encodeStep(5, wire.FrameMarkReply, header(ownedShard, 1), mark)),
+		slices.Concat(accepted, encodeStep(4, wire.FrameHedgeReply, hedgeReply), encodeStep(5, wire.FrameHedgeReply, hedgeReply)),
 		slices.Concat(encodeStep(2, wire.FrameLogAnswer, header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
 			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, run(recoveringShard))),
-		encodeStep(2, wire.FrameMark, header(witnessedShard, 1), mark),
+		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1), round, zero, run(witnessedShard)),
+			encodeStep(3, wire.FrameFetch, header(witnessedShard, 1), first, index, zero, []byte{0})),
+		slices.Concat(encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, first, []byte{0}),
+			encodeStep(2, wire.FrameBackfillReply, header(followedShard, 1), first, index, run(followedShard)),
+			encodeStep(2, wire.FrameBackfill, header(ownedShard, 1), first, index, zero, []byte{0})),
+		slices.Concat(encodeStep(2, wire.FrameConfirm, round, index, index), encodeStep(2, wire.FrameConfirmReply, round, index, round)),
 	}
 }
 

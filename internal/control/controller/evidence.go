@@ -2,6 +2,7 @@ package controller
 
 import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -13,16 +14,11 @@ type expectedEvidence struct {
 	reports []receivedReport
 }
 
-// HasAnswered implements quorum.Evidence.
-func (e expectedEvidence) HasAnswered(process clustermap.Incarnation) bool {
+// GetStatus implements quorum.Evidence.
+func (e expectedEvidence) GetStatus(process clustermap.Incarnation, _ record.Epoch) quorum.Status {
 	state := e.current.GetState(process)
-	return state == clustermap.Up || state == clustermap.Down && findReport(e.reports, process) != nil
-}
-
-// GetMarkCounter implements quorum.Evidence.
-func (expectedEvidence) GetMarkCounter(clustermap.Incarnation, record.Epoch, int) uint32 { return 0 }
-
-// IsPairRecovered implements quorum.Evidence.
-func (e expectedEvidence) IsPairRecovered(owner, follower clustermap.Incarnation) bool {
-	return e.current.GetState(owner) == clustermap.Dead && e.current.GetState(follower) == clustermap.Dead
+	if state == clustermap.Down && findReport(e.reports, process) != nil {
+		return quorum.Answered
+	}
+	return quorum.ExpectStatus(state)
 }

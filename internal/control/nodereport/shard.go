@@ -32,8 +32,8 @@ type Shard struct {
 	// fetch that before it could take over.
 	GapBytes [2]int64                 `json:",omitzero"`
 	Marked   []clustermap.Incarnation `json:",omitzero"`
-	// ReadyLearner is the learner, once it holds the log from the checkpoint through the durable point.
-	ReadyLearner clustermap.Incarnation `json:",omitzero"`
+	// ReadyLearners hold the log from the checkpoint through the durable point.
+	ReadyLearners []clustermap.Incarnation `json:",omitzero"`
 }
 
 // HasFollowerGap reports whether either follower has a gap.

@@ -1,8 +1,8 @@
-// Package quorum holds the two rules whose intersection is the safety argument: which replicas
+// Package quorum holds the two rules whose intersection is the safety argument: which processes
 // must hold an entry before it commits, and which must answer before a new epoch starts.
 //
 // A process answers a new owner only after it has adopted the new epoch, and from then on takes no
-// part in older ones. Every set that satisfies Commit meets every set that satisfies IsSufficient,
+// part in older ones. Every set that satisfies Commit meets every set that Assess finds Complete,
 // so the answers contain every committed entry and the old epoch can commit no more.
 package quorum
 
@@ -11,80 +11,129 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// WitnessQuorum is how many of the three witnesses store a mark, and how many a recovery asks.
-const WitnessQuorum = 2
+// Commit returns the highest value that enough participants of config have reached: both followers,
+// or one follower and a majority of the witnesses. Without witnesses, one follower is enough. The
+// values are log indexes for writes, and confirmation rounds for reads. Unused slots have 0.
+func Commit(config *clustermap.Config, followers [2]uint64, witnesses [3]uint64) uint64 {
+	low, high := min(followers[0], followers[1]), max(followers[0], followers[1])
+	switch CountCommitWitnesses(config) {
+	case 0:
+		return high
+	case 1:
+		return findMedian(low, high, witnesses[0])
+	}
+	return findMedian(low, high, findMedian(witnesses[0], witnesses[1], witnesses[2]))
+}
 
-// Commit returns the highest value that at least one follower and every required follower has
-// reached. The values are log indexes for writes, and confirmation rounds for reads. Under the
-// quorum policy no follower is required; under in-sync, each is unless its mark is in force.
-func Commit(reached [2]uint64, isRequired [2]bool) uint64 {
-	committed := max(reached[0], reached[1])
-	for follower, value := range reached {
-		if isRequired[follower] {
-			committed = min(committed, value)
+func findMedian(a, b, c uint64) uint64 { return max(min(a, b), min(max(a, b), c)) }
+
+// CountCommitWitnesses returns how many witnesses of config stand in for one follower. They cannot
+// stand in for the only follower, because no recovery starts from witnesses alone.
+func CountCommitWitnesses(config *clustermap.Config) int {
+	if !config.IsInSync() || config.Replicas[1] == 0 || config.Replicas[2] == 0 {
+		return 0
+	}
+	return config.CountWitnesses()/2 + 1
+}
+
+// Status is what a recovery knows of a process. A higher value says more.
+type Status uint8
+
+const (
+	// Silent processes may be alive, and may hold anything.
+	Silent Status = iota
+	// Dead processes hold nothing in memory.
+	Dead
+	// Sealed processes are dead, and the end of their sealed stream is known.
+	Sealed
+	// SealedCleanly processes also flushed their whole log before they ended.
+	SealedCleanly
+	// Answered processes have adopted a later epoch and described what they hold.
+	Answered
+)
+
+// ExpectStatus returns what a recovery can count on learning of a process in state.
+func ExpectStatus(state clustermap.MemberState) Status {
+	return [...]Status{clustermap.Up: Answered, clustermap.Down: Silent, clustermap.Dead: Sealed}[state]
+}
+
+// Evidence returns the status of a participant of epoch.
+type Evidence func(process clustermap.Incarnation, epoch record.Epoch) Status
+
+// Coverage says whether evidence reveals the entries that a configuration committed.
+type Coverage uint8
+
+const (
+	// Insufficient evidence may miss an entry that a live process holds.
+	Insufficient Coverage = iota
+	// Lossy evidence misses only unflushed entries whose replicas are all dead.
+	Lossy
+	// Complete evidence misses none.
+	Complete
+)
+
+// Assess returns how well evidence covers the entries that config committed.
+func Assess(config *clustermap.Config, evidence Evidence) Coverage {
+	coverage, hasFollower := Complete, false
+	for _, follower := range config.Followers() {
+		coverage = min(coverage, AssessPair(config, follower, evidence))
+		hasFollower = hasFollower || follower != 0 && evidence(follower, config.Epoch) == Answered
+	}
+	commitCount := CountCommitWitnesses(config)
+	if coverage == Complete || !hasFollower || commitCount == 0 {
+		return coverage
+	}
+	unansweredCount, hasSilentWitness := 0, false
+	for _, witness := range config.Witnesses[:config.CountWitnesses()] {
+		if status := evidence(witness, config.Epoch); status != Answered {
+			unansweredCount, hasSilentWitness = unansweredCount+1, hasSilentWitness || status == Silent
 		}
 	}
-	return committed
-}
-
-// IsMark reports whether a witness's counter says that the follower lags. Marks are odd and
-// clears are even.
-func IsMark(counter uint32) bool { return counter%2 == 1 }
-
-// Evidence is what a recovery has learned.
-type Evidence interface {
-	// HasAnswered reports whether the process has adopted the new epoch and described its log.
-	HasAnswered(clustermap.Incarnation) bool
-	// GetMarkCounter returns the counter that a witness gave in its answer.
-	GetMarkCounter(witness clustermap.Incarnation, epoch record.Epoch, follower int) uint32
-	// IsPairRecovered reports whether both processes are dead and their sealed streams were read.
-	IsPairRecovered(owner, follower clustermap.Incarnation) bool
-}
-
-// IsSufficient reports whether evidence covers every entry that config committed.
-func IsSufficient(config *clustermap.Config, evidence Evidence) bool {
-	coversEveryPair := true
-	for slot, follower := range config.Followers() {
-		if evidence.HasAnswered(follower) && config.IsInSync() && isUnmarked(config, slot, evidence) {
-			return true
-		}
-		if !CoversPair(config.Owner(), follower, evidence) {
-			coversEveryPair = false
-		}
+	switch {
+	case unansweredCount < commitCount:
+		return Complete
+	case hasSilentWitness:
+		// It may hold what a dead pair committed and never flushed.
+		return Insufficient
 	}
-	return coversEveryPair
+	return coverage
 }
 
-// CoversPair reports whether evidence covers the entries that owner and follower both held.
-func CoversPair(owner, follower clustermap.Incarnation, evidence Evidence) bool {
-	return follower == 0 || evidence.HasAnswered(owner) || evidence.HasAnswered(follower) || evidence.IsPairRecovered(owner, follower)
-}
-
-// isUnmarked reports whether the highest counter of some two witnesses is not a mark. A mark in
-// force is on two witnesses, so any two show it or a later clear.
-func isUnmarked(config *clustermap.Config, follower int, evidence Evidence) bool {
-	for index, first := range config.Witnesses {
-		second := config.Witnesses[(index+1)%len(config.Witnesses)]
-		if evidence.HasAnswered(first) && evidence.HasAnswered(second) &&
-			!IsMark(max(evidence.GetMarkCounter(first, config.Epoch, follower), evidence.GetMarkCounter(second, config.Epoch, follower))) {
-			return true
-		}
+// AssessPair returns how well evidence covers the entries that config's owner and follower both held.
+func AssessPair(config *clustermap.Config, follower clustermap.Incarnation, evidence Evidence) Coverage {
+	if follower == 0 {
+		return Complete
 	}
-	return false
+	first, second := evidence(config.Owner(), config.Epoch), evidence(follower, config.Epoch)
+	switch low, high := min(first, second), max(first, second); {
+	case high == Answered, low >= Sealed && high == SealedCleanly:
+		return Complete
+	case low >= Sealed:
+		return Lossy
+	}
+	return Insufficient
 }
 
-// FindInsufficient returns the newest of the earlier configurations that evidence does not cover,
-// or nil. highestEpoch is the epoch of the highest log end seen. A log that ends in an epoch
-// contains everything committed before it, so older configurations need no answers.
-func FindInsufficient(earlier []clustermap.Config, highestEpoch record.Epoch, evidence Evidence) *clustermap.Config {
+// AssessEarlier returns the lowest coverage of the earlier configurations, and the newest one that
+// is Insufficient, if any. highestEpoch is the epoch of the highest log end seen. A log that ends in
+// an epoch contains everything committed before it, so older configurations need no answers.
+func AssessEarlier(earlier []clustermap.Config, highestEpoch record.Epoch, evidence Evidence) (coverage Coverage, blocking *clustermap.Config) {
+	coverage = Complete
 	for index := len(earlier) - 1; index >= 0; index-- {
 		config := &earlier[index]
-		if !IsSufficient(config, evidence) {
-			return config
+		if coverage = min(coverage, Assess(config, evidence)); coverage == Insufficient {
+			return coverage, config
 		}
 		if highestEpoch >= config.Epoch {
 			break
 		}
 	}
-	return nil
+	return coverage, nil
+}
+
+// IsSufficient reports whether source lets a recovery from config proceed.
+func IsSufficient(config *clustermap.Config, source interface {
+	GetStatus(clustermap.Incarnation, record.Epoch) Status
+}) bool {
+	return Assess(config, source.GetStatus) != Insufficient
 }

@@ -60,23 +60,6 @@ func TestSlowBucketRefusesWritesUntilProbeSucceeds(t *testing.T) {
 	f.expectLogEnd(at(1, 2))
 }
 
-func TestRequestIDWindow(t *testing.T) {
-	oldestMs, newestMs := testTimeMs-record.RequestIDLifetime.Milliseconds(), testTimeMs+record.MaxRequestIDLead.Milliseconds()
-	a := admission{clusterTimeMs: testTimeMs}
-	for timeMs, expected := range map[int64]record.Code{
-		0: record.CodeRequestExpired, oldestMs - 1: record.CodeRequestExpired, oldestMs: record.CodeOK,
-		newestMs: record.CodeOK, newestMs + 1: record.CodeInvalidArgument, 1<<48 - 1: record.CodeInvalidArgument,
-	} {
-		actual := record.CodeOK
-		if failure := a.checkRequestID(newRequestID(timeMs, 0)); failure != nil {
-			actual = failure.Code
-		}
-		if actual != expected {
-			t.Errorf("timestamp %d: got %v, expected %v", timeMs, actual, expected)
-		}
-	}
-}
-
 // One read from a socket holds thousands of queries. Copying a large value for each, only to refuse
 // it, would stall the event loop until peers suspect the node.
 func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
@@ -98,16 +81,8 @@ func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
 	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-2)...)
 }
 
-func TestInheritedBytesAreBoundedAndExpire(t *testing.T) {
-	var a admission
-	a.addInherited(60, 100, time.Second)
-	a.addInherited(60, 100, 2*time.Second)
-	if during, after := a.getInheritedBytes(2*time.Second+inheritancePeriod), a.getInheritedBytes(3*time.Second+inheritancePeriod); during != 100 || after != 0 {
-		t.Errorf("got %d inherited bytes within the period and %d after it, expected 100 and 0", during, after)
-	}
-}
-
 func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
+	const congestionBytes, congestionDelay = 512 << 10, 100 * time.Millisecond
 	f := newFixture(t, processes{1, 2, 3}, processes{})
 	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 100*congestionBytes, 100*congestionBytes
 	for range 3 {

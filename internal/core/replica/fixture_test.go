@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -93,11 +94,13 @@ func (f *fixture) advance(duration time.Duration) {
 	f.host.Advance(time.Hour)
 }
 
-func (f *fixture) getHeader() header { return header{0, f.current.Shards[0].Current().Epoch} }
+func (f *fixture) getHeader() protocol.Header {
+	return protocol.Header{Shard: 0, Epoch: f.current.Shards[0].Current().Epoch}
+}
 
-func (f *fixture) receive(from clustermap.Incarnation, frameType wire.FrameType, message interface{ appendTo([]byte) []byte }) {
+func (f *fixture) receive(from clustermap.Incarnation, frameType wire.FrameType, message interface{ AppendTo([]byte) []byte }) {
 	f.Helper()
-	if err := f.host.HandleFrame(f.host.Peers.Get(from), frameType, message.appendTo(nil)); err != nil {
+	if err := f.host.HandleFrame(f.host.Peers.Get(from), frameType, message.AppendTo(nil)); err != nil {
 		f.Fatal(err)
 	}
 	f.host.Advance(time.Hour)
@@ -108,7 +111,9 @@ func (f *fixture) takeLast(to clustermap.Incarnation, frameType wire.FrameType) 
 	for _, frame := range f.senders[to].TakeFrames() {
 		if frame.Type == frameType {
 			last = new(codec.NewDecoder(frame.Payload))
-			readHeader(last)
+			if frameType != wire.FrameConfirm && frameType != wire.FrameConfirmReply {
+				protocol.ReadHeader(last)
+			}
 		}
 	}
 	return last
@@ -121,8 +126,18 @@ func (f *fixture) acknowledge(follower clustermap.Incarnation) {
 	if d == nil {
 		f.Fatalf("no append was sent to process %d", follower)
 	}
-	message := readAppend(d, nil)
-	f.receive(follower, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: message.round, isAccepted: true, end: message.run.End()})
+	message := protocol.ReadAppend(d, nil)
+	f.receive(follower, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: message.Round, IsAccepted: true, End: message.Run.End()})
+}
+
+// confirm answers the last request for a confirmation that was sent to process.
+func (f *fixture) confirm(process clustermap.Incarnation) {
+	f.Helper()
+	d := f.takeLast(process, wire.FrameConfirm)
+	if d == nil {
+		f.Fatalf("process %d was asked for no confirmation", process)
+	}
+	f.receive(process, wire.FrameConfirmReply, new(protocol.ReadConfirmation(d)))
 }
 
 func newRequestID(timeMs int64, counter uint32) (id record.RequestID) {
@@ -163,7 +178,7 @@ func (f *fixture) expectReplies(expected ...record.Code) {
 
 func (f *fixture) expectLogEnd(expected record.Position) {
 	f.Helper()
-	if actual := f.host.shards[0].log.end; actual != expected {
+	if actual := f.host.shards[0].log.End(); actual != expected {
 		f.Fatalf("the log ends at %v, expected %v", actual, expected)
 	}
 }

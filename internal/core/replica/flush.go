@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -17,143 +18,148 @@ const memoryProbeInterval = 2 * time.Second
 // Otherwise a slow bucket would cause a PUT for each of its owners.
 const followerLookahead = 400 * time.Millisecond
 
+// flusher decides which entries enter the process's stream, and when.
 type flusher struct {
+	*environment
+	// unflushedBytes counts the entries of owned shards beyond their durable points. unflushedAge is
+	// the age of the oldest of them, or of the oldest PUT in flight, at the last tick.
+	unflushedBytes int64
+	unflushedAge   time.Duration
 	// unsubmittedBytes counts what owners have appended since the last segment.
 	unsubmittedBytes int64
 	// promptFlushAt, unless 0, is when the next segment is due whatever its entries' age.
-	promptFlushAt        time.Duration
-	lastSubmittedAt      time.Duration
-	isFollowerBufferFull bool
-	isFollowerFlushDue   bool
+	promptFlushAt   time.Duration
+	lastSubmittedAt time.Duration
+	// lookahead is followerLookahead while a follower's flush is due, and otherwise 0.
+	lookahead  time.Duration
+	hasFlushed bool
 }
 
-func (h *Host) flushSoon() {
-	if h.flusher.promptFlushAt == 0 {
-		h.flusher.promptFlushAt = h.Executor.Now() + promptFlushDelay
+func (f *flusher) flushSoon() {
+	if f.promptFlushAt == 0 {
+		f.promptFlushAt = f.Executor.Now() + promptFlushDelay
 	}
 }
 
-// getUnsubmittedAge returns the age of the oldest entry that no segment of this process holds.
-func (h *Host) getUnsubmittedAge(s *shard) (age time.Duration, exists bool) {
-	if s.submittedIndex >= s.log.end.Index {
-		return 0, false
+func (s *shard) hasUnsubmitted() bool { return s.submittedIndex < s.log.End().Index }
+
+// getUnsubmittedAge returns the age of the oldest entry that no segment of this process holds, or 0.
+func (f *flusher) getUnsubmittedAge(s *shard) time.Duration {
+	if !s.hasUnsubmitted() {
+		return 0
 	}
-	return h.Executor.Now() - s.log.getArrival(s.submittedIndex+1), true
+	return f.Executor.Now() - s.log.GetArrival(s.submittedIndex+1)
 }
 
-// mustFlushAsFollower reports whether a replica must flush entries of the given age itself. It
+// mustFlushAsFollower reports whether a replica must flush its entries itself within lookahead. It
 // needs no peer and no controller, so the last holder of a write always gets it into the bucket.
-func (h *Host) mustFlushAsFollower(s *shard, age time.Duration) bool {
-	return h.isStopped || age >= h.Stream.GetFollowerDelay() ||
-		s.config.Owner() != h.Self && h.Peers.Get(s.config.Owner()).IsSuspected()
+func (f *flusher) mustFlushAsFollower(s *shard, lookahead time.Duration) bool {
+	return f.isStopped || f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||
+		s.config.Owner() != f.Self && f.Peers.Get(s.config.Owner()).IsSuspected()
 }
 
-func (h *Host) tickFlush() {
-	f, now := &h.flusher, h.Executor.Now()
+// isBucketSlow reports whether a new write would miss its flush deadline.
+func (f *flusher) isBucketSlow() bool {
+	return f.unflushedAge > logstream.MaxUnflushedAge || f.Stream.IsTooSlow()
+}
+
+// tick reports whether the buffer has drained since the last call.
+func (f *flusher) tick() (hasDrained bool) {
+	now := f.Executor.Now()
 	var ownedAge time.Duration
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
-	h.admission.unflushedAge = h.Stream.GetPendingAge()
-	var followerBytes int64
-	f.isFollowerFlushDue = false
-	for _, s := range h.held {
-		age, exists := h.getUnsubmittedAge(s)
+	f.unflushedAge, f.lookahead = f.Stream.GetPendingAge(), 0
+	for _, s := range f.held {
 		if s.owner != nil {
-			ownedAge = max(ownedAge, age)
-			if index := max(s.owner.flushedIndex, s.durable.Index); index < s.log.end.Index {
-				h.admission.unflushedAge = max(h.admission.unflushedAge, now-s.log.getArrival(index+1))
+			ownedAge = max(ownedAge, f.getUnsubmittedAge(s))
+			if index := max(s.owner.flushedIndex, s.durable.Index); index < s.log.End().Index {
+				f.unflushedAge = max(f.unflushedAge, now-s.log.GetArrival(index+1))
 			}
-			continue
+		} else if s.hasUnsubmitted() && f.mustFlushAsFollower(s, 0) {
+			f.lookahead = followerLookahead
 		}
-		followerBytes += s.log.countBytesAfter(s.durable.Index)
-		f.isFollowerFlushDue = f.isFollowerFlushDue || exists && h.mustFlushAsFollower(s, age)
 	}
-	f.isFollowerBufferFull = followerBytes > 2*h.Limits.BufferBytes
-
 	switch {
-	case ownedAge >= h.Stream.GetOwnerDelay(),
+	case ownedAge >= f.Stream.GetOwnerDelay(),
 		f.promptFlushAt != 0 && now >= f.promptFlushAt,
-		f.isFollowerFlushDue && now-f.lastSubmittedAt >= promptFlushDelay:
-		h.submitSegment(false)
-	case h.Stream.IsTooSlow() && h.Stream.IsIdle() && !h.isStopped:
-		// Writes are refused, so only an empty segment can show that the bucket has recovered.
-		h.submitSegment(true)
-	case h.Engine.FreeBytes() <= 0 && h.Stream.IsIdle() && !h.isStopped && now-f.lastSubmittedAt >= memoryProbeInterval:
-		// Writes are refused, so only an empty segment can show that this node has lost the bucket.
-		h.submitSegment(true)
-	case h.admission.unflushedBytes == 0 && h.admission.hasUsage:
-		h.admission.decayUsage()
+		f.lookahead > 0 && now-f.lastSubmittedAt >= promptFlushDelay:
+		f.submitSegment(f.lookahead, nil)
+	case !f.Stream.IsIdle() || f.isStopped:
+	case f.Stream.IsTooSlow(), f.Engine.FreeBytes() <= 0 && now-f.lastSubmittedAt >= memoryProbeInterval:
+		// Writes are refused, so only an empty segment can show that the bucket has recovered, or is lost.
+		f.submitSegment(f.lookahead, func() {})
+	}
+	hasDrained, f.hasFlushed = f.hasFlushed || f.unflushedBytes == 0, false
+	return hasDrained
+}
+
+func (f *flusher) maybeFlushEarly() {
+	if f.unsubmittedBytes >= f.Limits.SegmentBytes {
+		f.submitSegment(f.lookahead, nil)
 	}
 }
 
-func (h *Host) maybeFlushEarly() {
-	if h.flusher.unsubmittedBytes >= h.Limits.SegmentBytes {
-		h.submitSegment(false)
+// flushAll calls onFlushed once all logs, as they are now, are in the bucket. It reports false if
+// the stream takes no segment now.
+func (f *flusher) flushAll(onFlushed func()) bool {
+	if f.isFlushed() {
+		onFlushed()
+		return true
 	}
+	return f.submitSegment(logstream.FlushDeadline, onFlushed)
+}
+
+func (f *flusher) isFlushed() bool {
+	return f.Stream.IsIdle() && !slices.ContainsFunc(f.held, (*shard).hasUnsubmitted)
 }
 
 // submitSegment flushes the new entries of all owned shards, committed or not, and of the
 // followed shards whose owner has not flushed them in time. A shard's entries enter the stream in
-// log order, so a start entry is never flushed before what it inherits.
-func (h *Host) submitSegment(isProbe bool) {
-	if !h.Stream.CanSubmit() {
-		return
+// log order, so a start entry is never flushed before what it inherits. With onFlushed it writes a
+// segment even if that is empty.
+func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSubmitted bool) {
+	if !f.Stream.CanSubmit() {
+		return false
 	}
-	now := h.Executor.Now()
 	var batch logstream.Batch
 	type flushedOwner struct {
 		*owner
 		index uint64
 	}
 	var owners []flushedOwner
-	for _, s := range h.held {
-		age, exists := h.getUnsubmittedAge(s)
-		if h.flusher.isFollowerFlushDue {
-			age += followerLookahead
-		}
-		if !exists || s.owner == nil && !h.mustFlushAsFollower(s, age) {
+	for _, s := range f.held {
+		if !s.hasUnsubmitted() || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
 			continue
 		}
-		s.log.shareEntries()
-		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.getRun(s.submittedIndex, s.log.end.Index)})
+		s.log.ShareEntries()
+		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.GetRun(s.submittedIndex, s.log.End().Index)})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
-		batch.SizeBytes += s.log.countBytesAfter(s.submittedIndex)
-		s.submittedIndex = s.log.end.Index
+		batch.SizeBytes += s.log.CountBytesAfter(s.submittedIndex)
+		s.submittedIndex = s.log.End().Index
 		if s.owner != nil {
 			owners = append(owners, flushedOwner{s.owner, s.submittedIndex})
 		}
 	}
-	h.flusher.unsubmittedBytes, h.flusher.promptFlushAt = 0, 0
-	if len(batch.Runs) == 0 && !isProbe {
-		return
+	f.unsubmittedBytes, f.promptFlushAt = 0, 0
+	if len(batch.Runs) == 0 && onFlushed == nil {
+		return false
 	}
 	if len(owners) < len(batch.Runs) {
-		h.Stats.FollowerFlushCount++
+		f.Stats.FollowerFlushCount++
 	}
-	h.flusher.lastSubmittedAt = now
+	f.lastSubmittedAt = f.Executor.Now()
 	batch.OnFlushed = func() {
-		h.admission.decayUsage()
+		f.hasFlushed = true
 		for _, flushed := range owners {
 			if !flushed.isEnded {
 				flushed.flushedIndex = flushed.index
-				h.advanceDurable(flushed.owner)
+				flushed.advanceDurable()
 			}
 		}
-	}
-	h.Stream.Submit(batch)
-}
-
-// IsFlushed reports whether every entry that this process holds is in the bucket.
-func (h *Host) IsFlushed() bool {
-	for _, s := range h.held {
-		if _, exists := h.getUnsubmittedAge(s); exists {
-			return false
+		if onFlushed != nil {
+			onFlushed()
 		}
 	}
-	return h.Stream.IsIdle()
-}
-
-// GetUnflushed returns the size of the unflushed entries of owned shards, and the age of the oldest
-// of them or of the oldest PUT in flight.
-func (h *Host) GetUnflushed() (sizeBytes int64, age time.Duration) {
-	return h.admission.unflushedBytes, h.admission.unflushedAge
+	f.Stream.Submit(batch)
+	return true
 }

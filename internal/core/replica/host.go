@@ -1,25 +1,24 @@
-// Package replica is the replication protocol: the logs of a node's shards, commit, epoch change,
-// and the decision of what to flush. It is a deterministic state machine without I/O.
+// Package replica is the replication protocol: the logs of a node's shards, commit, and the decision
+// of what to flush. It is a deterministic state machine without I/O.
 //
-// For each shard a process is the owner, a recovering owner, a follower, a witness, a former
-// replica that still holds entries, or nothing. The cluster map alone decides which. The rules
+// For each shard a process is the owner, a recovering owner, a follower, a learner, a witness, a former
+// participant that still holds entries, or nothing. The cluster map alone decides which. The rules
 // that make commit and recovery intersect are in package quorum.
 package replica
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
-	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/task"
@@ -27,16 +26,17 @@ import (
 
 // Limits bounds a Host's memory.
 type Limits struct {
-	// BufferBytes bounds the unflushed entries of owned shards. Those of other shards may take
-	// twice as much.
+	// BufferBytes bounds the unflushed entries of owned shards. Those of followed shards may take
+	// twice as much, and those held as a witness as much again.
 	BufferBytes int64
-	// FollowerLogBytes is the size beyond which followers drop durable entries. A takeover is
-	// then slower, because it must fetch them.
+	// FollowerLogBytes bounds the entries outside memtables, together with what the memtables hold
+	// beyond their own limit. Followers drop durable entries to stay within it. A takeover is then
+	// slower, because it must fetch them.
 	FollowerLogBytes int64
 	// SegmentBytes is the amount of new entries that triggers a flush early.
 	SegmentBytes int64
-	// BackfillBytes is how much of the durable log a follower is sent. One that lacks more skips
-	// to the durable point, and a checkpoint closes its gap.
+	// BackfillBytes is how much of the durable log a follower is sent in order. One that lacks more
+	// skips to the durable point, and fetches its gap in the background.
 	BackfillBytes int64
 	// TransferBytes bounds the entries in one fetch, and the backlog of a link.
 	TransferBytes int64
@@ -64,9 +64,6 @@ type Stats struct {
 	WriteResults, ReadResults   [record.CodeCount]uint64
 	CommitLatency, RecoveryTime histogram.Histogram
 	FollowerFlushCount          uint64
-	MarkCount                   uint64
-	// MarkedTime sums the time that followers of owned shards were marked.
-	MarkedTime time.Duration
 	// HedgeCount counts the times that an owner turned to its witnesses.
 	HedgeCount uint64
 	// The bytes are those of the entries sent to followers, to witnesses, and to close followers' gaps.
@@ -75,246 +72,186 @@ type Stats struct {
 	BucketAnswerCount uint64
 }
 
-// shard is what this process holds of one shard.
-type shard struct {
-	id     record.ShardID
-	config clustermap.Config
-	log    shardLog
-	// durable is the highest known durable point: an entry that was committed and flushed, with all
-	// its predecessors, by the owner of its own epoch. The log contains it.
-	durable    record.Position
-	checkpoint record.Checkpoint
-	// submittedIndex is the last index that needs no flush by this process: it is durable, or in
-	// one of this process's segments.
-	submittedIndex uint64
-	marks          []storedMarks
-
-	// At most one of owner and recovery is set.
-	owner    *owner
-	recovery *recovery
-	parked   []parkedRequest
-	// parkedBytes sums the payloads of parked.
-	parkedBytes int64
-}
-
-func (s *shard) getHeader() header { return header{s.id, s.config.Epoch} }
-
-// Host runs the protocol for all shards of one process. All methods run on the event loop.
-type Host struct {
+// environment is what the parts of a Host share.
+type environment struct {
+	Config
 	Stats Stats
 
-	Config
 	current *clustermap.Map
-	// shards is indexed by ID, and nil where this process holds nothing. held lists the rest.
+	// held lists the shards of which this process holds anything.
+	held      []*shard
+	isStopped bool
+}
+
+// Host runs the protocol for all shards of one process. It gives each shard its role, and passes
+// events to the parts that do the work. All methods run on the event loop.
+type Host struct {
+	environment
+	// shards is indexed by ID, and nil where this process holds nothing.
 	shards []*shard
-	held   []*shard
 
-	admission admission
-	flusher   flusher
-	chunks    chunkPool
-	// dirty owners have something to send, and blocked ones wait for a link's backlog to drain.
-	dirty          []*owner
-	blocked        []*blockedLink
-	indexer        indexer
-	latenessChecks queue[latenessCheck]
-	streamReads    []*streamRead
-	streamWindow   logstream.Window
+	admission    admission.Controller
+	responder    responder
+	transmitter  transmitter
+	flusher      flusher
+	memory       logMemory
+	backfiller   backfiller
+	indexer      indexer
+	recoveries   *recovery.Manager
+	answerWriter *recovery.AnswerWriter
 
-	isStopped   bool
-	needsReport bool
-	heldBytes   int64
-	entryBuffer []record.Entry
-	pageBuffer  []byte
+	clusterTimeMs int64
+	writeRefusal  *record.Error
+	needsReport   bool
+	entryBuffer   []record.Entry
+	pageBuffer    []byte
 }
 
 // NewHost returns a Host that holds nothing. The caller then passes it the map with AdoptMap.
 func NewHost(config Config, shardCount int) *Host {
-	return &Host{
-		Config: config, shards: make([]*shard, shardCount), streamWindow: logstream.Window{LimitBytes: config.Limits.StreamReadBytes},
-		chunks: chunkPool{maxCount: int(config.Limits.FollowerLogBytes / 8 / chunkBytes)},
-	}
+	h := &Host{environment: environment{Config: config}, shards: make([]*shard, shardCount)}
+	shared := &h.environment
+	h.responder, h.flusher = responder{environment: shared}, flusher{environment: shared}
+	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
+	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
+	h.backfiller = backfiller{environment: shared, memory: &h.memory}
+	h.recoveries = recovery.NewManager(recovery.Config{
+		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket, Peers: config.Peers, StreamReadBytes: config.Limits.StreamReadBytes,
+		ReadCheckpoint: config.Engine.ReadCheckpoint, GetMemoryLimit: h.memory.getRecoveryLimit, OnChange: func() { h.needsReport = true }, Logger: config.Logger,
+	})
+	h.answerWriter = h.recoveries.NewAnswerWriter(h.flushForAnswers)
+	return h
 }
 
 // AdoptMap moves every shard to its configuration in current. From here on the process takes no
 // part in older epochs.
 func (h *Host) AdoptMap(current *clustermap.Map) {
-	h.current = current
-	h.held = h.held[:0]
-	for index := range current.Shards {
-		entry := &current.Shards[index]
-		h.Stream.Release(record.ShardID(index), entry.CheckpointedThrough())
-		isParticipant := entry.Current().HasParticipant(h.Self)
-		if h.shards[index] == nil && isParticipant {
-			h.shards[index] = &shard{id: record.ShardID(index)}
+	h.current, h.held, h.needsReport = current, h.held[:0], true
+	h.recoveries.SetMap(current)
+	for id := range record.ShardID(len(current.Shards)) {
+		entry := &current.Shards[id]
+		h.Stream.Release(id, entry.CheckpointedThrough())
+		hasRole := entry.Current().HasParticipant(h.Self) || slices.Contains(entry.Current().Learners[:], h.Self)
+		if h.shards[id] == nil && hasRole {
+			h.shards[id] = &shard{id: id}
 		}
-		s := h.shards[index]
+		s := h.shards[id]
 		if s == nil {
 			continue
 		}
 		h.adoptShard(s, entry)
-		if isParticipant || !s.log.end.IsZero() || len(s.marks) > 0 {
+		if hasRole || !s.log.End().IsZero() || len(s.witnessRuns) > 0 {
 			h.held = append(h.held, s)
 		} else {
-			h.shards[index] = nil
+			h.shards[id] = nil
 		}
 	}
-	h.needsReport = true
 }
 
 func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 	isNewEpoch := entry.Current().Epoch != s.config.Epoch
 	s.config = *entry.Current()
-	s.marks = slices.DeleteFunc(s.marks, func(marks storedMarks) bool { return marks.epoch < entry.DurableEpoch })
 	isOwner := s.config.Owner() == h.Self && !h.isStopped
+	if isNewEpoch || !s.receivesAppends(h.Self) {
+		h.backfiller.endTransfer(s)
+		s.isFollowing = false
+	}
 	if isNewEpoch {
-		s.recovery = nil
-		if s.owner != nil && (!isOwner || !h.maybeContinueOwnership(s, entry)) {
-			h.endOwnership(s)
+		s.cancelRecovery()
+		if s.owner != nil && (!isOwner || !s.owner.maybeContinue(entry)) {
+			s.owner.end()
 		}
 	}
-	if !s.config.HasReplica(h.Self) && s.log.end.Epoch < entry.DurableEpoch {
-		s.resetLog(record.Position{})
-		s.checkpoint = record.Checkpoint{}
-	}
+	s.dropSuperseded(entry, h.Self)
 	switch {
 	case !isOwner:
 		h.dispatchParked(s)
-	case s.recovery != nil:
-		h.advanceRecovery(s)
-	case s.owner == nil:
-		h.beginRecovery(s)
-	}
-}
-
-// resetLog replaces the log with an empty one that starts at the durable point base.
-func (s *shard) resetLog(base record.Position) {
-	s.log, s.durable, s.submittedIndex = newShardLog(base), base, base.Index
-}
-
-// HandleFrame processes a protocol message. An error means that the payload is malformed.
-func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []byte) error {
-	d := codec.NewDecoder(payload)
-	target := readHeader(&d)
-	if d.Failed() || int(target.shard) >= len(h.shards) {
-		return codec.ErrMalformed
-	}
-	s := h.shards[target.shard]
-	if s == nil {
-		if frameType != wire.FrameLogQuery && frameType != wire.FrameFetch {
-			return nil
-		}
-		s = &shard{id: target.shard, config: *h.current.Shards[target.shard].Current()}
-	}
-	if target.epoch != s.config.Epoch {
-		return nil
-	}
-	return h.dispatchFrame(s, from, frameType, &d)
-}
-
-func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType, d *codec.Decoder) error {
-	switch frameType {
-	case wire.FrameAppend:
-		if message := readAppend(d, h.entryBuffer); d.Finish() == nil {
-			h.entryBuffer = message.run.Entries
-			h.handleAppend(s, from, &message)
-		}
-	case wire.FrameAppendReply:
-		if message := readAppendReply(d); d.Finish() == nil && s.owner != nil {
-			h.handleAppendReply(s.owner, from, &message)
-		}
-	case wire.FrameLogQuery:
-		from.Send(wire.FrameLogAnswer, s.describeLog().appendTo)
-	case wire.FrameLogAnswer:
-		if message := readLogAnswer(d); d.Finish() == nil && s.recovery != nil {
-			h.handleLogAnswer(s, from, &message)
-		}
-	case wire.FrameFetch:
-		if message := readFetch(d); d.Finish() == nil {
-			h.handleFetch(s, from, &message)
-		}
-	case wire.FrameFetchReply:
-		if message := readFetch(d); d.Finish() == nil && s.recovery != nil {
-			h.handleFetchReply(s, from, &message)
-		}
-	case wire.FrameMark:
-		if message := readMark(d); d.Finish() == nil {
-			h.handleMark(s, from, &message)
-		}
-	case wire.FrameMarkReply:
-		if message := readMark(d); d.Finish() == nil && s.owner != nil {
-			h.handleMarkReply(s.owner, from, &message)
-		}
+	case s.owner != nil:
+		s.owner.updateLearners()
+	case s.recovery == nil:
+		s.log.ShareEntries()
+		s.recovery = h.recoveries.Begin(s, func(result recovery.Result) { h.beginOwnership(s, result) })
+		fallthrough
 	default:
-		return fmt.Errorf("frame type %d is unknown", frameType)
+		s.recovery.Advance()
 	}
-	return d.Finish()
+}
+
+// getShard returns an empty shard if this process holds nothing of it.
+func (h *Host) getShard(id record.ShardID) *shard {
+	if s := h.shards[id]; s != nil {
+		return s
+	}
+	return &shard{id: id, config: *h.current.Shards[id].Current()}
+}
+
+// flushForAnswers serves the recovery.AnswerWriter.
+func (h *Host) flushForAnswers(ids []record.ShardID, onFlushed func([]recovery.StoredAnswer)) bool {
+	var answers []recovery.StoredAnswer
+	for _, id := range ids {
+		answers = append(answers, h.getShard(id).newStoredAnswer())
+	}
+	return h.flusher.flushAll(func() {
+		h.Stats.BucketAnswerCount++
+		onFlushed(answers)
+	})
 }
 
 // HandleConnected resends what an earlier connection of link may have lost.
 func (h *Host) HandleConnected(link *peer.Link) {
-	for _, s := range h.held {
-		switch {
-		case s.recovery != nil:
-			h.sendQueries(s, link)
-		case s.owner != nil:
-			h.resendTo(s.owner, link)
-		}
-	}
+	h.recoveries.HandleConnected(link)
+	h.transmitter.handleConnected(link)
 }
 
 // Tick runs the timers that need no better resolution than the node's tick.
 func (h *Host) Tick(clusterTimeMs int64) {
-	h.admission.clusterTimeMs = clusterTimeMs
+	h.clusterTimeMs = clusterTimeMs
+	h.memory.enforceLimit(h.recoveries.CountLoadedBytes())
+	h.recoveries.Tick()
+	h.transmitter.tick()
 	for _, s := range h.held {
-		switch {
-		case s.owner != nil:
-			h.tickOwner(s.owner)
-		case s.recovery != nil:
-			h.tickRecovery(s)
+		if s.owner != nil {
+			s.owner.tick()
 		}
 		h.expireParked(s)
 	}
-	h.limitFollowerLogs()
-	h.tickFlush()
+	h.backfiller.tick()
+	if h.flusher.tick() {
+		h.admission.DecayUsage()
+	}
+	if !h.isStopped {
+		h.answerWriter.Tick()
+	}
 }
 
 // Advance ends an iteration of the event loop: it sends what the iteration's events produced, so
 // that one write to each peer carries the messages of all shards. It returns the time at which it
 // must be called again, if that is before limit.
 func (h *Host) Advance(limit time.Duration) time.Duration {
-	h.startStreamReads()
-	isIndexing := h.indexInherited()
-	limit = h.runLatenessChecks(limit)
-	h.sendAppends()
-	h.maybeFlushEarly()
-	if isIndexing {
-		return h.Executor.Now()
+	h.recoveries.Advance()
+	if h.indexer.applyBatch(h.Executor.Now()) {
+		limit = h.Executor.Now()
 	}
+	limit = h.backfiller.advance(h.transmitter.advance(limit))
+	h.flusher.maybeFlushEarly()
 	return limit
 }
 
-// Stop ends the process's part in every epoch: it accepts, commits, confirms and marks no more,
-// and flushes all that it holds. It still answers new owners.
+// Stop ends the process's part in every epoch: it accepts, commits, confirms and witnesses no more,
+// and flushes its logs. It still answers new owners.
 func (h *Host) Stop() {
 	h.isStopped = true
 	for _, s := range h.held {
-		s.recovery = nil
+		s.cancelRecovery()
 		if s.owner != nil {
-			h.endOwnership(s)
+			s.owner.end()
 		}
 		h.dispatchParked(s)
 	}
 }
 
 // SetWriteRefusal makes the process refuse every new write with failure, until it is called with nil.
-func (h *Host) SetWriteRefusal(failure *record.Error) { h.admission.refusal = failure }
+func (h *Host) SetWriteRefusal(failure *record.Error) { h.writeRefusal = failure }
 
-// ListFailures returns the recoveries whose last attempt failed.
-func (h *Host) ListFailures() (failures []status.Failure) {
-	for _, s := range h.held {
-		if s.recovery != nil && s.recovery.failure != nil {
-			failures = append(failures, status.Failure{Job: status.JobRecovery, Shard: int(s.id), Message: s.recovery.failure.Message, RefusesWrites: true})
-		}
-	}
-	return failures
-}
+// IsFlushed reports whether the logs of this process are in the bucket.
+func (h *Host) IsFlushed() bool { return h.flusher.isFlushed() }

@@ -19,15 +19,14 @@ type indexer struct {
 	lastBatchAt time.Duration
 }
 
-func (o *owner) countUnindexed() uint64 { return o.log.end.Index - o.appliedIndex }
+func (o *owner) countUnindexed() uint64 { return o.log.End().Index - o.appliedIndex }
 
 // isIndexed reports whether the store has seen the whole log, and so can answer requests.
 func (o *owner) isIndexed() bool { return o.countUnindexed() == 0 }
 
-func (h *Host) enqueueIndexing(o *owner) {
-	x := &h.indexer
+func (x *indexer) enqueue(o *owner, now time.Duration) {
 	if len(x.owners) == 0 {
-		x.lastBatchAt = h.Executor.Now()
+		x.lastBatchAt = now
 	}
 	index := len(x.owners)
 	for index > 0 && x.owners[index-1].countUnindexed() > o.countUnindexed() {
@@ -36,9 +35,8 @@ func (h *Host) enqueueIndexing(o *owner) {
 	x.owners = slices.Insert(x.owners, index, o)
 }
 
-// indexInherited applies one batch, and reports whether entries remain.
-func (h *Host) indexInherited() bool {
-	x, now := &h.indexer, h.Executor.Now()
+// applyBatch applies one batch, and reports whether entries remain.
+func (x *indexer) applyBatch(now time.Duration) bool {
 	budget := uint64(min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
 	for x.lastBatchAt = now; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
 		o := x.owners[0]
@@ -46,14 +44,15 @@ func (h *Host) indexInherited() bool {
 			continue
 		}
 		count := min(budget, o.countUnindexed())
-		for _, entry := range o.log.getRun(o.appliedIndex, o.appliedIndex+count).Entries {
+		for _, entry := range o.log.GetRun(o.appliedIndex, o.appliedIndex+count).Entries {
 			o.store.Apply(entry)
 		}
+		o.host.memory.unindexedBytes -= o.log.CountBytes(o.appliedIndex, o.appliedIndex+count)
 		if o.appliedIndex, budget = o.appliedIndex+count, budget-count; !o.isIndexed() {
 			break
 		}
 		o.store.SetDurable(o.durable)
-		h.dispatchParked(o.shard)
+		o.host.dispatchParked(o.shard)
 	}
 	return len(x.owners) > 0
 }

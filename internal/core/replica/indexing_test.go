@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -14,11 +15,11 @@ func inheritLogs(t *testing.T, entryCounts ...int) *fixture {
 	f := newShardedFixture(t, len(entryCounts), processes{2, 1, 3}, processes{})
 	for shard, count := range entryCounts {
 		run := newRun(at(0, 0), slices.Repeat([]record.Epoch{1}, count)...)
-		f.receive(2, wire.FrameAppend, &appendMessage{header: header{record.ShardID(shard), 1}, run: run})
+		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 1}, Run: run})
 	}
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	for shard := range entryCounts {
-		f.receive(3, wire.FrameLogAnswer, &logAnswer{header: header{record.ShardID(shard), 2}})
+		f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 2}})
 	}
 	return f
 }
@@ -62,7 +63,7 @@ func TestRecoveringShardParksBoundedBytes(t *testing.T) {
 	}
 	f.beginEpoch(processes{3, 1, 4}, processes{})
 	f.expectReplies(slices.Repeat([]record.Code{record.CodeNotOwner}, 4)...)
-	if parkedBytes := f.host.shards[0].parkedBytes; f.host.heldBytes != 0 || parkedBytes != 0 {
-		t.Errorf("%d bytes are held and %d parked after all requests were answered", f.host.heldBytes, parkedBytes)
+	if parkedBytes := f.host.shards[0].parkedBytes; f.host.responder.heldBytes != 0 || parkedBytes != 0 {
+		t.Errorf("%d bytes are held and %d parked after all requests were answered", f.host.responder.heldBytes, parkedBytes)
 	}
 }

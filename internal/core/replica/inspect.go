@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -11,39 +12,39 @@ type Message struct {
 	Shard record.ShardID
 	Epoch record.Epoch
 	Round uint64
-	// Run is the content of a FrameAppend or a FrameFetchReply. It aliases the payload.
+	// Run holds the frame's entries. It aliases the payload.
 	Run record.Run
-	// End is the end of an accepted run, of a log, or of the entries to fetch.
+	// End is the end of a run, of a log, or of the entries to fetch.
 	End, Durable record.Position
-	// FloorIndex is where the sender's log starts, or where a fetch stops.
+	// FloorIndex is where the sender's log starts, the base of a hedge, or where a fetch stops.
 	FloorIndex uint64
 	IsAccepted bool
-	// Follower and Counter are the content of a FrameMark or a FrameMarkReply.
-	Follower int
-	Counter  uint32
 }
 
 // InspectFrame decodes a frame that Host.HandleFrame accepts, for traces and checkers.
 func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	d := codec.NewDecoder(payload)
-	target := readHeader(&d)
-	m := Message{Shard: target.shard, Epoch: target.epoch}
+	if frameType == wire.FrameConfirm || frameType == wire.FrameConfirmReply {
+		return Message{Round: protocol.ReadConfirmation(&d).Round}, d.Finish()
+	}
+	header := protocol.ReadHeader(&d)
+	m := Message{Shard: header.Shard, Epoch: header.Epoch}
 	switch frameType {
 	case wire.FrameAppend:
-		message := readAppend(&d, nil)
-		m.Round, m.Durable, m.Run, m.End = message.round, message.durable, message.run, message.run.End()
-	case wire.FrameAppendReply:
-		reply := readAppendReply(&d)
-		m.Round, m.IsAccepted, m.End, m.FloorIndex = reply.round, reply.isAccepted, reply.end, reply.floorIndex
+		message := protocol.ReadAppend(&d, nil)
+		m.Round, m.Durable, m.Run, m.End = message.Round, message.Durable, message.Run, message.Run.End()
+	case wire.FrameHedge:
+		message := protocol.ReadHedge(&d, nil)
+		m.Round, m.FloorIndex, m.Run, m.End = message.Round, message.Base.Index, message.Run, message.Run.End()
+	case wire.FrameAppendReply, wire.FrameHedgeReply:
+		reply := protocol.ReadAppendReply(&d)
+		m.Round, m.IsAccepted, m.End, m.FloorIndex = reply.Round, reply.IsAccepted, reply.End, reply.FloorIndex
 	case wire.FrameLogAnswer:
-		answer := readLogAnswer(&d)
-		m.End, m.Durable, m.FloorIndex = answer.end, answer.durable, answer.base.Index
-	case wire.FrameFetch, wire.FrameFetchReply:
-		message := readFetch(&d)
-		m.End, m.FloorIndex, m.Run = message.last, message.afterIndex, message.run
-	case wire.FrameMark, wire.FrameMarkReply:
-		message := readMark(&d)
-		m.Follower, m.Counter = message.follower, message.counter
+		answer := protocol.ReadLogAnswer(&d, header)
+		m.End, m.Durable, m.FloorIndex = answer.End, answer.Durable, answer.Base.Index
+	case wire.FrameFetch, wire.FrameFetchReply, wire.FrameBackfill, wire.FrameBackfillReply:
+		message := protocol.ReadFetch(&d)
+		m.End, m.FloorIndex, m.Run = message.Last, message.AfterIndex, message.Run
 	}
 	return m, d.Finish()
 }

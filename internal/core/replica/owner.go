@@ -4,182 +4,247 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+)
+
+// maxKeptConfigCount is the number of a shard's configurations in the map beyond which its owner
+// checkpoints, so that the controller can drop the earlier ones.
+const maxKeptConfigCount = 8
+
+// The slots of owner.recipients.
+const (
+	firstWitnessSlot = 2
+	firstLearnerSlot = firstWitnessSlot + len(clustermap.Config{}.Witnesses)
+	slotCount        = firstLearnerSlot + len(clustermap.Config{}.Learners)
 )
 
 // owner is the state of a shard that this process owns. Entries are applied to the store when they
 // are appended, and every reply waits until the entries that it may depend on have committed.
 type owner struct {
 	*shard
-	store     *storage.Shard
-	followers [2]follower
+	host  *Host
+	store *storage.Shard
 	// startIndex is the epoch's start entry. Nothing commits or becomes durable before it does,
-	// because an inherited entry can still be replaced while it is only on two replicas.
+	// because an inherited entry can be replaced however many processes hold it.
 	startIndex   uint64
 	commitIndex  uint64
 	appliedIndex uint64
 	// flushedIndex is the last index that is durable or in this process's gap-free stream prefix.
 	flushedIndex uint64
-	// round rises with each event that needs a fresh answer from the followers.
-	round          uint64
-	confirmedRound uint64
-	waiters        queue[waiter]
+	// awaitedRound is the last confirmation round that a reply waits for.
+	awaitedRound, confirmedRound uint64
+	waiters                      queue[waiter]
 
-	isDirty      bool
-	isEnded      bool
-	isCommitLate bool
-	requestCount uint32
+	// isDirty and isWatched say that the transmitter lists this owner.
+	isDirty, isWatched bool
+	isEnded            bool
+	requestCount       uint32
+	epochStartedAt     time.Duration
 	// recoveryStartedAt is nonzero until the first commit after a takeover.
 	recoveryStartedAt time.Duration
+	// recipients has the followers, the witnesses and the learners, and nil in unused slots.
+	recipients [slotCount]*recipient
 }
 
-// beginOwnership starts the current epoch on the log that recovery has put in place.
-func (h *Host) beginOwnership(s *shard, recoveryStartedAt time.Duration) {
-	o := &owner{shard: s, commitIndex: s.durable.Index, appliedIndex: s.log.base.Index, flushedIndex: s.durable.Index}
-	if s.config.Epoch > 1 {
-		o.recoveryStartedAt = recoveryStartedAt
+func (o *owner) getNow() time.Duration { return o.host.Executor.Now() }
+
+// beginOwnership starts the current epoch on a recovered log. Entries beyond the durable point will
+// be flushed again, because only this process's own stream can make its start entry durable.
+func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
+	now := h.Executor.Now()
+	s.resetLog(recovered.Checkpoint.Position)
+	for _, entry := range recovered.Entries {
+		s.log.Append(entry, now)
 	}
-	s.owner = o
-	o.store = h.Engine.Open(s.id, s.config.Epoch, s.checkpoint, func(checkpoint record.Checkpoint) { h.handleCheckpoint(o, checkpoint) })
-	h.admission.unflushedBytes += s.log.countBytesAfter(s.durable.Index)
-	h.admission.addInherited(s.log.countBytesAfter(0), h.Limits.FollowerLogBytes, h.Executor.Now())
-	h.enqueueIndexing(o)
-	h.startEpoch(o)
+	if recovered.Durable.IsAfter(s.durable) && s.log.Contains(recovered.Durable) {
+		s.setDurable(recovered.Durable)
+	}
+	s.checkpoint, s.isEvicted = recovered.Checkpoint, false
+	h.Stream.Release(s.id, s.checkpoint.Position)
+
+	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, appliedIndex: s.log.Base().Index, flushedIndex: s.durable.Index}
+	if s.config.Epoch > 1 {
+		o.recoveryStartedAt = s.recovery.StartedAt
+	}
+	s.owner, s.recovery = o, nil
+	o.store = h.Engine.Open(s.id, s.config.Epoch, s.checkpoint, o.handleCheckpoint)
+	h.flusher.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
+	h.memory.unindexedBytes += s.log.SizeBytes()
+	h.admission.AddInherited(s.log.SizeBytes(), h.Limits.FollowerLogBytes, now)
+	h.indexer.enqueue(o, now)
+	o.startEpoch()
 }
 
-// maybeContinueOwnership carries an owner into its next epoch without a pause. Its own log is a
-// sufficient answer if no other epoch was active in between.
-func (h *Host) maybeContinueOwnership(s *shard, entry *clustermap.Shard) bool {
+// maybeContinue carries the owner into its next epoch without a pause. Its own log is a sufficient
+// answer if no other epoch was active in between.
+func (o *owner) maybeContinue(entry *clustermap.Shard) bool {
 	configs := entry.Configs
-	if !s.config.IsActive || len(configs) < 2 || configs[len(configs)-2].Epoch != max(s.log.end.Epoch, 1) {
+	if !o.config.IsActive || len(configs) < 2 || configs[len(configs)-2].Epoch != max(o.log.End().Epoch, 1) {
 		return false
 	}
-	s.owner.store.SetEpoch(s.config.Epoch)
-	h.startEpoch(s.owner)
+	o.store.SetEpoch(o.config.Epoch)
+	o.startEpoch()
 	return true
 }
 
-func (h *Host) startEpoch(o *owner) {
-	for slot, incarnation := range o.config.Followers() {
-		h.endMark(&o.followers[slot])
-		o.followers[slot] = follower{sentIndex: o.log.end.Index}
-		if incarnation != 0 {
-			o.followers[slot].link = h.Peers.Get(incarnation)
-		}
+// startEpoch forgets all acknowledgements, which held for the members of another configuration.
+func (o *owner) startEpoch() {
+	participants := o.config.Participants()
+	clear(o.recipients[:])
+	for slot, process := range participants[1:] {
+		o.setRecipient(slot, process)
 	}
+	o.updateLearners()
 	// The first epoch inherits nothing, so it needs no start entry and a new cluster writes nothing.
 	if o.config.Epoch > 1 {
-		h.appendEntry(o, record.EntryStart, nil)
-		h.flushSoon()
+		o.appendEntry(record.EntryStart, nil)
+		o.host.flusher.flushSoon()
 	}
-	o.startIndex, o.isCommitLate = o.log.end.Index, false
-	h.beginRound(o)
+	o.startIndex, o.epochStartedAt = o.log.End().Index, o.getNow()
+	if o.awaitedRound > o.confirmedRound {
+		o.requestConfirmation()
+	}
 }
 
-// endOwnership fails all waiting requests. The log stays, for the next owner and for flushing.
-func (h *Host) endOwnership(s *shard) {
-	o := s.owner
-	s.owner, o.isEnded = nil, true
-	o.store.Close()
-	h.admission.unflushedBytes -= s.log.countBytesAfter(s.durable.Index)
-	for slot := range o.followers {
-		h.endMark(&o.followers[slot])
+func (o *owner) updateLearners() {
+	for index, process := range o.config.Learners {
+		if r := o.recipients[firstLearnerSlot+index]; r == nil || r.channel.Incarnation != process {
+			o.setRecipient(firstLearnerSlot+index, process)
+		}
 	}
+}
+
+// end fails all waiting requests. The log stays, for the next owner and for flushing.
+func (o *owner) end() {
+	h := o.host
+	o.shard.owner, o.isEnded = nil, true
+	clear(o.recipients[:])
+	o.store.Close()
+	h.flusher.unflushedBytes -= o.log.CountBytesAfter(o.durable.Index)
+	h.memory.unindexedBytes -= o.log.CountBytesAfter(o.appliedIndex)
+	h.memory.trimLog(o.shard, o.checkpoint.Position.Index)
 	for ; o.waiters.peek() != nil; o.waiters.pop() {
-		h.abandon(o, o.waiters.peek())
+		h.responder.abandon(o, o.waiters.peek())
+	}
+}
+
+func (o *owner) tick() {
+	o.probeRecipients()
+	for w := o.waiters.peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.peek() {
+		o.host.responder.abandon(o, w)
+		o.waiters.pop()
+	}
+	if len(o.host.current.Shards[o.id].Configs) > maxKeptConfigCount {
+		o.store.RequestCheckpoint(o.startIndex)
 	}
 }
 
 // appendWrite requires o.isIndexed.
-func (h *Host) appendWrite(o *owner, write *record.Write) record.Position {
+func (o *owner) appendWrite(write *record.Write) record.Position {
 	position := o.getNextPosition()
 	o.appliedIndex++
-	h.logEntry(o, o.store.AppendWrite(position, write))
+	o.logEntry(o.store.AppendWrite(position, write))
 	return position
 }
 
-func (h *Host) appendEntry(o *owner, kind record.EntryKind, body []byte) {
+func (o *owner) appendEntry(kind record.EntryKind, body []byte) {
 	entry := record.NewEntry(o.getNextPosition(), kind, body)
 	if o.isIndexed() {
 		o.store.Apply(entry)
 		o.appliedIndex++
+	} else {
+		o.host.memory.unindexedBytes += int64(len(entry)) + shardlog.EntryOverheadBytes
 	}
-	h.logEntry(o, entry)
+	o.logEntry(entry)
 }
 
 func (o *owner) getNextPosition() record.Position {
-	return record.Position{Epoch: o.config.Epoch, Index: o.log.end.Index + 1}
+	return record.Position{Epoch: o.config.Epoch, Index: o.log.End().Index + 1}
 }
 
-func (h *Host) logEntry(o *owner, entry record.Entry) {
-	o.log.append(entry, h.Executor.Now())
-	sizeBytes := int64(len(entry)) + entryOverheadBytes
-	h.admission.unflushedBytes += sizeBytes
-	h.flusher.unsubmittedBytes += sizeBytes
-	h.markDirty(o)
+func (o *owner) logEntry(entry record.Entry) {
+	o.log.Append(entry, o.getNow())
+	flusher, sizeBytes := &o.host.flusher, int64(len(entry))+shardlog.EntryOverheadBytes
+	flusher.unflushedBytes, flusher.unsubmittedBytes = flusher.unflushedBytes+sizeBytes, flusher.unsubmittedBytes+sizeBytes
+	o.host.transmitter.markDirty(o)
+	o.maybeHedgeAtOnce()
 }
 
-// advanceCommit applies the commit rule, and answers the requests that it releases.
-func (h *Host) advanceCommit(o *owner) {
-	first, second := &o.followers[0], &o.followers[1]
-	isRequired := [2]bool{o.isRequired(first), o.isRequired(second)}
-	if index := quorum.Commit([2]uint64{first.matchIndex, second.matchIndex}, isRequired); index >= o.startIndex && index > o.commitIndex {
+// applyCommitRule returns the highest result of getValue that enough recipients have reached.
+func (o *owner) applyCommitRule(getValue func(*recipient) uint64) uint64 {
+	var values [firstLearnerSlot]uint64
+	for slot, r := range o.recipients[:firstLearnerSlot] {
+		if r != nil {
+			values[slot] = getValue(r)
+		}
+	}
+	return quorum.Commit(&o.config, [2]uint64(values[:firstWitnessSlot]), [3]uint64(values[firstWitnessSlot:]))
+}
+
+func (o *owner) advanceCommit() {
+	if index := o.applyCommitRule((*recipient).getMatchIndex); index >= o.startIndex && index > o.commitIndex {
 		o.commitIndex = index
-		h.advanceDurable(o)
+		o.advanceDurable()
 		if o.recoveryStartedAt != 0 {
-			h.Stats.RecoveryTime.Observe(h.Executor.Now() - o.recoveryStartedAt)
+			o.host.Stats.RecoveryTime.Observe(o.getNow() - o.recoveryStartedAt)
 			o.recoveryStartedAt = 0
 		}
 	}
-	o.confirmedRound = max(o.confirmedRound, quorum.Commit([2]uint64{first.confirmedRound, second.confirmedRound}, isRequired))
+	o.releaseWaiters()
+}
+
+// releaseWaiters sends the replies that are committed and confirmed.
+func (o *owner) releaseWaiters() {
 	for w := o.waiters.peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.peek() {
-		h.complete(w)
+		o.host.responder.complete(w)
 		o.waiters.pop()
+	}
+	if o.commitIndex < o.log.End().Index || o.confirmedRound < o.awaitedRound {
+		o.host.transmitter.watch(o)
 	}
 }
 
 // advanceDurable moves the durable point to the last entry of this epoch that is both committed
 // and flushed, and announces it.
-func (h *Host) advanceDurable(o *owner) {
+func (o *owner) advanceDurable() {
 	index := min(o.commitIndex, o.flushedIndex)
 	if index < o.startIndex || index <= o.durable.Index {
 		return
 	}
-	h.needsReport = h.needsReport || o.durable.Epoch < o.config.Epoch
-	h.admission.unflushedBytes -= o.log.countBytes(o.durable.Index, index)
-	o.setDurable(o.log.getPosition(index))
+	o.host.needsReport = o.host.needsReport || o.durable.Epoch < o.config.Epoch
+	o.raiseDurable(o.log.GetPosition(index))
 	if o.isIndexed() {
 		o.store.SetDurable(o.durable)
 	}
-	h.beginRound(o)
+	o.announceProgress()
 }
 
-func (h *Host) handleCheckpoint(o *owner, checkpoint record.Checkpoint) {
-	if o.isEnded || !checkpoint.Position.IsAfter(o.checkpoint.Position) || !o.log.contains(checkpoint.Position) {
+func (o *owner) raiseDurable(durable record.Position) {
+	o.host.flusher.unflushedBytes -= o.log.CountBytes(o.durable.Index, durable.Index)
+	o.setDurable(durable)
+}
+
+func (o *owner) handleCheckpoint(checkpoint record.Checkpoint) {
+	if o.isEnded || !checkpoint.Position.IsAfter(o.checkpoint.Position) || !o.log.Contains(checkpoint.Position) {
 		return
 	}
 	if checkpoint.Position.Index > o.durable.Index {
 		// An earlier owner had checkpointed more than any replica knew to be durable.
-		h.admission.unflushedBytes -= o.log.countBytes(o.durable.Index, checkpoint.Position.Index)
-		o.setDurable(checkpoint.Position)
+		o.raiseDurable(checkpoint.Position)
 	}
-	h.setCheckpoint(o.shard, checkpoint)
-	h.beginRound(o)
+	o.checkpoint = checkpoint
+	o.host.Stream.Release(o.id, checkpoint.Position)
+	o.announceProgress()
 }
 
-// findFollower returns the follower at the other end of link, or nil.
-func (o *owner) findFollower(link *peer.Link) *follower {
-	for slot := range o.followers {
-		if o.followers[slot].link == link {
-			return &o.followers[slot]
-		}
+// getDelayAfter returns the age of the first entry of this epoch after index, or 0 if there is none.
+func (o *owner) getDelayAfter(index uint64) time.Duration {
+	if index = max(index+1, o.startIndex, o.log.Base().Index+1); index > o.log.End().Index {
+		return 0
 	}
-	return nil
-}
-
-func (o *owner) hasReachableFollower() bool {
-	return o.followers[0].isReachable() || o.followers[1].isReachable()
+	return o.getNow() - o.log.GetArrival(index)
 }

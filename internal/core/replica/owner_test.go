@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -17,13 +18,17 @@ func TestRepliesWaitForCommitAndFreshConfirmation(t *testing.T) {
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK)
 
-	delayed := readAppend(f.takeLast(3, wire.FrameAppend), nil)
+	f.sendRead("a")
+	delayed := protocol.ReadConfirmation(f.takeLast(3, wire.FrameConfirm))
+	f.confirm(2)
+	f.expectReplies(record.CodeOK)
+
 	f.sendRead("a")
 	f.sendRead("absent")
 	f.sendWrite(write)
-	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: delayed.round, isAccepted: true, end: delayed.run.End()})
+	f.receive(3, wire.FrameConfirmReply, &delayed)
 	f.expectReplies()
-	f.acknowledge(3)
+	f.confirm(3)
 	f.expectReplies(record.CodeOK, record.CodeNotFound, record.CodeOK)
 	f.expectLogEnd(at(1, 1))
 }
@@ -42,39 +47,11 @@ func TestAppendedWriteIsNeverReportedAsRefused(t *testing.T) {
 			f.sendWrite(f.encodeWrite("a", 1))
 			f.sendRead("a")
 			test.interrupt(f)
-			if f.expectReplies(record.CodeOutcomeUnknown, test.readCode); f.host.heldBytes != 0 {
-				t.Errorf("%d bytes of requests are still held", f.host.heldBytes)
+			if f.expectReplies(record.CodeOutcomeUnknown, test.readCode); f.host.responder.heldBytes != 0 {
+				t.Errorf("%d bytes of requests are still held", f.host.responder.heldBytes)
 			}
 		})
 	}
-}
-
-func TestInSyncCommitSkipsFollowerOnlyOnceTwoWitnessesStoreMark(t *testing.T) {
-	f := newFixture(t, processes{1, 2, 3}, processes{4, 5, 6})
-	f.sendWrite(f.encodeWrite("a", 1))
-	f.acknowledge(2)
-	f.advance(latenessTimeout)
-	mark := readMark(f.takeLast(4, wire.FrameMark))
-	mark.header = f.getHeader()
-	f.receive(4, wire.FrameMarkReply, &mark)
-	f.receive(4, wire.FrameMarkReply, &mark)
-	f.receive(2, wire.FrameMarkReply, &mark)
-	f.expectReplies()
-	f.receive(6, wire.FrameMarkReply, &mark)
-	f.expectReplies(record.CodeOK)
-
-	// Once a clear is sent the follower is required, and replies to the old mark do not count.
-	f.advance(initialMarkHold)
-	f.acknowledge(3)
-	if cleared := readMark(f.takeLast(5, wire.FrameMark)); cleared.follower != 1 || cleared.counter != 2 {
-		t.Fatalf("got %+v, expected counter 2 of follower 1", cleared)
-	}
-	f.sendWrite(f.encodeWrite("a", 1))
-	f.acknowledge(2)
-	f.advance(latenessTimeout)
-	f.receive(4, wire.FrameMarkReply, &mark)
-	f.receive(5, wire.FrameMarkReply, &mark)
-	f.expectReplies()
 }
 
 func TestDurablePointNeedsCommitAndFlush(t *testing.T) {
@@ -99,12 +76,12 @@ func TestNewOwnerServesOnlyAfterSufficientAnswersAndStartEntry(t *testing.T) {
 	if f.takeLast(4, wire.FrameAppend) != nil {
 		t.Fatal("the epoch started on one follower's log alone")
 	}
-	f.receive(3, wire.FrameLogAnswer, &logAnswer{header: f.getHeader(), end: at(1, 3)})
-	request := readFetch(f.takeLast(3, wire.FrameFetch))
-	f.receive(3, wire.FrameFetchReply, &fetchMessage{header: f.getHeader(), last: request.last, run: newRun(at(1, 1), 1, 1)})
+	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 3)})
+	request := protocol.ReadFetch(f.takeLast(3, wire.FrameFetch))
+	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: request.Last, Run: newRun(at(1, 1), 1, 1)})
 	f.expectLogEnd(at(2, 4))
-	round := f.host.shards[0].owner.round
-	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: round, isAccepted: true, end: at(1, 3)})
+	f.confirm(4)
+	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 3)})
 	if f.expectReplies(); f.host.shards[0].owner.commitIndex != 0 {
 		t.Error("inherited entries committed before the start entry")
 	}
@@ -120,7 +97,7 @@ func TestRecoveryWithoutDeadPairWaitsForLossReport(t *testing.T) {
 	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
 	setPairState(clustermap.Down)
 	f.beginEpoch(processes{1, 4, 5}, processes{})
-	f.advance(probeInterval)
+	f.advance(protocol.ResendInterval)
 	f.executor.RunTasks()
 	f.sendRead("a")
 	f.expectReplies(record.CodeUnavailable)
@@ -145,9 +122,9 @@ func TestDuplicateOfCommittedWriteWaitsForFreshConfirmation(t *testing.T) {
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK)
 	f.sendWrite(write)
-	f.receive(3, wire.FrameAppendReply, &appendReply{header: f.getHeader(), round: 1, isAccepted: true, end: at(1, 1)})
+	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 1)})
 	f.expectReplies()
-	f.acknowledge(2)
+	f.confirm(2)
 	f.expectReplies(record.CodeOK)
 	f.expectLogEnd(at(1, 1))
 }

@@ -24,8 +24,8 @@ type parkedRequest struct {
 // park holds a request until its shard has recovered, or refuses it.
 func (h *Host) park(s *shard, call Call, payload []byte) {
 	if s.parkedBytes >= maxParkedBytes {
-		h.fail(call, newRecoveringError(s))
-	} else if h.reserveHeldBytes(call, len(payload)) {
+		h.responder.fail(call, newRecoveringError(s))
+	} else if h.responder.reserve(call, len(payload)) {
 		s.parked = append(s.parked, parkedRequest{call, bytes.Clone(payload), h.Executor.Now()})
 		s.parkedBytes += int64(len(payload))
 	}
@@ -40,15 +40,16 @@ func (h *Host) dispatchParked(s *shard) {
 	parked := s.parked
 	s.parked, s.parkedBytes = nil, 0
 	for _, request := range parked {
-		h.releaseHeldBytes(len(request.payload))
+		h.responder.release(len(request.payload))
+		request.timing.Queued += h.Executor.Now() - request.parkedAt
 		h.HandleRequest(request.Call, request.payload)
 	}
 }
 
 func (h *Host) expireParked(s *shard) {
 	for len(s.parked) > 0 && h.Executor.Now()-s.parked[0].parkedAt > parkTimeout {
-		h.releaseHeldBytes(len(s.parked[0].payload))
-		h.fail(s.parked[0].Call, newRecoveringError(s))
+		h.responder.release(len(s.parked[0].payload))
+		h.responder.fail(s.parked[0].Call, newRecoveringError(s))
 		s.parkedBytes -= int64(len(s.parked[0].payload))
 		s.parked[0] = parkedRequest{}
 		s.parked = s.parked[1:]

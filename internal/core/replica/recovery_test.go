@@ -4,9 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -35,7 +38,7 @@ func (f *fixture) recoverFromDamagedStream() (damagedKey string) {
 		m.FindMember(2).State, m.FindMember(3).State = clustermap.Dead, clustermap.Dead
 	})
 	f.beginEpoch(processes{1, 4, 5}, processes{})
-	for range 3 {
+	for range 4 {
 		f.executor.RunTasks()
 		f.advance(0)
 	}
@@ -64,31 +67,29 @@ func TestRecoveryTakesEntriesOfDamagedSegmentFromAnotherCopy(t *testing.T) {
 func TestRecoveryRepeatsLateFetchRarelyAndReadsStreamsLast(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	f.beginEpoch(processes{1, 3, 4}, processes{})
-	f.receive(3, wire.FrameLogAnswer, &logAnswer{header: f.getHeader(), end: at(1, 3)})
+	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 3)})
 	if f.takeLast(3, wire.FrameFetch) == nil {
 		t.Fatal("the missing entries were not requested")
 	}
-	if f.advance(fetchTimeout / 2); f.takeLast(3, wire.FrameFetch) != nil {
+	if f.advance(recovery.FetchTimeout / 2); f.takeLast(3, wire.FrameFetch) != nil {
 		t.Error("the fetch was repeated before its timeout")
 	}
-	if f.advance(fetchTimeout / 2); f.takeLast(3, wire.FrameFetch) == nil {
+	if f.advance(recovery.FetchTimeout / 2); f.takeLast(3, wire.FrameFetch) == nil {
 		t.Error("the fetch was not repeated after its timeout")
 	}
 	f.host.Peers.HandleDisconnected(3)
-	if f.advance(fetchTimeout); len(f.host.streamReads) > 0 {
+	if f.advance(recovery.FetchTimeout); f.host.recoveries.CountStreamReads() > 0 {
 		t.Error("streams are read although the source may still return")
 	}
-	if f.advance(sourceTimeout - fetchTimeout); len(f.host.streamReads) == 0 {
+	if f.advance(recovery.SourceTimeout - recovery.FetchTimeout); f.host.recoveries.CountStreamReads() == 0 {
 		t.Fatal("no stream is read after the source's timeout")
 	}
 
 	f.host.Peers.HandleConnected(3, &f.senders[3])
-	f.receive(3, wire.FrameFetchReply, &fetchMessage{header: f.getHeader(), last: at(1, 3), run: newRun(at(0, 0), 1, 1, 1)})
+	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Run: newRun(at(0, 0), 1, 1, 1)})
 	f.expectLogEnd(at(2, 4))
-	for _, read := range f.host.streamReads {
-		if !read.request.IsCancelled.Load() {
-			t.Errorf("the read of stream %v goes on after the recovery has ended", read.stream)
-		}
+	if count := f.host.recoveries.CountStreamReads(); count > 0 {
+		t.Errorf("%d stream reads go on after the recovery has ended", count)
 	}
 }
 
@@ -103,7 +104,69 @@ func TestSharedStreamReadOutlivesOneOfItsRecoveries(t *testing.T) {
 	f.changeMap(func(m *clustermap.Map) {
 		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs), clustermap.Config{Epoch: 3, Replicas: processes{5, 6}})
 	})
-	if len(f.host.streamReads) != 3 || slices.ContainsFunc(f.host.streamReads, func(read *streamRead) bool { return read.request.IsCancelled.Load() }) {
-		t.Errorf("expected 3 reads that go on for shard 1, got %d, or a cancelled one", len(f.host.streamReads))
+	if count := f.host.recoveries.CountStreamReads(); count != 3 {
+		t.Errorf("%d stream reads go on for shard 1, expected 3", count)
+	}
+}
+
+func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
+	const shardCount, segmentCount, bodyBytes, limitBytes = 16, 10, 1000, 35_000
+	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
+	f.host.Limits.FollowerLogBytes = limitBytes
+	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: f.host.Bucket, ID: 2}, ShardCount: shardCount}, &f.executor)
+	for index := range uint64(segmentCount) {
+		batch := logstream.Batch{DurablePoints: make([]record.Position, shardCount), OnFlushed: func() {}}
+		for shard := range record.ShardID(shardCount) {
+			batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: shard, Run: newSizedRun(index, index+1, bodyBytes)})
+		}
+		writer.Submit(batch)
+	}
+	f.executor.RunTasks()
+	f.setStates(clustermap.Dead, 2, 3, 4)
+	f.beginEpoch(processes{1, 5, 6}, processes{})
+	// A loaded log stays in its recovery until the loss is recorded.
+	for startedCount := 0; startedCount < shardCount; {
+		f.runFor(time.Second)
+		var losses []clustermap.LossReport
+		for _, report := range f.host.ListShardReports() {
+			if report.CanStart {
+				losses = append(losses, clustermap.LossReport{Shard: report.Shard, Epoch: 2})
+			} else if f.host.shards[report.Shard].owner == nil && (!report.IsQueued || !strings.Contains(report.Cause, "memory")) {
+				t.Fatalf("got %+v, expected a recovery that is queued for memory", report)
+			}
+		}
+		if expected := min(limitBytes/segmentCount/bodyBytes, shardCount-startedCount); len(losses) != expected {
+			t.Fatalf("%d logs are loaded at once, expected %d", len(losses), expected)
+		}
+		f.changeMap(func(m *clustermap.Map) { m.LossReports = losses })
+		startedCount += len(losses)
+	}
+	f.expectLogEnd(at(2, segmentCount+1))
+}
+
+func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.host.Limits.FollowerLogBytes = 2500
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10), Durable: at(1, 10)})
+	for range 20 {
+		if d := f.takeLast(2, wire.FrameFetch); d != nil {
+			last := protocol.ReadFetch(d).Last
+			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Run: newSizedRun(last.Index-1, last.Index, 1000)})
+		}
+		f.advance(time.Millisecond)
+	}
+	f.expectLogEnd(at(2, 11))
+}
+
+func TestRecoveryOlderThanLogNamesItsCause(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(7, 10)})
+	for range 2 {
+		if failures := f.host.ListFailures(); len(failures) != 1 || !strings.Contains(failures[0].Message, at(7, 10).String()) {
+			t.Fatalf("got the failures %+v, expected one that names the revision", failures)
+		}
+		f.runFor(3 * time.Second)
 	}
 }

@@ -4,191 +4,185 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-const (
-	// probeInterval is how long an owner waits for a reply before it assumes that a message was lost.
-	probeInterval = 300 * time.Millisecond
-	// appendsPerBacklog divides a link's backlog into the turns of the shards that wait for it.
-	appendsPerBacklog = 16
-)
+// messagesPerBacklog divides a link's backlog into the turns of the shards that wait for it.
+const messagesPerBacklog = 16
 
-// follower is an owner's view of one follower.
-type follower struct {
-	// link is nil if the configuration has no follower in this slot.
-	link *peer.Link
-	// The follower's log equals the owner's through matchIndex. Entries through sentIndex are in flight.
-	matchIndex, sentIndex     uint64
-	confirmedRound, sentRound uint64
-	// Rejections from before rewindRound concern messages that have already been resent.
+// recipient is an owner's view of one follower, witness or learner, within one epoch.
+type recipient struct {
+	owner   *owner
+	channel *channel
+	slot    int
+	// The recipient's log equals the owner's through matchIndex, and starts after baseIndex.
+	// Entries through sentIndex are in flight.
+	baseIndex, matchIndex, sentIndex uint64
+	// hedgedIndex is the last entry that a witness is to get. The others get all.
+	hedgedIndex             uint64
+	repliedRound, sentRound uint64
+	// Rejections through rewindRound concern messages that have already been resent.
 	rewindRound uint64
-	// baseIndex is where the follower's log starts.
-	baseIndex   uint64
-	hasAccepted bool
-	isBlocked   bool
-	// progressAt is when the follower last replied or was probed, or when it last owed nothing.
+	// progressAt is when the recipient last replied or was probed, or when it last owed nothing.
 	progressAt time.Duration
-	markState
+	// awaitedRound is the confirmation round that the owner wants from this recipient.
+	awaitedRound uint64
+	hasAccepted  bool
+	// needsMessage asks for a message even if there are no entries to send.
+	needsMessage bool
+	// isBlocked and isConfirming say that the channel lists this recipient.
+	isBlocked, isConfirming bool
 }
 
-func (f *follower) isReachable() bool { return f.link != nil && !f.link.IsSuspected() }
-
-type blockedLink struct {
-	link   *peer.Link
-	owners queue[*owner]
-}
-
-func (h *Host) markDirty(o *owner) {
-	if !o.isDirty {
-		o.isDirty = true
-		h.dirty = append(h.dirty, o)
-	}
-}
-
-// beginRound returns a round that followers can confirm only by a message sent after this call.
-func (h *Host) beginRound(o *owner) uint64 {
-	o.round++
-	h.markDirty(o)
-	return o.round
-}
-
-func (h *Host) sendAppends() {
-	h.blocked = slices.DeleteFunc(h.blocked, h.serveBlocked)
-	for _, o := range h.dirty {
-		o.isDirty = false
-		if !o.isEnded {
-			h.sendPending(o, &o.followers[0])
-			h.sendPending(o, &o.followers[1])
-		}
-	}
-	clear(h.dirty)
-	h.dirty = h.dirty[:0]
-}
-
-func (h *Host) isFull(link *peer.Link) bool {
-	return link.IsConnected() && int64(link.Backlog()) >= h.Limits.TransferBytes
-}
-
-func (o *owner) hasUnsent(f *follower) bool {
-	return f.link != nil && f.link.IsConnected() && (f.sentIndex < o.log.end.Index || f.sentRound < o.round)
-}
-
-// serveBlocked sends one message for each waiting owner, round-robin, so that a busy shard cannot
-// starve the others on its link. It reports whether none is left.
-func (h *Host) serveBlocked(blocked *blockedLink) (isEmpty bool) {
-	for blocked.owners.peek() != nil && !h.isFull(blocked.link) {
-		o := *blocked.owners.peek()
-		blocked.owners.pop()
-		if f := o.findFollower(blocked.link); f != nil && f.isBlocked && !o.isEnded {
-			if o.hasUnsent(f) {
-				h.sendAppend(o, f)
-			}
-			if f.isBlocked = o.hasUnsent(f); f.isBlocked {
-				blocked.owners.push(o)
-			}
-		}
-	}
-	return blocked.owners.peek() == nil
-}
-
-// sendPending streams entries without waiting for replies, until the link's backlog is full.
-func (h *Host) sendPending(o *owner, f *follower) {
-	for !f.isBlocked && o.hasUnsent(f) {
-		if h.isFull(f.link) {
-			h.block(o, f)
-		} else {
-			h.sendAppend(o, f)
-		}
-	}
-}
-
-func (h *Host) sendAppend(o *owner, f *follower) {
-	f.sentIndex = max(f.sentIndex, o.log.base.Index)
-	if f.sentIndex < o.durable.Index && o.log.countBytes(f.sentIndex, o.durable.Index) > h.Limits.BackfillBytes {
-		f.sentIndex = o.durable.Index
-	}
-	if !f.owesReply() {
-		f.progressAt = h.Executor.Now()
-	}
-	message := appendMessage{o.getHeader(), o.round, o.durable, o.checkpoint, o.log.getRunAfter(f.sentIndex, h.Limits.TransferBytes/appendsPerBacklog)}
-	f.link.Send(wire.FrameAppend, message.appendTo)
-	f.sentIndex, f.sentRound = f.sentIndex+uint64(len(message.run.Entries)), o.round
-}
-
-func (f *follower) owesReply() bool {
-	return f.matchIndex < f.sentIndex || f.confirmedRound < f.sentRound
-}
-
-func (h *Host) block(o *owner, f *follower) {
-	f.isBlocked = true
-	index := slices.IndexFunc(h.blocked, func(blocked *blockedLink) bool { return blocked.link == f.link })
-	if index < 0 {
-		index, h.blocked = len(h.blocked), append(h.blocked, &blockedLink{link: f.link})
-	}
-	h.blocked[index].owners.push(o)
-}
-
-func (h *Host) handleAppendReply(o *owner, from *peer.Link, reply *appendReply) {
-	f := o.findFollower(from)
-	if f == nil || reply.round > o.round || reply.isAccepted && reply.end.Index > o.log.end.Index {
+func (o *owner) setRecipient(slot int, process clustermap.Incarnation) {
+	if o.recipients[slot] = nil; process == 0 {
 		return
 	}
-	f.confirmedRound, f.progressAt = max(f.confirmedRound, reply.round), h.Executor.Now()
-	switch {
-	case reply.isAccepted:
-		h.needsReport = h.needsReport || !f.hasAccepted
-		f.hasAccepted, f.matchIndex, f.baseIndex = true, max(f.matchIndex, reply.end.Index), reply.floorIndex
-		if f.baseIndex > o.checkpoint.Position.Index {
-			// Until a checkpoint covers the follower's gap, it cannot take over from memory.
-			o.store.RequestCheckpoint(f.baseIndex)
-		}
-	case reply.round >= f.rewindRound:
-		f.sentIndex = min(reply.floorIndex, o.log.end.Index)
-		if o.log.contains(reply.end) {
-			f.sentIndex = reply.end.Index
-		}
-		f.rewindRound = h.beginRound(o)
-	}
-	h.advanceCommit(o)
-	h.updateMarks(o, f)
-}
-
-// probe sends an append that the follower rejects if it has missed anything.
-func (h *Host) probe(o *owner, f *follower) {
-	f.progressAt = h.Executor.Now()
-	h.beginRound(o)
-}
-
-func (h *Host) resendTo(o *owner, link *peer.Link) {
-	if f := o.findFollower(link); f != nil {
-		h.probe(o, f)
-	}
-	if slices.Contains(o.config.Witnesses[:], link.Incarnation) {
-		h.resendMarks(o)
+	r := &recipient{owner: o, channel: o.host.transmitter.getChannel(process), slot: slot}
+	if o.recipients[slot] = r; !r.isWitness() {
+		r.sentIndex = o.log.End().Index
+		r.requestMessage()
 	}
 }
 
-func (h *Host) tickOwner(o *owner) {
-	o.isCommitLate = o.getDelayAfter(o.commitIndex, h.Executor.Now()) > maxCommitDelay
-	for slot := range o.followers {
-		f := &o.followers[slot]
-		if o.isCommitLate && f.isReachable() && o.getDelayAfter(f.matchIndex, h.Executor.Now()) > maxCommitDelay {
-			h.Peers.RecordLateEntries(f.link)
-		}
-		if f.owesReply() && f.isReachable() && f.link.IsConnected() && !f.isBlocked && h.Executor.Now()-f.progressAt > probeInterval {
-			h.probe(o, f)
-		}
-	}
-	h.tickMarks(o)
-	h.expireWaiters(o)
+func (r *recipient) isWitness() bool { return firstWitnessSlot <= r.slot && r.slot < firstLearnerSlot }
+
+func (r *recipient) isCurrent() bool { return r.owner.recipients[r.slot] == r }
+
+// isReachable may be called on an unused slot.
+func (r *recipient) isReachable() bool { return r != nil && !r.channel.IsSuspected() }
+
+func (r *recipient) getMatchIndex() uint64 { return r.matchIndex }
+
+func (r *recipient) owesReply() bool {
+	return r.matchIndex < r.sentIndex || r.repliedRound < r.sentRound
 }
 
-// getDelayAfter returns the age of the first entry of this epoch after index, or 0 if there is none.
-func (o *owner) getDelayAfter(index uint64, now time.Duration) time.Duration {
-	if index = max(index+1, o.startIndex, o.log.base.Index+1); index > o.log.end.Index {
+// hasGap reports whether a follower or learner could not take over from its memory alone.
+func (r *recipient) hasGap() bool {
+	return !r.isWitness() && r.baseIndex > r.owner.checkpoint.Position.Index
+}
+
+func (r *recipient) requestMessage() {
+	r.needsMessage = true
+	r.owner.host.transmitter.markDirty(r.owner)
+}
+
+func (r *recipient) hasUnsent() bool {
+	lastIndex := r.owner.log.End().Index
+	if r.isWitness() {
+		lastIndex = r.hedgedIndex
+	}
+	return (r.sentIndex < lastIndex || r.needsMessage) && r.channel.IsConnected()
+}
+
+// sendMessage sends the next entries, without waiting for the replies to earlier ones.
+func (r *recipient) sendMessage() {
+	if !r.owesReply() {
+		r.progressAt = r.owner.getNow()
+	}
+	r.sentRound, r.needsMessage = r.sentRound+1, false
+	if r.isWitness() {
+		r.sendHedge()
+	} else {
+		r.sendAppend()
+	}
+}
+
+// takeRun returns the entries for the next message, and adds their size to counter.
+func (r *recipient) takeRun(counter *uint64) record.Run {
+	o := r.owner
+	run := o.log.GetRunAfter(r.sentIndex, o.host.Limits.TransferBytes/messagesPerBacklog)
+	r.sentIndex += uint64(len(run.Entries))
+	*counter += countWireBytes(&o.log, run)
+	return run
+}
+
+// countWireBytes returns the length of the entries of run, which is part of log, without reading them.
+func countWireBytes(log *shardlog.Log, run record.Run) uint64 {
+	count := uint64(len(run.Entries))
+	if count == 0 {
 		return 0
 	}
-	return now - o.log.getArrival(index)
+	return uint64(log.CountBytes(run.Previous.Index, run.Previous.Index+count)) - count*shardlog.EntryOverheadBytes
+}
+
+func (r *recipient) sendAppend() {
+	o := r.owner
+	r.sentIndex = max(r.sentIndex, o.checkpoint.Position.Index)
+	if r.sentIndex < o.durable.Index && o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.BackfillBytes {
+		r.sentIndex = o.durable.Index
+	}
+	message := protocol.Append{Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint, Run: r.takeRun(&o.host.Stats.AppendBytes)}
+	r.channel.Send(wire.FrameAppend, message.AppendTo)
+}
+
+// announceProgress tells the recipients of a new durable point or checkpoint, which frees their memory.
+func (o *owner) announceProgress() {
+	for _, r := range o.recipients {
+		if r != nil && (!r.isWitness() || r.baseIndex < r.sentIndex) {
+			r.requestMessage()
+		}
+	}
+}
+
+func (o *owner) handleReply(from *peer.Link, isWitness bool, reply *protocol.AppendReply) {
+	slot := slices.IndexFunc(o.recipients[:], func(r *recipient) bool { return r != nil && r.channel.Link == from && r.isWitness() == isWitness })
+	if slot < 0 || reply.Round > o.recipients[slot].sentRound || reply.IsAccepted && reply.End.Index > o.log.End().Index {
+		return
+	}
+	r := o.recipients[slot]
+	r.repliedRound, r.progressAt = max(r.repliedRound, reply.Round), o.getNow()
+	switch {
+	case reply.IsAccepted:
+		r.handleAcceptance(reply)
+	case reply.Round > r.rewindRound:
+		r.sentIndex, r.rewindRound = min(reply.FloorIndex, o.log.End().Index), r.sentRound
+		if o.log.Contains(reply.End) {
+			r.sentIndex = reply.End.Index
+		}
+		r.requestMessage()
+	}
+}
+
+func (r *recipient) handleAcceptance(reply *protocol.AppendReply) {
+	o, hadGap := r.owner, r.hasGap()
+	if r.slot < firstWitnessSlot && r.hasAccepted && reply.End.Index > r.matchIndex {
+		o.host.transmitter.recordRoundTrip(r.channel, o.getDelayAfter(r.matchIndex))
+	}
+	r.matchIndex, r.baseIndex = max(r.matchIndex, reply.End.Index), reply.FloorIndex
+	o.host.needsReport = o.host.needsReport || !r.isWitness() && (!r.hasAccepted || hadGap != r.hasGap())
+	r.hasAccepted = true
+	if reply.NeedsCheckpoint && r.hasGap() {
+		o.store.RequestCheckpoint(r.baseIndex)
+	}
+	o.advanceCommit()
+}
+
+// probe sends a message that the recipient rejects if it has missed anything.
+func (r *recipient) probe() {
+	r.progressAt = r.owner.getNow()
+	r.requestMessage()
+}
+
+// probeRecipients probes those that are overdue, and those whose backfill may have ended.
+func (o *owner) probeRecipients() {
+	isCommitLate := o.getDelayAfter(o.commitIndex) > admission.MaxCommitDelay
+	for slot, r := range o.recipients {
+		if !r.isReachable() {
+			continue
+		}
+		if isCommitLate && slot < firstWitnessSlot && o.getDelayAfter(r.matchIndex) > admission.MaxCommitDelay {
+			o.host.Peers.RecordLateEntries(r.channel.Link)
+		}
+		if (r.owesReply() || r.hasGap()) && r.channel.IsConnected() && !r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {
+			r.probe()
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -36,7 +37,7 @@ func TestBusyShardDoesNotStarveOthersOnFullLink(t *testing.T) {
 func TestWritesAreRefusedWhileCommitIsLate(t *testing.T) {
 	f := newFixture(t, processes{1, 2, 3}, processes{})
 	f.sendWrite(f.encodeWrite("a", 1))
-	f.advance(maxCommitDelay + time.Millisecond)
+	f.advance(admission.MaxCommitDelay + time.Millisecond)
 	f.sendWrite(f.encodeWrite("a", 1))
 	f.expectReplies(record.CodeUnavailable)
 	f.expectLogEnd(at(1, 1))

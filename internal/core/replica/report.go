@@ -1,13 +1,13 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
-	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
-
-// ShardReport is what an owner tells the controller about a shard.
-type ShardReport = nodereport.Shard
 
 // TakeReportRequest reports whether the controller should hear from this node at once.
 func (h *Host) TakeReportRequest() bool {
@@ -17,20 +17,13 @@ func (h *Host) TakeReportRequest() bool {
 }
 
 // ListShardReports describes the owned shards that need the controller's attention.
-func (h *Host) ListShardReports() []ShardReport {
-	var reports []ShardReport
+func (h *Host) ListShardReports() []nodereport.Shard {
+	var reports []nodereport.Shard
 	for _, s := range h.held {
-		report := ShardReport{Shard: s.id, Epoch: s.config.Epoch}
-		switch r := s.recovery; {
-		case r != nil:
-			report.IsRecovering, report.WaitingFor, report.Marked = true, r.waitingFor, r.marked
-			if r.failure != nil {
-				report.Failure = r.failure.Message
-			}
-			if report.CanStart = r.chain != nil && r.chain.isComplete; report.CanStart && r.mayLose {
-				report.LossAfter = new(r.chain.end)
-			}
-		case s.owner == nil || !s.owner.describe(&report, &h.current.Shards[s.id]):
+		report := nodereport.Shard{Shard: s.id, Epoch: s.config.Epoch}
+		if s.recovery != nil {
+			s.recovery.Describe(&report)
+		} else if s.owner == nil || !s.owner.describe(&report, &h.current.Shards[s.id]) {
 			continue
 		}
 		reports = append(reports, report)
@@ -39,7 +32,7 @@ func (h *Host) ListShardReports() []ShardReport {
 }
 
 // describe fills report, and reports whether it says anything.
-func (o *owner) describe(report *ShardReport, entry *clustermap.Shard) bool {
+func (o *owner) describe(report *nodereport.Shard, entry *clustermap.Shard) bool {
 	// The first epoch has nothing to supersede, so it is durable from its start.
 	if epoch := max(o.durable.Epoch, 1); epoch > entry.DurableEpoch {
 		report.DurableEpoch = epoch
@@ -47,31 +40,54 @@ func (o *owner) describe(report *ShardReport, entry *clustermap.Shard) bool {
 	if epoch := o.checkpoint.Position.Epoch; epoch > entry.Configs[0].Epoch {
 		report.CheckpointEpoch = epoch
 	}
-	report.IsRecovering = o.commitIndex < o.startIndex && o.recoveryStartedAt != 0 || !o.isIndexed()
-	for slot := range o.followers {
-		f := &o.followers[slot]
-		if f.link == nil {
-			continue
+	switch {
+	case !o.isIndexed():
+		report.IsRecovering, report.Cause = true, "indexes its log"
+	case o.commitIndex < o.startIndex && o.recoveryStartedAt != 0:
+		report.IsRecovering, report.Cause = true, "waits for its followers to accept the new epoch"
+	}
+	for slot, r := range o.recipients[:firstWitnessSlot] {
+		if r != nil {
+			report.HasLaggingFollower, report.GapBytes[slot] = report.HasLaggingFollower || r.isLagging(), r.countGapBytes()
 		}
-		report.HasLaggingFollower = report.HasLaggingFollower || !f.isReachable() || !f.hasAccepted || f.matchIndex < max(o.durable.Index, o.startIndex)
-		report.GapBytes[slot] = o.countGapBytes(f)
-		if quorum.IsMark(f.counter) {
-			report.Marked = append(report.Marked, f.link.Incarnation)
+	}
+	for _, r := range o.recipients[firstLearnerSlot:] {
+		if r.isReachable() && r.hasCaughtUp() && !r.hasGap() {
+			report.ReadyLearners = append(report.ReadyLearners, r.channel.Incarnation)
 		}
 	}
 	return report.DurableEpoch != 0 || report.CheckpointEpoch != 0 || report.IsRecovering ||
-		report.HasLaggingFollower || report.HasFollowerGap() || report.Marked != nil
+		report.HasLaggingFollower || report.HasFollowerGap() || report.ReadyLearners != nil
+}
+
+func (r *recipient) hasCaughtUp() bool {
+	return r.hasAccepted && r.matchIndex >= max(r.owner.durable.Index, r.owner.startIndex)
+}
+
+// isLagging gives a follower the time of a reply to accept a new epoch.
+func (r *recipient) isLagging() bool {
+	return !r.isReachable() || !r.hasCaughtUp() && r.owner.getNow()-r.owner.epochStartedAt > protocol.ResendInterval
 }
 
 // countGapBytes assumes that a follower holds nothing until it has accepted an append.
-func (o *owner) countGapBytes(f *follower) int64 {
-	switch {
-	case !f.hasAccepted:
-		return o.log.countBytesAfter(o.checkpoint.Position.Index)
-	case f.baseIndex <= o.checkpoint.Position.Index:
-		return 0
+func (r *recipient) countGapBytes() int64 {
+	switch o := r.owner; {
+	case !r.hasAccepted:
+		return o.log.CountBytesAfter(o.checkpoint.Position.Index)
+	case r.hasGap():
+		return o.log.CountBytes(o.checkpoint.Position.Index, min(r.baseIndex, o.log.End().Index))
 	}
-	return o.log.countBytes(o.checkpoint.Position.Index, min(f.baseIndex, o.log.end.Index))
+	return 0
+}
+
+// ListFailures returns the recoveries whose last attempt failed.
+func (h *Host) ListFailures() (failures []status.Failure) {
+	for _, s := range h.held {
+		if s.recovery != nil && s.recovery.GetFailure() != nil {
+			failures = append(failures, status.NewFailure(status.JobRecovery, int(s.id), s.recovery.GetFailure(), true))
+		}
+	}
+	return failures
 }
 
 // TakeRequestCounts returns pairs of a shard ID and its requests since the last call.
@@ -92,7 +108,7 @@ func (h *Host) CountShards() (ownedCount, recoveringCount, waitingCount int) {
 		case s.owner != nil:
 		case s.recovery == nil:
 			continue
-		case len(s.recovery.waitingFor) > 0 || s.recovery.failure != nil:
+		case s.recovery.IsBlocked():
 			waitingCount++
 		default:
 			recoveringCount++
@@ -101,3 +117,12 @@ func (h *Host) CountShards() (ownedCount, recoveringCount, waitingCount int) {
 	}
 	return ownedCount, recoveringCount, waitingCount
 }
+
+// GetUnflushed returns the size of the unflushed entries of owned shards, and the age of the oldest
+// of them or of the oldest PUT in flight.
+func (h *Host) GetUnflushed() (sizeBytes int64, age time.Duration) {
+	return h.flusher.unflushedBytes, h.flusher.unflushedAge
+}
+
+// ShardReport is what an owner tells the controller about a shard.
+type ShardReport = nodereport.Shard

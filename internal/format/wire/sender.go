@@ -12,7 +12,7 @@ type Sender interface {
 	Backlog() int
 }
 
-// The frames between peers. Packages peer, controller and replica define their payloads.
+// The frames between peers. Packages peer, controller and protocol define their payloads.
 const (
 	FrameHeartbeat FrameType = FramePeerBase + iota
 	FrameMap
@@ -23,6 +23,10 @@ const (
 	FrameLogAnswer
 	FrameFetch
 	FrameFetchReply
-	FrameMark
-	FrameMarkReply
+	FrameHedge
+	FrameHedgeReply
+	FrameBackfill
+	FrameBackfillReply
+	FrameConfirm
+	FrameConfirmReply
 )

@@ -1,197 +1,275 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // In these scenarios the second follower lags, and is the replica that survives.
-
-// getSentCounter returns the last counter that the first owner has sent for the second follower.
-func (s *scenario) getSentCounter() uint32 { return s.checker.shards[0].getEpoch(1).markCounters[1] }
-
-func (s *scenario) waitForCounter(counter uint32) {
-	s.t.Helper()
-	s.waitUntil("the next counter", func() bool { return s.getSentCounter() >= counter })
-	s.RunFor(settleTime / 10)
-	s.require(s.getSentCounter() == counter, "counter %d, but the owner sent %d", counter, s.getSentCounter())
-}
-
-// matchCounter matches the marks or their replies that carry counter, to or from witnesses.
-func (s *scenario) matchCounter(action Action, frameType wire.FrameType, counter uint32, witnesses ...*Process) *interception {
-	return s.matchFrames(action, func(frame *Frame) bool {
-		return frame.Type == frameType && frame.Counter == counter && (slices.Contains(witnesses, frame.From) || slices.Contains(witnesses, frame.To))
-	})
-}
-
-// markAndCatchUp makes the second follower miss one write. It returns once the clear has been sent.
-func (s *scenario) markAndCatchUp() {
-	s.t.Helper()
-	lost := s.dropEntriesTo(s.second)
-	s.putAt(s.owner, "while marked", "value")
-	s.waitForCounter(1)
-	lost.Remove()
-	s.waitForCounter(2)
-}
 
 func (s *scenario) crashPair() {
 	s.owner.CrashSilently()
 	s.first.CrashSilently()
 }
 
-// requireSurvivorToWait takes away both holders of a write, and makes the second follower the owner.
-func (s *scenario) requireSurvivorToWait() {
-	s.t.Helper()
-	s.owner.Pause()
-	s.first.Pause()
-	s.freezeMap()
-	answers := s.matchFramesTo(Pass, wire.FrameLogAnswer, s.second)
-	s.publishEpoch(s.second, s.spares[0], s.spares[1])
-	s.requireWaiting()
-	s.require(answers.hasMatched(), "witnesses to answer")
+// publishInSyncEpoch is publishEpoch with the witnesses of the first epoch.
+func (s *scenario) publishInSyncEpoch(owner, first, second *Process) {
+	config := clustermap.Config{Replicas: [3]clustermap.Incarnation{owner.Incarnation, first.Incarnation, second.Incarnation}, IsActive: true}
+	for index, witness := range s.witnesses {
+		config.Witnesses[index] = witness.Incarnation
+	}
+	s.publishConfig(config)
 }
 
-// requireSurvivorToRecover checks that the second follower takes over with no operator and no loss.
-func (s *scenario) requireSurvivorToRecover() {
+// putHedged commits a write that only the owner, the first follower and the first two witnesses
+// hold, and that the pair never flushes.
+func (s *scenario) putHedged() {
 	s.t.Helper()
-	s.crashPair()
+	s.matchFlushes(Drop, s.owner, s.first)
+	s.matchFrames(Drop, func(frame *Frame) bool {
+		return frame.Type == wire.FrameHedge && frame.Epoch == 1 && frame.To == s.witnesses[2]
+	})
+	s.putOnPair("key")
+}
+
+// sendToFirstWitnessOnly leaves an uncommitted write with the owner, the first follower and one witness.
+func (s *scenario) sendToFirstWitnessOnly() {
+	s.t.Helper()
+	lost, hedges := s.dropEntriesTo(s.second), s.matchFramesTo(Drop, wire.FrameHedge, s.witnesses[1:]...)
+	stored := s.matchFramesTo(Pass, wire.FrameHedgeReply, s.owner)
+	write := s.Send(s.owner, s.newPut("uncommitted", "value"))
+	s.RunFor(settleTime)
+	s.require(stored.hasMatched() && !write.IsDone, "one witness to store the write, and no commit")
+	s.owner.CrashSilently()
+	lost.Remove()
+	hedges.Remove()
+}
+
+// restartAndAwaitDeath lets new processes prove that the given ones are dead.
+func (s *scenario) restartAndAwaitDeath(processes ...*Process) {
+	s.t.Helper()
+	for _, p := range processes {
+		p.Node.Restart()
+	}
+	s.waitUntil("the deaths in the map", func() bool { return !slices.ContainsFunc(processes, func(p *Process) bool { return !s.checker.isDead(p) }) })
+}
+
+func (s *scenario) requireNoLoss() {
+	s.t.Helper()
 	s.requireAcknowledgedValues()
-	s.require(s.Coverage[PathWitnessRecovery] == 1 && len(s.GetMap().LossReports) == 0, "a recovery through witnesses, and no loss report")
+	s.require(len(s.GetMap().LossReports) == 0, "no loss report")
 }
 
-func TestScenarioMarkedSurvivorWaits(t *testing.T) {
-	for name, answeringCount := range map[string]int{"one witness answers": 1, "two answer": 2, "three answer": 3} {
+func TestScenarioAnyTwoParticipantsFallSilent(t *testing.T) {
+	for first := range 6 {
+		for second := range first {
+			t.Run(fmt.Sprint(first, second), func(t *testing.T) {
+				runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+					s.matchFramesTo(Drop, wire.FrameHedge, s.witnesses[s.Settings.Seed%3])
+					lost := s.dropEntriesTo(s.second)
+					s.putAt(s.owner, "key", "value")
+					participants := append([]*Process{s.owner, s.first, s.second}, s.witnesses...)
+					participants[first].CrashSilently()
+					participants[second].CrashSilently()
+					lost.Remove()
+					outage := s.RequireWritable()
+					s.require(outage < 5*time.Second, "an outage below 5s, but it was %v", outage)
+					s.requireNoLoss()
+				})
+			})
+		}
+	}
+}
+
+func TestScenarioOneWitnessStandsInForFollower(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.freezeMap()
+		s.witnesses = s.witnesses[:1]
+		s.publishInSyncEpoch(s.owner, s.first, s.second)
+		s.waitForEpochStart(2)
+		s.RunFor(settleTime)
+		s.putOnPair("key")
+		s.crashPair()
+		s.publishEpoch(s.second, s.spares[0], s.spares[1])
+		s.waitForEpochStart(3)
+		s.requireValue(s.Wait(s.Send(s.second, s.newGet("key"))), s.acknowledged["key"])
+	})
+}
+
+func TestScenarioSurvivorWaitsForSecondWitness(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.putHedged()
+		queries := s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses[:2]...)
+		s.crashPair()
+		s.requireWaiting()
+		s.require(queries.hasMatched(), "queries to the witnesses that hold the write")
+		queries.Remove()
+		s.requireNoLoss()
+		s.require(s.Coverage[PathWitnessRecovery] > 0, "a recovery through witnesses")
+	})
+}
+
+func TestScenarioDeadPairWaitsForSilentWitnesses(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.putHedged()
+		s.witnesses[0].Pause()
+		s.witnesses[1].Pause()
+		s.restartAndAwaitDeath(s.owner, s.first)
+		s.requireWaiting()
+		s.witnesses[1].Resume()
+		s.requireNoLoss()
+	})
+}
+
+// The write is durable, so the witnesses have dropped it. Only the ends of their runs show that it exists.
+func TestScenarioEmptiedRunKeepsItsEnd(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		revision := s.putOnPair("key")
+		emptied := s.matchFrames(Pass, func(frame *Frame) bool { return frame.Type == wire.FrameHedgeReply && frame.FloorIndex == revision.Index })
+		s.waitUntil("the final base", func() bool { return emptied.matchCount >= 2 })
+		s.RunFor(settleTime / 10)
+		s.crashPair()
+		s.requireNoLoss()
+	})
+}
+
+// Both followers of epoch 3 hold an inherited entry, which epoch 4 truncates. The run of epoch 3 must include it.
+func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
+	settings := newInSyncScenarioSettings()
+	settings.Limits.TransferBytes = 1000
+	runScenario(t, settings, func(s *scenario) {
+		s.freezeMap()
+		s.matchFlushes(Drop, s.processes...)
+		s.matchFrames(Drop, func(frame *Frame) bool {
+			switch frame.Type {
+			case wire.FrameAppend:
+				return frame.Epoch < 5 && frame.End.Epoch == frame.Epoch && (frame.Epoch != 3 || frame.To != s.spares[0])
+			case wire.FrameHedge:
+				return frame.Epoch != 3 || frame.To != s.witnesses[0]
+			case wire.FrameLogQuery:
+				answering := [][]*Process{2: {s.second}, 3: {s.second, s.spares[0]}, 4: {s.second, s.witnesses[1], s.witnesses[2]}, 5: s.witnesses[:2]}
+				return frame.Epoch <= 5 && !slices.Contains(answering[frame.Epoch], frame.To)
+			}
+			return false
+		})
+		stored := s.matchFramesTo(Pass, wire.FrameHedgeReply, s.owner)
+		s.Send(s.owner, s.newPut("inherited", "value"))
+		for _, replicas := range [][2]*Process{{s.first, s.spares[0]}, {s.owner, s.spares[0]}, {s.first, s.spares[1]}} {
+			s.RunFor(settleTime)
+			s.publishInSyncEpoch(replicas[0], s.second, replicas[1])
+		}
+		s.RunFor(2 * settleTime)
+		s.require(stored.hasMatched() && s.getStartedEpoch() == 4, "a run of epoch 3, and the start of epoch 4")
+		s.crashPair()
+		s.publishInSyncEpoch(s.second, s.spares[1], s.spares[2])
+		s.waitForEpochStart(5)
+	})
+}
+
+// A witness's run starts after an entry that died with all three replicas, so it cannot be the log's end.
+func TestScenarioRunWithoutFollowerIsIgnored(t *testing.T) {
+	for name, isIsolated := range map[string]bool{"in memory": false, "in the bucket": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-				// The first witness always answers, and never hears of the mark.
-				s.matchFramesTo(Drop, wire.FrameMark, s.witnesses[0])
-				s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses[answeringCount:]...)
-				s.putOnPair("key")
-				s.requireSurvivorToWait()
+				s.matchFlushes(Drop, s.owner, s.first, s.second)
+				hedges := s.matchFramesTo(Drop, wire.FrameHedge, s.witnesses...)
+				s.require(s.Wait(s.Send(s.owner, s.newPut("lost", "value"))).IsOK(), "a commit on three replicas")
+				hedges.Remove()
+				s.sendToFirstWitnessOnly()
+				s.first.CrashSilently()
+				s.second.CrashSilently()
+				if isIsolated {
+					s.publishEpoch(s.spares[0], s.spares[1], s.spares[2])
+					s.isolateAndAwaitAnswers(s.witnesses[0])
+				}
+				s.restartAndAwaitDeath(s.owner, s.first, s.second)
+				s.RequireWritable()
+				s.require(len(s.GetMap().LossReports) == 1, "a loss report")
 			})
 		})
 	}
 }
 
-func TestScenarioMarkOnOneWitnessCommitsNothing(t *testing.T) {
+// Epoch 2 never commits and dies, so the write is only in the witnesses' runs of epoch 1.
+func TestScenarioWitnessKeepsRunsOfTwoEpochs(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		s.matchFramesTo(Drop, wire.FrameMark, s.witnesses[1:]...)
-		stored := s.matchFramesTo(Pass, wire.FrameMarkReply, s.owner)
-		s.matchFrames(Drop, func(frame *Frame) bool {
-			return frame.Type == wire.FrameAppend && frame.To == s.second && frame.Epoch == 1
+		s.putHedged()
+		frozen := s.freezeMap()
+		s.matchFlushes(Drop, s.spares[:2]...)
+		s.dropEntriesTo(s.spares[1])
+		replies := s.matchFramesTo(Drop, wire.FrameHedgeReply, s.spares[0])
+		s.publishInSyncEpoch(s.spares[0], s.spares[1], s.first)
+		s.waitUntil("runs of epoch 2", func() bool { return replies.matchCount >= len(s.witnesses) })
+		s.owner.CrashSilently()
+		frozen.Remove()
+		s.restartAndAwaitDeath(s.spares[0], s.spares[1], s.first)
+		s.requireAcknowledgedValues()
+	})
+}
+
+func TestScenarioWitnessCrashesBetweenAnswerAndFetch(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"committed": true, "uncommitted": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+				frozen := s.freezeMap()
+				if isCommitted {
+					s.putHedged()
+				} else {
+					s.matchFlushes(Drop, s.owner, s.first)
+					s.sendToFirstWitnessOnly()
+				}
+				s.crashPair()
+				queries, fetches := s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses[1]), s.matchFramesTo(Drop, wire.FrameFetch, s.witnesses[0])
+				s.publishEpoch(s.second, s.spares[0], s.spares[1])
+				s.waitUntil("a fetch", fetches.hasMatched)
+				s.witnesses[0].CrashSilently()
+				s.requireWaiting()
+				queries.Remove()
+				s.waitForEpochStart(2)
+				frozen.Remove()
+				s.requireNoLoss()
+			})
 		})
-		s.requireNoResult(s.Send(s.owner, s.newPut("key", "value")))
-		s.require(stored.hasMatched(), "one witness to store the mark")
-		s.requireSurvivorToRecover()
-	})
+	}
 }
 
-// Marks that never took effect must not pile up on different witnesses and block the survivor.
-func TestScenarioHalfStoredClearPrecedesNoNewMark(t *testing.T) {
+// One follower confirms a read in both slots, in two epochs, while a third epoch has started elsewhere.
+func TestScenarioReadSpansEpochsOfOneOwner(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		s.matchCounter(Drop, wire.FrameMark, 2, s.witnesses[1:]...)
-		s.markAndCatchUp()
-		lost := s.dropEntriesTo(s.second)
-		s.requireNoResult(s.Send(s.owner, s.newPut("key", "value")))
-		s.require(lost.hasMatched() && s.getSentCounter() == 2, "no mark before two witnesses store the clear")
-		lost.Remove()
-		s.requireSurvivorToRecover()
-	})
-}
-
-func TestScenarioFollowerIsRequiredWhileClearIsInFlight(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		replies := s.matchCounter(Drop, wire.FrameMarkReply, 2, s.witnesses...)
-		s.markAndCatchUp()
-		lost := s.dropEntriesTo(s.second)
-		s.requireNoResult(s.Send(s.owner, s.newPut("key", "value")))
-		s.require(replies.hasMatched() && lost.hasMatched(), "a stored clear, and a follower that lags again")
-		lost.Remove()
-		s.requireSurvivorToRecover()
-	})
-}
-
-func TestScenarioMarkStaysUntilFollowerCatchesUp(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		s.matchFlushes(Drop, s.owner)
-		s.dropEntriesTo(s.second)
-		s.putAt(s.owner, "key", "value")
-		replies := s.matchFrames(Pass, func(frame *Frame) bool { return frame.Type == wire.FrameAppendReply && frame.From == s.second })
-		s.RunFor(settleTime)
-		s.require(replies.hasMatched() && s.getSentCounter() == 1, "the mark to stay while the follower replies without the write")
-		s.requireSurvivorToWait()
-	})
-}
-
-func TestScenarioLateClearDoesNotEraseNewerMark(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		clears := s.matchCounter(Duplicate, wire.FrameMark, 2, s.witnesses...)
-		s.markAndCatchUp()
-		s.putOnPair("key")
-		s.waitForCounter(3)
-		s.require(clears.CountHeld() >= len(s.witnesses), "a late clear for each witness")
-		clears.Release()
-		s.RunFor(settleTime / 10)
-		s.requireSurvivorToWait()
-	})
-}
-
-func TestScenarioLateReplyDoesNotConfirmNewerMark(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		replies := s.matchCounter(Duplicate, wire.FrameMarkReply, 1, s.witnesses...)
-		s.markAndCatchUp()
-		s.matchCounter(Drop, wire.FrameMark, 3, s.witnesses...)
-		lost := s.dropEntriesTo(s.second)
-		write := s.Send(s.owner, s.newPut("key", "value"))
-		s.waitForCounter(3)
-		s.require(replies.CountHeld() >= len(s.witnesses), "a late reply from each witness")
-		replies.Release()
-		s.requireNoResult(write)
-		lost.Remove()
-		s.requireSurvivorToRecover()
+		s.freezeMap()
+		s.hideMapFrom(s.owner, s.second)
+		s.owner.Pause()
+		read := s.Send(s.owner, s.newGet("initial"))
+		s.publishInSyncEpoch(s.owner, s.second, s.first)
+		s.publishEpoch(s.first, s.spares[0], s.spares[1])
+		s.waitForEpochStart(3)
+		s.putAt(s.first, "initial", "new")
+		confirmed := s.matchFrames(Pass, func(frame *Frame) bool { return frame.Type == wire.FrameConfirmReply && frame.From == s.second })
+		s.owner.Resume()
+		s.requireNoResult(read, s.Send(s.owner, s.newGet("initial")))
+		s.require(confirmed.hasMatched(), "the stale follower to confirm")
 	})
 }
 
 // The owner and a follower reach each other and the witnesses, but have not heard of the takeover.
-func TestScenarioReplacedPairCannotMarkSurvivor(t *testing.T) {
+func TestScenarioReplacedPairCannotCommitOnWitnesses(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.freezeMap()
 		s.hideMapFrom(s.owner, s.first)
 		s.publishEpoch(s.second, s.spares[0], s.spares[1])
 		s.waitForEpochStart(2)
 		s.putAt(s.second, "initial", "new")
-		s.requireNoResult(s.Send(s.owner, s.newGet("initial")), s.Send(s.owner, s.newPut("key", "stale")))
-		s.require(s.Coverage[PathWitnessRecovery] == 1 && s.getSentCounter() == 1, "the stale owner to send a mark")
-	})
-}
-
-// The first epoch ends with a clear, which says nothing about the second epoch's mark.
-func TestScenarioMarksBelongToOneEpoch(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		s.markAndCatchUp()
-		s.freezeMap()
-		s.publishConfig(*s.GetConfig(0))
-		s.waitForEpochStart(2)
-		s.RunFor(settleTime)
-		s.putOnPair("key")
-		s.requireSurvivorToWait()
-	})
-}
-
-// A witness that has lost its memory is a new process, so it cannot say that it holds no mark.
-func TestScenarioRestartedWitnessesDoNotAnswer(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		s.freezeMap()
-		s.matchFramesTo(Drop, wire.FrameMark, s.witnesses[0])
-		s.putOnPair("key")
-		for _, witness := range s.witnesses[1:] {
-			s.waitUntil("the restart", witness.Node.Restart().isServing)
-		}
-		s.requireSurvivorToWait()
+		hedges, requests := s.matchFramesTo(Pass, wire.FrameHedge, s.witnesses...), s.matchFramesTo(Pass, wire.FrameConfirm, s.witnesses...)
+		s.requireNoResult(s.Send(s.owner, s.newGet("initial")))
+		s.requireNoResult(s.Send(s.owner, s.newPut("key", "stale")))
+		s.require(hedges.hasMatched() && requests.hasMatched(), "the stale owner to turn to its witnesses")
 	})
 }
 
@@ -199,29 +277,11 @@ func TestScenarioLastHolderFlushesAlone(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.freezeMap()
 		s.put("key", "value")
+		s.RunFor(settleTime / 10)
 		s.crashPair()
 		s.isolate(s.second)
 		s.RunFor(logstream.FlushDeadline)
 		s.second.CrashSilently()
 		s.require(s.countSegments(s.second) == 1 && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Up, "a flush with no controller and no peer")
-	})
-}
-
-// Counters start again in each epoch, so the reply has the right one.
-func TestScenarioReplyOfEarlierEpochDoesNotConfirmMark(t *testing.T) {
-	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		replies := s.matchCounter(Duplicate, wire.FrameMarkReply, 1, s.witnesses...)
-		s.markAndCatchUp()
-		s.freezeMap()
-		s.publishConfig(*s.GetConfig(0))
-		s.waitForEpochStart(2)
-		s.RunFor(settleTime)
-		marks := s.matchFramesTo(Drop, wire.FrameMark, s.witnesses...)
-		s.dropEntriesTo(s.second)
-		write := s.Send(s.owner, s.newPut("key", "value"))
-		s.waitUntil("the second epoch's mark", marks.hasMatched)
-		s.require(replies.CountHeld() >= len(s.witnesses), "a late reply from each witness")
-		replies.Release()
-		s.requireNoResult(write)
 	})
 }

@@ -1,4 +1,4 @@
-package replica
+package shardlog
 
 import (
 	"bytes"
@@ -11,35 +11,41 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-func countEntryBytes(entries []record.Entry) (sizeBytes int64) {
-	for _, entry := range entries {
-		sizeBytes += int64(len(entry)) + entryOverheadBytes
+func at(epoch record.Epoch, index uint64) record.Position {
+	return record.Position{Epoch: epoch, Index: index}
+}
+
+// newRun returns a run with one entry without a body for each of epochs.
+func newRun(previous record.Position, epochs ...record.Epoch) record.Run {
+	run := record.Run{Previous: previous}
+	for _, epoch := range epochs {
+		run.Entries = append(run.Entries, record.NewEntry(at(epoch, run.End().Index+1), record.EntryStart, nil))
 	}
-	return sizeBytes
+	return run
 }
 
 // checkLog compares log with model, which holds the entry of index i at i-1 and is never trimmed.
-func checkLog(t *testing.T, log *shardLog, model []record.Entry, maxBytes int64) {
+func checkLog(t *testing.T, log *Log, model []record.Entry, maxBytes int64) {
 	if log.end.Index != uint64(len(model)) {
 		t.Fatalf("the log ends at %v, expected index %d", log.end, len(model))
 	}
 	for offset, entry := range model {
 		position, otherEpoch := entry.Position(), entry.Position()
 		otherEpoch.Epoch++
-		if log.contains(position) != (position.Index >= log.base.Index) || log.contains(otherEpoch) {
+		if log.Contains(position) != (position.Index >= log.base.Index) || log.Contains(otherEpoch) {
 			t.Fatalf("contains is wrong at %v, with base %v", position, log.base)
 		}
 		if position.Index <= log.base.Index {
 			continue
 		}
-		if log.countBytesAfter(uint64(offset)) != countEntryBytes(model[offset:]) || log.getArrival(position.Index) != time.Duration(len(entry)) {
+		if log.CountBytesAfter(uint64(offset)) != CountEntryBytes(model[offset:]) || log.GetArrival(position.Index) != time.Duration(len(entry)) {
 			t.Fatalf("the size or the arrival time is wrong at %v", position)
 		}
 		expectedCount := 1
-		for offset+expectedCount < len(model) && countEntryBytes(model[offset:offset+expectedCount+1]) <= maxBytes {
+		for offset+expectedCount < len(model) && CountEntryBytes(model[offset:offset+expectedCount+1]) <= maxBytes {
 			expectedCount++
 		}
-		run := log.getRunAfter(uint64(offset), maxBytes)
+		run := log.GetRunAfter(uint64(offset), maxBytes)
 		if !reflect.DeepEqual(run.Entries, model[offset:offset+expectedCount]) || offset > 0 && run.Previous != model[offset-1].Position() {
 			t.Fatalf("the run after index %d has %d entries after %v, expected %d", offset, len(run.Entries), run.Previous, expectedCount)
 		}
@@ -48,23 +54,30 @@ func checkLog(t *testing.T, log *shardLog, model []record.Entry, maxBytes int64)
 
 func TestLogMatchesModelAndNeverChangesEarlierRuns(t *testing.T) {
 	for seed := range uint64(30) {
-		random, log, epoch := rand.New(rand.NewPCG(seed, 0)), newShardLog(record.Position{}), record.Epoch(1)
+		random, log, epoch := rand.New(rand.NewPCG(seed, 0)), New(record.Position{}), record.Epoch(1)
 		var model []record.Entry
 		var aliases, copies [][]record.Entry
 		for range 200 {
 			switch index := log.base.Index + random.Uint64N(log.end.Index-log.base.Index+1); random.IntN(10) {
 			case 0:
-				log.truncate(index)
+				log.Truncate(index)
 				model, epoch = model[:index], epoch+1
 			case 1:
-				log.trim(index)
+				log.Trim(index)
+			case 2:
+				run := log.GetRun(log.base.Index, index)
+				log.Trim(index)
+				log.Prepend(run)
+				for offset, entry := range run.Entries {
+					log.infos[offset].arrivedAt = time.Duration(len(entry))
+				}
 			default:
 				entry := record.NewEntry(record.Position{Epoch: epoch, Index: log.end.Index + 1}, record.EntryWrite, make([]byte, random.IntN(200)))
-				log.append(entry, time.Duration(len(entry)))
+				log.Append(entry, time.Duration(len(entry)))
 				model = append(model, entry)
 			}
 			checkLog(t, &log, model, random.Int64N(1000))
-			entries := log.getRun(log.base.Index, log.end.Index).Entries
+			entries := log.GetRun(log.base.Index, log.end.Index).Entries
 			aliases, copies = append(aliases, entries), append(copies, slices.Clone(entries))
 		}
 		if !reflect.DeepEqual(aliases, copies) {
@@ -73,45 +86,23 @@ func TestLogMatchesModelAndNeverChangesEarlierRuns(t *testing.T) {
 	}
 }
 
-func TestQueueKeepsOrderInBoundedMemory(t *testing.T) {
-	const maxLength = 50
-	var q queue[int]
-	random, pushedCount, poppedCount := rand.New(rand.NewPCG(1, 0)), 0, 0
-	for range 100_000 {
-		switch length, head := pushedCount-poppedCount, q.peek(); {
-		case (head == nil) != (length == 0) || head != nil && *head != poppedCount:
-			t.Fatalf("the head is wrong after %d pushes and %d pops", pushedCount, poppedCount)
-		case length == 0 || length < maxLength && random.IntN(5) < 3:
-			q.push(pushedCount)
-			pushedCount++
-		default:
-			q.pop()
-			poppedCount++
-		}
-	}
-	if cap(q.items) > 5*maxLength {
-		t.Errorf("the capacity is %d for at most %d items", cap(q.items), maxLength)
-	}
-}
-
 func TestChainFollowsPredecessorsAndSkipsStaleRuns(t *testing.T) {
 	// Epoch 1 wrote indexes 1 to 4, and epoch 2 took over after index 2.
 	runs := []record.Run{newRun(at(0, 0), 1, 1, 1), newRun(at(1, 2), 2, 2), newRun(at(1, 3), 1), newRun(at(2, 3), 2, 2, 2)}
 	for seed := range uint64(20) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(runs), reflect.Swapper(runs))
-		c := &chain{end: at(2, 5), missing: at(2, 5)}
-		for c.maybePrependAny(runs) {
+		c := NewChain(at(2, 5))
+		for c.MaybePrependAny(runs) {
 		}
-		slices.Reverse(c.pieces)
-		if actual, expected := slices.Concat(c.pieces...), newRun(at(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
+		if actual, expected := c.GetRun().Entries, newRun(at(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: the chain is %v, expected %v", seed, actual, expected)
 		}
 	}
 }
 
 func TestChunkReuseNeverOverwritesLiveOrSharedEntries(t *testing.T) {
-	random, pool := rand.New(rand.NewPCG(1, 0)), &chunkPool{maxCount: 8}
-	var logs [2]shardLog
+	random, pool := rand.New(rand.NewPCG(1, 0)), &ChunkPool{maxCount: 8}
+	var logs [2]Log
 	var shared []record.Entry
 	reuseCount := 0
 	newEntry := func(position record.Position) record.Entry {
@@ -128,17 +119,17 @@ func TestChunkReuseNeverOverwritesLiveOrSharedEntries(t *testing.T) {
 		log := &logs[random.IntN(len(logs))]
 		switch index := log.base.Index + random.Uint64N(log.end.Index-log.base.Index+1); random.IntN(200) {
 		case 0:
-			log.truncate(index)
+			log.Truncate(index)
 		case 1:
-			log.shareEntries()
+			log.ShareEntries()
 			shared = append(shared, log.entries...)
 		case 2, 3, 4, 5:
 			checkEntries(log.entries)
-			log.trim(index)
-			log.releaseChunks(pool)
+			log.Trim(index)
+			log.ReleaseChunks(pool)
 			reuseCount += len(pool.free)
 		default:
-			log.append(log.copyEntry(newEntry(at(step, log.end.Index+1)), pool), 0)
+			log.Append(log.CopyEntry(newEntry(at(step, log.end.Index+1)), pool), 0)
 		}
 	}
 	if checkEntries(shared); reuseCount == 0 {

@@ -1,4 +1,4 @@
-package replica
+package shardlog
 
 import (
 	"bytes"
@@ -9,7 +9,7 @@ import (
 
 // Two thirds of all entries are followers' copies, which are normally dropped without ever being
 // read. Packing them into reused chunks spares the garbage collector that work. A chunk is
-// reused only if nothing outside its log can refer to it: see shardLog.shareEntries.
+// reused only if nothing outside its log can refer to it: see Log.ShareEntries.
 
 const (
 	chunkBytes = 32 << 10
@@ -24,12 +24,16 @@ type chunk struct {
 	lastIndex uint64
 }
 
-type chunkPool struct {
+// ChunkPool holds the free chunks of all logs.
+type ChunkPool struct {
 	free     [][]byte
 	maxCount int
 }
 
-func (p *chunkPool) take() []byte {
+// NewChunkPool returns a pool that keeps at most maxBytes.
+func NewChunkPool(maxBytes int64) ChunkPool { return ChunkPool{maxCount: int(maxBytes / chunkBytes)} }
+
+func (p *ChunkPool) take() []byte {
 	if len(p.free) == 0 {
 		return make([]byte, 0, chunkBytes)
 	}
@@ -39,9 +43,9 @@ func (p *chunkPool) take() []byte {
 	return data
 }
 
-// copyEntry returns a copy of entry, which the caller appends to the log.
-func (l *shardLog) copyEntry(entry record.Entry, pool *chunkPool) record.Entry {
-	if len(entry) > maxChunkedEntryBytes || len(l.chunks) == 0 && l.countBytesAfter(0) < minChunkedLogBytes {
+// CopyEntry returns a copy of entry, which the caller appends to the log.
+func (l *Log) CopyEntry(entry record.Entry, pool *ChunkPool) record.Entry {
+	if len(entry) > maxChunkedEntryBytes || len(l.chunks) == 0 && l.CountBytesAfter(0) < minChunkedLogBytes {
 		return bytes.Clone(entry)
 	}
 	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1].data)+len(entry) > chunkBytes {
@@ -53,12 +57,12 @@ func (l *shardLog) copyEntry(entry record.Entry, pool *chunkPool) record.Entry {
 	return slices.Clip(last.data[start:])
 }
 
-// shareEntries must precede any use of the entries that outlives the call. It leaves their chunks
+// ShareEntries must precede any use of the entries that outlives the call. It leaves their chunks
 // to the garbage collector.
-func (l *shardLog) shareEntries() { l.chunks = nil }
+func (l *Log) ShareEntries() { l.chunks = nil }
 
-// releaseChunks returns the chunks that hold only trimmed entries to pool.
-func (l *shardLog) releaseChunks(pool *chunkPool) {
+// ReleaseChunks returns the chunks that hold only trimmed entries to pool.
+func (l *Log) ReleaseChunks(pool *ChunkPool) {
 	count := 0
 	for ; count < len(l.chunks) && l.chunks[count].lastIndex <= l.base.Index; count++ {
 		if len(pool.free) < pool.maxCount {

@@ -1,4 +1,5 @@
-package replica
+// Package admission decides which requests a node takes on. Refusal is the only backpressure.
+package admission
 
 import (
 	"time"
@@ -15,18 +16,18 @@ const usageSlotCount = 4096
 const inheritancePeriod = 30 * time.Second
 
 const (
-	// maxCommitDelay is the age of an uncommitted entry beyond which its shard refuses writes. They
+	// MaxCommitDelay is the age of an uncommitted entry beyond which its shard refuses writes. They
 	// would otherwise queue for as long as the buffer lasts, and all time out.
-	maxCommitDelay = time.Second
+	MaxCommitDelay = time.Second
 	// A shard is congested while more than congestionBytes are uncommitted, the oldest for longer than
 	// congestionDelay. It then refuses the accounts that have recently written as much, so that the
-	// others never meet maxCommitDelay. See journal/overload.md.
+	// others never meet MaxCommitDelay. See journal/overload.md.
 	congestionBytes = 512 << 10
 	congestionDelay = 100 * time.Millisecond
 )
 
 var (
-	errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", maxCommitDelay)
+	errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", MaxCommitDelay)
 	errCongested  = record.Errorf(record.CodeUnavailable, "the account writes faster than its shard's followers accept")
 	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
 	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
@@ -34,23 +35,28 @@ var (
 	errBufferOld  = record.Errorf(record.CodeBufferFull, "the bucket is too slow to flush a write within %v", logstream.FlushDeadline)
 )
 
-// admission decides whether a write may be appended. Refusal is the only backpressure.
-type admission struct {
-	clusterTimeMs int64
-	refusal       *record.Error
-	// unflushedBytes counts the entries of owned shards beyond their durable points.
-	unflushedBytes int64
+// Load is the state of the resources that a write needs.
+type Load struct {
+	FreeBufferBytes, FreeMemoryBytes int64
+	IsBucketSlow, IsHeapFull         bool
+	// CommitDelay is the age of the oldest of the shard's UncommittedBytes.
+	CommitDelay      time.Duration
+	UncommittedBytes int64
+}
+
+// Controller tracks what each account uses.
+type Controller struct {
 	// inheritedBytes of logs became memtables in takeovers, the last at inheritedAt.
 	inheritedBytes int64
 	inheritedAt    time.Duration
-	unflushedAge   time.Duration
 	// usage estimates the unflushed bytes of each account: it is halved at each flush.
 	usage    [usageSlotCount]int64
 	hasUsage bool
 }
 
-func (a *admission) checkRequestID(id record.RequestID) *record.Error {
-	switch age := time.Duration(max(min(a.clusterTimeMs-id.TimeMs(), 1<<40), -1<<40)) * time.Millisecond; {
+// CheckRequestID refuses an ID whose timestamp is too far from clusterTimeMs.
+func CheckRequestID(id record.RequestID, clusterTimeMs int64) *record.Error {
+	switch age := time.Duration(max(min(clusterTimeMs-id.TimeMs(), 1<<40), -1<<40)) * time.Millisecond; {
 	case age > record.RequestIDLifetime:
 		return record.Errorf(record.CodeRequestExpired, "the request ID is %v old, the limit is %v", age, record.RequestIDLifetime)
 	case -age > record.MaxRequestIDLead:
@@ -59,60 +65,53 @@ func (a *admission) checkRequestID(id record.RequestID) *record.Error {
 	return nil
 }
 
-// admit lets an account use at most as much as is still free. One flooding account therefore
+// AdmitWrite lets an account use at most as much as is still free. One flooding account therefore
 // stops at about half of the buffer, and the others are refused only when it is full.
-func (h *Host) admit(o *owner, accountHash uint64, sizeBytes int) *record.Error {
-	a := &h.admission
-	freeBufferBytes, freeMemoryBytes := h.Limits.BufferBytes-a.unflushedBytes, h.Engine.FreeBytes()+a.getInheritedBytes(h.Executor.Now())
+func (c *Controller) AdmitWrite(accountHash uint64, sizeBytes int, load Load, now time.Duration) *record.Error {
+	freeMemoryBytes := load.FreeMemoryBytes + c.getInheritedBytes(now)
 	// The low bits of the hash select the shard, and so vary little on one node.
-	usage := &a.usage[accountHash>>32%usageSlotCount]
+	usage := &c.usage[accountHash>>32%usageSlotCount]
 	switch {
-	case a.refusal != nil:
-		return a.refusal
-	case o.isCommitLate:
+	case load.CommitDelay > MaxCommitDelay:
 		return errCommitLate
-	case *usage > congestionBytes && o.isCongested(h.Executor.Now()):
+	case *usage > congestionBytes && load.UncommittedBytes > congestionBytes && load.CommitDelay > congestionDelay:
 		return errCongested
-	case a.unflushedAge > logstream.MaxUnflushedAge || h.Stream.IsTooSlow():
+	case load.IsBucketSlow:
 		return errBufferOld
-	case freeBufferBytes <= 0:
+	case load.FreeBufferBytes <= 0:
 		return errBufferFull
-	case freeMemoryBytes <= 0 || !h.hasHeapRoom(sizeBytes):
+	case freeMemoryBytes <= 0 || load.IsHeapFull:
 		return errMemoryFull
-	case *usage > min(freeBufferBytes, freeMemoryBytes):
+	case *usage > min(load.FreeBufferBytes, freeMemoryBytes):
 		return errOverShare
 	}
 	*usage += int64(sizeBytes)
-	a.hasUsage = true
+	c.hasUsage = true
 	return nil
 }
 
-func (o *owner) isCongested(now time.Duration) bool {
-	return o.log.countBytesAfter(max(o.commitIndex, o.startIndex)) > congestionBytes && o.getDelayAfter(o.commitIndex, now) > congestionDelay
-}
-
-func (h *Host) hasHeapRoom(sizeBytes int) bool {
-	return h.HasHeapRoom == nil || h.HasHeapRoom(sizeBytes)
-}
-
-func (a *admission) decayUsage() {
-	var remaining int64
-	for slot := range a.usage {
-		a.usage[slot] /= 2
-		remaining |= a.usage[slot]
+// DecayUsage halves the usage of every account.
+func (c *Controller) DecayUsage() {
+	if !c.hasUsage {
+		return
 	}
-	a.hasUsage = remaining != 0
+	var remaining int64
+	for slot := range c.usage {
+		c.usage[slot] /= 2
+		remaining |= c.usage[slot]
+	}
+	c.hasUsage = remaining != 0
 }
 
-// addInherited keeps a takeover from refusing writes for lack of memory. The node held these
+// AddInherited keeps a takeover from refusing writes for lack of memory. The node held these
 // entries as a follower already, so they only move from one limit to another.
-func (a *admission) addInherited(sizeBytes, maxBytes int64, now time.Duration) {
-	a.inheritedBytes, a.inheritedAt = min(a.getInheritedBytes(now)+sizeBytes, maxBytes), now
+func (c *Controller) AddInherited(sizeBytes, maxBytes int64, now time.Duration) {
+	c.inheritedBytes, c.inheritedAt = min(c.getInheritedBytes(now)+sizeBytes, maxBytes), now
 }
 
-func (a *admission) getInheritedBytes(now time.Duration) int64 {
-	if now-a.inheritedAt > inheritancePeriod {
+func (c *Controller) getInheritedBytes(now time.Duration) int64 {
+	if now-c.inheritedAt > inheritancePeriod {
 		return 0
 	}
-	return a.inheritedBytes
+	return c.inheritedBytes
 }

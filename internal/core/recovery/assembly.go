@@ -1,0 +1,245 @@
+package recovery
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// FetchTimeout is long, because each repeated fetch adds a large reply to a link that is late.
+	FetchTimeout = 2 * time.Second
+	// SourceTimeout is how long after its last fetch a recovery waits for a source that it suspects.
+	SourceTimeout = 2 * FetchTimeout
+)
+
+// assembly holds the entries that a recovery has loaded.
+type assembly struct {
+	chain  shardlog.Chain
+	memory *claim
+
+	// source is the peer that was last asked, at fetchedAt, or nil once it has replied.
+	source    *peer.Link
+	fetchedAt time.Duration
+
+	// streams lists the requested streams, of which pendingStreamCount are not read yet.
+	streams            []clustermap.Incarnation
+	pendingStreamCount int
+	// hasReadTails says that the reads skipped what this process seemed to hold.
+	hasReadTails bool
+	// runs are the entries found in streams. damage names a segment that may have held more.
+	runs   []record.Run
+	damage *record.Error
+}
+
+func (r *Recovery) beginAssembly() bool {
+	r.manager.refreshMemoryLimit()
+	memory := r.manager.memory.reserve(r.neededBytes)
+	if memory != nil {
+		r.assembly = &assembly{chain: shardlog.NewChain(r.end), memory: memory}
+	}
+	return memory != nil
+}
+
+// dropAssembly frees the loaded entries, and returns how much memory they had asked for.
+func (r *Recovery) dropAssembly() (requestedBytes int64) {
+	if r.assembly != nil {
+		requestedBytes, r.assembly = r.assembly.memory.release(), nil
+	}
+	return requestedBytes
+}
+
+// requeue waits for the memory that the assembly has asked for, and for remainingBytes more.
+func (r *Recovery) requeue(remainingBytes int64) {
+	r.phase, r.neededBytes = phaseQueued, r.dropAssembly()+remainingBytes
+}
+
+// assembleChain extends the chain back to the checkpoint: from this process's memory, then from that
+// of the others, then from the bucket. It never settles for a lower end.
+func (r *Recovery) assembleChain() bool {
+	a := r.assembly
+	for a.chain.Missing().Index > r.checkpoint.Position.Index {
+		if r.extendChain() {
+			continue
+		}
+		switch {
+		case a.memory.isExceeded():
+			// The reads go on, because they measure the log.
+			if a.pendingStreamCount == 0 {
+				r.requeue(0)
+			}
+		case r.hasLostSource():
+			r.restart()
+		case !r.maybeFetch() && !r.expectsAnswer() && r.areStreamsRead() && r.isManifestCurrent():
+			r.handleMissingEntry()
+		}
+		return false
+	}
+	return r.checkEnd()
+}
+
+func (r *Recovery) extendChain() bool {
+	chain := &r.assembly.chain
+	return chain.MaybePrepend(r.local.FindRun(chain.Missing(), r.checkpoint.Position.Index, math.MaxInt64)) ||
+		chain.MaybePrependAny(r.assembly.runs) ||
+		slices.ContainsFunc(r.answers, func(source answer) bool { return slices.ContainsFunc(source.runs, chain.MaybePrepend) })
+}
+
+// handleMissingEntry starts again with whole streams if only their ends were read, and otherwise fails.
+func (r *Recovery) handleMissingEntry() {
+	a := r.assembly
+	if a.hasReadTails {
+		r.readsWholeStreams = true
+		r.restart()
+		return
+	}
+	absence := record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", a.chain.Missing(), r.header.Shard)
+	r.fail(cmp.Or(a.damage, absence))
+}
+
+// mayHold reports whether source may be able to supply the entry that the chain lacks.
+func (a *assembly) mayHold(source answer) bool {
+	missing := a.chain.Missing()
+	spans := func(base, end record.Position) bool {
+		return base.Index < missing.Index && missing.Index <= end.Index && missing.Epoch <= end.Epoch
+	}
+	return source.link != nil && source.lacking != missing && (spans(source.Base, source.End) ||
+		slices.ContainsFunc(source.WitnessRuns, func(run protocol.WitnessRun) bool { return spans(run.Base, run.End) }))
+}
+
+func isReachable(link *peer.Link) bool { return link.IsConnected() && !link.IsSuspected() }
+
+func (r *Recovery) isLost(source answer) bool {
+	return !isReachable(source.link) && r.manager.current.GetState(source.process) != clustermap.Up
+}
+
+// hasLostSource reports whether a process that may hold the missing entry has failed since its answer.
+// The entry may be uncommitted and exist nowhere else, which only new answers can show.
+func (r *Recovery) hasLostSource() bool {
+	return slices.ContainsFunc(r.answers, func(source answer) bool { return r.assembly.mayHold(source) && r.isLost(source) })
+}
+
+// maybeFetch reports whether a peer is being asked for the missing entries.
+func (r *Recovery) maybeFetch() bool {
+	a, now := r.assembly, r.getNow()
+	if a.source != nil && now-a.fetchedAt < FetchTimeout {
+		return true
+	}
+	for _, source := range r.answers {
+		if !a.mayHold(source) || !isReachable(source.link) {
+			continue
+		}
+		request := protocol.Fetch{Header: r.header, Last: a.chain.Missing(), AfterIndex: r.checkpoint.Position.Index}
+		if ownEnd := r.getOwnAnswer().End; request.Last.Index > ownEnd.Index {
+			request.AfterIndex = max(request.AfterIndex, ownEnd.Index)
+		}
+		source.link.Send(wire.FrameFetch, request.AppendTo)
+		a.source, a.fetchedAt = source.link, now
+		return true
+	}
+	// A source that is only busy is still far quicker than the streams.
+	return a.fetchedAt != 0 && now-a.fetchedAt < SourceTimeout && slices.ContainsFunc(r.answers, a.mayHold)
+}
+
+func (r *Recovery) getOwnAnswer() *answer { return r.findAnswer(r.manager.config.Self) }
+
+// HandleFetchReply processes a FrameFetchReply of the recovery's epoch.
+func (r *Recovery) HandleFetchReply(from *peer.Link, reply *protocol.Fetch) {
+	a, source, run := r.assembly, r.findAnswer(from.Incarnation), reply.Run
+	if r.phase != phaseAssembling || source == nil || reply.Last != a.chain.Missing() {
+		return
+	}
+	a.source = nil
+	if len(run.Entries) == 0 || run.End() != reply.Last {
+		source.lacking = reply.Last
+		r.Advance()
+		return
+	}
+	// Entries beyond the durable point are within the buffer limit, and never make a failover wait.
+	sizeBytes := shardlog.CountEntryBytes(run.Entries)
+	if run.Previous.Index < r.durable.Index && !a.memory.take(sizeBytes) {
+		remainingCount := run.Previous.Index - min(reply.AfterIndex, run.Previous.Index)
+		r.requeue(sizeBytes / int64(len(run.Entries)) * int64(remainingCount))
+		return
+	}
+	shardlog.DetachEntries(run.Entries)
+	a.chain.MaybePrepend(run)
+	r.Advance()
+}
+
+// expectsAnswer reports whether a reachable replica has yet to answer. Its memory is a far quicker
+// source than the streams.
+func (r *Recovery) expectsAnswer() bool {
+	if r.getNow()-r.StartedAt > peer.SilenceTimeout {
+		return false
+	}
+	m := r.manager
+	return slices.ContainsFunc(listEarlierConfigs(r.getShard()), func(config clustermap.Config) bool {
+		return slices.ContainsFunc(config.Replicas[:], func(process clustermap.Incarnation) bool {
+			return m.current.GetState(process) == clustermap.Up && r.findAnswer(process) == nil && !m.config.Peers.Get(process).IsSuspected()
+		})
+	})
+}
+
+// areStreamsRead reports whether all streams that may hold entries have been read, and requests
+// those that have not.
+func (r *Recovery) areStreamsRead() bool {
+	configs := r.getShard().Configs
+	for _, config := range configs[:len(configs)-1] {
+		for _, process := range config.Replicas {
+			r.requestEntries(process)
+		}
+	}
+	for _, source := range r.answers {
+		// A witness that was also a learner has flushed a log, although it is no replica.
+		if source.link == nil && source.process != r.manager.config.Self && !source.End.IsZero() {
+			r.requestEntries(source.process)
+		}
+	}
+	return r.assembly.pendingStreamCount == 0
+}
+
+// requestEntries asks, once, for the shard's entries in the stream of process.
+func (r *Recovery) requestEntries(process clustermap.Incarnation) {
+	a, dead := r.assembly, r.findDeadStream(process)
+	isRedundant := dead != nil && dead.status >= quorum.Sealed && !dead.end.IsAfter(r.checkpoint.Position)
+	if process == 0 || isRedundant || slices.Contains(a.streams, process) {
+		return
+	}
+	a.streams, a.pendingStreamCount = append(a.streams, process), a.pendingStreamCount+1
+	reader := streamReader{
+		recovery: r, memory: a.memory, onRead: r.addEntries,
+		isCurrent: func() bool { return r.assembly == a && r.phase == phaseAssembling },
+	}
+	if !r.readsWholeStreams {
+		// What the checkpoint or this process holds is minutes of the stream.
+		reader.heldIndex = r.checkpoint.Position.Index
+		if own := r.getOwnAnswer(); own.Base.Index <= reader.heldIndex {
+			reader.heldIndex = max(reader.heldIndex, own.Durable.Index)
+		}
+		a.hasReadTails = a.hasReadTails || reader.heldIndex > 0
+	}
+	r.manager.requestStream(process, reader)
+}
+
+func (r *Recovery) addEntries(contents logstream.Contents) {
+	a := r.assembly
+	a.pendingStreamCount--
+	if log := contents.Logs[r.header.Shard]; log != nil {
+		a.runs, r.durable = append(a.runs, log.Runs...), record.MaxPosition(r.durable, log.Durable)
+		if log.Damage != nil {
+			r.manager.config.Logger.Error("a log segment is missing or damaged", "shard", r.header.Shard, "error", log.Damage)
+			a.damage = log.Damage
+		}
+	}
+}

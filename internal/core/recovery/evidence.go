@@ -1,0 +1,227 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+type answer struct {
+	*protocol.LogAnswer
+	process clustermap.Incarnation
+	// link is nil unless the answer came from a peer, from which entries can then be fetched.
+	link *peer.Link
+	// runs are the witness runs of an answer that came through the bucket.
+	runs []record.Run
+	// lacking is the last entry that the process has failed to supply.
+	lacking record.Position
+}
+
+// deadStream is the stream of a dead process.
+type deadStream struct {
+	process clustermap.Incarnation
+	// status is Dead until the stream has been sealed and end has been read.
+	status quorum.Status
+	end    record.Position
+}
+
+// evidence is what the participants of earlier epochs, and the streams of the dead ones, have shown.
+type evidence struct {
+	answers     []answer
+	deadStreams []deadStream
+	durable     record.Position
+	checkpoint  record.Checkpoint
+	// floor is what the streams have dropped, and so what the manifest must cover.
+	floor record.Floor
+
+	// waitingFor names the processes that are down and without which the evidence cannot suffice.
+	// awaitedAnswers names those that are up and should answer soon.
+	waitingFor, awaitedAnswers []clustermap.Incarnation
+}
+
+func (e *evidence) findAnswer(process clustermap.Incarnation) *answer {
+	if index := slices.IndexFunc(e.answers, func(other answer) bool { return other.process == process }); index >= 0 {
+		return &e.answers[index]
+	}
+	return nil
+}
+
+func (e *evidence) findDeadStream(process clustermap.Incarnation) *deadStream {
+	if index := slices.IndexFunc(e.deadStreams, func(other deadStream) bool { return other.process == process }); index >= 0 {
+		return &e.deadStreams[index]
+	}
+	return nil
+}
+
+func (e *evidence) addAnswer(next answer) {
+	if previous := e.findAnswer(next.process); previous != nil {
+		*previous = next
+	} else {
+		e.answers = append(e.answers, next)
+	}
+	e.durable, e.checkpoint = record.MaxPosition(e.durable, next.Durable), record.MaxCheckpoint(e.checkpoint, next.Checkpoint)
+}
+
+// hasAnswered reports whether process has answered for epoch, which it must have left by then.
+func (e *evidence) hasAnswered(process clustermap.Incarnation, epoch record.Epoch) bool {
+	found := e.findAnswer(process)
+	return found != nil && found.Epoch > epoch
+}
+
+// findHighest returns the highest log end. A witness's run counts only with the answer of a follower
+// of its configuration, which holds the entries up to the run's base.
+func (e *evidence) findHighest(earlier []clustermap.Config) (highest record.Position) {
+	for _, stream := range e.deadStreams {
+		highest = record.MaxPosition(highest, stream.end)
+	}
+	for _, source := range e.answers {
+		highest = record.MaxPosition(highest, source.End)
+		for _, run := range source.WitnessRuns {
+			hasFollower := slices.ContainsFunc(earlier, func(config clustermap.Config) bool {
+				return config.Epoch == run.Epoch && (e.hasAnswered(config.Replicas[1], run.Epoch) || e.hasAnswered(config.Replicas[2], run.Epoch))
+			})
+			if hasFollower {
+				highest = record.MaxPosition(highest, run.End)
+			}
+		}
+	}
+	return highest
+}
+
+// getStatus implements quorum.Evidence.
+func (r *Recovery) getStatus(process clustermap.Incarnation, epoch record.Epoch) quorum.Status {
+	switch stream := r.findDeadStream(process); {
+	case r.hasAnswered(process, epoch):
+		return quorum.Answered
+	case stream != nil:
+		return stream.status
+	case r.manager.current.GetState(process) == clustermap.Dead:
+		return quorum.Dead
+	}
+	return quorum.Silent
+}
+
+// getExpectedStatus is getStatus once the processes that are up have answered, and the dead are sealed.
+func (r *Recovery) getExpectedStatus(process clustermap.Incarnation, epoch record.Epoch) quorum.Status {
+	return max(r.getStatus(process, epoch), quorum.ExpectStatus(r.manager.current.GetState(process)))
+}
+
+// listEarlierConfigs returns the configurations that may have committed entries which are not durable.
+func listEarlierConfigs(shard *clustermap.Shard) []clustermap.Config {
+	configs := shard.Unsuperseded()
+	return configs[:max(len(configs), 1)-1]
+}
+
+// sendQueries asks the participants that have not answered, or only the one at the end of link.
+func (r *Recovery) sendQueries(link *peer.Link) {
+	if r.phase > phaseAssembling {
+		return
+	}
+	asked := []clustermap.Incarnation{0, r.manager.config.Self}
+	for _, config := range listEarlierConfigs(r.getShard()) {
+		for _, process := range config.Participants() {
+			if (link == nil || link.Incarnation == process) && !r.hasPeerAnswer(process) && !slices.Contains(asked, process) {
+				asked = append(asked, process)
+				r.manager.config.Peers.Get(process).Send(wire.FrameLogQuery, r.header.AppendTo)
+			}
+		}
+	}
+}
+
+func (e *evidence) hasPeerAnswer(process clustermap.Incarnation) bool {
+	found := e.findAnswer(process)
+	return found != nil && found.link != nil
+}
+
+// HandleAnswer processes a FrameLogAnswer of the recovery's epoch.
+func (r *Recovery) HandleAnswer(from *peer.Link, message *protocol.LogAnswer) {
+	if r.phase <= phaseAssembling && !r.hasPeerAnswer(from.Incarnation) {
+		r.addAnswer(answer{LogAnswer: message, process: from.Incarnation, link: from})
+		r.Advance()
+	}
+}
+
+// chooseEnd fixes the end of the log, and reports true, once the evidence is sufficient.
+func (r *Recovery) chooseEnd() bool {
+	earlier := listEarlierConfigs(r.getShard())
+	highest := r.findHighest(earlier)
+	r.waitingFor, r.awaitedAnswers = nil, nil
+	coverage, blocking := quorum.AssessEarlier(earlier, highest.Epoch, r.getStatus)
+	if blocking != nil {
+		r.seekEvidence(blocking)
+		return false
+	}
+	if !r.isManifestCurrent() {
+		return false
+	}
+	r.end, r.mayLose = record.MaxPosition(highest, record.MaxPosition(r.durable, r.checkpoint.Position)), coverage == quorum.Lossy
+	return r.checkEnd()
+}
+
+// seekEvidence turns to the bucket for the participants of config that do not answer.
+func (r *Recovery) seekEvidence(config *clustermap.Config) {
+	current := r.manager.current
+	for _, follower := range config.Followers() {
+		if quorum.AssessPair(config, follower, r.getStatus) == quorum.Insufficient &&
+			current.GetState(config.Owner()) == clustermap.Dead && current.GetState(follower) == clustermap.Dead {
+			r.sealDeadStreams()
+		}
+	}
+	age := r.getNow() - r.StartedAt
+	var silent []clustermap.Incarnation
+	for _, process := range config.Participants() {
+		switch {
+		case process == 0 || r.getStatus(process, config.Epoch) != quorum.Silent:
+		case current.GetState(process) == clustermap.Up:
+			r.awaitedAnswers = append(r.awaitedAnswers, process)
+		case age >= protocol.ResendInterval:
+			silent = append(silent, process)
+			r.manager.maybeReadAnswers(process, age)
+		}
+	}
+	if quorum.Assess(config, r.getExpectedStatus) == quorum.Insufficient {
+		// Witnesses alone can block only a recovery whose missing replicas are dead.
+		r.waitingFor = silent
+		if slices.ContainsFunc(silent, config.HasReplica) {
+			r.waitingFor = slices.DeleteFunc(silent, func(process clustermap.Incarnation) bool { return !config.HasReplica(process) })
+		}
+	}
+}
+
+// sealDeadStreams seals the streams of all dead replicas of the kept configurations, and reads their ends.
+// That takes several round trips, so one configuration after another could exceed the failover deadline.
+func (r *Recovery) sealDeadStreams() {
+	current := r.attempt
+	for _, config := range r.getShard().Configs {
+		for _, process := range config.Replicas {
+			if process == 0 || r.manager.current.GetState(process) != clustermap.Dead || r.findDeadStream(process) != nil {
+				continue
+			}
+			r.deadStreams = append(r.deadStreams, deadStream{process: process, status: quorum.Dead})
+			r.manager.requestStream(process, streamReader{
+				recovery:  r,
+				isCurrent: func() bool { return r.attempt == current && r.phase == phaseQuerying },
+				onRead:    func(contents logstream.Contents) { r.addDeadStream(process, contents) },
+			})
+		}
+	}
+}
+
+func (r *Recovery) addDeadStream(process clustermap.Incarnation, contents logstream.Contents) {
+	stream := r.findDeadStream(process)
+	switch {
+	case contents.IsClean:
+		stream.status = quorum.SealedCleanly
+	case contents.IsSealed:
+		stream.status = quorum.Sealed
+	}
+	if log := contents.Logs[r.header.Shard]; log != nil {
+		stream.end, r.durable = log.End, record.MaxPosition(r.durable, log.Durable)
+	}
+}

@@ -1,0 +1,120 @@
+// Package recovery rebuilds the log of a shard for its new owner, from the memory of the earlier
+// epochs' participants and from the bucket. It is a deterministic state machine without I/O.
+// Package quorum says when the answers suffice.
+package recovery
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+// Config connects a Manager to the rest of the node.
+type Config struct {
+	Self     clustermap.Incarnation
+	Executor task.Executor
+	// Bucket must retry without a bound.
+	Bucket bucket.Client
+	Peers  *peer.Table
+	// ReadCheckpoint is storage.Engine.ReadCheckpoint.
+	ReadCheckpoint func(context.Context, storage.Evidence) (record.Checkpoint, error)
+	// StreamReadBytes bounds the segments that recoveries download at once.
+	StreamReadBytes int64
+	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will
+	// rise once the logs that were already recovered are checkpointed.
+	GetMemoryLimit func() (limitBytes int64, willRise bool)
+	// OnChange says that the controller should hear of a recovery's state at once.
+	OnChange func()
+	Logger   *slog.Logger
+}
+
+// Holder is what a process holds of a shard, as a replica and as a witness.
+type Holder interface {
+	// DescribeLog returns the process's answer in the shard's current epoch.
+	DescribeLog() *protocol.LogAnswer
+	// FindRun returns the entries after afterIndex that end at last, up to about maxBytes, or none.
+	FindRun(last record.Position, afterIndex uint64, maxBytes int64) record.Run
+}
+
+// Result is a recovered log, which contains every entry that an earlier epoch committed.
+type Result struct {
+	Checkpoint record.Checkpoint
+	// Entries follow the checkpoint.
+	Entries []record.Entry
+	// Durable is the highest durable point that any source knew.
+	Durable record.Position
+}
+
+// Manager runs the recoveries of one process, which share its memory and its reads of the bucket.
+// All methods run on the event loop.
+type Manager struct {
+	config  Config
+	current *clustermap.Map
+	// recoveries is in the order of Begin. Advance removes the ended ones.
+	recoveries []*Recovery
+	memory     memoryPool
+
+	streamReads  []*streamRead
+	streamWindow logstream.Window
+	answerReads  map[clustermap.Incarnation]answerRead
+}
+
+// NewManager returns a Manager. The caller then passes it the map with SetMap.
+func NewManager(config Config) *Manager {
+	return &Manager{config: config, streamWindow: logstream.Window{LimitBytes: config.StreamReadBytes}, answerReads: map[clustermap.Incarnation]answerRead{}}
+}
+
+// SetMap adopts current. The caller must then cancel or advance each recovery.
+func (m *Manager) SetMap(current *clustermap.Map) { m.current = current }
+
+// Begin returns the recovery of a shard's current epoch, which starts with its first Advance. What
+// local holds must not change until onComplete has run or the recovery is cancelled.
+func (m *Manager) Begin(local Holder, onComplete func(Result)) *Recovery {
+	r := &Recovery{manager: m, local: local, header: local.DescribeLog().Header, onComplete: onComplete, StartedAt: m.config.Executor.Now()}
+	m.recoveries = append(m.recoveries, r)
+	r.beginAttempt()
+	return r
+}
+
+// HandleConnected repeats the queries that an earlier connection of link may have lost.
+func (m *Manager) HandleConnected(link *peer.Link) {
+	for _, r := range m.recoveries {
+		r.sendQueries(link)
+	}
+}
+
+// Tick runs the timers of all recoveries, and admits the queued ones that now fit in memory.
+func (m *Manager) Tick() {
+	if len(m.recoveries) == 0 {
+		clear(m.answerReads)
+		return
+	}
+	m.refreshMemoryLimit()
+	for _, r := range m.recoveries {
+		r.tick()
+	}
+}
+
+// Advance ends an iteration of the event loop, so that its recoveries share their stream reads.
+func (m *Manager) Advance() {
+	m.recoveries = slices.DeleteFunc(m.recoveries, func(r *Recovery) bool { return r.phase == phaseEnded })
+	m.startStreamReads()
+}
+
+// CountLoadedBytes returns the memory that recoveries hold or have reserved.
+func (m *Manager) CountLoadedBytes() int64 {
+	m.memory.mutex.Lock()
+	defer m.memory.mutex.Unlock()
+	return m.memory.reservedBytes
+}
+
+func (m *Manager) refreshMemoryLimit() { m.memory.setLimit(m.config.GetMemoryLimit()) }

@@ -1,0 +1,65 @@
+package recovery
+
+import "sync"
+
+// memoryPool bounds the entries that recoveries load. The size of a log is unknown until it has been
+// read, so a recovery first takes memory entry by entry. If the pool runs out, the recovery drops
+// what it has, and waits until it can reserve the size that it has now measured.
+//
+// The tasks that read streams take memory too, so mutex guards the pool and all its claims.
+type memoryPool struct {
+	mutex                     sync.Mutex
+	limitBytes, reservedBytes int64
+	willLimitRise             bool
+}
+
+// claim is the memory of one recovery.
+type claim struct {
+	pool *memoryPool
+	// requestedBytes includes the requests that were refused.
+	reservedBytes, requestedBytes int64
+	isRefused                     bool
+}
+
+func (p *memoryPool) setLimit(limitBytes int64, willRise bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.limitBytes, p.willLimitRise = limitBytes, willRise
+}
+
+// reserve returns a claim on sizeBytes, or nil. A log that exceeds the whole limit is admitted
+// alone, because nothing but its recovery can shorten it.
+func (p *memoryPool) reserve(sizeBytes int64) *claim {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if sizeBytes > 0 && p.reservedBytes+sizeBytes > p.limitBytes && (p.reservedBytes > 0 || p.willLimitRise) {
+		return nil
+	}
+	p.reservedBytes += sizeBytes
+	return &claim{pool: p, reservedBytes: sizeBytes}
+}
+
+// take reports whether the recovery may hold sizeBytes more. After one refusal it refuses all.
+func (c *claim) take(sizeBytes int64) bool {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c.requestedBytes += sizeBytes
+	if extraBytes := c.requestedBytes - c.reservedBytes; extraBytes > 0 && !c.isRefused {
+		if c.isRefused = p.reservedBytes+extraBytes > p.limitBytes; !c.isRefused {
+			p.reservedBytes, c.reservedBytes = p.reservedBytes+extraBytes, c.requestedBytes
+		}
+	}
+	return !c.isRefused
+}
+
+func (c *claim) isExceeded() bool { return !c.take(0) }
+
+// release frees the claim, and returns the sum of its requests.
+func (c *claim) release() (requestedBytes int64) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	c.pool.reservedBytes -= c.reservedBytes
+	c.reservedBytes, c.isRefused = 0, true
+	return c.requestedBytes
+}

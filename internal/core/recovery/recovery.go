@@ -1,0 +1,242 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+// retryDelay separates the attempts of a recovery that has met a lost or damaged object.
+const retryDelay = 2 * time.Second
+
+type phase uint8
+
+const (
+	// phaseQuerying collects answers about the earlier epochs, and seals the streams of dead pairs,
+	// until the highest log end among them is known to cover every commit.
+	phaseQuerying phase = iota
+	// phaseQueued waits for memory.
+	phaseQueued
+	// phaseAssembling loads the entries between the checkpoint and that end.
+	phaseAssembling
+	// phaseActivating waits for the map to activate the epoch and to record any possible loss.
+	phaseActivating
+	// phaseFailed waits for the next attempt.
+	phaseFailed
+	phaseEnded
+)
+
+// Recovery is a new owner's progress toward starting its epoch.
+type Recovery struct {
+	StartedAt time.Duration
+
+	manager    *Manager
+	local      Holder
+	header     protocol.Header
+	onComplete func(Result)
+	// failure is that of the last attempt, until a later one has assembled the log.
+	failure *record.Error
+	// readsWholeStreams is set once the ends of the streams have lacked an entry.
+	readsWholeStreams bool
+	// A task's result is dropped if the attempt that started it has been replaced.
+	*attempt
+}
+
+// attempt is all that a recovery has learned. A new attempt starts from nothing.
+type attempt struct {
+	evidence
+	phase   phase
+	timerAt time.Duration
+	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
+	needsManifest, isReadingManifest bool
+
+	// end and mayLose are the result of phaseQuerying.
+	end     record.Position
+	mayLose bool
+	// neededBytes is the memory for which phaseQueued waits.
+	neededBytes int64
+	// assembly is set in phaseAssembling and phaseActivating.
+	assembly *assembly
+}
+
+func (r *Recovery) getNow() time.Duration { return r.manager.config.Executor.Now() }
+
+func (r *Recovery) getShard() *clustermap.Shard { return &r.manager.current.Shards[r.header.Shard] }
+
+func (r *Recovery) beginAttempt() {
+	if r.attempt != nil {
+		r.dropAssembly()
+	}
+	r.attempt = &attempt{timerAt: r.getNow() + protocol.ResendInterval}
+	r.addAnswer(answer{LogAnswer: r.local.DescribeLog(), process: r.manager.config.Self})
+	r.sendQueries(nil)
+}
+
+func (r *Recovery) restart() {
+	r.beginAttempt()
+	r.Advance()
+}
+
+// Advance takes every step that the recovery's knowledge allows.
+func (r *Recovery) Advance() {
+	if r.phase == phaseQuerying && r.chooseEnd() {
+		r.phase = phaseQueued
+	}
+	if r.phase == phaseQueued && r.beginAssembly() {
+		r.phase = phaseAssembling
+	}
+	if r.phase == phaseAssembling && r.assembleChain() {
+		r.phase, r.failure = phaseActivating, nil
+		if !r.isActivated() {
+			r.manager.config.OnChange()
+		}
+	}
+	if r.phase == phaseActivating && r.isActivated() {
+		r.complete()
+	}
+}
+
+func (r *Recovery) isActivated() bool {
+	return r.getShard().Current().IsActive && (!r.mayLose || r.manager.current.HasLossReport(r.header.Shard, r.header.Epoch))
+}
+
+func (r *Recovery) complete() {
+	if !r.checkEnd() {
+		return
+	}
+	run := r.assembly.chain.GetRun()
+	result := Result{r.checkpoint, run.Entries[r.checkpoint.Position.Index-run.Previous.Index:], r.durable}
+	r.onComplete(result)
+	// The entries now count against the limit, so it falls before their claim is released.
+	r.manager.refreshMemoryLimit()
+	r.Cancel()
+}
+
+// checkEnd fails the attempt if a later epoch has made progress. That epoch's map then ends the
+// recovery, unless the bucket has lost it.
+func (r *Recovery) checkEnd() bool {
+	highest := record.MaxPosition(r.end, record.MaxPosition(r.durable, r.checkpoint.Position))
+	if highest == r.end && r.end.Epoch < r.header.Epoch && r.checkpoint.Position.Index <= r.end.Index {
+		return true
+	}
+	r.fail(record.Errorf(record.CodeUnavailable, "shard %d has reached revision %v, which epoch %d cannot follow; if this lasts, object %s is older than the log streams",
+		r.header.Shard, highest, r.header.Epoch, clustermap.Key))
+	return false
+}
+
+// Cancel ends the recovery and frees its memory.
+func (r *Recovery) Cancel() {
+	r.dropAssembly()
+	r.attempt = &attempt{phase: phaseEnded}
+}
+
+// fail discards the attempt, and refuses requests with err until another succeeds.
+func (r *Recovery) fail(err error) {
+	failure, isDescribed := errors.AsType[*record.Error](err)
+	if !isDescribed {
+		failure = record.Errorf(record.CodeUnavailable, "%v", err)
+	}
+	r.manager.config.Logger.Error("shard recovery failed", "shard", r.header.Shard, "epoch", r.header.Epoch, "error", failure)
+	r.dropAssembly()
+	r.failure, r.attempt = failure, &attempt{phase: phaseFailed, timerAt: r.getNow() + retryDelay}
+	r.manager.config.OnChange()
+}
+
+func (r *Recovery) tick() {
+	isDue := r.getNow() >= r.timerAt
+	switch {
+	case isDue && r.phase == phaseFailed:
+		r.restart()
+	case isDue:
+		r.timerAt = r.getNow() + protocol.ResendInterval
+		r.sendQueries(nil)
+		r.Advance()
+	case r.phase == phaseQueued:
+		r.Advance()
+	}
+}
+
+// isManifestCurrent reports whether the manifest was read after every stream, and reads it if not.
+func (r *Recovery) isManifestCurrent() bool {
+	if !r.needsManifest || r.isReadingManifest {
+		return !r.isReadingManifest
+	}
+	r.needsManifest, r.isReadingManifest = false, true
+	config, current := &r.manager.config, r.attempt
+	known := storage.Evidence{
+		Shard: r.header.Shard, Epoch: r.header.Epoch, LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
+		Floor: r.floor.Merge(record.Floor{Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough())}),
+	}
+	config.Executor.Spawn(func(ctx context.Context) func() {
+		checkpoint, err := config.ReadCheckpoint(bucket.WithPriority(ctx, bucket.PriorityRecovery), known)
+		return func() {
+			switch {
+			case r.attempt != current:
+			case err != nil:
+				r.fail(err)
+			default:
+				r.isReadingManifest, r.checkpoint = false, record.MaxCheckpoint(r.checkpoint, checkpoint)
+				r.Advance()
+			}
+		}
+	})
+	return false
+}
+
+// GetFailure returns why the last attempt failed, or nil.
+func (r *Recovery) GetFailure() *record.Error { return r.failure }
+
+// IsBlocked reports whether the recovery needs a process to return, or an object to be repaired.
+func (r *Recovery) IsBlocked() bool { return r.failure != nil || len(r.waitingFor) > 0 }
+
+// GetRefusal returns the error for the shard's requests, or nil if they should wait for the recovery.
+func (r *Recovery) GetRefusal() *record.Error {
+	if r.failure == nil && (len(r.waitingFor) > 0 || r.phase == phaseQueued) {
+		return record.Errorf(record.CodeUnavailable, "shard %d %s", r.header.Shard, r.describePhase())
+	}
+	return r.failure
+}
+
+// Describe fills report.
+func (r *Recovery) Describe(report *nodereport.Shard) {
+	report.IsRecovering, report.WaitingFor, report.Cause = true, r.waitingFor, r.describePhase()
+	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.phase == phaseActivating
+	if r.failure != nil {
+		report.Failure = r.failure.Message
+	}
+	if report.CanStart && r.mayLose {
+		report.LossAfter = new(r.end)
+	}
+}
+
+func (r *Recovery) describePhase() string {
+	joinNodeIDs := func(processes []clustermap.Incarnation) string {
+		return strings.Join(r.manager.current.GetNodeIDs(processes...), ", ")
+	}
+	switch {
+	case r.phase == phaseFailed:
+		return "waits to retry a failed recovery"
+	case r.phase == phaseQueued:
+		return fmt.Sprintf("waits for %d bytes of memory to recover", r.neededBytes)
+	case r.phase == phaseActivating:
+		return "waits for the controller to activate its epoch"
+	case len(r.waitingFor) > 0:
+		return "waits for " + joinNodeIDs(r.waitingFor) + " to return or be declared dead"
+	case r.isReadingManifest:
+		return "reads its manifest"
+	case r.phase == phaseAssembling && len(r.assembly.streams) == 0:
+		return "fetches its log from a peer"
+	case len(r.awaitedAnswers) > 0:
+		return "waits for the answer of " + joinNodeIDs(r.awaitedAnswers)
+	}
+	return "reads its log from the bucket"
+}

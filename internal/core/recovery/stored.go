@@ -1,0 +1,117 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// A process that its peers cannot reach answers through the bucket. A stored answer is no different
+// from a delayed frame, so any version of the object is safe to use, and a missing one is silence.
+
+const (
+	// A recovery reads a process's answers again after 1/pollBackoffDivisor of its own age.
+	pollBackoffDivisor = 8
+	maxPollInterval    = 2 * time.Second
+)
+
+var answersFormat = codec.Format{Magic: "QANS", Version: 1}
+
+// StoredAnswer is an answer with the entries of its witness runs. Those of its log are in the
+// process's stream.
+type StoredAnswer struct {
+	*protocol.LogAnswer
+	Runs []record.Run
+}
+
+// EncodeAnswers returns the object that holds the answers of process.
+func EncodeAnswers(process clustermap.Incarnation, answers []StoredAnswer) []byte {
+	data := codec.AppendUvarint(codec.AppendUint64(answersFormat.Begin(nil), uint64(process)), uint64(len(answers)))
+	for _, stored := range answers {
+		data = codec.AppendUvarint(stored.AppendTo(data), uint64(len(stored.Runs)))
+		for _, run := range stored.Runs {
+			data = record.AppendRun(data, run)
+		}
+	}
+	return answersFormat.End(data, 0)
+}
+
+// DecodeAnswers is the inverse of EncodeAnswers. The entries alias data.
+func DecodeAnswers(process clustermap.Incarnation, data []byte) (answers []StoredAnswer, err error) {
+	payload, err := answersFormat.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	d := codec.NewDecoder(payload)
+	if writer := clustermap.Incarnation(d.ReadUint64()); writer != process {
+		return nil, fmt.Errorf("it holds the answers of process %v, expected %v", writer, process)
+	}
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		stored := StoredAnswer{LogAnswer: protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d))}
+		for runCount := d.ReadCount(); runCount > 0 && !d.Failed(); runCount-- {
+			stored.Runs = append(stored.Runs, record.ReadRun(&d, nil))
+		}
+		answers = append(answers, stored)
+	}
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+func readAnswers(ctx context.Context, client bucket.Client, process clustermap.Incarnation) ([]StoredAnswer, error) {
+	object, err := client.Get(ctx, logstream.GetAnswersKey(process), bucket.Range{})
+	if err != nil {
+		return nil, err
+	}
+	return DecodeAnswers(process, object.Data)
+}
+
+// answerRead is the last read of a process's stored answers.
+type answerRead struct {
+	isRunning bool
+	endedAt   time.Duration
+}
+
+// maybeReadAnswers gives the stored answers of process to all recoveries. age is that of the caller.
+func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Duration) {
+	executor, last := m.config.Executor, m.answerReads[process]
+	if last.isRunning || executor.Now()-last.endedAt < min(age/pollBackoffDivisor, maxPollInterval) {
+		return
+	}
+	m.answerReads[process] = answerRead{isRunning: true}
+	executor.Spawn(func(ctx context.Context) func() {
+		answers, err := readAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery), m.config.Bucket.WithMaxAttempts(1), process)
+		return func() {
+			m.answerReads[process] = answerRead{endedAt: executor.Now()}
+			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+				m.config.Logger.Warn("reading stored answers failed", "object", logstream.GetAnswersKey(process), "error", err)
+			}
+			byShard := make(map[record.ShardID]StoredAnswer, len(answers))
+			for _, stored := range answers {
+				byShard[stored.Shard] = stored
+			}
+			for _, r := range m.recoveries {
+				if stored, exists := byShard[r.header.Shard]; exists {
+					r.handleStoredAnswer(process, stored)
+				}
+			}
+		}
+	})
+}
+
+func (r *Recovery) handleStoredAnswer(process clustermap.Incarnation, stored StoredAnswer) {
+	// An answer to a later epoch may omit what that epoch has superseded.
+	if r.phase == phaseQuerying && stored.Epoch <= r.header.Epoch && !r.hasAnswered(process, stored.Epoch-1) {
+		r.addAnswer(answer{LogAnswer: stored.LogAnswer, process: process, runs: stored.Runs})
+		r.Advance()
+	}
+}

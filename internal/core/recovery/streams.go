@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// streamReader is one recovery's part in a streamRead.
+type streamReader struct {
+	recovery *Recovery
+	// memory takes the entries after heldIndex. If it is nil, the stream's process must be dead: the
+	// stream is sealed, and only its end is read.
+	memory    *claim
+	heldIndex uint64
+	isCurrent func() bool
+	onRead    func(logstream.Contents)
+}
+
+// streamRead is one pass over a stream, for all recoveries that asked for it in time.
+type streamRead struct {
+	stream     clustermap.Incarnation
+	shouldSeal bool
+	readers    []streamReader
+	// request is nil until the read starts.
+	request *logstream.Request
+}
+
+func (m *Manager) findStreamRead(stream clustermap.Incarnation, shouldSeal, isStarted bool) *streamRead {
+	for _, read := range m.streamReads {
+		if read.stream == stream && read.shouldSeal == shouldSeal && isStarted == (read.request != nil) {
+			return read
+		}
+	}
+	return nil
+}
+
+func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamReader) {
+	read := m.findStreamRead(stream, reader.memory == nil, false)
+	if read == nil {
+		read = &streamRead{stream: stream, shouldSeal: reader.memory == nil}
+		m.streamReads = append(m.streamReads, read)
+	}
+	read.readers = append(read.readers, reader)
+}
+
+// startStreamReads runs one pass of each kind over a stream at a time, so that later requests share
+// the next. It cancels a pass that no recovery awaits any more.
+func (m *Manager) startStreamReads() {
+	m.streamReads = slices.DeleteFunc(m.streamReads, func(read *streamRead) bool {
+		isObsolete := !slices.ContainsFunc(read.readers, func(reader streamReader) bool { return reader.isCurrent() })
+		if isObsolete && read.request != nil {
+			read.request.IsCancelled.Store(true)
+		}
+		return isObsolete && read.request == nil
+	})
+	for _, read := range m.streamReads {
+		if read.request != nil || m.findStreamRead(read.stream, read.shouldSeal, true) != nil {
+			continue
+		}
+		read.request = m.newStreamRequest(read)
+		m.config.Executor.Spawn(func(ctx context.Context) func() {
+			stream := logstream.Stream{Client: m.config.Bucket, ID: read.stream}
+			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), read.request)
+			return func() { m.completeStreamRead(read, contents, err) }
+		})
+	}
+}
+
+func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
+	claims := map[record.ShardID]*claim{}
+	request := &logstream.Request{
+		HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, Window: &m.streamWindow,
+		Admit: func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
+	}
+	for _, reader := range read.readers {
+		if !reader.isCurrent() {
+			continue
+		}
+		shard := reader.recovery.header.Shard
+		request.Shards, claims[shard] = append(request.Shards, shard), reader.memory
+		if read.shouldSeal {
+			request.HeldIndexes[shard] = math.MaxUint64
+		} else if reader.heldIndex > 0 {
+			request.HeldIndexes[shard] = reader.heldIndex
+		}
+	}
+	return request
+}
+
+func (m *Manager) completeStreamRead(read *streamRead, contents logstream.Contents, err error) {
+	m.streamReads = slices.DeleteFunc(m.streamReads, func(other *streamRead) bool { return other == read })
+	for _, reader := range read.readers {
+		switch r := reader.recovery; {
+		case !reader.isCurrent():
+		case err != nil:
+			r.fail(err)
+		default:
+			r.needsManifest, r.floor = true, r.floor.Merge(contents.GetFloor(r.header.Shard))
+			reader.onRead(contents)
+			r.Advance()
+		}
+	}
+}
+
+// CountStreamReads returns the number of passes over streams that some recovery awaits.
+func (m *Manager) CountStreamReads() (count int) {
+	for _, read := range m.streamReads {
+		if read.request == nil || !read.request.IsCancelled.Load() {
+			count++
+		}
+	}
+	return count
+}

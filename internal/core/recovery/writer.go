@@ -1,0 +1,101 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const maxDeleteAttempts = 10
+
+// AnswerWriter keeps this process's answers in the bucket while the map shows it as down.
+type AnswerWriter struct {
+	manager *Manager
+	flush   func(shards []record.ShardID, onFlushed func([]StoredAnswer)) bool
+	// answeredEpochs has the epoch of each stored answer.
+	answeredEpochs map[record.ShardID]record.Epoch
+	etag           string
+	checkedMap     *clustermap.Map
+	isBusy         bool
+}
+
+// NewAnswerWriter returns the AnswerWriter of m's process. flush reports whether it has started to
+// flush. It then calls onFlushed with the answers that shards had at the start, once the logs that
+// they describe are in the gap-free prefix of the process's stream.
+func (m *Manager) NewAnswerWriter(flush func(shards []record.ShardID, onFlushed func([]StoredAnswer)) bool) *AnswerWriter {
+	return &AnswerWriter{manager: m, flush: flush, answeredEpochs: map[record.ShardID]record.Epoch{}}
+}
+
+// Tick stores the answers that the current map calls for, or deletes them once it needs none.
+func (w *AnswerWriter) Tick() {
+	current, self := w.manager.current, w.manager.config.Self
+	isDown := current.GetState(self) == clustermap.Down
+	if w.isBusy || w.checkedMap == current || !isDown && w.etag == "" {
+		return
+	}
+	var shards []record.ShardID
+	var isOutdated, isNeeded bool
+	for id := range record.ShardID(len(current.Shards)) {
+		for _, config := range listEarlierConfigs(&current.Shards[id]) {
+			if config.HasParticipant(self) {
+				isAnswered := config.Epoch < w.answeredEpochs[id]
+				shards, isOutdated, isNeeded = append(shards, id), isOutdated || !isAnswered, isNeeded || isAnswered
+			}
+		}
+	}
+	switch {
+	case isDown && isOutdated:
+		if w.isBusy = w.flush(slices.Compact(shards), w.store); !w.isBusy {
+			return
+		}
+	case !isNeeded && w.etag != "":
+		w.isBusy = true
+		w.store(nil)
+	}
+	w.checkedMap = current
+}
+
+// store replaces the object with answers, or deletes it if there are none.
+func (w *AnswerWriter) store(answers []StoredAnswer) {
+	config, etag := &w.manager.config, w.etag
+	config.Executor.Spawn(func(ctx context.Context) func() {
+		etag, err := replaceAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery), config, answers, etag)
+		return func() {
+			if w.isBusy = false; err != nil {
+				config.Logger.Warn("storing answers failed", "error", err)
+				w.checkedMap = nil
+				return
+			}
+			w.etag = etag
+			clear(w.answeredEpochs)
+			for _, stored := range answers {
+				w.answeredEpochs[stored.Shard] = stored.Epoch
+			}
+		}
+	})
+}
+
+func replaceAnswers(ctx context.Context, config *Config, answers []StoredAnswer, etag string) (string, error) {
+	key := logstream.GetAnswersKey(config.Self)
+	if len(answers) == 0 {
+		// A bucket that denies deletes must not block later answers. The stream's collection deletes what is left.
+		if err := config.Bucket.WithMaxAttempts(maxDeleteAttempts).Delete(ctx, []string{key}); err != nil {
+			config.Logger.Warn("deleting stored answers failed", "error", err)
+		}
+		return "", nil
+	}
+	for data := EncodeAnswers(config.Self, answers); ; {
+		next, err := config.Bucket.Swap(ctx, key, data, etag)
+		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
+		if !isConflict {
+			return next, err
+		}
+		// Only a late request of this process can have changed the object.
+		etag = conflict.Current.ETag
+	}
+}

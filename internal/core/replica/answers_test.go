@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func (f *fixture) setStates(state clustermap.MemberState, processes ...clustermap.Incarnation) {
+	f.changeMap(func(m *clustermap.Map) {
+		for _, process := range processes {
+			m.FindMember(process).State = state
+		}
+	})
+}
+
+// runFor runs timers and tasks for duration.
+func (f *fixture) runFor(duration time.Duration) {
+	const tickInterval = 50 * time.Millisecond
+	for range duration / tickInterval {
+		f.advance(tickInterval)
+		f.executor.RunTasks()
+	}
+}
+
+func (f *fixture) readStoredAnswers() []recovery.StoredAnswer {
+	f.Helper()
+	object, err := f.host.Bucket.Get(f.Context(), logstream.GetAnswersKey(self), bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	answers, err := recovery.DecodeAnswers(self, object.Data)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return answers
+}
+
+func TestStoredAnswerFollowsFlushAndStaysUntilSuperseded(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.receiveAppend(2, newRun(at(0, 0), 1, 1), at(0, 0))
+	f.beginEpoch(processes{2, 3, 4}, processes{1, 5, 6})
+	f.receiveHedge(at(1, 2), newRun(at(1, 2), 2))
+	f.beginEpoch(processes{3, 4, 5}, processes{})
+	if f.executor.RunTasks(); f.readStoredAnswers() != nil {
+		t.Fatal("a process that is up has stored answers")
+	}
+	f.setStates(clustermap.Down, self)
+	f.executor.RunTasks()
+	answers := f.readStoredAnswers()
+	if len(answers) != 1 || answers[0].Epoch != 3 || answers[0].End != at(1, 2) || len(answers[0].Runs) != 1 || answers[0].Runs[0].End() != at(2, 3) {
+		t.Fatalf("got the answers %+v, expected the log and the witness run for epoch 3", answers)
+	}
+	contents, err := logstream.Stream{Client: f.host.Bucket, ID: self}.Read(f.Context(), &logstream.Request{Shards: []record.ShardID{0}, Window: &logstream.Window{}})
+	if log := contents.Logs[0]; err != nil || log == nil || log.End != at(1, 2) {
+		t.Errorf("the stream holds %+v with the error %v, expected the log without the witness run", log, err)
+	}
+	for durableEpoch, expectedCount := range []int{1, 1, 1, 0} {
+		f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = record.Epoch(durableEpoch) })
+		if f.runFor(time.Second); len(f.readStoredAnswers()) != expectedCount || f.host.Stats.BucketAnswerCount != 1 {
+			t.Errorf("durable epoch %d: expected %d answers from one PUT", durableEpoch, expectedCount)
+		}
+	}
+}
+
+func TestStoredAnswerCountsOnlyForItsWriterAndEarlierEpochs(t *testing.T) {
+	for name, test := range map[string]struct {
+		writer     clustermap.Incarnation
+		epoch      record.Epoch
+		isAccepted bool
+	}{"current": {2, 3, true}, "of the epoch in question": {2, 2, false}, "of a later epoch": {2, 4, false}, "of another process": {3, 3, false}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, processes{2, 3, 4}, processes{})
+			f.beginEpoch(processes{2, 3, 4}, processes{})
+			f.setStates(clustermap.Down, 2, 3, 4)
+			data := recovery.EncodeAnswers(test.writer, []recovery.StoredAnswer{{LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Epoch: test.epoch}}}})
+			if err := f.host.Bucket.Create(f.Context(), logstream.GetAnswersKey(2), data); err != nil {
+				t.Fatal(err)
+			}
+			f.beginEpoch(processes{1, 5, 6}, processes{})
+			if f.runFor(time.Second); (f.host.shards[0].owner != nil) != test.isAccepted {
+				t.Errorf("got the report %+v, expected a start: %t", f.host.ListShardReports()[0], test.isAccepted)
+			}
+		})
+	}
+}

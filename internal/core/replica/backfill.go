@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// A new follower or learner starts at the durable point, and then fetches the older entries from the
+// owner, back to the checkpoint. Until then it could take over only by downloading log streams. The
+// receiver sets the pace, because it knows its memory and all its sources.
+const (
+	backfillBytesPerSecond = 64 << 20
+	// A reply takes 1/repliesPerBacklog of a link's backlog, and so delays appends little.
+	repliesPerBacklog = 4
+)
+
+// transfer is the backfill of one shard. Its entries join the log at the end, in one step.
+type transfer struct {
+	shard     *shard
+	chain     shardlog.Chain
+	sizeBytes int64
+	// requestAt is when the next request is due, or the last one is repeated.
+	requestAt time.Duration
+}
+
+// backfiller runs one transfer from each owner at a time, with one request in flight.
+type backfiller struct {
+	*environment
+	memory    *logMemory
+	transfers []*transfer
+	// waiting lists the shards that had a gap at the last tick, those that this process is to own first.
+	waiting []*shard
+	// nextRequestAt paces all transfers together.
+	nextRequestAt time.Duration
+}
+
+func (b *backfiller) needsTransfer(s *shard) bool {
+	return s.isFollowing && s.hasGap() && b.memory.canBackfill(s) && !b.isStopped
+}
+
+func (b *backfiller) tick() {
+	clear(b.waiting)
+	b.waiting = b.waiting[:0]
+	urgentCount := 0
+	for _, s := range b.held {
+		switch {
+		case !b.needsTransfer(s):
+			b.endTransfer(s)
+		case s.config.NextOwner == b.Self:
+			b.waiting, urgentCount = slices.Insert(b.waiting, urgentCount, s), urgentCount+1
+		default:
+			b.waiting = append(b.waiting, s)
+		}
+	}
+	b.beginTransfers()
+}
+
+func (b *backfiller) beginTransfers() {
+	for _, s := range b.waiting {
+		isOwnerBusy := slices.ContainsFunc(b.transfers, func(t *transfer) bool { return t.shard.config.Owner() == s.config.Owner() })
+		if !isOwnerBusy && b.needsTransfer(s) {
+			s.transfer = &transfer{shard: s, chain: shardlog.NewChain(s.log.Base())}
+			b.transfers = append(b.transfers, s.transfer)
+		}
+	}
+}
+
+// advance sends the requests that are due, and returns the time of the next one if that is before limit.
+func (b *backfiller) advance(limit time.Duration) time.Duration {
+	now := b.Executor.Now()
+	for _, t := range b.transfers {
+		if now >= max(t.requestAt, b.nextRequestAt) {
+			s := t.shard
+			request := protocol.Fetch{Header: s.getHeader(), Last: t.chain.Missing(), AfterIndex: s.checkpoint.Position.Index}
+			b.Peers.Get(s.config.Owner()).Send(wire.FrameBackfill, request.AppendTo)
+			t.requestAt = now + recovery.FetchTimeout
+		}
+		limit = min(limit, max(t.requestAt, b.nextRequestAt))
+	}
+	return limit
+}
+
+// handleRequest sends no entries while appends fill the link.
+func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.Fetch) {
+	reply := protocol.Fetch{Header: s.getHeader(), Last: request.Last, AfterIndex: request.AfterIndex}
+	if maxBytes := b.Limits.TransferBytes/repliesPerBacklog + 1; from.IsConnected() && int64(from.Backlog()) < maxBytes {
+		reply.Run = s.log.FindRun(request.Last, request.AfterIndex, maxBytes)
+		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Run)
+	}
+	from.Send(wire.FrameBackfillReply, reply.AppendTo)
+}
+
+func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
+	t, now := s.transfer, b.Executor.Now()
+	if t == nil || reply.Last != t.chain.Missing() {
+		return
+	}
+	shardlog.DetachEntries(reply.Run.Entries)
+	if !t.chain.MaybePrepend(reply.Run) && t.chain.Missing().Index > s.checkpoint.Position.Index {
+		t.requestAt = now + protocol.ResendInterval
+		return
+	}
+	sizeBytes := shardlog.CountEntryBytes(reply.Run.Entries)
+	t.sizeBytes, t.requestAt = t.sizeBytes+sizeBytes, now
+	b.memory.freeBytes -= sizeBytes
+	// The time since the last request counts toward this reply's share, but an idle period does not.
+	duration := time.Duration(sizeBytes) * time.Second / backfillBytesPerSecond
+	b.nextRequestAt = max(b.nextRequestAt+duration, now)
+	if t.chain.Missing().Index <= s.checkpoint.Position.Index || t.chain.End() != s.log.Base() {
+		b.endTransfer(s)
+		b.beginTransfers()
+	}
+}
+
+// endTransfer adds what the shard's transfer has fetched to the log, unless the log has moved on.
+func (b *backfiller) endTransfer(s *shard) {
+	t := s.transfer
+	if t == nil {
+		return
+	}
+	if t.chain.End() == s.log.Base() {
+		s.log.Prepend(t.chain.GetRun())
+		b.memory.trimLog(s, s.checkpoint.Position.Index)
+	}
+	s.transfer, b.transfers = nil, slices.DeleteFunc(b.transfers, func(other *transfer) bool { return other == t })
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// newSizedRun returns the entries of epoch 1 in (afterIndex, lastIndex], each with a body of bodyBytes.
+func newSizedRun(afterIndex, lastIndex uint64, bodyBytes int) record.Run {
+	run := record.Run{Previous: at(record.Epoch(min(afterIndex, 1)), afterIndex)}
+	for index := afterIndex + 1; index <= lastIndex; index++ {
+		run.Entries = append(run.Entries, record.NewEntry(at(1, index), record.EntryStart, make([]byte, bodyBytes)))
+	}
+	return run
+}
+
+func (f *fixture) setLearners(learners processes) {
+	f.changeMap(func(m *clustermap.Map) {
+		m.Shards[0].Configs = slices.Clone(m.Shards[0].Configs)
+		m.Shards[0].Current().Learners = learners
+	})
+}
+
+// serveBackfill answers a request to process 2 with one entry, and reports whether there was one.
+func (f *fixture) serveBackfill(bodyBytes int) bool {
+	d := f.takeLast(2, wire.FrameBackfill)
+	if d != nil {
+		last := protocol.ReadFetch(d).Last
+		f.receive(2, wire.FrameBackfillReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Run: newSizedRun(last.Index-1, last.Index, bodyBytes)})
+	}
+	return d != nil
+}
+
+func TestLearnerBackfillsAtBoundedRateAndTakesOverFromMemory(t *testing.T) {
+	const entryCount, bodyBytes = 64, 100_000
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.setLearners(processes{1})
+	f.receiveAppend(2, newRun(at(1, entryCount), 1), at(1, entryCount))
+	startedAt := f.executor.Time
+	for f.host.shards[0].hasGap() && f.executor.Time-startedAt < time.Second {
+		f.advance(100 * time.Microsecond)
+		f.serveBackfill(bodyBytes)
+	}
+	if elapsed, expected := f.executor.Time-startedAt, entryCount*bodyBytes*time.Second/backfillBytesPerSecond; elapsed < expected*9/10 || elapsed > expected*11/10 {
+		t.Errorf("the backfill took %v, expected about %v", elapsed, expected)
+	}
+	if reply := f.receiveAppend(2, newRun(at(1, entryCount+1)), at(1, entryCount)); reply.FloorIndex != 0 || reply.NeedsCheckpoint {
+		t.Errorf("got %+v after the backfill, expected no gap", reply)
+	}
+	f.beginEpoch(processes{1, 5, 6}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, entryCount+1)})
+	f.expectLogEnd(at(2, entryCount+2))
+}
+
+func TestFollowerWithoutMemoryAsksForCheckpoint(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.host.Limits.FollowerLogBytes = 100_000
+	f.receiveAppend(2, newRun(at(1, 1000)), at(1, 1000))
+	for f.advance(0); f.serveBackfill(10_000); {
+		f.advance(time.Millisecond)
+	}
+	if sizeBytes := f.host.shards[0].log.SizeBytes(); sizeBytes == 0 || sizeBytes > f.host.Limits.FollowerLogBytes {
+		t.Errorf("the log has %d bytes, expected part of the gap within the limit", sizeBytes)
+	}
+	if reply := f.receiveAppend(2, newRun(at(1, 1000)), at(1, 1000)); !reply.NeedsCheckpoint {
+		t.Errorf("got %+v, expected a request for a checkpoint", reply)
+	}
+}
+
+func TestLearnerCountsForNothingAndIsReportedWhenReady(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.setLearners(processes{4})
+	f.sendWrite(f.encodeWrite("a", 1))
+	if learners := f.host.ListShardReports()[0].ReadyLearners; learners != nil {
+		t.Errorf("%v are ready before any reply", learners)
+	}
+	f.acknowledge(4)
+	f.expectReplies()
+	if learners := f.host.ListShardReports()[0].ReadyLearners; !slices.Equal(learners, []clustermap.Incarnation{4}) {
+		t.Errorf("%v are ready, expected process 4", learners)
+	}
+}
+
+func TestRemovedLearnerDropsItsLog(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.setLearners(processes{1})
+	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.expectLogEnd(at(1, 1))
+	if f.setLearners(processes{}); len(f.host.held) != 0 {
+		t.Error("the former learner still holds the shard")
+	}
+}

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestQueueKeepsOrderInBoundedMemory(t *testing.T) {
+	const maxLength = 50
+	var q queue[int]
+	random, pushedCount, poppedCount := rand.New(rand.NewPCG(1, 0)), 0, 0
+	for range 100_000 {
+		switch length, head := pushedCount-poppedCount, q.peek(); {
+		case (head == nil) != (length == 0) || head != nil && *head != poppedCount:
+			t.Fatalf("the head is wrong after %d pushes and %d pops", pushedCount, poppedCount)
+		case length == 0 || length < maxLength && random.IntN(5) < 3:
+			q.push(pushedCount)
+			pushedCount++
+		default:
+			q.pop()
+			poppedCount++
+		}
+	}
+	if cap(q.items) > 5*maxLength {
+		t.Errorf("the capacity is %d for at most %d items", cap(q.items), maxLength)
+	}
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// waiterTimeout is how long a reply waits for followers before the client is told to retry.
+	waiterTimeout = 3 * time.Second
+	// A page over largePageBytes is refused to a client that is behind, whose connection would
+	// otherwise exceed its memory and be closed with all its calls.
+	largePageBytes = 64 << 10
+	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
+	heldRequestOverheadBytes = 128
+)
+
+// Call identifies a client's request.
+type Call struct {
+	Client wire.Sender
+	ID     uint64
+	// IsWrite distinguishes a FrameWrite from a FrameQuery.
+	IsWrite bool
+
+	timing wire.Timing
+}
+
+// waiter is a reply that may be sent once the log is committed through index and round is confirmed.
+// The confirmation proves that no later epoch had started when the request arrived. A write's own
+// commit proves the same, so its round is 0.
+type waiter struct {
+	Call
+	index, round uint64
+	createdAt    time.Duration
+
+	revision record.Position
+	page     []byte
+	failure  *record.Error
+}
+
+// responder sends and counts the replies to clients, and bounds the memory of those that wait.
+type responder struct {
+	*environment
+	heldBytes int64
+}
+
+func (r *responder) complete(w *waiter) {
+	if w.timing.Replicating = r.Executor.Now() - w.createdAt; w.IsWrite {
+		r.Stats.CommitLatency.Observe(w.timing.Replicating)
+	} else {
+		r.release(len(w.page))
+	}
+	if w.failure != nil {
+		r.fail(w.Call, w.failure)
+		return
+	}
+	if len(w.page) > largePageBytes && int64(w.Client.Backlog()) > r.Limits.BufferBytes/2 {
+		r.fail(w.Call, record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies", w.Client.Backlog()))
+		return
+	}
+	var buffer [record.PositionBytes]byte
+	body := w.page
+	if w.IsWrite {
+		body = record.AppendPosition(buffer[:0], w.revision)
+	}
+	w.Client.Commit(wire.AppendReply(r.beginReply(&w.Call, record.CodeOK), w.ID, body))
+}
+
+// abandon answers a request that its owner will not complete. An appended write may still commit.
+func (r *responder) abandon(o *owner, w *waiter) {
+	if w.timing.Replicating = r.Executor.Now() - w.createdAt; w.IsWrite {
+		r.fail(w.Call, record.Errorf(record.CodeOutcomeUnknown, "shard %d moved or lost its followers before the write committed", o.id))
+		return
+	}
+	r.release(len(w.page))
+	code := record.CodeUnavailable
+	if o.isEnded {
+		code = record.CodeNotOwner
+	}
+	r.fail(w.Call, record.Errorf(code, "shard %d moved or lost its followers before the read was confirmed", o.id))
+}
+
+func (r *responder) fail(call Call, failure *record.Error) {
+	call.Client.Commit(wire.AppendErrorReply(r.beginReply(&call, failure.Code), call.ID, failure))
+}
+
+// beginReply counts a result, and returns the buffer to which its frame must be appended.
+func (r *responder) beginReply(call *Call, code record.Code) []byte {
+	if call.IsWrite {
+		r.Stats.WriteResults[code]++
+	} else {
+		r.Stats.ReadResults[code]++
+	}
+	return wire.AppendTiming(call.Client.Buffer(), call.ID, call.timing)
+}
+
+// checkRoom reports whether another request may be held, and refuses it if not.
+func (r *responder) checkRoom(call Call) bool {
+	if r.heldBytes > r.Limits.BufferBytes {
+		r.fail(call, record.Errorf(record.CodeUnavailable, "the node holds %d bytes of waiting requests, the limit is %d", r.heldBytes, r.Limits.BufferBytes))
+		return false
+	}
+	return true
+}
+
+// reserve accounts for a request or a result that outlives the loop iteration, or refuses it.
+func (r *responder) reserve(call Call, sizeBytes int) bool {
+	if !r.checkRoom(call) {
+		return false
+	}
+	r.heldBytes += int64(sizeBytes) + heldRequestOverheadBytes
+	return true
+}
+
+func (r *responder) release(sizeBytes int) {
+	r.heldBytes -= int64(sizeBytes) + heldRequestOverheadBytes
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// shard is what this process holds of one shard.
+type shard struct {
+	id     record.ShardID
+	config clustermap.Config
+	// Everything through the base of log is durable.
+	log shardlog.Log
+	// durable is the highest known durable point: an entry that was committed and flushed, with all
+	// its predecessors, by the owner of its own epoch. The log contains it.
+	durable    record.Position
+	checkpoint record.Checkpoint
+	// submittedIndex is the last index that needs no flush by this process: it is durable, or in
+	// one of this process's segments.
+	submittedIndex uint64
+
+	// isFollowing says that the log has accepted an append of the current epoch. isEvicted says that
+	// durable entries were dropped for lack of memory, and that no checkpoint has covered them yet.
+	isFollowing, isEvicted bool
+	transfer               *transfer
+	// witnessRuns is in epoch order.
+	witnessRuns []*witnessRun
+
+	// At most one of owner and recovery is set.
+	owner    *owner
+	recovery *recovery.Recovery
+	parked   []parkedRequest
+	// parkedBytes sums the payloads of parked.
+	parkedBytes int64
+}
+
+func (s *shard) getHeader() protocol.Header {
+	return protocol.Header{Shard: s.id, Epoch: s.config.Epoch}
+}
+
+// receivesAppends reports whether process is a follower or a learner.
+func (s *shard) receivesAppends(process clustermap.Incarnation) bool {
+	return slices.Contains(s.config.Replicas[1:], process) || slices.Contains(s.config.Learners[:], process)
+}
+
+// hasGap reports whether entries between the checkpoint and the log are missing.
+func (s *shard) hasGap() bool { return s.log.Base().Index > s.checkpoint.Position.Index }
+
+// resetLog replaces the log with an empty one that starts at the durable point base.
+func (s *shard) resetLog(base record.Position) {
+	s.log, s.durable, s.submittedIndex = shardlog.New(base), base, base.Index
+}
+
+func (s *shard) setDurable(durable record.Position) {
+	s.durable, s.submittedIndex = durable, max(s.submittedIndex, durable.Index)
+}
+
+func (s *shard) cancelRecovery() {
+	if s.recovery != nil {
+		s.recovery.Cancel()
+		s.recovery = nil
+	}
+}
+
+// dropSuperseded frees what no recovery can need from self any more.
+func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnation) {
+	s.witnessRuns = slices.DeleteFunc(s.witnessRuns, func(run *witnessRun) bool { return run.epoch < entry.DurableEpoch })
+	if s.config.Owner() == self || s.receivesAppends(self) {
+		return
+	}
+	wasReplica := slices.ContainsFunc(entry.Unsuperseded(), func(config clustermap.Config) bool { return config.HasReplica(self) })
+	if !wasReplica || s.log.End().Epoch < entry.DurableEpoch {
+		s.resetLog(record.Position{})
+		s.checkpoint = record.Checkpoint{}
+	}
+}
+
+// DescribeLog implements recovery.Holder.
+func (s *shard) DescribeLog() *protocol.LogAnswer {
+	answer := &protocol.LogAnswer{Header: s.getHeader(), Base: s.log.Base(), End: s.log.End(), Durable: s.durable, Checkpoint: s.checkpoint}
+	for _, run := range s.witnessRuns {
+		answer.WitnessRuns = append(answer.WitnessRuns, protocol.WitnessRun{Epoch: run.epoch, Base: run.Base(), End: run.End()})
+	}
+	return answer
+}
+
+// FindRun implements recovery.Holder.
+func (s *shard) FindRun(last record.Position, afterIndex uint64, maxBytes int64) record.Run {
+	found := s.log.FindRun(last, afterIndex, maxBytes)
+	for _, run := range s.witnessRuns {
+		if len(found.Entries) == 0 {
+			found = run.FindRun(last, afterIndex, maxBytes)
+		}
+	}
+	return found
+}
+
+func (s *shard) newStoredAnswer() recovery.StoredAnswer {
+	stored := recovery.StoredAnswer{LogAnswer: s.DescribeLog()}
+	for _, run := range s.witnessRuns {
+		stored.Runs = append(stored.Runs, run.GetRun(run.Base().Index, run.End().Index))
+	}
+	return stored
+}

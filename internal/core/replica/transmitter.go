@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+)
+
+// channel is what the owners of all shards share of the link to one peer.
+type channel struct {
+	*peer.Link
+	roundTripEstimate
+	confirmations
+	// blocked lists the recipients that wait for the link's backlog to drain.
+	blocked queue[*recipient]
+}
+
+// transmitter sends what all owners have produced in an iteration of the event loop.
+type transmitter struct {
+	*environment
+	// channels has the values of byProcess in a deterministic order.
+	channels  []*channel
+	byProcess map[clustermap.Incarnation]*channel
+
+	// dirty owners have something to send, and watched ones may have to hedge.
+	dirty, watched []*owner
+	// congested channels have blocked recipients, and unconfirmed ones a confirmation to request.
+	congested, unconfirmed []*channel
+	// round is the next confirmation round. No request for it has been sent.
+	round uint64
+	// maxHedgeDelay bounds the hedge delay of every channel. It is 0 until a round trip was measured.
+	maxHedgeDelay time.Duration
+}
+
+func (t *transmitter) getChannel(process clustermap.Incarnation) *channel {
+	c := t.byProcess[process]
+	if c == nil {
+		c = &channel{Link: t.Peers.Get(process)}
+		t.byProcess[process], t.channels = c, append(t.channels, c)
+	}
+	return c
+}
+
+func (t *transmitter) markDirty(o *owner) {
+	if !o.isDirty {
+		o.isDirty, t.dirty = true, append(t.dirty, o)
+	}
+}
+
+func (t *transmitter) tick() {
+	t.channels = slices.DeleteFunc(t.channels, func(c *channel) bool {
+		isGone := t.current.FindMember(c.Incarnation) == nil
+		if isGone {
+			delete(t.byProcess, c.Incarnation)
+		}
+		return isGone
+	})
+	t.updateMaxHedgeDelay()
+	for _, c := range t.channels {
+		if t.Executor.Now()-c.requestedAt > protocol.ResendInterval {
+			t.repeatConfirmation(c)
+		}
+	}
+}
+
+func (t *transmitter) handleConnected(link *peer.Link) {
+	c := t.byProcess[link.Incarnation]
+	if c == nil {
+		return
+	}
+	t.repeatConfirmation(c)
+	for _, s := range t.held {
+		if s.owner == nil {
+			continue
+		}
+		for _, r := range s.owner.recipients {
+			if r != nil && r.channel == c && (r.owesReply() || r.hasUnsent()) {
+				r.probe()
+			}
+		}
+	}
+}
+
+// advance sends all that is due, and returns the time of the next hedge if that is before limit.
+func (t *transmitter) advance(limit time.Duration) time.Duration {
+	limit = t.checkHedges(limit)
+	t.sendConfirmations()
+	t.congested = slices.DeleteFunc(t.congested, t.serveBlocked)
+	for _, o := range t.dirty {
+		o.isDirty = false
+		for _, r := range o.recipients {
+			if r != nil {
+				t.sendPending(r)
+			}
+		}
+	}
+	clear(t.dirty)
+	t.dirty = t.dirty[:0]
+	return limit
+}
+
+func (t *transmitter) isFull(c *channel) bool {
+	return c.IsConnected() && int64(c.Backlog()) >= t.Limits.TransferBytes
+}
+
+// sendPending streams entries until the link's backlog is full.
+func (t *transmitter) sendPending(r *recipient) {
+	for c := r.channel; !r.isBlocked && r.hasUnsent(); {
+		if !t.isFull(c) {
+			r.sendMessage()
+			continue
+		}
+		if c.blocked.peek() == nil {
+			t.congested = append(t.congested, c)
+		}
+		r.isBlocked = true
+		c.blocked.push(r)
+	}
+}
+
+// serveBlocked sends one message for each waiting recipient, round-robin, so that neither a busy shard
+// nor hedges can starve the others on a link. It reports whether none is left.
+func (t *transmitter) serveBlocked(c *channel) (isEmpty bool) {
+	for c.blocked.peek() != nil && !t.isFull(c) {
+		r := *c.blocked.peek()
+		c.blocked.pop()
+		if r.isCurrent() && r.hasUnsent() {
+			r.sendMessage()
+		}
+		if r.isBlocked = r.isCurrent() && r.hasUnsent(); r.isBlocked {
+			c.blocked.push(r)
+		}
+	}
+	return c.blocked.peek() == nil
+}

@@ -1,0 +1,70 @@
+package shardlog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Chain is the log that leads to a position, assembled backward. Each run names its predecessor,
+// so whatever a stale owner wrote is either a duplicate or never reached.
+type Chain struct {
+	// pieces holds the entries in (missing.Index, end.Index], newest piece first.
+	pieces       [][]record.Entry
+	missing, end record.Position
+	// searchIndex is where MaybePrependAny found the last piece.
+	searchIndex int
+}
+
+// NewChain returns a chain that ends at end and has no entries yet.
+func NewChain(end record.Position) Chain { return Chain{missing: end, end: end} }
+
+// End returns the position of the chain's last entry.
+func (c *Chain) End() record.Position { return c.end }
+
+// Missing returns the position of the newest entry that the chain lacks.
+func (c *Chain) Missing() record.Position { return c.missing }
+
+// MaybePrepend takes the part of run that ends at the missing entry, if there is one.
+func (c *Chain) MaybePrepend(run record.Run) bool {
+	count := c.missing.Index - run.Previous.Index
+	if c.missing.Index <= run.Previous.Index || count > uint64(len(run.Entries)) || run.Entries[count-1].Position() != c.missing {
+		return false
+	}
+	c.pieces, c.missing = append(c.pieces, run.Entries[:count]), run.Previous
+	return true
+}
+
+// MaybePrependAny searches runs backward from the last match, where a stream has the predecessor.
+func (c *Chain) MaybePrependAny(runs []record.Run) bool {
+	for range runs {
+		c.searchIndex = (c.searchIndex + len(runs) - 1) % len(runs)
+		if c.MaybePrepend(runs[c.searchIndex]) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetRun returns the entries of the chain in log order.
+func (c *Chain) GetRun() record.Run {
+	pieces := slices.Clone(c.pieces)
+	slices.Reverse(pieces)
+	return record.Run{Previous: c.missing, Entries: slices.Concat(pieces...)}
+}
+
+// CountEntryBytes returns the memory that entries take in a Log.
+func CountEntryBytes(entries []record.Entry) (sizeBytes int64) {
+	for _, entry := range entries {
+		sizeBytes += int64(len(entry)) + EntryOverheadBytes
+	}
+	return sizeBytes
+}
+
+// DetachEntries replaces each of entries by a copy, so that they outlive the frame that they alias.
+func DetachEntries(entries []record.Entry) {
+	for index, entry := range entries {
+		entries[index] = bytes.Clone(entry)
+	}
+}
