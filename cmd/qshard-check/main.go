@@ -60,6 +60,7 @@ type runCommand struct {
 	Load          loadFlags     `embed:""`
 	Trials        int           `default:"3" help:"Trials of each scenario that has them."`
 	Duration      time.Duration `default:"1m" help:"Length of the random scenario."`
+	WarmUp        time.Duration `default:"2s" help:"Time under load before the first fault."`
 	RebalanceWait time.Duration `default:"10s" help:"Longest wait for rebalancing to end before a fault. After it, the fault strikes while shards move."`
 	JSON          bool          `name:"json" help:"Print each result as a line of JSON, and events on standard error."`
 }
@@ -106,7 +107,7 @@ func (c *runCommand) runScenario(ctx context.Context, scenario string) error {
 		Scenario: scenario, Binary: c.Binary, Directory: directory, BasePort: c.BasePort,
 		NodeCount: c.Nodes, RackCount: c.Racks, FeedCount: c.Feeds, ShardCount: c.Shards,
 		CommitPolicy: c.CommitPolicy, NodeArguments: c.NodeFlag, BucketLatencyMs: [2]float64(c.BucketLatencyMs),
-		Load: c.Load.getLoad(), TrialCount: c.Trials, Duration: c.Duration, RebalanceWait: c.RebalanceWait, Output: selectEventOutput(c.JSON),
+		Load: c.Load.getLoad(), TrialCount: c.Trials, Duration: c.Duration, WarmUp: c.WarmUp, RebalanceWait: c.RebalanceWait, Output: selectEventOutput(c.JSON),
 	})
 	if err := printVerdict(scenario, result, err, c.JSON); err != nil {
 		return fmt.Errorf("%w; its files are in %s", err, directory)

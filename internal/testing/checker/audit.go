@@ -41,11 +41,11 @@ type auditor struct {
 func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	a.checkRoutes(recording.Accounts)
 	a.auditHistories(ctx, recording.Accounts)
-	excusedCount := 0
+	lossCount := 0
 	checkMismatch := func(mismatch bench.Mismatch, phase string) {
 		shard := bench.SelectShard(mismatch.Account, recording.ShardCount)
-		if mismatch.IsMissing && a.losses.excusesWrite(shard, mismatch.Position, mismatch.Scheduled) {
-			excusedCount++
+		if mismatch.IsMissing && a.losses.permitsLoss(shard, mismatch.Position, mismatch.Scheduled) {
+			lossCount++
 		} else {
 			a.addViolation(Safety, "wrong answer "+phase+": shard %d, write scheduled at %s: %v", shard, mismatch.Scheduled.UTC().Format(time.StampMilli), mismatch)
 		}
@@ -53,9 +53,9 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	for _, mismatch := range recording.Mismatches {
 		checkMismatch(mismatch, "under load")
 	}
-	excusedCount = 0
+	lossCount = 0
 	counts := recording.Ledger.ReadBack(ctx, a.cluster, recoveryTimeout, func(mismatch bench.Mismatch) { checkMismatch(mismatch, "in the audit") })
-	a.addFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported", counts.Verified, counts.Wrong-int64(excusedCount), excusedCount)
+	a.addFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported", counts.Verified, counts.Wrong-int64(lossCount), lossCount)
 	if counts.Unverified > 0 {
 		a.addViolation(Safety, "%d background writes could not be read back", counts.Unverified)
 	}
@@ -87,27 +87,21 @@ func (a *auditor) checkRoutes(accounts []*history.Account) {
 
 func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Account) {
 	summary := summarizeHistories(accounts)
-	// The interval of each history excludes the final reads.
-	intervals := make([]shardInterval, len(accounts))
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(finalReadConcurrency)
-	for index, account := range accounts {
-		intervals[index] = findHistoryInterval(account)
+	for _, account := range accounts {
 		reads.Go(func() error { return workload.AppendFinalReads(readCtx, a.cluster, account, recoveryTimeout) })
 	}
 	if err := reads.Wait(); err != nil {
 		a.addViolation(Safety, "the final reads failed: %v", err)
 	}
-	var excusedCount atomic.Int64
+	var lossCount atomic.Int64
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
-	for index, account := range accounts {
+	for _, account := range accounts {
 		checks.Go(func() error {
-			err := account.Check(searchTimeout)
-			// A lost write takes its request ID with it, so its retry may differ too.
-			isLoss := errors.Is(err, history.ErrNotLinearizable) || errors.Is(err, history.ErrRetryDiffers)
-			if isLoss && a.losses.excusesHistory(account.Shard, intervals[index].start, intervals[index].end) {
-				excusedCount.Add(1)
+			if hasLoss, err := a.losses.checkHistory(account); hasLoss {
+				lossCount.Add(1)
 			} else if err != nil {
 				a.addViolation(Safety, "account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
 			}
@@ -115,22 +109,7 @@ func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Accoun
 		})
 	}
 	_ = checks.Wait() // No check returns an error.
-	a.addFigure("histories", "%s; %d accounts hit by a reported loss", summary, excusedCount.Load())
-}
-
-func findHistoryInterval(account *history.Account) shardInterval {
-	interval := shardInterval{shard: account.Shard}
-	for _, operation := range account.Operations {
-		for _, attempt := range operation.Attempts {
-			if interval.start.IsZero() || attempt.Call.Before(interval.start) {
-				interval.start = attempt.Call
-			}
-			if attempt.Return.After(interval.end) {
-				interval.end = attempt.Return
-			}
-		}
-	}
-	return interval
+	a.addFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount.Load())
 }
 
 // summarizeHistories shows how much of the model a run exercised.

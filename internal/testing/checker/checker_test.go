@@ -35,10 +35,10 @@ func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
 	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: last.String()}, {Shard: 3, Epoch: 3, LastRevision: last.String()}}}
 	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(20)}}
 	for name, c := range map[string]struct {
-		shard     int
-		position  record.Position
-		second    int64
-		isExcused bool
+		shard       int
+		position    record.Position
+		second      int64
+		isPermitted bool
 	}{
 		"reported and allowed":  {1, lost, 15, true},
 		"not reported":          {2, lost, 15, false},
@@ -47,31 +47,57 @@ func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
 		"reported as recovered": {1, last, 15, false},
 		"after the recovery":    {1, record.Position{Epoch: 3, Index: 52}, 15, false},
 	} {
-		if policy.excusesWrite(c.shard, c.position, getSecond(c.second)) != c.isExcused {
-			t.Errorf("%s: expected excused = %t", name, c.isExcused)
+		if policy.permitsLoss(c.shard, c.position, getSecond(c.second)) != c.isPermitted {
+			t.Errorf("%s: expected permitted = %t", name, c.isPermitted)
 		}
 	}
 }
 
-func TestHistoryIsExcusedOnlyAcrossLossOrStaleService(t *testing.T) {
-	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Time: getSecond(20)}}}
+func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
+	first, kept, lost := record.Position{Epoch: 2, Index: 49}, record.Position{Epoch: 2, Index: 50}, record.Position{Epoch: 2, Index: 51}
+	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: kept.String(), Time: getSecond(20)}}}
 	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(31)}}
 	policy.staleService.periods = []*exemption{{[]int{1, 2}, getSecond(30), getSecond(31)}}
+	newAttempts := func(second int64, revision record.Position) []history.Attempt {
+		return []history.Attempt{{Call: getSecond(second), Return: getSecond(second).Add(time.Millisecond), Revision: revision}}
+	}
+	newWrite := func(second int64, revision record.Position) history.Operation {
+		return history.Operation{ID: history.WriteID(revision.Index), Changes: []history.Change{{}}, Attempts: newAttempts(second, revision)}
+	}
+	newRead := func(second int64, revision record.Position) history.Operation {
+		cells := [history.KeyCount]history.Cell{{Writer: history.WriteID(revision.Index), Revision: revision}}
+		return history.Operation{Kind: history.KindGet, Cells: cells, Attempts: newAttempts(second, record.Position{})}
+	}
 	for name, c := range map[string]struct {
-		shard      int
-		start, end int64
-		isExcused  bool
+		shard   int
+		read    history.Operation
+		isValid bool
 	}{
-		"before the fault":         {1, 1, 9, false},
-		"across the loss":          {1, 9, 22, true},
-		"after the recovery":       {1, 21, 29, false},
-		"across the stale service": {1, 29, 32, true},
-		"after the exit":           {1, 32, 35, false},
-		"not reported":             {2, 9, 32, false},
+		"lost write is read before the recovery": {1, newRead(15, lost), true},
+		"lost write is read from a stale owner":  {1, newRead(30, lost), true},
+		"lost write returns":                     {1, newRead(25, lost), false},
+		"stale read before the lost write":       {1, newRead(12, first), false},
+		"recovered write is missing":             {1, newRead(25, first), false},
+		"loss is not reported":                   {2, newRead(15, lost), false},
 	} {
-		if policy.excusesHistory(c.shard, getSecond(c.start), getSecond(c.end)) != c.isExcused {
-			t.Errorf("%s: expected excused = %t", name, c.isExcused)
+		operations := []history.Operation{newWrite(1, first), newWrite(11, kept), newWrite(14, lost), newRead(22, kept), c.read}
+		if _, err := policy.checkHistory(&history.Account{Shard: c.shard, Operations: operations}); (err == nil) != c.isValid {
+			t.Errorf("%s: the verdict is %v", name, err)
 		}
+	}
+}
+
+func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
+	shards := placement{
+		{Owner: "a", Followers: []string{"b", "c"}, Witnesses: []string{"d", "e", "f"}},
+		{Owner: "a", Followers: []string{"b", "c"}},
+		{Owner: "a", Followers: []string{"c", "d"}},
+		{Owner: "f", Followers: []string{"a", "d"}},
+		{Owner: "c", Followers: []string{"a", "b"}},
+	}
+	waiting, unflushable := shards.selectExempt(map[impairment][]string{silencesNode: {"a", "b"}, blocksNodeFlushes: {"f"}, impairsNothing: {"c"}})
+	if !slices.Equal(waiting, []int{1}) || !slices.Equal(unflushable, []int{0, 1, 3}) {
+		t.Errorf("shards %v may wait and %v may flush late, expected [1] and [0 1 3]", waiting, unflushable)
 	}
 }
 

@@ -1,12 +1,14 @@
 package checker
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/checker/history"
 )
 
 // exemption is a period in which the design does not make a promise for some shards.
@@ -77,18 +79,44 @@ type lossPolicy struct {
 	reports      []status.LossReport
 }
 
-func (p *lossPolicy) excusesWrite(shard int, position record.Position, scheduled time.Time) bool {
-	return p.allowed.overlaps(shard, scheduled, scheduled) && slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
+func (p *lossPolicy) permitsLoss(shard int, position record.Position, scheduled time.Time) bool {
+	return p.allowed.overlaps(shard, scheduled, scheduled) && p.isReported(shard, position)
+}
+
+func (p *lossPolicy) isReported(shard int, position record.Position) bool {
+	return slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
 		last, err := record.ParseRevision(report.LastRevision)
 		return err == nil && report.Shard == shard && position.IsAfter(last) && uint32(position.Epoch) < report.Epoch
 	})
 }
 
-// excusesHistory reports whether a reported loss fell within a history's interval.
-func (p *lossPolicy) excusesHistory(shard int, start, end time.Time) bool {
-	return p.allowed.overlaps(shard, start, end) && slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
-		return report.Shard == shard && (report.Time.After(start) || p.staleService.overlaps(shard, start, end))
-	})
+// describeLoss returns which attempts on shard may depend on a permitted, reported loss.
+func (p *lossPolicy) describeLoss(shard int) history.Loss {
+	isReportedAfter := func(start time.Time) bool {
+		return slices.ContainsFunc(p.reports, func(report status.LossReport) bool { return report.Shard == shard && report.Time.After(start) })
+	}
+	return history.Loss{
+		IsLost: func(attempt history.Attempt) bool {
+			return p.allowed.overlaps(shard, attempt.Call, attempt.Return) && p.isReported(shard, attempt.Revision)
+		},
+		PrecedesRecovery: func(attempt history.Attempt) bool {
+			return p.allowed.overlaps(shard, attempt.Call, attempt.Return) && isReportedAfter(attempt.Call)
+		},
+		IsStale: func(attempt history.Attempt) bool {
+			return p.staleService.overlaps(shard, attempt.Call, attempt.Return) && isReportedAfter(time.Time{})
+		},
+	}
+}
+
+// checkHistory checks account, and if that fails in a way that a loss can cause, checks it again
+// without the results that a permitted loss affects.
+func (p *lossPolicy) checkHistory(account *history.Account) (hasLoss bool, err error) {
+	// A lost write takes its request ID with it, so its retry may differ too.
+	if err = account.Check(searchTimeout); !errors.Is(err, history.ErrNotLinearizable) && !errors.Is(err, history.ErrRetryDiffers) {
+		return false, err
+	}
+	err = account.ExcludeLoss(p.describeLoss(account.Shard)).Check(searchTimeout)
+	return err == nil, err
 }
 
 // exemptShards suspends the availability and flush bounds of the shards, or of all for nil.

@@ -217,7 +217,7 @@ func (m *flushMonitor) checkAges(r *reporter, exempt *exemptions, losses *lossPo
 	}
 	for shard, writes := range m.pending {
 		for _, write := range writes {
-			if !losses.excusesWrite(shard, write.position, write.time) {
+			if !losses.permitsLoss(shard, write.position, write.time) {
 				r.addViolation(Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
 			}
 		}

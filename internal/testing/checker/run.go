@@ -53,6 +53,8 @@ type Config struct {
 	// TrialCount applies to the scenarios with trials, and Duration to the random one.
 	TrialCount int
 	Duration   time.Duration
+	// WarmUp is how long the load runs before the first fault.
+	WarmUp time.Duration
 	// RebalanceWait bounds the wait for a stable placement before a fault.
 	RebalanceWait time.Duration
 	// Output receives events and figures as they occur.
@@ -266,7 +268,7 @@ func (h *harness) startScanning() (stop func()) {
 // fillShards puts data in every shard and lets the load reach a steady state.
 func (h *harness) fillShards() {
 	h.waitUntilWritable(time.Now(), nil)
-	h.sleep(2 * time.Second)
+	h.sleep(h.config.WarmUp)
 }
 
 // restartFromBucket starts the killed nodes with empty disks.

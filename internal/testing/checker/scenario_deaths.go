@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
 )
 
 const (
 	// takeoverDeadline applies where the survivors have enough information to recover.
 	takeoverDeadline = 5 * time.Second
 	repairDeadline   = 30 * time.Second
-	maxMarkedShare   = 0.01
 )
 
 // deathTrial follows the shards through the simultaneous loss of several nodes.
@@ -43,22 +43,9 @@ func (h *harness) silenceNodes(name string, victims []int) *deathTrial {
 	return h.beginDeathTrial(name, victims, func() time.Time { return h.signalNodes(syscall.SIGSTOP, victims...) })
 }
 
-// explainWait returns why a shard may wait, or "" if it must recover.
-func (t *deathTrial) explainWait(before, now status.Shard) string {
-	survivors := removeIDs(listReplicas(before), t.victims)
-	switch {
-	case len(survivors) == 0:
-		return "lost all replicas"
-	case len(survivors) > 1 || survivors[0] == before.Owner:
-		return ""
-	case len(before.Witnesses) == 0:
-		return "lost the owner and a follower under the quorum policy"
-	case len(removeIDs(before.Witnesses, t.victims)) < 2:
-		return "kept fewer than two witnesses"
-	case slices.Contains(before.Marked, survivors[0]) || slices.Contains(now.Marked, survivors[0]):
-		return "kept only a marked follower"
-	}
-	return ""
+// explainWait returns why shard may wait for the silent nodes, or "" if it must recover.
+func explainWait(shard status.Shard, silentIDs []string) string {
+	return guarantee.ExplainWait(listReplicas(shard), shard.Witnesses, silentIDs)
 }
 
 // checkTakeover requires that every shard is writable within limit or has a reason to wait.
@@ -67,7 +54,7 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 	now := t.getShards()
 	late, reasonCounts := []int{}, map[string]int{}
 	for _, shard := range unwritable {
-		reason := t.explainWait(t.before[shard], now[shard])
+		reason := explainWait(t.before[shard], t.victims)
 		if reason == "" {
 			late = append(late, shard)
 			t.addViolation(Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.victims, t.before[shard], now[shard])
@@ -88,6 +75,13 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 		t.addViolation(Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v", t.name, roundDuration(outage), limit)
 	}
 	t.checkWaitingStatus()
+}
+
+// checkTakeoverOfAllShards is checkTakeover for faults after which no shard may wait.
+func (t *deathTrial) checkTakeoverOfAllShards(limit time.Duration) {
+	if t.checkTakeover(limit); len(t.waiting) > 0 {
+		t.addViolation(Safety, "%s: %d shards wait for %v, such as %+v", t.name, len(t.waiting), t.victims, t.before[t.waiting[0]])
+	}
 }
 
 // checkWaitingStatus requires that the waiting shards name the victims that they wait for.
@@ -122,12 +116,11 @@ func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
 }
 
 // runDeathTrial silences the victims, checks the takeover, and only then replaces their processes.
-func (h *harness) runDeathTrial(name string, victims []int, limit time.Duration) *deathTrial {
+func (h *harness) runDeathTrial(name string, victims []int, limit time.Duration) {
 	t := h.silenceNodes(name, victims)
 	t.checkTakeover(limit)
 	h.sleep(time.Second)
 	t.resolve(flushDeadline, func() { h.restartNodes(victims...) })
-	return t
 }
 
 // repeatTrials stops early only if the scenario is aborted.
@@ -156,10 +149,7 @@ func playCorrelatedLoss(h *harness) {
 	}
 	h.focusOn(shards.selectOwnedBy(h.getNodeIDs(victims)))
 	t := h.silenceNodes(fmt.Sprintf("racks %v of feed %s", racks, feed), victims)
-	t.checkTakeover(failoverDeadline)
-	if len(t.waiting) > 0 {
-		h.addViolation(Safety, "%d shards wait after the loss of one feed's racks, such as %+v", len(t.waiting), t.before[t.waiting[0]])
-	}
+	t.checkTakeoverOfAllShards(failoverDeadline)
 	h.sleep(flushDeadline)
 	t.resolve(0, func() { h.restartNodes(victims...) })
 	h.waitUntilReady()
@@ -241,30 +231,10 @@ func playLastHolder(h *harness) {
 }
 
 func playPairDeath(h *harness) {
-	var markedMs, elapsedMs int64
-	waitingTrialCount := 0
 	h.repeatTrials(func(name string, _ int) {
-		h.waitUntilReady()
-		start, before := time.Now(), h.sumMarkedMs()
 		_, replicas := h.chooseShard()
-		markedMs, elapsedMs = markedMs+h.sumMarkedMs()-before, elapsedMs+time.Since(start).Milliseconds()
-		if t := h.runDeathTrial(name, replicas[:2], takeoverDeadline); len(t.waiting) > 0 {
-			waitingTrialCount++
-		}
+		h.runDeathTrial(name, replicas[:2], takeoverDeadline)
 	})
-	share := float64(markedMs) / float64(max(1, elapsedMs*2*int64(h.config.ShardCount)))
-	h.addFigure("trials with a waiting shard", "%d of %d", waitingTrialCount, h.config.TrialCount)
-	h.addFigure("time that healthy followers were marked", "%.3f%%", 100*share)
-	if share > maxMarkedShare {
-		h.addViolation(Timing, "healthy followers were marked %.3f%% of the time, the limit is %v%%", 100*share, 100*maxMarkedShare)
-	}
-}
-
-func (h *harness) sumMarkedMs() (totalMs int64) {
-	for _, node := range h.getStatus().Nodes {
-		totalMs += node.MarkedFollowerMs
-	}
-	return totalMs
 }
 
 func playFiveDeaths(h *harness) {

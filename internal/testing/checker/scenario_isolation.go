@@ -164,7 +164,7 @@ func playFollowerFault(h *harness) {
 	})
 }
 
-// playDeadWitnesses makes an owner need a mark when too few witnesses can store it.
+// playDeadWitnesses makes an owner need a hedge when too few witnesses can accept it.
 func playDeadWitnesses(h *harness) {
 	h.repeatTrials(func(name string, _ int) {
 		shard, replicas := h.chooseShard()

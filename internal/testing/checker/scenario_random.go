@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/checker/partition"
 )
 
@@ -15,12 +16,24 @@ const (
 	maxRandomHold = 7 * time.Second
 )
 
+// impairment is what a fault takes away that a promise depends on.
+type impairment int
+
+const (
+	impairsNothing impairment = iota
+	// silencesNode stops the node's answers and flushes.
+	silencesNode
+	// blocksNodeFlushes cuts one node off from the bucket.
+	blocksNodeFlushes
+	// disablesBucket suspends the time bounds of all shards.
+	disablesBucket
+)
+
 // randomFault is one fault of a round.
 type randomFault struct {
 	// inject returns the function that undoes the fault, or nil if healLinksAndBucket does.
-	inject func(h *harness, node int) (undo func())
-	// isSevere marks a fault during which neither availability nor the flush deadline is promised.
-	isSevere bool
+	inject     func(h *harness, node int) (undo func())
+	impairment impairment
 }
 
 // A round takes at most one fault from each list. Only the first destroys memory, and the cluster
@@ -28,15 +41,15 @@ type randomFault struct {
 var randomFaults = [][]randomFault{processFaults, pauseFaults, linkFaults, bucketFaults, diskFaults}
 
 var processFaults = []randomFault{
-	{inject: func(h *harness, node int) func() {
+	{impairment: silencesNode, inject: func(h *harness, node int) func() {
 		h.signalNodes(syscall.SIGKILL, node)
 		return func() { h.restartNodes(node) }
 	}},
-	{inject: func(h *harness, node int) func() {
+	{impairment: silencesNode, inject: func(h *harness, node int) func() {
 		h.signalNodes(syscall.SIGSTOP, node)
 		return func() { h.restartNodes(node) }
 	}},
-	{inject: func(h *harness, node int) func() {
+	{impairment: silencesNode, inject: func(h *harness, node int) func() {
 		h.restartNodes(node)
 		return nil
 	}},
@@ -47,7 +60,7 @@ var processFaults = []randomFault{
 			h.restartNodes(node)
 		}
 	}},
-	{inject: func(h *harness, node int) func() {
+	{impairment: silencesNode, inject: func(h *harness, node int) func() {
 		h.signalNodes(syscall.SIGSTOP, node)
 		return func() {
 			h.declareDeadWrongly(time.Second, []int{}, node)
@@ -57,7 +70,7 @@ var processFaults = []randomFault{
 }
 
 var pauseFaults = []randomFault{
-	{inject: func(h *harness, node int) func() {
+	{impairment: silencesNode, inject: func(h *harness, node int) func() {
 		h.signalNodes(syscall.SIGSTOP, node)
 		return func() { h.signalNodes(syscall.SIGCONT, node) }
 	}},
@@ -86,34 +99,32 @@ var linkFaults = []randomFault{
 		h.throttleLinks(h.cluster.Nodes[node].ID+" and its peers", separate(node, h.listNodes()), h.config.getSlowLinkRate())
 		return nil
 	}},
-	{isSevere: true, inject: func(h *harness, _ int) func() {
+	{inject: func(h *harness, _ int) func() {
 		side := h.random.Perm(h.config.NodeCount)[:h.config.NodeCount/2]
-		h.cutLinks(fmt.Sprint(h.getNodeIDs(side), " from the other nodes"), func(from, to int) bool {
-			return from != partition.Clients && to != partition.Clients && slices.Contains(side, from) != slices.Contains(side, to)
-		})
+		h.cutLinks(fmt.Sprint(h.getNodeIDs(side), " from the other nodes"), splitNodes(side))
 		return nil
 	}},
 }
 
-func newBucketFault(isSevere bool, description string, change func(*bucketserver.Settings)) randomFault {
-	return randomFault{isSevere: isSevere, inject: func(h *harness, _ int) func() {
+func newBucketFault(impairment impairment, description string, change func(*bucketserver.Settings)) randomFault {
+	return randomFault{impairment: impairment, inject: func(h *harness, _ int) func() {
 		h.impairBucket(description, change)
 		return nil
 	}}
 }
 
 var bucketFaults = []randomFault{
-	newBucketFault(false, "2 s PUTs", setSlowPuts),
-	newBucketFault(false, "300 writes and 500 reads a second", setLowLimits),
-	newBucketFault(false, "10% errors and lost replies", func(s *bucketserver.Settings) {
+	newBucketFault(impairsNothing, "2 s PUTs", setSlowPuts),
+	newBucketFault(impairsNothing, "300 writes and 500 reads a second", setLowLimits),
+	newBucketFault(impairsNothing, "10% errors and lost replies", func(s *bucketserver.Settings) {
 		s.PutErrorRatio, s.GetErrorRatio, s.PutLostResponseRatio = 0.1, 0.1, 0.1
 	}),
-	newBucketFault(true, "late, conflicting and unanswered PUTs, and truncated GETs", func(s *bucketserver.Settings) {
+	newBucketFault(disablesBucket, "late, conflicting and unanswered PUTs, and truncated GETs", func(s *bucketserver.Settings) {
 		s.PutLateRatio, s.PutConflictRatio, s.PutHangRatio, s.GetTruncatedRatio, s.ListPageLimit = 0.3, 0.1, 0.1, 0.2, 3
 	}),
-	newBucketFault(true, "every reply to a PUT is lost", func(s *bucketserver.Settings) { s.PutLostResponseRatio = 1 }),
-	newBucketFault(true, "every request fails", setAllFailing),
-	{inject: func(h *harness, node int) func() {
+	newBucketFault(disablesBucket, "every reply to a PUT is lost", func(s *bucketserver.Settings) { s.PutLostResponseRatio = 1 }),
+	newBucketFault(disablesBucket, "every request fails", setAllFailing),
+	{impairment: blocksNodeFlushes, inject: func(h *harness, node int) func() {
 		h.cutOffBucket(node)
 		return nil
 	}},
@@ -158,26 +169,39 @@ func (h *harness) playRandomRound() {
 	kinds := h.random.Perm(len(randomFaults) - h.random.IntN(2))[:min(len(nodes), max(1, h.random.IntN(4)))]
 
 	undoes := make([]func(), len(randomFaults))
-	endExemptions := func() {}
+	impaired := map[impairment][]string{}
+	endBucketExemptions := func() {}
 	for index, kind := range kinds {
 		fault := randomFaults[kind][h.random.IntN(len(randomFaults[kind]))]
-		// Two faults can leave a shard with no quorum, or a write with no holder that can flush.
-		if index == 1 || fault.isSevere {
-			endExemptions()
-			endExemptions = h.exemptShards(time.Now(), nil)
-		}
 		h.sleep(h.drawHold() / 8)
+		impaired[fault.impairment] = append(impaired[fault.impairment], h.cluster.Nodes[nodes[index]].ID)
+		if fault.impairment == disablesBucket {
+			endBucketExemptions = h.exemptShards(time.Now(), nil)
+		}
+		waiting, unflushable := shards.selectExempt(impaired)
+		defer h.outageExempt.begin(time.Now(), waiting)()
+		defer h.flushExempt.begin(time.Now(), unflushable)()
 		undoes[kind] = fault.inject(h, nodes[index])
 	}
 	h.sleep(h.drawHold())
 	h.healLinksAndBucket()
+	endBucketExemptions()
 	// The undoing of a process fault may need the other nodes, so it comes last.
 	for _, undo := range slices.Backward(undoes) {
 		if undo != nil {
 			undo()
 		}
 	}
-	endExemptions()
+}
+
+// selectExempt returns the shards that may wait for the impaired nodes, and those on which a write
+// may have no holder that can flush it.
+func (p placement) selectExempt(impaired map[impairment][]string) (waiting, unflushable []int) {
+	notFlushing := slices.Concat(impaired[silencesNode], impaired[blocksNodeFlushes])
+	waiting = p.selectShards(func(shard status.Shard) bool { return explainWait(shard, impaired[silencesNode]) != "" })
+	return waiting, p.selectShards(func(shard status.Shard) bool {
+		return slices.Contains(notFlushing, shard.Owner) && len(removeIDs(shard.Followers, notFlushing)) < len(shard.Followers)
+	})
 }
 
 func (h *harness) drawHold() time.Duration {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// stepDuration is enough for a mark or a clear, and keeps four steps within the suspicion timeout.
+	// stepDuration is enough for a hedge, and keeps four steps within the suspicion timeout.
 	stepDuration = 200 * time.Millisecond
 	// targetTimeout bounds a request that a waiting shard or a stale owner must not answer.
 	targetTimeout    = 2 * time.Second
@@ -42,9 +42,9 @@ const (
 // sequence of faults needs a request in each of its steps.
 type target struct {
 	*harness
-	name, account string
-	shard         int
-	nodes         [roleCount]int
+	name, account     string
+	shard, trialIndex int
+	nodes             [roleCount]int
 	// owner reaches the first owner without a proxy.
 	owner *workload.DirectClient
 	// acknowledged is the revision of the last acknowledged write.
@@ -73,6 +73,7 @@ func (h *harness) repeatOnTargets(excludedRoles []role, run func(*target)) {
 			return
 		}
 		h.logEvent("shard %d has the owner, partner, survivor and witnesses %v", t.shard, h.getNodeIDs(t.nodes[:]))
+		t.trialIndex = index
 		t.account = workload.FindAccount(fmt.Sprintf("target-%d-", index), t.shard, h.config.ShardCount)
 		t.owner = workload.NewDirectClient(h.cluster.Nodes[t.nodes[roleOwner]].Address, client.Options{})
 		defer t.owner.Close()
@@ -129,6 +130,10 @@ func (t *target) resolveWithoutLoss(trial *deathTrial) {
 		t.signalNodes(syscall.SIGCONT, t.selectNodes(roleOwner, rolePartner)...)
 		t.healLinksAndBucket()
 	})
+	t.requireRead()
+}
+
+func (t *target) requireRead() {
 	if !t.checkRead(t.client, recoveryTimeout) {
 		t.abortOnError("read the target record", fmt.Errorf("shard %d gave no answer within %v", t.shard, recoveryTimeout))
 	}
@@ -139,74 +144,59 @@ type linkStep struct {
 	outbound, inbound []role
 	// endsAtAcknowledgement shortens the step, so that other requests are unlikely to fall within it.
 	endsAtAcknowledgement bool
-	// copiesMarks keeps the marks and clears that the owner sends during the step, and replaysMarks
-	// delivers them again at the end of the step.
-	copiesMarks, replaysMarks bool
+	// copiesHedges keeps the hedges that the owner sends during the step, and replaysHedges delivers
+	// them again at the end of the step.
+	copiesHedges, replaysHedges bool
 }
 
 func cutBothWays(roles ...role) linkStep { return linkStep{outbound: roles, inbound: roles} }
 
-// markSequence cuts the owner's links in steps, with a write in each, and then silences the owner
-// and the partner. The survivor lacks the last write, so it may take over only if that write was not
-// acknowledged.
-type markSequence struct {
+// hedgeSequence cuts the owner's links in steps, with a write in each, and then silences the owner
+// and the partner. The survivor lacks the last write. The shard must recover with every acknowledged one.
+type hedgeSequence struct {
 	// nonControllers are the roles that the controller must not have.
 	nonControllers []role
 	// prepare, unless nil, runs before the steps.
 	prepare func(*target)
 	steps   []linkStep
-	// requiresTakeover forbids the shard to wait if the last write was not acknowledged.
-	requiresTakeover bool
 	// pausedWitnesses fall silent with the pair, and resume once a new epoch has replaced them.
 	pausedWitnesses []role
 }
 
 var (
-	markOnThree     = markSequence{steps: []linkStep{cutBothWays(roleSurvivor)}}
-	markOnTwo       = markSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1)}}
-	markOnOne       = markSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2)}}
-	markOnNone      = markSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2, roleWitness3)}}
-	replacedWitness = markSequence{steps: markOnTwo.steps, pausedWitnesses: []role{roleWitness3}}
+	hedgeOnThree    = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor)}}
+	hedgeOnTwo      = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1)}}
+	hedgeOnOne      = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2)}, pausedWitnesses: []role{roleWitness3}}
+	hedgeOnNone     = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2, roleWitness3)}}
+	replacedWitness = hedgeSequence{steps: hedgeOnTwo.steps, pausedWitnesses: []role{roleWitness3}}
 
-	clearInFlight = markSequence{steps: []linkStep{
-		cutBothWays(roleSurvivor),
-		// The witnesses store the clear, but the owner does not hear so.
-		{inbound: []role{roleWitness1, roleWitness2, roleWitness3}},
-		markOnNone.steps[0],
-	}}
-	lateMarkReply = markSequence{steps: []linkStep{
-		// The first witness's replies to a mark and to its clear are held.
+	lateHedgeReply = hedgeSequence{pausedWitnesses: []role{roleWitness3}, steps: []linkStep{
+		// The first witness's replies are held.
 		{outbound: []role{roleSurvivor}, inbound: []role{roleWitness1}},
-		{inbound: []role{roleWitness1}},
-		// They arrive when only the third witness has stored the next mark.
-		markOnOne.steps[0],
-		{outbound: markOnOne.steps[0].outbound},
+		// They arrive when only the third witness holds the later writes.
+		hedgeOnOne.steps[0],
+		{outbound: hedgeOnOne.steps[0].outbound},
 	}}
-	lateFollowerReply = markSequence{steps: []linkStep{
+	lateFollowerReply = hedgeSequence{steps: []linkStep{
 		{inbound: []role{roleSurvivor}},
 		{outbound: []role{roleSurvivor}, inbound: []role{roleSurvivor}, endsAtAcknowledgement: true},
-		// The survivor confirms only the first write. No new mark could follow a clear now.
+		// The survivor confirms only the first write, so the witnesses must keep the second.
 		{outbound: []role{roleSurvivor}, inbound: []role{roleWitness1, roleWitness2, roleWitness3}},
 	}}
-	clearOnOne = markSequence{requiresTakeover: true, steps: []linkStep{
-		markOnTwo.steps[0],
-		// Only the third witness stores the clear. A new mark there would leave no two that show none.
-		cutBothWays(roleWitness1, roleWitness2),
-		markOnOne.steps[0],
+	lateHedge = hedgeSequence{steps: []linkStep{
+		{outbound: []role{roleSurvivor}, copiesHedges: true},
+		// The survivor catches up, and the owner sends the base that empties the witnesses' runs.
+		{copiesHedges: true},
+		{outbound: []role{roleSurvivor}, replaysHedges: true},
 	}}
-	lateClear = markSequence{steps: []linkStep{
-		cutBothWays(roleSurvivor),
-		{copiesMarks: true},
-		{outbound: []role{roleSurvivor}, inbound: []role{roleSurvivor}, replaysMarks: true},
-	}}
-	markInNextEpoch = markSequence{
+	hedgeInNextEpoch = hedgeSequence{
 		// The owner will lack the bucket, so it can neither be the controller nor succeed it.
 		nonControllers: []role{roleOwner, roleWitness3},
-		prepare:        (*target).clearMarkAndChangeEpoch, steps: markOnThree.steps, pausedWitnesses: []role{roleWitness3},
+		prepare:        (*target).hedgeAndChangeEpoch, steps: hedgeOnThree.steps, pausedWitnesses: []role{roleWitness3},
 	}
 )
 
-func (s markSequence) play(h *harness) {
+func (s hedgeSequence) play(h *harness) {
 	h.repeatOnTargets(s.nonControllers, func(t *target) {
 		victims := t.selectNodes(append([]role{roleOwner, rolePartner}, s.pausedWitnesses...)...)
 		if s.prepare != nil {
@@ -221,12 +211,8 @@ func (s markSequence) play(h *harness) {
 		})
 		trial.checkTakeover(takeoverDeadline)
 		h.signalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)
-		// Which writes are acknowledged depends on whether the survivor was marked before the first step.
 		isReadable := t.checkRead(h.client, targetTimeout)
 		h.addFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v", acknowledgements, isReadable)
-		if s.requiresTakeover && !isReadable && !acknowledgements[len(s.steps)-1] && h.isRunning() {
-			h.addViolation(Timing, "%s: shard %d waits although no mark was in force", t.name, t.shard)
-		}
 		t.resolveWithoutLoss(trial)
 	})
 }
@@ -235,9 +221,9 @@ func (s markSequence) play(h *harness) {
 func (t *target) playStep(step linkStep) bool {
 	owner, outbound, inbound := t.nodes[roleOwner], t.selectNodes(step.outbound...), t.selectNodes(step.inbound...)
 	description := fmt.Sprint(t.cluster.Nodes[owner].ID, " to ", t.getNodeIDs(outbound), " and from ", t.getNodeIDs(inbound))
-	if step.copiesMarks {
+	if step.copiesHedges {
 		t.frames.SetRule(func(from, _ int, frameType wire.FrameType) partition.FrameAction {
-			if from == owner && frameType == wire.FrameMark {
+			if from == owner && frameType == wire.FrameHedge {
 				return partition.Copy
 			}
 			return partition.Forward
@@ -251,15 +237,15 @@ func (t *target) playStep(step linkStep) bool {
 	if !step.endsAtAcknowledgement {
 		t.sleepUntil(start.Add(stepDuration))
 	}
-	if step.replaysMarks {
-		t.addFigure(t.name+": replayed marks and clears", "%d", t.frames.Replay())
+	if step.replaysHedges {
+		t.addFigure(t.name+": replayed hedges", "%d", t.frames.Replay())
 	}
 	return isAcknowledged
 }
 
-// clearMarkAndChangeEpoch leaves a clear on the witnesses, and has a paused witness replaced. The owner
-// cannot flush, so the new epoch supersedes nothing and the other witnesses keep the clear.
-func (t *target) clearMarkAndChangeEpoch() {
+// hedgeAndChangeEpoch leaves a run on the witnesses, and has a paused witness replaced. The owner
+// cannot flush, so the new epoch supersedes nothing and the other witnesses keep the run's end.
+func (t *target) hedgeAndChangeEpoch() {
 	t.playStep(cutBothWays(roleSurvivor))
 	t.playStep(linkStep{})
 	epoch := t.getShards()[t.shard].Epoch
@@ -277,7 +263,7 @@ func (t *target) clearMarkAndChangeEpoch() {
 func playStalePair(h *harness) { h.runStalePairTrials(func([]int) {}) }
 
 // playStalePairWithoutMap drops the map that a witness sends before its other frames, and which
-// would make the owner step down before it reads any reply to a mark.
+// would make the owner step down before it reads any reply to a hedge.
 func playStalePairWithoutMap(h *harness) {
 	h.runStalePairTrials(func(pair []int) {
 		h.logEvent("drop maps to %v", h.getNodeIDs(pair))

@@ -12,7 +12,7 @@ func TestFilterDropsAndReplaysWholeFrames(t *testing.T) {
 	buildFrame := func(frameType wire.FrameType, payload string) []byte {
 		return wire.EndFrame(append(wire.BeginFrame(nil, frameType), payload...), 0)
 	}
-	dropped, copied, forwarded := buildFrame(wire.FrameMap, "map"), buildFrame(wire.FrameMark, "mark"), buildFrame(wire.FrameAppend, "append")
+	dropped, copied, forwarded := buildFrame(wire.FrameMap, "map"), buildFrame(wire.FrameHedge, "mark"), buildFrame(wire.FrameAppend, "append")
 	input := slices.Concat(dropped, copied, forwarded)
 	for chunkBytes := 1; chunkBytes <= len(input); chunkBytes++ {
 		var network Network
@@ -22,7 +22,7 @@ func TestFilterDropsAndReplaysWholeFrames(t *testing.T) {
 			if from != 1 || to != 0 {
 				t.Errorf("the frame is from %d to %d, expected from 1 to 0", from, to)
 			}
-			return map[wire.FrameType]FrameAction{wire.FrameMap: Drop, wire.FrameMark: Copy}[frameType]
+			return map[wire.FrameType]FrameAction{wire.FrameMap: Drop, wire.FrameHedge: Copy}[frameType]
 		})
 		var output bytes.Buffer
 		writer := frameWriter{link: link{&network, 77, 0, true}, filter: filter, destination: &output}

@@ -1,0 +1,61 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Loss describes the suffixes of a shard's log that were lost as the guarantees permit.
+type Loss struct {
+	// IsLost reports whether the write that attempt acknowledged is in such a suffix.
+	IsLost func(attempt Attempt) bool
+	// PrecedesRecovery reports whether the owner of such a suffix may have answered attempt before its
+	// successor started, and IsStale whether it may have done so later.
+	PrecedesRecovery, IsStale func(attempt Attempt) bool
+}
+
+// ExcludeLoss returns the history without the results that may depend on a lost entry. All other
+// operations remain, so they must still be linearizable.
+func (a *Account) ExcludeLoss(loss Loss) *Account {
+	firstLossAt, hasLoss := a.findFirstLoss(loss)
+	kept := &Account{Name: a.Name, Shard: a.Shard}
+	for _, operation := range a.Operations {
+		operation.Attempts = slices.Clone(operation.Attempts)
+		for index, attempt := range operation.Attempts {
+			var isExcluded bool
+			switch {
+			case operation.Kind != KindWrite:
+				isExcluded = loss.IsStale(attempt) || hasLoss && attempt.Return.After(firstLossAt) && loss.PrecedesRecovery(attempt)
+			case attempt.Code == record.CodeOK:
+				isExcluded = loss.IsLost(attempt)
+			case attempt.Code == record.CodeConditionFailed:
+				// A rejection is a log entry too, but its reply has no revision.
+				isExcluded = loss.IsStale(attempt) || loss.PrecedesRecovery(attempt)
+			}
+			if isExcluded {
+				operation.lostRevision = record.MaxPosition(operation.lostRevision, attempt.Revision)
+				operation.Attempts[index].Code, operation.Attempts[index].Revision = record.CodeOutcomeUnknown, record.Position{}
+			}
+		}
+		kept.Operations = append(kept.Operations, operation)
+	}
+	return kept
+}
+
+// findFirstLoss returns the call time of the first write that was lost, or may have been applied and lost.
+func (a *Account) findFirstLoss(loss Loss) (first time.Time, isFound bool) {
+	for _, operation := range a.Operations {
+		for _, attempt := range operation.Attempts {
+			// A client's own retries can follow a lost application with one in a later epoch.
+			returned := Attempt{Call: attempt.Return, Return: attempt.Return}
+			isAmbiguous := attempt.Code == record.CodeOutcomeUnknown || !loss.PrecedesRecovery(returned)
+			mayBeLost := attempt.Code == record.CodeOK && loss.IsLost(attempt) || isAmbiguous && loss.PrecedesRecovery(attempt)
+			if operation.Kind == KindWrite && mayBeLost && (!isFound || attempt.Call.Before(first)) {
+				first, isFound = attempt.Call, true
+			}
+		}
+	}
+	return first, isFound
+}

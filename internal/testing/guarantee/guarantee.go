@@ -1,0 +1,29 @@
+// Package guarantee restates the limits of docs/guarantees.md for the simulator and the black-box
+// checker. It shares no code with package quorum, so a change there cannot excuse itself.
+package guarantee
+
+import "slices"
+
+// ExplainWait returns why a shard may wait for its silent participants, or "" if it must recover.
+// replicas has the owner, then the followers. A process that reaches the bucket is not silent.
+func ExplainWait[Participant comparable](replicas, witnesses, silent []Participant) string {
+	countAnswering := func(participants []Participant) (count int) {
+		for _, participant := range participants {
+			if !slices.Contains(silent, participant) {
+				count++
+			}
+		}
+		return count
+	}
+	switch replicaCount := countAnswering(replicas); {
+	case replicaCount == 0:
+		return "lost all replicas"
+	case replicaCount >= len(replicas)-1 || !slices.Contains(silent, replicas[0]):
+		return ""
+	case len(witnesses) == 0:
+		return "lost the owner and a follower, and had no witnesses"
+	case 2*countAnswering(witnesses) <= len(witnesses):
+		return "lost the owner, a follower and the majority of the witnesses"
+	}
+	return ""
+}
