@@ -19,8 +19,9 @@ const (
 	PathExpiredRequest
 	PathEpochStart
 	PathPolicyChange
-	PathMark
-	PathClear
+	PathHedgedCommit
+	PathStoredAnswer
+	PathBackfill
 	PathWitnessRecovery
 	PathTruncation
 	PathBackfillSkip
@@ -49,7 +50,7 @@ const (
 
 var pathNames = [PathCount]string{
 	"checked result", "write refused as buffer_full", "write refused as request_expired", "epoch start", "change of commit policy",
-	"mark", "clear", "recovery from one follower and witnesses", "truncation of a follower's log", "follower skips to the durable point",
+	"commit on witnesses", "answer through the bucket", "backfill", "recovery from one follower and witnesses", "truncation of a follower's log", "follower skips to the durable point",
 	"follower drops durable entries", "fetch", "fetch in several chunks", "follower flushes first", "recovery reads an unsealed stream",
 	"seal", "clean seal", "void seal", "loss report", "committed entry lost as P1 permits", "false declaration of death",
 	"stale owner serves after a false declaration", "manifest swap", "compaction request", "table deletion", "segment deletion",
@@ -85,6 +86,8 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 	case frame.Type == wire.FrameFetchReply && len(frame.Run.Entries) > 0:
 		k.Coverage[PathFetch]++
 		k.Coverage.countIf(PathChunkedFetch, frame.Run.Previous.Index > max(frame.FloorIndex, s.manifest.Checkpoint.Position.Index))
+	case frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0:
+		k.Coverage[PathBackfill]++
 	case frame.Type == wire.FrameAppend, frame.Type == wire.FrameLogAnswer:
 		s.logEnds[frame.From] = frame.End
 	case frame.Type == wire.FrameAppendReply && frame.IsAccepted:

@@ -129,7 +129,7 @@ func (i *injector) armTrigger() {
 		return Pass
 	}
 	if i.drawChance(0.5) {
-		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch, wire.FrameMark, wire.FrameMarkReply, wire.FrameAppend)
+		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch, wire.FrameBackfill, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameAppend)
 		rule = i.InterceptFrames(func(frame *Frame) Action {
 			entries := frame.Run.Entries
 			isStart := len(entries) > 0 && entries[len(entries)-1].Kind() == record.EntryStart
@@ -310,7 +310,7 @@ func (i *injector) disturbFrames(victims []*Process) {
 // disturbFrameType breaks one kind of message, while the heartbeats say that all is well.
 func (i *injector) disturbFrameType(victims []*Process) {
 	frameType := drawOne(i.random, wire.FrameAppend, wire.FrameAppend, wire.FrameAppendReply, wire.FrameMap, wire.FrameReport,
-		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameMark, wire.FrameMarkReply)
+		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameBackfillReply, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameConfirmReply)
 	i.interceptFrames(victims, func(frame *Frame) bool { return frame.Type == frameType })
 }
 

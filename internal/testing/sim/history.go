@@ -7,7 +7,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -54,11 +53,9 @@ type epochHistory struct {
 	// base precedes the epoch's first entry. It is known once isStarted is set.
 	base                 record.Position
 	isStarted, hasAppend bool
-	// acceptedIndexes has what the owner has heard each follower accept.
+	// acceptedIndexes and hedgedIndexes have what the owner has heard each follower and witness accept.
 	acceptedIndexes [2]uint64
-	// markCounters has the last counter sent for each follower, and markStores who has confirmed it.
-	markCounters [2]uint32
-	markStores   [2][]*Process
+	hedgedIndexes   [3]uint64
 	// quorumIndex is what the commit rule lets the owner commit, and committedIndex what replies rely on.
 	quorumIndex, committedIndex uint64
 	// storedIndex is the epoch's last entry in a checkpoint or the gap-free prefix of a stream.
@@ -71,8 +68,10 @@ type logEntry struct {
 	record.Entry
 	previous record.Position
 	write    *writeHistory
-	// holders are the processes that the owner knew to hold the entry when it was first relied on.
-	holders []*Process
+	// witnesses and holders are the witnesses and replicas that the owner knew to hold the entry when
+	// it was first relied on.
+	witnesses []*Process
+	holders   []*Process
 	// isExcused is set once the entry's loss is known to be permitted.
 	isExcused bool
 	// rows is the content of the write's account after the entry, once isEvaluated is set.
@@ -127,36 +126,24 @@ func (k *checker) observeSent(frame *Frame) {
 	case wire.FrameAppend:
 		s.getEpoch(frame.Epoch).hasAppend = true
 		k.observeRun(s, frame.Run)
-	case wire.FrameFetchReply:
+	case wire.FrameHedge, wire.FrameFetchReply, wire.FrameBackfillReply:
 		k.observeRun(s, frame.Run)
-	case wire.FrameMark:
-		k.observeMark(s.getEpoch(frame.Epoch), frame)
 	}
 	k.coverFrame(s, frame)
-}
-
-func (k *checker) observeMark(epoch *epochHistory, frame *Frame) {
-	if frame.Counter <= epoch.markCounters[frame.Follower] {
-		return
-	}
-	epoch.markCounters[frame.Follower], epoch.markStores[frame.Follower] = frame.Counter, nil
-	if quorum.IsMark(frame.Counter) {
-		k.Coverage[PathMark]++
-		return
-	}
-	k.Coverage[PathClear]++
-	// A clear says that nothing which the follower lacks has been committed.
-	epoch.quorumIndex = min(epoch.quorumIndex, epoch.acceptedIndexes[frame.Follower])
 }
 
 // applyCommitRule restates the rule of package quorum, so that a change there cannot hide itself.
 func (e *epochHistory) applyCommitRule() {
 	index := slices.Max(e.acceptedIndexes[:])
-	for slot, follower := range e.config.Followers() {
-		isMarked := e.markCounters[slot]%2 == 1 && len(e.markStores[slot]) >= 2
-		if e.config.IsInSync() && follower != 0 && !isMarked {
-			index = min(index, e.acceptedIndexes[slot])
-		}
+	witnessCount := len(e.config.Witnesses)
+	if unused := slices.Index(e.config.Witnesses[:], 0); unused >= 0 {
+		witnessCount = unused
+	}
+	if witnessCount > 0 && !slices.Contains(e.config.Replicas[:], 0) {
+		hedged := e.hedgedIndexes
+		slices.Sort(hedged[:witnessCount])
+		onMajority := hedged[(witnessCount-1)/2]
+		index = max(slices.Min(e.acceptedIndexes[:]), min(index, onMajority))
 	}
 	e.quorumIndex = max(e.quorumIndex, index)
 }
@@ -169,10 +156,10 @@ func (k *checker) observeReceived(frame *Frame) {
 			epoch.acceptedIndexes[slot] = max(epoch.acceptedIndexes[slot], frame.End.Index)
 			epoch.applyCommitRule()
 		}
-	case frame.Type == wire.FrameMarkReply:
+	case frame.Type == wire.FrameHedgeReply && frame.IsAccepted:
 		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
-		if stores := &epoch.markStores[frame.Follower]; frame.Counter == epoch.markCounters[frame.Follower] && !slices.Contains(*stores, frame.From) {
-			*stores = append(*stores, frame.From)
+		if slot := slices.Index(epoch.config.Witnesses[:], frame.From.Incarnation); slot >= 0 {
+			epoch.hedgedIndexes[slot] = max(epoch.hedgedIndexes[slot], frame.End.Index)
 			epoch.applyCommitRule()
 		}
 	case frame.Type == wire.FrameLogAnswer:
@@ -239,19 +226,25 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 		return
 	}
 	for index := max(epoch.committedIndex, epoch.base.Index) + 1; index <= position.Index; index++ {
-		holders := []*Process{k.byIncarnation[epoch.config.Owner()]}
-		for slot, follower := range epoch.config.Followers() {
-			if epoch.acceptedIndexes[slot] >= index {
-				holders = append(holders, k.byIncarnation[follower])
-			}
-		}
-		s.entries[record.Position{Epoch: position.Epoch, Index: index}].holders = holders
+		entry, config := s.entries[record.Position{Epoch: position.Epoch, Index: index}], &epoch.config
+		entry.holders = append(k.findProcesses(config.Replicas[:1]), k.listHolders(config.Replicas[1:], epoch.acceptedIndexes[:], index)...)
+		entry.witnesses = k.listHolders(config.Witnesses[:], epoch.hedgedIndexes[:], index)
+		k.Coverage.countIf(PathHedgedCommit, len(entry.holders) == 2 && len(entry.witnesses) > 0)
 	}
 	epoch.committedIndex, s.committed = position.Index, record.MaxPosition(s.committed, position)
 	k.checkRetained(s, position.Epoch, position.Epoch)
 	committedAt := k.now
 	s.lastCommitAt = committedAt
 	k.After(logstream.FlushDeadline, func() { k.checkFlushed(s, position, committedAt) })
+}
+
+func (k *checker) listHolders(participants []clustermap.Incarnation, reachedIndexes []uint64, index uint64) (holders []*Process) {
+	for slot, participant := range participants {
+		if reachedIndexes[slot] >= index {
+			holders = append(holders, k.byIncarnation[participant])
+		}
+	}
+	return holders
 }
 
 // checkRetained checks that each started epoch from firstLater on inherits what epoch committed.
@@ -282,8 +275,10 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 	case entry.isExcused:
 	case position.Index <= s.epochs[position.Epoch].flushedIndex:
 		fail("which was in the bucket")
-	case slices.ContainsFunc(entry.holders, func(p *Process) bool { return !k.isDead(p) }):
+	case !k.areDead(entry.holders):
 		fail("who are not all dead")
+	case !k.areDead(entry.witnesses) && !k.areDead(k.findProcesses(s.epochs[position.Epoch].config.Replicas[:])):
+		fail("although a follower and a witness that holds it are not dead")
 	case !slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
 		return position.Epoch < report.Epoch && report.Epoch <= epoch && !s.contains(report.LastPosition, position)
 	}):
@@ -298,6 +293,10 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 // isDead reports whether the map counts p as dead. observeMap checks that it may.
 func (k *checker) isDead(p *Process) bool {
 	return k.current.GetState(p.Incarnation) == clustermap.Dead
+}
+
+func (k *checker) areDead(processes []*Process) bool {
+	return !slices.ContainsFunc(processes, func(p *Process) bool { return !k.isDead(p) })
 }
 
 // checkFlushed runs at the flush deadline of position.

@@ -41,6 +41,8 @@ func parseSlotKey(key string) (stream clustermap.Incarnation, sequence logstream
 	return logstream.ParseSlotKey(key)
 }
 
+func isAnswersKey(key string) bool { return strings.HasSuffix(key, "/answers") }
+
 // observeReplacement runs before the bucket applies a PUT. An owner may continue from an older manifest
 // if no object that it needs has been deleted. The checks of its log and replies verify that.
 func (k *checker) observeReplacement(key string) {
@@ -62,6 +64,7 @@ func (k *checker) observeStored(request *BucketRequest) {
 	} else if strings.HasSuffix(request.Key, "/manifest") {
 		err = k.observeManifest(request)
 	}
+	k.Coverage.countIf(PathStoredAnswer, isAnswersKey(request.Key))
 	if err != nil {
 		k.failf("P4", "%v stored %s, which is malformed: %v", request.Process, request.Key, err)
 	}
@@ -249,6 +252,10 @@ func (k *checker) checkCheckpointRetained(s *shardHistory) {
 
 // observeDeletion runs before the bucket deletes an object that exists.
 func (k *checker) observeDeletion(p *Process, key string) {
+	if isAnswersKey(key) {
+		// An early deletion makes a shard wait or lose entries, which the other checks detect.
+		return
+	}
 	if id, sequence, isSlot := parseSlotKey(key); isSlot {
 		k.checkSlotDeletion(p, key, k.getStream(id), sequence)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {

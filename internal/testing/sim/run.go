@@ -189,7 +189,7 @@ func (r *run) maybeSilenceNodes() {
 	// A map that is already on its way may leave a shard without witnesses.
 	survivesTwo := !r.checker.isMapChanging
 	for shard := range record.ShardID(r.Settings.ShardCount) {
-		survivesTwo = survivesTwo && r.GetConfig(shard).IsInSync() && !r.HasMark(shard)
+		survivesTwo = survivesTwo && r.GetConfig(shard).IsInSync()
 	}
 	switch first := drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()); {
 	case !r.isSettled():

@@ -130,7 +130,7 @@ func TestScenarioOwnerIsPausedDuringRead(t *testing.T) {
 	runWithBothPolicies(t, func(s *scenario) {
 		s.put("key", "old")
 		s.RunFor(logstream.FlushDeadline)
-		confirmations := s.matchFramesTo(Hold, wire.FrameAppendReply, s.owner)
+		confirmations := s.matchFramesTo(Hold, wire.FrameConfirmReply, s.owner)
 		earlier := s.Send(s.owner, s.newGet("key"))
 		s.waitUntil("both confirmations in flight", func() bool { return confirmations.CountHeld() == 2 })
 		s.owner.Pause()
@@ -153,7 +153,7 @@ func TestScenarioReadWaitsForInheritedEntriesToCommit(t *testing.T) {
 		s.owner.CrashSilently()
 		lost := s.dropEntriesTo(s.second, s.spares[0])
 		s.deposeOwner()
-		confirmations := s.matchFramesTo(Pass, wire.FrameAppendReply, s.first)
+		confirmations := s.matchFramesTo(Pass, wire.FrameConfirmReply, s.first)
 		read := s.Send(s.first, s.newGet("key"))
 		s.RunFor(settleTime)
 		s.require(confirmations.hasMatched() && !read.IsDone, "the read to be confirmed, and still to wait for the start entry")
@@ -235,7 +235,7 @@ func TestScenarioRepliesWaitForUncommittedWrite(t *testing.T) {
 				first := s.Send(s.owner, write)
 				// Replies leave in order, so the second request must outlast the first.
 				s.RunFor(settleTime)
-				confirmations := s.matchFramesTo(Pass, wire.FrameAppendReply, s.owner)
+				confirmations := s.matchFramesTo(Pass, wire.FrameConfirmReply, s.owner)
 				dependent := s.Send(s.owner, newDependentCall(s, write))
 				s.requireNoResult(first)
 				s.require(!dependent.IsDone, "the second request to wait, but got %v", dependent.Failure)
@@ -350,7 +350,7 @@ func TestScenarioDryRunNamesRiskOfEarlierOwner(t *testing.T) {
 func (s *scenario) divergeSecondFollower() *interception {
 	s.t.Helper()
 	s.matchFlushes(Drop, s.owner)
-	marks, lost := s.matchFramesTo(Drop, wire.FrameMark, s.witnesses...), s.dropEntriesTo(s.first)
+	hedges, lost := s.matchFramesTo(Drop, wire.FrameHedge, s.witnesses...), s.dropEntriesTo(s.first)
 	for range 3 {
 		s.Send(s.owner, s.newPut("dropped", "value"))
 	}
@@ -360,7 +360,7 @@ func (s *scenario) divergeSecondFollower() *interception {
 	appends := s.matchFramesTo(Drop, wire.FrameAppend, s.second)
 	s.publishEpoch(s.first, s.second, s.spares[0])
 	s.waitUntil("the loss of the start entry", appends.hasMatched)
-	for _, rule := range []*interception{marks, lost, answers} {
+	for _, rule := range []*interception{hedges, lost, answers} {
 		rule.Remove()
 	}
 	return appends

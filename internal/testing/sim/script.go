@@ -8,7 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -56,17 +55,6 @@ func (c *Cluster) GetWitnesses(shard record.ShardID) []*Process {
 
 // GetController returns the controller in the bucket's map, or nil.
 func (c *Cluster) GetController() *Process { return c.byIncarnation[c.GetMap().Controller] }
-
-// HasMark reports whether any witness of shard may hold a mark.
-func (c *Cluster) HasMark(shard record.ShardID) bool {
-	epoch := c.checker.shards[shard].getEpoch(c.GetConfig(shard).Epoch)
-	for slot, counter := range epoch.markCounters {
-		if quorum.IsMark(counter) || counter > 0 && len(epoch.markStores[slot]) < len(epoch.config.Witnesses) {
-			return true
-		}
-	}
-	return false
-}
 
 // FindAccount returns the name of the shard's account number index.
 func (c *Cluster) FindAccount(shard record.ShardID, index int) string {

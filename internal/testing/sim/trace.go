@@ -16,7 +16,8 @@ import (
 
 var frameNames = map[wire.FrameType]string{
 	wire.FrameAppend: "append", wire.FrameAppendReply: "append-reply", wire.FrameLogQuery: "log-query", wire.FrameLogAnswer: "log-answer",
-	wire.FrameFetch: "fetch", wire.FrameFetchReply: "fetch-reply", wire.FrameMark: "mark", wire.FrameMarkReply: "mark-reply",
+	wire.FrameFetch: "fetch", wire.FrameFetchReply: "fetch-reply", wire.FrameHedge: "hedge", wire.FrameHedgeReply: "hedge-reply",
+	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply", wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
 }
 
 type trace struct {
@@ -65,8 +66,8 @@ func (c *Cluster) recordFrame(frame *Frame) {
 			c.trace.lastReports[frame.From] = report
 			c.tracef("%s", report)
 		}
-	case wire.FrameMark, wire.FrameMarkReply:
-		c.tracef("%v -> %v %s s%d e%d follower %d counter %d", frame.From, frame.To, frameNames[frame.Type], m.Shard, m.Epoch, m.Follower, m.Counter)
+	case wire.FrameConfirm, wire.FrameConfirmReply:
+		c.tracef("%v -> %v %s round %d", frame.From, frame.To, frameNames[frame.Type], m.Round)
 	default:
 		c.tracef("%v -> %v %s s%d e%d round %d entries %d end %v durable %v floor %d accepted %t", frame.From, frame.To, frameNames[frame.Type],
 			m.Shard, m.Epoch, m.Round, len(m.Run.Entries), tracePosition(m.End), tracePosition(m.Durable), m.FloorIndex, m.IsAccepted)
