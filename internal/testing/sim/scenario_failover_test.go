@@ -41,6 +41,10 @@ func TestScenarioEmptyAndLaggingReplicasCannotTakeOver(t *testing.T) {
 		s.putOnPair("key")
 		s.first.Node.Restart()
 		s.isolate(s.owner)
+		// The witnesses hold the write too. Their successors are as empty as the follower's.
+		for _, witness := range s.witnesses {
+			witness.Node.Restart()
+		}
 		s.requireWaiting()
 		s.require(s.checker.isDead(s.first) && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Down, "a dead follower and a silent owner in the map")
 	})
@@ -235,7 +239,9 @@ func TestScenarioRepliesWaitForUncommittedWrite(t *testing.T) {
 				first := s.Send(s.owner, write)
 				// Replies leave in order, so the second request must outlast the first.
 				s.RunFor(settleTime)
-				confirmations := s.matchFramesTo(Pass, wire.FrameConfirmReply, s.owner)
+				confirmations := s.matchFrames(Pass, func(frame *Frame) bool {
+					return frame.To == s.owner && (frame.Type == wire.FrameConfirmReply || frame.Type == wire.FrameAppendReply)
+				})
 				dependent := s.Send(s.owner, newDependentCall(s, write))
 				s.requireNoResult(first)
 				s.require(!dependent.IsDone, "the second request to wait, but got %v", dependent.Failure)
