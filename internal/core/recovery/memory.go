@@ -27,12 +27,17 @@ func (p *memoryPool) setLimit(limitBytes int64, willRise bool) {
 	p.limitBytes, p.willLimitRise = limitBytes, willRise
 }
 
-// reserve returns a claim on sizeBytes, or nil. A log that exceeds the whole limit is admitted
-// alone, because nothing but its recovery can shorten it.
+// hasRoom reports whether a claim on heldBytes may grow by extraBytes. A log that exceeds the whole
+// limit is admitted alone, because nothing but its recovery can shorten it.
+func (p *memoryPool) hasRoom(heldBytes, extraBytes int64) bool {
+	return extraBytes == 0 || p.reservedBytes+extraBytes <= p.limitBytes || p.reservedBytes == heldBytes && !p.willLimitRise
+}
+
+// reserve returns a claim on sizeBytes, or nil.
 func (p *memoryPool) reserve(sizeBytes int64) *claim {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if sizeBytes > 0 && p.reservedBytes+sizeBytes > p.limitBytes && (p.reservedBytes > 0 || p.willLimitRise) {
+	if !p.hasRoom(0, sizeBytes) {
 		return nil
 	}
 	p.reservedBytes += sizeBytes
@@ -46,7 +51,7 @@ func (c *claim) take(sizeBytes int64) bool {
 	defer p.mutex.Unlock()
 	c.requestedBytes += sizeBytes
 	if extraBytes := c.requestedBytes - c.reservedBytes; extraBytes > 0 && !c.isRefused {
-		if c.isRefused = p.reservedBytes+extraBytes > p.limitBytes; !c.isRefused {
+		if c.isRefused = !p.hasRoom(c.reservedBytes, extraBytes); !c.isRefused {
 			p.reservedBytes, c.reservedBytes = p.reservedBytes+extraBytes, c.requestedBytes
 		}
 	}

@@ -30,134 +30,155 @@ func listMutations() []mutation {
 }
 
 const (
-	quorumFile   = "core/quorum/quorum.go"
-	chainFile    = "core/replica/chain.go"
-	flushFile    = "core/replica/flush.go"
-	followerFile = "core/replica/follower.go"
-	hostFile     = "core/replica/host.go"
-	marksFile    = "core/replica/marks.go"
-	ownerFile    = "core/replica/owner.go"
-	recoveryFile = "core/replica/recovery.go"
-	requestsFile = "core/replica/requests.go"
+	quorumFile       = "core/quorum/quorum.go"
+	admissionFile    = "core/admission/admission.go"
+	assemblyFile     = "core/recovery/assembly.go"
+	evidenceFile     = "core/recovery/evidence.go"
+	recoveryFile     = "core/recovery/recovery.go"
+	confirmationFile = "core/replica/confirmation.go"
+	flushFile        = "core/replica/flush.go"
+	followerFile     = "core/replica/follower.go"
+	framesFile       = "core/replica/frames.go"
+	hedgeFile        = "core/replica/hedge.go"
+	hostFile         = "core/replica/host.go"
+	ownerFile        = "core/replica/owner.go"
+	requestsFile     = "core/replica/requests.go"
+	heldShardFile    = "core/replica/shard.go"
+	witnessFile      = "core/replica/witness.go"
 
-	// frameLookup is the statement that precedes the check of a frame's epoch.
-	frameLookup = "s := h.shards[target.shard]"
+	// epochCheck is the fence against the frames of other epochs.
+	epochCheck = "if header.Epoch != s.config.Epoch {"
 )
 
 // acceptOlderEpoch handles frames of one type as if the process had never left their epoch.
 func acceptOlderEpoch(name, frameType string) mutation {
-	return replace(name, hostFile, frameLookup, `
-		for _, older := range h.current.Shards[target.shard].Configs {
-			if older.Epoch == target.epoch && frameType == `+frameType+` {
-				s := h.shards[target.shard]
-				if s == nil {
-					s = &shard{id: target.shard}
-				}
-				if s.owner == nil {
-					defer func(current clustermap.Config) { s.config = current }(s.config)
-					s.config = older
-					return h.dispatchFrame(s, from, frameType, &d)
-				}
+	return replace(name, framesFile, epochCheck, `
+		for _, older := range h.current.Shards[header.Shard].Configs {
+			if older.Epoch == header.Epoch && frameType == `+frameType+` && s.owner == nil {
+				defer func(current clustermap.Config) { s.config = current }(s.config)
+				s.config = older
 			}
 		}
-		`+frameLookup)
+		`+epochCheck).andReplace(framesFile, `"fmt"`, `"fmt"; "github.com/wuhollow/qshard/internal/control/clustermap"`)
 }
 
 var commitMutations = []mutation{
-	replace("commit_without_follower", ownerFile, "[2]uint64{first.matchIndex, second.matchIndex}", "[2]uint64{o.log.end.Index, second.matchIndex}"),
-	replace("commit_counts_rejection", "core/replica/replication.go", "case reply.isAccepted:", "case reply.isAccepted || reply.end.Index <= o.log.end.Index:"),
-	replace("epoch_check_admits_older", hostFile, "target.epoch != s.config.Epoch", "target.epoch > s.config.Epoch"),
+	replace("commit_without_follower", ownerFile, "index := o.applyCommitRule((*recipient).getMatchIndex)", "index := o.log.End().Index"),
+	replace("commit_counts_rejection", "core/replica/replication.go", "case reply.IsAccepted:", "case reply.IsAccepted || reply.End.Index <= o.log.End().Index:"),
+	replace("commit_counts_learner", ownerFile, "return quorum.Commit(", "if r := o.recipients[firstLearnerSlot]; r != nil {\nvalues[0] = max(values[0], getValue(r))\n}\nreturn quorum.Commit("),
+	replace("epoch_check_admits_older", framesFile, "header.Epoch != s.config.Epoch", "header.Epoch > s.config.Epoch"),
 	acceptOlderEpoch("follower_accepts_older_epoch", "wire.FrameAppend"),
-	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.isAccepted, reply.end = true, run.End()\nfrom.Send(wire.FrameAppendReply,"),
-	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.contains(run.Previous) {", "|| run.Previous.Index <= s.log.end.Index {"),
-	replace("follower_never_truncates", followerFile, "|| s.log.contains(position) {", "|| true {"),
-	replace("follower_truncates_matching_suffix", followerFile, "position.Index <= s.log.base.Index || s.log.contains(position)", "position.Index <= s.durable.Index"),
+	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.IsAccepted, reply.End = true, run.End()\nfrom.Send(wire.FrameAppendReply,"),
+	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.Contains(run.Previous) {", "|| run.Previous.Index <= s.log.End().Index {"),
+	replace("follower_never_truncates", followerFile, "|| s.log.Contains(position) {", "|| true {"),
+	replace("follower_truncates_matching_suffix", followerFile, "position.Index <= s.log.Base().Index || s.log.Contains(position)", "position.Index <= s.durable.Index"),
 	replace("follower_accepts_after_stop", followerFile, "if h.isStopped || from", "if from"),
-	replace("no_start_entry", ownerFile, "h.appendEntry(o, record.EntryStart, nil)", ""),
-	replace("owner_continues_across_other_epoch", ownerFile, " || configs[len(configs)-2].Epoch != max(s.log.end.Epoch, 1)", ""),
+	replace("no_start_entry", ownerFile, "o.appendEntry(record.EntryStart, nil)", ""),
 }
 
 var requestMutations = []mutation{
-	replace("read_without_confirmation", requestsFile, "reply.index, reply.round = o.log.end.Index, h.beginRound(o)", "reply.index = o.log.end.Index"),
-	replace("read_reuses_earlier_round", requestsFile, "reply.round = o.log.end.Index, h.beginRound(o)", "reply.round = o.log.end.Index, h.beginRound(o)-1"),
-	replace("read_before_commit", requestsFile, "reply.index, reply.round = o.log.end.Index, h.beginRound(o)", "reply.round = h.beginRound(o)"),
-	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.end.Index, round: h.beginRound(o)", "round: h.beginRound(o)"),
-	replace("duplicate_reply_without_confirmation", requestsFile, "index: o.log.end.Index, round: h.beginRound(o)", "index: o.log.end.Index"),
-	replace("no_rejection_entry", requestsFile, "h.appendEntry(o, record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))", "reply.round = h.beginRound(o)"),
+	replace("read_without_confirmation", requestsFile, "reply.index, reply.round = o.log.End().Index, o.requestConfirmation()", "reply.index = o.log.End().Index\ndefer o.releaseWaiters()"),
+	replace("read_reuses_earlier_round", requestsFile, "reply.round = o.log.End().Index, o.requestConfirmation()", "reply.round = o.log.End().Index, o.requestConfirmation()-1\ndefer o.releaseWaiters()"),
+	replace("read_before_commit", requestsFile, "reply.index, reply.round = o.log.End().Index, o.requestConfirmation()", "reply.round = o.requestConfirmation()"),
+	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.End().Index, round:", "round:"),
+	replace("duplicate_reply_without_confirmation", requestsFile, ", round: o.requestConfirmation()", ""),
+	replace("no_rejection_entry", requestsFile, "o.appendEntry(record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))", "reply.round = o.requestConfirmation()"),
 	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, position, &request, 0)", "_ = request\ns.addEntry(entry, position, nil, 0)"),
 	replace("request_id_ignored", "storage/evaluate.go", "case request.isFound:", "case false:"),
 	replace("request_id_not_read_from_tables", "storage/evaluate.go", "case !s.mayPrecedeBase(key):", "case true:"),
-	disable("request_id_never_expires", "core/replica/admission.go", "age > record.RequestIDLifetime").
+	disable("request_id_never_expires", admissionFile, "age > record.RequestIDLifetime").
 		andReplace("storage/evaluate.go", "key.TimeMs() < requests.ForgottenBeforeMs()", "false").
 		andReplace("storage/evaluate.go", "key.TimeMs() < m.HorizonMs", "false"),
-	replace("appended_write_reported_as_refused", requestsFile, "record.CodeOutcomeUnknown", "record.CodeUnavailable"),
-	disable("append_without_reachable_follower", requestsFile, "!s.owner.hasReachableFollower()"),
-	replace("no_buffer_limit", "core/replica/admission.go", "h.Limits.BufferBytes-a.unflushedBytes", "int64(1)<<50"),
-	replace("no_unflushed_age_limit", "core/replica/admission.go", "return errBufferOld", ""),
+	replace("appended_write_reported_as_refused", "core/replica/responder.go", "record.CodeOutcomeUnknown", "record.CodeUnavailable"),
+	disable("append_without_reachable_follower", requestsFile, "!s.owner.recipients[0].isReachable()"),
+	replace("no_buffer_limit", requestsFile, "h.Limits.BufferBytes - h.flusher.unflushedBytes", "int64(1)<<50"),
+	disable("no_unflushed_age_limit", requestsFile, "h.flusher.isBucketSlow()"),
 }
 
 var recoveryMutations = []mutation{
-	replace("answer_without_adoption", hostFile, frameLookup, `
-		if s := h.shards[target.shard]; s != nil && frameType == wire.FrameLogQuery {
-			answer := s.describeLog()
-			answer.header = target
-			from.Send(wire.FrameLogAnswer, answer.appendTo)
+	replace("answer_without_adoption", framesFile, epochCheck, `
+		if frameType == wire.FrameLogQuery {
+			answer := s.DescribeLog()
+			answer.Header = header
+			from.Send(wire.FrameLogAnswer, answer.AppendTo)
 			return nil
 		}
-		`+frameLookup),
-	replace("one_follower_sufficient", quorumFile, "evidence.HasAnswered(follower) && config.IsInSync() && isUnmarked(config, slot, evidence)",
-		"evidence.HasAnswered(follower) && (!config.IsInSync() || isUnmarked(config, slot, evidence))"),
+		`+epochCheck),
+	replace("one_follower_sufficient", quorumFile, "commitCount := CountCommitWitnesses(config)", "commitCount := CountCommitWitnesses(config)\nif hasFollower && commitCount == 0 {\nreturn Complete\n}"),
 	replace("skip_earlier_configurations", quorumFile, "if highestEpoch >= config.Epoch {", "if true {"),
-	replace("one_sealed_stream_sufficient", recoveryFile, "first != nil && second != nil && first.isSealed && second.isSealed", "first != nil && second != nil && (first.isSealed || second.isSealed)"),
-	replace("skip_follower_stream", recoveryFile, "if r.chain == nil {\n\t\t\tr.highest", "if r.chain == nil && stream == h.current.Shards[s.id].Configs[0].Owner() {\nr.highest"),
+	replace("one_sealed_stream_sufficient", quorumFile, "case low >= Sealed:", "case low >= Dead && high >= Sealed:"),
+	replace("skip_follower_stream", evidenceFile, "log := contents.Logs[r.header.Shard]; log != nil", "log := contents.Logs[r.header.Shard]; log != nil && process == r.getShard().Configs[0].Owner()"),
 	replace("read_without_seal", "core/logstream/read.go", "s.open(ctx, request.ShouldSeal)", "s.open(ctx, false)").
 		andReplace("core/logstream/read.go", "IsSealed: found.isSealed", "IsSealed: request.ShouldSeal"),
-	replace("highest_index_wins", recoveryFile, "r.highest, r.durable = record.MaxPosition(r.highest, message.end), record.MaxPosition(r.durable, message.durable)",
-		"r.durable = record.MaxPosition(r.durable, message.durable)\nif message.end.Index > r.highest.Index {\nr.highest = message.end\n}"),
-	replace("chain_ignores_epoch", chainFile, " || run.Entries[count-1].Position() != c.missing", ""),
-	replace("fall_back_to_lower_chain", chainFile, "if !h.maybeFetch(s) &&",
-		"if !h.maybeFetch(s) {\n*c = chain{end: s.log.end, missing: s.log.end}\n}\nif !h.maybeFetch(s) &&"),
-	replace("manifest_not_read_after_streams", recoveryFile, "r.needsManifest = true", ""),
-	replace("manifest_read_after_first_stream_only", recoveryFile, "r.needsManifest = true",
-		"r.needsManifest = r.needsManifest || !slices.ContainsFunc(r.streams, func(other streamResult) bool { return other.isRead && other.stream != stream })\nh.isManifestCurrent(s)"),
-	replace("start_without_activation", recoveryFile, "if !s.config.IsActive || r.mayLose", "if r.mayLose"),
-	replace("no_loss_report", recoveryFile, "r.mayLose = quorum", "r.mayLose = false && quorum"),
-	replace("drop_log_on_removal", hostFile, " && s.log.end.Epoch < entry.DurableEpoch", ""),
+	replace("highest_index_wins", evidenceFile, "highest = record.MaxPosition(highest, source.End)", "if source.End.Index > highest.Index {\nhighest = source.End\n}"),
+	replace("chain_ignores_epoch", "core/shardlog/chain.go", " || run.Entries[count-1].Position() != c.missing", ""),
+	replace("manifest_not_read_after_streams", "core/recovery/streams.go", "r.needsManifest, r.floor = true,", "r.floor ="),
+	replace("manifest_read_after_first_stream_only", "core/recovery/streams.go", "reader.onRead(contents)",
+		"r.needsManifest = r.assembly == nil && !slices.ContainsFunc(r.deadStreams, func(other deadStream) bool { return other.status > 1 })\nr.isManifestCurrent()\nreader.onRead(contents)"),
+	replace("start_without_activation", recoveryFile, "r.getShard().Current().IsActive && ", ""),
+	disable("no_loss_report", evidenceFile, "coverage == quorum.Lossy"),
+	replace("drop_log_on_removal", heldShardFile, "if !wasReplica ||", "if true || !wasReplica ||"),
+	replace("recovery_ignores_memory", "core/recovery/memory.go", "p.willLimitRise = limitBytes,", "p.willLimitRise = 1<<50,"),
 }
 
+// witnessMutations are named after the rules of hedged replication in docs/replication.md.
 var witnessMutations = []mutation{
-	replace("witness_commit_without_mark", marksFile, "return o.config.IsInSync() && f.link != nil", "return false && f.link != nil"),
-	replace("witness_mark_effective_when_sent", marksFile, "f.phase != phaseMarked\n", "f.phase != phaseMarked && f.phase != phaseMarking\n"),
-	replace("witness_mark_on_one", marksFile, "bits.OnesCount8(f.storedBy) < quorum.WitnessQuorum", "bits.OnesCount8(f.storedBy) < 1"),
-	replace("witness_reply_ignores_counter", marksFile, " || reply.counter != f.counter", ""),
-	replace("witness_ignores_counter", marksFile, "max(*counter, message.counter)", "message.counter"),
-	acceptOlderEpoch("witness_accepts_older_epoch", "wire.FrameMark"),
-	replace("witness_drops_marks_on_adoption", hostFile, "marks.epoch < entry.DurableEpoch", "marks.epoch < s.config.Epoch"),
-	replace("witness_drops_marks_on_removal", hostFile, " || len(s.marks) > 0", ""),
-	replace("witness_marks_of_any_epoch", recoveryFile, "if marks.epoch == epoch {", "if true {"),
-	replace("witness_clear_early", marksFile, "f.matchIndex >= max(o.commitIndex, f.targetIndex) && ", ""),
-	replace("witness_clear_without_requiring", marksFile, "f.phase != phaseMarked\n", "f.phase != phaseMarked && f.phase != phaseClearing\n"),
-	replace("witness_mark_before_clear_stored", marksFile, "case phaseInSync:\n", "case phaseInSync, phaseClearing:\n").
-		andReplace(marksFile, "case phaseMarking, phaseMarked, phaseClearing:", "case phaseMarking, phaseMarked:"),
-	replace("witness_read_ignores_in_sync", ownerFile, "second.confirmedRound}, isRequired)", "second.confirmedRound}, [2]bool{})"),
-	replace("witness_not_asked", quorumFile, "isUnmarked(config, slot, evidence)", "slot >= 0"),
-	replace("witness_marks_ignored", quorumFile, "!IsMark(max(", "!IsMark(2*max("),
-	replace("witness_one_sufficient", quorumFile, "config.Witnesses[(index+1)%len(config.Witnesses)]", "config.Witnesses[index]"),
-	replace("witness_lowest_counter_wins", quorumFile, "!IsMark(max(", "!IsMark(min("),
-	replace("witness_recovery_disabled", quorumFile, "config.IsInSync() && isUnmarked", "false && isUnmarked"),
+	replace("rule_01_commit_on_one_follower", quorumFile, "switch CountCommitWitnesses(config) {", "switch 0 * CountCommitWitnesses(config) {"),
+	replace("rule_01_commit_on_one_witness", quorumFile, "findMedian(witnesses[0], witnesses[1], witnesses[2])", "max(witnesses[0], witnesses[1], witnesses[2])"),
+	replace("rule_01_commit_on_witnesses_alone", quorumFile, "findMedian(low, high, findMedian(", "max(low, findMedian("),
+	replace("rule_01_inherited_entries_commit_by_count", ownerFile, "index >= o.startIndex && ", ""),
+	replace("rule_01_read_ignores_witnesses", confirmationFile, "o.applyCommitRule((*recipient).getConfirmedRound)",
+		"o.applyCommitRule(func(r *recipient) uint64 {\nif r.isWitness() {\nreturn 1 << 60\n}\nreturn r.getConfirmedRound()\n})"),
+	replace("rule_02_base_from_one_follower", hedgeFile, "o.recipients[0].matchIndex, o.recipients[1].matchIndex,", "max(o.recipients[0].matchIndex, o.recipients[1].matchIndex),"),
+	replace("rule_02_base_uncommitted", hedgeFile, "o.recipients[1].matchIndex, o.commitIndex)", "o.recipients[1].matchIndex)"),
+	replace("rule_03_run_restarts_at_gap", witnessFile, "reply := protocol.AppendReply{", "if message.Run.Previous.Index > run.End().Index {\nrun.raiseBase(message.Run.Previous)\n}\nreply := protocol.AppendReply{"),
+	replace("rule_03_last_hedge_wins", witnessFile, "reply.IsAccepted, reply.End =", "run.Truncate(max(sent.End().Index, run.Base().Index))\nreply.IsAccepted, reply.End ="),
+	replace("rule_03_empty_run_dropped", witnessFile, "from.Send(wire.FrameHedgeReply,", "if run.SizeBytes() == 0 {\ns.witnessRuns = s.witnessRuns[:len(s.witnessRuns)-1]\n}\nfrom.Send(wire.FrameHedgeReply,"),
+	replace("rule_03_earlier_runs_dropped", witnessFile, "append(s.witnessRuns, ", "append(s.witnessRuns[:0], "),
+	replace("rule_03_run_dropped_on_promotion", heldShardFile, "run.epoch < entry.DurableEpoch", "run.epoch < entry.DurableEpoch || s.config.HasReplica(self)"),
+	replace("rule_03_run_dropped_on_removal", hostFile, " || len(s.witnessRuns) > 0", ""),
+	disable("rule_03_witness_memory_unbounded", witnessFile, "h.memory.witnessBytes >= h.Limits.BufferBytes"),
+	acceptOlderEpoch("rule_04_witness_accepts_older_epoch", "wire.FrameHedge"),
+	disable("rule_04_confirmation_ignores_map", confirmationFile, "reply.MapVersion > t.current.Version"),
+	replace("rule_05_one_witness_sufficient", quorumFile, "unansweredCount < commitCount", "unansweredCount <= commitCount"),
+	disable("rule_05_witnesses_never_sufficient", quorumFile, "unansweredCount < commitCount"),
+	replace("rule_06_dead_pair_ignores_witnesses", quorumFile, "case hasSilentWitness:", "case false:"),
+	replace("rule_07_run_counts_without_follower", evidenceFile, "if hasFollower {", "if hasFollower || true {"),
+	replace("rule_07_run_never_counts", evidenceFile, "if hasFollower {", "if hasFollower && false {"),
+	replace("rule_08_fall_back_to_lower_end", assemblyFile, "case r.hasLostSource():",
+		"case !r.maybeFetch() && r.areStreamsRead() && r.isManifestCurrent():\nr.end = r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)\ncase r.hasLostSource():"),
+	replace("rule_08_answers_never_discarded", assemblyFile, "r.handleMissingEntry()", "").andReplace(assemblyFile, "case r.hasLostSource():", "case false:"),
+	replace("rule_09_owner_continues_across_other_epoch", ownerFile, " || configs[len(configs)-2].Epoch != max(o.log.End().Epoch, 1)", ""),
+	replace("rule_09_acknowledgements_kept", ownerFile, "participants := o.config.Participants()", `participants := o.config.Participants()
+		defer func(earlier [slotCount]*recipient) {
+			for slot, r := range o.recipients {
+				if r != nil && earlier[slot] != nil {
+					r.matchIndex = earlier[slot].matchIndex
+				}
+			}
+		}(o.recipients)`),
+	replace("rule_10_answer_omits_log_end", heldShardFile, "return stored", "stored.End, stored.Durable = record.Position{}, record.Position{}\nreturn stored"),
+	replace("rule_10_answer_omits_runs", heldShardFile, "return stored", "stored.WitnessRuns, stored.Runs = nil, nil\nreturn stored"),
+	replace("rule_10_answer_without_flush", flushFile, "if f.isFlushed() {", "if true {"),
+	replace("rule_11_answer_covers_own_epoch", evidenceFile, "found.Epoch > epoch", "found.Epoch >= epoch"),
+	replace("rule_12_runs_flushed_as_log", hostFile, "answers = append(answers,", `for _, run := range h.getShard(id).newStoredAnswer().Runs {
+			h.Stream.Submit(logstream.Batch{Runs: []logstream.ShardRun{{Shard: id, Run: run}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+		}
+		answers = append(answers,`),
+	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
 }
 
 var flushMutations = []mutation{
 	replace("durable_without_commit", ownerFile, "min(o.commitIndex, o.flushedIndex)", "o.flushedIndex"),
 	replace("durable_without_flush", ownerFile, "min(o.commitIndex, o.flushedIndex)", "o.commitIndex"),
 	replace("durable_before_start_entry", ownerFile, "index < o.startIndex || ", "").andReplace(ownerFile, "index >= o.startIndex && ", ""),
-	replace("durable_point_without_epoch", followerFile, "&& s.log.contains(message.durable) {\n\t\ts.setDurable", "&& message.durable.Index <= s.log.end.Index {\ns.setDurable"),
-	replace("inherited_entries_not_flushed", chainFile, "h.setCheckpoint(s, r.checkpoint)", "h.setCheckpoint(s, r.checkpoint)\ns.submittedIndex = s.log.end.Index"),
+	replace("durable_point_without_epoch", followerFile, "&& s.log.Contains(message.Durable) {", "&& message.Durable.Index <= s.log.End().Index {"),
+	replace("inherited_entries_not_flushed", ownerFile, "s.owner, s.recovery = o, nil", "s.owner, s.recovery, s.submittedIndex = o, nil, s.log.End().Index"),
 	replace("replaced_entries_not_flushed", followerFile, "s.submittedIndex = min(s.submittedIndex, position.Index-1)", ""),
-	replace("follower_never_flushes", flushFile, "return h.isStopped || age >= h.Stream.GetFollowerDelay() ||", "return h.isStopped || false &&"),
-	disable("follower_flushes_only_on_suspicion", flushFile, "age >= h.Stream.GetFollowerDelay()"),
-	replace("clean_seal_before_flush", "core/shutdown.go", "if c.host.IsFlushed() {", "if c.stream.IsIdle() {").
-		andReplace(flushFile, "return h.isStopped || age", "return !h.isStopped && age"),
-	replace("supersede_on_commit", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.getPosition(max(o.commitIndex, o.log.base.Index)).Epoch, 1)"),
-	replace("supersede_on_flush", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.getPosition(max(o.flushedIndex, o.log.base.Index)).Epoch, 1)"),
+	replace("follower_never_flushes", flushFile, "f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||", "false &&"),
+	disable("follower_flushes_only_on_suspicion", flushFile, "f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay()"),
+	replace("clean_seal_before_flush", hostFile, "return h.flusher.isFlushed()", "return h.Stream.IsIdle()").
+		andReplace(flushFile, "return f.isStopped || f.", "return !f.isStopped && f."),
+	replace("supersede_on_commit", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.GetPosition(max(o.commitIndex, o.log.Base().Index)).Epoch, 1)"),
+	replace("supersede_on_flush", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.GetPosition(max(o.flushedIndex, o.log.Base().Index)).Epoch, 1)"),
 }

@@ -16,8 +16,7 @@ const simulatorPackage = "./internal/testing/sim"
 
 // unitTestPackages hold the mutated code.
 var unitTestPackages = []string{
-	"./internal/bucket", "./internal/control/controller", "./internal/core", "./internal/core/logstream",
-	"./internal/core/quorum", "./internal/core/replica", "./internal/storage",
+	"./internal/bucket", "./internal/control/controller", "./internal/core/...", "./internal/storage",
 }
 
 var (

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -58,7 +57,9 @@ func (s *scenario) restartAndAwaitDeath(processes ...*Process) {
 	for _, p := range processes {
 		p.Node.Restart()
 	}
-	s.waitUntil("the deaths in the map", func() bool { return !slices.ContainsFunc(processes, func(p *Process) bool { return !s.checker.isDead(p) }) })
+	s.waitUntil("the deaths in the map", func() bool {
+		return !slices.ContainsFunc(processes, func(p *Process) bool { return !s.checker.isDead(p) })
+	})
 }
 
 func (s *scenario) requireNoLoss() {
@@ -132,7 +133,9 @@ func TestScenarioDeadPairWaitsForSilentWitnesses(t *testing.T) {
 func TestScenarioEmptiedRunKeepsItsEnd(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		revision := s.putOnPair("key")
-		emptied := s.matchFrames(Pass, func(frame *Frame) bool { return frame.Type == wire.FrameHedgeReply && frame.FloorIndex == revision.Index })
+		emptied := s.matchFrames(Pass, func(frame *Frame) bool {
+			return frame.Type == wire.FrameHedgeReply && frame.FloorIndex == revision.Index
+		})
 		s.waitUntil("the final base", func() bool { return emptied.matchCount >= 2 })
 		s.RunFor(settleTime / 10)
 		s.crashPair()
