@@ -27,9 +27,9 @@ const (
 
 // roundTripEstimate follows a high quantile of one peer's round trips, by stochastic approximation.
 type roundTripEstimate struct {
-	quantile, sampledAt time.Duration
-	// isLate says that the peer is overdue, or that its last round trip was far slower than those of
-	// others. Its shards then hedge without waiting.
+	quantile, lastSample, sampledAt time.Duration
+	// isLate says that an owner has hedged for this peer, and that every reply since was far slower than
+	// those of the median peer. Its shards then hedge without waiting.
 	isLate bool
 }
 
@@ -45,7 +45,15 @@ func (t *transmitter) recordRoundTrip(c *channel, roundTrip time.Duration) {
 	default:
 		c.quantile -= c.quantile / (estimateStepDivisor * lateOdds)
 	}
-	c.sampledAt, c.isLate = now, t.maxHedgeDelay > 0 && roundTrip > t.maxHedgeDelay
+	c.lastSample, c.sampledAt, c.isLate = roundTrip, now, c.isLate && roundTrip > t.maxHedgeDelay
+}
+
+// getRecentRoundTrip returns the last round trip, or 0 once the queue that it met has had time to drain.
+func (e *roundTripEstimate) getRecentRoundTrip(now time.Duration) time.Duration {
+	if now-e.sampledAt > e.lastSample {
+		return 0
+	}
+	return e.lastSample
 }
 
 func (t *transmitter) updateMaxHedgeDelay() {
@@ -63,6 +71,19 @@ func (t *transmitter) updateMaxHedgeDelay() {
 // getHedgeDelay returns the round trip beyond which the peer of c is late.
 func (t *transmitter) getHedgeDelay(c *channel) time.Duration {
 	return min(cmp.Or(c.quantile, t.maxHedgeDelay), t.maxHedgeDelay)
+}
+
+// getHedgeTime returns when laggard is late with a request that other has answered. A standing queue
+// slows both followers, and a hedge would only copy it to the witnesses' links.
+func (t *transmitter) getHedgeTime(laggard, other *channel, askedAt time.Duration) time.Duration {
+	if laggard.lastSample <= outlierFactor*other.lastSample {
+		// The laggard keeps pace with the other follower, so it is late only once its replies stop.
+		askedAt = max(askedAt, laggard.sampledAt)
+	}
+	if other.lastSample > t.getHedgeDelay(other) {
+		return askedAt + outlierFactor*other.lastSample
+	}
+	return askedAt + t.getHedgeDelay(laggard)
 }
 
 // watch has the next advance check whether o must hedge.
@@ -83,10 +104,12 @@ func (t *transmitter) checkHedges(limit time.Duration) time.Duration {
 
 func (o *owner) canHedge() bool { return !o.isEnded && quorum.CountCommitWitnesses(&o.config) > 0 }
 
-func (c *channel) isKnownLate() bool { return c.isLate || c.IsSuspected() || !c.IsConnected() }
+func (c *channel) isKnownLate() bool { return c.isLate || !c.isUsable() }
 
-// hasOneLateFollower is false if both are late. The cause is then likely this node or its own link,
-// which hedges would load further.
+func (c *channel) isUsable() bool { return c.IsConnected() && !c.IsSuspected() }
+
+// hasOneLateFollower is false if both are late. The cause is then likely this node or a general
+// overload, which hedges would make worse.
 func (o *owner) hasOneLateFollower() bool {
 	return o.canHedge() && o.recipients[0].channel.isKnownLate() != o.recipients[1].channel.isKnownLate()
 }
@@ -97,19 +120,19 @@ func (o *owner) maybeHedgeAtOnce() {
 	}
 }
 
-// findLaggard returns the follower that alone delays the next commit or confirmation, or nil, and
-// when it was asked.
-func (o *owner) findLaggard() (laggard *channel, askedAt time.Duration) {
+// findLaggard returns the follower that alone delays the next commit or confirmation, or nil, the other
+// follower, and when both were asked.
+func (o *owner) findLaggard() (laggard, other *channel, askedAt time.Duration) {
 	index, w := max(o.commitIndex+1, o.startIndex), o.waiters.peek()
 	for slot, r := range o.recipients[:firstWitnessSlot] {
-		switch other := o.recipients[1-slot].channel; {
+		switch laggard = o.recipients[1-slot].channel; {
 		case r.matchIndex >= index:
-			return other, o.log.GetArrival(index)
+			return laggard, r.channel, o.log.GetArrival(index)
 		case w != nil && w.round > o.confirmedRound && r.channel.confirmedRound >= w.round:
-			return other, w.createdAt
+			return laggard, r.channel, w.createdAt
 		}
 	}
-	return nil, 0
+	return nil, nil, 0
 }
 
 // maybeHedge returns the time of the next check if that is before limit, and whether one is needed.
@@ -121,35 +144,48 @@ func (o *owner) maybeHedge(limit time.Duration) (_ time.Duration, isPending bool
 		// The witnesses may have confirmed the round for other shards.
 		o.advanceConfirmation()
 	}
-	laggard, askedAt := o.findLaggard()
-	if laggard == nil && !o.hasOneLateFollower() {
+	t, now := &o.host.transmitter, o.getNow()
+	laggard, other, askedAt := o.findLaggard()
+	if laggard == nil {
+		if o.hasOneLateFollower() {
+			o.hedge(0, limit)
+		}
 		return limit, false
 	}
-	if laggard != nil && !laggard.isKnownLate() {
-		if lateAt := askedAt + o.host.transmitter.getHedgeDelay(laggard); lateAt > o.getNow() {
+	if !laggard.isKnownLate() {
+		if lateAt := t.getHedgeTime(laggard, other, askedAt); lateAt > now {
 			return min(limit, lateAt), true
 		}
 		laggard.isLate = true
 	}
-	return o.hedge(limit), laggard != nil
+	return o.hedge(now-askedAt, limit), true
 }
 
-// hedge gives all that is outstanding to as many timely witnesses as a commit needs, or to all if too
-// few are timely. It returns when the first of them will be late, if that is before limit.
-func (o *owner) hedge(limit time.Duration) time.Duration {
+// selectWitnesses appends witnesses until enough for a commit are not overdue. It skips those that
+// would take longer than the commit has waited, so that hedges add nothing to congested links. It
+// also returns when the next of them will be overdue, if that is before limit.
+func (o *owner) selectWitnesses(selected []*recipient, waited, limit time.Duration) ([]*recipient, time.Duration) {
 	witnesses, now := o.recipients[firstWitnessSlot:][:o.config.CountWitnesses()], o.getNow()
-	chosen, neededCount := make([]*recipient, 0, len(o.config.Witnesses)), quorum.CountCommitWitnesses(&o.config)
-	for offset := range witnesses {
+	neededCount := quorum.CountCommitWitnesses(&o.config)
+	for offset := 0; offset < len(witnesses) && neededCount > 0; offset++ {
 		// Shards with the same witnesses prefer different ones, which spreads a late node's load.
-		if r := witnesses[(int(o.id)+offset)%len(witnesses)]; len(chosen) < neededCount && !r.channel.isKnownLate() && r.getLateTime() > now {
-			chosen, limit = append(chosen, r), min(limit, r.getLateTime())
+		r := witnesses[(int(o.id)+offset)%len(witnesses)]
+		if !r.channel.isUsable() || r.channel.getRecentRoundTrip(now) > max(o.host.transmitter.maxHedgeDelay, waited) {
+			continue
+		}
+		selected = append(selected, r)
+		if lateAt := r.getLateTime(); lateAt > now && !r.channel.isLate {
+			neededCount, limit = neededCount-1, min(limit, lateAt)
 		}
 	}
-	if len(chosen) < neededCount {
-		chosen = witnesses
-	}
+	return selected, limit
+}
+
+// hedge gives all that is outstanding to witnesses. It returns the time of the next check, if that is before limit.
+func (o *owner) hedge(waited, limit time.Duration) time.Duration {
+	selected, limit := o.selectWitnesses(make([]*recipient, 0, len(o.config.Witnesses)), waited, limit)
 	isNew := false
-	for _, r := range chosen {
+	for _, r := range selected {
 		if end := o.log.End().Index; o.commitIndex < end && r.hedgedIndex < end {
 			r.hedgedIndex, isNew = end, true
 			o.host.transmitter.markDirty(o)

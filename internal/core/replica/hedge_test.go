@@ -21,7 +21,6 @@ func newInSyncFixture(t *testing.T) *fixture {
 			f.sendWrite(f.encodeWrite(account, 1))
 		}
 		f.executor.Time += testRoundTrip
-		f.host.transmitter.maxHedgeDelay = time.Hour
 		f.acknowledge(2)
 		f.acknowledge(3)
 	}

@@ -121,7 +121,7 @@ func (o *owner) updateLearners() {
 // end fails all waiting requests. The log stays, for the next owner and for flushing.
 func (o *owner) end() {
 	h := o.host
-	o.shard.owner, o.isEnded = nil, true
+	o.owner, o.isEnded = nil, true
 	clear(o.recipients[:])
 	o.store.Close()
 	h.flusher.unflushedBytes -= o.log.CountBytesAfter(o.durable.Index)
