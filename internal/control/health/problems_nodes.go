@@ -104,11 +104,13 @@ func (d *diagnosis) checkAvailability() {
 			"Start more nodes.")
 	}
 	if count := counts[conditionRecoveryFailed]; count > 0 {
-		d.addProblem(status.KindShardsWaiting, blockingCritical, formatShards(count, "refuses", "refuse")+" all requests, because recovery fails.",
+		d.addProblem(status.KindShardsWaiting, blockingCritical,
+			formatShards(count, "refuses", "refuse")+" all requests, because recovery fails."+d.shards.examples[conditionRecoveryFailed],
 			"Remove the cause, which `GET /v1/shards` gives for each shard. Recovery is retried by itself, and needs no restart.")
 	}
 	if count := counts[conditionRecovering]; count > 0 {
-		d.addProblem(status.KindShardsRecovering, blockingWarning, formatShards(count, "is", "are")+" recovering, and requests wait or fail meanwhile.", waitForRepair)
+		d.addProblem(status.KindShardsRecovering, blockingWarning,
+			formatShards(count, "is", "are")+" recovering, and requests wait or fail meanwhile."+d.shards.examples[conditionRecovering], waitForRepair)
 	}
 }
 

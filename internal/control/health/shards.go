@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -84,6 +86,8 @@ type shardSummary struct {
 	status.ShardCounts
 	conditionCounts [conditionCount]int
 	awaitingCounts  map[clustermap.Incarnation]int
+	// examples has the state of the first shard in each condition, where its owner gives one.
+	examples [conditionCount]string
 	// witnessCounts counts the shards by their number of healthy witnesses.
 	witnessCounts [4]int
 	// unsettledCount shards may need, for their next recovery, an earlier configuration that has lost a member.
@@ -98,6 +102,9 @@ func (v View) summarizeShards() *shardSummary {
 		shard := &v.Map.Shards[index]
 		condition, awaited := v.classifyShard(shard, report)
 		s.conditionCounts[condition]++
+		if report != nil && s.examples[condition] == "" && cmp.Or(report.Failure, report.Cause) != "" {
+			s.examples[condition] = fmt.Sprintf(" Shard %d: %s.", index, cmp.Or(report.Failure, report.Cause))
+		}
 		for _, process := range awaited {
 			s.awaitingCounts[process]++
 		}
@@ -175,6 +182,9 @@ func (v View) describeShard(id record.ShardID, report *nodereport.Shard) status.
 		Shard: int(id), Epoch: uint32(config.Epoch), Owner: v.getNodeID(config.Owner()),
 		Followers: m.GetNodeIDs(config.Replicas[1:]...), Witnesses: m.GetNodeIDs(config.Witnesses[:]...),
 		State: shardStates[condition], WaitingFor: m.GetNodeIDs(awaited...),
+	}
+	if report != nil {
+		described.Cause = report.Cause
 	}
 	switch owner := v.Reports.Find(config.Owner()); {
 	case condition == conditionOwnerSilent:

@@ -82,10 +82,11 @@ func (v View) listNodes() []status.Node {
 	}
 	nodes := []status.Node{}
 	for index := range v.Map.Members {
-		if !v.Map.IsNewest(index) {
+		// A member without an address is no node: it only names the log stream that a restore wrote.
+		member := &v.Map.Members[index]
+		if !v.Map.IsNewest(index) || member.Address == "" && member.State == clustermap.Dead {
 			continue
 		}
-		member := &v.Map.Members[index]
 		node := status.Node{
 			ID: member.ID, Rack: member.Rack, Feed: member.Feed, State: v.getNodeState(member), Address: member.Address,
 			Incarnation: member.Incarnation.String(), Version: member.Version, IsSilent: true,

@@ -204,9 +204,9 @@ type Shard struct {
 	State     string   `json:"state"`
 	// WaitingFor names the nodes whose return or declared death lets a waiting shard recover.
 	WaitingFor []string `json:"waiting_for,omitempty"`
-	// Marked names the followers that are marked as lagging.
-	Marked []string `json:"marked,omitempty"`
-	Error  string   `json:"error,omitempty"`
+	// Cause says what a recovering shard is doing.
+	Cause string `json:"cause,omitempty"`
+	Error string `json:"error,omitempty"`
 }
 
 // Shards lists every shard.

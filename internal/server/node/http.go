@@ -27,14 +27,6 @@ const snapshotTimeout = 4 * time.Second
 
 var errStopped = errors.New("this node has stopped")
 
-func (n *node) startHTTP(listener net.Listener) (stop func(), err error) {
-	open, stop, err := n.listenHTTP(listener)
-	if err == nil {
-		open()
-	}
-	return stop, err
-}
-
 // listenHTTP serves the HTTP API, through a client of the cluster. Only /healthz succeeds until open
 // is called, which requires n.loop and n.core. stop waits for requests in flight.
 func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) {

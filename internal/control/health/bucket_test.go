@@ -1,0 +1,81 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/task/tasktest"
+)
+
+// monitorFixture is a store that denies the PUTs under deniedPrefix, with its monitor.
+type monitorFixture struct {
+	bucket.Store
+	executor     tasktest.Executor
+	monitor      *BucketMonitor
+	deniedPrefix string
+	putCount     int
+}
+
+func newMonitorFixture(deniedPrefix string) *monitorFixture {
+	f := &monitorFixture{Store: memstore.New(), deniedPrefix: deniedPrefix}
+	f.monitor = NewBucketMonitor(f, &f.executor)
+	return f
+}
+
+func (f *monitorFixture) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	if f.putCount++; strings.HasPrefix(key, f.deniedPrefix) {
+		return "", errors.New("access denied")
+	}
+	return f.Store.Put(ctx, key, data, expectedETag)
+}
+
+func (f *monitorFixture) advance(duration time.Duration) {
+	for end := f.executor.Time + duration; f.executor.Time < end; f.executor.RunTasks() {
+		f.executor.Time += 50 * time.Millisecond
+		f.monitor.Tick()
+	}
+}
+
+func TestAbandonedRequestIsListedForAsLongAsItWouldFail(t *testing.T) {
+	f, ctx := newMonitorFixture("shards/"), bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint)
+	if _, err := f.monitor.Put(ctx, "shards/0/manifest", nil, ""); err == nil || f.monitor.ListFailures() != nil {
+		t.Fatalf("one failed PUT gave %v and the failures %v", err, f.monitor.ListFailures())
+	}
+	f.advance(time.Minute)
+	_, err := f.monitor.Put(ctx, "other", nil, "")
+	expected := status.Failure{Job: status.JobCheckpoint, Shard: status.NoShard, Method: "PUT", Message: "PUT shards/0/manifest: access denied"}
+	if failures := f.monitor.ListFailures(); err != nil || len(failures) != 1 || failures[0] != expected {
+		t.Errorf("after a PUT of another key (%v) the failures are %+v", err, failures)
+	}
+	f.deniedPrefix = "none"
+	f.advance(retryDelay)
+	if objects, _ := f.List(ctx, "shards/"); f.monitor.ListFailures() != nil || len(objects) > 0 {
+		t.Errorf("after the repair the failures are %+v, and the probes have stored %v", f.monitor.ListFailures(), objects)
+	}
+}
+
+func TestBucketIsProbedOnlyOnDemand(t *testing.T) {
+	f := newMonitorFixture("none")
+	if f.advance(time.Minute); f.putCount > 0 || f.monitor.IsConfirmed() {
+		t.Fatalf("an idle monitor has sent %d PUTs, or confirms the bucket", f.putCount)
+	}
+	pollFor := func(duration time.Duration) bool {
+		for range duration / (100 * time.Millisecond) {
+			f.monitor.RenewConfirmation(nil)
+			f.advance(100 * time.Millisecond)
+		}
+		return f.monitor.IsConfirmed()
+	}
+	if isConfirmed := pollFor(5 * confirmationInterval); !isConfirmed || f.putCount != 5 {
+		t.Errorf("confirmed is %v after %d PUTs, expected true after 5", isConfirmed, f.putCount)
+	}
+	if f.deniedPrefix = ""; pollFor(confirmationLifetime) {
+		t.Error("a bucket that denies PUTs is confirmed")
+	}
+}
