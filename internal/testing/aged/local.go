@@ -36,7 +36,7 @@ type runCommand struct {
 	RunDir   string        `help:"New directory for the cluster's bucket, caches and logs, on the same file system. It is kept (default: a temporary one)."`
 	WarmUp   time.Duration `default:"150s" help:"Length of the first phase, the cold start with empty disks."`
 	NodeFlag []string      `sep:"none" placeholder:"FLAG" help:"Further flag for each node."`
-	Phases   []string      `arg:"" default:"steady,spike,uniform,history-lists,history-gets,rolling-restart,drain,kill" enum:"steady,spike,uniform,history-lists,history-gets,rolling-restart,drain,kill" help:"Phases after the cold start (default: ${default})."`
+	Phases   []string      `arg:"" optional:"" enum:"${local_phases}" help:"Phases after the cold start: ${enum} (default: all)."`
 }
 
 func (c *runCommand) Run(ctx context.Context) (err error) {
@@ -129,6 +129,9 @@ func (c *runCommand) runPhases(ctx context.Context, cluster *devcluster.Cluster)
 	coldStart.duration = c.WarmUp
 	if err := r.runPhase(ctx, coldStart); err != nil {
 		return err
+	}
+	if len(c.Phases) == 0 {
+		c.Phases = strings.Split(localPhases, ",")
 	}
 	for _, name := range c.Phases {
 		if err := r.runLocalPhase(ctx, name); err != nil {

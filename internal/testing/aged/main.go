@@ -25,6 +25,9 @@ import (
 const (
 	spikeFactor     = 3
 	maxAttemptCount = 20
+
+	loadPhases  = "steady,spike,uniform,history-lists,history-gets"
+	localPhases = loadPhases + ",rolling-restart,drain,kill"
 )
 
 // Size defines a data set. The builder and the load must be given the same one.
@@ -98,7 +101,7 @@ type loadCommand struct {
 	Range    ShardRange `embed:""`
 	Endpoint []string   `required:"" placeholder:"URL" help:"Nodes of the cluster."`
 	StandIn  string     `placeholder:"URL" help:"The stand-in, whose requests are then reported."`
-	Phases   []string   `arg:"" enum:"steady,spike,uniform,history-lists,history-gets" help:"Phases to run: ${enum}."`
+	Phases   []string   `arg:"" enum:"${load_phases}" help:"Phases to run: ${enum}."`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
@@ -164,6 +167,7 @@ func main() {
 		Build buildCommand `cmd:"" help:"Build a range of the data set's shards in a bucket."`
 		Load  loadCommand  `cmd:"" help:"Send the load of a range of shards to a running cluster."`
 	}
-	command := kong.Parse(&commands, kong.Name("aged"), kong.BindTo(ctx, (*context.Context)(nil)))
+	command := kong.Parse(&commands, kong.Name("aged"), kong.Vars{"load_phases": loadPhases, "local_phases": localPhases},
+		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())
 }
