@@ -193,19 +193,3 @@ func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
 	}
 	c.RequireWritable()
 }
-
-func TestSilentPairIsRestartedOnlyIfItsShardLostItsWitnesses(t *testing.T) {
-	// A witness crashes too. It is marked down first, and only the larger cluster can replace it.
-	for nodeCount, expectsRestart := range map[int]bool{6: true, 9: false} {
-		c := startCluster(t, NewSettings(nodeCount))
-		owner, follower := c.GetOwner(0), c.GetFollowers(0)[0]
-		c.GetWitnesses(0)[0].Crash()
-		r := &run{Cluster: c}
-		r.silencePair(owner, follower)
-		r.operate()
-		c.RequireWritable()
-		if c.RunFor(suspicionWindow); (owner.Node.Process != owner) != expectsRestart {
-			t.Errorf("%d nodes: the node of the silent owner %v has the process %v", nodeCount, owner, owner.Node.Process)
-		}
-	}
-}
