@@ -32,7 +32,7 @@ type Shard struct {
 	// fetch that before it could take over.
 	GapBytes [2]int64                 `json:",omitzero"`
 	Marked   []clustermap.Incarnation `json:",omitzero"`
-	// ReadyLearners hold the log from the checkpoint through the durable point.
+	// ReadyLearners hold the log from the checkpoint through the durable point, or as much of it as fits in their memory.
 	ReadyLearners []clustermap.Incarnation `json:",omitzero"`
 }
 

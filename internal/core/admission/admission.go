@@ -1,4 +1,9 @@
 // Package admission decides which requests a node takes on. Refusal is the only backpressure.
+//
+// There is one rule. Each resource sets a share, which shrinks as the resource runs out, and an
+// account is refused while its recent usage exceeds a share. The heaviest accounts are therefore refused
+// first, and only as far as needed. The buffer and the memtables set their shares by free bytes, and
+// links and processors by queueing delay. See journal/admission.md.
 package admission
 
 import (
@@ -6,107 +11,136 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// usageSlotCount is the number of counters over which accounts are hashed.
-const usageSlotCount = 4096
-
-// inheritancePeriod is long enough to checkpoint an inherited log on a slow bucket. That takes a
-// flush and two more PUTs in sequence, and a quarter of the memtable limit is written at a time.
-const inheritancePeriod = 30 * time.Second
-
 const (
-	// MaxCommitDelay is the age of an uncommitted entry beyond which its shard refuses writes. They
+	// MaxCommitDelay is the age of an uncommitted entry beyond which its shard refuses all writes. They
 	// would otherwise queue for as long as the buffer lasts, and all time out.
 	MaxCommitDelay = time.Second
-	// A shard is congested while more than congestionBytes are uncommitted, the oldest for longer than
-	// congestionDelay. It then refuses the accounts that have recently written as much, so that the
-	// others never meet MaxCommitDelay. See journal/overload.md.
-	congestionBytes = 512 << 10
-	congestionDelay = 100 * time.Millisecond
+	// An account's share of a resource's reserve is 1/reserveShareDivisor of what is left of it.
+	reserveShareDivisor = 16
+	// inheritancePeriod is long enough to checkpoint an inherited log on a slow bucket. That takes a
+	// flush and two more PUTs in sequence, and a quarter of the memtable limit is written at a time.
+	inheritancePeriod = 30 * time.Second
 )
 
 var (
 	errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", MaxCommitDelay)
-	errCongested  = record.Errorf(record.CodeUnavailable, "the account writes faster than its shard's followers accept")
+	errCongested  = record.Errorf(record.CodeUnavailable, "the account has used its share of a congested node's links and processors")
 	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
 	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
-	errOverShare  = record.Errorf(record.CodeBufferFull, "the account has used its share of the node's unflushed buffer")
+	errOverShare  = record.Errorf(record.CodeBufferFull, "the account has used its share of the node's unflushed buffer or memory")
 	errBufferOld  = record.Errorf(record.CodeBufferFull, "the bucket is too slow to flush a write within %v", logstream.FlushDeadline)
 )
 
 // Load is the state of the resources that a write needs.
 type Load struct {
-	FreeBufferBytes, FreeMemoryBytes int64
-	IsBucketSlow, IsHeapFull         bool
-	// CommitDelay is the age of the oldest of the shard's UncommittedBytes.
-	CommitDelay      time.Duration
-	UncommittedBytes int64
+	BufferBytes, FreeBufferBytes int64
+	// FreeMemtableBytes may fall to -OverdraftBytes, which followers' logs give up.
+	FreeMemtableBytes, OverdraftBytes int64
+	IsBucketSlow, IsHeapFull          bool
+	// CommitDelay is the age of the shard's oldest uncommitted entry.
+	CommitDelay time.Duration
 }
 
-// Controller tracks what each account uses.
+// Controller holds the usage of a node's busiest accounts. The zero value is ready for use.
 type Controller struct {
+	accounts accountTable
+	total    usage
 	// inheritedBytes of logs became memtables in takeovers, the last at inheritedAt.
 	inheritedBytes int64
 	inheritedAt    time.Duration
-	// usage estimates the unflushed bytes of each account: it is halved at each flush.
-	usage    [usageSlotCount]int64
-	hasUsage bool
 }
 
-// CheckRequestID refuses an ID whose timestamp is too far from clusterTimeMs.
-func CheckRequestID(id record.RequestID, clusterTimeMs int64) *record.Error {
-	switch age := time.Duration(max(min(clusterTimeMs-id.TimeMs(), 1<<40), -1<<40)) * time.Millisecond; {
-	case age > record.RequestIDLifetime:
-		return record.Errorf(record.CodeRequestExpired, "the request ID is %v old, the limit is %v", age, record.RequestIDLifetime)
-	case -age > record.MaxRequestIDLead:
-		return record.Errorf(record.CodeInvalidArgument, "the request ID is %v ahead of the cluster's clock, the limit is %v", -age, record.MaxRequestIDLead)
-	}
-	return nil
+// Shard is the usage and the queue of one shard. The zero value is ready for use.
+type Shard struct {
+	Queue
+	usage usage
 }
 
-// AdmitWrite lets an account use at most as much as is still free. One flooding account therefore
-// stops at about half of the buffer, and the others are refused only when it is full.
-func (c *Controller) AdmitWrite(accountHash uint64, sizeBytes int, load Load, now time.Duration) *record.Error {
-	freeMemoryBytes := load.FreeMemoryBytes + c.getInheritedBytes(now)
-	// The low bits of the hash select the shard, and so vary little on one node.
-	usage := &c.usage[accountHash>>32%usageSlotCount]
+// Tick must be called about every 50 ms.
+func (s *Shard) Tick(now time.Duration) {
+	s.usage.decay(now)
+	s.endWindow(now)
+}
+
+// GetRates returns the shard's recent traffic.
+func (s *Shard) GetRates(now time.Duration) status.Rates { return s.usage.getRates(now) }
+
+// Request is one request of an account to a shard.
+type Request struct {
+	controller *Controller
+	shard      *Shard
+	account    *usage
+}
+
+// BeginRequest returns a Request that is valid until the next call.
+func (c *Controller) BeginRequest(shard *Shard, account []byte, accountHash uint64, now time.Duration) Request {
+	c.total.decay(now)
+	return Request{c, shard, c.accounts.findUsage(account, accountHash, now)}
+}
+
+func (r Request) charge(used usage) {
+	r.account.add(&used)
+	r.shard.usage.add(&used)
+	r.controller.total.add(&used)
+}
+
+func (r Request) refuse(failure *record.Error) *record.Error {
+	r.charge(usage{refusalCount: 1})
+	return failure
+}
+
+func (r Request) causesQueue() bool { return !r.shard.admit(r.account.cost, r.controller.total.cost) }
+
+// getShareBytes lets an account use as much as is free, but only a small part of the reserve. Heavy
+// accounts thus leave the reserve to the others, also while nothing drains for seconds.
+func getShareBytes(freeBytes, reserveBytes int64) int64 {
+	return max(freeBytes-reserveBytes, 0) + min(freeBytes, reserveBytes)/reserveShareDivisor
+}
+
+// AdmitWrite charges the account for a write, or returns why it is refused.
+func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
+	// Inherited logs only moved from the followers' limit to the memtables'. Half of the rest is the reserve.
+	inheritedBytes := min(r.controller.getInheritedBytes(r.account.updatedAt), load.OverdraftBytes)
+	reserveBytes := (load.OverdraftBytes - inheritedBytes) / 2
+	freeMemoryBytes := load.FreeMemtableBytes + inheritedBytes + reserveBytes
 	switch {
 	case load.CommitDelay > MaxCommitDelay:
-		return errCommitLate
-	case *usage > congestionBytes && load.UncommittedBytes > congestionBytes && load.CommitDelay > congestionDelay:
-		return errCongested
+		return r.refuse(errCommitLate)
 	case load.IsBucketSlow:
-		return errBufferOld
+		return r.refuse(errBufferOld)
 	case load.FreeBufferBytes <= 0:
-		return errBufferFull
+		return r.refuse(errBufferFull)
 	case freeMemoryBytes <= 0 || load.IsHeapFull:
-		return errMemoryFull
-	case *usage > min(load.FreeBufferBytes, freeMemoryBytes):
-		return errOverShare
+		return r.refuse(errMemoryFull)
+	case int64(r.account.writtenBytes) > min(getShareBytes(load.FreeBufferBytes, load.BufferBytes/4), getShareBytes(freeMemoryBytes, reserveBytes)):
+		return r.refuse(errOverShare)
+	case r.causesQueue():
+		return r.refuse(errCongested)
 	}
-	*usage += int64(sizeBytes)
-	c.hasUsage = true
+	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes), cost: float32(requestCostBytes + writeCopyCount*sizeBytes)})
 	return nil
 }
 
-// DecayUsage halves the usage of every account.
-func (c *Controller) DecayUsage() {
-	if !c.hasUsage {
-		return
+// AdmitRead charges the account for a read, or returns why it is refused.
+func (r Request) AdmitRead() *record.Error {
+	if r.causesQueue() {
+		return r.refuse(errCongested)
 	}
-	var remaining int64
-	for slot := range c.usage {
-		c.usage[slot] /= 2
-		remaining |= c.usage[slot]
-	}
-	c.hasUsage = remaining != 0
+	r.charge(usage{readCount: 1, cost: requestCostBytes})
+	return nil
 }
 
-// AddInherited keeps a takeover from refusing writes for lack of memory. The node held these
-// entries as a follower already, so they only move from one limit to another.
-func (c *Controller) AddInherited(sizeBytes, maxBytes int64, now time.Duration) {
-	c.inheritedBytes, c.inheritedAt = min(c.getInheritedBytes(now)+sizeBytes, maxBytes), now
+// ChargeReply charges the account for the result of a read.
+func (r Request) ChargeReply(sizeBytes int) {
+	r.charge(usage{readBytes: float32(sizeBytes), cost: float32(sizeBytes)})
+}
+
+// AddInherited keeps a takeover of sizeBytes from refusing writes for lack of memory.
+func (c *Controller) AddInherited(sizeBytes int64, now time.Duration) {
+	c.inheritedBytes, c.inheritedAt = c.getInheritedBytes(now)+sizeBytes, now
 }
 
 func (c *Controller) getInheritedBytes(now time.Duration) int64 {

@@ -194,11 +194,13 @@ func (r *Recovery) expectsAnswer() bool {
 // areStreamsRead reports whether all streams that may hold entries have been read, and requests
 // those that have not.
 func (r *Recovery) areStreamsRead() bool {
-	configs := r.getShard().Configs
-	for _, config := range configs[:len(configs)-1] {
-		for _, process := range config.Replicas {
-			r.requestEntries(process)
-		}
+	shard := r.getShard()
+	earlier := shard.Configs[:len(shard.Configs)-1]
+	for _, config := range earlier {
+		r.requestEntries(config.Owner())
+	}
+	for _, config := range listEarlierConfigs(shard) {
+		r.requestFollowerEntries(&config)
 	}
 	for _, source := range r.answers {
 		// A witness that was also a learner has flushed a log, although it is no replica.
@@ -206,7 +208,19 @@ func (r *Recovery) areStreamsRead() bool {
 			r.requestEntries(source.process)
 		}
 	}
+	// The owners' streams hold all that superseded epochs committed, unless a segment is damaged.
+	if r.assembly.pendingStreamCount == 0 {
+		for _, config := range earlier {
+			r.requestFollowerEntries(&config)
+		}
+	}
 	return r.assembly.pendingStreamCount == 0
+}
+
+func (r *Recovery) requestFollowerEntries(config *clustermap.Config) {
+	for _, follower := range config.Followers() {
+		r.requestEntries(follower)
+	}
 }
 
 // requestEntries asks, once, for the shard's entries in the stream of process.

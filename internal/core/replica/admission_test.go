@@ -25,8 +25,8 @@ func (f *fixture) fillBuffer(getAccount func(index int) string) float64 {
 
 func TestFloodingAccountLeavesBufferForOthers(t *testing.T) {
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	if share := f.fillBuffer(func(int) string { return "flood" }); share < 0.45 || share > 0.55 {
-		t.Errorf("one account was refused at %.2f of the buffer, expected about half", share)
+	if share := f.fillBuffer(func(int) string { return "flood" }); share < 0.35 || share > 0.45 {
+		t.Errorf("one account was refused at %.2f of the buffer, expected half of what is not reserved", share)
 	}
 	if share := f.fillBuffer(func(index int) string { return fmt.Sprint("user", index) }); share < 0.95 || share > 1.01 {
 		t.Errorf("light accounts were refused at %.2f of the buffer, expected it to be full", share)
@@ -82,24 +82,30 @@ func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
 }
 
 func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
-	const congestionBytes, congestionDelay = 512 << 10, 100 * time.Millisecond
+	const valueBytes, tickInterval = 512 << 10, 50 * time.Millisecond
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 100*congestionBytes, 100*congestionBytes
-	for range 3 {
-		f.sendWrite(f.encodeWrite("heavy", congestionBytes))
+	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1000*valueBytes, 1000*valueBytes
+	for step := 0; !slices.Contains(f.takeReplies(), record.CodeUnavailable); step++ {
+		if step == 10 {
+			t.Fatal("the heavy account is not refused behind a standing queue")
+		}
+		for _, account := range []string{"heavy", "heavy", "heavy", "light"} {
+			f.sendWrite(f.encodeWrite(account, map[string]int{"heavy": valueBytes}[account]))
+		}
+		f.executor.Time += time.Duration(min(step, 1)) * tickInterval
+		f.acknowledge(2)
+		f.advance(time.Millisecond)
 	}
-	f.expectReplies()
-	f.advance(congestionDelay + time.Millisecond)
-	f.sendWrite(f.encodeWrite("heavy", 1))
-	f.expectReplies(record.CodeUnavailable)
+	f.sendWrite(f.encodeWrite("heavy", 2*valueBytes))
+	f.sendRead("heavy")
 	f.sendWrite(f.encodeWrite("light", 1))
-	f.expectLogEnd(at(1, 4))
-
 	f.acknowledge(2)
-	f.takeReplies()
-	f.sendWrite(f.encodeWrite("heavy", 1))
-	f.advance(congestionDelay + time.Millisecond)
+	f.expectReplies(record.CodeUnavailable, record.CodeOK, record.CodeOK)
+	if top := f.host.GetTop(1); top.Accounts[0].Account != "heavy" || top.Accounts[0].RefusalsPerSecond == 0 || top.Shards[0].RefusalsPerSecond == 0 {
+		t.Errorf("got %+v, expected the refusals of the heavy account", top)
+	}
+	f.advance(time.Second)
 	f.sendWrite(f.encodeWrite("heavy", 1))
 	f.acknowledge(2)
-	f.expectReplies(record.CodeOK, record.CodeOK)
+	f.expectReplies(record.CodeOK)
 }

@@ -127,6 +127,7 @@ func (b *backfiller) endTransfer(s *shard) {
 	if t.chain.End() == s.log.Base() {
 		s.log.Prepend(t.chain.GetRun())
 		b.memory.trimLog(s, s.checkpoint.Position.Index)
+		s.isEvicted = s.isEvicted && s.hasGap()
 	}
 	s.transfer, b.transfers = nil, slices.DeleteFunc(b.transfers, func(other *transfer) bool { return other == t })
 }

@@ -31,8 +31,7 @@ type flusher struct {
 	promptFlushAt   time.Duration
 	lastSubmittedAt time.Duration
 	// lookahead is followerLookahead while a follower's flush is due, and otherwise 0.
-	lookahead  time.Duration
-	hasFlushed bool
+	lookahead time.Duration
 }
 
 func (f *flusher) flushSoon() {
@@ -63,8 +62,7 @@ func (f *flusher) isBucketSlow() bool {
 	return f.unflushedAge > logstream.MaxUnflushedAge || f.Stream.IsTooSlow()
 }
 
-// tick reports whether the buffer has drained since the last call.
-func (f *flusher) tick() (hasDrained bool) {
+func (f *flusher) tick() {
 	now := f.Executor.Now()
 	var ownedAge time.Duration
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
@@ -89,8 +87,6 @@ func (f *flusher) tick() (hasDrained bool) {
 		// Writes are refused, so only an empty segment can show that the bucket has recovered, or is lost.
 		f.submitSegment(f.lookahead, func() {})
 	}
-	hasDrained, f.hasFlushed = f.hasFlushed || f.unflushedBytes == 0, false
-	return hasDrained
 }
 
 func (f *flusher) maybeFlushEarly() {
@@ -149,7 +145,6 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	}
 	f.lastSubmittedAt = f.Executor.Now()
 	batch.OnFlushed = func() {
-		f.hasFlushed = true
 		for _, flushed := range owners {
 			if !flushed.isEnded {
 				flushed.flushedIndex = flushed.index

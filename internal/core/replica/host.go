@@ -216,9 +216,7 @@ func (h *Host) Tick(clusterTimeMs int64) {
 		h.expireParked(s)
 	}
 	h.backfiller.tick()
-	if h.flusher.tick() {
-		h.admission.DecayUsage()
-	}
+	h.flusher.tick()
 	if !h.isStopped {
 		h.answerWriter.Tick()
 	}

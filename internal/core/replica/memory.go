@@ -25,25 +25,29 @@ type logMemory struct {
 	// unindexedBytes of recovered logs have yet to enter a memtable.
 	unindexedBytes int64
 
-	// The remaining fields are as of the last tick. pinnedBytes cannot be evicted.
-	pinnedBytes, freeBytes int64
-	isFollowerBufferFull   bool
+	// The remaining fields are as of the last tick. pinnedBytes cannot be evicted. unpinnedBytes is what
+	// they and the recoveries leave of the limit, and freeBytes what all leave.
+	pinnedBytes, unpinnedBytes, freeBytes int64
+	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
+	hasRoomToOwn         bool
+	isFollowerBufferFull bool
 }
 
 func (m *logMemory) hasHeapRoom(sizeBytes int) bool {
 	return m.HasHeapRoom == nil || m.HasHeapRoom(sizeBytes)
 }
 
-// getOverdraftBytes returns what the memtables hold, or are about to, beyond their own limit.
-func (m *logMemory) getOverdraftBytes() int64 { return max(m.unindexedBytes-m.Engine.FreeBytes(), 0) }
+// getFreeMemtableBytes is negative while the memtables hold more than their own limit, or are about to.
+func (m *logMemory) getFreeMemtableBytes() int64 { return m.Engine.FreeBytes() - m.unindexedBytes }
 
+// getRecoveryLimit includes the memtables' limit, because recovered logs become memtables.
 func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
-	overdraftBytes := m.getOverdraftBytes()
-	return m.Limits.FollowerLogBytes - m.pinnedBytes - overdraftBytes, overdraftBytes > 0
+	freeBytes := m.getFreeMemtableBytes()
+	return m.Limits.FollowerLogBytes - m.pinnedBytes + freeBytes, freeBytes < 0
 }
 
 func (m *logMemory) canBackfill(s *shard) bool {
-	return !s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/backfillMarginDivisor
+	return s.config.NextOwner == m.Self && m.hasRoomToOwn || !s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/backfillMarginDivisor
 }
 
 func (m *logMemory) trimLog(s *shard, index uint64) {
@@ -51,8 +55,8 @@ func (m *logMemory) trimLog(s *shard, index uint64) {
 	s.log.ReleaseChunks(&m.chunks)
 }
 
-// countEvictableBytes returns the size of the entries that the shard holds only to speed up a takeover.
-func (s *shard) countEvictableBytes() int64 {
+// countCachedBytes returns the size of the entries that the shard holds only to speed up a takeover.
+func (s *shard) countCachedBytes() int64 {
 	if s.owner != nil || s.recovery != nil {
 		return 0
 	}
@@ -62,43 +66,50 @@ func (s *shard) countEvictableBytes() int64 {
 // enforceLimit measures the logs, and drops durable entries until they fit beside recoveringBytes.
 func (m *logMemory) enforceLimit(recoveringBytes int64) {
 	m.trimOwnedLogs()
-	var totalBytes, evictableBytes, unflushedBytes int64
-	m.witnessBytes = 0
+	var cachedBytes, incomingBytes, unflushedBytes int64
+	m.witnessBytes, m.pinnedBytes = 0, 0
 	for _, s := range m.held {
 		for _, run := range s.witnessRuns {
 			m.witnessBytes += run.SizeBytes()
 		}
-		if s.transfer != nil {
-			totalBytes += s.transfer.sizeBytes
+		if s.owner != nil {
+			continue
 		}
-		if s.owner == nil {
-			totalBytes, evictableBytes = totalBytes+s.log.SizeBytes(), evictableBytes+s.countEvictableBytes()
-			unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
+		sizeBytes := s.countCachedBytes()
+		m.pinnedBytes, unflushedBytes = m.pinnedBytes+s.log.SizeBytes()-sizeBytes, unflushedBytes+s.log.CountBytesAfter(s.durable.Index)
+		if s.transfer != nil {
+			sizeBytes += s.transfer.sizeBytes
+		}
+		if cachedBytes += sizeBytes; s.config.NextOwner == m.Self {
+			incomingBytes += sizeBytes
 		}
 	}
-	limitBytes := m.Limits.FollowerLogBytes
+	m.pinnedBytes += m.witnessBytes
+	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
+	m.isFollowerBufferFull, m.hasRoomToOwn = unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
+	m.unpinnedBytes = limitBytes - m.pinnedBytes - recoveringBytes
 	if !m.hasHeapRoom(0) {
 		// These entries are the only large part of the heap that can be freed without the bucket.
-		limitBytes /= 2
+		limitBytes, m.hasRoomToOwn = limitBytes/2, false
 	}
-	m.isFollowerBufferFull, m.pinnedBytes = unflushedBytes > 2*m.Limits.BufferBytes, totalBytes-evictableBytes+m.witnessBytes
-	m.freeBytes = limitBytes - m.pinnedBytes - evictableBytes - recoveringBytes - m.getOverdraftBytes()
-	if m.freeBytes < 0 && evictableBytes > 0 {
-		m.evictEntries(-m.freeBytes)
+	// The logs of the shards that are moving here count against the memtables' limit, as far as they fit.
+	m.freeBytes = limitBytes - m.pinnedBytes - cachedBytes + min(spareBytes, incomingBytes)
+	if m.freeBytes < 0 && cachedBytes > 0 {
+		excessBytes := m.evictEntries(-m.freeBytes, func(s *shard) bool { return s.config.NextOwner == m.Self })
+		m.evictEntries(excessBytes, func(*shard) bool { return m.hasRoomToOwn })
 	}
 }
 
-// evictEntries drops the durable entries of the largest logs.
-func (m *logMemory) evictEntries(excessBytes int64) {
-	candidates := slices.DeleteFunc(slices.Clone(m.held), func(s *shard) bool { return s.countEvictableBytes() == 0 })
-	slices.SortStableFunc(candidates, func(a, b *shard) int { return cmp.Compare(b.countEvictableBytes(), a.countEvictableBytes()) })
-	for _, s := range candidates {
-		excessBytes -= s.countEvictableBytes()
+// evictEntries drops the durable entries of the largest logs that are not exempt, and returns the excess that is left.
+func (m *logMemory) evictEntries(excessBytes int64, isExempt func(*shard) bool) int64 {
+	candidates := slices.DeleteFunc(slices.Clone(m.held), func(s *shard) bool { return s.countCachedBytes() == 0 || isExempt(s) })
+	slices.SortStableFunc(candidates, func(a, b *shard) int { return cmp.Compare(b.countCachedBytes(), a.countCachedBytes()) })
+	for index := 0; index < len(candidates) && excessBytes > 0; index++ {
+		s := candidates[index]
+		excessBytes, s.isEvicted = excessBytes-s.countCachedBytes(), true
 		m.trimLog(s, s.durable.Index)
-		if s.isEvicted = true; excessBytes <= 0 {
-			return
-		}
 	}
+	return excessBytes
 }
 
 // trimOwnedLogs drops the checkpointed entries of owned shards, except recent ones that fit in the

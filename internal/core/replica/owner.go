@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
@@ -46,6 +47,7 @@ type owner struct {
 	epochStartedAt     time.Duration
 	// recoveryStartedAt is nonzero until the first commit after a takeover.
 	recoveryStartedAt time.Duration
+	load              admission.Shard
 	// recipients has the followers, the witnesses and the learners, and nil in unused slots.
 	recipients [slotCount]*recipient
 }
@@ -74,7 +76,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	o.store = h.Engine.Open(s.id, s.config.Epoch, s.checkpoint, o.handleCheckpoint)
 	h.flusher.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
 	h.memory.unindexedBytes += s.log.SizeBytes()
-	h.admission.AddInherited(s.log.SizeBytes(), h.Limits.FollowerLogBytes, now)
+	h.admission.AddInherited(s.log.SizeBytes(), now)
 	h.indexer.enqueue(o, now)
 	o.startEpoch()
 }
@@ -133,6 +135,7 @@ func (o *owner) end() {
 }
 
 func (o *owner) tick() {
+	o.load.Tick(o.getNow())
 	o.probeRecipients()
 	for w := o.waiters.peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.peek() {
 		o.host.responder.abandon(o, w)
@@ -200,6 +203,7 @@ func (o *owner) advanceCommit() {
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.peek() {
+		o.load.RecordDelay(o.host.responder.getQueueingDelay(w))
 		o.host.responder.complete(w)
 		o.waiters.pop()
 	}

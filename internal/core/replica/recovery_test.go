@@ -112,7 +112,6 @@ func TestSharedStreamReadOutlivesOneOfItsRecoveries(t *testing.T) {
 func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 	const shardCount, segmentCount, bodyBytes, limitBytes = 16, 10, 1000, 35_000
 	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
-	f.host.Limits.FollowerLogBytes = limitBytes
 	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: f.host.Bucket, ID: 2}, ShardCount: shardCount}, &f.executor)
 	for index := range uint64(segmentCount) {
 		batch := logstream.Batch{DurablePoints: make([]record.Position, shardCount), OnFlushed: func() {}}
@@ -126,6 +125,7 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 	f.beginEpoch(processes{1, 5, 6}, processes{})
 	// A loaded log stays in its recovery until the loss is recorded.
 	for startedCount := 0; startedCount < shardCount; {
+		f.host.Limits.FollowerLogBytes = limitBytes - f.host.Engine.FreeBytes()
 		f.runFor(time.Second)
 		var losses []clustermap.LossReport
 		for _, report := range f.host.ListShardReports() {
@@ -146,7 +146,7 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 
 func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
-	f.host.Limits.FollowerLogBytes = 2500
+	f.host.Limits.FollowerLogBytes = 2500 - f.host.Engine.FreeBytes()
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10), Durable: at(1, 10)})
 	for range 20 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type recipient struct {
 	// hedgedIndex is the last entry that a witness is to get. The others get all.
 	hedgedIndex             uint64
 	repliedRound, sentRound uint64
+	// firstFloorIndex, unless 0, is its baseIndex when the recipient first had no memory for its gap.
+	firstFloorIndex uint64
 	// Rejections through rewindRound concern messages that have already been resent.
 	rewindRound uint64
 	// progressAt is when the recipient last replied or was probed, or when it last owed nothing.
@@ -160,6 +163,7 @@ func (r *recipient) handleAcceptance(reply *protocol.AppendReply) {
 	o.host.needsReport = o.host.needsReport || !r.isWitness() && (!r.hasAccepted || hadGap != r.hasGap())
 	r.hasAccepted = true
 	if reply.NeedsCheckpoint && r.hasGap() {
+		r.firstFloorIndex = cmp.Or(r.firstFloorIndex, r.baseIndex)
 		o.store.RequestCheckpoint(r.baseIndex)
 	}
 	o.advanceCommit()

@@ -52,7 +52,7 @@ func (o *owner) describe(report *nodereport.Shard, entry *clustermap.Shard) bool
 		}
 	}
 	for _, r := range o.recipients[firstLearnerSlot:] {
-		if r.isReachable() && r.hasCaughtUp() && !r.hasGap() {
+		if r.isReachable() && r.hasCaughtUp() && r.hasClosedGap() {
 			report.ReadyLearners = append(report.ReadyLearners, r.channel.Incarnation)
 		}
 	}
@@ -62,6 +62,11 @@ func (o *owner) describe(report *nodereport.Shard, entry *clustermap.Shard) bool
 
 func (r *recipient) hasCaughtUp() bool {
 	return r.hasAccepted && r.matchIndex >= max(r.owner.durable.Index, r.owner.startIndex)
+}
+
+// hasClosedGap accepts a later gap from a recipient that is short of memory, which may never be without one.
+func (r *recipient) hasClosedGap() bool {
+	return !r.hasGap() || r.firstFloorIndex != 0 && r.firstFloorIndex <= r.owner.checkpoint.Position.Index
 }
 
 // isLagging gives a follower the time of a reply to accept a new epoch.
@@ -126,3 +131,14 @@ func (h *Host) GetUnflushed() (sizeBytes int64, age time.Duration) {
 
 // ShardReport is what an owner tells the controller about a shard.
 type ShardReport = nodereport.Shard
+
+// GetTop returns the accounts and the shards that are among this node's first count by any rate.
+func (h *Host) GetTop(count int) status.Top {
+	var shards []status.ShardLoad
+	for _, s := range h.held {
+		if s.owner != nil {
+			shards = append(shards, status.ShardLoad{Shard: int(s.id), Rates: s.owner.load.GetRates(h.Executor.Now())})
+		}
+	}
+	return status.Top{Accounts: status.SelectTop(h.admission.ListAccountLoads(h.Executor.Now()), count), Shards: status.SelectTop(shards, count)}
+}

@@ -86,7 +86,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		}
 		o.waiters.push(reply)
 	case storage.VerdictAccept, storage.VerdictConditionFailed:
-		if failure := h.admitWrite(o, accountHash, len(write.Encoded)); failure != nil {
+		if failure := h.admitWrite(o, write, accountHash); failure != nil {
 			h.responder.fail(call, failure)
 			return
 		}
@@ -102,16 +102,19 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 	}
 }
 
-func (h *Host) admitWrite(o *owner, accountHash uint64, sizeBytes int) *record.Error {
+func (o *owner) beginRequest(account []byte, accountHash uint64) admission.Request {
+	return o.host.admission.BeginRequest(&o.load, account, accountHash, o.getNow())
+}
+
+func (h *Host) admitWrite(o *owner, write *record.Write, accountHash uint64) *record.Error {
 	if failure := cmp.Or(h.writeRefusal, o.store.CheckWritable()); failure != nil {
 		return failure
 	}
-	load := admission.Load{
-		FreeBufferBytes: h.Limits.BufferBytes - h.flusher.unflushedBytes, FreeMemoryBytes: h.Engine.FreeBytes(), IsBucketSlow: h.flusher.isBucketSlow(),
-		IsHeapFull:  !h.memory.hasHeapRoom(sizeBytes),
-		CommitDelay: o.getDelayAfter(o.commitIndex), UncommittedBytes: o.log.CountBytesAfter(max(o.commitIndex, o.startIndex)),
-	}
-	return h.admission.AdmitWrite(accountHash, sizeBytes, load, h.Executor.Now())
+	return o.beginRequest(write.Account, accountHash).AdmitWrite(len(write.Encoded), &admission.Load{
+		BufferBytes: h.Limits.BufferBytes, FreeBufferBytes: h.Limits.BufferBytes - h.flusher.unflushedBytes,
+		FreeMemtableBytes: h.Engine.FreeBytes() + min(h.memory.unpinnedBytes, 0), OverdraftBytes: max(h.memory.unpinnedBytes, 0),
+		IsBucketSlow: h.flusher.isBucketSlow(), IsHeapFull: !h.memory.hasHeapRoom(len(write.Encoded)), CommitDelay: o.getDelayAfter(o.commitIndex),
+	})
 }
 
 // prefetch loads what the write's conditions need and then handles the write again. Other writes
@@ -141,16 +144,24 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 	if !h.responder.checkRoom(call) {
 		return
 	}
+	accountHash := record.HashAccount(query.Account)
+	request := o.beginRequest(query.Account, accountHash)
+	if failure := request.AdmitRead(); failure != nil {
+		h.responder.fail(call, failure)
+		return
+	}
 	page, failure, pending := o.store.Read(query, h.pageBuffer[:0])
 	if pending != nil {
-		startedAt := h.Executor.Now()
+		account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
 		pending.Start(func(page []byte, failure *record.Error) {
+			o.beginRequest(account, accountHash).ChargeReply(len(page))
 			timed := call
 			timed.timing.Bucket = h.Executor.Now() - startedAt
 			h.confirmRead(o, timed, page, failure)
 		})
 		return
 	}
+	request.ChargeReply(len(page))
 	if cap(page) > cap(h.pageBuffer) && cap(page) <= maxReusedPageBytes {
 		h.pageBuffer = page
 	}

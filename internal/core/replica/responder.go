@@ -13,6 +13,9 @@ const (
 	// A page over largePageBytes is refused to a client that is behind, whose connection would
 	// otherwise exceed its memory and be closed with all its calls.
 	largePageBytes = 64 << 10
+	// clientBytesPerSecond converts the backlog of a client's connection to a delay. It is high, so that
+	// the replies of one loop iteration do not count as a queue.
+	clientBytesPerSecond = 100 << 20
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
 )
@@ -44,6 +47,11 @@ type waiter struct {
 type responder struct {
 	*environment
 	heldBytes int64
+}
+
+// getQueueingDelay returns how long w has waited for the followers, and will wait behind other replies.
+func (r *responder) getQueueingDelay(w *waiter) time.Duration {
+	return r.Executor.Now() - w.createdAt + time.Duration(w.Client.Backlog())*time.Second/clientBytesPerSecond
 }
 
 func (r *responder) complete(w *waiter) {

@@ -31,7 +31,7 @@ func listMutations() []mutation {
 
 const (
 	quorumFile       = "core/quorum/quorum.go"
-	admissionFile    = "core/admission/admission.go"
+	admissionFile    = "core/admission/requestid.go"
 	assemblyFile     = "core/recovery/assembly.go"
 	evidenceFile     = "core/recovery/evidence.go"
 	recoveryFile     = "core/recovery/recovery.go"
