@@ -32,6 +32,27 @@ type callLog struct {
 	memoryBytes, unsentBytes, inFlightCount int
 	// owedCount counts the pending calls that the node should answer promptly.
 	owedCount int
+	// windows has one for reads and one for writes, since reads may wait for the bucket.
+	windows [2]window
+}
+
+func (r *request) getWindowIndex() int {
+	if r.isMutation {
+		return 1
+	}
+	return 0
+}
+
+func (s *slot) getWindowBytes() int { return int(s.frameEnd-s.frameStart) + callOverheadBytes }
+
+// account adds a pending slot to the counts for a sign of 1, and removes it for -1.
+func (log *callLog) account(s *slot, sign int) {
+	if !s.isLongPoll && !s.isOneWay {
+		log.owedCount += sign
+	}
+	if !s.isPinned {
+		log.windows[s.getWindowIndex()].account(s, sign)
+	}
 }
 
 type chunk struct {
@@ -72,9 +93,8 @@ func (log *callLog) append(k *call) {
 	s := slot{request: k.request, frameStart: int32(len(c.frames)), frameEnd: int32(len(c.frames) + len(k.frame)), isPending: true}
 	c.frames = append(c.frames, k.frame...)
 	memoryBytes := len(k.frame) + int(unsafe.Sizeof(s))
-	if log.unsentBytes += len(k.frame); !s.isLongPoll && !s.isOneWay {
-		log.owedCount++
-	}
+	log.unsentBytes += len(k.frame)
+	log.account(&s, 1)
 	if k.isOneWay || k.isAsynchronous() && !k.hasHistory {
 		k.release()
 	} else {
@@ -156,9 +176,7 @@ func (log *callLog) beginAttempt(c *chunk, index int) bool {
 // remove may free the chunk.
 func (log *callLog) remove(c *chunk, index int) {
 	s := &c.slots[index]
-	if !s.isLongPoll && !s.isOneWay {
-		log.owedCount--
-	}
+	log.account(s, -1)
 	if s.isPending = false; index < c.sentCount {
 		log.inFlightCount--
 	} else {
@@ -186,7 +204,8 @@ func (log *callLog) answer(a *answeredCall) {
 	if c == nil || index >= c.sentCount || !c.slots[index].isPending {
 		return
 	}
-	if s := &c.slots[index]; s.retained == nil && a.Failure == nil {
+	s := &c.slots[index]
+	if log.windows[s.getWindowIndex()].recordAnswer(s); s.retained == nil && a.Failure == nil {
 		a.request = s.request
 	} else {
 		a.call = c.restore(index)

@@ -36,10 +36,12 @@ type Options struct {
 	Token string
 	// TLS secures all connections. Nil is plaintext.
 	TLS *tls.Config
-	// FailFastWhenFull returns ErrBufferFull at once instead of retrying.
+	// FailFastWhenFull returns ErrBufferFull at once if the owner is full or has been falling behind.
+	// Otherwise such calls wait, and newer ones may pass them.
 	FailFastWhenFull bool
 	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and
-	// separately of those that wait for a retry. A call beyond it fails at once.
+	// separately of those that it is too slow for and of those that wait for a retry.
+	// A call beyond it fails at once.
 	MaxPendingBytes int
 	// ManualPolling leaves all reading and writing of established connections to the application's
 	// calls of Flush and Receive. No call completes without them. An event loop with a Client of its

@@ -224,6 +224,7 @@ func (l *link) deliver(answers []answeredCall) {
 		}
 	}
 	l.budget.successCount.Add(successCount)
+	l.resumeDeferred()
 	l.recordProgress()
 	if l.isDelayed && !l.isBatchWorthWaitingFor() {
 		l.sendSignal.notify()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,14 @@ type link struct {
 	announcedVersion atomic.Uint64
 	budget           retryBudget
 	polled           polledSlot
+	// These are prepared, so that a refusal costs less than a call.
+	errOverloaded, errMemoryFull *Error
 
 	mutex sync.Mutex
 	calls callLog
+	// deferred has, for each window, the calls that it did not admit, the oldest first. New calls pass them.
+	deferred      [2][]*call
+	deferredBytes int
 	// isDelayed is set while the sender waits for a larger batch.
 	isDelayed     bool
 	lastBatchTime time.Time
@@ -45,9 +51,16 @@ type link struct {
 	isClosed    bool
 }
 
-func (c *Client) startLink(endpoint string) *link {
+func (c *Client) newLink(endpoint string) *link {
 	l := &link{client: c, endpoint: endpoint, sendSignal: newSignal(), earliestDeadline: noDeadline}
+	l.errOverloaded = record.Errorf(record.CodeBufferFull, "calls arrive faster than %s answers them", endpoint)
+	l.errMemoryFull = record.Errorf(record.CodeBufferFull, "calls pending on %s exceed MaxPendingBytes (%d)", endpoint, c.options.MaxPendingBytes)
 	l.calls.chunks = map[uint64]*chunk{}
+	return l
+}
+
+func (c *Client) startLink(endpoint string) *link {
+	l := c.newLink(endpoint)
 	l.lifetime, l.retire = context.WithCancel(c.lifetime)
 	c.goroutines.Go(l.run)
 	return l
@@ -56,16 +69,21 @@ func (c *Client) startLink(endpoint string) *link {
 // enqueue takes over a call, unless it was routed with a table that is no longer current.
 func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	l.mutex.Lock()
-	switch limit := l.client.options.MaxPendingBytes; {
+	switch {
 	case !k.isPinned && routedWith != l.client.routes.Load():
 		l.mutex.Unlock()
 		return false
 	case l.isClosed:
 		l.mutex.Unlock()
 		l.failAfterClose(k)
-	case l.calls.memoryBytes >= limit && k.isAsynchronous():
+	case !k.isPinned && !l.calls.windows[k.getWindowIndex()].admit(&k.request):
+		failure := l.maybeDefer(k)
+		if l.mutex.Unlock(); failure != nil {
+			k.fail(failure, nil)
+		}
+	case l.calls.memoryBytes >= l.client.options.MaxPendingBytes && k.isAsynchronous():
 		l.mutex.Unlock()
-		k.fail(record.Errorf(record.CodeBufferFull, "calls pending on %s exceed MaxPendingBytes (%d)", l.endpoint, limit), nil)
+		k.fail(l.errMemoryFull, nil)
 	default:
 		isSenderNeeded := l.calls.unsentBytes == 0
 		if l.hold(k); l.isDelayed && !l.isBatchWorthWaitingFor() {
@@ -79,11 +97,44 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	return true
 }
 
+// maybeDefer takes over a call that its window has not admitted, or returns why it fails. It requires the mutex.
+func (l *link) maybeDefer(k *call) *Error {
+	switch options := &l.client.options; {
+	case options.FailFastWhenFull && !k.isAmbiguous:
+		return l.errOverloaded
+	case l.deferredBytes >= options.MaxPendingBytes && k.isAsynchronous():
+		return l.errMemoryFull
+	}
+	l.watchDeadline(k.deadline)
+	queue := &l.deferred[k.getWindowIndex()]
+	*queue, l.deferredBytes = append(*queue, k), l.deferredBytes+k.getMemoryBytes()
+	return nil
+}
+
+// resumeDeferred must follow each removal of calls, so that calls are deferred only behind pending ones.
+// It requires the mutex.
+func (l *link) resumeDeferred() {
+	for index, queue := range l.deferred {
+		for ; len(queue) > 0 && l.calls.windows[index].admitDeferred(); queue[0], queue = nil, queue[1:] {
+			l.deferredBytes -= queue[0].getMemoryBytes()
+			l.hold(queue[0])
+			l.sendSignal.notify()
+		}
+		if l.deferred[index] = queue; len(queue) == 0 {
+			l.deferred[index], l.calls.windows[index].deferredCredit = nil, 0
+		}
+	}
+}
+
+func (l *link) watchDeadline(deadline time.Time) {
+	if deadline.Before(l.earliestDeadline) {
+		l.earliestDeadline = deadline
+	}
+}
+
 // hold takes over a call. It requires the mutex.
 func (l *link) hold(k *call) {
-	if k.deadline.Before(l.earliestDeadline) {
-		l.earliestDeadline = k.deadline
-	}
+	l.watchDeadline(k.deadline)
 	if l.silentSince.IsZero() && !k.isLongPoll {
 		l.silentSince = time.Now()
 		l.client.wakeMonitor()
@@ -96,13 +147,24 @@ func (l *link) extract(matches func(r *request, isSent bool) bool) []*call {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.earliestDeadline = noDeadline
-	extracted, canceledIDs := l.calls.extract(func(r *request, isSent bool) bool {
+	isExtracted := func(r *request, isSent bool) bool {
 		isMatch := matches(r, isSent)
-		if !isMatch && r.deadline.Before(l.earliestDeadline) {
-			l.earliestDeadline = r.deadline
+		if !isMatch {
+			l.watchDeadline(r.deadline)
 		}
 		return isMatch
-	})
+	}
+	extracted, canceledIDs := l.calls.extract(isExtracted)
+	for index, queue := range l.deferred {
+		l.deferred[index] = slices.DeleteFunc(queue, func(k *call) bool {
+			if !isExtracted(&k.request, false) {
+				return false
+			}
+			extracted, l.deferredBytes = append(extracted, k), l.deferredBytes-k.getMemoryBytes()
+			return true
+		})
+	}
+	l.resumeDeferred()
 	// The end of a connection cancels all of its calls.
 	if l.disconnect != nil && len(canceledIDs) > 0 {
 		for _, callID := range canceledIDs {

@@ -175,7 +175,11 @@ func newListCall(account, collection string, options ListOptions, deadline time.
 }
 
 func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
-	query.Timeout = time.Until(cmp.Or(deadline, noDeadline))
+	// A longer call gets the owner's default for each attempt.
+	const maxAttemptTimeout = 10 * time.Second
+	if query.Timeout = time.Until(cmp.Or(deadline, noDeadline)); query.Timeout > maxAttemptTimeout {
+		query.Timeout = 0
+	}
 	if err := query.Validate(); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,7 @@ type BenchCommand struct {
 	Seed      uint64   `group:"Data" placeholder:"N" help:"Seed of the arrivals and accounts (default: random)."`
 
 	Protocol      string        `group:"Generator" enum:"binary,http" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn."`
+	FailFast      bool          `group:"Generator" help:"Count buffer_full as a refusal instead of retrying, as HTTP always does."`
 	Generators    int           `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
 	SendInterval  time.Duration `group:"Generator" placeholder:"DURATION" help:"How long a generator collects requests before it writes them (default: 1 ms at a million writes a second, less in proportion)."`
 	InFlightLimit ByteSize      `group:"Generator" default:"1GiB" help:"Memory for pending requests. A request beyond it counts as refused."`
@@ -106,6 +107,7 @@ func (c *BenchCommand) buildConfig() (bench.Config, error) {
 		return bench.Config{}, fmt.Errorf("--accounts (%d), --list-limit (%d) and --in-flight-limit (%d) must be at least 1", c.Accounts, c.ListLimit, c.InFlightLimit)
 	}
 	options, err := c.Options()
+	options.FailFastWhenFull = c.FailFast
 	return bench.Config{
 		Client: options, Protocol: c.Protocol, Timeout: c.Timeout,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, StartAt: c.StartAt,

@@ -83,6 +83,9 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
 	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
+	if len(query.Start)+len(query.End) == 0 && !query.KeysOnly && query.IfNotRevision.IsZero() && query.AtUs == 0 && query.Timeout == 0 {
+		return dst
+	}
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(dst, query.Start), query.End), query.KeysOnly)
 	dst = codec.AppendUvarint(AppendPosition(dst, query.IfNotRevision), uint64(query.AtUs))
 	// Rounding up keeps a short timeout from selecting the default.

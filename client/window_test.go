@@ -1,0 +1,113 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// modelNode drives a link that has no connection, and answers answersPerTick calls in each tick of fake time.
+type modelNode struct {
+	link      *link
+	tick      int
+	queuedIDs []uint64
+}
+
+const answersPerTick = 200
+
+func newModelNode(options Options) *modelNode {
+	options.MaxPendingBytes = DefaultMaxPendingBytes
+	return &modelNode{link: (&Client{options: options}).newLink("model")}
+}
+
+// outcomes counts the results of some calls.
+type outcomes struct{ successCount, refusalCount, maxDelayTicks int }
+
+func (n *modelNode) sendWrites(count int, getAccountHash func(index int) uint64, results *outcomes) {
+	for index := range count {
+		k, sentAt := newCall(wire.FrameWrite), n.tick
+		k.frame, k.shardHash, k.isMutation, k.deadline = wire.EndFrame(k.frame, 0), getAccountHash(index)<<32, true, noDeadline
+		k.onRevision = func(_ Revision, err error) {
+			if errors.Is(err, ErrBufferFull) && n.tick == sentAt {
+				results.refusalCount++
+			} else if err == nil {
+				results.successCount, results.maxDelayTicks = results.successCount+1, max(results.maxDelayTicks, n.tick-sentAt)
+			}
+		}
+		n.link.enqueue(k, nil)
+	}
+}
+
+func (n *modelNode) advance(answerCount int) {
+	calls := &n.link.calls
+	for source, batch := calls.takeBatch(); source != nil; source, batch = calls.takeBatch() {
+		for ; len(batch) > 0; batch = batch[requestHeaderBytes:] {
+			reply, _ := wire.ParseReply(batch[wire.HeaderBytes:requestHeaderBytes])
+			n.queuedIDs = append(n.queuedIDs, reply.CallID)
+		}
+		calls.unreference(source)
+	}
+	answers := make([]answeredCall, min(answerCount, len(n.queuedIDs)))
+	for index := range answers {
+		answers[index].Reply = wire.Reply{CallID: n.queuedIDs[index], Body: make([]byte, record.PositionBytes)}
+	}
+	n.queuedIDs = n.queuedIDs[len(answers):]
+	n.link.deliver(answers)
+	n.tick++
+	calls.windows[1].update(time.Unix(1, 0).Add(time.Duration(n.tick)*monitorInterval), answerCount == 0)
+}
+
+func spreadAccounts(index int) uint64 { return uint64(1 + index%(shareCount-1)) }
+
+func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
+	const overloadTickCount = 300
+	for _, isFailFast := range []bool{false, true} {
+		node := newModelNode(Options{FailFastWhenFull: isFailFast})
+		var during, recovering, after outcomes
+		for range overloadTickCount {
+			node.sendWrites(3*answersPerTick, spreadAccounts, &during)
+			node.advance(answersPerTick)
+		}
+		if during.successCount != overloadTickCount*answersPerTick || (during.refusalCount > 0) != isFailFast {
+			t.Errorf("fail fast %t: the overload gave %+v", isFailFast, during)
+		}
+		for tick := range 2000 {
+			node.sendWrites(answersPerTick/2, spreadAccounts, []*outcomes{&recovering, &after}[min(tick/100, 1)])
+			node.advance(answersPerTick)
+		}
+		if after.refusalCount > 0 || after.maxDelayTicks > 3 || during.successCount+during.refusalCount != 3*overloadTickCount*answersPerTick {
+			t.Errorf("fail fast %t: the overload's calls gave %+v, and the later ones %+v", isFailFast, during, after)
+		}
+	}
+}
+
+func TestOverloadRefusesOnlyItsCause(t *testing.T) {
+	node := newModelNode(Options{FailFastWhenFull: true})
+	var hot, others outcomes
+	for tick := range 400 {
+		if tick == 200 {
+			others.maxDelayTicks = 0
+		}
+		node.sendWrites(3*answersPerTick, func(int) uint64 { return 0 }, &hot)
+		node.sendWrites(answersPerTick/4, spreadAccounts, &others)
+		node.advance(answersPerTick)
+	}
+	if hot.refusalCount == 0 || others.refusalCount > 0 || others.maxDelayTicks > 10 {
+		t.Errorf("the hot account got %+v, and the others %+v", hot, others)
+	}
+}
+
+func TestSilentNodeCausesNoRefusal(t *testing.T) {
+	node := newModelNode(Options{FailFastWhenFull: true})
+	var results outcomes
+	for range 200 {
+		node.sendWrites(answersPerTick, spreadAccounts, &results)
+		node.advance(0)
+	}
+	if results.refusalCount > 0 {
+		t.Errorf("%d calls were refused instead of waiting for a failover", results.refusalCount)
+	}
+}
