@@ -128,7 +128,7 @@ func (r *recorder) summarize(phase string) *phaseResult {
 
 // print assumes that each of partCount generators has sent as many reads as this one.
 func (r *phaseResult) print(partCount int) {
-	report("%s, %.0f s; the read p99 of each second is under %v after %d s", r.Phase, r.Seconds, latencyTarget, r.ReadsSlowUntil)
+	report("%s: the last second with a read p99 over %v was number %d of %d", r.Phase, latencyTarget, r.ReadsSlowUntil, len(r.Timeline))
 	printRow := func(name string, s summary) {
 		if s.Count > 0 {
 			report("  %-12s %v", name, s)
@@ -140,8 +140,9 @@ func (r *phaseResult) print(partCount int) {
 	printRow("all reads", r.Reads)
 	printRow("moved reads", r.MovedReads)
 	if b := r.Bucket; b != nil {
+		seconds := time.Since(r.StartedAt).Seconds() // Includes the wait for the last replies.
 		report("  bucket: %.2f GETs for 100 reads, %.0f GETs/s, %.0f MB/s read, %.1f write-class requests/s, %d throttled",
-			100*float64(b.Get)/float64(r.Reads.Count)/float64(partCount), float64(b.Get)/r.Seconds, float64(b.BytesOut)/1e6/r.Seconds,
-			float64(b.Put+b.List+b.Delete)/r.Seconds, b.Throttled)
+			100*float64(b.Get)/float64(r.Reads.Count)/float64(partCount), float64(b.Get)/seconds, float64(b.BytesOut)/1e6/seconds,
+			float64(b.Put+b.List+b.Delete)/seconds, b.Throttled)
 	}
 }
