@@ -39,7 +39,7 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	wasRunning := false
 	node, err := c.waitForNode(ctx, c.Node, c.WaitTimeout, func(node status.Node) bool {
 		replicaCount.Store(int64(node.ReplicaCount))
-		isRunning := node.State == status.NodeUp || node.State == status.NodeDraining
+		isRunning := node.State == status.NodeUp || node.State == status.NodeUnknown || node.State == status.NodeDraining
 		wasRunning = wasRunning || isRunning
 		return isRunning
 	})

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -17,7 +17,6 @@ type reporter struct {
 	needsReport, hasShardChanges bool
 	lastSentAt                   time.Duration
 	lastTarget                   clustermap.Incarnation
-	suspectedCount               int
 	requests                     []operatorRequest
 	latencies                    recentLatencies
 }
@@ -47,16 +46,17 @@ func (c *Core) maybeReport() {
 	c.peers.Get(c.succession.target).Send(wire.FrameReport, func(dst []byte) []byte { return append(dst, payload...) })
 }
 
-func (c *Core) buildReport() *controller.Report {
-	report := &controller.Report{
+func (c *Core) buildReport() *nodereport.Report {
+	report := &nodereport.Report{
 		MapController: c.current.Controller, IsBucketStalled: c.peers.IsBucketStalled,
 		IsStopping: c.shutdown.phase >= phaseDraining, IsStopped: c.shutdown.phase == phaseSealed,
+		IsHandoffOverdue: c.isHandoffOverdue(), WarmShards: c.succession.incoming,
 		Shards: c.host.ListShardReports(), RequestCounts: c.host.TakeRequestCounts(),
 	}
 	c.addHealth(report)
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())
-	c.reporter.suspectedCount, report.Redirected = len(report.Suspected), c.controller.ListRedirected()
+	report.Redirected = c.controller.ListRedirected()
 	report.Drain, report.DeclareDead = c.listOperatorRequests()
 	if !c.isAdmitted && c.sealCheckCount == 0 {
 		report.Join = &c.config.Identity

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -56,7 +55,7 @@ func (c *Core) tickShutdown() {
 	switch c.shutdown.phase {
 	case phaseDraining:
 		if c.isDrained() || elapsed > drainTimeout {
-			c.config.Logger.Info("stopping: flushing", "is_drained", !controller.IsNeeded(c.current.Map, c.self))
+			c.config.Logger.Info("stopping: flushing", "is_drained", !c.current.IsNeeded(c.self))
 			c.host.Stop()
 			c.enterPhase(phaseFlushing)
 		}
@@ -73,13 +72,18 @@ func (c *Core) tickShutdown() {
 	}
 }
 
+// isHandoffOverdue leaves the last quarter of drainTimeout for a handoff that waits for no learner or cache.
+func (c *Core) isHandoffOverdue() bool {
+	return c.shutdown.phase > phaseDraining || c.shutdown.phase == phaseDraining && c.config.Executor.Now()-c.shutdown.phaseStartedAt > drainTimeout*3/4
+}
+
 // isDrained reports whether the handoff is complete, or has nowhere to go.
 func (c *Core) isDrained() bool {
 	member := c.current.FindMember(c.self)
 	if member == nil || c.countOtherAvailable(c.self) < minHandoffNodeCount {
 		return true
 	}
-	return (member.IsDraining || member.State == clustermap.Down) && !c.controller.IsActing() && !controller.IsNeeded(c.current.Map, c.self)
+	return (member.IsDraining || member.State == clustermap.Down) && !c.controller.IsActing() && !c.current.IsNeeded(c.self)
 }
 
 func (c *Core) completeSeal(err error) {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 type succession struct {
 	// neighbors share an unsuperseded configuration with this process.
 	neighbors map[clustermap.Incarnation]bool
+	// incoming lists the shards that have this process as their next owner.
+	incoming []record.ShardID
 	// order lists the members in the order in which they would become the controller.
 	order []*clustermap.Member
 	// target is the first process in order that is reachable, which may be this one.
@@ -37,10 +41,13 @@ type succession struct {
 // updateSuccession recomputes the succession for a new map.
 func (c *Core) updateSuccession() {
 	m, s := c.current.Map, &c.succession
-	s.neighbors = map[clustermap.Incarnation]bool{}
+	s.neighbors, s.incoming = map[clustermap.Incarnation]bool{}, nil
 	for index := range m.Shards {
 		shard := &m.Shards[index]
 		owner := shard.Current().Owner()
+		if shard.Current().NextOwner == c.self {
+			s.incoming = append(s.incoming, record.ShardID(index))
+		}
 		for _, config := range shard.Unsuperseded() {
 			// The next owner connects in advance, so that a planned move waits for no dial.
 			if owner == c.self || config.NextOwner == c.self {
@@ -55,39 +62,8 @@ func (c *Core) updateSuccession() {
 			}
 		}
 	}
-	getRank := func(member *clustermap.Member) int {
-		switch {
-		case member.Incarnation == m.Controller && member.State != clustermap.Dead:
-			return 0
-		case member.IsAvailable():
-			return 1
-		}
-		return 2 + int(member.State)
-	}
-	s.order = s.order[:0]
-	for index := range m.Members {
-		s.order = append(s.order, &m.Members[index])
-	}
-	sortByKey(s.order, getRank)
-	// The standbys must not fail with the controller, because each further round of dials costs a silence timeout.
-	interleaveDomains(s.order, func(member *clustermap.Member) string { return member.Rack })
-	interleaveDomains(s.order, func(member *clustermap.Member) string { return member.Feed })
-	sortByKey(s.order, getRank)
+	s.order = membership.ListSuccession(m)
 	c.chooseTarget()
-}
-
-func sortByKey(members []*clustermap.Member, getKey func(*clustermap.Member) int) {
-	slices.SortStableFunc(members, func(a, b *clustermap.Member) int { return getKey(a) - getKey(b) })
-}
-
-// interleaveDomains moves the first member of each failure domain to the front, then the second of each, and so on.
-func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.Member) string) {
-	domainSizes, rounds := map[string]int{}, make(map[*clustermap.Member]int, len(members))
-	for _, member := range members {
-		rounds[member] = domainSizes[getDomain(member)]
-		domainSizes[getDomain(member)]++
-	}
-	sortByKey(members, func(member *clustermap.Member) int { return rounds[member] })
 }
 
 // chooseTarget finds the process to report to, and watches exactly the peers that this node needs.
@@ -144,14 +120,18 @@ func (c *Core) findLiveMember(watch watchFunc) (found clustermap.Incarnation) {
 }
 
 // findRestartedMember returns the first new process at a member's address, or else this process.
-// After a restart of the whole cluster, that is how the new processes find each other.
+// After a restart of the whole cluster, that is how the new processes find each other, whichever node
+// now has which address.
 func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
 	for _, member := range c.succession.order {
-		if c.isPredecessor(member) {
+		if member.Endpoint == c.config.Identity.Endpoint {
 			return c.self
 		}
 		link := watch(member.Incarnation, member.Address)
-		for hopCount := 0; link.Successor != 0 && link.Successor != c.self && hopCount < len(c.succession.order); hopCount++ {
+		for hopCount := 0; link.Successor != 0 && hopCount < len(c.succession.order); hopCount++ {
+			if link.Successor == c.self {
+				return c.self
+			}
 			if link = watch(link.Successor, member.Address); !link.IsSuspected() && c.current.FindMember(link.Incarnation) == nil {
 				return link.Incarnation
 			}

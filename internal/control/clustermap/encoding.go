@@ -108,10 +108,7 @@ func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
 
 // appendReference writes a member as its index in Members plus 1, and an unused slot as 0.
 func (m *Map) appendReference(dst []byte, member Incarnation) []byte {
-	if index, ok := m.memberIndexes[member]; ok {
-		return codec.AppendUvarint(dst, uint64(index+1))
-	}
-	return append(dst, 0)
+	return codec.AppendUvarint(dst, uint64(m.GetMemberIndex(member)+1))
 }
 
 func (m *Map) readReference(d *decoder) Incarnation {

@@ -23,6 +23,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip()})
 		participants = append(participants, identity.Incarnation)
 		m.Target.Nodes = append(m.Target.Nodes, Node{fmt.Sprintf("n%03d", index), "rack", "feed"})
+		m.Target.Copysets = append(m.Target.Copysets, Copyset{[3]int{index, index - 1, 0}, [3]int{random.IntN(memberCount), NoNode, NoNode}})
 	}
 	m.IndexMembers()
 	for index := range shardCount {
@@ -39,12 +40,8 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		if random.IntN(4) == 0 {
 			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64(), flip()})
 		}
-		if seed%3 != 0 {
-			var assignment Assignment
-			for slot := range assignment {
-				assignment[slot] = random.IntN(memberCount+1) - 1
-			}
-			m.Target.Shards = append(m.Target.Shards, assignment)
+		if memberCount > 0 {
+			m.Target.Shards = append(m.Target.Shards, Assignment{random.IntN(memberCount), random.IntN(memberCount)})
 		}
 	}
 	return m

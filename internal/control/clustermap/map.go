@@ -4,6 +4,7 @@ package clustermap
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -45,6 +46,9 @@ type Identity struct {
 	Address, Endpoint string
 	Version           string
 }
+
+// GetNode returns the node that the process runs as.
+func (i *Identity) GetNode() Node { return Node{i.ID, i.Rack, i.Feed} }
 
 // Member is a process in the map.
 type Member struct {
@@ -205,6 +209,16 @@ func (m *Map) FindMember(incarnation Incarnation) *Member {
 	return nil
 }
 
+// GetMemberIndex returns the index of incarnation in Members, or NoNode.
+func (m *Map) GetMemberIndex(incarnation Incarnation) int {
+	if incarnation != 0 {
+		if index, ok := m.memberIndexes[incarnation]; ok {
+			return index
+		}
+	}
+	return NoNode
+}
+
 // FindNode returns the newest member with the given node ID, or nil.
 func (m *Map) FindNode(id string) *Member {
 	for index := len(m.Members) - 1; index >= 0; index-- {
@@ -218,6 +232,17 @@ func (m *Map) FindNode(id string) *Member {
 // IsNewest reports whether Members[index] is the newest incarnation of its node.
 func (m *Map) IsNewest(index int) bool {
 	return index+1 == len(m.Members) || m.Members[index+1].ID != m.Members[index].ID
+}
+
+// NewestMembers iterates over the newest incarnation of each node, in the order of their IDs.
+func (m *Map) NewestMembers() iter.Seq[*Member] {
+	return func(yield func(*Member) bool) {
+		for index := range m.Members {
+			if m.IsNewest(index) && !yield(&m.Members[index]) {
+				return
+			}
+		}
+	}
 }
 
 // GetState returns the state of incarnation. Only dead members leave the map.

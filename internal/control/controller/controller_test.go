@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
@@ -121,10 +123,11 @@ func TestFailoverOvertakesUpdateInFlight(t *testing.T) {
 	f.expectFailover(2)
 }
 
-func TestOvertakenFailoverRestartsWithoutNewDecision(t *testing.T) {
+func TestOvertakenFailoverRestartsWithoutDelay(t *testing.T) {
 	f := newSwapFixture(t)
 	f.startCompetingUpdates()
 	f.tasks.RunTask(0)
+	f.Advance(true)
 	f.expectTaskCount(urgentSwapCount + 1)
 	f.tasks.RunTasks()
 	f.expectFailover(3)
@@ -168,21 +171,20 @@ func TestMembersThatFailTogetherShareOneUpdate(t *testing.T) {
 	}
 }
 
-func TestReturnIsExpectedUntilArrivalOrTimeout(t *testing.T) {
+func TestOnlyStoredChangesOfStateAreLogged(t *testing.T) {
 	f := newSwapFixture(t)
-	change := func(expected bool, apply func(members []clustermap.Member)) {
-		t.Helper()
-		next := f.current.Clone()
-		apply(next.Members)
-		if f.SetMap(clustermap.Stored{Map: next}); f.newUpdate(next.Members, nil).expectsReturn != expected {
-			t.Errorf("members %v: expectsReturn is %v", next.Members, !expected)
+	var log strings.Builder
+	f.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	for _, f.store.isFailing = range []bool{true, false} {
+		f.deliverReports(ownerSuspected, 2)
+		f.tasks.RunTasks()
+		if count := strings.Count(log.String(), "state=down"); count > 1 || (count == 0) != f.store.isFailing {
+			t.Errorf("with isFailing = %v, the log is:\n%s", f.store.isFailing, &log)
+		}
+		if failures := f.ListFailures(); (len(failures) > 0) != f.store.isFailing {
+			t.Errorf("with isFailing = %v, the failures are %v", f.store.isFailing, failures)
 		}
 	}
-	change(false, func(members []clustermap.Member) { members[6].IsDraining, members[6].IsDecommissioned = true, true })
-	change(true, func(members []clustermap.Member) { members[5].State = clustermap.Down })
-	change(false, func(members []clustermap.Member) { members[5].State = clustermap.Up })
-	change(true, func(members []clustermap.Member) { members[4].IsDraining = true })
-	change(false, func([]clustermap.Member) { f.tasks.Time += returnTimeout })
 }
 
 func TestLoadIsRequestRateAtEveryReportInterval(t *testing.T) {
@@ -206,7 +208,7 @@ func TestReportedLoadsReplaceLowerAverages(t *testing.T) {
 	for _, load := range []uint32{500, 500, 20} {
 		f.HandleReport(2, &Report{Loads: [][2]uint32{{0, load}, {9, load}}})
 	}
-	if loads := f.newUpdate(f.current.Members, nil).loads; loads[0] != 500 {
+	if loads := f.newUpdate(membership.View{}, membership.Decision{Members: f.current.Members}, true).loads; loads[0] != 500 {
 		t.Errorf("the update is planned with a load of %v, expected 500", loads[0])
 	}
 }

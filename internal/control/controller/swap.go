@@ -3,56 +3,47 @@ package controller
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
 )
 
 const (
-	// maxSwapAttempts keeps a decision from outliving its evidence during a bucket outage.
-	maxSwapAttempts = 3
+	// maxAttemptCount keeps a decision from outliving its evidence during a bucket outage.
+	maxAttemptCount = 3
 	// urgentSwapCount identical swaps run at once, so that a failover takes the shortest of their
 	// latencies. The others fail their condition, and then read back the same map.
 	urgentSwapCount = 3
+	// trimInterval delays an update that only drops old configurations.
+	trimInterval = 10 * time.Second
 )
 
 // newUpdate returns an update of the current map that has yet to be planned.
-func (c *Controller) newUpdate(members []clustermap.Member, supporters []receivedReport) *update {
-	now, base := c.executor.Now(), c.current
-	hasMemberChanges := !slices.Equal(members, base.Members)
+func (c *Controller) newUpdate(view membership.View, decision membership.Decision, isUrgent bool) *update {
+	base := c.current
 	u := &update{
-		next: base.Clone(), reports: supporters, loads: slices.Clone(c.loads), timeMs: c.config.GetWallTimeMs(),
-		initialNodeCount: c.config.InitialNodeCount, areNodesJoining: now-c.lastJoinAt < joinDelay,
-		expectsReturn: c.lastDepartureAt != 0 && now-c.lastDepartureAt < returnTimeout, isUrgent: c.isUrgent(hasMemberChanges, supporters),
-		mayMove: !hasMemberChanges && now-c.lastMoveAt >= planInterval, mayTrim: now-c.lastTrimAt >= checkpointInterval,
+		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports), reasons: decision.Reasons, loads: slices.Clone(c.loads),
+		timeMs: c.config.GetWallTimeMs(), isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
-	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, members, c.config.IsInSync
+	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, decision.Members, c.config.IsInSync
 	u.next.IndexMembers()
-	u.next.Controller = c.chooseController(u.next, supporters)
-	u.hasChanges = hasMemberChanges || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
+	u.next.Controller = c.members.ChooseController(u.next, view)
+	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
+	c.target.prepareUpdate(view.Now, u)
 	return u
-}
-
-// chooseController passes the role on before this process leaves.
-func (c *Controller) chooseController(next *clustermap.Map, supporters []receivedReport) clustermap.Incarnation {
-	if self := next.FindMember(c.config.Self); self == nil || !self.IsAvailable() {
-		for _, member := range slices.Backward(next.Members) {
-			if member.IsAvailable() && findReport(supporters, member.Incarnation) != nil {
-				return member.Incarnation
-			}
-		}
-	}
-	return c.config.Self
 }
 
 // startUpdate plans u in a task, to keep that off the event loop, and then writes it. It competes
 // with any update that is still in flight: both replace the same version, so at most one is stored.
 func (c *Controller) startUpdate(u *update) {
-	if c.pending = u; u.mayMove {
-		c.lastMoveAt = c.executor.Now()
-	}
+	c.pending = u
 	c.executor.Spawn(func(context.Context) func() {
 		u.plan()
 		return func() {
+			if u.shouldPropose {
+				c.target.proposal = u.proposal
+			}
 			switch {
 			case c.pending != u:
 			case u.hasChanges:
@@ -78,7 +69,7 @@ func (c *Controller) startSwaps(u *update) {
 	}
 	for range runningCount {
 		c.executor.Spawn(func(ctx context.Context) func() {
-			stored, err := clustermap.Swap(ctx, c.config.Bucket.WithMaxAttempts(maxSwapAttempts), u.next, expectedETag)
+			stored, err := clustermap.Swap(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), u.next, expectedETag)
 			return func() {
 				if runningCount--; err == nil {
 					c.completeUpdate(u, stored)
@@ -96,11 +87,24 @@ func (c *Controller) completeUpdate(u *update, stored clustermap.Stored) {
 		c.endPending()
 	}
 	if stored.Version > c.current.Version {
-		c.lastTrimAt = c.executor.Now()
-		c.config.Logger.Info("updated the cluster map", "version", stored.Version, "new_epochs", u.newEpochCount,
-			"is_own", stored.Version == u.next.Version && stored.Controller == u.next.Controller)
+		c.lastStoreAt = c.executor.Now()
+		c.logUpdate(u, stored.Map)
 	}
 	c.config.OnMap(stored)
+}
+
+// logUpdate logs the changes of u, if they are the ones that were stored.
+func (c *Controller) logUpdate(u *update, stored *clustermap.Map) {
+	if stored.Version != u.next.Version || stored.Controller != u.next.Controller || !slices.Equal(stored.Members, u.next.Members) {
+		c.config.Logger.Info("another update of the cluster map was stored first", "version", stored.Version)
+		return
+	}
+	c.config.Logger.Info("updated the cluster map", "version", stored.Version, "new_epochs", u.newEpochCount, "has_new_target", u.hasNewTarget)
+	for _, member := range stored.Members {
+		if reason, isChanged := u.reasons[member.Incarnation]; isChanged {
+			c.config.Logger.Info("changed a member's state", "member", member.ID, "incarnation", member.Incarnation, "state", member.State, "reason", reason)
+		}
+	}
 }
 
 func (c *Controller) failUpdate(u *update, err error) {
@@ -108,8 +112,8 @@ func (c *Controller) failUpdate(u *update, err error) {
 		c.endPending()
 	}
 	if u.next.Version > c.current.Version {
-		c.failedVersion = u.next.Version
-		c.trackCondition(&c.failingSince, true)
+		c.failedVersion, c.swapError = u.next.Version, err
+		c.failingSwaps.Update(c.executor.Now(), true)
 		c.config.Logger.Warn("updating the cluster map failed", "version", u.next.Version, "error", err)
 	}
 }

@@ -6,71 +6,59 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/control/placement"
-	"github.com/wuhollow/qshard/internal/core/quorum"
 )
 
-const (
-	// minInSyncNodeCount is three replicas and three witnesses.
-	minInSyncNodeCount = 6
-	// One round of rebalancing moves at most this share of the shards.
-	moveBudgetDivisor = 32
-	minMoveBudget     = 64
-	// maxLossReportsPerShard bounds the map's size. The oldest report is dropped.
-	maxLossReportsPerShard = 4
-)
+// maxLossReportsPerShard bounds the map's size. The oldest report is dropped.
+const maxLossReportsPerShard = 4
 
 // update computes the shards of the next map. It runs in a task, and owns next.
 type update struct {
 	next    *clustermap.Map
-	reports []receivedReport
-	loads   []float64
+	reasons map[clustermap.Incarnation]string
 	timeMs  int64
-
-	initialNodeCount               int
-	areNodesJoining, expectsReturn bool
-	// mayMove allows rebalancing. mayTrim allows an update that only drops old configurations.
-	mayMove, mayTrim bool
+	// See placement.Input.
+	reports, recentReports        nodereport.Set
+	loads                         []float64
+	isAwaitingNodes, hasNewTarget bool
+	// targetNodes are the nodes that the target must have. shouldPropose asks for a target for the present loads.
+	targetNodes   []clustermap.Node
+	shouldPropose bool
+	// mayTrim allows an update that only drops old configurations.
+	mayTrim bool
 	// An urgent update races several swaps, and waits for no routine update.
 	isUrgent bool
 
 	hasChanges    bool
 	newEpochCount int
+	proposal      clustermap.Target
 }
 
 func (u *update) plan() {
-	shardReports := indexShardReports(u.next, u.reports)
-	for _, report := range shardReports {
+	for _, report := range u.reports.IndexShards(u.next) {
 		if report != nil {
 			u.applyShardReport(report)
 		}
 	}
 	for _, report := range u.reports {
-		u.applyNodeReport(report.Report)
+		u.acknowledgeLosses(report.AcknowledgedLosses)
 	}
-	t := newTopology(u.next)
+	// A failover does not wait for a new target.
+	if !slices.Equal(u.targetNodes, u.next.Target.Nodes) && (!u.isUrgent || len(u.next.Target.Nodes) == 0) {
+		u.next.Target, u.hasNewTarget = placement.PlanTarget(u.next.Target, u.targetNodes, u.loads), true
+	} else if u.shouldPropose && len(u.targetNodes) > 0 {
+		u.proposal = placement.PlanTarget(u.next.Target, u.targetNodes, u.loads)
+	}
+	u.hasChanges = u.hasChanges || u.hasNewTarget
 	input := placement.Input{
-		Nodes: t.nodes, Shards: make([]placement.Shard, len(u.next.Shards)), MayMoveWitnesses: true,
-		UseWitnesses: u.next.IsInSync, ExpectsReturn: u.expectsReturn,
+		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads, IsAwaitingNodes: u.isAwaitingNodes, HasNewInput: u.isUrgent || u.hasNewTarget,
 	}
-	unsettledCount := 0
-	for index := range input.Shards {
-		shard := u.describeShard(t, &u.next.Shards[index], shardReports[index])
-		shard.Load = u.loads[index]
-		input.Shards[index] = shard
-		if !shard.IsSettled && !shard.IsFrozen {
-			unsettledCount++
-		}
-	}
-	if budget := max(len(input.Shards)/moveBudgetDivisor, minMoveBudget); u.mayMove {
-		input.MoveBudget = min(budget, max(3*budget-unsettledCount, 0))
-	}
-	for _, change := range placement.Plan(input) {
-		u.beginEpoch(&u.next.Shards[change.Shard], t.toConfig(change.Assignment))
+	for _, change := range placement.PlanConfigs(input) {
+		u.applyChange(&u.next.Shards[change.Shard], change.Config)
 	}
 }
 
-func (u *update) applyNodeReport(report *Report) {
-	for _, loss := range report.AcknowledgedLosses {
+func (u *update) acknowledgeLosses(losses []nodereport.LossID) {
+	for _, loss := range losses {
 		if found := u.next.FindLossReport(loss.Shard, loss.Epoch); found != nil && !found.IsAcknowledged {
 			found.IsAcknowledged, u.hasChanges = true, true
 		}
@@ -108,75 +96,14 @@ func (u *update) recordLoss(loss clustermap.LossReport) {
 	}
 }
 
-// describeShard translates a shard's incarnations into the planner's nodes.
-func (u *update) describeShard(t *topology, shard *clustermap.Shard, report *nodereport.Shard) placement.Shard {
-	config := shard.Current()
-	described := placement.Shard{Assignment: t.toAssignment(config)}
-	if config.Epoch == 0 {
-		described.IsFrozen = t.usableCount < u.initialNodeCount || u.initialNodeCount == 0 && u.areNodesJoining
-		return described
+// applyChange starts a new epoch, unless only the learners or the next owner differ.
+func (u *update) applyChange(shard *clustermap.Shard, config clustermap.Config) {
+	if config.Participants() != shard.Current().Participants() {
+		u.beginEpoch(shard, config)
+		return
 	}
-	upCount, replicaCount, isDraining, lacksNode := 0, 0, false, false
-	for slot, participant := range config.Participants() {
-		if participant == 0 {
-			continue
-		}
-		member, newest := t.resolve(participant)
-		lacksNode, isDraining = lacksNode || newest.State != clustermap.Up, isDraining || member.IsDraining
-		if slot >= len(config.Replicas) {
-			described.NeedsChange = described.NeedsChange || member != newest
-			continue
-		}
-		described.IsEmpty[slot] = member != newest
-		replicaCount++
-		if member.State == clustermap.Up {
-			upCount++
-		}
-	}
-	if slot := u.findNewFollower(shard, report); slot > 0 {
-		described.IsEmpty[slot] = true
-	}
-	described.NeedsChange = described.NeedsChange || config.IsInSync() && !u.next.IsInSync
-	// A follower with a gap would make a slow owner, but a drain cannot wait for checkpoints.
-	described.IsSettled = isCurrent(shard, report) && findReport(u.reports, config.Owner()) != nil &&
-		(report == nil || !report.HasFollowerGap() || isDraining)
-	// A new epoch would start a recovery again from nothing. An owner without a follower needs one to finish.
-	isRecovering := upCount == replicaCount && (!config.IsActive || replicaCount > 1 && report != nil && report.IsRecovering)
-	isColdStart := upCount == 0 && lacksNode && u.areNodesJoining
-	needsEvidence := upCount < replicaCount || !config.IsActive
-	described.IsFrozen = isRecovering || isColdStart || needsEvidence && !quorum.IsSufficient(shard.LastActive(), expectedEvidence{u.next, u.reports})
-	return described
-}
-
-// findNewFollower returns the slot of a follower that should not succeed a failed owner, or 0. One that
-// joined after the last checkpoint may lack most of the log, while the other follower has all of it.
-func (u *update) findNewFollower(shard *clustermap.Shard, report *nodereport.Shard) int {
-	replicas := shard.Current().Replicas
-	if u.next.GetState(replicas[0]) == clustermap.Up || u.next.GetState(replicas[1]) != clustermap.Up || u.next.GetState(replicas[2]) != clustermap.Up {
-		return 0
-	}
-	switch {
-	case report == nil:
-	case report.GapBytes[0] > report.GapBytes[1]:
-		return 1
-	case report.GapBytes[1] > report.GapBytes[0]:
-		return 2
-	}
-	for _, config := range slices.Backward(shard.Configs) {
-		switch hasFirst, hasSecond := config.HasReplica(replicas[1]), config.HasReplica(replicas[2]); {
-		case hasFirst && !hasSecond:
-			return 2
-		case hasSecond && !hasFirst:
-			return 1
-		}
-	}
-	return 0
-}
-
-// isCurrent reports whether the shard's current epoch is durable and its followers keep up.
-func isCurrent(shard *clustermap.Shard, report *nodereport.Shard) bool {
-	config := shard.Current()
-	return config.Epoch > 0 && shard.DurableEpoch == config.Epoch && (report == nil || !report.IsRecovering && !report.HasLaggingFollower)
+	shard.Configs, u.hasChanges = slices.Clone(shard.Configs), true
+	shard.Current().Learners, shard.Current().NextOwner = config.Learners, config.NextOwner
 }
 
 // beginEpoch appends config. It starts active if its recovery is expected to need nobody else.
@@ -189,9 +116,12 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 		}
 	}
 	config.Epoch = shard.Current().Epoch + 1
-	config.IsActive = config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
+	config.IsActive = config.IsActive || config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
 	// An inactive configuration can never become active now, and holds no entries.
 	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool { return !earlier.IsActive })
+	for index := range configs {
+		configs[index].Learners, configs[index].NextOwner = [3]clustermap.Incarnation{}, 0
+	}
 	shard.Configs, u.hasChanges = append(configs, config), true
 	u.newEpochCount++
 }

@@ -61,11 +61,11 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 
 func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 	m := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
-	reports := []receivedReport{
+	reports := nodereport.Set{
 		{Sender: 1, Report: &Report{Shards: []nodereport.Shard{{Epoch: 2}, {Shard: 1, Epoch: 1}}}},
 		{Sender: 2, Report: &Report{Shards: []nodereport.Shard{{Epoch: 1}}}},
 	}
-	if report := indexShardReports(m, reports)[0]; report != nil {
+	if report := reports.IndexShards(m)[0]; report != nil {
 		t.Errorf("the report %+v was used", report)
 	}
 }

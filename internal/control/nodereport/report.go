@@ -20,8 +20,7 @@ type Report struct {
 	// Replaces names the members with the sender's node ID and endpoint, in a map that the sender
 	// held while it held that endpoint. They are provably dead.
 	Replaces []clustermap.Incarnation `json:",omitzero"`
-	// MapVersion and MapController are from the sender's map.
-	MapVersion    uint64
+	// MapController is the controller in the sender's map.
 	MapController clustermap.Incarnation
 
 	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
@@ -32,6 +31,8 @@ type Report struct {
 	IsBucketStalled bool                     `json:",omitzero"`
 	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
 	IsStopping, IsStopped bool `json:",omitzero"`
+	// IsHandoffOverdue says that a stopping sender can no longer wait for learners and caches.
+	IsHandoffOverdue bool `json:",omitzero"`
 	// Drain and DeclareDead relay an operator's requests.
 	Drain, DeclareDead []clustermap.Incarnation `json:",omitzero"`
 	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // CountMisplaced counts the shards with two replicas in one rack although the cluster has several
@@ -12,10 +11,8 @@ import (
 // every state, so an outage is reported.
 func CountMisplaced(m *clustermap.Map) (count int) {
 	racks, feeds := map[string]bool{}, map[string]bool{}
-	for index := range m.Members {
-		if m.IsNewest(index) {
-			racks[m.Members[index].Rack], feeds[m.Members[index].Feed] = true, true
-		}
+	for member := range m.NewestMembers() {
+		racks[member.Rack], feeds[member.Feed] = true, true
 	}
 	for index := range m.Shards {
 		replicas := m.Shards[index].Current().Replicas
@@ -29,26 +26,21 @@ func CountMisplaced(m *clustermap.Map) (count int) {
 	return count
 }
 
-// CountPendingReturns counts the shards whose owner in the target is available, but does not own them yet.
+// CountPendingReturns counts the shards that nodes which have returned or joined will own, but do not own yet.
 func CountPendingReturns(m *clustermap.Map) (count int) {
-	available := map[string]clustermap.Incarnation{}
-	for index := range m.Members {
-		if member := &m.Members[index]; member.IsAvailable() {
-			available[member.ID] = member.Incarnation
+	available := make([]*clustermap.Member, len(m.Target.Nodes))
+	for member := range m.NewestMembers() {
+		switch node := m.Target.FindNode(member.ID); {
+		case !member.IsAvailable():
+		case node == noNode:
+			count += len(m.Target.Shards) / (len(m.Target.Nodes) + 1)
+		default:
+			available[node] = member
 		}
 	}
-	for index := range m.Target.Shards {
-		if owner := available[m.Target.GetOwnerID(record.ShardID(index))]; owner != 0 && owner != m.Shards[index].Current().Owner() {
-			count++
-		}
+	for index, assignment := range m.Target.Shards {
+		config, owner := m.Shards[index].Current(), available[assignment.Owner]
+		count += toPenalty(owner != nil && config.Owner() != owner.Incarnation && (config.NextOwner == owner.Incarnation || owner.IsQuarantined))
 	}
 	return count
-}
-
-// GetWitnessCount returns how many witnesses a shard has under the in-sync policy.
-func GetWitnessCount(nodeCount int) int {
-	if nodeCount < 2*replicaCount {
-		return 0
-	}
-	return replicaCount
 }

@@ -1,179 +1,169 @@
+// Package placement decides which nodes hold each shard's replicas and witnesses, in two steps.
+//
+// PlanTarget chooses the target assignment, which names node IDs and changes rarely. PlanConfigs
+// derives the acting configurations from it: a node that is away gets substitutes, and gets its
+// roles back when it returns. Both are pure functions, so any controller continues exactly where
+// its predecessor stopped.
 package placement
 
-import "slices"
+import (
+	"slices"
 
-// replicaCount is the number of replicas, and of witnesses, of a complete assignment.
-const replicaCount = 3
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
 
-// nodeSet holds up to three node indexes, with NoNode in the unused slots.
-type nodeSet [replicaCount]int
+const (
+	noNode = clustermap.NoNode
+	// MinReplicaCount is an owner and a follower.
+	MinReplicaCount = 2
+	// maxSharePercent bounds a node's roles, relative to the mean, where racks and feeds leave a choice.
+	maxSharePercent = 125
+	// overloadPercent bounds a substitute's roles even at the cost of the spread over racks and
+	// feeds. Otherwise the last node of a feed would get every shard, and fail too.
+	overloadPercent = 175
+)
 
-var emptySet = nodeSet{NoNode, NoNode, NoNode}
+// nodeSet has the indexes of a shard's replicas or witnesses, and noNode in unused slots.
+type nodeSet [3]int
 
-func (s nodeSet) contains(node int) bool {
-	return s[0] == node || s[1] == node || s[2] == node
+var emptySet = nodeSet{noNode, noNode, noNode}
+
+func (s nodeSet) contains(node int) bool { return s[0] == node || s[1] == node || s[2] == node }
+
+func (s nodeSet) countNodes() int {
+	return toPenalty(s[0] != noNode) + toPenalty(s[1] != noNode) + toPenalty(s[2] != noNode)
 }
 
-func (s nodeSet) count() int {
-	count := 0
-	for _, node := range s {
-		if node != NoNode {
-			count++
-		}
-	}
-	return count
+func (s nodeSet) hasSameNodes(other nodeSet) bool {
+	slices.Sort(s[:])
+	slices.Sort(other[:])
+	return s == other
 }
 
-// replace returns s with the first occurrence of previous set to next. With
-// NoNode as previous it adds a node, and with NoNode as next it removes one.
-func (s nodeSet) replace(previous, next int) nodeSet {
-	switch previous {
-	case s[0]:
-		s[0] = next
-	case s[1]:
-		s[1] = next
-	case s[2]:
-		s[2] = next
-	}
+func (s nodeSet) withSlot(slot, node int) nodeSet {
+	s[slot] = node
 	return s
 }
 
-// sort returns the canonical form of s: ascending, with NoNode last.
-func (s nodeSet) sort() nodeSet {
-	for _, i := range [...]int{0, 1, 0} {
-		if uint(s[i]) > uint(s[i+1]) {
-			s[i], s[i+1] = s[i+1], s[i]
+// withFirst returns node, followed by as many others of s as fit.
+func (s nodeSet) withFirst(node int) nodeSet {
+	ordered := nodeSet{node, noNode, noNode}
+	for _, other := range s {
+		if other != node && other != noNode && ordered.contains(noNode) {
+			ordered[ordered.countNodes()] = other
 		}
 	}
-	return s
+	return ordered
 }
 
-// compact moves NoNode to the end and keeps the order of the nodes.
-func (s nodeSet) compact() nodeSet {
-	compacted := emptySet
+// addTo adds delta to the count of each node in s.
+func (s nodeSet) addTo(counts []int, delta int) {
 	for _, node := range s {
-		if node != NoNode {
-			compacted = compacted.replace(NoNode, node)
+		if node != noNode {
+			counts[node] += delta
 		}
 	}
-	return compacted
 }
 
-// topology numbers the racks and feeds, so that comparisons need no strings.
-type topology struct {
-	racks, feeds []int // by node index
-	// usableFeedCount is the number of feeds with an Available node, at most replicaCount.
-	usableFeedCount int
-}
+// rank orders the candidates for a role. Its penalties are compared from the first, and lower is better.
+type rank [9]int
 
-func newTopology(nodes []Node) topology {
-	t := topology{
-		racks: numberLabels(nodes, func(n Node) string { return n.Rack }),
-		feeds: numberLabels(nodes, func(n Node) string { return n.Feed }),
+func toPenalty(condition bool) int {
+	if condition {
+		return 1
 	}
-	usableFeeds := emptySet
-	for i, node := range nodes {
-		if node.State == Available && t.usableFeedCount < replicaCount && !usableFeeds.contains(t.feeds[i]) {
-			usableFeeds[t.usableFeedCount] = t.feeds[i]
-			t.usableFeedCount++
+	return 0
+}
+
+// chooseNode returns the candidate with the lowest rank that is in neither excluded set, or noNode.
+func chooseNode(candidates []int, excluded, alsoExcluded nodeSet, getRank func(node int) rank) int {
+	best, bestRank := noNode, rank{}
+	for _, node := range candidates {
+		if node == noNode || excluded.contains(node) || alsoExcluded.contains(node) {
+			continue
 		}
+		if nodeRank := getRank(node); best == noNode || slices.Compare(nodeRank[:], bestRank[:]) < 0 {
+			best, bestRank = node, nodeRank
+		}
+	}
+	return best
+}
+
+// hashPair breaks ties in an order that differs from one copyset to the next.
+func hashPair(copyset, node int) int {
+	mixed := (uint64(copyset)<<32 | uint64(node)) * 0x9e3779b97f4a7c15
+	return int((mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9 >> 33)
+}
+
+// roleLimits has counts of roles from which a node is a worse choice, by increasing importance. At
+// surplus the next substitute is preferred. Each one adds a copyset, and so risk, while it lasts.
+type roleLimits struct{ surplus, excess, overload int }
+
+// usagePenalties says whether one more role would exceed each of the roleLimits. Only surplus says by
+// how much, so a role moves only to a node that stays within the limit, and cannot move back.
+type usagePenalties struct{ overload, excess, surplus int }
+
+func newRoleLimits(roleCount, nodeCount int) roleLimits {
+	getLimit := func(percent int) int { return max(roleCount*percent/100, roleCount+nodeCount-1) / nodeCount }
+	return roleLimits{getLimit((100 + maxSharePercent) / 2), getLimit(maxSharePercent), getLimit(overloadPercent) + 1}
+}
+
+func (l roleLimits) classify(count int) usagePenalties {
+	return usagePenalties{toPenalty(count >= l.overload), toPenalty(count >= l.excess), getExcess(count, l.surplus)}
+}
+
+// getExcess returns by how much one more role would take count beyond limit.
+func getExcess(count, limit int) int { return max(count+1-limit, 0) }
+
+// GetWitnessCount returns how many witnesses a shard has under the in-sync policy. Two would
+// tolerate no more failures than one.
+func GetWitnessCount(nodeCount int) int {
+	switch spareCount := nodeCount - len(emptySet); {
+	case spareCount >= len(emptySet):
+		return len(emptySet)
+	case spareCount > 0:
+		return 1
+	}
+	return 0
+}
+
+// topology numbers the racks and feeds of nodes, so that comparisons need no strings.
+type topology struct{ racks, feeds []int }
+
+func newTopology(nodes []clustermap.Node) (t topology) {
+	numbers := map[string]int{}
+	getNumber := func(label string) int {
+		if _, isKnown := numbers[label]; !isKnown {
+			numbers[label] = len(numbers)
+		}
+		return numbers[label]
+	}
+	for _, node := range nodes {
+		t.racks, t.feeds = append(t.racks, getNumber(node.Rack)), append(t.feeds, getNumber(node.Feed))
 	}
 	return t
 }
 
-// numberLabels maps each node to the index of the first node with the same label.
-func numberLabels(nodes []Node, getLabel func(Node) string) []int {
-	numbers := make([]int, len(nodes))
-	firstIndexes := map[string]int{}
-	for i, node := range nodes {
-		label := getLabel(node)
-		first, isKnown := firstIndexes[label]
-		if !isKnown {
-			first = i
-			firstIndexes[label] = i
-		}
-		numbers[i] = first
-	}
-	return numbers
-}
-
-// countSharing returns the number of other nodes in set with the label of node.
-func countSharing(labels []int, set nodeSet, node int) int {
-	count := 0
+// countSharing counts the other nodes in set that have the label of node.
+func countSharing(labels []int, set nodeSet, node int) (count int) {
 	for _, other := range set {
-		if other != NoNode && other != node && labels[other] == labels[node] {
-			count++
-		}
+		count += toPenalty(other != noNode && node != noNode && other != node && labels[other] == labels[node])
 	}
 	return count
 }
 
-// countRepeats returns the size of set minus its number of distinct labels.
-func countRepeats(labels []int, set nodeSet) int {
-	// An unused slot gets a negative label of its own.
-	found := [replicaCount]int{-1, -2, -3}
-	for slot, node := range set {
-		if node != NoNode {
-			found[slot] = labels[node]
-		}
-	}
-	repeats := 0
-	if found[1] == found[0] {
-		repeats++
-	}
-	if found[2] == found[0] || found[2] == found[1] {
-		repeats++
-	}
-	return repeats
+// isExposed reports whether owner shares a feed with a follower, so that a write can be acknowledged on one feed.
+func (t topology) isExposed(replicas nodeSet, owner int) bool {
+	return countSharing(t.feeds, replicas, owner) > 0
 }
 
-// getViolation ranks how badly a replica set is spread; 0 is ideal. One repeated
-// rack outweighs any number of repeated feeds.
-func (t *topology) getViolation(set nodeSet) int {
-	unavoidableFeedRepeats := max(0, set.count()-t.usableFeedCount)
-	return replicaCount*countRepeats(t.racks, set) + max(0, countRepeats(t.feeds, set)-unavoidableFeedRepeats)
+// getOverlap ranks how many failure domains node shares with set. A rack outweighs all feeds of a shard's participants.
+func (t topology) getOverlap(set nodeSet, node int) int {
+	return 2*len(set)*countSharing(t.racks, set, node) + countSharing(t.feeds, set, node)
 }
 
-// getEligibleOwners returns the members of set that share a feed with no other
-// member, or all of set if there is none. In a set that spans two feeds, exactly
-// one member is eligible.
-func (t *topology) getEligibleOwners(set nodeSet) nodeSet {
-	if countRepeats(t.feeds, set) != 1 || set.count() < replicaCount {
-		return set
-	}
-	eligible := set
-	for slot, node := range set {
-		if node != NoNode && countSharing(t.feeds, set, node) > 0 {
-			eligible[slot] = NoNode
-		}
-	}
-	return eligible
-}
-
-// hasLoneMember reports whether one of candidates is in set and shares its feed with no other member.
-func (t *topology) hasLoneMember(set, candidates nodeSet) bool {
-	return slices.ContainsFunc(candidates[:], func(node int) bool {
-		return node != NoNode && set.contains(node) && countSharing(t.feeds, set, node) == 0
-	})
-}
-
-// IsMisplaced reports whether two replicas of a share a rack although nodes spans
-// several racks, or its owner shares a feed with a follower although nodes spans
-// several feeds. Nodes count in every state, so an outage is reported.
-func IsMisplaced(nodes []Node, a Assignment) bool {
-	for slot, first := range a.Replicas {
-		for _, second := range a.Replicas[slot+1:] {
-			if first == NoNode || second == NoNode {
-				continue
-			}
-			rack, feed := nodes[first].Rack, nodes[first].Feed
-			if rack == nodes[second].Rack && slices.ContainsFunc(nodes, func(n Node) bool { return n.Rack != rack }) {
-				return true
-			}
-			if slot == 0 && feed == nodes[second].Feed && slices.ContainsFunc(nodes, func(n Node) bool { return n.Feed != feed }) {
-				return true
-			}
-		}
-	}
-	return false
+// getReplicaOverlap ranks node as the replica in slot: by racks, by feeds, and then by the exposure of the first replica.
+func (t topology) getReplicaOverlap(replicas nodeSet, slot, node int) int {
+	replicas[slot] = node
+	return 2*t.getOverlap(replicas, node) + toPenalty(t.isExposed(replicas, replicas[0]))
 }

@@ -3,10 +3,10 @@ package main
 const updateFile = "control/controller/update.go"
 
 var controllerMutations = []mutation{
-	replace("suspicion_is_death", "control/controller/members.go", `clustermap.Down, "most of its peers suspect it"`, `clustermap.Dead, "most of its peers suspect it"`),
+	replace("suspicion_is_death", "control/membership/tracker.go", `clustermap.Down, "most of its peers suspect it"`, `clustermap.Dead, "most of its peers suspect it"`),
 	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
 	replace("drop_configuration_early", updateFile, "min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
-	replace("activate_after_later_epoch", "control/controller/report.go", "config.Epoch == report.Epoch && config.Owner() == received.sender", "config.Epoch >= report.Epoch"),
+	replace("activate_after_later_epoch", "control/nodereport/report.go", "config.Epoch == report.Epoch && config.Owner() == received.Sender", "config.Epoch >= report.Epoch"),
 	replace("inactive_configuration_kept", updateFile, "return !earlier.IsActive", "return false"),
 	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
 }

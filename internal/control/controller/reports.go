@@ -15,7 +15,7 @@ const (
 	maxReportInterval = 2 * time.Second
 	reportBatchCount  = 75
 
-	reportLifetimeIntervals = 4
+	reportLifetimeIntervals = 5
 	loadWindowIntervals     = 10
 )
 
@@ -30,18 +30,36 @@ func (c *Controller) getLoadWindow() time.Duration {
 	return loadWindowIntervals * c.GetReportInterval()
 }
 
-// Report is what a node sends to the controller.
+// Report is the payload of a wire.FrameReport.
 type Report = nodereport.Report
 
-type receivedReport = nodereport.Received
+// ListReports returns the reports of the nodes that now rely on this process as the controller.
+func (c *Controller) ListReports() nodereport.Set {
+	return slices.DeleteFunc(slices.Clone(c.reports), func(report nodereport.Received) bool {
+		isHeard := report.Sender == c.config.Self || report.IsStopped || c.config.Peers.IsRecentlyHeard(report.Sender)
+		return !isHeard || !c.IsActing() && report.MapController != c.current.Controller
+	})
+}
 
-// ListReports returns the reports of the nodes that rely on this process as the controller.
-func (c *Controller) ListReports() nodereport.Set { return c.listSupporters() }
+func (c *Controller) expireReports() {
+	oldest := c.executor.Now() - reportLifetimeIntervals*c.GetReportInterval()
+	c.reports = slices.DeleteFunc(c.reports, func(report nodereport.Received) bool { return report.ReceivedAt < oldest })
+}
+
+func (c *Controller) decayLoads() {
+	if elapsed := c.executor.Now() - c.lastDecayAt; elapsed >= minReportInterval {
+		c.lastDecayAt += elapsed
+		factor := max(1-elapsed.Seconds()/c.getLoadWindow().Seconds(), 0)
+		for shard := range c.loads {
+			c.loads[shard] *= factor
+		}
+	}
+}
 
 // HandleReport replaces the sender's previous report.
-func (c *Controller) HandleReport(sender clustermap.Incarnation, report *Report) {
-	received := receivedReport{Report: report, Sender: sender, ReceivedAt: c.executor.Now()}
-	index, found := nodereport.Set(c.reports).Search(sender)
+func (c *Controller) HandleReport(sender clustermap.Incarnation, report *nodereport.Report) {
+	received := nodereport.Received{Report: report, Sender: sender, ReceivedAt: c.executor.Now()}
+	index, found := c.reports.Search(sender)
 	if found {
 		c.isDue = c.isDue || !slices.Equal(c.reports[index].Suspected, report.Suspected)
 		c.reports[index] = received
@@ -81,32 +99,10 @@ func (c *Controller) ListRedirected() (senders []clustermap.Incarnation) {
 	if c.IsActing() {
 		return nil
 	}
-	for _, report := range c.listSupporters() {
+	for _, report := range c.ListReports() {
 		if report.Sender != c.config.Self {
 			senders = append(senders, report.Sender)
 		}
 	}
 	return senders
-}
-
-func findReport(reports nodereport.Set, sender clustermap.Incarnation) *receivedReport {
-	return reports.Find(sender)
-}
-
-// isWidelySuspected reports whether more of reports suspect member than reach it.
-func isWidelySuspected(reports []receivedReport, member clustermap.Incarnation) bool {
-	balance := 0
-	for _, report := range reports {
-		if slices.Contains(report.Suspected, member) {
-			balance++
-		} else if slices.Contains(report.Reachable, member) {
-			balance--
-		}
-	}
-	return balance > 0
-}
-
-// indexShardReports returns, for each shard, its current owner's report about its current epoch, or nil.
-func indexShardReports(m *clustermap.Map, reports nodereport.Set) []*nodereport.Shard {
-	return reports.IndexShards(m)
 }

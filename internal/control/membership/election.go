@@ -1,0 +1,120 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+const (
+	// minorityDelay lets the larger side of a partition act first.
+	minorityDelay = 3 * time.Second
+	// maxOutageGrowthDelay spans the last part of the silence timeout and one heartbeat interval.
+	maxOutageGrowthDelay = 700 * time.Millisecond
+)
+
+// ListSuccession returns the members in the order in which they would become the controller.
+func ListSuccession(m *clustermap.Map) []*clustermap.Member {
+	getRank := func(member *clustermap.Member) int {
+		switch {
+		case member.Incarnation == m.Controller && member.State != clustermap.Dead:
+			return 0
+		case member.IsAvailable() && !member.IsQuarantined:
+			return 1
+		}
+		return 2 + int(member.State)
+	}
+	order := make([]*clustermap.Member, len(m.Members))
+	for index := range m.Members {
+		order[index] = &m.Members[index]
+	}
+	sortByKey(order, getRank)
+	// The standbys must not fail with the controller, because each further round of dials costs a silence timeout.
+	interleaveDomains(order, func(member *clustermap.Member) string { return member.Rack })
+	interleaveDomains(order, func(member *clustermap.Member) string { return member.Feed })
+	sortByKey(order, getRank)
+	return order
+}
+
+func sortByKey(members []*clustermap.Member, getKey func(*clustermap.Member) int) {
+	slices.SortStableFunc(members, func(a, b *clustermap.Member) int { return getKey(a) - getKey(b) })
+}
+
+// interleaveDomains moves the first member of each failure domain to the front, then the second of each, and so on.
+func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.Member) string) {
+	domainSizes, rounds := map[string]int{}, make(map[*clustermap.Member]int, len(members))
+	for _, member := range members {
+		rounds[member] = domainSizes[getDomain(member)]
+		domainSizes[getDomain(member)]++
+	}
+	sortByKey(members, func(member *clustermap.Member) int { return rounds[member] })
+}
+
+// MayAct keeps the two sides of a partition from taking the map from each other. A process with
+// more supporters than there are other live members acts at once. Any other leaves the map to a
+// controller that has marked it down, and first waits if a larger side can exist. Between equal
+// sides, the compare-and-swap decides.
+func (t *Tracker) MayAct(view View) bool {
+	lead := len(view.Supporters) - view.countNonSupporters()
+	t.inMinority.Update(view.Now, lead <= 0)
+	isExcluded := view.Map.GetState(t.self) == clustermap.Down && !view.hasEnded(view.Map.Controller, view.listEnded())
+	isElected := lead > 0 || !isExcluded && (lead == 0 || t.inMinority.HasLasted(view.Now, minorityDelay))
+	return isElected && !t.isOutageGrowing(view)
+}
+
+// HasMajority lets a process succeed a controller that it still hears, but most members do not. A
+// slow link can deliver the frames of a failed controller for as long as they were queued.
+func (v View) HasMajority() bool {
+	return len(v.Supporters) > 0 && len(v.Supporters) > v.countNonSupporters()
+}
+
+// countNonSupporters counts the members that are up, and that neither support this process nor have ended.
+func (v View) countNonSupporters() (count int) {
+	ended := v.listEnded()
+	for index := range v.Map.Members {
+		member := &v.Map.Members[index]
+		if member.State == clustermap.Up && v.Supporters.Find(member.Incarnation) == nil && !v.hasEnded(member.Incarnation, ended) {
+			count++
+		}
+	}
+	return count
+}
+
+// listEnded returns the processes that reports replace or declare dead.
+func (v View) listEnded() (ended []clustermap.Incarnation) {
+	for _, report := range v.Supporters {
+		ended = append(append(ended, report.Replaces...), report.DeclareDead...)
+	}
+	return ended
+}
+
+func (v View) hasEnded(member clustermap.Incarnation, ended []clustermap.Incarnation) bool {
+	return v.Map.GetState(member) == clustermap.Dead || slices.Contains(ended, member)
+}
+
+// isOutageGrowing delays updates briefly while a member is not heard, but most of its peers do not
+// suspect it yet. Nodes that fail together are suspected up to a heartbeat interval apart, and an
+// update between them would give shards to nodes that have failed.
+func (t *Tracker) isOutageGrowing(view View) bool {
+	votes := t.countSuspicions(view)
+	isGrowing := slices.ContainsFunc(view.Map.Members, func(member clustermap.Member) bool {
+		id := member.Incarnation
+		return member.State == clustermap.Up && id != t.self && !view.IsHeard(id) && votes[id] <= 0
+	})
+	t.growingOutage.Update(view.Now, isGrowing)
+	return isGrowing && !t.growingOutage.HasLasted(view.Now, maxOutageGrowthDelay)
+}
+
+// ChooseController returns the controller of next. This process passes the role on before it leaves.
+func (t *Tracker) ChooseController(next *clustermap.Map, view View) clustermap.Incarnation {
+	if self := next.FindMember(t.self); self == nil || !self.IsAvailable() {
+		// A rolling restart in the order of the node IDs reaches the last node last.
+		for _, member := range slices.Backward(next.Members) {
+			if member.IsAvailable() && view.Supporters.Find(member.Incarnation) != nil {
+				return member.Incarnation
+			}
+		}
+	}
+	return t.self
+}

@@ -1,0 +1,173 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+)
+
+const (
+	// evictionDelay is how long a member must account for bad links. Shorter breaks do not end that
+	// period, because backpressure makes a queue rise and fall.
+	evictionDelay = 4 * time.Second
+	// Slow links count only if one member in slowBudgetDivisor accounts for all of them. Otherwise
+	// the cluster is overloaded, and fewer nodes would make that worse.
+	slowBudgetDivisor = 20
+	// A member that acknowledges saturatedWritesPerSecond has slow links from its load, as its successor would.
+	saturatedWritesPerSecond = 1000
+)
+
+// linkHistory is what the eviction rule remembers of a member.
+type linkHistory struct {
+	faulty       Timer
+	lastFaultyAt time.Duration
+	wasEvicted   bool
+	// isSaturated is from the write rate until sampledAt, when the member had acknowledged writeCount.
+	isSaturated bool
+	writeCount  uint64
+	sampledAt   time.Duration
+}
+
+func (h *linkHistory) sampleWriteRate(report nodereport.Received) {
+	if elapsed := report.ReceivedAt - h.sampledAt; elapsed >= time.Second {
+		// The count can fall, because reports are reordered across reconnections.
+		writesPerSecond := (float64(report.Figures.WriteCount) - float64(h.writeCount)) / elapsed.Seconds()
+		h.isSaturated, h.writeCount, h.sampledAt = h.sampledAt != 0 && writesPerSecond >= saturatedWritesPerSecond, report.Figures.WriteCount, report.ReceivedAt
+	}
+}
+
+// linkGraph has the peers to which each member has a bad link. The value says whether the member's own frames are affected.
+type linkGraph map[clustermap.Incarnation]map[clustermap.Incarnation]bool
+
+func (g linkGraph) addLink(sender, receiver clustermap.Incarnation) {
+	for _, end := range []clustermap.Incarnation{sender, receiver} {
+		if g[end] == nil {
+			g[end] = map[clustermap.Incarnation]bool{}
+		}
+	}
+	g[sender][receiver] = true
+	if !g[receiver][sender] {
+		g[receiver][sender] = false
+	}
+}
+
+func (g linkGraph) removeMember(member clustermap.Incarnation) {
+	for peer := range g[member] {
+		delete(g[peer], member)
+	}
+	delete(g, member)
+}
+
+// evictForBadLinks is the rule for faults that most peers do not see, such as an owner that is cut
+// off from just its followers. It finds few members without which no link is broken and no member
+// has two slow ones, and marks down each that stays among them for evictionDelay, even this process.
+// It returns the members with a broken link to the bucket or to a member that is up. See journal/slow-links.md.
+func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
+	broken, slow, stalled := d.buildLinkGraphs()
+	faulty := d.coverLinks(broken, 1)
+	// If half of the members cannot write to the bucket, the fault is at its end.
+	if 2*len(stalled) < len(d.Supporters) {
+		faulty = append(faulty, stalled...)
+	}
+	for _, member := range faulty {
+		slow.removeMember(member)
+	}
+	// A commit can do without one follower or witness, so a single slow link needs no eviction.
+	if cover := d.coverLinks(slow, 2); len(cover) <= max(len(d.Supporters)/slowBudgetDivisor, 1) {
+		for _, member := range cover {
+			if h := &d.getHistory(member).links; h.isSaturated {
+				h.faulty = Timer{}
+			}
+		}
+		faulty = append(faulty, cover...)
+	}
+	for _, member := range faulty {
+		h := &d.getHistory(member).links
+		if d.Now-h.lastFaultyAt >= evictionDelay {
+			h.faulty = Timer{}
+		}
+		h.faulty.Update(d.Now, d.isUp(member))
+		if h.lastFaultyAt = d.Now; h.faulty.HasLasted(d.Now, evictionDelay) {
+			h.wasEvicted, d.next.FindMember(member).IsQuarantined = true, true
+			d.setState(member, clustermap.Down, "its links to peers or to the bucket are broken or slow")
+		}
+	}
+	cutOff = map[clustermap.Incarnation]bool{}
+	for _, report := range d.Supporters {
+		for _, suspect := range report.Suspected {
+			cutOff[suspect] = cutOff[suspect] || d.isUp(report.Sender)
+		}
+		if report.IsBucketStalled || slices.ContainsFunc(report.Suspected, d.isUp) {
+			cutOff[report.Sender] = true
+		}
+	}
+	return cutOff
+}
+
+// buildLinkGraphs includes the broken links of members that are down but run. Otherwise the healthy
+// ends of one member's broken links could be evicted one by one.
+func (d *decider) buildLinkGraphs() (broken, slow linkGraph, stalled []clustermap.Incarnation) {
+	broken, slow = linkGraph{}, linkGraph{}
+	var redirected []clustermap.Incarnation
+	for _, report := range d.Supporters {
+		redirected = append(redirected, report.Redirected...)
+	}
+	isRunning := func(member clustermap.Incarnation) bool {
+		state := d.next.GetState(member)
+		return state == clustermap.Up || state == clustermap.Down && (d.Supporters.Find(member) != nil || slices.Contains(redirected, member))
+	}
+	hasRoles := func(member clustermap.Incarnation) bool {
+		return d.isUp(member) && !d.next.FindMember(member).IsQuarantined
+	}
+	add := func(graph linkGraph, counts func(clustermap.Incarnation) bool, sender, receiver clustermap.Incarnation) {
+		if counts(sender) && counts(receiver) {
+			graph.addLink(sender, receiver)
+		}
+	}
+	for _, report := range d.Supporters {
+		for _, suspect := range report.Suspected {
+			add(broken, isRunning, suspect, report.Sender)
+		}
+		for _, sender := range report.SlowFrom {
+			add(slow, hasRoles, sender, report.Sender)
+		}
+		for _, receiver := range report.SlowTo {
+			add(slow, hasRoles, report.Sender, receiver)
+		}
+		if d.getHistory(report.Sender).links.sampleWriteRate(report); report.IsBucketStalled {
+			stalled = append(stalled, report.Sender)
+		}
+	}
+	return broken, slow, stalled
+}
+
+// coverLinks removes members from graph until none has minLinkCount links, and returns them. The one
+// with the most links goes first. Among equals it is one that is down already, then one that is not
+// this process, then the sender.
+func (d *decider) coverLinks(graph linkGraph, minLinkCount int) (cover []clustermap.Incarnation) {
+	for {
+		var worst clustermap.Incarnation
+		var worstScore [5]uint64
+		for member, links := range graph {
+			score := [5]uint64{uint64(len(links)), uint64(d.next.GetState(member)), 1, 0, uint64(member)}
+			if member == d.self {
+				score[2] = 0
+			}
+			for _, isSender := range links {
+				if isSender {
+					score[3]++
+				}
+			}
+			if slices.Compare(score[:], worstScore[:]) > 0 {
+				worst, worstScore = member, score
+			}
+		}
+		if len(graph[worst]) < minLinkCount {
+			return cover
+		}
+		graph.removeMember(worst)
+		cover = append(cover, worst)
+	}
+}

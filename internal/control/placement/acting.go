@@ -1,0 +1,286 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// handoffRoundCount spreads the planned takeover of a node's share over that many maps, because a
+// new owner indexes each log before it serves.
+const handoffRoundCount = 4
+
+// Input is everything that PlanConfigs knows about the cluster.
+type Input struct {
+	Map *clustermap.Map
+	// Reports is from the nodes that the controller hears. RecentReports also has those that have just failed.
+	Reports, RecentReports nodereport.Set
+	// Loads has each shard's requests a second.
+	Loads []float64
+	// IsAwaitingNodes says that absent nodes are expected at any moment, as in a cold start.
+	IsAwaitingNodes bool
+	// HasNewInput says that the members, the target or the active epochs have changed. Only then do
+	// substitutes move, which rules out cycles.
+	HasNewInput bool
+}
+
+// Change replaces a shard's current configuration. If the participants differ it needs a new epoch,
+// and Config.IsActive then says that the move is planned, so that every participant is caught up.
+type Change struct {
+	Shard  record.ShardID
+	Config clustermap.Config
+}
+
+// roles is a configuration in indexes of Map.Members.
+type roles struct {
+	replicas, witnesses, learners nodeSet
+	nextOwner                     int
+}
+
+// shardState is what the planner knows of one shard.
+type shardState struct {
+	*clustermap.Shard
+	id      record.ShardID
+	copyset int
+	// report is nil if the owner has nothing to say. recentReport may be from an owner that has failed.
+	report, recentReport *nodereport.Shard
+	// target has noNode for each node that is away.
+	current, target roles
+}
+
+// configPlanner is the working state of one call of PlanConfigs.
+type configPlanner struct {
+	Input
+	selector
+	// handoffCounts counts, for each member, the planned takeovers in this call.
+	// inheritedWeights sums its takeovers from failed owners, whatever their goal.
+	handoffCounts, inheritedWeights []int
+}
+
+// PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
+// replaces failed participants at once. Any other move first names its new replicas as learners and
+// its next owner, and starts an epoch only once they are ready.
+func PlanConfigs(input Input) (changes []Change) {
+	m := input.Map
+	p := configPlanner{input, newSelector(m, input.Loads), make([]int, len(m.Members)), make([]int, len(m.Members))}
+	if len(m.Target.Shards) == 0 || len(p.available) == 0 {
+		return nil
+	}
+	reports, recentReports := input.Reports.IndexShards(m), input.RecentReports.IndexShards(m)
+	var departed []shardState
+	for id := range record.ShardID(len(m.Shards)) {
+		s := shardState{&m.Shards[id], id, m.Target.Shards[id].Copyset, reports[id], recentReports[id], toRoles(m, m.Shards[id].Current()), p.resolveTarget(id)}
+		p.addUsage(id, s.current, 1)
+		if !s.current.isSameAs(s.target) || !p.isComplete(s.current) {
+			departed = append(departed, s)
+		}
+	}
+	for _, s := range departed {
+		previous := s.current
+		p.addUsage(s.id, s.current, -1)
+		next, goal, isPlanned := p.planShard(&s)
+		p.addUsage(s.id, goal, 1)
+		if next != previous {
+			changes = append(changes, Change{s.id, toConfig(m, next, isPlanned)})
+		}
+	}
+	return changes
+}
+
+// planShard returns the shard's next roles, and the goal that it is moving to.
+func (p *configPlanner) planShard(s *shardState) (next, goal roles, isPlanned bool) {
+	next = s.current
+	isRepaired := p.needsRepair(s)
+	if isRepaired {
+		if next, isRepaired = p.repair(s); !isRepaired {
+			return s.current, s.current, false
+		}
+	}
+	// A recovering owner has no log for learners.
+	if !s.Current().IsActive || !s.current.replicas.contains(next.replicas[0]) {
+		return next, next, false
+	}
+	s.current = next
+	if goal = p.getGoal(s, isRepaired); goal.replicas.countNodes() < MinReplicaCount {
+		goal = roles{next.replicas, next.witnesses, emptySet, noNode}
+	}
+	next.learners, next.nextOwner = emptySet, noNode
+	for _, node := range goal.replicas {
+		if !next.replicas.contains(node) {
+			next.learners[next.learners.countNodes()] = node
+		}
+	}
+	if next.learners.hasSameNodes(s.current.learners) {
+		next.learners = s.current.learners
+	}
+	if goal.replicas[0] != next.replicas[0] {
+		next.nextOwner = goal.replicas[0]
+	}
+	if isRepaired || next.isSameAs(goal) || !p.isCaughtUp(s, goal) || next.nextOwner != noNode && !p.admitHandoff(s, next.nextOwner) {
+		return next, goal, false
+	}
+	return goal, goal, true
+}
+
+func (p *configPlanner) getGoal(s *shardState, isRepaired bool) roles {
+	if isRepaired || p.HasNewInput || !s.target.replicas.contains(noNode) {
+		return p.chooseGoal(s)
+	}
+	return p.restoreGoal(s)
+}
+
+// isServing reports whether a replica may stay. A stopping node gives up on a planned move that takes too long.
+func (p *configPlanner) isServing(node int) bool {
+	if node == noNode || p.Map.Members[node].State != clustermap.Up {
+		return false
+	}
+	report := p.findReport(node)
+	return report == nil || !report.IsHandoffOverdue
+}
+
+func (p *configPlanner) findReport(node int) *nodereport.Received {
+	return p.Reports.Find(p.Map.Members[node].Incarnation)
+}
+
+func (p *configPlanner) needsRepair(s *shardState) bool {
+	replicas := s.current.replicas
+	switch {
+	case replicas[0] == noNode || slices.ContainsFunc(replicas[:], func(node int) bool { return node != noNode && !p.isServing(node) }):
+		return true
+	case !s.Current().IsActive:
+		// A new epoch starts a recovery again from nothing, which costs nothing while it is queued.
+		return s.report != nil && s.report.IsQueued && !p.holdsLog(s, replicas[0]) && p.getGoal(s, false).replicas[0] != replicas[0]
+	}
+	lacksReplica := replicas.contains(noNode) && slices.ContainsFunc(p.available, func(node int) bool { return !replicas.contains(node) })
+	lacksWitness := s.current.witnesses.countNodes() < p.witnessCount ||
+		slices.ContainsFunc(s.current.witnesses[:], func(node int) bool { return node != noNode && !p.Map.Members[node].IsAvailable() })
+	return (lacksReplica || lacksWitness) && (s.report == nil || !s.report.IsRecovering)
+}
+
+func (p *configPlanner) holdsLog(s *shardState, node int) bool {
+	return node != noNode && s.LastActive().HasReplica(p.Map.Members[node].Incarnation)
+}
+
+// repair keeps the surviving replicas and fills the other slots. A shard whose log no survivor holds starts at its goal.
+func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
+	survivors := s.current.replicas
+	for slot, node := range survivors {
+		if !p.isServing(node) {
+			survivors[slot] = noNode
+		}
+	}
+	switch {
+	case !p.mayStartEpoch(s):
+		return next, false
+	case slices.ContainsFunc(survivors[:], func(node int) bool { return p.holdsLog(s, node) }):
+		next = s.current
+		next.replicas = p.fillReplicas(s, survivors.withFirst(p.chooseSuccessor(s, survivors)), p.listCandidates(s, sampleCount))
+		next.witnesses = p.chooseWitnesses(s, next.replicas)
+	case p.IsAwaitingNodes && s.Current().Epoch > 0 && s.target.replicas.countNodes() < min(len(survivors), len(p.Map.Target.Nodes)):
+		return next, false
+	default:
+		next = p.chooseGoal(s)
+	}
+	return next, next.replicas.countNodes() >= MinReplicaCount
+}
+
+// mayStartEpoch keeps a controller on the small side of a partition from disturbing the shards that
+// it could not recover. On the large side, the new epoch makes cut-off replicas answer through the bucket.
+func (p *configPlanner) mayStartEpoch(s *shardState) bool {
+	return 2*len(p.Reports) > len(p.Map.Target.Nodes) || p.Reports.CanRecover(p.Map, s.LastActive())
+}
+
+// chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve soonest.
+func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
+	if survivors[0] != noNode {
+		return survivors[0]
+	}
+	successor := chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
+		return rank{
+			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), toPenalty(p.mayHaveGap(s, node)),
+			toPenalty(node != s.target.replicas[0]), p.ownedWeights[node] + p.inheritedWeights[node],
+		}
+	})
+	p.inheritedWeights[successor] += p.weights[s.id]
+	return successor
+}
+
+// mayHaveGap reports whether a follower may have to fetch part of the log before it could take over.
+// Without a word from the owner, that is one that has joined since the last checkpoint.
+func (p *configPlanner) mayHaveGap(s *shardState, follower int) bool {
+	switch config := s.Current(); {
+	case s.recentReport != nil && !s.recentReport.IsRecovering:
+		return s.recentReport.GapBytes[slices.Index(s.current.replicas[1:], follower)] > 0
+	case s.DurableEpoch == config.Epoch && p.RecentReports.Find(config.Owner()) != nil:
+		return false
+	}
+	return slices.ContainsFunc(s.Configs, func(config clustermap.Config) bool { return !config.HasReplica(p.Map.Members[follower].Incarnation) })
+}
+
+// isCaughtUp reports whether the current epoch is durable, and the owner and new replicas of goal have its log.
+func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
+	report := s.report
+	if report == nil {
+		report = &nodereport.Shard{}
+	}
+	if s.DurableEpoch != s.Current().Epoch || p.findReport(s.current.replicas[0]) == nil || report.IsRecovering || report.HasLaggingFollower {
+		return false
+	}
+	return !slices.ContainsFunc(goal.replicas[:], func(node int) bool {
+		switch {
+		case node == noNode || node == s.current.replicas[0]:
+			return false
+		case s.current.replicas.contains(node):
+			return p.findReport(node) == nil || node == goal.replicas[0] && p.mayHaveGap(s, node)
+		}
+		return p.findReport(node) == nil || !s.current.learners.contains(node) || !slices.Contains(report.ReadyLearners, p.Map.Members[node].Incarnation)
+	})
+}
+
+// admitHandoff lets nextOwner take over once its cache is warm, or sooner if the shard is on one feed until then.
+func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
+	isDue := slices.Contains(p.findReport(nextOwner).WarmShards, s.id) || !p.mayOwn(s.current.replicas, s.current.replicas[0])
+	if !isDue || p.handoffCounts[nextOwner] > p.ownedLimits.excess/handoffRoundCount {
+		return false
+	}
+	p.handoffCounts[nextOwner]++
+	return true
+}
+
+func (r roles) getFutureOwner() int {
+	if r.nextOwner != noNode {
+		return r.nextOwner
+	}
+	return r.replicas[0]
+}
+
+func (r roles) isSameAs(other roles) bool {
+	return r == other || r.replicas[0] == other.replicas[0] && r.replicas.hasSameNodes(other.replicas) && r.witnesses.hasSameNodes(other.witnesses) &&
+		r.learners == other.learners && r.nextOwner == other.nextOwner
+}
+
+func toRoles(m *clustermap.Map, config *clustermap.Config) (r roles) {
+	for slot := range config.Replicas {
+		r.replicas[slot], r.witnesses[slot] = m.GetMemberIndex(config.Replicas[slot]), m.GetMemberIndex(config.Witnesses[slot])
+		r.learners[slot] = m.GetMemberIndex(config.Learners[slot])
+	}
+	r.nextOwner = m.GetMemberIndex(config.NextOwner)
+	return r
+}
+
+func toConfig(m *clustermap.Map, r roles, isActive bool) clustermap.Config {
+	toIncarnations := func(set nodeSet) (incarnations [3]clustermap.Incarnation) {
+		for slot, node := range set {
+			if node != noNode {
+				incarnations[slot] = m.Members[node].Incarnation
+			}
+		}
+		return incarnations
+	}
+	return clustermap.Config{
+		Replicas: toIncarnations(r.replicas), Witnesses: toIncarnations(r.witnesses), Learners: toIncarnations(r.learners),
+		NextOwner: toIncarnations(emptySet.withSlot(0, r.nextOwner))[0], IsActive: isActive,
+	}
+}

@@ -1,0 +1,176 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// sampleCount members are considered for each role, so the time of a plan does not grow with the cluster.
+const sampleCount = 64
+
+// selector chooses members for a shard's roles: those of the target, and substitutes for those that
+// are away. A substitute keeps its role unless it is above its limit or another spreads the shard
+// better. Nodes are indexes in Map.Members.
+type selector struct {
+	topology
+	current *clustermap.Map
+	// available lists the members that may be given roles, shuffled. byTargetNode has, for each node of the
+	// target, its member that is available and not quarantined, or noNode.
+	available, byTargetNode    []int
+	candidates                 []int
+	witnessCount               int
+	ownedLimits, replicaLimits roleLimits
+	// weights is indexed by shard, and the slices below it by node. They count each shard's goal.
+	weights                                                 []int
+	replicaCounts, witnessCounts, ownedCounts, ownedWeights []int
+}
+
+func newSelector(m *clustermap.Map, loads []float64) selector {
+	newCounts := func() []int { return make([]int, len(m.Members)) }
+	p := selector{
+		current: m, byTargetNode: slices.Repeat([]int{noNode}, len(m.Target.Nodes)),
+		replicaCounts: newCounts(), witnessCounts: newCounts(), ownedCounts: newCounts(), ownedWeights: newCounts(),
+	}
+	nodes, stableCount := make([]clustermap.Node, len(m.Members)), 0
+	for index := range m.Members {
+		member := &m.Members[index]
+		if nodes[index] = member.GetNode(); !member.IsAvailable() {
+			continue
+		}
+		p.available, stableCount = append(p.available, index), stableCount+toPenalty(!member.IsQuarantined)
+		if node := m.Target.FindNode(member.ID); node != noNode && !member.IsQuarantined {
+			p.byTargetNode[node] = index
+		}
+	}
+	slices.SortFunc(p.available, func(a, b int) int { return hashPair(0, a) - hashPair(0, b) })
+	if m.IsInSync {
+		p.witnessCount = max(GetWitnessCount(stableCount), min(GetWitnessCount(len(p.available)), 1))
+	}
+	stableCount = max(stableCount, 1)
+	p.topology, p.weights = newTopology(nodes), getWeights(loads, stableCount)
+	p.ownedLimits, p.replicaLimits = newRoleLimits(len(m.Shards), stableCount), newRoleLimits(len(emptySet)*len(m.Shards), stableCount)
+	return p
+}
+
+func (p *selector) resolveTarget(shard record.ShardID) roles {
+	assignment := p.current.Target.Shards[shard]
+	copyset := p.current.Target.Copysets[assignment.Copyset]
+	resolve := func(set nodeSet) nodeSet {
+		for slot, node := range set {
+			if node != noNode {
+				set[slot] = p.byTargetNode[node]
+			}
+		}
+		return set
+	}
+	copy(copyset.Witnesses[p.witnessCount:], emptySet[:])
+	return roles{resolve(nodeSet(copyset.Replicas).withFirst(assignment.Owner)), resolve(copyset.Witnesses), emptySet, noNode}
+}
+
+func (p *selector) isComplete(r roles) bool {
+	return r.replicas.countNodes() == min(len(r.replicas), len(p.available)) && r.witnesses.countNodes() == p.witnessCount
+}
+
+func (p *selector) addUsage(shard record.ShardID, r roles, delta int) {
+	r.replicas.addTo(p.replicaCounts, delta)
+	r.learners.addTo(p.replicaCounts, delta)
+	r.witnesses.addTo(p.witnessCounts, delta)
+	if owner := r.getFutureOwner(); owner != noNode {
+		p.ownedCounts[owner] += delta
+		p.ownedWeights[owner] += delta * p.weights[shard]
+	}
+}
+
+// listCandidates returns the available members that have or should have a role in the shard, and up
+// to otherCount others. The result is valid until the next call.
+func (p *selector) listCandidates(s *shardState, otherCount int) []int {
+	p.candidates = p.candidates[:0]
+	for _, set := range [...]nodeSet{s.target.replicas, s.target.witnesses, s.current.replicas, s.current.witnesses, s.current.learners} {
+		for _, node := range set {
+			if node != noNode && p.current.Members[node].IsAvailable() && !slices.Contains(p.candidates, node) {
+				p.candidates = append(p.candidates, node)
+			}
+		}
+	}
+	start := hashPair(s.copyset, 0)
+	for index := range min(otherCount, len(p.available)) {
+		p.candidates = append(p.candidates, p.available[(start+index)%len(p.available)])
+	}
+	return p.candidates
+}
+
+func (p *selector) getQuarantinePenalty(node int) int {
+	return toPenalty(p.current.Members[node].IsQuarantined)
+}
+
+// chooseGoal returns the roles that the shard should have with the members that are available now.
+func (p *selector) chooseGoal(s *shardState) roles {
+	replicas := p.fillReplicas(s, s.target.replicas, p.listCandidates(s, sampleCount))
+	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
+		isTarget, usage := node == s.target.replicas[0], p.ownedLimits.classify(p.ownedCounts[node])
+		return rank{
+			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), toPenalty(p.isExposed(replicas, node)), toPenalty(!isTarget),
+			usage.excess, toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]), p.ownedWeights[node],
+		}
+	}))
+	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}
+}
+
+// restoreGoal returns the goal for which the shard's learners and next owner were chosen.
+func (p *selector) restoreGoal(s *shardState) roles {
+	staying := slices.DeleteFunc(p.listCandidates(s, 0), func(node int) bool { return !s.current.replicas.contains(node) })
+	replicas := p.fillReplicas(s, s.current.learners.withFirst(s.current.getFutureOwner()), staying)
+	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}
+}
+
+// fillReplicas fills the unused slots of replicas, as far as there are candidates.
+func (p *selector) fillReplicas(s *shardState, replicas nodeSet, candidates []int) nodeSet {
+	for slot := range replicas {
+		if replicas[slot] != noNode {
+			continue
+		}
+		replicas[slot] = chooseNode(candidates, replicas, emptySet, func(node int) rank {
+			isTarget, usage := s.target.replicas.contains(node), p.replicaLimits.classify(p.replicaCounts[node])
+			if p.wouldOwn(replicas, slot, node) {
+				owned := p.ownedLimits.classify(p.ownedCounts[node])
+				usage = usagePenalties{max(usage.overload, owned.overload), max(usage.excess, owned.excess), usage.surplus + owned.surplus}
+			}
+			return rank{
+				p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), p.getReplicaOverlap(replicas, slot, node), toPenalty(!isTarget), usage.excess,
+				toPenalty(!s.current.learners.contains(node)), toPenalty(!s.current.replicas.contains(node)), usage.surplus, hashPair(s.copyset, node),
+			}
+		})
+	}
+	return replicas
+}
+
+// wouldOwn reports whether node in slot may be the only replica that is alone on its feed.
+func (t topology) wouldOwn(replicas nodeSet, slot, node int) bool {
+	areOthersExposed := t.isExposed(replicas, replicas[(slot+1)%len(replicas)])
+	return !t.isExposed(replicas, node) && (areOthersExposed || slot == 0 && replicas.countNodes() < MinReplicaCount)
+}
+
+// chooseWitnesses keeps a majority of them off the feed of an exposed owner.
+func (p *selector) chooseWitnesses(s *shardState, replicas nodeSet) nodeSet {
+	witnesses, isExposed := emptySet, p.isExposed(replicas, replicas[0])
+	isUnsafe := func(node int) bool {
+		return isExposed && p.feeds[node] == p.feeds[replicas[0]] && countSharing(p.feeds, witnesses, node) >= p.witnessCount/2
+	}
+	getRank := func(node int) rank {
+		usage := p.replicaLimits.classify(p.witnessCounts[node])
+		return rank{
+			p.getQuarantinePenalty(node), toPenalty(isUnsafe(node)), toPenalty(!s.target.witnesses.contains(node)), toPenalty(!s.current.witnesses.contains(node)),
+			usage.excess, p.getOverlap(replicas, node) + p.getOverlap(witnesses, node), usage.surplus, hashPair(s.copyset, node),
+		}
+	}
+	for slot := range p.witnessCount {
+		node := chooseNode(p.listCandidates(s, 0), replicas, witnesses, getRank)
+		if node == noNode || p.getQuarantinePenalty(node) > 0 || isUnsafe(node) || !s.target.witnesses.contains(node) && !s.current.witnesses.contains(node) {
+			node = chooseNode(p.listCandidates(s, sampleCount), replicas, witnesses, getRank)
+		}
+		witnesses[slot] = node
+	}
+	return witnesses
+}
