@@ -127,19 +127,29 @@ func BenchmarkRead(b *testing.B) {
 			query.Account, query.Collection, query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
 		}
 		for _, isList := range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s_list_%v", location, isList), func(b *testing.B) { measureReads(b, shards, queries, isList) })
+			b.Run(fmt.Sprintf("%s_list_%v", location, isList), func(b *testing.B) { measureReads(b, f, shards, queries, isList) })
 		}
 	}
 }
 
-func measureReads(b *testing.B, shards []*storage.Shard, queries []record.Query, isList bool) {
+func measureReads(b *testing.B, f *fixture, shards []*storage.Shard, queries []record.Query, isList bool) {
 	var query record.Query
 	var page []byte
-	for index := 0; b.Loop(); index++ {
+	selectQuery := func(index int) {
 		query = queries[index%len(queries)]
 		if query.Kind = record.QueryRecord; isList {
 			query.Kind, query.Key, query.Reverse, query.Limit = record.QueryRecords, nil, true, 10
 		}
+	}
+	f.bucket.hasInstantGets = true
+	for index := range queries {
+		selectQuery(index)
+		startRead(b, shards[query.Shard], query, func(record.Page, *record.Error) {})
+		f.advance(10 * time.Microsecond)
+	}
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		selectQuery(index)
 		if page, _, _ = shards[query.Shard].Read(&query, page[:0]); len(page) < benchmarkValueBytes {
 			b.Fatalf("the page has %d bytes, expected a record from memory", len(page))
 		}

@@ -5,30 +5,26 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
-	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
-
-// These tests use a real cache with the coroutine scheduler. A coroutine that waited for another's
-// load would block them all, so each test has one read in flight at a time.
 
 func newCache(tb testing.TB, config cache.Config) *cache.Cache {
 	c, err := cache.New(config)
 	if err != nil {
 		tb.Fatal(err)
 	}
-	tb.Cleanup(c.Close)
 	return c
 }
 
-// newWarmFixture returns a new owner of three runs, each with records of 50 accounts, that has
-// warmed its metadata.
+// newWarmFixture returns a new owner of three runs, each with records of 50 accounts, with
+// room on its disk only for their metadata.
 func newWarmFixture(tb testing.TB) (f *fixture, revisions map[string]record.Position) {
 	f, revisions = newFixture(tb, 1, storage.Config{IdleDelay: time.Hour}), map[string]record.Position{}
 	for run := range 3 {
@@ -38,7 +34,7 @@ func newWarmFixture(tb testing.TB) (f *fixture, revisions map[string]record.Posi
 		}
 		f.checkpoint()
 	}
-	f.config.Cache = newCache(tb, cache.Config{MemoryLimitBytes: 64 << 20})
+	f.config.Cache = newCache(tb, cache.Config{MemoryLimitBytes: 64 << 20, DiskLimitBytes: 256 << 10, FileSystem: new(cachetest.FileSystem)})
 	f.takeOver()
 	f.advance(5 * time.Second)
 	return f, revisions
@@ -46,20 +42,20 @@ func newWarmFixture(tb testing.TB) (f *fixture, revisions map[string]record.Posi
 
 func TestWarmShardNeedsFewRequests(t *testing.T) {
 	f, revisions := newWarmFixture(t)
-	pendingCount := 0
+	getCount := f.bucket.getCount
 	for account, revision := range revisions {
 		operation := newPut("0000030-new", nil)
 		operation.IfAbsent = true
 		header := record.WriteHeader{ID: newRequestID(f.getWallTimeMs(), f.random), Account: []byte(account), HasIfAccountRevision: true, IfAccountRevision: revision}
-		if f.shard.Evaluate(encodeWrite(t, header, operation), nil).Kind != storage.VerdictAccept {
-			pendingCount++
+		if verdict := f.evaluate(encodeWrite(t, header, operation)); verdict.Kind != storage.VerdictAccept {
+			t.Fatalf("the verdict is %+v", verdict)
 		}
 	}
-	if pendingCount > 2 {
-		t.Errorf("%d of %d conditional writes need a data block", pendingCount, len(revisions))
+	if getCount = f.bucket.getCount - getCount; getCount > 2 {
+		t.Errorf("%d conditional writes made %d GETs", len(revisions), getCount)
 	}
 
-	getCount := f.bucket.getCount
+	getCount = f.bucket.getCount
 	for account := range 25 {
 		query := newGet(fmt.Sprint("account-", account), "0000010")
 		_, failure := f.read(query)
@@ -84,41 +80,101 @@ func TestWarmShardNeedsFewRequests(t *testing.T) {
 	}
 }
 
-func TestDiskCacheServesOwnTablesAndSurvivesDamage(t *testing.T) {
-	directory := t.TempDir()
-	c := newCache(t, cache.Config{MemoryLimitBytes: 8 << 20, DiskLimitBytes: 64 << 20, Directory: directory})
-	f := newFixture(t, 1, storage.Config{Cache: c})
-	f.bucket.hasInstantGets = true
+// newDiskFixture returns an owner of 200 records of alice in one table. Every node's cache is in directory.
+func newDiskFixture(t *testing.T, directory string) *fixture {
+	f := newFixture(t, 1, storage.Config{IdleDelay: time.Hour})
+	f.newCache = func() *cache.Cache {
+		return newCache(t, cache.Config{MemoryLimitBytes: 8 << 20, DiskLimitBytes: 64 << 20, Directory: directory})
+	}
 	f.fill("alice", 0, 200)
+	f.takeOver()
 	f.checkpoint()
-	for id := loadFirstTableID(f); c.ReadDisk(t.Context(), cache.Key{Table: id}, 1) == nil; {
-		runtime.Gosched()
+	f.advance(time.Second)
+	return f
+}
+
+// countGets checks a record of newDiskFixture, and returns the GETs that its read has made.
+func (f *fixture) countGets(key int) int {
+	getCount := f.bucket.getCount
+	page, failure := f.read(newGet("alice", fmt.Sprintf("%07d", key)))
+	if expectCode(f.tb, failure, record.CodeOK); !bytes.HasSuffix(f.log[key], page.Rows[0].Value) {
+		f.tb.Errorf("record %d has another value", key)
 	}
-	countGets := func(key int) int {
-		getCount := f.bucket.getCount
-		page, failure := f.read(newGet("alice", fmt.Sprintf("%07d", key)))
-		if expectCode(t, failure, record.CodeOK); !bytes.HasSuffix(f.log[key], page.Rows[0].Value) {
-			t.Errorf("record %d has another value", key)
-		}
-		return f.bucket.getCount - getCount
-	}
-	if getCount := countGets(0); getCount != 0 {
-		t.Errorf("a read of a table that was just written made %d GETs", getCount)
-	}
+	return f.bucket.getCount - getCount
+}
+
+func listFiles(directory string) []string {
 	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
-	for _, path := range paths {
-		if err := os.WriteFile(path, make([]byte, 1<<20), 0o600); err != nil {
-			t.Fatal(err)
+	return paths
+}
+
+func TestDiskCacheServesOwnTablesAndSurvivesDamage(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"zeroed":    func(path string) error { return os.WriteFile(path, make([]byte, 1<<20), 0o600) },
+		"truncated": func(path string) error { return os.Truncate(path, 10) },
+		"deleted":   func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+	} {
+		directory := filepath.Join(t.TempDir(), "cache")
+		f := newDiskFixture(t, directory)
+		if getCount := f.countGets(0); getCount != 0 {
+			t.Errorf("a read of a table that was just written made %d GETs", getCount)
 		}
-	}
-	if getCount := countGets(100); getCount != 1 {
-		t.Errorf("a read of a damaged cache file made %d GETs, expected 1", getCount)
+		for _, path := range listFiles(directory) {
+			if err := damage(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if getCount := f.countGets(100); getCount != 1 {
+			t.Errorf("a read of a %s cache file made %d GETs, expected 1", name, getCount)
+		}
+		if f.advance(5 * time.Second); f.countGets(199) != 0 {
+			t.Errorf("a %s cache file was not downloaded again", name)
+		}
 	}
 }
 
-func loadFirstTableID(f *fixture) table.ID {
-	id, _ := table.ParseObjectKey(f.listTables()[0])
-	return id
+func TestDiskCacheSurvivesRestart(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	getCount := f.bucket.getCount
+	f.takeOver()
+	f.countGets(0)
+	if f.advance(5 * time.Second); f.bucket.getCount != getCount+1 {
+		t.Errorf("a restart and a read made %d GETs, expected only the manifest's", f.bucket.getCount-getCount)
+	}
+}
+
+func TestWarmedNodeReadsWithoutBucket(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }
+	next, checkpoint := f.startNode(), f.checkpoints[len(f.checkpoints)-1]
+	f.waitUntil("the shard is warm", func() bool { return next.engine.WarmShard(0, checkpoint.Position) })
+	f.shard.Close()
+	f.bucket.isDown = true
+	f.open(next, checkpoint)
+	f.countGets(150)
+}
+
+func TestErasurePurgesDiskCaches(t *testing.T) {
+	formerDirectory, directory := t.TempDir(), t.TempDir()
+	f := newDiskFixture(t, formerDirectory)
+	f.shard.Close()
+	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{Directory: directory, DiskLimitBytes: 64 << 20}) }
+	f.open(f.startNode(), f.checkpoints[len(f.checkpoints)-1])
+	hasAccount := func(directory string) bool {
+		return slices.ContainsFunc(listFiles(directory), func(path string) bool {
+			content, _ := os.ReadFile(path)
+			return bytes.Contains(content, []byte("alice"))
+		})
+	}
+	if f.advance(5 * time.Second); !hasAccount(formerDirectory) || !hasAccount(directory) {
+		t.Fatal("expected both caches to hold the account")
+	}
+	f.fill("bob", 0, 10)
+	f.write("alice")
+	f.markDurable()
+	if f.advance(30 * time.Minute); hasAccount(formerDirectory) || hasAccount(directory) {
+		t.Errorf("the erased account is in the former owner's cache: %v, in the owner's: %v", hasAccount(formerDirectory), hasAccount(directory))
+	}
 }
 
 // BenchmarkCachedRead measures reads of three runs that finish on the event loop.

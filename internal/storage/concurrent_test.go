@@ -45,7 +45,7 @@ func (e *goroutineExecutor) runCompletions(maxRunningCount int) {
 func TestTasksShareNothingMutable(t *testing.T) {
 	executor, random := &goroutineExecutor{completions: make(chan func(), 4096)}, rand.New(rand.NewPCG(1, 1))
 	engine := storage.NewEngine(storage.Config{
-		MemtableLimitBytes: 256 << 10, TableBytes: 16 << 10, BlockBytes: 1024, ErasureDelay: 10 * time.Second,
+		MemtableLimitBytes: 256 << 10, TableBytes: 16 << 10, BlockBytes: 1024, ErasureDelay: 10 * time.Second, ReadParallelism: 1,
 		Cache: newCache(t, cache.Config{MemoryLimitBytes: 64 << 10, DiskLimitBytes: 256 << 10, Directory: t.TempDir()}),
 	}, executor, bucket.Client{Store: memstore.New(), Runtime: executor})
 	shard := engine.Open(0, 1, record.Checkpoint{}, func(record.Checkpoint) {})

@@ -108,10 +108,10 @@ func (s *Shard) findRequest(key dedupe.Key, lookup *Lookup) (result requestResul
 	case lookup != nil:
 		// The entries through base never change, so this part of a lookup is never stale.
 		return lookup.request, nil
-	case s.manifest == nil:
+	case s.getReadManifest() == nil:
 		return result, reader.ErrWouldBlock
 	}
-	return findStoredRequest(s.engine.cachedSource, s.manifest, key)
+	return findStoredRequest(s.engine.cachedSource, s.getReadManifest(), key)
 }
 
 // mayPrecedeBase reports whether the request may be among the entries that were never applied here.

@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"context"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
@@ -19,6 +19,9 @@ const maxLookupParallelism = 16
 // Writes since then are in the memtables. While the lookup runs it keeps those that a checkpoint
 // retires, so it is never stale when it arrives, however often the shard is checkpointed.
 type Lookup struct {
+	// BucketWait is the duration of the lookup's attempts that made GETs.
+	BucketWait time.Duration
+
 	shard *Shard
 	write *record.Write
 
@@ -37,14 +40,16 @@ type Lookup struct {
 func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error)) {
 	lookup := &Lookup{shard: s, write: write}
 	s.lookups = append(s.lookups, lookup)
-	s.runPending(lookup.prepare, func(failure *record.Error) {
+	p := &pendingTask{shard: s, prepare: lookup.prepare}
+	p.done = func(failure *record.Error) {
 		s.lookups = slices.DeleteFunc(s.lookups, func(other *Lookup) bool { return other == lookup })
-		if lookup.write = nil; failure != nil {
+		if lookup.write, lookup.BucketWait = nil, p.bucketWait; failure != nil {
 			done(nil, failure)
 		} else {
 			done(lookup, nil)
 		}
-	})
+	}
+	p.start(defaultReadTimeout)
 }
 
 func (l *Lookup) prepare() (tableRead, *record.Error) {
@@ -52,7 +57,7 @@ func (l *Lookup) prepare() (tableRead, *record.Error) {
 	l.retired, l.coveredIndex = nil, s.getCoveredIndex()
 	view, key := s.getDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
 	needsRequest := s.mayPrecedeBase(key)
-	return func(ctx context.Context, source *reader.Source) (err error) {
+	return func(source *reader.Source) (err error) {
 		if needsRequest {
 			l.request, err = findStoredRequest(source, view.Manifest, key)
 		}
@@ -60,13 +65,13 @@ func (l *Lookup) prepare() (tableRead, *record.Error) {
 			l.accountRevision, err = view.FindRevision(source, write.Account)
 		}
 		if err == nil {
-			err = l.findRevisions(ctx, &view)
+			err = l.findRevisions(source, &view)
 		}
 		return err
 	}, nil
 }
 
-func (l *Lookup) findRevisions(ctx context.Context, view *reader.View) error {
+func (l *Lookup) findRevisions(source *reader.Source, view *reader.View) error {
 	type condition struct {
 		operationIndex int
 		key            row.Key
@@ -84,10 +89,7 @@ func (l *Lookup) findRevisions(ctx context.Context, view *reader.View) error {
 	// Adjacent keys go to one task, since they tend to share blocks.
 	slices.SortFunc(conditions, func(a, b condition) int { return a.key.Compare(&b.key) })
 	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
-	e := l.shard.engine
-	return e.client.Runtime.RunParallel(ctx, len(groups), len(groups), func(ctx context.Context, groupIndex int) error {
-		source := e.newReadSource(ctx)
-		defer source.Close()
+	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) error {
 		for _, next := range groups[groupIndex] {
 			found, err := view.FindRecord(source, &next.key)
 			if err != nil {

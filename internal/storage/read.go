@@ -2,11 +2,11 @@ package storage
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -17,7 +17,7 @@ var errSnapshotExpired = record.Errorf(record.CodeRequestExpired, "the owner no 
 // getView returns the current state of an account. It aliases account, and is valid until the next
 // call or Apply.
 func (s *Shard) getView(account []byte) reader.View {
-	view, key := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.manifest}, memtable.NewAccountKey(account)
+	view, key := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.getReadManifest(), Gaps: s.getGaps(account)}, memtable.NewAccountKey(account)
 	if s.indexActive(); s.active != nil {
 		view.AddMemtable(s.active, key)
 	}
@@ -34,7 +34,7 @@ func (s *Shard) releaseView() { clear(s.engine.viewScratch) }
 // getDetachedView returns the current state of an account, for a task.
 func (s *Shard) getDetachedView(account []byte) reader.View {
 	view := s.getView(bytes.Clone(account))
-	view.Memtables = slices.Clone(view.Memtables)
+	view.Memtables, view.Gaps = slices.Clone(view.Memtables), slices.Clone(view.Gaps)
 	s.releaseView()
 	// Only the newest part can be in the active memtable.
 	if len(view.Memtables) > 0 {
@@ -54,15 +54,16 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 		s.engine.releaseSnapshots(func(held *snapshot) bool { return held == released })
 		return record.AppendPageTrailer(dst, record.Position{}, 0, false), nil, nil
 	}
+	var err error
 	if query.Kind != record.QueryAccounts && query.Kind != record.QueryExport {
 		view := s.getView(query.Account)
-		page, _, err := view.AppendPage(dst, s.engine.cachedSource, query, 0)
+		page, _, err = view.AppendPage(dst, s.engine.cachedSource, reader.Request{Query: query})
 		s.releaseView()
-		if !errors.Is(err, reader.ErrWouldBlock) {
+		if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownGap) {
 			return page, s.describeFailure(err), nil
 		}
 	}
-	pending = &PendingRead{shard: s, query: *query}
+	pending = &PendingRead{shard: s, query: *query, hasMetGap: errors.Is(err, reader.ErrUnknownGap)}
 	pending.query.Account, pending.query.Collection, pending.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)
 	return nil, nil, pending
@@ -70,10 +71,17 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 
 // PendingRead is a read that needs a task. It holds no resource until it is started.
 type PendingRead struct {
+	// Caller, if set before Start, lets Engine.CancelRead and Engine.CancelReads end the read.
+	Caller Caller
+
 	shard *Shard
 	query record.Query
+	task  pendingTask
 	// snapshot is that of an export.
 	snapshot *snapshot
+	// hasMetGap is true if the last attempt needed a recorder.
+	hasMetGap bool
+	recorder  *reader.GapRecorder
 
 	page    []byte
 	hasMore bool
@@ -81,52 +89,82 @@ type PendingRead struct {
 
 // Start runs the read and calls done later, on the loop. The page is the shard's state at one
 // instant between the two calls or, for a later page of an export, at the instant of the first.
+// The read fails once the query's timeout has passed.
 func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
-	r.shard.runPending(r.prepare, func(failure *record.Error) {
-		r.updateSnapshot(failure)
-		if failure != nil {
-			r.page = nil
-		}
-		done(r.page, failure)
-	})
+	r.task = pendingTask{
+		shard: r.shard, caller: r.Caller, prepare: r.prepare, observe: r.observeAttempt,
+		needsOwnManifest: r.query.Kind == record.QueryExport,
+		done: func(failure *record.Error) {
+			r.updateSnapshot(failure)
+			if failure != nil {
+				r.page = nil
+			}
+			done(r.page, failure)
+		},
+	}
+	r.task.start(cmp.Or(r.query.Timeout, defaultReadTimeout))
 }
+
+// GetBucketWait returns the duration of the read's attempts that made GETs.
+func (r *PendingRead) GetBucketWait() time.Duration { return r.task.bucketWait }
 
 // prepare captures the state for one attempt.
 func (r *PendingRead) prepare() (tableRead, *record.Error) {
 	s, query := r.shard, &r.query
-	var view reader.View
-	var snapshotID uint64
-	switch query.Kind {
-	case record.QueryAccounts:
-		memtables, m := slices.Clone(s.frozen), s.manifest
+	if query.Kind == record.QueryAccounts {
+		memtables, m := slices.Clone(s.frozen), s.getReadManifest()
 		if s.indexActive(); s.active != nil {
 			memtables = append(memtables, s.active.Snapshot())
 		}
-		return func(_ context.Context, source *reader.Source) (err error) {
+		return func(source *reader.Source) (err error) {
 			r.page, err = reader.ListAccounts(source, memtables, m, query)
 			return err
 		}, nil
-	case record.QueryExport:
-		if failure := r.acquireSnapshot(); failure != nil {
+	}
+	if r.hasMetGap {
+		if mayRecord, failure := s.beginRecording(query.Account, &r.task); !mayRecord {
+			r.hasMetGap = false
 			return nil, failure
 		}
-		view, snapshotID = r.snapshot.view, r.snapshot.id
-	default:
-		view = s.getDetachedView(query.Account)
 	}
-	return func(_ context.Context, source *reader.Source) (err error) {
-		r.page, r.hasMore, err = view.AppendPage(nil, source, query, snapshotID)
+	if r.recorder = nil; r.hasMetGap || r.continuesExport() {
+		r.recorder = new(reader.GapRecorder)
+	}
+	var view reader.View
+	request := reader.Request{Query: query, Recorder: r.recorder}
+	if query.Kind != record.QueryExport {
+		view = s.getDetachedView(query.Account)
+	} else if failure := r.acquireSnapshot(); failure != nil {
+		return nil, failure
+	} else {
+		view, request.Snapshot = r.snapshot.view, r.snapshot.id
+	}
+	return func(source *reader.Source) (err error) {
+		r.page, r.hasMore, err = view.AppendPage(nil, source, request)
 		return err
 	}, nil
+}
+
+func (r *PendingRead) continuesExport() bool {
+	return r.query.Kind == record.QueryExport && r.query.Snapshot != 0
+}
+
+// observeAttempt keeps the gaps of an attempt, so that the next read resumes where it has ended.
+func (r *PendingRead) observeAttempt(err error) (shouldRepeat bool) {
+	if r.hasMetGap {
+		r.shard.endRecording(r.query.Account, r.recorder.ListGaps())
+	} else if r.continuesExport() {
+		r.snapshot.view.Gaps = r.snapshot.view.Gaps.Join(r.recorder.ListGaps())
+	}
+	r.hasMetGap = errors.Is(err, reader.ErrUnknownGap)
+	return r.hasMetGap
 }
 
 func (r *PendingRead) acquireSnapshot() *record.Error {
 	s, isRestart := r.shard, r.snapshot != nil
 	if r.query.Snapshot == 0 {
 		r.releaseSnapshot()
-		if r.snapshot = s.createSnapshot(r.query.Account); r.snapshot == nil {
-			return record.Errorf(record.CodeUnavailable, "the owner of shard %d has reached its limit of %d exports", s.id, maxSnapshotCount)
-		}
+		r.snapshot = s.createSnapshot(r.query.Account)
 	} else if r.snapshot = s.findSnapshot(&r.query); r.snapshot == nil || isRestart && r.snapshot.isDetached {
 		// On a restart, another owner has deleted a table that the snapshot cannot do without.
 		return errSnapshotExpired
@@ -148,71 +186,4 @@ func (r *PendingRead) updateSnapshot(failure *record.Error) {
 	case failure == nil:
 		r.snapshot.expiresAt = min(r.snapshot.expiresAt, r.shard.engine.executor.Now()+finishedSnapshotTimeout)
 	}
-}
-
-// tableRead is the part of a read or lookup that runs in a task.
-type tableRead func(ctx context.Context, source *reader.Source) error
-
-// runPending runs what prepare returns, once the manifest is loaded, and again with a new call of
-// prepare if one of its tables was replaced meanwhile. It calls done later.
-func (s *Shard) runPending(prepare func() (tableRead, *record.Error), done func(*record.Error)) {
-	e := s.engine
-	p := &pendingTask{shard: s, prepare: prepare, done: done}
-	switch e.stats.PendingReadCount++; {
-	case e.stats.PendingReadCount > e.config.getMaxPendingCount():
-		p.failLater(record.Errorf(record.CodeUnavailable, "the owner of shard %d has reached its limit of %d reads that wait for tables", s.id, e.config.getMaxPendingCount()))
-	case s.manifest == nil:
-		s.waitForManifest(p.attempt)
-	default:
-		p.attempt(nil)
-	}
-}
-
-type pendingTask struct {
-	shard        *Shard
-	prepare      func() (tableRead, *record.Error)
-	done         func(*record.Error)
-	restartCount int
-}
-
-// attempt runs the task, unless what it has waited for has failed.
-func (p *pendingTask) attempt(failure *record.Error) {
-	s, e := p.shard, p.shard.engine
-	var read tableRead
-	if failure == nil && s.failure == nil {
-		read, failure = p.prepare()
-	}
-	if read == nil {
-		p.failLater(failure)
-		return
-	}
-	e.executor.Spawn(func(ctx context.Context) func() {
-		source := e.newReadSource(ctx)
-		err := read(ctx, source)
-		return func() {
-			source.Close()
-			missing, isMissing := errors.AsType[*reader.MissingTableError](err)
-			if p.restartCount++; isMissing && s.failure == nil && p.restartCount <= maxRestartCount {
-				s.resolveMissingTable(missing.ID, p.attempt)
-			} else {
-				p.finish(s.describeFailure(err))
-			}
-		}
-	})
-}
-
-func (p *pendingTask) failLater(failure *record.Error) {
-	p.shard.engine.executor.Spawn(func(context.Context) func() { return func() { p.finish(failure) } })
-}
-
-func (p *pendingTask) finish(failure *record.Error) {
-	if p.shard.engine.stats.PendingReadCount--; p.shard.failure != nil {
-		failure = p.shard.failure
-	}
-	p.done(failure)
-}
-
-// newReadSource returns the Source of a task that a client waits for.
-func (e *Engine) newReadSource(ctx context.Context) *reader.Source {
-	return reader.NewSource(bucket.WithPriority(ctx, bucket.PriorityRead), e.client.WithMaxAttempts(maxAttemptCount), e.config.Cache, &e.readBudget)
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -41,11 +42,24 @@ type snapshotSet struct {
 	pinnedBytes  int64
 }
 
-// createSnapshot returns nil if the node has too many.
+// evictSnapshot releases one of the snapshots for which isCandidate is true: of the account that has
+// the most, the one that has been idle longest. Abandoned exports so give way to running ones.
+func (e *Engine) evictSnapshot(isCandidate func(*snapshot) bool) {
+	candidates := slices.DeleteFunc(slices.Clone(e.snapshots.all), func(held *snapshot) bool { return !isCandidate(held) })
+	counts := map[string]int{}
+	for _, held := range candidates {
+		counts[string(held.account)]++
+	}
+	victim := slices.MinFunc(candidates, func(a, b *snapshot) int {
+		return cmp.Or(cmp.Compare(counts[string(b.account)], counts[string(a.account)]), cmp.Compare(a.expiresAt, b.expiresAt))
+	})
+	e.releaseSnapshots(func(held *snapshot) bool { return held == victim })
+}
+
 func (s *Shard) createSnapshot(account []byte) *snapshot {
 	set := &s.engine.snapshots
 	if len(set.all) == maxSnapshotCount {
-		return nil
+		s.engine.evictSnapshot(func(*snapshot) bool { return true })
 	}
 	set.createdCount++
 	created := &snapshot{
@@ -83,6 +97,10 @@ func (e *Engine) releaseSnapshots(isReleased func(*snapshot) bool) {
 
 func (e *Engine) expireSnapshots(now time.Duration) {
 	e.releaseSnapshots(func(held *snapshot) bool { return now >= min(held.expiresAt, held.deadline) })
+	// An export must not take the memory that writes need, so it fails instead.
+	for e.snapshots.pinnedBytes > e.config.MemtableLimitBytes/4 {
+		e.evictSnapshot(func(held *snapshot) bool { return held.pinnedBytes > 0 })
+	}
 }
 
 // limitSnapshots gives the shard's detached snapshots a deadline.
@@ -128,10 +146,7 @@ func (s *Shard) rebaseSnapshots(next *manifest.Manifest) {
 		for _, part := range held.view.Memtables {
 			held.pinnedBytes += part.PinnedBytes
 		}
-		// An export must not take the memory that writes need, so it fails instead.
-		if e.snapshots.pinnedBytes += held.pinnedBytes; e.snapshots.pinnedBytes > e.config.MemtableLimitBytes/4 && held.pinnedBytes > 0 {
-			held.deadline = 0
-		}
+		e.snapshots.pinnedBytes += held.pinnedBytes
 	}
 }
 

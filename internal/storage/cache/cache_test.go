@@ -1,149 +1,138 @@
-package cache
+package cache_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
+	"time"
 
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-func newTestCache(t *testing.T, config Config) *Cache {
-	c, err := New(config)
+const (
+	dataBytes, metadataBytes = 64 << 10, 16 << 10
+	retention                = time.Minute
+)
+
+func newCache(t *testing.T, config cache.Config) *cache.Cache {
+	c, err := cache.New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(c.Close)
 	return c
 }
 
-func newKey(number int) Key { return Key{Table: table.ID{Number: uint64(number)}} }
-
-func writeAndWait(c *Cache, key Key, class Class, data []byte) {
-	done := make(chan struct{})
-	c.WriteDisk(key, class, data, func() { close(done) })
-	<-done
+func newInfo(number uint64) *table.Info {
+	return &table.Info{ID: table.ID{Number: number}, DataBytes: dataBytes, MetadataBytes: metadataBytes}
 }
 
-func TestMemoryPrefersMetadataAndReusedBlocks(t *testing.T) {
-	const limitBytes = 100_000
-	c := newTestCache(t, Config{MemoryLimitBytes: limitBytes})
-	c.Put(newKey(0), ClassMetadata, "metadata", 1000)
-	for number := 1; number < 1000; number++ {
-		c.Put(newKey(number), ClassData, "block", 1000)
-		c.Get(newKey(1))
+func getKey(number int) cache.Key { return cache.Key{Table: table.ID{Number: uint64(number)}} }
+
+// claim applies a claim, completes the downloads, and returns their number.
+func claim(c *cache.Cache, now time.Duration, resident, history []*table.Info) int {
+	c.Update(now, []cache.Claim{{Resident: resident, History: history}}, retention)
+	downloads := c.ReserveDownloads(100, 1<<30)
+	for _, download := range downloads {
+		download.Finish(bytes.Repeat([]byte{1}, download.Range.StoredBytes))
 	}
-	if c.Get(newKey(0)) == nil || c.Get(newKey(1)) == nil || c.Get(newKey(2)) != nil {
-		t.Error("expected the metadata and the reused block to stay, and the unused block to go")
-	}
-	for number := 1000; number < 2000; number++ {
-		c.Put(newKey(number), ClassMetadata, "metadata", 1000)
-	}
-	if used := c.memory.usedBytes; used[ClassData]+used[ClassMetadata] > limitBytes || used[ClassData] < limitBytes/5 {
-		t.Errorf("the classes use %v of %d bytes", used, limitBytes)
+	return len(downloads)
+}
+
+func expectStored(t *testing.T, c *cache.Cache, info *table.Info, hasData, hasMetadata bool) {
+	t.Helper()
+	data, metadata := c.ReadDisk(t.Context(), info, info.GetDataLocation()), c.ReadDisk(t.Context(), info, info.GetMetadataLocation())
+	if data != nil != hasData || metadata != nil != hasMetadata {
+		t.Errorf("table %d has %d bytes of data and %d of metadata on disk, expected %v and %v", info.ID.Number, len(data), len(metadata), hasData, hasMetadata)
 	}
 }
 
-func TestDiskStaysWithinLimit(t *testing.T) {
-	const limitBytes = 1 << 20
-	directory := t.TempDir()
-	c := newTestCache(t, Config{DiskLimitBytes: limitBytes, Directory: directory})
-	writeAndWait(c, newKey(0), ClassMetadata, []byte("metadata"))
-	for number := 1; number <= 200; number++ {
-		writeAndWait(c, newKey(number), ClassData, bytes.Repeat([]byte{byte(number)}, 20_000))
+func TestMemoryKeepsMetadataAndReferencedBlocks(t *testing.T) {
+	c := newCache(t, cache.Config{MemoryLimitBytes: 100_000})
+	c.Put(getKey(0), cache.ClassMetadata, "metadata", 5000)
+	for number := 1; number < 100; number++ {
+		c.Put(getKey(number), cache.ClassData, number, 5000)
+		c.Get(getKey(1))
 	}
-	var usedBytes int64
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		info, _ := entry.Info()
-		usedBytes += info.Size()
+	if c.Get(getKey(0)) != "metadata" || c.Get(getKey(1)) != 1 || c.Get(getKey(2)) != nil || c.Get(getKey(99)) != 99 {
+		t.Error("expected the metadata, the referenced block and the newest block to stay, and an old block to go")
 	}
-	if usedBytes > limitBytes || usedBytes < limitBytes/2 {
-		t.Errorf("the files have %d bytes, the limit is %d", usedBytes, limitBytes)
-	}
-	inner := Key{newKey(200).Table, 19_998}
-	if string(c.ReadDisk(t.Context(), newKey(0), 8)) != "metadata" || !bytes.Equal(c.ReadDisk(t.Context(), inner, 2), []byte{200, 200}) {
-		t.Error("the metadata or the newest data is missing")
-	}
-	if c.ReadDisk(t.Context(), newKey(1), 1) != nil || c.ReadDisk(t.Context(), inner, 3) != nil {
-		t.Error("an evicted or partly stored range was returned")
+	if claim(c, 0, []*table.Info{newInfo(1)}, nil); c.Get(getKey(1)) == nil || c.Get(getKey(99)) != nil {
+		t.Error("expected only the claimed table to stay")
 	}
 }
 
-func TestToleratesAnyDirectory(t *testing.T) {
-	directory := t.TempDir()
-	stale, foreign := filepath.Join(directory, "qshard-1.cache"), filepath.Join(directory, "notes.txt")
-	if err := errors.Join(os.WriteFile(stale, nil, 0o600), os.WriteFile(foreign, nil, 0o600)); err != nil {
-		t.Fatal(err)
+func TestDiskPrefersResidentTables(t *testing.T) {
+	c := newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem), DiskLimitBytes: 2 * (dataBytes + metadataBytes)})
+	tables := []*table.Info{newInfo(0), newInfo(1), newInfo(2)}
+	if downloadCount := claim(c, 0, tables[:1], tables[2:]); downloadCount != 2 {
+		t.Errorf("two tables took %d downloads", downloadCount)
 	}
-	c := newTestCache(t, Config{DiskLimitBytes: 1 << 20, Directory: directory})
-	if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != "notes.txt" {
-		t.Errorf("the directory has %v, expected only the file that is not the cache's", entries)
+	for offset := int64(0); offset < dataBytes; offset += 8192 {
+		c.WriteDisk(tables[2], table.Location{Offset: offset, StoredBytes: 8192}, make([]byte, 8192))
 	}
-	if newTestCache(t, Config{DiskLimitBytes: 1 << 20, Directory: foreign}).HasDisk() {
-		t.Error("a regular file was accepted as the directory")
+	expectStored(t, c, tables[0], true, true)
+	claim(c, 0, tables[:2], tables[2:])
+	expectStored(t, c, tables[1], true, true)
+	expectStored(t, c, tables[2], false, false)
+	if downloadCount, stats := claim(c, 0, tables[:2], tables[2:]), c.GetStats(); downloadCount != 0 || stats.DiskBytes > stats.DiskLimitBytes {
+		t.Errorf("a full cache started %d downloads, with %+v", downloadCount, stats)
 	}
-	if err := os.RemoveAll(directory); err != nil {
-		t.Fatal(err)
-	}
-	if writeAndWait(c, newKey(1), ClassData, []byte("data")); c.ReadDisk(t.Context(), newKey(1), 4) != nil {
-		t.Error("a write to a removed directory was indexed")
-	}
+	claim(c, 0, tables[1:2], tables[2:])
+	expectStored(t, c, tables[0], false, false)
+	expectStored(t, c, tables[2], false, true)
 }
 
-func TestShareMergesLoadsButNotFailures(t *testing.T) {
-	for firstErr, expectedCount := range map[error]int64{nil: 1, errors.New("cancelled"): 5} {
-		synctest.Test(t, func(t *testing.T) {
-			c, release := newTestCache(t, Config{}), make(chan struct{})
-			var loadCount, successCount atomic.Int64
-			var callers sync.WaitGroup
-			for range 5 {
-				callers.Go(func() {
-					value, err := Share(c, newKey(1), 10, func() (string, error) {
-						if loadCount.Add(1) > 1 {
-							return "value", nil
-						}
-						<-release
-						return "value", firstErr
-					})
-					if err == nil && value == "value" {
-						successCount.Add(1)
-					}
-				})
-			}
-			synctest.Wait()
-			close(release)
-			if callers.Wait(); loadCount.Load() != expectedCount || successCount.Load() < 4 {
-				t.Errorf("%d loads served %d callers, expected %d loads", loadCount.Load(), successCount.Load(), expectedCount)
-			}
-		})
-	}
-}
-
-func TestPeekFindsValuesWithoutCountingThem(t *testing.T) {
-	c, err := New(Config{MemoryLimitBytes: 8 << 10})
-	if err != nil {
-		t.Fatal(err)
-	}
-	// The entries share a few buckets.
-	var keys []Key
-	for number := range MaxPeekCount {
-		keys = append(keys, Key{Offset: int64(number)})
-		c.Put(keys[number], ClassMetadata, number, 1)
-	}
-	const removedNumber = 5
-	c.Forget(&table.Info{DataBytes: removedNumber})
-	for number, value := range c.Peek(keys) {
-		if (value == nil) != (number == removedNumber) || value != nil && value != number {
-			t.Errorf("key %d has the value %v", number, value)
+func TestRestartKeepsOnlyFilesOfSameClusterAndTable(t *testing.T) {
+	config, info := cache.Config{Directory: t.TempDir(), DiskLimitBytes: 1 << 20, ClusterID: "a"}, newInfo(1)
+	for _, name := range []string{"qshard-123.cache", "notes.txt"} {
+		if err := os.WriteFile(filepath.Join(config.Directory, name), []byte("content"), 0o600); err != nil {
+			t.Fatal(err)
 		}
 	}
-	if hitCount, missCount := c.GetCounts(); hitCount+missCount != 0 {
-		t.Errorf("got %d hits and %d misses, expected none", hitCount, missCount)
+	claim(newCache(t, config), 0, []*table.Info{info}, nil)
+	restarted, twin := newCache(t, config), *info
+	twin.MetadataChecksum++
+	expectStored(t, restarted, info, true, true)
+	expectStored(t, restarted, &twin, false, false)
+	config.ClusterID = "b"
+	expectStored(t, newCache(t, config), info, false, false)
+	if entries, _ := os.ReadDir(config.Directory); len(entries) != 1 || entries[0].Name() != "notes.txt" {
+		t.Errorf("the directory has %v, expected only notes.txt", entries)
+	}
+}
+
+func TestUnclaimedFilesExpire(t *testing.T) {
+	files := new(cachetest.FileSystem)
+	claim(newCache(t, cache.Config{FileSystem: files}), 0, []*table.Info{newInfo(1)}, nil)
+	c := newCache(t, cache.Config{FileSystem: files})
+	c.AddTable(newInfo(2), make([]byte, dataBytes+metadataBytes), true)
+	if c.Update(retention-1, nil, retention); len(files.Files) != 4 {
+		t.Errorf("%d files remain within the retention, expected 4", len(files.Files))
+	}
+	if c.Update(retention, nil, retention); len(files.Files) != 0 {
+		t.Errorf("%d files remain after the retention", len(files.Files))
+	}
+}
+
+func TestFullDiskDelaysDownloads(t *testing.T) {
+	files, tables := &cachetest.FileSystem{IsFull: true}, []*table.Info{newInfo(1)}
+	c := newCache(t, cache.Config{FileSystem: files})
+	if claim(c, 0, tables, nil); claim(c, time.Second, tables, nil) != 0 || len(c.ListColdShards()) != 0 {
+		t.Error("expected no download, and no wait for one, right after a failed write")
+	}
+	files.IsFull = false
+	claim(c, time.Hour, tables, nil)
+	expectStored(t, c, tables[0], true, true)
+}
+
+func TestUnusableDirectoryLeavesMemoryCache(t *testing.T) {
+	if c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")}); c.HasDisk() {
+		t.Error("expected no disk cache")
+	}
+	if _, err := cache.New(cache.Config{DiskLimitBytes: -1}); err == nil {
+		t.Error("a negative limit was accepted")
 	}
 }

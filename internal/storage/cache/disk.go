@@ -1,241 +1,238 @@
 package cache
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"container/list"
+	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
-	"slices"
+	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/cespare/xxhash/v2"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const (
+	// filePattern also matches the files of earlier versions.
 	filePattern = "qshard-*.cache"
-	// fileCount is the number of files in a full cache, and so the granularity of eviction.
-	fileCount = 32
-	// extentBytes is the memory of an extent in the index.
-	extentBytes = 96
-	// minExtentCount keeps the disk useful beside a tiny memory cache.
-	minExtentCount = 1024
-	// These bound the writes that wait for the disk. The limit in bytes follows the memory cache,
-	// and the last write may exceed it.
-	minQueuedBytes = 2 << 20
-	maxQueuedBytes = 16 << 20
-	maxQueuedCount = 1024
-	// Data is admitted at the rate that would replace the whole cache in minResidence, but at least
-	// at minAdmissionBytesPerSecond. Beyond that, writes mostly evict each other and wear the disk.
-	minResidence               = 10 * time.Minute
-	minAdmissionBytesPerSecond = 16 << 20
-	admissionBurstBytes        = 128 << 20
+	// fileNameFormat has the hash of the cluster's ID, the table's ID and checksum, and the fileKind.
+	fileNameFormat = "qshard-%x-%d-%d-%d-%x-%d.cache"
+
+	defaultLimitDivisor  = 8
+	maxDefaultLimitBytes = 32 << 30
+	// pageBytes is the unit in which a file system allocates space.
+	pageBytes = 4 << 10
 )
 
-// cacheFile is an append-only file of extents. It has no structure of its own: the index is in
-// memory, and readers verify the table's checksums.
+// fileKind selects one of a table's files. The values are part of their names.
+type fileKind uint8
+
+const (
+	// kindMetadata and kindData hold all of the table's metadata, and all of its blocks.
+	kindMetadata fileKind = iota
+	kindData
+	// kindSparse holds some blocks, at their offsets in the table.
+	kindSparse
+	kindCount
+)
+
+func (k fileKind) getSection(info *table.Info) table.Location {
+	if k == kindMetadata {
+		return info.GetMetadataLocation()
+	}
+	return info.GetDataLocation()
+}
+
+// priority orders the files. One is evicted only for a file of a higher priority, or within
+// priorityHistoryData, so the others never displace each other in turn.
+type priority uint8
+
+const (
+	priorityHistoryData priority = iota
+	// priorityUnclaimed is for shards that the node may own again soon, as after a restart.
+	priorityUnclaimed
+	priorityHistoryMetadata
+	priorityResidentData
+	priorityResidentMetadata
+	priorityCount
+)
+
 type cacheFile struct {
-	handle    *os.File
-	sizeBytes int64
-	// tables has the table of each extent.
-	tables []table.ID
+	owner     *cachedTable
+	kind      fileKind
+	name      string
+	priority  priority
+	element   *list.Element
+	usedBytes int64
+	// lengthBytes is 0 until the file is written. It does not apply to kindSparse.
+	lengthBytes int64
 }
 
-// extent maps a range of a table to a range of a file.
-type extent struct {
-	offset, length int64
-	file           *cacheFile
-	fileOffset     int64
-}
-
-type diskWrite struct {
-	key     Key
-	class   Class
-	data    []byte
-	release func()
-}
-
-// diskCache appends to one file for each class, and evicts whole files, the oldest first. One
-// goroutine writes, so a slow or full disk delays no read and no checkpoint.
+// diskCache is the catalog of tables and their files. No file is read, written or removed under
+// its mutex.
 type diskCache struct {
-	directory       string
-	limitBytes      int64
-	maxExtentCount  int
-	queueLimitBytes int
-	logger          *slog.Logger
-	queue           chan diskWrite
-	admission       *rate.Limiter
-	writer          sync.WaitGroup
+	files                     FileSystem
+	clusterHash               uint64
+	limitBytes                int64
+	logger                    *slog.Logger
+	totalBytes, residentBytes atomic.Int64
 
-	// The writer alone uses these fields.
-	files       [classCount][]*cacheFile
-	extentCount int
-	hasFailed   bool
-
-	mutex       sync.Mutex
-	extents     map[table.ID][]extent
-	usedBytes   [classCount]int64
-	queuedBytes int
-	isClosed    bool
+	mutex  sync.Mutex
+	tables map[table.ID]*cachedTable
+	// unclaimed has the tables that no manifest in shards names.
+	unclaimed map[table.ID]*cachedTable
+	// shards is in the order of arrival.
+	shards []*cachedShard
+	// The front of a queue is its least recently used file.
+	queues    [priorityCount]list.List
+	usedBytes [priorityCount]int64
+	// evicted has the names of the files that unlock removes.
+	evicted []string
+	// now is the time of the last Update.
+	now time.Duration
+	// Until growsAt, which follows a failed write, the cache is limited to loweredLimitBytes.
+	growsAt           time.Duration
+	loweredLimitBytes int64
 }
 
-func openDiskCache(directory string, limitBytes, indexBytes int64, logger *slog.Logger) (*diskCache, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if isCacheFile, _ := filepath.Match(filePattern, entry.Name()); isCacheFile {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	d := &diskCache{
-		directory: directory, limitBytes: limitBytes, maxExtentCount: max(minExtentCount, int(indexBytes/extentBytes)), logger: logger,
-		queueLimitBytes: int(min(max(2*indexBytes, minQueuedBytes), maxQueuedBytes)),
-		admission:       rate.NewLimiter(rate.Limit(max(float64(limitBytes)/minResidence.Seconds(), minAdmissionBytesPerSecond)), admissionBurstBytes),
-		queue:           make(chan diskWrite, maxQueuedCount), extents: map[table.ID][]extent{},
-	}
-	d.writer.Go(d.runWriter)
-	return d, nil
+func newDiskCache(clusterID string, logger *slog.Logger) *diskCache {
+	return &diskCache{clusterHash: xxhash.Sum64String(clusterID), logger: logger, tables: map[table.ID]*cachedTable{}, unclaimed: map[table.ID]*cachedTable{}}
 }
 
-func (d *diskCache) close() {
-	d.mutex.Lock()
-	if !d.isClosed {
-		d.isClosed = true
-		close(d.queue)
-	}
-	d.mutex.Unlock()
-	d.writer.Wait()
-}
-
-func (d *diskCache) read(ctx context.Context, key Key, length int64) []byte {
-	var found extent
-	d.mutex.Lock()
-	// The newest extent comes first, so a refetched copy hides a damaged one.
-	for _, candidate := range slices.Backward(d.extents[key.Table]) {
-		if candidate.offset <= key.Offset && key.Offset+length <= candidate.offset+candidate.length {
-			found = candidate
-			break
-		}
-	}
-	d.mutex.Unlock()
-	if found.file == nil {
-		return nil
-	}
-	data := bucket.Allocate(ctx, int(length))
-	if _, err := found.file.handle.ReadAt(data, found.fileOffset+key.Offset-found.offset); err != nil {
-		return nil // The file was evicted or truncated.
-	}
-	return data
-}
-
-func (d *diskCache) hasMetadataRoom(sizeBytes int64) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.usedBytes[ClassMetadata]+sizeBytes <= getMetadataLimit(d.limitBytes)
-}
-
-func (d *diskCache) enqueue(write diskWrite) (isAccepted bool) {
-	size := len(write.data)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isClosed || size == 0 || int64(size) > d.limitBytes/4 || len(d.queue) == cap(d.queue) || d.queuedBytes > d.queueLimitBytes {
-		return false
-	}
-	if write.class == ClassData && !d.admission.AllowN(time.Now(), size) {
-		return false
-	}
-	d.queuedBytes += size
-	d.queue <- write
-	return true
-}
-
-func (d *diskCache) runWriter() {
-	for write := range d.queue {
-		if err := d.write(write); err != nil {
-			if !d.hasFailed {
-				d.logger.Warn("a write to the disk cache failed", "directory", d.directory, "error", err)
-			}
-			// On a full disk, this makes room for the next write.
-			d.hasFailed = true
-			d.evictFile()
-		}
-		d.mutex.Lock()
-		d.queuedBytes -= len(write.data)
-		d.mutex.Unlock()
-		write.release()
-	}
-	for d.evictFile() {
-	}
-}
-
-func (d *diskCache) write(write diskWrite) error {
-	size := int64(len(write.data))
-	for (d.usedBytes[ClassData]+d.usedBytes[ClassMetadata]+size > d.limitBytes || d.extentCount >= d.maxExtentCount) && d.evictFile() {
-	}
-	file, err := d.getOpenFile(write.class)
+// open adopts the cluster's files, and removes any other cache file.
+func (d *diskCache) open(files FileSystem, limitBytes int64) error {
+	listed, freeBytes, err := files.List()
 	if err != nil {
 		return err
 	}
-	fileOffset := file.sizeBytes
-	// A failed write may have used some of its space.
-	_, err = file.handle.WriteAt(write.data, fileOffset)
-	file.sizeBytes += size
+	d.files = files
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.usedBytes[write.class] += size
-	if err == nil {
-		file.tables = append(file.tables, write.key.Table)
-		d.extents[write.key.Table] = append(d.extents[write.key.Table], extent{write.key.Offset, size, file, fileOffset})
-		d.extentCount++
-	}
-	return err
-}
-
-func (d *diskCache) getOpenFile(class Class) (*cacheFile, error) {
-	if files := d.files[class]; len(files) > 0 {
-		if last := files[len(files)-1]; last.sizeBytes < d.limitBytes/fileCount && len(last.tables) < d.maxExtentCount/fileCount {
-			return last, nil
+	defer d.unlock()
+	for _, info := range listed {
+		if isCacheFile, _ := path.Match(filePattern, info.Name); isCacheFile && !d.adoptFile(info) {
+			d.evicted = append(d.evicted, info.Name)
 		}
 	}
-	handle, err := os.CreateTemp(d.directory, filePattern)
-	if err != nil {
-		return nil, err
-	}
-	file := &cacheFile{handle: handle}
-	d.files[class] = append(d.files[class], file)
-	return file, nil
+	d.limitBytes = cmp.Or(limitBytes, min((freeBytes+d.totalBytes.Load())/defaultLimitDivisor, maxDefaultLimitBytes))
+	d.makeRoom(0)
+	return nil
 }
 
-// evictFile removes one file, and reports whether there was one.
-func (d *diskCache) evictFile() bool {
-	class := selectVictimClass(&d.usedBytes, d.limitBytes)
-	if len(d.files[class]) == 0 {
+func (d *diskCache) formatFileName(t *cachedTable, kind fileKind) string {
+	return fmt.Sprintf(fileNameFormat, d.clusterHash, t.id.Shard, t.id.Epoch, t.id.Number, t.checksum, kind)
+}
+
+func (d *diskCache) adoptFile(info FileInfo) bool {
+	var parsed cachedTable
+	var kind fileKind
+	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64), &parsed.id.Shard, &parsed.id.Epoch, &parsed.id.Number, &parsed.checksum, &kind)
+	if err != nil || kind >= kindCount || d.formatFileName(&parsed, kind) != info.Name || info.SizeBytes == 0 {
 		return false
 	}
-	file := d.files[class][0]
-	d.files[class] = slices.Delete(d.files[class], 0, 1)
-	d.extentCount -= len(file.tables)
+	file := d.addFile(d.addTable(parsed.id, parsed.checksum), kind)
+	file.lengthBytes = info.SizeBytes
+	d.addUsedBytes(file, info.AllocatedBytes)
+	return true
+}
 
-	d.mutex.Lock()
-	d.usedBytes[class] -= file.sizeBytes
-	for _, id := range file.tables {
-		d.extents[id] = slices.DeleteFunc(d.extents[id], func(candidate extent) bool { return candidate.file == file })
-		if len(d.extents[id]) == 0 {
-			delete(d.extents, id)
+// unlock releases the mutex, and then removes the evicted files. If one was written again
+// meanwhile, its next read fails and discards it.
+func (d *diskCache) unlock() {
+	evicted := d.evicted
+	d.evicted = nil
+	d.mutex.Unlock()
+	for _, name := range evicted {
+		if err := d.files.Remove(name); err != nil {
+			d.logger.Warn("removing a cache file failed", "error", err)
 		}
 	}
-	d.mutex.Unlock()
-	// The file is disposable, and may already have been removed with its directory.
-	_ = file.handle.Close()
-	_ = os.Remove(file.handle.Name())
-	return true
+}
+
+func (d *diskCache) addFile(t *cachedTable, kind fileKind) *cacheFile {
+	file := &cacheFile{owner: t, kind: kind, name: d.formatFileName(t, kind), priority: t.getPriority(kind)}
+	t.files[kind], file.element = file, d.queues[file.priority].PushBack(file)
+	return file
+}
+
+func (d *diskCache) addUsedBytes(file *cacheFile, sizeBytes int64) {
+	file.usedBytes += sizeBytes
+	d.usedBytes[file.priority] += sizeBytes
+	d.totalBytes.Add(sizeBytes)
+}
+
+// updatePriorities follows a change of the table's role.
+func (d *diskCache) updatePriorities(t *cachedTable) {
+	for _, file := range t.files {
+		if file == nil || file.priority == t.getPriority(file.kind) {
+			continue
+		}
+		d.queues[file.priority].Remove(file.element)
+		d.usedBytes[file.priority] -= file.usedBytes
+		file.priority = t.getPriority(file.kind)
+		file.element = d.queues[file.priority].PushBack(file)
+		d.usedBytes[file.priority] += file.usedBytes
+	}
+}
+
+func (f *cacheFile) isCurrent() bool { return f != nil && f.owner.files[f.kind] == f }
+
+// evict accepts nil, and a file that was evicted before.
+func (d *diskCache) evict(file *cacheFile) {
+	if !file.isCurrent() {
+		return
+	}
+	d.queues[file.priority].Remove(file.element)
+	d.addUsedBytes(file, -file.usedBytes)
+	file.owner.files[file.kind], d.evicted = nil, append(d.evicted, file.name)
+	if shard := file.owner.shard; shard != nil && file.priority != priorityHistoryData {
+		shard.isComplete = false
+	}
+}
+
+func (d *diskCache) getLimitBytes() int64 {
+	if d.now < d.growsAt {
+		return d.loweredLimitBytes
+	}
+	return d.limitBytes
+}
+
+func roundToPages(sizeBytes int) int64 { return int64(sizeBytes+pageBytes-1) / pageBytes * pageBytes }
+
+func (d *diskCache) hasRoom(needed priority, sizeBytes int64) bool {
+	for _, usedBytes := range d.usedBytes[max(needed, priorityHistoryData+1):] {
+		sizeBytes += usedBytes
+	}
+	return sizeBytes <= d.getLimitBytes()
+}
+
+func (d *diskCache) makeRoom(sizeBytes int64) {
+	for index := range d.queues {
+		for queue := &d.queues[index]; queue.Len() > 0 && d.totalBytes.Load()+sizeBytes > d.getLimitBytes(); {
+			d.evict(queue.Front().Value.(*cacheFile))
+		}
+	}
+}
+
+// reserve returns the file to which the caller must write lengthBytes, or nil if there is no room
+// or no need.
+func (d *diskCache) reserve(t *cachedTable, kind fileKind, lengthBytes int) *cacheFile {
+	sizeBytes, isStored := roundToPages(lengthBytes), t.files[kind] != nil
+	if kind == kindSparse {
+		// An unaligned range touches one more page.
+		sizeBytes, isStored = sizeBytes+pageBytes, t.files[kindData] != nil
+	}
+	if isStored || lengthBytes == 0 || !d.hasRoom(t.getPriority(kind), sizeBytes) {
+		return nil
+	}
+	if kind == kindData {
+		d.evict(t.files[kindSparse])
+	}
+	if d.makeRoom(sizeBytes); t.files[kind] == nil {
+		d.addFile(t, kind)
+	}
+	d.addUsedBytes(t.files[kind], sizeBytes)
+	return t.files[kind]
 }

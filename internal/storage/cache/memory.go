@@ -1,157 +1,147 @@
 package cache
 
 import (
-	"hash/maphash"
-	"math/bits"
+	"container/list"
 	"sync"
+	"sync/atomic"
 
-	"github.com/wuhollow/qshard/internal/prefetch"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// memoryEntryOverheadBytes covers the entry and the value's header.
-const memoryEntryOverheadBytes = 256
+// Class is the priority of an entry in memory. Metadata may fill three quarters of the limit.
+type Class uint8
 
-// bytesPerBucket of the limit get at least one bucket, so the table never has to grow under the mutex.
-const bytesPerBucket = 4 << 10
+// The classes.
+const (
+	ClassData Class = iota
+	ClassMetadata
+	classCount
+)
 
-var hashSeed = maphash.MakeSeed()
+// memoryEntryOverheadBytes covers the entry, its map slots and the value's header.
+const memoryEntryOverheadBytes = 400
 
-// memoryEntry is in one bucket's chain and in one queue. A lookup reads only its first cache line.
 type memoryEntry struct {
-	key          Key
-	value        any
-	nextInBucket *memoryEntry
+	value any
 	// isReferenced gives the entry a second chance, so a hit moves nothing.
-	isReferenced bool
+	isReferenced atomic.Bool
 	class        Class
-
-	sizeBytes      int64
-	previous, next *memoryEntry
+	key          Key
+	sizeBytes    int64
 }
 
-// memoryCache evicts with one CLOCK queue for each class. It has its own hash table, because a
-// lookup in that takes two cache misses, and peek can overlap those of several keys.
+// memoryCache evicts with one CLOCK queue for each class.
 type memoryCache struct {
 	limitBytes int64
+	// entries maps a Key to its *memoryEntry. A load from it takes no lock, so no task can delay
+	// the event loop.
+	entries             sync.Map
+	hitCount, missCount atomic.Int64
 
-	mutex sync.Mutex
-	// buckets has a power-of-two length.
-	buckets []*memoryEntry
-	// queues are the sentinels of circular lists, whose oldest entry is next.
-	queues              [classCount]memoryEntry
-	usedBytes           [classCount]int64
-	hitCount, missCount int64
+	// mutex serializes changes. The front of a queue is its oldest entry.
+	mutex     sync.Mutex
+	queues    [classCount]list.List
+	usedBytes [classCount]int64
+	elements  map[table.ID]map[int64]*list.Element
 }
 
-func newMemoryCache(limitBytes int64) *memoryCache {
-	m := &memoryCache{limitBytes: limitBytes, buckets: make([]*memoryEntry, 1<<bits.Len64(uint64(limitBytes/bytesPerBucket)))}
-	for class := range m.queues {
-		sentinel := &m.queues[class]
-		sentinel.previous, sentinel.next = sentinel, sentinel
-	}
-	return m
-}
-
-func (m *memoryCache) getBucket(key Key) **memoryEntry {
-	return &m.buckets[maphash.Comparable(hashSeed, key)&uint64(len(m.buckets)-1)]
-}
-
-// findLink returns the pointer to the entry of key in the chain at link, or the nil that ends it.
-func findLink(link **memoryEntry, key Key) **memoryEntry {
-	for *link != nil && (*link).key != key {
-		link = &(*link).nextInBucket
-	}
-	return link
-}
-
-func (m *memoryCache) get(key Key) any {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	entry := *findLink(m.getBucket(key), key)
-	if entry == nil {
-		m.missCount++
+func (c *Cache) findEntry(key Key) *memoryEntry {
+	if c == nil {
 		return nil
 	}
-	m.hitCount++
-	entry.isReferenced = true
+	found, _ := c.memory.entries.Load(key)
+	entry, _ := found.(*memoryEntry)
+	return entry
+}
+
+// Get returns a value from memory, or nil. The event loop may call it.
+func (c *Cache) Get(key Key) any {
+	entry := c.findEntry(key)
+	if entry == nil {
+		if c != nil {
+			c.memory.missCount.Add(1)
+		}
+		return nil
+	}
+	if c.memory.hitCount.Add(1); !entry.isReferenced.Load() {
+		entry.isReferenced.Store(true)
+	}
 	return entry.value
 }
 
-func (m *memoryCache) peek(keys []Key) (values [MaxPeekCount]any) {
-	var buckets [MaxPeekCount]**memoryEntry
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for index, key := range keys {
-		buckets[index] = m.getBucket(key)
-		prefetch.Load(buckets[index])
+// Peek is Get for a value that is used once: it does not delay its eviction.
+func (c *Cache) Peek(key Key) any {
+	if entry := c.findEntry(key); entry != nil {
+		return entry.value
 	}
-	for _, bucket := range buckets[:len(keys)] {
-		if first := *bucket; first != nil {
-			prefetch.Load(&first.key)
-		}
-	}
-	for index, key := range keys {
-		if entry := *findLink(buckets[index], key); entry != nil {
-			values[index] = entry.value
-		}
-	}
-	return values
+	return nil
 }
 
-func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
-	entry := &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes + memoryEntryOverheadBytes}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if *findLink(m.getBucket(key), key) != nil || entry.sizeBytes > m.limitBytes/4 {
+// Put stores an immutable value in memory.
+func (c *Cache) Put(key Key, class Class, value any, sizeBytes int64) {
+	if sizeBytes += memoryEntryOverheadBytes; c == nil || sizeBytes > c.memory.limitBytes/4 {
 		return
 	}
-	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+entry.sizeBytes > m.limitBytes {
-		if oldest := m.queues[selectVictimClass(&m.usedBytes, m.limitBytes)].next; oldest.isReferenced {
-			oldest.isReferenced = false
-			oldest.dequeue()
-			m.enqueue(oldest)
-		} else {
-			m.removeKey(oldest.key)
+	m, entry := &c.memory, &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if _, isPresent := m.entries.LoadOrStore(key, entry); isPresent {
+		return
+	}
+	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+sizeBytes > m.limitBytes {
+		m.advanceClock()
+	}
+	if m.elements == nil {
+		m.elements = map[table.ID]map[int64]*list.Element{}
+	}
+	if m.elements[key.Table] == nil {
+		m.elements[key.Table] = map[int64]*list.Element{}
+	}
+	m.elements[key.Table][key.Offset] = m.queues[class].PushBack(entry)
+	m.usedBytes[class] += sizeBytes
+}
+
+// GetDataCapacity returns the bytes of memory that metadata leaves for ClassData.
+func (c *Cache) GetDataCapacity() int64 {
+	if c == nil {
+		return 0
+	}
+	c.memory.mutex.Lock()
+	defer c.memory.mutex.Unlock()
+	return c.memory.limitBytes - c.memory.usedBytes[ClassMetadata]
+}
+
+func (m *memoryCache) advanceClock() {
+	queue := &m.queues[ClassData]
+	if queue.Len() == 0 || m.usedBytes[ClassMetadata] > m.limitBytes/4*3 {
+		queue = &m.queues[ClassMetadata]
+	}
+	if oldest := queue.Front(); oldest.Value.(*memoryEntry).isReferenced.Swap(false) {
+		queue.MoveToBack(oldest)
+	} else {
+		m.remove(oldest)
+	}
+}
+
+func (m *memoryCache) remove(element *list.Element) {
+	entry := element.Value.(*memoryEntry)
+	m.entries.Delete(entry.key)
+	m.queues[entry.class].Remove(element)
+	m.usedBytes[entry.class] -= entry.sizeBytes
+	if delete(m.elements[entry.key.Table], entry.key.Offset); len(m.elements[entry.key.Table]) == 0 {
+		delete(m.elements, entry.key.Table)
+	}
+}
+
+// retainTables removes the entries of all other tables.
+func (m *memoryCache) retainTables(isRetained func(table.ID) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, elements := range m.elements {
+		if !isRetained(id) {
+			for _, element := range elements {
+				m.remove(element)
+			}
 		}
 	}
-	bucket := m.getBucket(key)
-	entry.nextInBucket, *bucket = *bucket, entry
-	m.enqueue(entry)
-	m.usedBytes[class] += entry.sizeBytes
-}
-
-func (m *memoryCache) enqueue(entry *memoryEntry) {
-	sentinel := &m.queues[entry.class]
-	entry.previous, entry.next = sentinel.previous, sentinel
-	sentinel.previous.next, sentinel.previous = entry, entry
-}
-
-func (e *memoryEntry) dequeue() { e.previous.next, e.next.previous = e.next, e.previous }
-
-// removeKey requires the mutex.
-func (m *memoryCache) removeKey(key Key) {
-	link := findLink(m.getBucket(key), key)
-	if entry := *link; entry != nil {
-		*link = entry.nextInBucket
-		entry.dequeue()
-		m.usedBytes[entry.class] -= entry.sizeBytes
-	}
-}
-
-func (m *memoryCache) remove(key Key) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.removeKey(key)
-}
-
-func (m *memoryCache) hasMetadataRoom(sizeBytes int64) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.usedBytes[ClassMetadata]+sizeBytes <= getMetadataLimit(m.limitBytes)
-}
-
-func (m *memoryCache) getCounts() (hitCount, missCount int64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.hitCount, m.missCount
 }

@@ -1,20 +1,16 @@
 package reader
 
 import (
-	"bytes"
-
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// The work that one read may do on the event loop. Opening a scan counts as scanCost rows.
+// The work that one read may do on the event loop, and in a task before it yields its processor.
+// Opening a scan counts as scanCost rows, and a row as one more for each bytesPerRow.
 const (
-	maxInlineRowCount = 2048
-	maxInlineBytes    = 1 << 20
-	scanCost          = 64
+	maxWorkRowCount = 2048
+	scanCost        = 32
+	bytesPerRow     = 1 << 10
 )
 
 var (
@@ -22,17 +18,38 @@ var (
 	errAccountNotFound = record.Errorf(record.CodeNotFound, "the account does not exist")
 )
 
+// Request is the read of one page.
+type Request struct {
+	Query *record.Query
+	// Snapshot is what the page of an export names.
+	Snapshot uint64
+	// Recorder may be nil. The read then fails with ErrUnknownGap instead of passing one.
+	Recorder *GapRecorder
+}
+
 // pageWriter appends rows to a page until it reaches its limits.
 type pageWriter struct {
-	source              *Source
-	query               *record.Query
-	data                []byte
-	limit               int
-	rowCount, sizeBytes int
-	visitedRowCount     int
-	hasMore             bool
-	revision            record.Position
-	snapshot            uint64
+	Request
+	source *Source
+	view   *View
+
+	data                       []byte
+	limit, rowCount, sizeBytes int
+	hasMore                    bool
+	revision                   record.Position
+	// workRowCount counts since the read last yielded, and tombstoneCount since its last record.
+	workRowCount, tombstoneCount int
+}
+
+// countWork ends a read on the loop that has done enough. A task yields, or ends with its context.
+func (w *pageWriter) countWork(rowCount int) error {
+	if w.workRowCount += rowCount; w.workRowCount <= maxWorkRowCount {
+		return nil
+	}
+	if w.workRowCount = 0; !w.source.canBlock() {
+		return ErrWouldBlock
+	}
+	return w.source.yield()
 }
 
 // add appends next, or sets hasMore if the page is full.
@@ -42,8 +59,8 @@ func (w *pageWriter) add(next *record.Row) error {
 	if w.hasMore = w.rowCount == w.limit || w.rowCount > 0 && w.sizeBytes > record.MaxPageBytes; w.hasMore {
 		return nil
 	}
-	if !w.source.canBlock() && w.sizeBytes > maxInlineBytes && w.rowCount > 0 {
-		return ErrWouldBlock
+	if err := w.countWork(rowBytes / bytesPerRow); err != nil {
+		return err
 	}
 	// A growing page has spare capacity, and is briefly held twice.
 	if err := w.source.reservePage(2 * int64(rowBytes)); err != nil {
@@ -56,47 +73,35 @@ func (w *pageWriter) add(next *record.Row) error {
 
 func (w *pageWriter) addRecord(next *row.Row) error {
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
-	if !w.query.KeysOnly && next.Revision != w.query.IfNotRevision {
+	if !w.Query.KeysOnly && next.Revision != w.Query.IfNotRevision {
 		result.Value = next.Value
 	}
 	return w.add(&result)
-}
-
-// readRecord returns the next row of rows that is not a tombstone, or nil.
-func (w *pageWriter) readRecord(rows row.Iterator) (*row.Row, error) {
-	for {
-		if w.visitedRowCount++; w.visitedRowCount > maxInlineRowCount && !w.source.canBlock() {
-			return nil, ErrWouldBlock
-		}
-		if next, err := rows.Next(); next == nil || !next.IsTombstone {
-			return next, err
-		}
-	}
 }
 
 func (w *pageWriter) finish(err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record.AppendPageTrailer(w.data, w.revision, w.snapshot, w.hasMore), nil
+	return record.AppendPageTrailer(w.data, w.revision, w.Snapshot, w.hasMore), nil
 }
 
-// AppendPage appends the result of any query but QueryAccounts, and reports its HasMore. The
-// page of an export names snapshot.
-func (v *View) AppendPage(dst []byte, s *Source, query *record.Query, snapshot uint64) (page []byte, hasMore bool, err error) {
-	w := pageWriter{source: s, query: query, data: dst, limit: query.Limit, snapshot: snapshot}
+// AppendPage appends the result of a query of one account, and reports its HasMore.
+func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, hasMore bool, err error) {
+	query := request.Query
+	w := pageWriter{Request: request, source: s, view: v, data: dst, limit: query.Limit}
 	switch query.Kind {
 	case record.QueryRecord:
-		err = v.writeRecord(&w, query)
+		err = w.writeRecord()
 	case record.QueryRecords:
-		err = v.writeRecords(&w, newListScan(s, query))
+		err = w.writeRange(getListRange(query), query.Reverse)
 	case record.QueryAccount:
-		err = v.writeRevision(&w, query)
+		err = w.writeRevision()
 	case record.QueryCollections:
-		err = v.writeCollections(&w, query)
+		err = w.writeCollections()
 	case record.QueryExport:
-		if err = v.writeRevision(&w, query); err == nil {
-			err = v.writeRecords(&w, newExportScan(s, query))
+		if err = w.writeRevision(); err == nil {
+			err = w.writeRange(getAccountRange(query.Account, query.Collection, row.GetSuccessor(query.Key)), false)
 		}
 	default:
 		err = record.Errorf(record.CodeInvalidArgument, "query kind %d does not read one account", query.Kind)
@@ -105,8 +110,8 @@ func (v *View) AppendPage(dst []byte, s *Source, query *record.Query, snapshot u
 	return page, w.hasMore, err
 }
 
-func (v *View) writeRecord(w *pageWriter, query *record.Query) error {
-	found, err := v.FindRecord(w.source, &row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key})
+func (w *pageWriter) writeRecord() error {
+	found, err := w.view.FindRecord(w.source, &row.Key{Account: w.Query.Account, Collection: w.Query.Collection, Name: w.Query.Key})
 	if err != nil {
 		return err
 	}
@@ -117,118 +122,9 @@ func (v *View) writeRecord(w *pageWriter, query *record.Query) error {
 	return w.addRecord(&found)
 }
 
-func (v *View) writeRevision(w *pageWriter, query *record.Query) (err error) {
-	if w.revision, err = v.FindRevision(w.source, query.Account); err == nil && w.revision.IsZero() {
+func (w *pageWriter) writeRevision() (err error) {
+	if w.revision, err = w.view.FindRevision(w.source, w.Query.Account); err == nil && w.revision.IsZero() {
 		return errAccountNotFound
 	}
 	return err
-}
-
-// getAccountRange returns the keys of account from (collection, name) on.
-func getAccountRange(account, collection, name []byte) row.Range {
-	return row.Range{Start: row.Key{Account: account, Collection: collection, Name: name}, End: row.Key{Account: account, Collection: row.MaxName}}
-}
-
-func newListScan(s *Source, query *record.Query) *scan {
-	c := &scan{source: s, bounds: getAccountRange(query.Account, query.Collection, query.Start), isReverse: query.Reverse, expectedRowCount: query.Limit + 1}
-	c.bounds.End.Collection, c.bounds.End.Name = query.Collection, row.MaxName
-	if len(query.End) > 0 {
-		c.bounds.End.Name = query.End
-	}
-	switch {
-	case len(query.Key) == 0:
-	case query.Reverse && bytes.Compare(query.Key, c.bounds.End.Name) < 0:
-		c.bounds.End.Name = query.Key
-	case !query.Reverse && bytes.Compare(query.Key, query.Start) >= 0:
-		c.bounds.Start.Name = row.GetSuccessor(query.Key)
-	}
-	if c.bounds.Start.Compare(&c.bounds.End) > 0 {
-		c.bounds.End = c.bounds.Start
-	}
-	return c
-}
-
-func newExportScan(s *Source, query *record.Query) *scan {
-	bounds := getAccountRange(query.Account, query.Collection, row.GetSuccessor(query.Key))
-	return &scan{source: s, bounds: bounds, expectedRowCount: query.Limit + 1, isSequential: true}
-}
-
-func (v *View) writeRecords(w *pageWriter, c *scan) error {
-	rows, err := c.open(v)
-	for err == nil && !w.hasMore {
-		var next *row.Row
-		if next, err = w.readRecord(rows); next == nil {
-			break
-		}
-		err = w.addRecord(next)
-	}
-	return err
-}
-
-// writeCollections seeks past each collection, so its cost does not depend on their sizes.
-func (v *View) writeCollections(w *pageWriter, query *record.Query) error {
-	for previous := query.Collection; !w.hasMore; {
-		w.visitedRowCount += scanCost
-		c := scan{source: w.source, bounds: getAccountRange(query.Account, previous, row.MaxName), expectedRowCount: 1}
-		rows, err := c.open(v)
-		if err != nil {
-			return err
-		}
-		first, err := w.readRecord(rows)
-		if first == nil {
-			return err
-		}
-		previous = bytes.Clone(first.Collection)
-		if err := w.add(&record.Row{Collection: previous}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ListAccounts returns the page of a QueryAccounts over immutable memtables and the tables of m.
-// It reads no data block. The Source must be able to block.
-func ListAccounts(s *Source, memtables []*memtable.Memtable, m *manifest.Manifest, query *record.Query) ([]byte, error) {
-	bounds := &row.Range{Start: row.Key{Account: row.GetSuccessor(query.Account)}, End: row.Everything.End}
-	var inputs []row.Iterator
-	for _, source := range memtables {
-		inputs = append(inputs, source.Sort().Iterate(bounds, false))
-	}
-	var firstTables []*table.Info
-	for _, run := range m.Runs {
-		if tables := run.FindTables(bounds); len(tables) > 0 {
-			firstTables = append(firstTables, tables[0])
-			inputs = append(inputs, iterateAccounts(s, tables, bounds))
-		}
-	}
-	_, err := s.LoadMetadata(firstTables...)
-	w, accounts := pageWriter{source: s, limit: query.Limit}, row.Merge(inputs, false)
-	for err == nil && !w.hasMore {
-		var next *row.Row
-		if next, err = accounts.Next(); next == nil {
-			break
-		}
-		if !next.IsDeletedAccount() {
-			err = w.add(&record.Row{Key: next.Account, Revision: next.Revision})
-		}
-	}
-	return w.finish(err)
-}
-
-// iterateAccounts returns the account rows of consecutive tables, each account once.
-func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range) row.Iterator {
-	return row.Concatenate(len(tables), func(index int) (row.Iterator, error) {
-		rest := *bounds
-		if index > 0 {
-			rest.Start.Account = row.GetSuccessor(tables[index-1].Last.Account)
-		}
-		if bytes.Compare(tables[index].Last.Account, rest.Start.Account) < 0 {
-			return nil, nil
-		}
-		loaded, err := s.LoadMetadata(tables[index])
-		if err != nil {
-			return nil, err
-		}
-		return loaded[0].IterateAccounts(&rest), nil
-	})
 }

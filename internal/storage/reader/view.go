@@ -3,6 +3,7 @@ package reader
 import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -16,6 +17,8 @@ type View struct {
 	Memtables []memtable.Account
 	// Manifest is nil if the tables are unknown. A read that needs them then fails with ErrWouldBlock.
 	Manifest *manifest.Manifest
+	// Gaps are known to hold no record.
+	Gaps Gaps
 }
 
 // AddMemtable appends the account's part of a memtable that is older than those added before.
@@ -32,65 +35,92 @@ func (v *View) hidesTables() bool {
 	return len(v.Memtables) > 0 && v.Memtables[len(v.Memtables)-1].DeletionIndex != 0
 }
 
-// visitRuns calls visit, the newest run first, for each run with visible rows of key.Account,
-// until it returns true. The metadata is that of run.FindTable(key). With a keyHash, which must be
-// that of key, it may also skip runs that lack key, and visit others without the account row.
-func (v *View) visitRuns(s *Source, key *row.Key, keyHash *uint64, visit func(manifest.Run, *table.Metadata, row.Row) (isDone bool, err error)) error {
+// runSet selects the runs that a read overlays with the memtables.
+type runSet uint8
+
+const (
+	// allRuns has every record.
+	allRuns runSet = iota
+	// residentRuns, the recent runs and then the heads, has those above their collection's floor.
+	residentRuns
+)
+
+// findTable returns the run at index, where the heads follow m.Runs, and its FindTable(key). The
+// table is nil if the set lacks it.
+func (set runSet) findTable(m *manifest.Manifest, index int, key *row.Key) (manifest.Run, *table.Info) {
+	if index == len(m.Runs) {
+		if set == allRuns {
+			return nil, nil
+		}
+		return m.Heads, m.Heads.FindTable(key)
+	}
+	info := m.Runs[index].FindTable(key)
+	if info != nil && set == residentRuns && !heads.IsRecent(m, info) {
+		return nil, nil
+	}
+	return m.Runs[index], info
+}
+
+// layer is a run with visible rows of an account.
+type layer struct {
+	run     manifest.Run
+	isHeads bool
+	// partition is that of the key for which the run was visited, in the table info.
+	info      *table.Info
+	partition *table.Partition
+	account   table.Account
+}
+
+// visitLayers calls visit for each layer of key.Account, the newest first, until it returns true.
+// With a keyHash, which must be that of key, it may also skip layers that lack key, and visit runs
+// without reading the account.
+func (v *View) visitLayers(s *Source, set runSet, key *row.Key, keyHash *uint64, visit func(layer) (isDone bool, err error)) error {
+	m := v.Manifest
 	if v.hidesTables() {
 		return nil
-	}
-	if v.Manifest == nil {
+	} else if m == nil {
 		return ErrWouldBlock
 	}
-	if len(v.Manifest.Runs) > 1 {
-		s.prefetchRuns(v.Manifest.Runs, key, keyHash)
-	}
-	for index, run := range v.Manifest.Runs {
-		metadata, err := s.loadFirstMetadata(v.Manifest.Runs[index:], key)
+	for index := range len(m.Runs) + 1 {
+		l := layer{isHeads: index == len(m.Runs)}
+		if l.run, l.info = set.findTable(m, index, key); l.info == nil {
+			continue
+		}
+		var err error
+		l.partition, err = s.loadKeyPartition(l.info, key, func() (others []*table.Info) {
+			for older := index + 1; older <= len(m.Runs); older++ {
+				if _, info := set.findTable(m, older, key); info != nil {
+					others = append(others, info)
+				}
+			}
+			return others
+		})
 		if err != nil {
 			return err
 		}
 		// The filter is faster than the directory, but says nothing about deletions.
-		isFiltered := metadata != nil && keyHash != nil && metadata.Info.MaxDeletionIndex == 0
-		if metadata == nil || isFiltered && !metadata.MayContain(*keyHash) {
+		isFiltered := keyHash != nil && l.info.MaxDeletionIndex == 0 && !l.isHeads
+		if isFiltered && !l.partition.MayContain(*keyHash) {
 			continue
 		}
 		// A false positive of the filter costs a GET only in a task, which therefore asks both.
-		var account row.Row
-		if (!isFiltered || s.canBlock()) && !metadata.FindAccount(key.Account, &account) {
+		if (!isFiltered || s.canBlock()) && !l.partition.FindAccount(key.Account, &l.account) {
 			continue
 		}
-		if isDone, err := visit(run, metadata, account); isDone || err != nil || account.DeletionIndex != 0 {
+		if isDone, err := visit(l); isDone || err != nil || l.account.DeletionIndex != 0 {
 			return err
 		}
 	}
 	return nil
 }
 
-// loadFirstMetadata returns the metadata of runs[0].FindTable(key), or nil. If that takes a GET,
-// the other runs share the round.
-func (s *Source) loadFirstMetadata(runs []manifest.Run, key *row.Key) (*table.Metadata, error) {
-	first := runs[0].FindTable(key)
-	if first == nil {
-		return nil, nil
-	}
-	if metadata := s.findMetadata(first); metadata != nil {
-		return metadata, nil
-	}
-	if !s.canBlock() {
-		return nil, ErrWouldBlock
-	}
-	var tables []*table.Info
-	for _, run := range runs {
-		if info := run.FindTable(key); info != nil {
-			tables = append(tables, info)
-		}
-	}
-	loaded, err := s.LoadMetadata(tables...)
-	if err != nil {
-		return nil, err
-	}
-	return loaded[0], nil
+// appendLayers appends the layers of key.Account, the newest first.
+func (v *View) appendLayers(dst []layer, s *Source, set runSet, key *row.Key) ([]layer, error) {
+	err := v.visitLayers(s, set, key, nil, func(l layer) (bool, error) {
+		dst = append(dst, l)
+		return false, nil
+	})
+	return dst, err
 }
 
 // FindRevision returns the revision of account, which is zero if the account is absent or deleted.
@@ -100,8 +130,8 @@ func (v *View) FindRevision(s *Source, account []byte) (record.Position, error) 
 	if len(v.Memtables) > 0 {
 		newest = v.Memtables[0].GetAccountRow()
 	} else {
-		err = v.visitRuns(s, &row.Key{Account: account}, nil, func(_ manifest.Run, _ *table.Metadata, found row.Row) (bool, error) {
-			newest = found
+		err = v.visitLayers(s, residentRuns, &row.Key{Account: account}, nil, func(l layer) (bool, error) {
+			newest.Revision, newest.DeletionIndex = l.account.Revision, l.account.DeletionIndex
 			return true, nil
 		})
 	}
@@ -118,11 +148,7 @@ func (v *View) FindRecord(s *Source, key *row.Key) (found row.Row, err error) {
 		isFound = v.Memtables[index].FindRow(key, &found)
 	}
 	if !isFound {
-		keyHash := key.Hash()
-		err = v.visitRuns(s, key, &keyHash, func(_ manifest.Run, metadata *table.Metadata, _ row.Row) (_ bool, err error) {
-			isFound, err = s.findRow(metadata, key, keyHash, &found)
-			return isFound, err
-		})
+		isFound, err = v.findStoredRow(s, residentRuns, key, &found)
 	}
 	if !isFound || found.IsTombstone {
 		return row.Row{}, err
@@ -130,13 +156,57 @@ func (v *View) FindRecord(s *Source, key *row.Key) (found row.Row, err error) {
 	return found, err
 }
 
-func (s *Source) findRow(metadata *table.Metadata, key *row.Key, keyHash uint64, dst *row.Row) (bool, error) {
-	blockIndex, mayContain := metadata.FindBlock(key, keyHash)
-	if !mayContain {
+func (v *View) findStoredRow(s *Source, set runSet, key *row.Key, dst *row.Row) (isFound bool, err error) {
+	keyHash, lowest := key.Hash(), floor{}
+	err = v.visitLayers(s, set, key, &keyHash, func(l layer) (_ bool, err error) {
+		if isFound, err = s.findRow(l.info, l.partition, key, keyHash, dst); err == nil && !isFound && l.isHeads {
+			lowest, err = findFloor(s, l, row.Range{Start: *key, End: *key})
+		}
+		return isFound, err
+	})
+	if lowest.isPresent && err == nil {
+		return v.findStoredRow(s, allRuns, key, dst)
+	}
+	return isFound, err
+}
+
+func (s *Source) findRow(info *table.Info, partition *table.Partition, key *row.Key, keyHash uint64, dst *row.Row) (bool, error) {
+	if !partition.MayContain(keyHash) {
 		return false, nil
 	}
-	block, err := s.loadBlock(Span{metadata, blockIndex, blockIndex + 1}, false, 0)
+	index := partition.Search(key)
+	if index == partition.Count() {
+		return false, nil
+	}
+	part := extent{info, partition.GetLocation(index)}
+	block, err := blocks.load(s, part, func() error { return s.fetchToDisk(part) })
 	return err == nil && block.FindRow(key, dst), err
+}
+
+// floor is the lowest key from which the heads lack no record.
+type floor struct {
+	isPresent bool
+	key       row.Key
+	// recordCount is a lower bound of the records below key in its collection, as of the heads.
+	recordCount int
+}
+
+// findFloor returns the floor of the heads for bounds, unless they lack no record from its Start on.
+func findFloor(s *Source, l layer, bounds row.Range) (floor, error) {
+	// maxRowCount bounds the search in an account with many collections, which a higher floor ends.
+	const maxRowCount = record.MaxPageLimit
+	bounds.End.Name = row.MaxName
+	c := &scan{source: s, layers: []layer{l}, bounds: bounds, isReverse: true, expectedRowCount: table.MaxHeadRowCount + 1}
+	for rows, rowCount := c.open(nil), 0; ; rowCount++ {
+		switch next, err := rows.Next(); {
+		case next == nil:
+			return floor{}, err
+		case heads.IsFloor(next):
+			return floor{true, row.Key{Account: next.Account, Collection: next.Collection, Name: row.GetSuccessor(next.Name)}, heads.CountRecordsBelow(next)}, nil
+		case rowCount == maxRowCount:
+			return floor{isPresent: true, key: next.Key}, nil
+		}
+	}
 }
 
 // FindRequest returns the outcome of a request that the tables of m hold.
@@ -148,18 +218,19 @@ func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (outcome d
 			tables = append(tables, info)
 		}
 	}
-	loaded, err := s.LoadMetadata(tables...)
-	for _, metadata := range loaded {
+	for index, info := range tables {
+		partition, err := s.loadKeyPartition(info, &key, func() []*table.Info { return tables[index+1:] })
+		if err != nil {
+			return outcome, false, err
+		}
 		var found row.Row
-		if isFound, err = s.findRow(metadata, &key, key.Hash(), &found); err != nil {
+		if isFound, err = s.findRow(info, partition, &key, key.Hash(), &found); err != nil {
 			return outcome, false, err
 		}
 		if isFound {
-			if outcome, err = dedupe.ParseOutcome(&found); err != nil {
-				return outcome, false, record.NewCorruptionError(metadata.Info.ID.ObjectKey(), err)
-			}
-			return outcome, true, nil
+			outcome, err = dedupe.ParseOutcome(&found)
+			return outcome, err == nil, extent{info: info}.describeCorruption(err)
 		}
 	}
-	return outcome, false, err
+	return outcome, false, nil
 }

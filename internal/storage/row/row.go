@@ -74,6 +74,29 @@ func ReadKey(d *codec.Decoder) Key { return Key{d.ReadBytes(), d.ReadBytes(), d.
 // Range is the keys from Start up to, but excluding, End.
 type Range struct{ Start, End Key }
 
+// IsEmpty reports whether r contains no key.
+func (r *Range) IsEmpty() bool { return r.Start.Compare(&r.End) >= 0 }
+
+// Intersect returns the keys that are in both r and other.
+func (r *Range) Intersect(other *Range) Range {
+	result := *r
+	if other.Start.Compare(&r.Start) > 0 {
+		result.Start = other.Start
+	}
+	if other.End.Compare(&r.End) < 0 {
+		result.End = other.End
+	}
+	return result
+}
+
+// GetOrigin returns the bound at which a scan begins: Start, or End if isReverse.
+func (r *Range) GetOrigin(isReverse bool) *Key {
+	if isReverse {
+		return &r.End
+	}
+	return &r.Start
+}
+
 // Everything contains every row.
 var Everything = Range{End: Key{Account: MaxName}}
 

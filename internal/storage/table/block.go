@@ -116,20 +116,20 @@ func (b *Block) search(start int, key *row.Key) int {
 	return b.rows.search(start, func(index int) bool { return b.compareKey(index, key) >= 0 })
 }
 
-// searchRange returns the half-open interval of the rows within bounds.
-func (b *Block) searchRange(bounds *row.Range) (start, end int) {
-	count := b.rows.getCount()
+// searchRange returns the rows within bounds.
+func (b *Block) searchRange(bounds *row.Range) row.Interval {
+	start, count := 0, b.rows.getCount()
 	// Most ranges of a block index are empty, and most ranges of a merge cover a whole block.
 	if count > 0 && b.compareKey(0, &bounds.Start) < 0 {
 		start = b.search(0, &bounds.Start)
 	}
 	switch {
 	case start == count || b.compareKey(start, &bounds.End) >= 0:
-		return start, start
+		return row.Interval{Start: start, End: start}
 	case b.compareKey(count-1, &bounds.End) < 0:
-		return start, count
+		return row.Interval{Start: start, End: count}
 	}
-	return start, b.search(start+1, &bounds.End)
+	return row.Interval{Start: start, End: b.search(start+1, &bounds.End)}
 }
 
 // FindRow stores the row of key in dst, if there is one.
@@ -137,9 +137,3 @@ func (b *Block) FindRow(key *row.Key, dst *row.Row) bool {
 	index := b.search(0, key)
 	return index < b.rows.getCount() && b.readRow(index, dst) && dst.Compare(key) == 0
 }
-
-// Prefetch loads what a search of the block reads at depth.
-func (b *Block) Prefetch(depth PrefetchDepth) { b.rows.prefetch(depth) }
-
-// SizeBytes returns the size of the decoded block.
-func (b *Block) SizeBytes() int { return len(b.rows.data) + len(b.rows.offsets) }

@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
@@ -11,18 +10,22 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// MaxBlockTargetBytes is the highest block size that a Builder accepts.
-const MaxBlockTargetBytes = 1 << 20
+const (
+	// MaxBlockTargetBytes is the highest block size that a Builder accepts.
+	MaxBlockTargetBytes = 1 << 20
+	// partitionDivisor of the block size is the size of a partition.
+	partitionDivisor = 4
+	// headBlockDivisor of the block size is that of a table of heads, whose every read decodes a block.
+	headBlockDivisor = 4
+)
 
 // Builder encodes one table. Rows are copied once, straight into the object's buffer.
 type Builder struct {
-	info       Info
-	blockBytes int
-	blocks     blockWriter
-	index      blockWriter
-	directory  directoryWriter
-	compressor compressor
-	hashes     []uint64
+	info                       Info
+	blockBytes, partitionBytes int
+	blocks                     blockWriter
+	metadata                   metadataWriter
+	compressor                 compressor
 	// tombstoneBytes and requestBytes count within the open block.
 	tombstoneBytes, requestBytes int
 	hasRows                      bool
@@ -34,15 +37,20 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns a builder that ends a block once it has blockBytes, with room for expectedBytes.
 func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 	b, _ := builders.Get().(*Builder)
+	blockBytes = min(blockBytes, MaxBlockTargetBytes)
+	b.metadata.reset()
 	*b = Builder{
-		info: Info{ID: id}, blockBytes: min(blockBytes, MaxBlockTargetBytes),
-		blocks:     blockWriter{data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0]},
-		index:      blockWriter{data: b.index.data[:0], offsets: b.index.offsets[:0]},
-		directory:  directoryWriter{data: b.directory.data[:0], restarts: b.directory.restarts[:0]},
-		compressor: compressor{buffer: b.compressor.buffer},
-		hashes:     b.hashes[:0],
+		info: Info{ID: id}, blockBytes: blockBytes, partitionBytes: blockBytes / partitionDivisor,
+		blocks:   blockWriter{data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0]},
+		metadata: b.metadata, compressor: compressor{buffer: b.compressor.buffer},
 	}
 	return b
+}
+
+// UseHeadLayout selects small blocks, and omits the filters and summaries, which only save reads of
+// blocks from the bucket. It must precede the first row.
+func (b *Builder) UseHeadLayout() {
+	b.blockBytes, b.metadata.isMinimal = b.blockBytes/headBlockDivisor, true
 }
 
 // Release recycles the builder and the object that Finish returned.
@@ -61,9 +69,10 @@ func (b *Builder) Add(next *row.Row) {
 		b.AddContinuedAccount(next)
 		return
 	}
+	b.beginRow(next)
 	sizeBefore := b.blocks.getSizeBytes()
 	b.blocks.add(next)
-	b.hashes = append(b.hashes, next.Hash())
+	b.metadata.addRow(next)
 	rowBytes := b.blocks.getSizeBytes() - sizeBefore + 4
 	if next.IsRequest() {
 		b.requestBytes += rowBytes
@@ -82,13 +91,34 @@ func (b *Builder) Add(next *row.Row) {
 // AddContinuedAccount appends the account row of an account that began in an earlier table. One of
 // its records must follow.
 func (b *Builder) AddContinuedAccount(account *row.Row) {
-	b.directory.add(account)
+	b.beginRow(account)
+	b.metadata.addAccount(account)
 	b.info.MaxDeletionIndex = max(b.info.MaxDeletionIndex, account.DeletionIndex)
+}
+
+// beginRow ends a full partition between two blocks. Accounts without records fill a partition
+// but no block, so at twice the size it ends the block too.
+func (b *Builder) beginRow(next *row.Row) {
+	b.info.MaxIndex = max(b.info.MaxIndex, next.Revision.Index)
+	sizeBytes := b.metadata.getPartitionBytes()
+	if sizeBytes > 2*b.partitionBytes && b.blocks.getRowCount() > 0 {
+		b.finishBlock()
+	}
+	if sizeBytes > b.partitionBytes && b.blocks.getRowCount() == 0 {
+		b.finishPartition()
+	}
+}
+
+func (b *Builder) finishPartition() {
+	if account := b.metadata.account.Account; bytes.Compare(account, b.info.Last.Account) > 0 {
+		b.info.Last.Set(&row.Key{Account: account})
+	}
+	b.metadata.finishPartition(&b.info.Last)
 }
 
 func (b *Builder) finishBlock() {
 	w := &b.blocks
-	location := BlockLocation{Offset: int64(w.start), RowCount: w.getRowCount()}
+	location := Location{Offset: int64(w.start), RowCount: w.getRowCount()}
 	b.info.Last.Set(&w.last)
 	w.finish()
 	location.DecodedBytes = w.getSizeBytes()
@@ -102,11 +132,11 @@ func (b *Builder) finishBlock() {
 	} else {
 		w.data = append(w.data, encodingRaw)
 	}
-	w.data = codec.AppendUint32(w.data, b.info.ID.computeChecksum(location.Offset, w.data[w.start:]))
+	location.Checksum = b.info.ID.computeChecksum(location.Offset, w.data[w.start:])
+	w.data = codec.AppendUint32(w.data, location.Checksum)
 	location.StoredBytes, w.start = w.getSizeBytes(), len(w.data)
+	b.metadata.index.addLocation(&b.info.Last, location)
 
-	var value [32]byte
-	b.index.add(&row.Row{Key: b.info.Last, Value: location.appendTo(value[:0])})
 	// Rounding up keeps a share positive whenever the block has such rows.
 	scale := func(size int) int64 {
 		return int64((size*location.StoredBytes + location.DecodedBytes - 1) / location.DecodedBytes)
@@ -124,21 +154,8 @@ func (b *Builder) Finish() (*Info, []byte) {
 	if b.blocks.getRowCount() > 0 {
 		b.finishBlock()
 	}
+	b.finishPartition()
 	info := b.info
-	if bytes.Compare(b.directory.lastName, info.Last.Account) > 0 {
-		info.Last = row.Key{Account: slices.Clone(b.directory.lastName)}
-	}
-	b.index.finish()
-	b.directory.data = appendOffsets(b.directory.data, b.directory.restarts)
-
-	metadataStart := len(b.blocks.data)
-	object := metadataFormat.Begin(b.blocks.data)
-	payloadStart := len(object)
-	object = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(object, b.index.data), b.directory.data), buildFilter(b.hashes))
-	info.DataBytes = int64(metadataStart)
-	info.MetadataChecksum = info.ID.computeChecksum(info.DataBytes, object[payloadStart:])
-	object = metadataFormat.End(object, metadataStart)
-	info.MetadataBytes = int64(len(object) - metadataStart)
-	b.blocks.data = codec.AppendUint32(object, uint32(info.MetadataBytes))
+	b.blocks.data = b.metadata.appendTo(b.blocks.data, &info)
 	return &info, b.blocks.data
 }

@@ -106,19 +106,23 @@ func isRandom(block []byte) bool {
 }
 
 // VerifyBlock checks the length and checksum of the stored bytes of the block at location.
-func VerifyBlock(id ID, location BlockLocation, stored []byte) error {
+func VerifyBlock(info *Info, location Location, stored []byte) error {
 	if len(stored) != location.StoredBytes {
 		return fmt.Errorf("%w: the block at offset %d has %d bytes, expected %d", codec.ErrMalformed, location.Offset, len(stored), location.StoredBytes)
 	}
-	if end := len(stored) - 4; id.computeChecksum(location.Offset, stored[:end]) != binary.LittleEndian.Uint32(stored[end:]) {
+	end := len(stored) - 4
+	switch checksum := binary.LittleEndian.Uint32(stored[end:]); {
+	case checksum != info.ID.computeChecksum(location.Offset, stored[:end]):
 		return fmt.Errorf("%w: the block at offset %d fails its checksum", codec.ErrMalformed, location.Offset)
+	case checksum != location.Checksum && !info.IsVersion1():
+		return fmt.Errorf("%w: the block at offset %d belongs to another table than the manifest names", codec.ErrMalformed, location.Offset)
 	}
 	return nil
 }
 
 // DecodeBlock decodes the stored bytes of a block that VerifyBlock has accepted. The result aliases
 // *scratch, which grows as needed, if the block was compressed, and otherwise stored.
-func DecodeBlock(location BlockLocation, stored []byte, scratch *[]byte) (Block, error) {
+func DecodeBlock(location Location, stored []byte, scratch *[]byte) (Block, error) {
 	end := len(stored) - blockTrailerBytes
 	switch stored[end] {
 	case encodingRaw:

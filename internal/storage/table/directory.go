@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -11,7 +12,7 @@ import (
 // them omit the prefix that they share with their predecessor.
 const restartInterval = 16
 
-// directoryWriter encodes account rows.
+// directoryWriter encodes account rows. The caller appends an account's summaries to data.
 type directoryWriter struct {
 	data, restarts []byte
 	lastName       []byte
@@ -23,9 +24,7 @@ func (w *directoryWriter) add(account *row.Row) {
 	if w.accountCount%restartInterval == 0 {
 		w.restarts = codec.AppendUint32(w.restarts, uint32(len(w.data)))
 	} else {
-		for limit := min(len(w.lastName), len(account.Account)); sharedLength < limit && w.lastName[sharedLength] == account.Account[sharedLength]; {
-			sharedLength++
-		}
+		sharedLength = countSharedBytes(w.lastName, account.Account)
 	}
 	w.data = codec.AppendBytes(codec.AppendUvarint(w.data, uint64(sharedLength)), account.Account[sharedLength:])
 	w.data = codec.AppendUvarint(appendRevision(w.data, account.Revision), account.DeletionIndex)
@@ -35,13 +34,25 @@ func (w *directoryWriter) add(account *row.Row) {
 
 // directory is the account rows of a table. It is an exact filter of accounts, and answers for an
 // account's revision without a data block.
-type directory struct{ restarts offsetArray }
+type directory struct {
+	restarts     offsetArray
+	hasSummaries bool
+}
+
+// Account is an account's entry in a directory.
+type Account struct {
+	Revision      record.Position
+	DeletionIndex uint64
+
+	summaries    []byte
+	hasSummaries bool
+}
 
 // parseDirectory checks that every account decodes and that each restart is at a full name.
-func parseDirectory(encoded []byte) (directory, error) {
+func parseDirectory(encoded []byte, hasSummaries bool) (directory, error) {
 	restarts, err := parseOffsetArray(encoded)
 	d, restartCount, nameLength := codec.NewDecoder(restarts.data), 0, 0
-	var scratch row.Row
+	var scratch Account
 	for index := 0; d.Len() > 0; index++ {
 		if index%restartInterval == 0 {
 			if restartCount == restarts.getCount() {
@@ -52,7 +63,7 @@ func parseDirectory(encoded []byte) (directory, error) {
 			}
 			restartCount, nameLength = restartCount+1, 0
 		}
-		sharedLength, suffix := readAccount(&d, &scratch)
+		sharedLength, suffix := readAccount(&d, hasSummaries, &scratch)
 		if sharedLength > uint64(nameLength) || len(suffix) == 0 {
 			d.Fail()
 		}
@@ -61,13 +72,16 @@ func parseDirectory(encoded []byte) (directory, error) {
 	if d.Failed() || restartCount != restarts.getCount() {
 		return directory{}, codec.ErrMalformed
 	}
-	return directory{restarts}, err
+	return directory{restarts, hasSummaries}, err
 }
 
 // readAccount decodes all of an account row but its name, and returns the parts of that.
-func readAccount(d *codec.Decoder, dst *row.Row) (sharedLength uint64, suffix []byte) {
+func readAccount(d *codec.Decoder, hasSummaries bool, dst *Account) (sharedLength uint64, suffix []byte) {
 	sharedLength, suffix = d.ReadUvarint(), d.ReadBytes()
 	dst.Revision, dst.DeletionIndex = readRevision(d), d.ReadUvarint()
+	if dst.hasSummaries = hasSummaries; hasSummaries {
+		dst.summaries = d.ReadBytes()
+	}
 	return sharedLength, suffix
 }
 
@@ -84,11 +98,11 @@ func (r *directory) seek(name []byte) codec.Decoder {
 	return r.restarts.decodeElement(next - 1)
 }
 
-func (r *directory) find(name []byte, dst *row.Row) bool {
+func (r *directory) find(name []byte, dst *Account) bool {
 	var buffer [128]byte
 	candidate := buffer[:0]
 	for d := r.seek(name); d.Len() > 0; {
-		sharedLength, suffix := readAccount(&d, dst)
+		sharedLength, suffix := readAccount(&d, r.hasSummaries, dst)
 		candidate = append(candidate[:sharedLength], suffix...)
 		if order := bytes.Compare(candidate, name); order >= 0 {
 			return order == 0
@@ -98,14 +112,17 @@ func (r *directory) find(name []byte, dst *row.Row) bool {
 }
 
 type directoryIterator struct {
-	decoder codec.Decoder
-	bounds  *row.Range
-	current row.Row
+	decoder      codec.Decoder
+	bounds       *row.Range
+	hasSummaries bool
+	current      row.Row
 }
 
 func (i *directoryIterator) Next() (*row.Row, error) {
 	for i.decoder.Len() > 0 {
-		sharedLength, suffix := readAccount(&i.decoder, &i.current)
+		var account Account
+		sharedLength, suffix := readAccount(&i.decoder, i.hasSummaries, &account)
+		i.current.Revision, i.current.DeletionIndex = account.Revision, account.DeletionIndex
 		i.current.Account = append(i.current.Account[:sharedLength], suffix...)
 		if i.current.Compare(&i.bounds.End) >= 0 {
 			break

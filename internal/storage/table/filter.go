@@ -3,7 +3,8 @@ package table
 import "encoding/binary"
 
 // filter is a split-block Bloom filter: a key sets one bit in each of the 8 words of one group,
-// so a probe reads one cache line. At 16 bits a key, about 0.13% of absent keys pass.
+// so a probe reads one cache line. At 16 bits a key, about 0.13% of absent keys pass. The empty
+// filter passes every key.
 type filter []byte
 
 const (
@@ -36,6 +37,9 @@ func (f filter) getGroup(hash uint64) *[filterGroupBytes]byte {
 }
 
 func (f filter) mayContain(hash uint64) bool {
+	if len(f) == 0 {
+		return true
+	}
 	group := f.getGroup(hash)
 	for index, multiplier := range filterMultipliers {
 		if binary.LittleEndian.Uint32(group[4*index:])&selectBit(hash, multiplier) == 0 {

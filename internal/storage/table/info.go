@@ -1,7 +1,9 @@
 // Package table encodes the immutable sorted objects that hold a shard's rows. A table is a
-// sequence of data blocks followed by its metadata: a block index, an account directory and a row
-// filter. The manifest locates the metadata, so it costs one GET, and each block one more.
-// docs/formats-tables.md has the byte layout. The package performs no I/O.
+// sequence of data blocks followed by its metadata: partitions of a few kilobytes, each with a block
+// index, an account directory and a row filter, and a root that indexes the partitions. The manifest
+// has the root's checksum, the root those of the partitions, and they those of the blocks, so every
+// byte that is read is tied to the manifest. docs/formats-tables.md has the byte layout. The package
+// performs no I/O.
 package table
 
 import (
@@ -79,6 +81,19 @@ func (i *Info) IsVersion1() bool { return i.RootBytes == 0 }
 
 // SizeBytes returns the size of the object.
 func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footerBytes }
+
+// GetDataLocation returns the location of all blocks.
+func (i *Info) GetDataLocation() Location { return Location{StoredBytes: int(i.DataBytes)} }
+
+// GetMetadataLocation returns the location of all partitions and the root.
+func (i *Info) GetMetadataLocation() Location {
+	return Location{Offset: i.DataBytes, StoredBytes: int(i.MetadataBytes)}
+}
+
+// GetRootLocation returns the location of the root, which is empty in version 1.
+func (i *Info) GetRootLocation() Location {
+	return Location{Offset: i.DataBytes + i.MetadataBytes - i.RootBytes, StoredBytes: int(i.RootBytes)}
+}
 
 // CoversAccount reports whether account is within the table's bounds.
 func (i *Info) CoversAccount(account []byte) bool {

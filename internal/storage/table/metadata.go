@@ -1,127 +1,95 @@
 package table
 
 import (
-	"cmp"
 	"fmt"
+	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
-	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-var metadataFormat = codec.Format{Magic: "QTBL", Version: 1}
-
-// footerBytes is the size of the metadata length that ends a table. Readers use the manifest; the
-// footer keeps a table readable without one.
-const footerBytes = 4
-
-// BlockLocation describes a stored block.
-type BlockLocation struct {
-	Offset                              int64
-	StoredBytes, DecodedBytes, RowCount int
-}
-
-// End returns the offset after the block.
-func (l BlockLocation) End() int64 { return l.Offset + int64(l.StoredBytes) }
-
-func (l BlockLocation) appendTo(dst []byte) []byte {
-	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(l.Offset)), uint64(l.StoredBytes))
-	return codec.AppendUvarint(codec.AppendUvarint(dst, uint64(l.DecodedBytes)), uint64(l.RowCount))
-}
-
-// Metadata is the index, directory and filter of a table. It is immutable, and is used in its
-// stored form, so it takes no more memory than its size in the bucket.
+// Metadata is all partitions of a table, for a pass over much of it. It numbers the blocks across
+// the partitions, and is immutable.
 type Metadata struct {
-	Info *Info
-	// index has a row for each block, with the block's last key and its location as the value.
-	index     Block
-	directory directory
-	filter    filter
+	Info       *Info
+	root       *Root
+	partitions []*Partition
+	// blockStarts has the number of each partition's first block, and then the number of blocks.
+	blockStarts []int
 }
 
-// ParseMetadata verifies the stored metadata of a table. The result aliases stored.
+// ParseMetadata verifies the bytes at info.GetMetadataLocation. The result aliases stored.
 func ParseMetadata(info *Info, stored []byte) (*Metadata, error) {
-	payload, err := metadataFormat.Open(stored)
+	section := info.GetMetadataLocation()
+	root, err := ParseRoot(info, section.Slice(stored, info.GetRootLocation()))
 	if err != nil {
-		return nil, fmt.Errorf("table metadata: %w", err)
+		return nil, err
 	}
-	if info.ID.computeChecksum(info.DataBytes, payload) != info.MetadataChecksum {
-		return nil, fmt.Errorf("%w: the table metadata differs from the checksum in the manifest", codec.ErrMalformed)
+	m := &Metadata{Info: info, root: root, blockStarts: []int{0}}
+	isContiguous, end := true, int64(0)
+	for index := range root.Count() {
+		location := root.GetLocation(index)
+		p, err := ParsePartition(info, location, section.Slice(stored, location))
+		if err != nil {
+			return nil, err
+		}
+		if p.Count() > 0 {
+			isContiguous, end = isContiguous && p.GetLocation(0).Offset == end, p.GetLocation(p.Count()-1).End()
+		}
+		m.partitions, m.blockStarts = append(m.partitions, p), append(m.blockStarts, m.BlockCount()+p.Count())
 	}
-	d := codec.NewDecoder(payload)
-	index, indexErr := parseBlock(d.ReadBytes())
-	accounts, directoryErr := parseDirectory(d.ReadBytes())
-	metadata := &Metadata{Info: info, index: index, directory: accounts, filter: d.ReadBytes()}
-	if cmp.Or(d.Finish(), indexErr, directoryErr) != nil || len(metadata.filter) < filterGroupBytes || !metadata.hasContiguousBlocks() {
+	if !isContiguous || end != info.DataBytes {
 		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
-	return metadata, nil
-}
-
-func (m *Metadata) hasContiguousBlocks() bool {
-	var end int64
-	for index := range m.BlockCount() {
-		location := m.GetLocation(index)
-		if location.Offset != end || location.StoredBytes < blockTrailerBytes ||
-			max(uint(location.StoredBytes), uint(location.DecodedBytes), uint(location.RowCount)) > maxBlockBytes {
-			return false
-		}
-		end = location.End()
-	}
-	return end == m.Info.DataBytes
+	return m, nil
 }
 
 // BlockCount returns the number of data blocks.
-func (m *Metadata) BlockCount() int { return m.index.rows.getCount() }
+func (m *Metadata) BlockCount() int { return m.blockStarts[len(m.blockStarts)-1] }
+
+func (m *Metadata) locateBlock(blockIndex int) (p *Partition, indexInPartition int) {
+	index := sort.SearchInts(m.blockStarts, blockIndex+1) - 1
+	return m.partitions[index], blockIndex - m.blockStarts[index]
+}
 
 // GetLocation returns the location of a block.
-func (m *Metadata) GetLocation(blockIndex int) BlockLocation {
-	var entry row.Row
-	m.index.readRow(blockIndex, &entry)
-	d := codec.NewDecoder(entry.Value)
-	return BlockLocation{int64(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint())}
+func (m *Metadata) GetLocation(blockIndex int) Location {
+	p, index := m.locateBlock(blockIndex)
+	return p.GetLocation(index)
 }
 
 // GetLastKey returns the last key of a block.
-func (m *Metadata) GetLastKey(blockIndex int) (key row.Key) {
-	m.index.readKey(blockIndex, &key)
-	return key
+func (m *Metadata) GetLastKey(blockIndex int) row.Key {
+	p, index := m.locateBlock(blockIndex)
+	return p.GetLastKey(index)
 }
 
-// FindBlock returns the block that may hold key, whose hash is keyHash.
-func (m *Metadata) FindBlock(key *row.Key, keyHash uint64) (blockIndex int, mayContain bool) {
-	if !m.MayContain(keyHash) {
-		return 0, false
-	}
-	blockIndex = m.index.search(0, key)
-	return blockIndex, blockIndex < m.BlockCount()
+// searchBlock returns the first block that does not end before key, or BlockCount().
+func (m *Metadata) searchBlock(key *row.Key) int {
+	index := m.root.FindPartition(key)
+	return m.blockStarts[index] + m.partitions[index].Search(key)
 }
 
 // FindBlocks returns the half-open interval of the blocks that may hold keys within bounds.
 func (m *Metadata) FindBlocks(bounds *row.Range) (start, end int) {
-	start, end = m.index.searchRange(bounds)
-	return start, min(end+1, m.BlockCount())
+	start = m.searchBlock(&bounds.Start)
+	return start, min(max(start, m.searchBlock(&bounds.End))+1, m.BlockCount())
 }
 
-// MayContain reports whether the filter passes the key with the hash keyHash.
-func (m *Metadata) MayContain(keyHash uint64) bool { return m.filter.mayContain(keyHash) }
-
 // MayContainKey reports whether the filter passes key.
-func (m *Metadata) MayContainKey(key *row.Key) bool { return m.MayContain(key.Hash()) }
-
-// PrefetchFilter loads what MayContain reads.
-func (m *Metadata) PrefetchFilter(keyHash uint64) { prefetch.Load(m.filter.getGroup(keyHash)) }
-
-// Prefetch loads what FindAccount and FindBlocks read at depth.
-func (m *Metadata) Prefetch(depth PrefetchDepth) {
-	m.directory.restarts.prefetch(depth)
-	m.index.Prefetch(depth)
+func (m *Metadata) MayContainKey(key *row.Key) bool {
+	return m.partitions[m.root.FindPartition(key)].MayContain(key.Hash())
 }
 
 // FindAccount stores the Revision and DeletionIndex of an account in dst, if the table has it.
-func (m *Metadata) FindAccount(name []byte, dst *row.Row) bool { return m.directory.find(name, dst) }
+func (m *Metadata) FindAccount(name []byte, dst *row.Row) bool {
+	var account Account
+	isFound := m.partitions[m.root.FindPartition(&row.Key{Account: name})].FindAccount(name, &account)
+	dst.Revision, dst.DeletionIndex = account.Revision, account.DeletionIndex
+	return isFound
+}
 
 // IterateAccounts returns the account rows from bounds.Start.Account up to bounds.End.
 func (m *Metadata) IterateAccounts(bounds *row.Range) row.Iterator {
-	return &directoryIterator{decoder: m.directory.seek(bounds.Start.Account), bounds: bounds}
+	return m.root.IterateAccounts(bounds, func(index int) (*Partition, error) { return m.partitions[index], nil })
 }

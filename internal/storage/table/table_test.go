@@ -32,7 +32,7 @@ func readTable(info *Info, object []byte) error {
 	for index := 0; err == nil && index < metadata.BlockCount(); index++ {
 		location := metadata.GetLocation(index)
 		stored := object[location.Offset:location.End()]
-		if err = VerifyBlock(info.ID, location, stored); err == nil {
+		if err = VerifyBlock(info, location, stored); err == nil {
 			_, err = DecodeBlock(location, stored, new([]byte))
 		}
 	}
@@ -53,6 +53,43 @@ func TestDetectsEveryChangedByte(t *testing.T) {
 	}
 	if info.ID.Number++; readTable(info, object) == nil {
 		t.Error("the content of another table was accepted")
+	}
+}
+
+func TestDetectsBlockOfTableWithSameID(t *testing.T) {
+	info, object := buildSmallTable()
+	twinInfo, twin := buildTable(info.ID, 20, 400, func() []byte { return bytes.Repeat([]byte("other"), 10) })
+	metadata, _ := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
+	twinMetadata, _ := ParseMetadata(twinInfo, twin[twinInfo.DataBytes:][:twinInfo.MetadataBytes])
+	location := metadata.GetLocation(0)
+	if twinMetadata.GetLocation(0).End() != location.End() {
+		t.Fatal("the tables differ in layout, so the test proves nothing")
+	}
+	if VerifyBlock(info, location, twin[:location.End()]) == nil {
+		t.Error("a block of another cluster's table was accepted")
+	}
+}
+
+func TestPartitionSizeIsBounded(t *testing.T) {
+	const blockBytes = 32 << 10
+	for _, hasRecords := range []bool{true, false} {
+		builder := NewBuilder(ID{}, blockBytes, 0)
+		for index := range 50_000 {
+			next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}}
+			if builder.Add(&next); hasRecords || index == 0 {
+				builder.Add(&row.Row{Key: row.Key{Account: next.Account, Collection: []byte("posts"), Name: []byte("key")}, Value: make([]byte, 200)})
+			}
+		}
+		info, object := builder.Finish()
+		metadata, err := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index := range metadata.root.Count() {
+			if sizeBytes := metadata.root.GetLocation(index).StoredBytes; sizeBytes > blockBytes*3/4 {
+				t.Fatalf("partition %d has %d bytes", index, sizeBytes)
+			}
+		}
 	}
 }
 
@@ -113,22 +150,27 @@ func drainRows(rows row.Iterator) {
 // FuzzMetadata computes valid checksums, so that it reaches the decoders behind them.
 func FuzzMetadata(f *testing.F) {
 	info, object := buildSmallTable()
-	payload, _ := metadataFormat.Open(object[info.DataBytes:][:info.MetadataBytes])
-	f.Add(payload, info.DataBytes)
-	f.Fuzz(func(_ *testing.T, payload []byte, dataBytes int64) {
-		info := &Info{DataBytes: dataBytes, MetadataChecksum: ID{}.computeChecksum(dataBytes, payload)}
-		metadata, err := ParseMetadata(info, metadataFormat.End(append(metadataFormat.Begin(nil), payload...), 0))
+	metadata, _ := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
+	whole := Location{StoredBytes: len(object)}
+	rootPayload, _ := rootFormat.Open(whole.Slice(object, info.GetRootLocation()))
+	f.Add(rootPayload)
+	f.Add(whole.Slice(object, metadata.root.GetLocation(0)))
+	f.Fuzz(func(_ *testing.T, payload []byte) {
+		key, changed := &row.Key{Account: []byte("account-00001"), Collection: []byte("posts")}, *info
+		changed.MetadataChecksum = info.ID.computeChecksum(info.GetRootLocation().Offset, payload)
+		if root, err := ParseRoot(&changed, rootFormat.End(append(rootFormat.Begin(nil), payload...), 0)); err == nil {
+			whole.Slice(object, root.GetLocation(root.FindPartition(key)))
+		}
+		partition, err := ParsePartition(info, Location{Checksum: info.ID.computeChecksum(0, payload)}, payload)
 		if err != nil {
 			return
 		}
-		key := &row.Key{Account: []byte("account-00017"), Collection: []byte("posts")}
-		metadata.FindAccount(key.Account, new(row.Row))
-		metadata.FindBlock(key, key.Hash())
-		drainRows(metadata.IterateAccounts(&row.Range{Start: *key, End: row.Everything.End}))
-		drainRows(IterateRows(0, metadata.BlockCount(), &row.Everything, true, func(blockIndex int) (Block, error) {
-			metadata.GetLocation(blockIndex)
-			return Block{}, nil
-		}))
+		var account Account
+		partition.FindAccount(key.Account, &account)
+		account.FindSummary(key.Collection)
+		partition.MayContain(key.Hash())
+		partition.SearchRange(&row.Everything)
+		drainRows(metadata.root.IterateAccounts(&row.Range{Start: *key, End: row.Everything.End}, func(int) (*Partition, error) { return partition, nil }))
 	})
 }
 
@@ -143,22 +185,13 @@ func FuzzBlock(f *testing.F) {
 		if len(stored) < blockTrailerBytes {
 			return
 		}
-		if block, err := DecodeBlock(BlockLocation{StoredBytes: len(stored)}, stored, new([]byte)); err == nil {
+		if block, err := DecodeBlock(Location{StoredBytes: len(stored)}, stored, new([]byte)); err == nil {
 			block.FindRow(&row.Key{Account: []byte("account-00001")}, new(row.Row))
-			drainRows(IterateRows(0, 1, &row.Everything, false, func(int) (Block, error) { return block, nil }))
+			remaining := &block
+			drainRows(IterateRows(&row.Everything, false, func() (next *Block, _ error) {
+				next, remaining = remaining, nil
+				return next, nil
+			}))
 		}
 	})
-}
-
-func TestOffsetArraySearchFindsEveryIndex(t *testing.T) {
-	for count := range 150 {
-		array := offsetArray{offsets: make([]byte, 4*count)}
-		for expected := range count + 1 {
-			for _, start := range []int{0, expected / 2, expected} {
-				if actual := array.search(start, func(index int) bool { return index >= expected }); actual != expected {
-					t.Fatalf("from %d of %d elements: got %d, expected %d", start, count, actual, expected)
-				}
-			}
-		}
-	}
 }

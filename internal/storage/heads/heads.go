@@ -1,0 +1,64 @@
+// Package heads defines a shard's heads: a run that repeats, as of Manifest.HeadsIndex, the row of
+// every live account and the table.MaxHeadRowCount highest records of each collection. Together with
+// the recent tables, which hold the log after that index, they answer most reads, and their size
+// follows the number of accounts and not the shard's age. See journal/heads.md.
+//
+// A floor row marks a collection that has more records. Its name is the successor of the highest one
+// that was left out, which no record can have, so no write replaces it. The heads lack no record
+// above a collection's highest floor. Any record that they hold is current as of HeadsIndex.
+package heads
+
+import (
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+const (
+	// A shard below a minShardDivisor-th of a table is cheaper to keep on disk whole.
+	minShardDivisor = 16
+	// The heads are rewritten once the recent tables have a recentDivisor-th of their size. That adds
+	// recentDivisor to the write amplification, and on average half its inverse to the disk space.
+	recentDivisor = 6
+)
+
+// IsRecent reports whether a table of m.Runs has rows that the heads do not reflect.
+func IsRecent(m *manifest.Manifest, info *table.Info) bool {
+	return m.HeadsIndex == 0 || info.MaxIndex > m.HeadsIndex
+}
+
+// IsDue reports whether writing the heads of m, for the first time or again, saves enough disk space.
+func IsDue(m *manifest.Manifest, tableBytes int64) bool {
+	var recentBytes int64
+	var largest manifest.Run
+	for _, run := range m.Runs {
+		if run.SizeBytes() > largest.SizeBytes() {
+			largest = run
+		}
+		for _, info := range run {
+			if IsRecent(m, info) {
+				recentBytes += info.SizeBytes()
+			}
+		}
+	}
+	if m.HeadsIndex > 0 {
+		return recentBytes > m.Heads.SizeBytes()/recentDivisor
+	}
+	var rowCount, headRowCount int64
+	for _, info := range largest {
+		rowCount, headRowCount = rowCount+info.RowCount, headRowCount+info.HeadRowCount
+	}
+	// Heads that hold nearly every record would only double the stored bytes.
+	return recentBytes >= tableBytes/minShardDivisor && 3*headRowCount < 2*rowCount
+}
+
+// IsFloor reports whether next is a floor row.
+func IsFloor(next *row.Row) bool { return len(next.Name) > 0 && next.Name[len(next.Name)-1] == 0 }
+
+// CountRecordsBelow returns a lower bound of the records below a floor row, as of HeadsIndex.
+func CountRecordsBelow(floor *row.Row) int {
+	if len(floor.Value) == 0 {
+		return 0
+	}
+	return int(floor.Value[0])
+}

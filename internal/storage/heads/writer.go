@@ -1,0 +1,111 @@
+package heads
+
+import (
+	"bytes"
+
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+const (
+	// maxHeadBytes bounds the values of one collection's head.
+	maxHeadBytes = 64 << 10
+	// maxFloorCount bounds a floor's count, and so the tombstones that a list checks it against.
+	maxFloorCount = 64
+)
+
+// Writer reduces rows to heads. Its input is one key range of a merge, with its tombstones, of either
+// all runs or the recent runs and the previous heads.
+type Writer struct {
+	builder *table.Builder
+	// floor has the open collection, and a name once a record of it is left out.
+	floor      row.Row
+	floorCount int
+	// tombstoneCount counts those in the open collection, each of which may delete a record below
+	// the previous floor.
+	tombstoneCount int
+	// isContinued is true if the next collection may have begun before the key range.
+	isContinued bool
+
+	// records is a ring of the collection's highest records so far, at the indexes [start, end).
+	records                [table.MaxHeadRowCount + 1]row.Row
+	start, end, valueBytes int
+}
+
+// NewWriter returns a Writer into a builder without rows.
+func NewWriter(builder *table.Builder) *Writer {
+	builder.UseHeadLayout()
+	return &Writer{builder: builder}
+}
+
+// AddContinuedAccount takes the row of an account that began before the key range.
+func (w *Writer) AddContinuedAccount(account *row.Row) {
+	w.isContinued = true
+	w.builder.AddContinuedAccount(account)
+}
+
+// Add takes the next row.
+func (w *Writer) Add(next *row.Row) {
+	if len(next.Collection) == 0 || bytes.Compare(next.Collection, row.MaxName) >= 0 {
+		if w.Finish(); next.IsAccount() && !next.IsDeletedAccount() {
+			w.isContinued = false
+			w.builder.Add(&row.Row{Key: next.Key, Revision: next.Revision})
+		}
+		return
+	}
+	if !bytes.Equal(next.Collection, w.floor.Collection) {
+		w.Finish()
+		w.floor.Set(&row.Key{Account: next.Account, Collection: next.Collection})
+		if w.floorCount, w.tombstoneCount = 0, 0; w.isContinued {
+			w.tombstoneCount, w.isContinued = maxFloorCount, false
+		}
+	}
+	switch {
+	case next.IsTombstone:
+		w.tombstoneCount++
+	case IsFloor(next):
+		w.addFloor(next)
+	default:
+		w.addRecord(next)
+	}
+}
+
+func (w *Writer) addFloor(previous *row.Row) {
+	for w.start < w.end {
+		w.dropLowest()
+	}
+	// The records that were just dropped may be new versions of those that previous counts.
+	w.floorCount = max(w.floorCount, CountRecordsBelow(previous)-w.tombstoneCount)
+	w.floor.Name, w.floor.Revision = append(w.floor.Name[:0], previous.Name...), previous.Revision
+}
+
+func (w *Writer) getRecord(index int) *row.Row { return &w.records[index%len(w.records)] }
+
+func (w *Writer) addRecord(next *row.Row) {
+	kept := w.getRecord(w.end)
+	kept.Name, kept.Value, kept.Revision = append(kept.Name[:0], next.Name...), append(kept.Value[:0], next.Value...), next.Revision
+	w.end, w.valueBytes = w.end+1, w.valueBytes+len(next.Value)
+	for w.end-w.start > table.MaxHeadRowCount || w.valueBytes > maxHeadBytes {
+		w.dropLowest()
+	}
+}
+
+func (w *Writer) dropLowest() {
+	lowest := w.getRecord(w.start)
+	w.start, w.valueBytes, w.floorCount = w.start+1, w.valueBytes-len(lowest.Value), w.floorCount+1
+	w.floor.Name, w.floor.Revision = append(append(w.floor.Name[:0], lowest.Name...), 0), lowest.Revision
+}
+
+// Finish writes the open collection. It must precede the builder's Finish.
+func (w *Writer) Finish() {
+	if len(w.floor.Name) > 0 {
+		w.floor.Value = append(w.floor.Value[:0], byte(min(w.floorCount, maxFloorCount)))
+		w.builder.Add(&w.floor)
+	}
+	for ; w.start < w.end; w.start++ {
+		kept := w.getRecord(w.start)
+		kept.Account, kept.Collection = w.floor.Account, w.floor.Collection
+		w.builder.Add(kept)
+	}
+	w.floor.Collection, w.floor.Name, w.valueBytes = w.floor.Collection[:0], w.floor.Name[:0], 0
+}

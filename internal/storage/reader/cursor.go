@@ -1,0 +1,118 @@
+package reader
+
+import (
+	"bytes"
+
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// blockCursor visits the blocks of a layer that may hold keys within bounds. It reads only metadata.
+type blockCursor struct {
+	source    *Source
+	layer     *layer
+	bounds    *row.Range
+	isReverse bool
+
+	tables                                       manifest.Run
+	tableIndexes, partitionIndexes, blockIndexes row.Interval
+	info                                         *table.Info
+	root                                         *table.Root
+	partition                                    *table.Partition
+	partitionIndex                               int
+	// keys is bounds, narrowed to the partition's summary.
+	keys row.Range
+	// rowCount is the number of the partition's rows within bounds, or 0 if that is unknown.
+	rowCount int
+	// allBlockIndexes is blockIndexes before the first block of the partition.
+	allBlockIndexes row.Interval
+}
+
+func newBlockCursor(s *Source, l *layer, bounds *row.Range, isReverse bool) blockCursor {
+	tables := l.run.FindTables(bounds)
+	return blockCursor{source: s, layer: l, bounds: bounds, isReverse: isReverse, tables: tables, tableIndexes: row.Interval{End: len(tables)}}
+}
+
+// hasNext moves to the partition of the next block, if there is one.
+func (c *blockCursor) hasNext() (_ bool, err error) {
+	for c.blockIndexes.IsEmpty() && err == nil {
+		switch {
+		case !c.partitionIndexes.IsEmpty():
+			c.partitionIndex = c.partitionIndexes.TakeNext(c.isReverse)
+			err = c.openPartition()
+		case !c.tableIndexes.IsEmpty():
+			c.info = c.tables[c.tableIndexes.TakeNext(c.isReverse)]
+			if c.root, err = c.source.loadRoot(c.info); err == nil {
+				c.partitionIndexes = c.root.SearchRange(c.bounds)
+			}
+		default:
+			return false, nil
+		}
+	}
+	return err == nil, err
+}
+
+func (c *blockCursor) openPartition() (err error) {
+	if c.partition, err = c.source.loadPartition(c.info, c.root.GetLocation(c.partitionIndex)); err != nil {
+		return err
+	}
+	account := c.layer.account
+	if c.partition != c.layer.partition && !c.partition.FindAccount(c.bounds.Start.Account, &account) {
+		return nil
+	}
+	c.keys, c.rowCount = *c.bounds, 0
+	if bytes.Equal(c.bounds.Start.Collection, c.bounds.End.Collection) {
+		if summary, isKnown := account.FindSummary(c.bounds.Start.Collection); isKnown {
+			c.narrowKeys(summary)
+		}
+	}
+	if !c.keys.IsEmpty() {
+		c.blockIndexes = c.partition.SearchRange(&c.keys)
+		c.allBlockIndexes = c.blockIndexes
+	}
+	return nil
+}
+
+func (c *blockCursor) narrowKeys(summary table.Summary) {
+	startsWithin, endsWithin := bytes.Compare(c.keys.Start.Name, summary.Below) <= 0, bytes.Compare(summary.Above, c.keys.End.Name) <= 0
+	if startsWithin {
+		c.keys.Start.Name = summary.Below
+	}
+	if endsWithin {
+		c.keys.End.Name = summary.Above
+	}
+	if startsWithin && endsWithin {
+		c.rowCount = summary.RowCount
+	}
+}
+
+// takeNext returns the next block and its index in the partition. It requires hasNext.
+func (c *blockCursor) takeNext() (extent, int) {
+	index := c.blockIndexes.TakeNext(c.isReverse)
+	return extent{c.info, c.partition.GetLocation(index)}, index
+}
+
+// getBlockKeys returns inclusive limits of the keys within bounds that a block of the partition holds.
+func (c *blockCursor) getBlockKeys(index int) row.Range {
+	keys := row.Range{Start: c.info.First, End: c.partition.GetLastKey(index)}
+	if index > 0 {
+		keys.Start = c.partition.GetLastKey(index - 1)
+	} else if c.partitionIndex > 0 {
+		keys.Start = c.root.GetLastKey(c.partitionIndex - 1)
+	}
+	return keys.Intersect(&c.keys)
+}
+
+// countRows returns how many more rows within bounds the blocks through the one that was just taken
+// certainly hold.
+func (c *blockCursor) countRows(block extent, index int) int {
+	switch {
+	case c.blockIndexes.IsEmpty():
+		return max(c.rowCount, 0)
+	case index == c.allBlockIndexes.Start || index == c.allBlockIndexes.End-1:
+		return 0
+	}
+	c.rowCount -= block.RowCount
+	return block.RowCount
+}

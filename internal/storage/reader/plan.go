@@ -1,0 +1,107 @@
+package reader
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// plan collects the extents of one round, one for each table, until it has rowCount rows or sizeBytes.
+type plan struct {
+	*scan
+	readsAhead bool
+	rowCount   int
+	sizeBytes  int64
+	extents    []extent
+}
+
+// plannedLayer is a layer's next block, and the rows of the previous one that have yet to count.
+type plannedLayer struct {
+	cursor         blockCursor
+	hasNext        bool
+	next           extent
+	keys           row.Range
+	rowCount       int
+	pendingCount   int
+	pendingThrough row.Key
+}
+
+func (l *plannedLayer) advance() (err error) {
+	l.pendingCount, l.pendingThrough = l.pendingCount+l.rowCount, *l.keys.GetOrigin(!l.cursor.isReverse)
+	if l.hasNext, err = l.cursor.hasNext(); l.hasNext {
+		var index int
+		l.next, index = l.cursor.takeNext()
+		l.keys, l.rowCount = l.cursor.getBlockKeys(index), l.cursor.countRows(l.next, index)
+	}
+	return err
+}
+
+func isBefore(a, b *row.Key, isReverse bool) bool {
+	if isReverse {
+		return a.Compare(b) > 0
+	}
+	return a.Compare(b) < 0
+}
+
+// addBlocks simulates the merge on the block indexes. A block's rows count once no block that is left
+// begins before its end.
+func (p *plan) addBlocks(rest *row.Range) error {
+	layers := make([]plannedLayer, len(p.layers))
+	for index := range layers {
+		layers[index].cursor = newBlockCursor(p.source, &p.layers[index], rest, p.isReverse)
+		if err := layers[index].advance(); err != nil {
+			return err
+		}
+	}
+	for {
+		var first *plannedLayer
+		for index := range layers {
+			if l := &layers[index]; l.hasNext && (first == nil || isBefore(l.keys.GetOrigin(p.isReverse), first.keys.GetOrigin(p.isReverse), p.isReverse)) {
+				first = l
+			}
+		}
+		for index := 0; index < len(layers) && first != nil; index++ {
+			if l := &layers[index]; !isBefore(first.keys.GetOrigin(p.isReverse), &l.pendingThrough, p.isReverse) {
+				p.rowCount, l.pendingCount = p.rowCount-l.pendingCount, 0
+			}
+		}
+		if first == nil || p.rowCount <= 0 || p.sizeBytes <= 0 {
+			return nil
+		}
+		if err := p.addBlock(first.next); err != nil {
+			return err
+		}
+		if err := first.advance(); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *plan) addBlock(block extent) (err error) {
+	isLocal := false
+	if p.readsAhead {
+		p.sizeBytes -= int64(block.StoredBytes)
+		isLocal, err = p.source.hasLocalBlock(block)
+	} else {
+		// Decoding retains the block, which storing this round on disk might otherwise evict.
+		var decoded *table.Block
+		decoded, err = blocks.find(p.source, block)
+		p.sizeBytes, isLocal = p.sizeBytes-int64(block.DecodedBytes), decoded != nil
+	}
+	if !isLocal {
+		p.addExtent(block)
+	}
+	return err
+}
+
+func (p *plan) addExtent(block extent) {
+	index := slices.IndexFunc(p.extents, func(e extent) bool { return e.info == block.info })
+	if index < 0 {
+		p.extents = append(p.extents, block)
+		return
+	}
+	e := &p.extents[index]
+	start, end := min(e.Offset, block.Offset), max(e.End(), block.End())
+	e.Location = table.Location{Offset: start, StoredBytes: int(end - start)}
+}

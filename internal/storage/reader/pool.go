@@ -1,0 +1,69 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+)
+
+// maxDiskAccessCount bounds the threads that a slow disk can block.
+const maxDiskAccessCount = 32
+
+var (
+	// ErrOverloaded reports that a read was refused because of other reads.
+	ErrOverloaded = errors.New("the node is overloaded")
+
+	errMemoryLimit    = fmt.Errorf("%w: reads from tables have reached their memory limit", ErrOverloaded)
+	errColdCountLimit = fmt.Errorf("%w: too many reads wait for the bucket", ErrOverloaded)
+)
+
+// Limits bound what the reads of a node's clients take together. Reads that wait for the bucket
+// cannot exhaust any of them, so they neither delay nor displace those that the caches answer.
+type Limits struct {
+	// MemoryBytes bounds table bytes and pages. GETs may take three quarters.
+	MemoryBytes int64
+	// ColdCount bounds the reads that use the bucket.
+	ColdCount int64
+	// ProcessorCount bounds the reads that compute at once, which leaves the event loop a processor.
+	// With 0, no read waits for another, as the simulator requires.
+	ProcessorCount int64
+}
+
+// Pool enforces Limits. It is safe for concurrent use.
+type Pool struct {
+	limits                               Limits
+	usedBytes, coldCount, readAheadBytes atomic.Int64
+	processors, diskAccesses             gate
+	// gets merges equal GETs. It is nil if no read may wait for another.
+	gets *singleflight.Group
+}
+
+// NewPool returns a Pool that no read uses yet.
+func NewPool(limits Limits) *Pool {
+	p := &Pool{limits: limits}
+	if limits.ProcessorCount > 0 {
+		p.processors, p.diskAccesses = gate{semaphore.NewWeighted(limits.ProcessorCount)}, gate{semaphore.NewWeighted(maxDiskAccessCount)}
+		p.gets = new(singleflight.Group)
+	}
+	return p
+}
+
+// gate is a first-in, first-out semaphore. The zero gate is unlimited.
+type gate struct{ slots *semaphore.Weighted }
+
+func (g gate) acquire(ctx context.Context) error {
+	if g.slots == nil {
+		return ctx.Err()
+	}
+	return g.slots.Acquire(ctx, 1)
+}
+
+func (g gate) release() {
+	if g.slots != nil {
+		g.slots.Release(1)
+	}
+}

@@ -1,0 +1,283 @@
+package reader_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/storage/heads"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/task/tasktest"
+)
+
+// shard builds runs and heads by hand, beside a model of its records.
+type shard struct {
+	t        *testing.T
+	random   *rand.Rand
+	store    countingStore
+	manifest manifest.Manifest
+	active   *memtable.Memtable
+	index    uint64
+	// records maps "account collection key" to a log index.
+	records                               map[string]uint64
+	tableCount, tableRowCount, blockBytes int
+}
+
+type countingStore struct {
+	bucket.Store
+	tasktest.Executor
+	// keys has the object of each GET, and roundCount counts the calls of RunParallel.
+	keys       []string
+	roundCount int
+}
+
+func (c *countingStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	c.keys = append(c.keys, key)
+	return c.Store.Get(ctx, key, byteRange)
+}
+
+func (c *countingStore) RunParallel(ctx context.Context, count, limit int, work func(context.Context, int) error) error {
+	c.roundCount++
+	return c.Executor.RunParallel(ctx, count, limit, work)
+}
+
+func newShard(t *testing.T, seed uint64, tableRowCount, blockBytes int) *shard {
+	return &shard{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: countingStore{Store: memstore.New()}, active: new(memtable.Memtable),
+		records: map[string]uint64{}, tableRowCount: tableRowCount, blockBytes: blockBytes,
+	}
+}
+
+func (s *shard) check(err error) {
+	if s.t.Helper(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *shard) newSource(c *cache.Cache) *reader.Source {
+	s.store.keys, s.store.roundCount = nil, 0
+	return reader.NewSource(s.t.Context(), bucket.Client{Store: &s.store, Runtime: &s.store}, c, nil)
+}
+
+// write applies one operation or, without one, deletes the account.
+func (s *shard) write(account string, operations ...record.Operation) {
+	s.index++
+	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte(account), OperationCount: len(operations), DeleteAccount: len(operations) == 0})
+	if len(operations) == 0 {
+		maps.DeleteFunc(s.records, func(key string, _ uint64) bool { return strings.HasPrefix(key, account+" ") })
+	}
+	for _, operation := range operations {
+		encoded = record.AppendOperation(encoded, &operation)
+		key := fmt.Sprintf("%s %s %s", account, operation.Collection, operation.Key)
+		if s.records[key] = s.index; operation.Delete {
+			delete(s.records, key)
+		}
+	}
+	s.active.Add(record.NewEntry(record.Position{Epoch: 1, Index: s.index}, record.EntryWrite, encoded), nil, len(operations))
+	s.active.Index()
+}
+
+type output interface {
+	Add(*row.Row)
+	AddContinuedAccount(*row.Row)
+}
+
+// writeRun cuts tables at random rows, and drops those that an account's deletion hides.
+func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
+	var account row.Row
+	for next, err := rows.Next(); next != nil; {
+		s.tableCount++
+		builder := table.NewBuilder(table.ID{Number: uint64(s.tableCount)}, s.blockBytes, 0)
+		target, finish := output(builder), func() {}
+		if isHeads {
+			writer := heads.NewWriter(builder)
+			target, finish = writer, writer.Finish
+		}
+		if !next.IsAccount() {
+			target.AddContinuedAccount(&account)
+		}
+		for rowCount := s.tableRowCount/2 + s.random.IntN(s.tableRowCount); next != nil; next, err = rows.Next() {
+			if !next.IsAccount() && next.Revision.Index < account.DeletionIndex {
+				continue
+			} else if rowCount--; rowCount < 0 {
+				break
+			}
+			if target.Add(next); next.IsAccount() {
+				account = row.Row{Key: next.Clone(), Revision: next.Revision, DeletionIndex: next.DeletionIndex}
+			}
+		}
+		s.check(err)
+		finish()
+		if info, object := builder.Finish(); info != nil {
+			_, err = s.store.Put(s.t.Context(), info.ID.ObjectKey(), object, "")
+			run = append(run, info)
+		}
+		s.check(err)
+	}
+	return run
+}
+
+func (s *shard) checkpoint() {
+	if run := s.writeRun(s.active.Sort().Iterate(&row.Everything, true), false); len(run) > 0 {
+		s.manifest.Runs = slices.Insert(s.manifest.Runs, 0, run)
+	}
+	s.active = new(memtable.Memtable)
+}
+
+func (s *shard) refreshHeads() {
+	s.checkpoint()
+	source, m := s.newSource(nil), &s.manifest
+	tables := slices.DeleteFunc(slices.Concat(m.Runs...), func(info *table.Info) bool { return !heads.IsRecent(m, info) })
+	loaded, err := source.LoadMetadata(append(tables, m.Heads...)...)
+	s.check(err)
+	var inputs []row.Iterator
+	for _, metadata := range loaded {
+		inputs = append(inputs, metadata.IterateAccounts(&row.Everything), source.StreamRows(metadata, 1000))
+	}
+	m.Heads, m.HeadsIndex = s.writeRun(row.Merge(inputs, false), true), s.index
+}
+
+func (s *shard) read(c *cache.Cache, query record.Query) record.Page {
+	view := reader.View{Manifest: &s.manifest}
+	view.AddMemtable(s.active, memtable.NewAccountKey(query.Account))
+	encoded, _, err := view.AppendPage(nil, s.newSource(c), reader.Request{Query: &query, Recorder: new(reader.GapRecorder)})
+	if errors.Is(err, &record.Error{Code: record.CodeNotFound}) {
+		return record.Page{}
+	}
+	s.check(err)
+	page, err := record.ParsePage(encoded, nil)
+	s.check(err)
+	return page
+}
+
+// listExpected returns the unlimited result of query, as "collection key index".
+func (s *shard) listExpected(query record.Query) (rows []string) {
+	cursor := fmt.Sprintf("%s %s %s", query.Account, query.Collection, query.Key)
+	for _, name := range slices.Sorted(maps.Keys(s.records)) {
+		parts := strings.Fields(name)
+		formatted, key := fmt.Sprintf("%s %s %d", parts[1], parts[2], s.records[name]), parts[2]
+		isListed := parts[1] == string(query.Collection) && key >= string(query.Start) && (query.End == nil || key < string(query.End))
+		switch {
+		case parts[0] != string(query.Account):
+		case query.Kind == record.QueryCollections && parts[1] > string(query.Collection):
+			rows = append(rows, parts[1]+"  0")
+		case query.Kind == record.QueryRecord && name == cursor, query.Kind == record.QueryExport && name > cursor,
+			query.Kind == record.QueryRecords && isListed && (query.Key == nil || name != cursor && name < cursor == query.Reverse):
+			rows = append(rows, formatted)
+		}
+	}
+	if query.Kind == record.QueryRecords && query.Reverse {
+		slices.Reverse(rows)
+	}
+	return slices.Compact(rows)
+}
+
+func (s *shard) checkQuery(query record.Query) {
+	page, expected := s.read(nil, query), s.listExpected(query)
+	var actual []string
+	for _, next := range page.Rows {
+		actual = append(actual, fmt.Sprintf("%s %s %d", next.Collection, next.Key, next.Revision.Index))
+	}
+	if !slices.Equal(actual, expected[:min(len(expected), query.Limit)]) || page.HasMore != (len(expected) > query.Limit) {
+		s.t.Fatalf("%+v returned %q with HasMore %v, expected a prefix of %q", query, actual, page.HasMore, expected)
+	}
+}
+
+func TestReadsThroughHeadsMatchModel(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newShard(t, seed, 4<<(seed%6), 512)
+		drawName := func(prefix string, count int) []byte { return fmt.Appendf(nil, "%s%02d", prefix, s.random.IntN(count)) }
+		// Odd seeds have keys that differ only beyond what a summary keeps.
+		keyPrefix := strings.Repeat("k", int(seed%2)*31)
+		drawBound := func() []byte { return [...][]byte{drawName(keyPrefix, 24), nil, nil}[s.random.IntN(3)] }
+		for range 30 {
+			deleteRatio := s.random.Float64()
+			for range s.random.IntN(120) {
+				operations := []record.Operation{{Collection: drawName("c", 2), Key: drawName(keyPrefix, 24), Delete: s.random.Float64() < deleteRatio}}
+				s.write(string(drawName("a", 2)), operations[:min(1, s.random.IntN(400))]...)
+			}
+			[...]func(){s.checkpoint, s.refreshHeads, func() {}}[s.random.IntN(3)]()
+			for index := range 48 {
+				query := record.Query{
+					Kind:    [...]record.QueryKind{record.QueryRecord, record.QueryExport, record.QueryCollections, record.QueryRecords}[min(index%8, 3)],
+					Account: drawName("a", 2), Collection: drawName("c", 2), Key: drawBound(), Start: drawBound(), End: drawBound(),
+					Limit: 1 + s.random.IntN(12), Reverse: s.random.IntN(4) > 0,
+				}
+				s.checkQuery(query)
+			}
+		}
+	}
+}
+
+// newAgedShard returns heads over four runs, each with recordCount posts of alice, and a disk cache
+// with the heads and all metadata.
+func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
+	s := newShard(t, 1, 10_000, 32<<10)
+	values := rand.NewChaCha8([32]byte{})
+	for key := range 4 * recordCount {
+		value := make([]byte, 500)
+		_, _ = values.Read(value)
+		if s.write("alice", record.Operation{Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key), Value: value}); (key+1)%recordCount == 0 {
+			s.checkpoint()
+		}
+	}
+	s.refreshHeads()
+	c, err := cache.New(cache.Config{MemoryLimitBytes: 64 << 20, FileSystem: new(cachetest.FileSystem)})
+	s.check(err)
+	c.Update(0, []cache.Claim{{Resident: s.manifest.Heads, History: slices.Concat(s.manifest.Runs...)}}, time.Minute)
+	for _, download := range c.ReserveDownloads(100, 1<<30) {
+		object, _ := s.store.Get(t.Context(), download.Info.ID.ObjectKey(), bucket.Range{})
+		download.Finish(object.Data[download.Range.Offset:])
+	}
+	return s, c
+}
+
+func TestReadsOfAgedShardTakeFewGets(t *testing.T) {
+	for name, test := range map[string]struct {
+		query            record.Query
+		expectedGetCount int
+	}{
+		"newest records":   {record.Query{Kind: record.QueryRecords}, 0},
+		"newest record":    {record.Query{Kind: record.QueryRecord, Key: []byte("0000790")}, 0},
+		"absent record":    {record.Query{Kind: record.QueryRecord, Key: []byte("0000900")}, 0},
+		"old record":       {record.Query{Kind: record.QueryRecord, Key: []byte("0000100")}, 1},
+		"page of last run": {record.Query{Kind: record.QueryRecords, Key: []byte("0000100")}, 1},
+		"page of two runs": {record.Query{Kind: record.QueryRecords, Key: []byte("0000605")}, 2},
+	} {
+		s, c := newAgedShard(t, 200)
+		test.query.Account, test.query.Collection, test.query.Limit, test.query.Reverse = []byte("alice"), []byte("posts"), 10, true
+		if s.read(c, test.query); len(s.store.keys) != test.expectedGetCount || s.store.roundCount > 1 {
+			t.Errorf("%s: %d rounds with GETs of %v, expected %d GETs at once", name, s.store.roundCount, s.store.keys, test.expectedGetCount)
+		}
+	}
+}
+
+func TestLongScanReadsAhead(t *testing.T) {
+	for _, query := range []record.Query{{Kind: record.QueryExport}, {Kind: record.QueryRecords, Reverse: true}} {
+		s, c := newAgedShard(t, 5000)
+		query.Account, query.Collection, query.Limit = []byte("alice"), []byte("posts"), 1000
+		rowCount, roundCount := 0, 0
+		for page := (record.Page{HasMore: true}); page.HasMore; query.Key = page.Rows[len(page.Rows)-1].Key {
+			page = s.read(c, query)
+			rowCount, roundCount = rowCount+len(page.Rows), roundCount+s.store.roundCount
+		}
+		if rowCount != 20_000 || roundCount > 2 {
+			t.Errorf("query kind %d returned %d rows in %d rounds of GETs, expected 20000 in 2", query.Kind, rowCount, roundCount)
+		}
+	}
+}

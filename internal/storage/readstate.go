@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+)
+
+// ReadStats is the part of Stats that concerns reads and caches.
+type ReadStats struct {
+	PendingReadCount, SnapshotCount int64
+	// ColdReadCount counts the attempts of reads and lookups that made a GET.
+	ColdReadCount int64
+	// CacheHits and CacheMisses count lookups in the memory cache.
+	CacheHits, CacheMisses int64
+	// ResidentBytes is the size of the heads and recent tables. Reads of the newest records need the
+	// bucket while it exceeds DiskCacheLimitBytes.
+	DiskCacheBytes, DiskCacheLimitBytes, ResidentBytes int64
+}
+
+// readState is the part of an Engine that serves reads.
+type readState struct {
+	// cachedSource and viewScratch serve the reads that finish on the loop.
+	cachedSource *reader.Source
+	viewScratch  []memtable.Account
+
+	readPool      *reader.Pool
+	pending       map[*pendingTask]struct{}
+	callers       map[Caller]*pendingTask
+	coldReadCount int64
+	snapshots     snapshotSet
+	warming       warmingState
+}
+
+// shardReadState is the part of a Shard that serves reads.
+type shardReadState struct {
+	gaps        map[string]*accountGaps
+	gapUseCount uint64
+	lookups     []*Lookup
+	// readFailureEndsAt is 0 unless a failed read is being reported.
+	readFailureEndsAt time.Duration
+}
+
+func newReadState(config *Config) readState {
+	return readState{
+		cachedSource: reader.NewCachedSource(config.Cache),
+		readPool: reader.NewPool(reader.Limits{
+			MemoryBytes: max(config.MemtableLimitBytes/4, minReadBudgetBytes), ColdCount: config.getMaxPendingCount(),
+			ProcessorCount: int64(config.ReadParallelism),
+		}),
+		pending: map[*pendingTask]struct{}{}, callers: map[Caller]*pendingTask{},
+	}
+}
+
+func (e *Engine) tickReads(now time.Duration) {
+	e.expireSnapshots(now)
+	e.cancelPending(func(p *pendingTask) bool { return now >= p.deadline })
+	for _, s := range e.shards {
+		if now >= s.readFailureEndsAt {
+			s.clearReadFailure()
+		}
+	}
+	e.expireExpectedShards(now)
+	e.maybeUpdateCache()
+}
+
+// stopReads ends the reads of a shard whose failure was just set.
+func (s *Shard) stopReads() {
+	e := s.engine
+	e.releaseSnapshots(func(held *snapshot) bool { return held.shard == s })
+	e.cancelPending(func(p *pendingTask) bool { return p.shard == s })
+	e.maybeReleaseCache(s.id)
+}
+
+func (e *Engine) getReadStats() ReadStats {
+	cached := e.config.Cache.GetStats()
+	return ReadStats{
+		PendingReadCount: int64(len(e.pending)), SnapshotCount: int64(len(e.snapshots.all)), ColdReadCount: e.coldReadCount,
+		CacheHits: cached.MemoryHits, CacheMisses: cached.MemoryMisses,
+		DiskCacheBytes: cached.DiskBytes, DiskCacheLimitBytes: cached.DiskLimitBytes, ResidentBytes: cached.ResidentBytes,
+	}
+}

@@ -1,0 +1,113 @@
+package table
+
+import (
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// footerBytes is the size of the length that ends a table: that of its root, or in version 1 of its
+// metadata. Readers use the manifest; the footer keeps a table readable without one.
+const footerBytes = 4
+
+// metadataWriter encodes the partitions of a table while its blocks are written.
+type metadataWriter struct {
+	// isMinimal omits filters and summaries.
+	isMinimal bool
+
+	// These fields hold the open partition.
+	index     blockWriter
+	directory directoryWriter
+	summaries summaryWriter
+	hashes    []uint64
+	// account is the last account row, whose name is empty before the first.
+	account row.Row
+
+	data         []byte
+	finished     []finishedPartition
+	headRowCount int64
+}
+
+type finishedPartition struct {
+	lastKey   row.Key
+	sizeBytes int
+}
+
+// reset keeps the buffers.
+func (w *metadataWriter) reset() {
+	w.isMinimal, w.data, w.finished, w.headRowCount = false, w.data[:0], w.finished[:0], 0
+	w.account.Account, w.summaries.data, w.summaries.rowCount = w.account.Account[:0], w.summaries.data[:0], 0
+	w.beginPartition()
+}
+
+func (w *metadataWriter) beginPartition() {
+	w.index, w.hashes = blockWriter{data: w.index.data[:0], offsets: w.index.offsets[:0]}, w.hashes[:0]
+	w.directory = directoryWriter{data: w.directory.data[:0], restarts: w.directory.restarts[:0], lastName: w.directory.lastName[:0]}
+	if len(w.account.Account) > 0 {
+		w.directory.add(&w.account)
+	}
+}
+
+func (w *metadataWriter) getPartitionBytes() int {
+	return len(w.index.data) + len(w.directory.data) + len(w.summaries.data) + filterBytesPerKey*len(w.hashes)
+}
+
+func (w *metadataWriter) addAccount(account *row.Row) {
+	w.finishAccount()
+	w.directory.add(account)
+	w.account.Set(&account.Key)
+	w.account.Revision, w.account.DeletionIndex = account.Revision, account.DeletionIndex
+}
+
+func (w *metadataWriter) finishAccount() {
+	if w.directory.accountCount > 0 && !w.isMinimal {
+		w.directory.data = w.summaries.appendTo(w.directory.data)
+	}
+}
+
+func (w *metadataWriter) addRow(next *row.Row) {
+	if w.isMinimal {
+		return
+	}
+	w.hashes = append(w.hashes, next.Hash())
+	if !isSummarized(next.Collection) {
+		return
+	}
+	if w.summaries.add(&next.Key); w.summaries.rowCount <= MaxHeadRowCount {
+		w.headRowCount++
+	}
+}
+
+func (w *metadataWriter) finishPartition(lastKey *row.Key) {
+	w.finishAccount()
+	w.index.finish()
+	w.directory.data = appendOffsets(w.directory.data, w.directory.restarts)
+	var rowFilter filter
+	if !w.isMinimal {
+		rowFilter = buildFilter(w.hashes)
+	}
+	start := len(w.data)
+	w.data = codec.AppendBytes(codec.AppendBool(w.data, !w.isMinimal), w.index.data)
+	w.data = codec.AppendBytes(codec.AppendBytes(w.data, w.directory.data), rowFilter)
+	w.finished = append(w.finished, finishedPartition{lastKey.Clone(), len(w.data) - start})
+	w.beginPartition()
+}
+
+// appendTo appends the finished partitions, the root and the footer to a table's blocks, and
+// describes them in info.
+func (w *metadataWriter) appendTo(object []byte, info *Info) []byte {
+	info.DataBytes, info.HeadRowCount = int64(len(object)), w.headRowCount
+	object = append(object, w.data...)
+	var root blockWriter
+	location := Location{Offset: info.DataBytes}
+	for _, next := range w.finished {
+		location = Location{Offset: location.End(), StoredBytes: next.sizeBytes}
+		location.Checksum = info.ID.computeChecksum(location.Offset, object[location.Offset:location.End()])
+		root.addLocation(&next.lastKey, location)
+	}
+	root.finish()
+	rootStart := len(object)
+	object = rootFormat.End(append(rootFormat.Begin(object), root.data...), rootStart)
+	info.MetadataChecksum = info.ID.computeChecksum(int64(rootStart), root.data)
+	info.RootBytes, info.MetadataBytes = int64(len(object)-rootStart), int64(len(object))-info.DataBytes
+	return codec.AppendUint32(object, uint32(info.RootBytes))
+}

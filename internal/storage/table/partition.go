@@ -1,0 +1,101 @@
+package table
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+var (
+	rootFormat = codec.Format{Magic: "QTBL", Version: 2}
+	// version1Format encloses the only partition of a table without a root.
+	version1Format = codec.Format{Magic: "QTBL", Version: 1}
+
+	errOtherMetadata = fmt.Errorf("%w: the table metadata differs from the checksum in the manifest", codec.ErrMalformed)
+)
+
+// Root is the index of a table's partitions, of which there is at least one. It is immutable.
+type Root struct{ Index }
+
+// ParseRoot verifies the bytes at info.GetRootLocation. The result aliases stored.
+func ParseRoot(info *Info, stored []byte) (*Root, error) {
+	if info.IsVersion1() {
+		var w blockWriter
+		location := info.GetMetadataLocation()
+		location.Checksum = info.MetadataChecksum
+		w.addLocation(&info.Last, location)
+		w.finish()
+		entries, err := parseBlock(w.data)
+		return &Root{Index{entries}}, err
+	}
+	payload, err := rootFormat.Open(stored)
+	if err != nil {
+		return nil, fmt.Errorf("table metadata: %w", err)
+	}
+	if info.ID.computeChecksum(info.GetRootLocation().Offset, payload) != info.MetadataChecksum {
+		return nil, errOtherMetadata
+	}
+	index, err := parseIndex(payload, info.GetMetadataLocation())
+	if err != nil || index.Count() == 0 {
+		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
+	}
+	return &Root{index}, nil
+}
+
+// FindPartition returns the partition that has the row of key if the table does, and the account
+// row of key.Account if the table does.
+func (r *Root) FindPartition(key *row.Key) int { return min(r.Search(key), r.Count()-1) }
+
+// Partition is the metadata of consecutive blocks, which its Index lists. Its directory begins with
+// the last account of the previous partition. It is immutable, and is used in its stored form.
+type Partition struct {
+	Index
+	directory directory
+	filter    filter
+}
+
+// ParsePartition verifies the bytes at a location from the table's Root. The result aliases stored.
+func ParsePartition(info *Info, location Location, stored []byte) (_ *Partition, err error) {
+	if info.IsVersion1() {
+		if stored, err = version1Format.Open(stored); err != nil {
+			return nil, fmt.Errorf("table metadata: %w", err)
+		}
+	}
+	if info.ID.computeChecksum(location.Offset, stored) != location.Checksum {
+		return nil, errOtherMetadata
+	}
+	d := codec.NewDecoder(stored)
+	hasSummaries := !info.IsVersion1() && d.ReadBool()
+	index, indexErr := parseIndex(d.ReadBytes(), info.GetDataLocation())
+	accounts, directoryErr := parseDirectory(d.ReadBytes(), hasSummaries)
+	p := &Partition{index, accounts, d.ReadBytes()}
+	if cmp.Or(d.Finish(), indexErr, directoryErr) != nil || len(p.filter)%filterGroupBytes != 0 {
+		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
+	}
+	return p, nil
+}
+
+// MayContain reports whether the filter passes the key with the hash keyHash.
+func (p *Partition) MayContain(keyHash uint64) bool { return p.filter.mayContain(keyHash) }
+
+// FindAccount stores the entry of an account in dst, if the partition has it.
+func (p *Partition) FindAccount(name []byte, dst *Account) bool { return p.directory.find(name, dst) }
+
+// IterateAccounts returns the account rows of a table from bounds.Start.Account up to bounds.End.
+// It calls loadPartition as it reaches each partition.
+func (r *Root) IterateAccounts(bounds *row.Range, loadPartition func(index int) (*Partition, error)) row.Iterator {
+	start := r.FindPartition(&bounds.Start)
+	return row.Concatenate(max(r.FindPartition(&bounds.End), start)+1-start, func(distance int) (row.Iterator, error) {
+		p, err := loadPartition(start + distance)
+		if err != nil {
+			return nil, err
+		}
+		rest := *bounds
+		if distance > 0 {
+			rest.Start.Account = row.GetSuccessor(r.GetLastKey(start + distance - 1).Account)
+		}
+		return &directoryIterator{decoder: p.directory.seek(rest.Start.Account), bounds: &rest, hasSummaries: p.directory.hasSummaries}, nil
+	})
+}
