@@ -37,7 +37,6 @@ func (s *Shard) discardTables(tables []*table.Info, current *manifest.Manifest) 
 	var ids []table.ID
 	for _, info := range tables {
 		if !live[info.ID] {
-			s.engine.config.Cache.Forget(info)
 			ids = append(ids, info.ID)
 		}
 	}

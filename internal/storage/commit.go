@@ -150,9 +150,6 @@ func (s *Shard) abandonJob(j *job) {
 	if !j.mayBeCommitted {
 		s.deleteTables(ids)
 	}
-	for _, info := range j.getRun() {
-		s.engine.config.Cache.Forget(info)
-	}
 	if len(ids) > 0 {
 		// A PUT that failed may still be applied after the DELETE.
 		s.requireCollection(s.engine.executor.Now())

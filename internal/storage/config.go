@@ -40,7 +40,10 @@ type Config struct {
 	CompactionPolicy compaction.Policy
 	// BackgroundParallelism is the number of tables that are sorted or encoded at once. The default is 2.
 	BackgroundParallelism int
-	// Cache is nil in the simulator. The engine is then deterministic and reads the bucket directly.
+	// ReadParallelism is the number of reads that compute in tasks at once. With 0 there is no limit, and
+	// no task waits for another, as the simulator requires.
+	ReadParallelism int
+	// Cache may be nil. The engine then reads the bucket directly.
 	Cache  *cache.Cache
 	Logger *slog.Logger
 }

@@ -16,8 +16,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
-	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -27,7 +25,6 @@ type Stats struct {
 	MemtableBytes, RequestBytes int64
 	// TableCount, RunCount and StoredBytes cover the open shards whose manifests are loaded.
 	TableCount, RunCount, StoredBytes int64
-	PendingReadCount, SnapshotCount   int64
 
 	// The bytes are those of the tables written. Erasures count as compactions too.
 	CheckpointCount, CheckpointBytes int64
@@ -36,8 +33,7 @@ type Stats struct {
 	DeletedTableCount                int64
 	// FailureCount counts failed background tasks, and CorruptionCount damaged objects that any task met.
 	FailureCount, CorruptionCount int64
-	// CacheHits and CacheMisses count lookups in the memory cache.
-	CacheHits, CacheMisses int64
+	ReadStats
 }
 
 // Engine is the storage of one node.
@@ -62,11 +58,7 @@ type Engine struct {
 	appendedBytes int64
 	pressure      pressure
 
-	// cachedSource and viewScratch serve the reads that finish on the loop.
-	cachedSource *reader.Source
-	viewScratch  []memtable.Account
-	readBudget   reader.Budget
-	snapshots    snapshotSet
+	readState
 
 	checkpointCount, compactionCount   int
 	listingCount                       int
@@ -83,8 +75,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	return &Engine{
 		config: config, executor: executor, client: client,
 		pressure:         newPressure(executor.Now()),
-		cachedSource:     reader.NewCachedSource(config.Cache),
-		readBudget:       reader.Budget{LimitBytes: max(limitBytes/4, minReadBudgetBytes)},
+		readState:        newReadState(&config),
 		checkpointMemory: limiter{maxCount: maxStepCount, maxBytes: limitBytes / 4},
 		compactionMemory: limiter{maxCount: maxStepCount, maxBytes: min(limitBytes/3, maxCompactionBytes)},
 		processors:       limiter{maxCount: config.BackgroundParallelism},
@@ -98,7 +89,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	now := e.executor.Now()
 	e.requests.Expire(horizonMs)
 	e.pressure.observe(now)
-	e.expireSnapshots(now)
+	e.tickReads(now)
 	e.quarantinedBytes = min(e.countQuarantinedBytes(), e.config.MemtableLimitBytes/4)
 	e.relievePressure(now)
 	// A shard's onCheckpoint may open or close shards.
@@ -123,8 +114,7 @@ func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getU
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
 	stats.MemtableBytes, stats.RequestBytes = e.getUsedBytes(), e.requests.SizeBytes()
-	stats.SnapshotCount = int64(len(e.snapshots.all))
-	stats.CacheHits, stats.CacheMisses = e.config.Cache.GetCounts()
+	stats.ReadStats = e.getReadStats()
 	return stats
 }
 

@@ -133,7 +133,9 @@ func (j *job) runStep(index int) {
 	}
 	var output stepOutput
 	finishStep := func() {
-		j.outputs[index] = output.info
+		if j.outputs[index] = output.info; output.info != nil && !j.hasFailed() {
+			j.shard.cacheTable(output.info, output.object, output.builder.Release)
+		}
 		memory.release(step.InputBytes)
 		j.runningCount--
 		j.advance()
@@ -172,18 +174,11 @@ func (o *stepOutput) build(step *compaction.Step, id table.ID, blockBytes int) e
 }
 
 func (j *job) upload(ctx context.Context, output *stepOutput) error {
-	// maxCachedFraction keeps a large compaction from flushing the disk cache.
-	const maxCachedFraction = 16
 	e := j.shard.engine
 	if output.info == nil {
 		output.builder.Release()
 		return nil
 	}
 	client := e.client.WithMaxAttempts(maxBackgroundAttemptCount)
-	if err := client.Create(bucket.WithPriority(ctx, j.getPriority()), output.info.ID.ObjectKey(), output.object); err != nil {
-		return err
-	}
-	includeData := j.isCheckpoint || j.inputBytes <= e.config.Cache.DiskLimitBytes()/maxCachedFraction
-	reader.CacheTable(e.config.Cache, output.info, output.object, includeData, output.builder.Release)
-	return nil
+	return client.Create(bucket.WithPriority(ctx, j.getPriority()), output.info.ID.ObjectKey(), output.object)
 }

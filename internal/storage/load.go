@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -103,7 +102,6 @@ func (s *Shard) finishLoad(err error) {
 	if failure == nil && state.isNeeded {
 		// A takeover alone is no reason to estimate garbage, which reads much of the metadata.
 		s.compactions.estimated = s.totals
-		s.warmMetadata()
 	}
 	s.noteManifestResult(err)
 	state.isRunning, state.waiters = false, nil
@@ -158,6 +156,7 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 func (s *Shard) installManifest(next *manifest.Manifest) {
 	s.retireMemtables(next)
 	s.setManifest(next)
+	s.noteManifest()
 	s.loads.checkedIndex = max(s.loads.checkedIndex, next.Checkpoint.Position.Index)
 	s.noteCheckpointed()
 	s.noteTablesChanged()
@@ -188,34 +187,4 @@ func (s *Shard) resolveMissingTable(id table.ID, done func(*record.Error)) {
 // newBackgroundSource returns the Source of a background task.
 func (e *Engine) newBackgroundSource(ctx context.Context, priority bucket.Priority) *reader.Source {
 	return reader.NewSource(bucket.WithPriority(ctx, priority), e.client.WithMaxAttempts(maxBackgroundAttemptCount), e.config.Cache, nil)
-}
-
-// warmMetadata loads the indexes, filters and account revisions of a shard that was just opened,
-// the newest first, while the cache has room. Reads load whatever this leaves out.
-func (s *Shard) warmMetadata() {
-	const batchCount = 4
-	e, tables := s.engine, slices.Concat(s.manifest.Runs...)
-	if e.config.Cache == nil || len(tables) == 0 {
-		return
-	}
-	var warmNextBatch func()
-	warmNextBatch = func() {
-		if len(tables) == 0 || s.failure != nil || !e.config.Cache.HasMetadataRoom(batchCount*tables[0].MetadataBytes) {
-			e.inspections.release(0)
-			return
-		}
-		batch := tables[:min(batchCount, len(tables))]
-		tables = tables[len(batch):]
-		e.executor.Spawn(func(ctx context.Context) func() {
-			_, err := e.newBackgroundSource(ctx, bucket.PriorityBackground).LoadMetadata(batch...)
-			return func() {
-				// Queueing again lets every shard's newest tables come before any shard's oldest.
-				if err == nil {
-					e.inspections.acquire(0, warmNextBatch)
-				}
-				e.inspections.release(0)
-			}
-		})
-	}
-	e.inspections.acquire(0, warmNextBatch)
 }

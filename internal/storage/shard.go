@@ -54,7 +54,7 @@ type Shard struct {
 	compactions compactionState
 	collection  collectionState
 	failures    failureState
-	lookups     []*Lookup
+	shardReadState
 }
 
 // Open makes this node the owner of a shard. base is a checkpoint that is in the bucket, and the
@@ -95,7 +95,7 @@ func (s *Shard) stop(failure *record.Error) {
 	}
 	s.failure = failure
 	s.engine.removeShard(s)
-	s.engine.releaseSnapshots(func(held *snapshot) bool { return held.shard == s })
+	s.stopReads()
 	s.addMemtableBytes(-s.memtableBytes)
 	s.active, s.frozen = nil, nil
 	s.setManifest(&manifest.Manifest{Shard: s.id})
@@ -145,6 +145,7 @@ func (s *Shard) Apply(entry record.Entry) {
 }
 
 func (s *Shard) addWrite(entry record.Entry, position record.Position, request *dedupe.Request, write *record.Write) {
+	s.noteWrite(write)
 	if s.addEntry(entry, position, request, write.OperationCount); write.DeleteAccount && s.failure == nil {
 		s.requireErasure(write.ID.TimeMs())
 	}

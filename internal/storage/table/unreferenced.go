@@ -3,7 +3,6 @@ package table
 import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
 // ReadVersion1Revision returns the highest account revision in a table of format version 1, without
@@ -20,16 +19,16 @@ func ReadVersion1Revision(sizeBytes int64, readRange func(offset, length int64) 
 }
 
 func findHighestRevision(storedMetadata []byte) (highest record.Position) {
-	payload, _ := codec.Format{Magic: "QTBL", Version: 1}.Open(storedMetadata)
+	payload, _ := version1Format.Open(storedMetadata)
 	d := codec.NewDecoder(payload)
 	d.ReadBytes()
-	accounts, err := parseDirectory(d.ReadBytes())
+	accounts, err := parseDirectory(d.ReadBytes(), false)
 	if err != nil {
 		return highest
 	}
-	var account row.Row
+	var account Account
 	for d := accounts.seek(nil); d.Len() > 0; {
-		readAccount(&d, &account)
+		readAccount(&d, false, &account)
 		highest = record.MaxPosition(highest, account.Revision)
 	}
 	return highest

@@ -22,8 +22,8 @@ var streamMutations = []mutation{
 }
 
 var storageMutations = []mutation{
-	replace("checkpoint_uncommitted", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.flushedIndex >= o.log.base.Index {\no.store.SetDurable(o.log.getPosition(o.flushedIndex))\n}\nindex := min(o.commitIndex"),
-	replace("checkpoint_unflushed", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.commitIndex >= o.log.base.Index {\no.store.SetDurable(o.log.getPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
+	replace("checkpoint_uncommitted", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.flushedIndex >= o.log.Base().Index {\no.store.SetDurable(o.log.GetPosition(o.flushedIndex))\n}\nindex := min(o.commitIndex"),
+	replace("checkpoint_unflushed", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.commitIndex >= o.log.Base().Index {\no.store.SetDurable(o.log.GetPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
 	disable("manifest_epoch_ignored", "storage/load.go", "loaded.Epoch > s.epoch"),
 	replace("delete_live_table", "storage/collect.go", "if !live[info.ID] {", "if len(live) >= 0 {"),
 	replace("delete_table_of_later_epoch", "storage/evidence.go", " && id.Epoch <= maxEpoch", ""),
