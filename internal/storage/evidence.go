@@ -39,12 +39,21 @@ type Evidence struct {
 // ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if the shard has never had one.
 // A manifest that contradicts evidence gives a *record.Error with CodeDataCorrupt. It is task code.
 func (e *Engine) ReadCheckpoint(ctx context.Context, evidence Evidence) (record.Checkpoint, error) {
-	m, err := manifest.Load(ctx, e.client, evidence.Shard)
+	m, err := ReadManifest(ctx, e.client, e.config.ClusterID, evidence)
 	if err != nil {
 		return record.Checkpoint{}, err
 	}
-	err = checkEvidence(ctx, e.client, m, e.config.ClusterID, evidence, func() ([]bucket.ObjectInfo, error) {
-		objects, err := e.client.List(ctx, table.GetKeyPrefix(m.Shard))
+	return m.Checkpoint, nil
+}
+
+// ReadManifest reads a shard's manifest and checks it against evidence.
+func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, evidence Evidence) (*manifest.Manifest, error) {
+	m, err := manifest.Load(ctx, client, evidence.Shard)
+	if err != nil {
+		return nil, err
+	}
+	err = checkEvidence(ctx, client, m, clusterID, evidence, func() ([]bucket.ObjectInfo, error) {
+		objects, err := client.List(ctx, table.GetKeyPrefix(m.Shard))
 		if damage := auditTables(m, objects, evidence.Epoch).checkManifest(); err == nil && damage != nil {
 			return nil, damage
 		}
@@ -52,11 +61,11 @@ func (e *Engine) ReadCheckpoint(ctx context.Context, evidence Evidence) (record.
 	})
 	if isCorruption(err) {
 		// The listing contradicts the manifest only if no owner has replaced that meanwhile.
-		if later, laterErr := manifest.Load(ctx, e.client, m.Shard); laterErr == nil && later.ETag != m.ETag {
-			return e.ReadCheckpoint(ctx, evidence)
+		if later, laterErr := manifest.Load(ctx, client, m.Shard); laterErr == nil && later.ETag != m.ETag {
+			return ReadManifest(ctx, client, clusterID, evidence)
 		}
 	}
-	return m.Checkpoint, err
+	return m, err
 }
 
 // checkEvidence applies rules 1 to 3. It calls listTables only where a manifest is absent, or format

@@ -13,16 +13,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if there is no manifest. A
-// damaged manifest gives a *record.Error with CodeDataCorrupt. It blocks, so it belongs in a task.
-func ReadCheckpoint(ctx context.Context, client bucket.Client, shard record.ShardID) (record.Checkpoint, error) {
-	m, err := manifest.Load(ctx, client, shard)
-	if err != nil {
-		return record.Checkpoint{}, err
-	}
-	return m.Checkpoint, nil
-}
-
 // loadState tracks the GETs of a shard's manifest. At most one runs at a time.
 type loadState struct {
 	// isNeeded stays true until the first load succeeds.

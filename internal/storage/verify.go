@@ -14,7 +14,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -190,11 +189,8 @@ func (v *Verifier) checkTables(ctx context.Context, shards []*shardCheck) error 
 
 func (v *Verifier) checkTable(ctx context.Context, check *tableCheck) error {
 	defer v.CheckedBytes.Add(check.info.SizeBytes())
-	client, err := downloadTable(ctx, v.Client, check.info)
-	if err == nil {
-		err = verifyTable(ctx, client, check.info, check.checkpoint)
-	}
-	if _, check.isMissing = errors.AsType[*reader.MissingTableError](err); check.isMissing {
+	_, err := ReadTable(ctx, v.Client, check.info, check.checkpoint)
+	if check.isMissing = errors.Is(err, bucket.ErrNotFound); check.isMissing {
 		err = record.NewCorruptionError(check.info.ID.ObjectKey(), bucket.ErrNotFound)
 	}
 	if errors.As(err, &check.problem) {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -33,17 +32,18 @@ func (o downloadedObject) Get(ctx context.Context, key string, byteRange bucket.
 	return bucket.Object{Data: data}, nil
 }
 
-// downloadTable reads all of a table with one GET, and returns a client that needs no other for it.
-func downloadTable(ctx context.Context, client bucket.Client, info *table.Info) (bucket.Client, error) {
+// ReadTable reads all of a table with one GET, and verifies it. A missing one gives bucket.ErrNotFound.
+func ReadTable(ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position) ([]byte, error) {
 	key := info.ID.ObjectKey()
 	object, err := client.Get(ctx, key, bucket.Range{Length: info.SizeBytes() + 1})
-	if errors.Is(err, bucket.ErrNotFound) {
-		err = &reader.MissingTableError{ID: info.ID}
-	} else if err == nil && int64(len(object.Data)) != info.SizeBytes() {
-		err = record.NewCorruptionError(key, fmt.Errorf("its size differs from the manifest's %d bytes", info.SizeBytes()))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(object.Data)) != info.SizeBytes() {
+		return nil, record.NewCorruptionError(key, fmt.Errorf("its size differs from the manifest's %d bytes", info.SizeBytes()))
 	}
 	client.Store = downloadedObject{client.Store, key, object.Data}
-	return client, err
+	return object.Data, verifyTable(ctx, client, info, checkpoint)
 }
 
 // verifyTable checks the checksums, and that the rows agree with the metadata and the manifest.

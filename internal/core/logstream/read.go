@@ -34,6 +34,8 @@ type Request struct {
 	Admit func(shard record.ShardID, sizeBytes int64) bool
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
 	ShouldSeal bool
+	// Sealed, unless nil, is that of an earlier read of the stream. It saves the requests that open it.
+	Sealed *SealedLayout
 	// Window is required unless Shards is empty.
 	Window *Window
 	// IsCancelled ends the read with context.Canceled once it is set. It does not interrupt sealing.
@@ -70,9 +72,24 @@ type ShardLog struct {
 	Damage *record.Error
 }
 
+// SealedLayout is where a sealed stream holds which shards. Only collection changes that.
+type SealedLayout struct {
+	found   layout
+	extents []Extent
+}
+
+func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, []Extent, error) {
+	if known := request.Sealed; known != nil {
+		return known.found, known.extents, nil
+	}
+	return s.open(ctx, request.ShouldSeal)
+}
+
 // Contents is the result of reading a stream.
 type Contents struct {
 	IsSealed, IsClean bool
+	// Sealed is nil unless IsSealed.
+	Sealed *SealedLayout
 	// Logs has an element for each requested shard that the stream holds.
 	Logs   map[record.ShardID]*ShardLog
 	floors Floors
@@ -84,12 +101,15 @@ func (c *Contents) GetFloor(shard record.ShardID) record.Floor { return c.floors
 // Read returns the stream's entries of the requested shards. A missing or damaged
 // object gives a *record.Error if it hides where the shards' logs end, and otherwise ShardLog.Damage.
 func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
-	found, extents, err := s.open(ctx, request.ShouldSeal)
+	found, extents, err := s.openForRequest(ctx, request)
 	if err != nil {
 		return Contents{}, err
 	}
-	extents = slices.DeleteFunc(extents, func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
 	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: map[record.ShardID]*ShardLog{}, floors: found.floors}
+	if found.isSealed {
+		contents.Sealed = &SealedLayout{found, extents}
+	}
+	extents = slices.DeleteFunc(slices.Clone(extents), func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
 	reader := segmentReader{s, request, found, map[record.ShardID]Sequence{}, make([]segmentResult, found.end-found.bound)}
 	for _, extent := range extents {
 		reader.firstSequences[extent.Shard] = extent.First
