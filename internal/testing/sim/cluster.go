@@ -31,11 +31,14 @@ type Cluster struct {
 	Nodes    []*Node
 	Coverage Coverage
 
-	random    *rand.Rand
-	now       time.Duration
-	events    eventQueue
-	violation *Violation
-	trace     trace
+	random *rand.Rand
+	now    time.Duration
+	events eventQueue
+	// stepCount counts the events and frames since stepWindowStart.
+	stepCount       int
+	stepWindowStart time.Duration
+	violation       *Violation
+	trace           trace
 
 	// processes lists every process ever started.
 	processes     []*Process
@@ -120,6 +123,7 @@ func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
 			break
 		}
 		next := c.events.pop()
+		c.countStep()
 		if c.now = next.at; next.process == nil {
 			next.action()
 		} else {
@@ -127,6 +131,17 @@ func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
 		}
 	}
 	return false
+}
+
+// countStep ends a run whose events or frames multiply, before it exhausts the host's memory.
+func (c *Cluster) countStep() {
+	const maxStepsPerNodeSecond = 20_000
+	if c.now-c.stepWindowStart > time.Second {
+		c.stepCount, c.stepWindowStart = 0, c.now
+	}
+	if c.stepCount++; c.stepCount > maxStepsPerNodeSecond*len(c.Nodes) {
+		c.failf("livelock", "%d events and frames occurred within a second", c.stepCount)
+	}
 }
 
 func (c *Cluster) drawChance(probability float64) bool {

@@ -51,6 +51,7 @@ func (p tracePosition) String() string { return fmt.Sprintf("%d/%d", p.Epoch, p.
 func (c *Cluster) recordFrame(frame *Frame) {
 	c.hashEvent(frame.To, xxhash.Sum64(frame.Payload))
 	frame.From.usage.addFrame(frame)
+	c.countStep()
 	if !c.isTracing() {
 		return
 	}
