@@ -100,6 +100,9 @@ func getShareBytes(freeBytes, reserveBytes int64) int64 {
 	return max(freeBytes-reserveBytes, 0) + min(freeBytes, reserveBytes)/reserveShareDivisor
 }
 
+// GetWrittenBytes returns how much the account has written recently.
+func (r Request) GetWrittenBytes() int { return int(r.account.writtenBytes) }
+
 // AdmitWrite charges the account for a write, or returns why it is refused.
 func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
 	// Inherited logs only moved from the followers' limit to the memtables'. Half of the rest is the reserve.

@@ -110,10 +110,13 @@ func (h *Host) admitWrite(o *owner, write *record.Write, accountHash uint64) *re
 	if failure := cmp.Or(h.writeRefusal, o.store.CheckWritable()); failure != nil {
 		return failure
 	}
-	return o.beginRequest(write.Account, accountHash).AdmitWrite(len(write.Encoded), &admission.Load{
+	request := o.beginRequest(write.Account, accountHash)
+	// An account needs room for as much again as it has just written, so that the heaviest stop first.
+	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + request.GetWrittenBytes())
+	return request.AdmitWrite(len(write.Encoded), &admission.Load{
 		BufferBytes: h.Limits.BufferBytes, FreeBufferBytes: h.Limits.BufferBytes - h.flusher.unflushedBytes,
 		FreeMemtableBytes: h.Engine.FreeBytes() + min(h.memory.unpinnedBytes, 0), OverdraftBytes: max(h.memory.unpinnedBytes, 0),
-		IsBucketSlow: h.flusher.isBucketSlow(), IsHeapFull: !h.memory.hasHeapRoom(len(write.Encoded)), CommitDelay: o.getDelayAfter(o.commitIndex),
+		IsBucketSlow: h.flusher.isBucketSlow(), IsHeapFull: !hasHeapRoom, CommitDelay: o.getDelayAfter(o.commitIndex),
 	})
 }
 

@@ -163,9 +163,11 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 			return false
 		})
 		stored := s.matchFramesTo(Pass, wire.FrameHedgeReply, s.owner)
-		s.Send(s.owner, s.newPut("inherited", "value"))
 		for _, replicas := range [][2]*Process{{s.first, s.spares[0]}, {s.owner, s.spares[0]}, {s.first, s.spares[1]}} {
-			s.RunFor(settleTime)
+			// The first write is the inherited entry, and the third makes epoch 3 send its highest base.
+			s.RunFor(settleTime / 2)
+			s.Send(s.owner, s.newPut("uncommitted", "value"))
+			s.RunFor(settleTime / 2)
 			s.publishInSyncEpoch(replicas[0], s.second, replicas[1])
 		}
 		s.RunFor(2 * settleTime)
