@@ -130,10 +130,3 @@ func AssessEarlier(earlier []clustermap.Config, highestEpoch record.Epoch, evide
 	}
 	return coverage, nil
 }
-
-// IsSufficient reports whether source lets a recovery from config proceed.
-func IsSufficient(config *clustermap.Config, source interface {
-	GetStatus(clustermap.Incarnation, record.Epoch) Status
-}) bool {
-	return Assess(config, source.GetStatus) != Insufficient
-}

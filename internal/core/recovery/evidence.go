@@ -29,6 +29,7 @@ type deadStream struct {
 	// status is Dead until the stream has been sealed and end has been read.
 	status quorum.Status
 	end    record.Position
+	layout *logstream.SealedLayout
 }
 
 // evidence is what the participants of earlier epochs, and the streams of the dead ones, have shown.
@@ -215,6 +216,7 @@ func (r *Recovery) sealDeadStreams() {
 
 func (r *Recovery) addDeadStream(process clustermap.Incarnation, contents logstream.Contents) {
 	stream := r.findDeadStream(process)
+	stream.layout = contents.Sealed
 	switch {
 	case contents.IsClean:
 		stream.status = quorum.SealedCleanly

@@ -84,6 +84,9 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 		}
 		shard := reader.recovery.header.Shard
 		request.Shards, claims[shard] = append(request.Shards, shard), reader.memory
+		if dead := reader.recovery.findDeadStream(read.stream); dead != nil && dead.layout != nil {
+			request.Sealed = dead.layout
+		}
 		if read.shouldSeal {
 			request.HeldIndexes[shard] = math.MaxUint64
 		} else if reader.heldIndex > 0 {

@@ -129,9 +129,6 @@ func (h *Host) GetUnflushed() (sizeBytes int64, age time.Duration) {
 	return h.flusher.unflushedBytes, h.flusher.unflushedAge
 }
 
-// ShardReport is what an owner tells the controller about a shard.
-type ShardReport = nodereport.Shard
-
 // GetTop returns the accounts and the shards that are among this node's first count by any rate.
 func (h *Host) GetTop(count int) status.Top {
 	var shards []status.ShardLoad

@@ -13,6 +13,9 @@ import (
 // maxReusedPageBytes keeps one large page from pinning its buffer.
 const maxReusedPageBytes = 256 << 10
 
+// heapMarginFactor multiplies an account's usage, and divides the buffer limit for the highest margin.
+const heapMarginFactor = 8
+
 // HandleRequest executes a write or a query, and replies to it now or later. payload is valid
 // only during the call.
 func (h *Host) HandleRequest(call Call, payload []byte) {
@@ -111,8 +114,8 @@ func (h *Host) admitWrite(o *owner, write *record.Write, accountHash uint64) *re
 		return failure
 	}
 	request := o.beginRequest(write.Account, accountHash)
-	// An account needs room for as much again as it has just written, so that the heaviest stop first.
-	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + request.GetWrittenBytes())
+	// An account needs a margin that grows with what it has just written, so that the heaviest stop first.
+	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + min(heapMarginFactor*request.GetWrittenBytes(), int(h.Limits.BufferBytes/heapMarginFactor)))
 	return request.AdmitWrite(len(write.Encoded), &admission.Load{
 		BufferBytes: h.Limits.BufferBytes, FreeBufferBytes: h.Limits.BufferBytes - h.flusher.unflushedBytes,
 		FreeMemtableBytes: h.Engine.FreeBytes() + min(h.memory.unpinnedBytes, 0), OverdraftBytes: max(h.memory.unpinnedBytes, 0),
