@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/backup"
+)
+
+// Without a terminal, progress is printed at intervals that double between these.
+const minProgressLogInterval, maxProgressLogInterval = time.Second, time.Minute
+
+// DestinationFlags are common to backup and restore.
+type DestinationFlags struct {
+	To         string `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the destination."`
+	ToEndpoint string `placeholder:"URL" help:"S3 endpoint of the destination. The default is that of the source; 'aws' selects AWS."`
+	ToProfile  string `placeholder:"NAME" help:"Profile in the AWS configuration files with the destination's credentials and region, if they differ from the source's."`
+	JSON       bool   `help:"Print the report as JSON."`
+}
+
+// BackupCommand copies a cluster's bucket.
+type BackupCommand struct {
+	Bucket         string `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. That of 'qshard dev' is ${default_bucket}."`
+	BucketEndpoint string `placeholder:"URL" help:"S3 endpoint, if the cluster's bucket is not on AWS. That of 'qshard dev' is http://127.0.0.1:7400."`
+	DestinationFlags
+	Keep int `default:"7" help:"Number of generations to keep in the destination, with this one."`
+}
+
+// Help is the parser's detailed help.
+func (*BackupCommand) Help() string {
+	return `Each run adds a generation with every write that was flushed when it began, and copies only
+the objects that the destination lacks. The cluster may be running, and is only read. After
+an interruption, run the same command again.`
+}
+
+// Validate is called by the parser.
+func (c *BackupCommand) Validate() error {
+	if c.Keep < 1 {
+		return fmt.Errorf("--keep is %d, expected 1 or more", c.Keep)
+	}
+	return nil
+}
+
+// Run implements the command.
+func (c *BackupCommand) Run(ctx context.Context, streams *Streams) error {
+	return c.runTransfer(ctx, streams, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint}, func(transfer *backup.Transfer) (backup.Result, string, error) {
+		result, err := transfer.Backup(ctx, c.Keep)
+		text := fmt.Sprintf("The backup of cluster %s is complete. Each generation holds the writes flushed by:", escapeText(result.ClusterID))
+		for _, startTime := range result.GenerationTimes {
+			text += "\n  " + startTime.Format(time.RFC3339Nano)
+		}
+		return result, text, err
+	})
+}
+
+// RestoreCommand makes a new cluster from a backup.
+type RestoreCommand struct {
+	From         string `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the backup."`
+	FromEndpoint string `placeholder:"URL" help:"S3 endpoint, if the backup is not on AWS."`
+	DestinationFlags
+	At time.Time `placeholder:"TIME" help:"Restore the last generation that began by this RFC 3339 time. The default is the newest."`
+}
+
+// Help is the parser's detailed help.
+func (*RestoreCommand) Help() string {
+	return `The destination must be empty. The new cluster has its own ID and no nodes, and its revisions
+are higher than any of the original's. After an interruption, run the same command again.`
+}
+
+// Run implements the command.
+func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
+	return c.runTransfer(ctx, streams, s3store.Config{URL: c.From, Endpoint: c.FromEndpoint}, func(transfer *backup.Transfer) (backup.Result, string, error) {
+		result, err := transfer.Restore(ctx, c.At)
+		return result, fmt.Sprintf("The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",
+			result.StartTime.Format(time.RFC3339Nano), result.ClusterID, escapeText(c.To), transfer.ShardCount.Load()), err
+	})
+}
+
+type transferReport struct {
+	ClusterID       string      `json:"cluster_id"`
+	Time            time.Time   `json:"time"`
+	GenerationTimes []time.Time `json:"generations"`
+	ShardCount      int64       `json:"shards"`
+	CopiedCount     int64       `json:"copied_objects"`
+	CopiedBytes     int64       `json:"copied_bytes"`
+	ReusedCount     int64       `json:"reused_objects"`
+	ReusedBytes     int64       `json:"reused_bytes"`
+}
+
+func (f *DestinationFlags) runTransfer(ctx context.Context, streams *Streams, from s3store.Config, run func(*backup.Transfer) (backup.Result, string, error)) error {
+	to := s3store.Config{URL: f.To, Endpoint: cmp.Or(f.ToEndpoint, from.Endpoint), Profile: f.ToProfile}
+	if f.ToEndpoint == "aws" {
+		to.Endpoint = ""
+	}
+	source, err := s3store.Open(ctx, from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	destination, err := s3store.Open(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer destination.Close()
+	t := backup.NewTransfer(source, destination)
+	stopProgress := startProgress(streams.Error, func() string { return formatTransfer(&t.Progress) })
+	result, text, err := run(t)
+	stopProgress()
+	if err != nil {
+		return fmt.Errorf("copy %s to %s: %w", from.URL, to.URL, cmp.Or(context.Cause(ctx), err))
+	}
+	if f.JSON {
+		return printJSON(streams.Output, transferReport{
+			result.ClusterID, result.StartTime, result.GenerationTimes,
+			t.ShardCount.Load(), t.CopiedCount.Load(), t.CopiedBytes.Load(), t.ReusedCount.Load(), t.ReusedBytes.Load(),
+		})
+	}
+	_, err = fmt.Fprintf(streams.Output, "%s.\n%s\n", formatTransfer(&t.Progress), text)
+	return err
+}
+
+func formatTransfer(p *backup.Progress) string {
+	return fmt.Sprintf("%d of %d shards: copied %d objects with %s, reused %d with %s", p.DoneShardCount.Load(), p.ShardCount.Load(),
+		p.CopiedCount.Load(), humanize.IBytes(uint64(p.CopiedBytes.Load())), p.ReusedCount.Load(), humanize.IBytes(uint64(p.ReusedBytes.Load())))
+}
+
+// startProgress also shows progress in the log of a scheduled job.
+func startProgress(output io.Writer, format func() string) (stop func()) {
+	if line := newProgressLine(output); line.isVisible() {
+		return line.start(format)
+	}
+	stopped := make(chan struct{})
+	go func() {
+		for interval := minProgressLogInterval; ; interval = min(2*interval, maxProgressLogInterval) {
+			select {
+			case <-time.After(interval):
+				fmt.Fprintln(output, format())
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}

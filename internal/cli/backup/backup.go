@@ -1,0 +1,187 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// The source's objects are read at different times, so a failover can make them look damaged. Only
+	// what maxFailedPassCount passes in sequence find is damage.
+	maxFailedPassCount = 4
+	passDelay          = 500 * time.Millisecond
+)
+
+var errSuperseded = errors.New("another backup to this destination has begun, and continues this one")
+
+// Result describes a complete backup or restore.
+type Result struct {
+	// ClusterID is that of the source of a backup, or of the new cluster.
+	ClusterID string
+	// StartTime is when the backup began. It holds every write that was flushed by then.
+	StartTime time.Time
+	// GenerationTimes has the start time of each generation in the backup.
+	GenerationTimes []time.Time
+}
+
+// backupRun is the state of Backup.
+type backupRun struct {
+	*Transfer
+	catalog *catalog
+	// kept has the earlier generations that remain after this one.
+	kept []generation
+	next generation
+
+	mutex sync.Mutex
+	// garbage has the destination's objects that no generation needs once next is in the catalog.
+	garbage []string
+	damage  map[record.ShardID]error
+}
+
+// Backup adds a generation to the backup in the destination, and then deletes all but the last keepCount.
+// After an error, the earlier generations are intact, and the next run reuses the copied objects.
+func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
+	startTime := time.Now()
+	current, err := clustermap.Load(ctx, t.source.WithMaxAttempts(firstAttemptCount))
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = fmt.Errorf("the source holds no cluster: it has no object %q", clustermap.Key)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	r := &backupRun{Transfer: t}
+	if err := r.claimCatalog(ctx, current.ClusterID); err != nil {
+		return Result{}, err
+	}
+	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
+	r.next = generation{runNumber: r.catalog.runCount, startTimeMs: startTime.UnixMilli(), snapshotRuns: make([]uint64, len(current.Shards))}
+	t.ShardCount.Store(int64(len(current.Shards)))
+	if err := r.copyShards(ctx, current.Map); err != nil {
+		return Result{}, err
+	}
+	r.catalog.generations = append(r.kept, r.next)
+	if err := r.storeCatalog(ctx); err != nil {
+		return Result{}, err
+	}
+	// A later run needs none of the garbage, because a shard's manifest and log only move forward.
+	if err := t.destination.WithMaxAttempts(firstAttemptCount).Delete(ctx, r.garbage); err != nil {
+		return Result{}, fmt.Errorf("the backup is complete, but old generations remain: %w", err)
+	}
+	return Result{current.ClusterID, r.next.getStartTime(), r.catalog.listTimes()}, nil
+}
+
+func (c *catalog) listTimes() (times []time.Time) {
+	for _, g := range c.generations {
+		times = append(times, g.getStartTime())
+	}
+	return times
+}
+
+// claimCatalog fences any earlier run, which could otherwise delete objects that this one reuses.
+func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err error) {
+	r.catalog, err = loadCatalog(ctx, r.destination.WithMaxAttempts(firstAttemptCount))
+	if errors.Is(err, bucket.ErrNotFound) {
+		r.catalog, err = &catalog{clusterID: clusterID}, r.checkEmptyDestination(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if r.catalog.clusterID != clusterID {
+		return fmt.Errorf("the destination holds a backup of cluster %s, but the source is cluster %s", r.catalog.clusterID, clusterID)
+	}
+	r.catalog.runCount, r.catalog.nonce = r.catalog.runCount+1, rand.Uint64()
+	return r.storeCatalog(ctx)
+}
+
+func (r *backupRun) storeCatalog(ctx context.Context) (err error) {
+	r.catalog.etag, err = r.destination.Swap(ctx, catalogKey, r.catalog.encode(), r.catalog.etag)
+	if _, isConflict := errors.AsType[*bucket.ConflictError](err); isConflict {
+		return errSuperseded
+	}
+	return err
+}
+
+// copyShards makes passes over the shards that have no snapshot yet, each with a newer map.
+func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) error {
+	for failedPassCount := 0; ; {
+		doneCount := r.DoneShardCount.Load()
+		r.damage = map[record.ShardID]error{}
+		groups := r.groupPendingShards(current)
+		if err := r.runtime.RunParallel(ctx, len(groups), parallelGroupCount, func(ctx context.Context, index int) error {
+			return r.copyGroup(ctx, current, groups[index])
+		}); err != nil {
+			return err
+		}
+		if r.DoneShardCount.Load() > doneCount {
+			failedPassCount = 0
+		} else if failedPassCount++; failedPassCount == maxFailedPassCount {
+			first := slices.Min(slices.Collect(maps.Keys(r.damage)))
+			return fmt.Errorf("%d shards of the source are damaged, and 'qshard verify' names all their objects; shard %d: %w", len(r.damage), first, r.damage[first])
+		} else if err := r.runtime.Sleep(ctx, passDelay); err != nil {
+			return err
+		}
+		later, err := clustermap.Load(ctx, r.source)
+		if err == nil {
+			err = clustermap.CheckLineage(current, later.Map)
+		}
+		if err != nil {
+			return fmt.Errorf("read the source's map again: %w", err)
+		}
+		if current = later.Map; len(r.damage) == 0 {
+			break
+		}
+	}
+	for index := range current.Shards {
+		r.next.maxEpoch = max(r.next.maxEpoch, current.Shards[index].Current().Epoch)
+	}
+	return nil
+}
+
+// groupPendingShards groups by owner, so that each stream is downloaded about once.
+func (r *backupRun) groupPendingShards(current *clustermap.Map) [][]record.ShardID {
+	groups := map[clustermap.Incarnation][]record.ShardID{}
+	for shard, runNumber := range r.next.snapshotRuns {
+		if owner := current.Shards[shard].Current().Owner(); runNumber == 0 {
+			groups[owner] = append(groups[owner], record.ShardID(shard))
+		}
+	}
+	return slices.Collect(maps.Values(groups))
+}
+
+func (r *backupRun) copyGroup(ctx context.Context, current *clustermap.Map, shards []record.ShardID) error {
+	logs, err := readLogs(ctx, r.source, current, shards)
+	if errors.Is(err, errLogsTooLarge) {
+		if err := r.copyGroup(ctx, current, shards[:len(shards)/2]); err != nil {
+			return err
+		}
+		return r.copyGroup(ctx, current, shards[len(shards)/2:])
+	}
+	if err != nil {
+		return fmt.Errorf("read the source's log streams: %w", err)
+	}
+	return r.runtime.RunParallel(ctx, len(shards), parallelShardCount, func(ctx context.Context, index int) error {
+		garbage, err := r.copyShard(ctx, &logs[index])
+		logs[index].runs = nil
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if isCorruption(err) {
+			r.damage[shards[index]] = err
+			return nil
+		}
+		if err == nil {
+			r.garbage = append(r.garbage, garbage...)
+			r.DoneShardCount.Add(1)
+		}
+		return err
+	})
+}

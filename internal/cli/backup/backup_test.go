@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+// The tests on running clusters are in internal/testing/e2e.
+
+func newStore(t *testing.T, key string, data []byte) bucket.Store {
+	store := memstore.New()
+	if _, err := store.Put(t.Context(), key, data, ""); err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+func newEmptyCluster(t *testing.T, clusterID string) bucket.Store {
+	return newStore(t, clustermap.Key, clustermap.Encode(&clustermap.Map{ClusterID: clusterID, Version: 1, Shards: make([]clustermap.Shard, 2)}))
+}
+
+func TestWrongLocationsAreRefused(t *testing.T) {
+	cluster, copied := newEmptyCluster(t, "a"), memstore.New()
+	runBackup := func(source, destination bucket.Store) error {
+		_, err := NewTransfer(source, destination).Backup(t.Context(), 1)
+		return err
+	}
+	runRestore := func(source, destination bucket.Store, latestTime time.Time) error {
+		_, err := NewTransfer(source, destination).Restore(t.Context(), latestTime)
+		return err
+	}
+	if err := runBackup(cluster, copied); err != nil {
+		t.Fatal(err)
+	}
+	for expected, err := range map[string]error{
+		"source holds no cluster":       runBackup(copied, memstore.New()),
+		"destination holds a cluster":   runBackup(cluster, cluster),
+		"holds the object notes":        runBackup(cluster, newStore(t, "notes", nil)),
+		"holds a backup of cluster a":   runBackup(newEmptyCluster(t, "b"), copied),
+		"not written by 'qshard backup": runRestore(cluster, memstore.New(), time.Time{}),
+		"holds a cluster":               runRestore(copied, cluster, time.Time{}),
+		"holds the object backup":       runRestore(copied, copied, time.Time{}),
+		"no generation":                 runRestore(copied, memstore.New(), time.Unix(1, 0)),
+	} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("got %v, expected an error with %q", err, expected)
+		}
+	}
+}
+
+func TestLaterRunFencesAnEarlierOne(t *testing.T) {
+	transfer := NewTransfer(nil, memstore.New())
+	earlier, later := &backupRun{Transfer: transfer}, &backupRun{Transfer: transfer}
+	if err := errors.Join(earlier.claimCatalog(t.Context(), "a"), later.claimCatalog(t.Context(), "a")); err != nil {
+		t.Fatal(err)
+	}
+	if err := earlier.storeCatalog(t.Context()); !errors.Is(err, errSuperseded) {
+		t.Errorf("the earlier run ended with %v", err)
+	}
+}
+
+// newRun returns entries of the given epochs after the position (previousEpoch, previousIndex).
+func newRun(previousEpoch record.Epoch, previousIndex uint64, epochs ...record.Epoch) record.Run {
+	run := record.Run{Previous: record.Position{Epoch: previousEpoch, Index: previousIndex}}
+	for _, epoch := range epochs {
+		run.Entries = append(run.Entries, record.NewEntry(record.Position{Epoch: epoch, Index: run.End().Index + 1}, record.EntryStart, nil))
+	}
+	return run
+}
+
+func TestTailIsTheHighestChainAndNeverALowerOne(t *testing.T) {
+	stale, current := newRun(1, 1, 1, 1, 1, 1, 1), newRun(1, 3, 2, 2)
+	log := flushedLog{runs: []record.Run{current, stale}}
+	log.LogEnd = current.End()
+	tail, err := log.assembleTail(record.Position{Epoch: 1, Index: 2})
+	if err != nil || len(tail.Entries) != 3 || tail.Entries[1].Position().Epoch != 2 {
+		t.Errorf("the tail is %v, %v; expected the entry 3 of epoch 1, then two of epoch 2", tail, err)
+	}
+	// The first is before a gap, and the second is off the chain.
+	for _, checkpoint := range []record.Position{{}, {Epoch: 1, Index: 4}} {
+		if _, err := log.assembleTail(checkpoint); !isCorruption(err) {
+			t.Errorf("the tail after %v gave %v, expected data_corrupt", checkpoint, err)
+		}
+	}
+}
+
+func TestEpochExceedsThoseOfTheSourceAndOfEarlierRestores(t *testing.T) {
+	startTime := epochOrigin.AddDate(1, 0, 0)
+	// The second belongs to a cluster that was itself restored.
+	for _, maxEpoch := range []record.Epoch{9, 1 << 30} {
+		g := &generation{startTimeMs: startTime.UnixMilli(), maxEpoch: maxEpoch}
+		wrongClock, _ := chooseEpoch(g, time.Unix(0, 0))
+		first, _ := chooseEpoch(g, startTime.Add(time.Minute))
+		second, _ := chooseEpoch(g, startTime.Add(2*time.Minute))
+		if wrongClock < maxEpoch+1<<20 || first < wrongClock || second < first+60 {
+			t.Errorf("after epoch %d, restores get %d, %d and %d", maxEpoch, wrongClock, first, second)
+		}
+		if _, err := chooseEpoch(g, startTime.AddDate(100, 0, 0)); err == nil {
+			t.Error("an epoch beyond 32 bits was accepted")
+		}
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	for _, encoded := range [][]byte{
+		(&catalog{clusterID: "a", runCount: 2, generations: []generation{{runNumber: 2, snapshotRuns: []uint64{1, 2}}}}).encode(),
+		(&snapshot{manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeRun(newRun(0, 0, 1, 2))}}).encode(),
+	} {
+		f.Add(encoded[5 : len(encoded)-4])
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		d := codec.NewDecoder(payload)
+		if c := decodeCatalog(&d); d.Finish() == nil {
+			if again, err := decodeObject("", c.encode(), catalogFormat, decodeCatalog); err != nil || string(again.encode()) != string(c.encode()) {
+				t.Errorf("the catalog %+v became %+v, %v", c, again, err)
+			}
+		}
+		d = codec.NewDecoder(payload)
+		if s := decodeSnapshot(&d, "a", 0); d.Finish() == nil && s.getEnd().Index < s.manifest.Checkpoint.Position.Index {
+			t.Errorf("the snapshot %+v ends before its checkpoint", s)
+		}
+	})
+}

@@ -1,0 +1,208 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+const catalogKey = "backup"
+
+var (
+	catalogFormat  = codec.Format{Magic: "QBAK", Version: 1}
+	snapshotFormat = codec.Format{Magic: "QBSH", Version: 1}
+	logFormat      = codec.Format{Magic: "QBLG", Version: 1}
+)
+
+// catalog lists the complete generations. Replacing it is the only way that one comes to exist.
+type catalog struct {
+	clusterID string
+	// runCount numbers the runs of Backup, including the unfinished. nonce tells apart two that begin at once.
+	runCount, nonce uint64
+	// generations has the oldest first.
+	generations []generation
+	etag        string
+}
+
+// generation is the result of one run of Backup.
+type generation struct {
+	runNumber   uint64
+	startTimeMs int64
+	// maxEpoch is the highest epoch of any shard when the run ended.
+	maxEpoch record.Epoch
+	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot.
+	snapshotRuns []uint64
+}
+
+func (g *generation) getStartTime() time.Time { return time.UnixMilli(g.startTimeMs).UTC() }
+
+func (c *catalog) encode() []byte {
+	data := codec.AppendUint64(codec.AppendUvarint(codec.AppendBytes(catalogFormat.Begin(nil), c.clusterID), c.runCount), c.nonce)
+	data = codec.AppendUvarint(data, uint64(len(c.generations)))
+	for _, g := range c.generations {
+		data = codec.AppendUint32(codec.AppendUint64(codec.AppendUvarint(data, g.runNumber), uint64(g.startTimeMs)), uint32(g.maxEpoch))
+		data = codec.AppendUvarint(data, uint64(len(g.snapshotRuns)))
+		for _, runNumber := range g.snapshotRuns {
+			data = codec.AppendUvarint(data, runNumber)
+		}
+	}
+	return catalogFormat.End(data, 0)
+}
+
+func decodeCatalog(d *codec.Decoder) *catalog {
+	c := &catalog{clusterID: d.ReadString(), runCount: d.ReadUvarint(), nonce: d.ReadUint64()}
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		g := generation{runNumber: d.ReadUvarint(), startTimeMs: int64(d.ReadUint64()), maxEpoch: record.Epoch(d.ReadUint32())}
+		for shardCount := d.ReadCount(); shardCount > 0 && !d.Failed(); shardCount-- {
+			g.snapshotRuns = append(g.snapshotRuns, d.ReadUvarint())
+		}
+		if len(g.snapshotRuns) == 0 || len(g.snapshotRuns) > clustermap.MaxShardCount {
+			d.Fail()
+		}
+		c.generations = append(c.generations, g)
+	}
+	return c
+}
+
+// loadCatalog returns bucket.ErrNotFound if there is no backup.
+func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
+	object, err := client.Get(ctx, catalogKey, bucket.Range{})
+	if err != nil {
+		return nil, err
+	}
+	c, err := decodeObject(catalogKey, object.Data, catalogFormat, decodeCatalog)
+	if err == nil {
+		c.etag = object.ETag
+	}
+	return c, err
+}
+
+// snapshot is a shard after a prefix of its log.
+type snapshot struct {
+	manifest *manifest.Manifest
+	// log is contiguous. It begins at or before the manifest's checkpoint, and each range ends after it.
+	log []logRange
+}
+
+// logRange names an object with the entries after previous, through end.
+type logRange struct {
+	previous, end record.Position
+	// hasDeletion says that one of them deletes an account.
+	hasDeletion bool
+}
+
+func describeRun(run record.Run) logRange {
+	return logRange{run.Previous, run.End(), slices.ContainsFunc(run.Entries, func(entry record.Entry) bool {
+		return entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount
+	})}
+}
+
+func getShardPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/", shard) }
+
+func getSnapshotKey(shard record.ShardID, runNumber uint64) string {
+	return fmt.Sprintf("%ssnapshots/%d", getShardPrefix(shard), runNumber)
+}
+
+func (r logRange) getKey(shard record.ShardID) string {
+	return fmt.Sprintf("%slog/%v-%v", getShardPrefix(shard), r.previous, r.end)
+}
+
+func (s *snapshot) getEnd() record.Position {
+	if len(s.log) == 0 {
+		return s.manifest.Checkpoint.Position
+	}
+	return s.log[len(s.log)-1].end
+}
+
+// hasDeletedData reports whether the snapshot may hold bytes of a deleted account.
+func (s *snapshot) hasDeletedData() bool {
+	return s.manifest.ComputeTotals().HasUnerasedDeletion || slices.ContainsFunc(s.log, func(stored logRange) bool { return stored.hasDeletion })
+}
+
+// listKeys returns the objects that the snapshot needs.
+func (s *snapshot) listKeys() (keys []string) {
+	for info := range s.manifest.AllTables() {
+		keys = append(keys, info.ID.ObjectKey())
+	}
+	for _, stored := range s.log {
+		keys = append(keys, stored.getKey(s.manifest.Shard))
+	}
+	return keys
+}
+
+func (s *snapshot) encode() []byte {
+	data := codec.AppendUvarint(codec.AppendBytes(snapshotFormat.Begin(nil), s.manifest.Encode()), uint64(len(s.log)))
+	for _, stored := range s.log {
+		data = codec.AppendBool(record.AppendPosition(record.AppendPosition(data, stored.previous), stored.end), stored.hasDeletion)
+	}
+	return snapshotFormat.End(data, 0)
+}
+
+func decodeSnapshot(d *codec.Decoder, clusterID string, shard record.ShardID) *snapshot {
+	m, err := manifest.Decode(shard, bucket.Object{Data: d.ReadBytes()})
+	if err != nil || m.ClusterID != clusterID {
+		d.Fail()
+		return nil
+	}
+	s := &snapshot{manifest: m}
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		stored := logRange{record.ReadPosition(d), record.ReadPosition(d), d.ReadBool()}
+		if stored.previous.Index > s.getEnd().Index || stored.end.Index <= s.getEnd().Index {
+			d.Fail()
+		}
+		s.log = append(s.log, stored)
+	}
+	return s
+}
+
+func loadSnapshot(ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, runNumber uint64) (*snapshot, error) {
+	return loadObject(ctx, client, getSnapshotKey(shard, runNumber), snapshotFormat, func(d *codec.Decoder) *snapshot { return decodeSnapshot(d, clusterID, shard) })
+}
+
+func encodeLog(clusterID string, shard record.ShardID, run record.Run) []byte {
+	return logFormat.End(record.AppendRun(codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard)), run), 0)
+}
+
+func loadLog(ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, stored logRange) (record.Run, error) {
+	return loadObject(ctx, client, stored.getKey(shard), logFormat, func(d *codec.Decoder) record.Run {
+		isOwn := d.ReadString() == clusterID && record.ShardID(d.ReadUint32()) == shard
+		run := record.ReadRun(d, nil)
+		if !isOwn || stored.previous != run.Previous || stored.end != run.End() {
+			d.Fail()
+		}
+		return run
+	})
+}
+
+// loadObject reads an object that must exist.
+func loadObject[T any](ctx context.Context, client bucket.Client, key string, format codec.Format, decode func(*codec.Decoder) T) (decoded T, _ error) {
+	object, err := client.Get(ctx, key, bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = record.NewCorruptionError(key, err)
+	}
+	if err != nil {
+		return decoded, err
+	}
+	return decodeObject(key, object.Data, format, decode)
+}
+
+func decodeObject[T any](key string, data []byte, format codec.Format, decode func(*codec.Decoder) T) (decoded T, _ error) {
+	payload, err := format.Open(data)
+	if err == nil {
+		d := codec.NewDecoder(payload)
+		decoded = decode(&d)
+		err = d.Finish()
+	}
+	if err != nil {
+		return decoded, record.NewCorruptionError(key, err)
+	}
+	return decoded, nil
+}

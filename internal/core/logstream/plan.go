@@ -1,0 +1,47 @@
+package logstream
+
+import (
+	"context"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Plan is a stream whose content is known in advance, with one run in each segment. The segments can
+// be stored in any order, and the same plan always gives the same objects.
+type Plan struct {
+	ID      clustermap.Incarnation
+	shards  []record.ShardID
+	extents []Extent
+}
+
+// AddRun plans the next segment. The runs of a shard must be added together, in log order.
+func (p *Plan) AddRun(shard record.ShardID, end record.Position) {
+	sequence := Sequence(len(p.shards))
+	if sequence == 0 || p.shards[sequence-1] != shard {
+		p.extents = append(p.extents, Extent{Shard: shard, First: sequence})
+	}
+	extent := &p.extents[len(p.extents)-1]
+	p.shards, extent.Last, extent.End = append(p.shards, shard), sequence, end
+}
+
+// DescribeRun returns the key of the segment with the given index, and the shard of its run.
+func (p *Plan) DescribeRun(index int) (key string, shard record.ShardID) {
+	return getSlotKey(p.ID, Sequence(index)), p.shards[index]
+}
+
+// EncodeRun returns the segment with the given index.
+func (p *Plan) EncodeRun(index int, run record.Run) []byte {
+	return AppendSegment(nil, &Segment{Stream: p.ID, Sequence: Sequence(index), Runs: []ShardRun{{p.shards[index], run}}})
+}
+
+// Finish follows the planned segments with one that has the extents, and with a clean seal.
+func (p *Plan) Finish(ctx context.Context, client bucket.Client) error {
+	last := Sequence(len(p.shards))
+	segment := AppendSegment(nil, &Segment{Stream: p.ID, Sequence: last, FlushedCount: last, Extents: p.extents})
+	if err := client.Create(ctx, getSlotKey(p.ID, last), segment); err != nil {
+		return err
+	}
+	return client.Create(ctx, getSlotKey(p.ID, last+1), Stream{ID: p.ID}.encodeSeal(true))
+}
