@@ -33,12 +33,13 @@ type options struct {
 	CacheLimit     cli.ByteSize `default:"32MiB" help:"Disk cache of each node."`
 	NodeFlag       []string     `sep:"none" help:"A further flag for every node. Repeatable."`
 
-	Accounts  int           `default:"100000" help:"Accounts that fill and churn write."`
-	Records   int           `default:"10" help:"Records in each of them."`
-	ValueSize int           `default:"1024" help:"Bytes of incompressible data in a value."`
-	Rate      int           `default:"20000" help:"Writes a second of bench, fill and churn."`
-	Duration  time.Duration `default:"1m" help:"Length of bench and idle, and of each load of overload."`
-	Overload  string        `help:"Run only the loads of overload whose name contains this text."`
+	Accounts       int           `default:"100000" help:"Accounts that fill and churn write."`
+	Records        int           `default:"10" help:"Records in each of them."`
+	DeletedRecords int           `default:"100000" help:"Records that delete-collection deletes."`
+	ValueSize      int           `default:"1024" help:"Bytes of incompressible data in a value."`
+	Rate           int           `default:"20000" help:"Writes a second of bench, fill and churn."`
+	Duration       time.Duration `default:"1m" help:"Length of bench and idle, and of each load of overload."`
+	Overload       string        `help:"Run only the loads of overload whose name contains this text."`
 }
 
 var steps = map[string]func(*rig, context.Context) error{
@@ -46,7 +47,8 @@ var steps = map[string]func(*rig, context.Context) error{
 	"dormant": (*rig).measureDormantWrites, "reads": (*rig).measureReads, "takeover-reads": (*rig).measureTakeoverReads,
 	"failover": (*rig).measureFailover, "restart": (*rig).measureRestart, "crash": (*rig).measureCrash,
 	"churn": (*rig).measureChurn, "erase": (*rig).measureErasure, "large-account": (*rig).measureLargeAccount,
-	"overload": (*rig).measureOverload,
+	"overload":        (*rig).measureOverload,
+	"fill-collection": (*rig).fillCollection, "delete-collection": (*rig).deleteCollection, "list-collection": (*rig).measureCollectionLists,
 }
 
 func main() {
