@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -73,13 +74,14 @@ func (s *Shard) beginRecording(account []byte, p *pendingTask) (mayRecord bool, 
 		s.gaps[string(account)] = state
 	}
 	s.noteGapsUsed(state)
-	switch {
-	case !state.isRecording:
+	if !state.isRecording {
 		name := bytes.Clone(account)
 		state.isRecording, state.unwritten = true, reader.Gaps{{Start: row.Key{Account: name}, End: row.Key{Account: name, Collection: row.MaxName}}}
 		return true, nil
-	case len(state.waiters) == maxGapWaiterCount:
-		return false, record.Errorf(record.CodeUnavailable, "%d reads of the account wait for a scan of its deleted records", maxGapWaiterCount)
+	}
+	if len(state.waiters) == maxGapWaiterCount {
+		state.waiters[0].attempt(record.Errorf(record.CodeUnavailable, "%d reads of the account wait for a scan of its deleted records", maxGapWaiterCount))
+		state.waiters = state.waiters[1:]
 	}
 	if failure = s.checkPendingCount(true); failure == nil {
 		state.waiters = append(state.waiters, p)
@@ -107,7 +109,8 @@ func (s *Shard) endRecording(account []byte, recorded reader.Gaps) {
 	state := s.gaps[string(account)]
 	waiters := state.waiters
 	*state = accountGaps{known: state.known.Join(recorded.Intersect(state.unwritten)), useCount: state.useCount}
-	for _, p := range waiters {
+	// The last has the most time left, should it have to continue the recording.
+	for _, p := range slices.Backward(waiters) {
 		p.attempt(nil)
 	}
 }

@@ -113,6 +113,10 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		source: w.source, layers: layers, bounds: bounds, isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 	}
+	if w.Recorder != nil && !c.isSequential {
+		// An earlier attempt has already met tombstones.
+		c.plannedRowCount = minGapRowCount
+	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
 	for err == nil && !w.hasMore {
 		var next *row.Row
