@@ -2,21 +2,36 @@ package heads
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const (
-	// maxHeadBytes bounds the values of one collection's head.
-	maxHeadBytes = 64 << 10
+	// MaxHeadBytes bounds the values of one collection's head.
+	MaxHeadBytes = 64 << 10
 	// maxFloorCount bounds a floor's count, and so the tombstones that a list checks it against.
 	maxFloorCount = 64
 )
 
+// RefillRowCount records are enough to fill a head and to place its new floor.
+const RefillRowCount = table.MaxHeadRowCount + 1
+
+// Refills maps a floor row to the RefillRowCount highest records below it, or to all if there are
+// fewer, the highest first. They replace the records that were deleted from its head.
+type Refills map[string][]record.Row
+
+// GetRefillKey returns the key of a floor row in Refills.
+func GetRefillKey(floor *row.Key) string { return string(row.AppendKey(nil, floor)) }
+
 // Writer reduces rows to heads. Its input is one key range of a merge, with its tombstones, of either
 // all runs or the recent runs and the previous heads.
 type Writer struct {
+	// Refills, which may be nil, must be from the manifest of the input.
+	Refills Refills
+
 	builder *table.Builder
 	// floor has the open collection, and a name once a record of it is left out.
 	floor      row.Row
@@ -24,8 +39,9 @@ type Writer struct {
 	// tombstoneCount counts those in the open collection, each of which may delete a record below
 	// the previous floor.
 	tombstoneCount int
-	// isContinued is true if the next collection may have begun before the key range.
-	isContinued bool
+	// isContinued is true if the next collection may have begun before the key range, and isPartial
+	// if the open one may have.
+	isContinued, isPartial bool
 
 	// records is a ring of the collection's highest records so far, at the indexes [start, end).
 	records                [table.MaxHeadRowCount + 1]row.Row
@@ -56,9 +72,7 @@ func (w *Writer) Add(next *row.Row) {
 	if !bytes.Equal(next.Collection, w.floor.Collection) {
 		w.Finish()
 		w.floor.Set(&row.Key{Account: next.Account, Collection: next.Collection})
-		if w.floorCount, w.tombstoneCount = 0, 0; w.isContinued {
-			w.tombstoneCount, w.isContinued = maxFloorCount, false
-		}
+		w.floorCount, w.tombstoneCount, w.isPartial, w.isContinued = 0, 0, w.isContinued, false
 	}
 	switch {
 	case next.IsTombstone:
@@ -74,9 +88,26 @@ func (w *Writer) addFloor(previous *row.Row) {
 	for w.start < w.end {
 		w.dropLowest()
 	}
-	// The records that were just dropped may be new versions of those that previous counts.
-	w.floorCount = max(w.floorCount, CountRecordsBelow(previous)-w.tombstoneCount)
+	if !w.isPartial {
+		if len(w.Refills) > 0 && w.refill(previous) {
+			return
+		}
+		// The records that were just dropped may be new versions of those that previous counts.
+		w.floorCount = max(w.floorCount, CountRecordsBelow(previous)-w.tombstoneCount)
+	}
 	w.floor.Name, w.floor.Revision = append(w.floor.Name[:0], previous.Name...), previous.Revision
+}
+
+// refill replaces a floor with the records below it, if they are known.
+func (w *Writer) refill(previous *row.Row) bool {
+	records, isKnown := w.Refills[GetRefillKey(&previous.Key)]
+	if isKnown {
+		w.floor.Name, w.floorCount = w.floor.Name[:0], 0
+	}
+	for _, next := range slices.Backward(records) {
+		w.addRecord(&row.Row{Key: row.Key{Name: next.Key}, Value: next.Value, Revision: next.Revision})
+	}
+	return isKnown
 }
 
 func (w *Writer) getRecord(index int) *row.Row { return &w.records[index%len(w.records)] }
@@ -85,7 +116,7 @@ func (w *Writer) addRecord(next *row.Row) {
 	kept := w.getRecord(w.end)
 	kept.Name, kept.Value, kept.Revision = append(kept.Name[:0], next.Name...), append(kept.Value[:0], next.Value...), next.Revision
 	w.end, w.valueBytes = w.end+1, w.valueBytes+len(next.Value)
-	for w.end-w.start > table.MaxHeadRowCount || w.valueBytes > maxHeadBytes {
+	for w.end-w.start > table.MaxHeadRowCount || w.valueBytes > MaxHeadBytes {
 		w.dropLowest()
 	}
 }

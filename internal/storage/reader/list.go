@@ -32,6 +32,14 @@ func getListRange(query *record.Query) row.Range {
 	return bounds
 }
 
+func (w *pageWriter) findResidentLayers(bounds row.Range, isReverse bool) (resident []layer, lowest floor, err error) {
+	resident, err = w.view.appendLayers(nil, w.source, residentRuns, bounds.GetOrigin(isReverse))
+	if count := len(resident); err == nil && count > 0 && resident[count-1].isHeads {
+		lowest, err = findFloor(w.source, resident[count-1], bounds)
+	}
+	return resident, lowest, err
+}
+
 // writeRange appends the records within bounds: those above the floor from the resident runs, and
 // the others, if the page reaches them, from all runs.
 func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
@@ -39,11 +47,7 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 	if bounds.IsEmpty() {
 		return nil
 	}
-	resident, err := w.view.appendLayers(nil, w.source, residentRuns, bounds.GetOrigin(isReverse))
-	var lowest floor
-	if count := len(resident); err == nil && count > 0 && resident[count-1].isHeads {
-		lowest, err = findFloor(w.source, resident[count-1], bounds)
-	}
+	resident, lowest, err := w.findResidentLayers(bounds, isReverse)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ type shard struct {
 	manifest manifest.Manifest
 	active   *memtable.Memtable
 	index    uint64
+	refills  heads.Refills
 	// records maps "account collection key" to a log index.
 	records                               map[string]uint64
 	tableCount, tableRowCount, blockBytes int
@@ -106,7 +107,7 @@ func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
 		target, finish := output(builder), func() {}
 		if isHeads {
 			writer := heads.NewWriter(builder)
-			target, finish = writer, writer.Finish
+			target, finish, writer.Refills = writer, writer.Finish, s.refills
 		}
 		if !next.IsAccount() {
 			target.AddContinuedAccount(&account)
@@ -148,6 +149,10 @@ func (s *shard) refreshHeads() {
 	var inputs []row.Iterator
 	for _, metadata := range loaded {
 		inputs = append(inputs, metadata.IterateAccounts(&row.Everything), source.StreamRows(metadata, 1000))
+	}
+	// Refills are optional, so the heads must also be right without them.
+	if s.refills = nil; s.index%3 > 0 {
+		s.refills = reader.CollectRefills(source, m)
 	}
 	m.Heads, m.HeadsIndex = s.writeRun(row.Merge(inputs, false), true), s.index
 }
@@ -279,5 +284,17 @@ func TestLongScanReadsAhead(t *testing.T) {
 		if rowCount != 20_000 || roundCount > 2 {
 			t.Errorf("query kind %d returned %d rows in %d rounds of GETs, expected 20000 in 2", query.Kind, rowCount, roundCount)
 		}
+	}
+}
+
+func TestRefreshReplacesDeletedHeadRecords(t *testing.T) {
+	s, _ := newAgedShard(t, 200)
+	for _, key := range []string{"0000799", "0000795"} {
+		s.write("alice", record.Operation{Collection: []byte("posts"), Key: []byte(key), Delete: true})
+	}
+	s.refreshHeads()
+	s.checkQuery(record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10, Reverse: true})
+	if keys := slices.Compact(s.store.keys); !slices.Equal(keys, []string{s.manifest.Heads[0].ID.ObjectKey()}) {
+		t.Errorf("the list read %v, expected only the heads", keys)
 	}
 }

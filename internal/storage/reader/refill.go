@@ -1,0 +1,89 @@
+package reader
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/heads"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+const (
+	// maxRefillCount bounds the GETs and the memory that one rewrite of the heads spends on refills.
+	maxRefillCount    = 512
+	refillParallelism = 16
+	refillChunkBytes  = 4 << 20
+)
+
+// CollectRefills reads the history of the collections whose heads the recent tables of m leave short.
+// Whatever it cannot read it leaves out, which only costs later lists of that collection a GET.
+func CollectRefills(s *Source, m *manifest.Manifest) heads.Refills {
+	view := &View{Manifest: m}
+	var floors []row.Key
+	for _, collection := range listDeletingCollections(s, m) {
+		if len(floors) == maxRefillCount {
+			break
+		}
+		if key, isShort := view.findShortHead(s, getCollectionRange(collection.Account, collection.Collection)); isShort {
+			floors = append(floors, key)
+		}
+	}
+	pages := make([][]byte, len(floors))
+	_ = s.RunParallel(min(refillParallelism, len(floors)), func(source *Source, index int) error {
+		for ; index < len(floors); index += refillParallelism {
+			key := &floors[index]
+			query := &record.Query{Kind: record.QueryRecords, Account: key.Account, Collection: key.Collection, End: key.Name, Limit: heads.RefillRowCount, Reverse: true}
+			if page, _, _ := view.AppendPage(nil, source, Request{Query: query, Recorder: new(GapRecorder)}); len(page) <= heads.MaxHeadBytes {
+				pages[index] = page
+			}
+		}
+		return nil
+	})
+	refills := heads.Refills{}
+	for index, encoded := range pages {
+		// A page this small has ended at its limit or at the lowest record.
+		if page, err := record.ParsePage(encoded, nil); err == nil {
+			refills[heads.GetRefillKey(&floors[index])] = page.Rows
+		}
+	}
+	return refills
+}
+
+// listDeletingCollections returns the collections with a tombstone that the heads of m do not reflect.
+func listDeletingCollections(s *Source, m *manifest.Manifest) (collections []row.Key) {
+	for _, info := range slices.Concat(m.Runs...) {
+		if len(m.Heads) == 0 || info.TombstoneBytes == 0 || !heads.IsRecent(m, info) {
+			continue
+		}
+		loaded, err := s.LoadMetadata(info)
+		if err != nil {
+			continue
+		}
+		var last row.Key
+		rows := s.StreamRows(loaded[0], refillChunkBytes)
+		for next, _ := rows.Next(); next != nil; next, _ = rows.Next() {
+			if key := (row.Key{Account: next.Account, Collection: next.Collection}); next.IsTombstone && key.Compare(&last) != 0 && !bytes.Equal(key.Collection, row.MaxName) {
+				last = key.Clone()
+				collections = append(collections, last)
+			}
+		}
+	}
+	slices.SortFunc(collections, func(a, b row.Key) int { return a.Compare(&b) })
+	return slices.CompactFunc(collections, func(a, b row.Key) bool { return a.Compare(&b) == 0 })
+}
+
+// findShortHead returns the key of a collection's floor row if too few records are above it.
+func (v *View) findShortHead(s *Source, collection row.Range) (floorKey row.Key, isShort bool) {
+	w := pageWriter{Request: Request{Query: &record.Query{KeysOnly: true}, Recorder: new(GapRecorder)}, source: s, view: v, limit: table.MaxHeadRowCount}
+	resident, lowest, err := w.findResidentLayers(collection, true)
+	if err != nil || !lowest.isPresent {
+		return row.Key{}, false
+	}
+	err = w.writeLayers(resident, row.Range{Start: lowest.key, End: collection.End}, true)
+	floorKey = lowest.key.Clone()
+	floorKey.Name = floorKey.Name[:len(floorKey.Name)-1]
+	return floorKey, err == nil && w.rowCount < w.limit
+}
