@@ -117,10 +117,6 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		source: w.source, layers: layers, bounds: bounds, isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 	}
-	if w.Recorder != nil && !c.isSequential {
-		// An earlier attempt has already met tombstones.
-		c.plannedRowCount = minGapRowCount
-	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
 	for err == nil && !w.hasMore {
 		var next *row.Row
@@ -130,8 +126,11 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		switch err = w.countWork(1); {
 		case err != nil || next.Revision.IsZero():
 		case next.IsTombstone:
-			if w.tombstoneCount++; w.Recorder == nil && w.tombstoneCount >= minGapRowCount {
-				return ErrUnknownGap
+			if w.tombstoneCount++; w.tombstoneCount >= minGapRowCount {
+				if w.Recorder == nil {
+					return ErrUnknownGap
+				}
+				c.plannedRowCount = max(c.plannedRowCount, w.tombstoneCount)
 			}
 			w.Recorder.extend(&next.Key, &next.Key, true, isReverse)
 		default:
