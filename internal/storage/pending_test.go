@@ -58,7 +58,7 @@ func TestListsShareOnePassOverTombstones(t *testing.T) {
 		}
 		// Work on the loop is bounded, so a list that finishes there has skipped the tombstones.
 		for _, isReverse := range []bool{false, true} {
-			f.read(newListOfTen(isReverse))
+			_, _ = f.read(newListOfTen(isReverse))
 			if _, _, pending := f.shard.Read(new(newListOfTen(isReverse)), nil); pending != nil {
 				t.Errorf("variant %d: a later list needs a task", variant)
 			}
@@ -120,7 +120,7 @@ func TestFailedReadIsReportedUntilOneSucceeds(t *testing.T) {
 	f.advance(time.Second)
 	for _, isDown := range []bool{true, false} {
 		f.bucket.isDown = isDown
-		if f.read(newGet("alice", "0000000")); len(f.owner.engine.ListFailures()) > 0 != isDown {
+		if _, failure := f.read(newGet("alice", "0000000")); failure != nil != isDown || len(f.owner.engine.ListFailures()) > 0 != isDown {
 			t.Errorf("isDown is %v, and the failures are %v", isDown, f.owner.engine.ListFailures())
 		}
 	}
@@ -133,7 +133,7 @@ func TestAbandonedExportsDoNotBlockOthers(t *testing.T) {
 	query := record.Query{Kind: record.QueryExport, Account: []byte("bob"), Limit: 1}
 	for range 3 {
 		for range 300 {
-			f.read(record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1})
+			_, _ = f.read(record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1})
 		}
 		page, failure := f.read(query)
 		expectCode(t, failure, record.CodeOK)

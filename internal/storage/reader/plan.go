@@ -79,7 +79,7 @@ func (p *plan) addBlocks(rest *row.Range) error {
 }
 
 func (p *plan) addBlock(block extent) (err error) {
-	isLocal := false
+	var isLocal bool
 	if p.readsAhead {
 		p.sizeBytes -= int64(block.StoredBytes)
 		isLocal, err = p.source.hasLocalBlock(block)
