@@ -30,8 +30,9 @@ type recipient struct {
 	repliedRound, sentRound uint64
 	// firstFloorIndex, unless 0, is its baseIndex when the recipient first had no memory for its gap.
 	firstFloorIndex uint64
-	// Rejections through rewindRound concern messages that have already been resent.
-	rewindRound uint64
+	// Rejections through rewindRound concern messages that were resent from rewindIndex at rewoundAt.
+	rewindRound, rewindIndex uint64
+	rewoundAt                time.Duration
 	// progressAt is when the recipient last replied or was probed, or when it last owed nothing.
 	progressAt time.Duration
 	// awaitedRound is the confirmation round that the owner wants from this recipient.
@@ -146,10 +147,20 @@ func (o *owner) handleReply(from *peer.Link, isWitness bool, reply *protocol.App
 	case reply.IsAccepted:
 		r.handleAcceptance(reply)
 	case reply.Round > r.rewindRound:
-		r.sentIndex, r.rewindRound = min(reply.FloorIndex, o.log.End().Index), r.sentRound
-		if o.log.Contains(reply.End) {
-			r.sentIndex = reply.End.Index
-		}
+		r.handleRejection(reply)
+	}
+}
+
+// handleRejection resends from where the recipient's log agrees with the owner's.
+func (r *recipient) handleRejection(reply *protocol.AppendReply) {
+	o := r.owner
+	index := min(reply.FloorIndex, o.log.End().Index)
+	if o.log.Contains(reply.End) {
+		index = reply.End.Index
+	}
+	// A path that loses the same message each time must not cause a resend in every round trip.
+	if r.rewindRound == 0 || index != r.rewindIndex || o.getNow()-r.rewoundAt >= protocol.ResendInterval {
+		r.sentIndex, r.rewindIndex, r.rewindRound, r.rewoundAt = index, index, r.sentRound, o.getNow()
 		r.requestMessage()
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 func findAccount(shard record.ShardID, shardCount int) string {
@@ -47,4 +49,19 @@ func TestWritesAreRefusedWhileCommitIsLate(t *testing.T) {
 	f.sendWrite(f.encodeWrite("a", 1))
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK, record.CodeOK)
+}
+
+func TestRepeatedRejectionIsResentOnlyAfterInterval(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.sendWrite(f.encodeWrite("a", 1))
+	for _, isResent := range []bool{true, false, true} {
+		sent := protocol.ReadAppend(f.takeLast(2, wire.FrameAppend), nil)
+		f.receive(2, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: sent.Round})
+		if backlogBytes := f.senders[2].Backlog(); (backlogBytes > 0) != isResent {
+			t.Fatalf("%d bytes follow the rejection of round %d, expected a resend: %t", backlogBytes, sent.Round, isResent)
+		}
+		if !isResent {
+			f.advance(protocol.ResendInterval + time.Millisecond)
+		}
+	}
 }

@@ -26,7 +26,6 @@ func TestScenarioIsolatedReplicasAnswerThroughBucket(t *testing.T) {
 		replicas := []*Process{s.owner, s.first, s.second}
 		s.isolate(replicas...)
 		s.putAt(s.owner, "key", "committed behind the partition")
-		s.publishEpoch(s.spares[0], s.spares[1], s.spares[2])
 		s.requireAcknowledged(s.Wait(s.NewClient(s.spares[0].Node).Start(s.newPut("majority", "value"), FailoverDeadline)), "majority", "value")
 		s.requireNoLoss()
 		s.waitUntil("the deletion of the answers", func() bool { return !slices.ContainsFunc(replicas, s.hasStoredAnswers) })
