@@ -41,8 +41,7 @@ func (h *Host) dispatchParked(s *shard) {
 	s.parked, s.parkedBytes = nil, 0
 	for _, request := range parked {
 		h.responder.release(len(request.payload))
-		request.timing.Queued += h.Executor.Now() - request.parkedAt
-		h.HandleRequest(request.Call, request.payload)
+		h.HandleRequest(request.addWait(h.Executor.Now()-request.parkedAt, 0), request.payload)
 	}
 }
 

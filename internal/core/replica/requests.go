@@ -132,14 +132,13 @@ func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
 	retained, startedAt := record.ViewWrite(bytes.Clone(write.Encoded)), h.Executor.Now()
 	o.store.Prefetch(&retained, func(lookup *storage.Lookup, failure *record.Error) {
 		h.responder.release(len(retained.Encoded))
-		call.timing.Bucket += h.Executor.Now() - startedAt
-		switch {
+		switch elapsed := h.Executor.Now() - startedAt; {
 		case o.isEnded:
-			h.handleWrite(call, &retained, nil)
+			h.handleWrite(call.addWait(elapsed, 0), &retained, nil)
 		case failure != nil:
-			h.responder.fail(call, failure)
+			h.responder.fail(call.addWait(elapsed, elapsed), failure)
 		default:
-			h.handleWrite(call, &retained, lookup)
+			h.handleWrite(call.addWait(elapsed, lookup.BucketWait), &retained, lookup)
 		}
 	})
 }
@@ -159,11 +158,10 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 	page, failure, pending := o.store.Read(query, h.pageBuffer[:0])
 	if pending != nil {
 		account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
+		pending.Caller = storage.Caller{Connection: call.Client, CallID: call.ID}
 		pending.Start(func(page []byte, failure *record.Error) {
 			o.beginRequest(account, accountHash).ChargeReply(len(page))
-			timed := call
-			timed.timing.Bucket = h.Executor.Now() - startedAt
-			h.confirmRead(o, timed, page, failure)
+			h.confirmRead(o, call.addWait(h.Executor.Now()-startedAt, pending.GetBucketWait()), page, failure)
 		})
 		return
 	}

@@ -30,6 +30,12 @@ type Call struct {
 	timing wire.Timing
 }
 
+// addWait returns c after a wait of elapsed, of which bucketWait was for the bucket.
+func (c Call) addWait(elapsed, bucketWait time.Duration) Call {
+	c.timing.Bucket, c.timing.Queued = c.timing.Bucket+bucketWait, c.timing.Queued+elapsed-bucketWait
+	return c
+}
+
 // waiter is a reply that may be sent once the log is committed through index and round is confirmed.
 // The confirmation proves that no later epoch had started when the request arrived. A write's own
 // commit proves the same, so its round is 0.
