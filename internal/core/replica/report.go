@@ -6,6 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -138,4 +139,9 @@ func (h *Host) GetTop(count int) status.Top {
 		}
 	}
 	return status.Top{Accounts: status.SelectTop(h.admission.ListAccountLoads(h.Executor.Now()), count), Shards: status.SelectTop(shards, count)}
+}
+
+// GetCheckpoint returns the last checkpoint of a shard that this process knows, or zero.
+func (h *Host) GetCheckpoint(id record.ShardID) record.Position {
+	return h.getShard(id).checkpoint.Position
 }
