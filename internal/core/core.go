@@ -214,6 +214,8 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	switch frameType {
 	case wire.FrameWrite, wire.FrameQuery:
 		c.host.HandleRequest(call, body)
+	case wire.FrameCancel:
+		c.engine.CancelRead(storage.Caller{Connection: client, CallID: call.ID})
 	case wire.FrameRoutes:
 		c.handleGuardedRoutes(call)
 	case wire.FrameAdmin:
@@ -223,6 +225,9 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	}
 	return nil
 }
+
+// HandleClientClose ends the reads of a connection that has closed.
+func (c *Core) HandleClientClose(client wire.Sender) { c.engine.CancelReads(client) }
 
 // Advance runs timers and sends what the preceding events produced. It returns the time by which
 // it must be called again.
