@@ -50,7 +50,7 @@ func (c *Core) buildReport() *nodereport.Report {
 	report := &nodereport.Report{
 		MapController: c.current.Controller, IsBucketStalled: c.peers.IsBucketStalled,
 		IsStopping: c.shutdown.phase >= phaseDraining, IsStopped: c.shutdown.phase == phaseSealed,
-		IsHandoffOverdue: c.isHandoffOverdue(), WarmShards: c.succession.incoming,
+		IsHandoffOverdue: c.isHandoffOverdue(), WarmShards: c.warmIncomingShards(),
 		Shards: c.host.ListShardReports(), RequestCounts: c.host.TakeRequestCounts(),
 	}
 	c.addHealth(report)
