@@ -14,12 +14,12 @@ import (
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
-	load := f.startWorkload()
+	load, owners := f.startWorkload(), f.listOwners()
 	for index, node := range f.Nodes {
 		f.signalNode(node.ID, syscall.SIGTERM)
 		requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), index))
 		requireSuccess(t, f.Restart(index))
-		f.waitUntilReady()
+		f.checkOwnersOnceReady(owners)
 		load.waitForProgress()
 	}
 	load.verify()
