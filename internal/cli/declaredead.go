@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -46,14 +48,35 @@ func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 	if c.DryRun {
 		return fmt.Sprintf("Dry run: %s can be declared dead. Nothing has changed.", c.Node), nil
 	}
-	node, err := c.waitForNode(ctx, c.Node, c.Timeout, func(node status.Node) bool { return node.State == status.NodeDown || node.State == status.NodeUnknown })
+	outcome, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (string, error) {
+		for ; ; time.Sleep(statusPollInterval) {
+			report, err := cluster.GetStatus(ctx)
+			if outcome := describeDeclaration(&report, c.Node); outcome != "" || err != nil {
+				return outcome, err
+			}
+		}
+	})
 	if err != nil {
-		return "", fmt.Errorf("the declaration was sent and may still take effect; see 'qshard status': %w", err)
+		return "", fmt.Errorf("the declaration was sent, and is not in the cluster map yet but may still take effect; see 'qshard status': %w", err)
 	}
-	if node.State != status.NodeDead {
-		return fmt.Sprintf("The declaration was sent. It applies only to a silent process of %s; the newest one is %s.", c.Node, node.State), nil
+	return outcome, nil
+}
+
+// describeDeclaration returns "" while report shows a silent process of the node with this ID.
+func describeDeclaration(report *status.Cluster, id string) string {
+	// The cluster forgets only dead nodes.
+	state := status.NodeDead
+	if index := slices.IndexFunc(report.Nodes, func(node status.Node) bool { return node.ID == id }); index >= 0 {
+		state = report.Nodes[index].State
 	}
-	return fmt.Sprintf("%s is declared dead.", c.Node), nil
+	switch {
+	case state == status.NodeDown, state == status.NodeUnknown,
+		slices.ContainsFunc(report.Awaited, func(process status.AwaitedProcess) bool { return process.Node == id }):
+		return ""
+	case state == status.NodeDead:
+		return id + " is declared dead."
+	}
+	return fmt.Sprintf("No shard waits for an earlier process of %s any more. The declaration leaves the newest one %s.", id, state)
 }
 
 func formatRisk(impact client.Impact) string {

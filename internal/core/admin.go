@@ -47,7 +47,7 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	}
 	c.pendingAdminCount++
 	if request.Action == status.ActionStatus {
-		c.AwaitConfirmation(func() { c.replyToAdmin(call, describe, func() {}) })
+		c.AwaitConfirmation(c.monitor.recordStatusRequest(c.config.Executor.Now()), func() { c.replyToAdmin(call, describe, func() {}) })
 		return
 	}
 	if request.Action != status.ActionShards {
@@ -116,6 +116,12 @@ func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(
 			return nil, record.Errorf(record.CodeInvalidArgument, "shard is %d, expected 0 to %d", request.Shard, len(c.current.Shards)-1)
 		}
 		return func(view health.View) any { return view.GetShard(record.ShardID(request.Shard)) }, nil
+	case status.ActionTop:
+		if failure := status.CheckTopLimit(request.Limit); failure != nil {
+			return nil, failure
+		}
+		top := c.host.GetTop(request.Limit)
+		return func(health.View) any { return top }, nil
 	case status.ActionDrain, status.ActionDeclareDead:
 		members, failure := c.acceptOperatorRequest(*request)
 		return func(view health.View) any { return view.GetImpact(members) }, failure

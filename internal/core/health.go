@@ -14,16 +14,22 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-// confirmationTimeout bounds the wait for a probe of the bucket. It leaves /readyz time to answer
-// within a second.
-const confirmationTimeout = 650 * time.Millisecond
+const (
+	// confirmationTimeout bounds the wait of a status request for a probe of the bucket. It leaves /readyz
+	// time to answer within a second.
+	confirmationTimeout = 650 * time.Millisecond
+	// Requests at most maxPollInterval apart keep the confirmation fresh, so only the first waits.
+	maxPollInterval = 1500 * time.Millisecond
+)
 
 // monitor measures this process for status.
 type monitor struct {
 	bucket *health.BucketMonitor
-	// observers wait for the bucket's confirmation, the oldest first.
+	// observers wait for the bucket's confirmation.
 	observers         []observer
 	needsConfirmation bool
+	// Status has been polled since pollingSince, and counts as polled until pollingUntil.
+	pollingSince, pollingUntil time.Duration
 
 	failedCalls     status.FailedCalls
 	calls           health.CallWindow
@@ -43,7 +49,8 @@ type observer struct {
 }
 
 func (c *Core) listFailures() []status.Failure {
-	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(), c.engine.ListFailures(), c.stream.ListFailures(), c.host.ListFailures())
+	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(), c.engine.ListFailures(), c.stream.ListFailures(), c.host.ListFailures(),
+		c.controller.ListFailures())
 }
 
 func (c *Core) addHealth(report *nodereport.Report) {
@@ -84,16 +91,25 @@ func (c *Core) getFigures() status.Figures {
 // isCollector reports whether the other nodes should be sending their reports to this one.
 func (c *Core) isCollector() bool { return c.succession.target == c.self }
 
-// AwaitConfirmation calls observe once a view would know whether the bucket answers, or after a
+// AwaitConfirmation calls observe once a view would know whether the bucket answers, or after
 // timeout. The bucket is probed only while someone asks, so an unobserved idle cluster costs no PUT.
-func (c *Core) AwaitConfirmation(observe func()) {
+func (c *Core) AwaitConfirmation(timeout time.Duration, observe func()) {
 	if !c.isCollector() {
 		observe()
 		return
 	}
 	c.monitor.bucket.RenewConfirmation(c.releaseObservers)
-	c.monitor.observers = append(c.monitor.observers, observer{observe, c.config.Executor.Now() + confirmationTimeout})
+	c.monitor.observers = append(c.monitor.observers, observer{observe, c.config.Executor.Now() + timeout})
 	c.releaseObservers()
+}
+
+// recordStatusRequest returns how long the request may wait for a confirmation.
+func (m *monitor) recordStatusRequest(now time.Duration) (timeout time.Duration) {
+	if now >= m.pollingUntil {
+		m.pollingSince = now
+	}
+	m.pollingUntil = now + maxPollInterval
+	return m.pollingSince + confirmationTimeout - now
 }
 
 func (c *Core) tickMonitor() {
@@ -106,11 +122,14 @@ func (c *Core) tickMonitor() {
 }
 
 func (c *Core) releaseObservers() {
-	m := &c.monitor
-	for len(m.observers) > 0 && (m.bucket.IsConfirmed() || c.config.Executor.Now() >= m.observers[0].deadline) {
-		observe := m.observers[0].observe
-		m.observers = slices.Delete(m.observers, 0, 1)
-		observe()
+	waiting := c.monitor.observers
+	c.monitor.observers = nil
+	for _, o := range waiting {
+		if c.monitor.bucket.IsConfirmed() || c.config.Executor.Now() >= o.deadline {
+			o.observe()
+		} else {
+			c.monitor.observers = append(c.monitor.observers, o)
+		}
 	}
 }
 

@@ -87,6 +87,11 @@ func TestProblemsAndReadiness(t *testing.T) {
 			v.silence(clustermap.Dead, 3, 4, 5)
 			v.Map.Shards[0].Configs[0].Replicas[2], v.Map.Shards[0].Configs[0].Witnesses = 6, processes{}
 		}, true, "node_stopped shards_exposed", "n3, n4, n5"},
+		"evicted node without the bucket": {func(v *View) {
+			v.Map.IsInSync, v.Map.Shards[0].Configs[0].Witnesses = false, processes{}
+			v.Map.Members[3].State, v.Reports[3].IsFlushOverdue = clustermap.Down, true
+			SetFailures(&v.Reports[3].Health, []status.Failure{{Job: status.JobFlush, Method: "PUT", Message: "denied"}})
+		}, true, "node_down", "denied"},
 		"broken link":        {func(v *View) { v.Reports[2].Suspected = []clustermap.Incarnation{2} }, false, "links_broken", "n2 and n3"},
 		"stopping node":      {func(v *View) { v.Reports[1].IsStopping = true }, false, "shards_moving", "off n2"},
 		"unconfirmed bucket": {func(v *View) { v.IsBucketConfirmed = false }, false, "bucket_slow", "unknown"},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
@@ -18,14 +19,21 @@ const maxNamedCount = 8
 // diagnosis collects the problems of one view.
 type diagnosis struct {
 	View
-	cluster  *status.Cluster
-	shards   *shardSummary
+	cluster *status.Cluster
+	shards  *shardSummary
+	// failures leaves out those of evicted processes.
+	failures []status.NodeFailure
 	problems []status.Problem
 }
 
 // listProblems returns the problems, the most urgent first.
 func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []status.Problem {
+	// What a process reports after its shards have left it endangers nothing, and shows only as its being down.
+	v.Reports = slices.DeleteFunc(slices.Clone(v.Reports), func(report nodereport.Received) bool {
+		return report.Sender != v.Self.Incarnation && v.Map.GetState(report.Sender) == clustermap.Down && !v.Map.IsNeeded(report.Sender)
+	})
 	d := &diagnosis{View: v, cluster: cluster, shards: shards, problems: []status.Problem{}}
+	d.failures, _ = v.listFailures()
 	d.checkObjects()
 	d.checkFlushes()
 	d.checkBucketRequests()

@@ -68,7 +68,11 @@ func (d *diagnosis) checkNodes() {
 			formatNames(nodes), english.Plural(d.shards.Unknown, "shard", "")), action)
 	}
 	if nodes := d.listNodesInState(status.NodeDown); len(nodes) > 0 {
-		d.addProblem(status.KindNodeDown, warning, fmt.Sprintf("Nodes are down: %s.", formatNames(nodes)),
+		summary := fmt.Sprintf("Nodes are down: %s.", formatNames(nodes))
+		if index := slices.IndexFunc(d.cluster.Failures, func(failure status.NodeFailure) bool { return slices.Contains(nodes, failure.Node) }); index >= 0 {
+			summary += fmt.Sprintf(" %s still runs, and returns by itself once this is resolved: %s", d.cluster.Failures[index].Node, d.cluster.Failures[index].Message)
+		}
+		d.addProblem(status.KindNodeDown, warning, summary,
 			resumeSilentNodes+"If it has already exited, start it at the same address. Run `qshard drain NODE` for a node that will not return.")
 	}
 	stopped := slices.DeleteFunc(d.listNodesInState(status.NodeDead), func(id string) bool { return d.Map.FindNode(id).IsDecommissioned })

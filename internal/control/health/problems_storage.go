@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -22,7 +23,7 @@ const (
 )
 
 func (d *diagnosis) filterFailures(matches func(*status.Failure) bool) (failures []status.NodeFailure, nodes []string) {
-	for _, failure := range d.cluster.Failures {
+	for _, failure := range d.failures {
 		if matches(&failure.Failure) {
 			failures, nodes = append(failures, failure), append(nodes, failure.Node)
 		}
@@ -121,10 +122,10 @@ func (d *diagnosis) checkBucketLatency() {
 // checkJobs reports the failures that neither an object nor a failing request of the same job explains.
 func (d *diagnosis) checkJobs() {
 	isReported := map[status.Job]bool{}
-	for _, failure := range d.cluster.Failures {
+	for _, failure := range d.failures {
 		isReported[failure.Job] = isReported[failure.Job] || failure.Method != ""
 	}
-	for _, first := range d.cluster.Failures {
+	for _, first := range d.failures {
 		if first.Object != "" || isReported[first.Job] {
 			continue
 		}
@@ -147,7 +148,7 @@ func (d *diagnosis) checkRefusals() {
 	} else if nodes := d.listReporters(func(report *nodereport.Report) bool { return report.Recent.BufferFullCount > 0 }); len(nodes) > 0 {
 		d.addProblem(status.KindWritesRefused, warning,
 			fmt.Sprintf("Some writes got buffer_full on %s in the last %v.", formatNames(nodes), callWindow),
-			"Slow down imports and the heaviest accounts. If the load is normal, add nodes or raise --buffer-limit and --memory-limit.")
+			"Slow down imports, and the heaviest accounts that `qshard top` names. If the load is normal, add nodes or raise --buffer-limit and --memory-limit.")
 	}
 }
 
@@ -159,9 +160,15 @@ func (d *diagnosis) checkCalls() {
 		writeCount, failedWriteCount = writeCount+recent.WriteCount+recent.FailedWriteCount, failedWriteCount+recent.FailedWriteCount
 		readCount, failedReadCount = readCount+recent.ReadCount+recent.FailedReadCount, failedReadCount+recent.FailedReadCount
 	}
-	if 100*failedWriteCount > maxFailedPercent*writeCount || 100*failedReadCount > maxFailedPercent*readCount {
-		d.addProblem(status.KindRequestsFailing, critical,
-			fmt.Sprintf("In the last %v, callers got errors for %d of %d writes and %d of %d reads.", callWindow, failedWriteCount, writeCount, failedReadCount, readCount),
+	var failed []string
+	if 100*failedWriteCount > maxFailedPercent*writeCount {
+		failed = append(failed, fmt.Sprintf("%d of %d writes", failedWriteCount, writeCount))
+	}
+	if 100*failedReadCount > maxFailedPercent*readCount {
+		failed = append(failed, fmt.Sprintf("%d of %d reads", failedReadCount, readCount))
+	}
+	if len(failed) > 0 {
+		d.addProblem(status.KindRequestsFailing, critical, fmt.Sprintf("In the last %v, callers got errors for %s.", callWindow, strings.Join(failed, " and ")),
 			"Resolve any other problem first. Without one, check for overloaded nodes, the clients' network and too short timeouts.")
 	}
 }

@@ -88,7 +88,7 @@ type shardSummary struct {
 	awaitingCounts  map[clustermap.Incarnation]int
 	// examples has the state of the first shard in each condition, where its owner gives one.
 	examples [conditionCount]string
-	// witnessCounts counts the shards by their number of healthy witnesses.
+	// witnessCounts counts the serving shards by their number of healthy witnesses.
 	witnessCounts [4]int
 	// unsettledCount shards may need, for their next recovery, an earlier configuration that has lost a member.
 	unsettledCount int
@@ -111,7 +111,7 @@ func (v View) summarizeShards() *shardSummary {
 		if condition == conditionServing && isReadOnly[index] {
 			s.ReadOnly++
 		}
-		v.countRedundancy(s, shard, report)
+		v.countRedundancy(s, shard, report, condition == conditionServing)
 	}
 	s.Serving, s.Unknown = s.conditionCounts[conditionServing], s.conditionCounts[conditionOwnerSilent]
 	s.Recovering = s.conditionCounts[conditionRecovering] + s.Unknown
@@ -119,7 +119,7 @@ func (v View) summarizeShards() *shardSummary {
 	return s
 }
 
-func (v View) countRedundancy(s *shardSummary, shard *clustermap.Shard, report *nodereport.Shard) {
+func (v View) countRedundancy(s *shardSummary, shard *clustermap.Shard, report *nodereport.Shard, isServing bool) {
 	config := shard.Current()
 	isReplicated := v.countHealthy(config.Replicas[:]) == len(config.Replicas) && (report == nil || !report.HasLaggingFollower)
 	witnessCount, isSettled := v.countHealthy(config.Witnesses[:]), true
@@ -127,10 +127,12 @@ func (v View) countRedundancy(s *shardSummary, shard *clustermap.Shard, report *
 		participants := earlier.Participants()
 		isSettled = isSettled && (earlier.Epoch == config.Epoch || v.countHealthy(participants[:]) == len(earlier.Replicas)+earlier.CountWitnesses())
 	}
-	s.witnessCounts[witnessCount]++
+	if isServing {
+		s.witnessCounts[witnessCount]++
+	}
 	if !isReplicated {
 		s.UnderReplicated++
-	} else if !isSettled {
+	} else if !isSettled && isServing {
 		s.unsettledCount++
 	}
 	if !isReplicated || !isSettled || witnessCount < max(config.CountWitnesses(), 1) {

@@ -13,6 +13,8 @@ const (
 	ActionShards Action = "shards"
 	// ActionPlacement returns the Shard of Request.Shard, from any node.
 	ActionPlacement Action = "placement"
+	// ActionTop returns the Top of the node itself, with Request.Limit.
+	ActionTop Action = "top"
 	// ActionDrain asks that Request.Node be relieved of all shards until it restarts, and returns
 	// an Impact. Any node accepts it. It is complete when the node's state is NodeDrained.
 	ActionDrain Action = "drain"
@@ -39,6 +41,7 @@ type Request struct {
 	Action Action `json:"action"`
 	Node   string `json:"node,omitempty"`
 	Shard  int    `json:"shard,omitempty"`
+	Limit  int    `json:"limit,omitempty"`
 	// DryRun returns the Impact and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	// Through, unless zero, leaves later loss reports unacknowledged.

@@ -3,6 +3,8 @@ package status
 import (
 	"cmp"
 	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // Rates are averages over about the last two seconds.
@@ -34,13 +36,26 @@ type ShardLoad struct {
 type Top struct {
 	Accounts []AccountLoad `json:"accounts"`
 	Shards   []ShardLoad   `json:"shards"`
+	// SilentNodes has the addresses of the nodes that are up, but whose load is missing.
+	SilentNodes []string `json:"silent_nodes,omitempty"`
+}
+
+const maxTopLimit = 100
+
+// CheckTopLimit checks Request.Limit.
+func CheckTopLimit(limit int) *record.Error {
+	if limit < 1 || limit > maxTopLimit {
+		return record.Errorf(record.CodeInvalidArgument, "limit is %d, expected 1 to %d", limit, maxTopLimit)
+	}
+	return nil
 }
 
 // SelectTop returns the loads that are among the first count by bytes, writes, reads or refusals. It reorders loads.
 func SelectTop[Load interface {
 	comparable
 	GetRates() Rates
-}](loads []Load, count int) (top []Load) {
+}](loads []Load, count int) []Load {
+	top := []Load{}
 	for _, getKey := range []func(Rates) float64{
 		func(r Rates) float64 { return r.WrittenBytesPerSecond + r.ReadBytesPerSecond },
 		func(r Rates) float64 { return r.WritesPerSecond },

@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +42,14 @@ func (s *server) listShards(x *exchange) error {
 
 func (s *server) getStatus(x *exchange) error {
 	return x.replyWithJSON(s.Client.GetStatus(x.startTimeout()))
+}
+
+func (s *server) getTop(x *exchange) error {
+	limit, err := strconv.Atoi(cmp.Or(x.query.Get("limit"), "10"))
+	if err != nil {
+		return newInvalidArgumentError("limit is %.64q, expected an integer", x.query.Get("limit"))
+	}
+	return x.replyWithJSON(s.Client.GetTop(x.startTimeout(), limit))
 }
 
 func (s *server) getDiscovery(x *exchange) error {

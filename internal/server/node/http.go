@@ -23,7 +23,8 @@ import (
 // nodes serve them.
 const httpShutdownTimeout = 5 * time.Second
 
-const snapshotTimeout = 4 * time.Second
+// Scrapes are seconds apart, so on an idle cluster each waits for a probe of the bucket.
+const scrapeConfirmationTimeout, snapshotTimeout = 2500 * time.Millisecond, 4 * time.Second
 
 var errStopped = errors.New("this node has stopped")
 
@@ -79,7 +80,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	var connectionCount int
 	isTaken := make(chan struct{})
 	n.loop.Post(func() {
-		n.core.AwaitConfirmation(func() {
+		n.core.AwaitConfirmation(scrapeConfirmationTimeout, func() {
 			s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections()
 			close(isTaken)
 		})

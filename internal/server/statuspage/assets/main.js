@@ -4,7 +4,7 @@
 import { getElement } from "./dom.js";
 import { History } from "./model.js";
 import { renderPlots } from "./plot.js";
-import { renderHealth, renderStatus } from "./view.js";
+import { renderAccounts, renderHealth, renderStatus } from "./view.js";
 
 const POLL_INTERVAL_MS = 1000;
 // The node itself waits up to 5 s for a controller, and its error is more precise than a timeout.
@@ -39,15 +39,16 @@ async function requestToken() {
   form.hidden = true;
 }
 
+/** @type {(path: string) => Promise<Response>} */
+function fetchWithToken(path) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  return fetch(path, { headers: token ? { Authorization: `Bearer ${token}` } : {}, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+}
+
 /** @returns {Promise<import("./model.js").ClusterStatus>} */
 async function fetchStatus() {
   for (;;) {
-    const token = sessionStorage.getItem(TOKEN_KEY);
-    const response = await fetch("/v1/status", {
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
-      cache: "no-store",
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
+    const response = await fetchWithToken("/v1/status");
     if (response.status !== 401) {
       const body = await response.json();
       if (!response.ok) throw new Error(body.message);
@@ -76,8 +77,22 @@ async function refreshPage() {
   renderPlots(history.samples, performance.now());
 }
 
-for (;;) {
-  const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-  await refreshPage();
-  await interval;
+/** @returns {Promise<void>} */
+async function refreshAccounts() {
+  if (getElement("dashboard").hidden) return;
+  try {
+    const response = await fetchWithToken("/v1/top?limit=3");
+    const body = await response.json();
+    if (!response.ok) throw new Error(body.message);
+    renderAccounts(body.accounts.length > 0 ? body.accounts : "No requests in the last seconds.");
+  } catch (error) {
+    renderAccounts(`Not available: ${error instanceof Error ? error.message : error}.`);
+  }
 }
+
+/** @type {(refresh: () => Promise<void>) => Promise<never>} */
+async function pollForever(refresh) {
+  for (;;) await Promise.all([refresh(), new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS))]);
+}
+
+await Promise.all([pollForever(refreshPage), pollForever(refreshAccounts)]);

@@ -44,6 +44,8 @@
  * @property {number} failure_count
  * @property {LossReport[]} loss_reports
  *
+ * @typedef {{account: string} & Record<`${"writes" | "reads" | "written_bytes" | "read_bytes" | "refusals"}_per_s`, number>} AccountLoad
+ *
  * @typedef {Record<typeof COUNTER_NAMES[number], number>} Counters
  *
  * @typedef {object} Sample

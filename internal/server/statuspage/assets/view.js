@@ -114,6 +114,22 @@ function renderBill(bill) {
     createElement("table", "", ...rows));
 }
 
+/** @param {import("./model.js").AccountLoad[] | string} accounts A string says why there is no list. */
+export function renderAccounts(accounts) {
+  const heading = createHeading("Heaviest accounts", "per second");
+  if (typeof accounts === "string") {
+    updateChildren("accounts", heading, createElement("div", "muted", accounts));
+    return;
+  }
+  /** @type {(className: string, name: string, ...cells: string[]) => HTMLElement} */
+  const createRow = (className, name, ...cells) =>
+    createElement("tr", className, createElement("th", "", name), ...cells.map((cell) => createElement("td", "", cell)));
+  const rows = accounts.map((load) => createRow(load.refusals_per_s > 0 ? "bad state" : "", load.account,
+    formatNumber(load.writes_per_s), formatNumber(load.reads_per_s), formatBytes(load.written_bytes_per_s),
+    formatBytes(load.read_bytes_per_s), formatNumber(load.refusals_per_s)));
+  updateChildren("accounts", heading, createElement("table", "", createRow("muted", "account", "writes", "reads", "written", "read", "refused attempts"), ...rows));
+}
+
 /** @param {ClusterStatus} status */
 function renderNodes(status) {
   const stateCounts = Object.keys(NODE_SEVERITIES)
@@ -122,10 +138,13 @@ function renderNodes(status) {
     .map(({ state, count }) => `${count} ${state}`);
   updateChildren("node-heading", createHeading("Nodes by power feed and rack", stateCounts.join(" · ")));
   const createTile = status.nodes.length <= MAX_DETAILED_NODE_COUNT ? createDetailedTile : createCompactTile;
+  const failingNodes = new Set(status.failures.map((failure) => failure.node));
+  /** @type {(node: NodeStatus) => string} */
+  const getStyle = (node) => (node.state === "up" && failingNodes.has(node.id) ? "warning" : NODE_SEVERITIES[node.state] ?? "neutral");
   const feeds = groupNodes(status.nodes, "feed").map(([feed, feedNodes]) => {
     const racks = groupNodes(feedNodes, "rack").map(([rack, rackNodes]) => createElement("div", "rack",
       createElement("h4", "", `rack ${rack}`),
-      createElement("div", "tiles", ...rackNodes.map((node) => createTile(node, node.id === status.controller)))));
+      createElement("div", "tiles", ...rackNodes.map((node) => createTile(node, node.id === status.controller, getStyle(node))))));
     return createElement("div", "feed", createElement("h3", "", `feed ${feed}`), ...racks);
   });
   updateChildren("feeds", ...feeds);
@@ -134,14 +153,15 @@ function renderNodes(status) {
 /**
  * @param {NodeStatus} node
  * @param {boolean} isController
+ * @param {string} style
  * @returns {HTMLElement}
  */
-function createDetailedTile(node, isController) {
+function createDetailedTile(node, isController, style) {
   const lines = [`${node.address} · owns ${formatNumber(node.owned_shards)} shards · holds ${formatNumber(node.replica_count)}`];
   lines.push(!node.silent
     ? `p99 ${formatNumber(node.commit_p99_ms)} ms · ${formatBytes(node.unflushed_bytes)} unflushed for ${formatNumber(node.unflushed_age_ms / 1000)} s`
     : "silent, so its figures are unknown");
-  const tile = createElement("div", `node detailed ${NODE_SEVERITIES[node.state] ?? "neutral"}`,
+  const tile = createElement("div", `node detailed ${style}`,
     createElement("div", "heading",
       createElement("strong", "", node.id),
       createElement("span", "state", isController ? `controller · ${node.state}` : node.state)),
@@ -154,10 +174,11 @@ function createDetailedTile(node, isController) {
  * A compact tile omits the figures that change every second, so that its tooltip stays open.
  * @param {NodeStatus} node
  * @param {boolean} isController
+ * @param {string} style
  * @returns {HTMLElement}
  */
-function createCompactTile(node, isController) {
-  const tile = createElement("div", `node ${NODE_SEVERITIES[node.state] ?? "neutral"}`,
+function createCompactTile(node, isController, style) {
+  const tile = createElement("div", `node ${style}`,
     createElement("strong", "", isController ? `${node.id} ★` : node.id),
     node.state === "up" ? createElement("div", "muted", `owns ${node.owned_shards}`) : createElement("div", "state", node.state));
   tile.title = `${node.id}${isController ? " (controller)" : ""} at ${node.address}\n` +

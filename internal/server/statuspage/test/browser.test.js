@@ -20,6 +20,7 @@ test("the page asks for a token and follows the death of a node", async (t) => {
   await page.getByLabel("Token").fill(token.trim());
   await page.getByRole("button").click();
   await page.getByText("Healthy").waitFor();
+  await page.locator("#accounts", { hasText: "lacks the read permission" }).waitFor();
   assert.equal(await page.locator(".node.good").count(), nodes.length);
 
   process.kill(nodes[3].pid, "SIGKILL");
@@ -33,7 +34,7 @@ test("the page asks for a token and follows the death of a node", async (t) => {
 });
 
 test("a cluster without credentials", async (t) => {
-  const { nodes } = await startCluster(t, { hasCredentials: false });
+  const { nodes, bucket } = await startCluster(t, { hasCredentials: false });
   const origin = nodes[0].http_url;
 
   await t.test("shows names as text", async (t) => {
@@ -50,6 +51,22 @@ test("a cluster without credentials", async (t) => {
     await page.goto(origin);
     await page.locator(".node", { hasText: name }).waitFor();
     assert.equal(await page.locator("#injected").count(), 0);
+    assert.deepEqual(errors, []);
+  });
+
+  await t.test("names a busy account, and shows a bucket outage until it ends", async (t) => {
+    const { page, errors } = await openPage(t);
+    const account = '<b id="injected">';
+    const writeRecord = () => fetch(`${origin}/v1/accounts/${encodeURIComponent(account)}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text());
+    const load = setInterval(writeRecord, 50);
+    t.after(() => clearInterval(load));
+    await page.goto(origin);
+    await page.locator("#accounts", { hasText: account }).waitFor();
+    await fetch(`${bucket.url}/_admin/config`, { method: "POST", body: '{"put_error_ratio": 1}' });
+    await page.locator("#problems .bad", { hasText: "refuse all writes" }).waitFor();
+    await page.locator("#health .bad", { hasText: "do not stop" }).waitFor();
+    await fetch(`${bucket.url}/_admin/config`, { method: "POST", body: '{"put_error_ratio": 0}' });
+    await page.getByText("Healthy").waitFor();
     assert.deepEqual(errors, []);
   });
 

@@ -39,7 +39,7 @@ export async function openPage(t) {
  * Builds qshard and runs `qshard dev` until the test ends.
  * @param {import("node:test").TestContext} t
  * @param {{hasCredentials: boolean}} options
- * @returns {Promise<{nodes: NodeDescription[], token: string}>} token is the monitor's, or empty.
+ * @returns {Promise<{nodes: NodeDescription[], bucket: {url: string}, token: string}>} token is the monitor's, or empty.
  */
 export async function startCluster(t, { hasCredentials }) {
   const directory = mkdtempSync(join(tmpdir(), "qshard-page-"));
@@ -60,7 +60,7 @@ export async function startCluster(t, { hasCredentials }) {
     rmSync(directory, { recursive: true });
   });
   for await (const line of createInterface({ input: cluster.stdout })) {
-    if (line === "ready") return { nodes: JSON.parse(readFileSync(join(directory, "cluster/cluster.json"), "utf8")).nodes, token };
+    if (line === "ready") return { ...JSON.parse(readFileSync(join(directory, "cluster/cluster.json"), "utf8")), token };
   }
   throw new Error("qshard dev exited before it was ready");
 }
