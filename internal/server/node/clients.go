@@ -64,6 +64,7 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 // HandleClose implements transport.Handler.
 func (h *clientHandler) HandleClose(cause error) {
 	delete(h.node.clients, h)
+	h.node.core.HandleClientClose(h.sender)
 	h.node.admissionCount.Add(-1)
 	h.node.config.Logger.Debug("a client connection ended", "cause", cause)
 }

@@ -20,7 +20,6 @@ const (
 	// fixedBytes covers the heap of an idle node.
 	fixedBytes = 16 << 20
 
-	defaultCacheLimitBytes = 8 << 30
 	// memoryPerBucketRequestBytes of the limit permit one bucket request of each class at a time.
 	// Its connection and stacks take up to 100 KiB.
 	memoryPerBucketRequestBytes = 2 << 20

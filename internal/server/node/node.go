@@ -203,13 +203,12 @@ func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap 
 func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, openHTTP func()) error {
 	config := &n.config
 	blockCache, err := cache.New(cache.Config{
-		MemoryLimitBytes: n.budget.cacheBytes, DiskLimitBytes: cmp.Or(config.CacheLimitBytes, defaultCacheLimitBytes),
-		Directory: config.CacheDirectory, Logger: config.Logger,
+		MemoryLimitBytes: n.budget.cacheBytes, DiskLimitBytes: config.CacheLimitBytes,
+		Directory: config.CacheDirectory, ClusterID: initial.ClusterID, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	defer blockCache.Close()
 	if n.loop, err = transport.NewLoop(int(n.budget.clientBacklogBytes)); err != nil {
 		return err
 	}
@@ -243,7 +242,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, CheckpointAge: config.CheckpointAge, ErasureDelay: config.ErasureDelay,
-			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), Cache: blockCache, Logger: config.Logger,
+			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), ReadParallelism: max(runtime.GOMAXPROCS(0)/2-1, 1),
+			Cache: blockCache, Logger: config.Logger,
 		},
 		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
 		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
