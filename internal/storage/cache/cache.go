@@ -82,6 +82,3 @@ func (c *Cache) GetStats() Stats {
 	}
 	return Stats{c.memory.hitCount.Load(), c.memory.missCount.Load(), c.disk.totalBytes.Load(), c.disk.limitBytes, c.disk.residentBytes.Load()}
 }
-
-// Close does nothing: the files outlive the process.
-func (c *Cache) Close() {}
