@@ -78,9 +78,11 @@ func (r *Recovery) assembleChain() bool {
 			if a.pendingStreamCount == 0 {
 				r.requeue(0)
 			}
-		case r.hasLostSource():
+		case r.maybeFetch():
+		case r.hasLostSource() && !r.hasDroppedSource:
+			r.hasDroppedSource = true
 			r.restart()
-		case !r.maybeFetch() && !r.expectsAnswer() && r.areStreamsRead() && r.isManifestCurrent():
+		case !r.expectsAnswer() && r.areStreamsRead() && r.isManifestCurrent():
 			r.handleMissingEntry()
 		}
 		return false
@@ -119,20 +121,20 @@ func (a *assembly) mayHold(source answer) bool {
 
 func isReachable(link *peer.Link) bool { return link.IsConnected() && !link.IsSuspected() }
 
-func (r *Recovery) isLost(source answer) bool {
-	return !isReachable(source.link) && r.manager.current.GetState(source.process) != clustermap.Up
+func (r *Recovery) isLost(source *peer.Link) bool {
+	return !isReachable(source) && r.manager.current.GetState(source.Incarnation) != clustermap.Up
 }
 
 // hasLostSource reports whether a process that may hold the missing entry has failed since its answer.
 // The entry may be uncommitted and exist nowhere else, which only new answers can show.
 func (r *Recovery) hasLostSource() bool {
-	return slices.ContainsFunc(r.answers, func(source answer) bool { return r.assembly.mayHold(source) && r.isLost(source) })
+	return slices.ContainsFunc(r.answers, func(source answer) bool { return r.assembly.mayHold(source) && r.isLost(source.link) })
 }
 
 // maybeFetch reports whether a peer is being asked for the missing entries.
 func (r *Recovery) maybeFetch() bool {
 	a, now := r.assembly, r.getNow()
-	if a.source != nil && now-a.fetchedAt < FetchTimeout {
+	if a.source != nil && now-a.fetchedAt < FetchTimeout && !r.isLost(a.source) {
 		return true
 	}
 	for _, source := range r.answers {
@@ -148,7 +150,8 @@ func (r *Recovery) maybeFetch() bool {
 		return true
 	}
 	// A source that is only busy is still far quicker than the streams.
-	return a.fetchedAt != 0 && now-a.fetchedAt < SourceTimeout && slices.ContainsFunc(r.answers, a.mayHold)
+	return a.fetchedAt != 0 && now-a.fetchedAt < SourceTimeout &&
+		slices.ContainsFunc(r.answers, func(source answer) bool { return a.mayHold(source) && !r.isLost(source.link) })
 }
 
 func (r *Recovery) getOwnAnswer() *answer { return r.findAnswer(r.manager.config.Self) }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sort"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -59,7 +60,8 @@ type Result struct {
 type Manager struct {
 	config  Config
 	current *clustermap.Map
-	// recoveries is in the order of Begin. Advance removes the ended ones.
+	// recoveries is sorted by previous owner, so that those which get memory together need the same
+	// stream. Advance removes the ended ones.
 	recoveries []*Recovery
 	memory     memoryPool
 
@@ -80,7 +82,11 @@ func (m *Manager) SetMap(current *clustermap.Map) { m.current = current }
 // local holds must not change until onComplete has run or the recovery is cancelled.
 func (m *Manager) Begin(local Holder, onComplete func(Result)) *Recovery {
 	r := &Recovery{manager: m, local: local, header: local.DescribeLog().Header, onComplete: onComplete, StartedAt: m.config.Executor.Now()}
-	m.recoveries = append(m.recoveries, r)
+	if earlier := listEarlierConfigs(r.getShard()); len(earlier) > 0 {
+		r.previousOwner = earlier[0].Owner()
+	}
+	index := sort.Search(len(m.recoveries), func(index int) bool { return m.recoveries[index].previousOwner > r.previousOwner })
+	m.recoveries = slices.Insert(m.recoveries, index, r)
 	r.beginAttempt()
 	return r
 }

@@ -39,14 +39,16 @@ const (
 type Recovery struct {
 	StartedAt time.Duration
 
-	manager    *Manager
-	local      Holder
-	header     protocol.Header
-	onComplete func(Result)
+	manager       *Manager
+	local         Holder
+	header        protocol.Header
+	onComplete    func(Result)
+	previousOwner clustermap.Incarnation
 	// failure is that of the last attempt, until a later one has assembled the log.
 	failure *record.Error
-	// readsWholeStreams is set once the ends of the streams have lacked an entry.
-	readsWholeStreams bool
+	// readsWholeStreams is set once the ends of the streams have lacked an entry, and hasDroppedSource
+	// once a source has failed. Each permits one new attempt without retryDelay.
+	readsWholeStreams, hasDroppedSource bool
 	// A task's result is dropped if the attempt that started it has been replaced.
 	*attempt
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -168,5 +169,23 @@ func TestRecoveryOlderThanLogNamesItsCause(t *testing.T) {
 			t.Fatalf("got the failures %+v, expected one that names the revision", failures)
 		}
 		f.runFor(3 * time.Second)
+	}
+}
+
+// Frames can still arrive from a process that is down and suspected.
+func TestLostSourceThatStillAnswersCausesOneRestart(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.setStates(clustermap.Down, 2)
+	f.host.Peers.HandleDisconnected(2)
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	for _, isAskedAgain := range []bool{true, false} {
+		f.senders[3].TakeFrames()
+		f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
+		if (f.takeLast(3, wire.FrameLogQuery) != nil) != isAskedAgain {
+			t.Fatalf("expected new queries: %t", isAskedAgain)
+		}
+	}
+	if f.advance(2 * peer.SilenceTimeout); f.host.recoveries.CountStreamReads() == 0 {
+		t.Error("the recovery has not turned to the streams")
 	}
 }

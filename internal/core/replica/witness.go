@@ -29,13 +29,13 @@ func (h *Host) handleHedge(s *shard, from *peer.Link, message *protocol.Hedge) {
 	}
 	run := s.witnessRuns[len(s.witnessRuns)-1]
 	h.memory.witnessBytes -= run.raiseBase(message.Base)
+	if message.Run.End().Index > run.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {
+		// Silence makes the owner turn to another witness, and probe this one again.
+		return
+	}
 	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: run.End(), FloorIndex: run.Base().Index}
 	if sent := message.Run; sent.Previous.Index <= run.End().Index {
 		entries := sent.Entries[min(run.End().Index-sent.Previous.Index, uint64(len(sent.Entries))):]
-		if len(entries) > 0 && h.memory.witnessBytes >= h.Limits.BufferBytes {
-			// Silence makes the owner turn to another witness, and probe this one again.
-			return
-		}
 		for _, entry := range entries {
 			run.Append(bytes.Clone(entry), h.Executor.Now())
 		}

@@ -145,9 +145,9 @@ var witnessMutations = []mutation{
 	replace("rule_06_dead_pair_ignores_witnesses", quorumFile, "case hasSilentWitness:", "case false:"),
 	replace("rule_07_run_counts_without_follower", evidenceFile, "if hasFollower {", "if hasFollower || true {"),
 	replace("rule_07_run_never_counts", evidenceFile, "if hasFollower {", "if hasFollower && false {"),
-	replace("rule_08_fall_back_to_lower_end", assemblyFile, "case r.hasLostSource():",
-		"case !r.maybeFetch() && r.areStreamsRead() && r.isManifestCurrent():\nr.end = r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)\ncase r.hasLostSource():"),
-	replace("rule_08_answers_never_discarded", assemblyFile, "r.handleMissingEntry()", "").andReplace(assemblyFile, "case r.hasLostSource():", "case false:"),
+	replace("rule_08_fall_back_to_lower_end", assemblyFile, "case r.maybeFetch():",
+		"case r.maybeFetch():\ncase r.areStreamsRead() && r.isManifestCurrent():\nr.end = r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)"),
+	replace("rule_08_answers_never_discarded", assemblyFile, "r.handleMissingEntry()", "").andReplace(assemblyFile, "case r.hasLostSource() &&", "case false &&"),
 	replace("rule_09_owner_continues_across_other_epoch", ownerFile, " || configs[len(configs)-2].Epoch != max(o.log.End().Epoch, 1)", ""),
 	replace("rule_09_acknowledgements_kept", ownerFile, "participants := o.config.Participants()", `participants := o.config.Participants()
 		defer func(earlier [slotCount]*recipient) {
