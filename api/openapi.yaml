@@ -284,6 +284,31 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/top:
+    get:
+      operationId: getTop
+      tags: [cluster]
+      summary: List the busiest accounts and shards
+      description: Needs the read role.
+      parameters:
+        - name: limit
+          in: query
+          description: How many of the first by each of bytes, writes, reads and refusals.
+          schema: {type: integer, minimum: 1, maximum: 100, default: 10}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Averages over about the last two seconds.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accounts, shards]
+                properties:
+                  accounts: {type: array, items: {$ref: "#/components/schemas/Load"}}
+                  shards: {type: array, items: {$ref: "#/components/schemas/Load"}}
+                  silent_nodes: {type: array, items: {type: string}, description: Addresses of the nodes whose load is missing.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/discovery:
     get:
       operationId: getDiscovery
@@ -622,11 +647,19 @@ components:
           description: The nodes whose return or declared death lets a waiting shard recover.
           type: array
           items: {type: string}
-        marked:
-          description: The followers that are marked as lagging.
-          type: array
-          items: {type: string}
+        cause: {type: string, description: What a recovering shard is doing.}
         error: {type: string}
+    Load:
+      type: object
+      description: The traffic of one account, or of one shard.
+      properties:
+        account: {type: string}
+        shard: {type: integer}
+        writes_per_s: {type: number}
+        reads_per_s: {type: number}
+        written_bytes_per_s: {type: number}
+        read_bytes_per_s: {type: number}
+        refusals_per_s: {type: number, description: "Refused attempts, including those that a client retries."}
     Impact:
       type: object
       required: [node, shard_count, shards_at_risk]

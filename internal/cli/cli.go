@@ -39,10 +39,13 @@ type commands struct {
 	Export   ExportCommand   `cmd:"" group:"Data" help:"Print accounts as JSON Lines, each at one revision."`
 
 	Status            StatusCommand            `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
+	Top               TopCommand               `cmd:"" group:"Operations" help:"Show the busiest accounts and shards."`
 	Drain             DrainCommand             `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
 	DeclareDead       DeclareDeadCommand       `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
 	AcknowledgeLosses AcknowledgeLossesCommand `cmd:"" group:"Operations" help:"Record that the loss reports have been dealt with."`
 	Verify            VerifyCommand            `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
+	Backup            BackupCommand            `cmd:"" group:"Operations" help:"Copy a cluster's bucket incrementally, while it runs."`
+	Restore           RestoreCommand           `cmd:"" group:"Operations" help:"Make a new cluster from a backup."`
 	Credentials       CredentialsCommand       `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
 	Bench             BenchCommand             `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
 	Version           VersionCommand           `cmd:"" group:"Operations" help:"Print the version."`

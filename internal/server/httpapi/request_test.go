@@ -222,7 +222,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 		switch {
 		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"):
 			return "admin"
-		case path == "/v1/reads" || path == "/v1/changes":
+		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top":
 			return "read write"
 		case method != http.MethodGet:
 			return "write"

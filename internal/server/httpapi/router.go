@@ -54,6 +54,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, limitConcurrency(s.shardListSlots, "shard lists", s.listShards))
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
+	add(http.MethodGet, "/v1/top", read, s.getTop, "limit")
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, s.withoutBody(s.drainNode))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin, s.withoutBody(s.declareNodeDead), "dry_run")
