@@ -121,22 +121,25 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	if isPaced || waitsForMerge {
 		return
 	}
-	count, end := 0, s.manifest.Checkpoint
+	count, end, hasWrites := 0, s.manifest.Checkpoint, false
 	for ; count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable); count++ {
 		last := s.frozen[count].GetCheckpoint()
-		end = record.Checkpoint{Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs)}
+		end = record.Checkpoint{Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs), TimeUs: end.TimeUs}
+		if write := findLastWrite(s.frozen[count].Entries()); write != nil {
+			hasWrites, end.TimeUs = true, max(end.TimeUs, write.TimeUs())
+		}
 	}
 	state.target, state.isScheduled, state.isRunning = end.Position, false, true
 	s.noteCheckpointed()
 	e.checkpointCount++
-	s.newCheckpointJob(count, end).start()
+	s.newCheckpointJob(count, end, hasWrites && e.config.HistoryRetention > 0).start()
 }
 
 // newCheckpointJob returns the job that writes the first count frozen memtables, which reach end.
-func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
+func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bool) *job {
 	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
 	rules := compaction.Rules{
-		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0,
+		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 && !isRetained, KeepsVersions: isRetained,
 		HorizonMs: min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
 	}
 	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent
@@ -156,8 +159,10 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
 			return false
 		}
 		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
-		next.ReplaceRuns(0, 0, manifest.Output{Main: j.getRun()}.ListRuns())
-		next.History = manifest.History{StartIndex: end.Position.Index}
+		runs := j.getOutput().ListRuns()
+		if next.ReplaceRuns(0, 0, runs); isRetained {
+			next.History.Append(manifest.Interval{EndIndex: end.Position.Index, EndTimeUs: end.TimeUs, Runs: runs})
+		}
 		return true
 	}
 	j.finish = func(err error) {
@@ -169,10 +174,20 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint) *job {
 			return
 		}
 		e.stats.CheckpointCount++
-		e.stats.CheckpointBytes += j.getRun().SizeBytes()
+		e.stats.CheckpointBytes += j.listTables().SizeBytes()
 		if isUrgent {
 			e.pressure.observeCheckpoint(e.executor.Now() - scheduledAt)
 		}
 	}
 	return j
+}
+
+// findLastWrite returns the last EntryWrite among entries, or nil.
+func findLastWrite(entries []record.Entry) record.Entry {
+	for _, entry := range slices.Backward(entries) {
+		if entry.Kind() == record.EntryWrite {
+			return entry
+		}
+	}
+	return nil
 }

@@ -60,9 +60,10 @@ func (s *Shard) deleteTables(ids []table.ID) {
 
 // deleteUnpinnedTables reconsiders the held garbage after an export has ended or moved on.
 func (s *Shard) deleteUnpinnedTables() {
-	ids := s.collection.pinned
-	s.collection.pinned = nil
-	s.deleteTables(ids)
+	if ids := s.collection.pinned; len(ids) > 0 {
+		s.collection.pinned, s.collection.finishedAt = nil, s.engine.executor.Now()
+		s.deleteTables(ids)
+	}
 }
 
 func (e *Engine) maybeDeleteGarbage(now time.Duration) {
@@ -111,6 +112,15 @@ type collectionState struct {
 	dueAt, retryAt time.Duration
 	// pinned is the garbage that exports still read.
 	pinned []table.ID
+	// fenceCount counts the commits after which the listing is repeated.
+	fenceCount int
+	// finishedAt is when orphans or pinned tables were last queued for deletion.
+	finishedAt time.Duration
+}
+
+// isUnfinished reports whether the shard may have garbage that is not queued for deletion.
+func (c *collectionState) isUnfinished() bool {
+	return c.isNeeded || c.isRunning || c.fenceCount > 0 || len(c.pinned) > 0
 }
 
 func (s *Shard) requireCollection(now time.Duration) {
@@ -171,14 +181,13 @@ func (s *Shard) finishAudit(audit *tableAudit, isConclusive bool) {
 	switch {
 	case s.getQuarantine() != nil:
 	case len(audit.unreferenced) == 0 || s.commits.hasClaimed:
+		state.finishedAt = s.engine.executor.Now()
 		s.deleteTables(audit.unreferenced)
 		s.maybeCommit()
 	default:
 		// An earlier owner could still commit one of them. Fence it, and then look again.
-		s.enqueueCommit(&job{
-			shard: s, edit: func(*manifest.Manifest) bool { return true },
-			finish: func(error) { state.isNeeded = true },
-		})
+		state.fenceCount++
+		s.enqueueEmptyCommit(func() { state.isNeeded, state.fenceCount = true, state.fenceCount-1 })
 	}
 }
 

@@ -25,6 +25,8 @@ type commitState struct {
 	// hasClaimed is true once this ownership has written the manifest. From then on, no swap of an
 	// earlier one can succeed.
 	hasClaimed bool
+	// adoptedCount counts the manifests of earlier ownerships that this one has taken.
+	adoptedCount int
 }
 
 type uncommittedTable struct {
@@ -37,6 +39,11 @@ func (s *Shard) enqueueCommit(j *job) {
 	s.maybeCommit()
 }
 
+// enqueueEmptyCommit writes a new version of the manifest, and calls done when that has succeeded or failed.
+func (s *Shard) enqueueEmptyCommit(done func()) {
+	s.enqueueCommit(&job{shard: s, edit: func(*manifest.Manifest) bool { return true }, finish: func(error) { done() }})
+}
+
 func (s *Shard) maybeCommit() {
 	e, state := s.engine, &s.commits
 	mustWait := e.executor.Now() < state.retryAt || s.collection.needsAudit || s.getQuarantine() != nil
@@ -44,7 +51,7 @@ func (s *Shard) maybeCommit() {
 		return
 	}
 	previous, next := s.manifest, *s.manifest
-	next.ClusterID, next.Epoch, next.Sequence, next.Runs = e.config.ClusterID, s.epoch, previous.Sequence+1, slices.Clone(previous.Runs)
+	next.ClusterID, next.Epoch, next.Sequence = e.config.ClusterID, s.epoch, previous.Sequence+1
 	var applied, rejected []*job
 	for _, j := range state.queue {
 		if !j.hasFailed() && j.edit(&next) {
@@ -55,6 +62,10 @@ func (s *Shard) maybeCommit() {
 	}
 	state.queue, state.isRunning = nil, len(applied) > 0
 	if state.isRunning {
+		s.expireHistory(&next)
+		if !next.ComputeTotals().HasUnerasedDeletion {
+			next.ErasedIndex = next.Checkpoint.Position.Index
+		}
 		s.startSwap(applied, previous, &next)
 	}
 	for _, j := range rejected {
@@ -103,7 +114,12 @@ func (s *Shard) finishCommit(jobs []*job, previous, next *manifest.Manifest) {
 	if s.failure == nil && next.Sequence > s.manifest.Sequence {
 		s.installManifest(next)
 	}
-	s.discardTables(slices.Collect(previous.AllTables()), next)
+	candidates := slices.Collect(previous.AllTables())
+	for _, j := range jobs {
+		// The history that an erasure has rewritten may have expired meanwhile.
+		candidates = append(candidates, j.listTables()...)
+	}
+	s.discardTables(candidates, next)
 	for _, j := range jobs {
 		s.releaseTables(j)
 		j.finish(nil)
@@ -118,7 +134,7 @@ func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifes
 	if err == nil && s.failure == nil {
 		err = s.adoptManifest(current, previous)
 	}
-	s.describeFailure(err)
+	s.noteCorruption(err)
 	s.noteJobResult(status.JobCheckpoint, nil)
 	if s.noteManifestResult(err); err != nil {
 		s.commits.retryAt = s.loads.retryAt
@@ -126,7 +142,7 @@ func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifes
 	}
 	live := current.CollectTableIDs()
 	for _, j := range jobs {
-		j.mayBeCommitted = !current.IsSuccessorOf(previous) || slices.ContainsFunc(j.getRun(), func(info *table.Info) bool { return live[info.ID] })
+		j.mayBeCommitted = !current.IsSuccessorOf(previous) || slices.ContainsFunc(j.listTables(), func(info *table.Info) bool { return live[info.ID] })
 	}
 }
 
@@ -162,7 +178,7 @@ func (s *Shard) abandonJob(j *job) {
 func (s *Shard) explainFailure(err error, done func(error)) {
 	missing, isMissing := errors.AsType[*reader.MissingTableError](err)
 	if !isMissing || s.failure != nil {
-		s.describeFailure(err)
+		s.noteCorruption(err)
 		done(err)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -21,7 +22,8 @@ const (
 )
 
 // compactionState tracks the jobs that rewrite a shard's tables. Merges of disjoint runs may run
-// together, so that a long one does not hold up the newest runs. An erasure runs alone.
+// together, so that a long one does not hold up the newest runs. Each job merges one key range, and
+// an erasure runs alone between two of them.
 type compactionState struct {
 	// busyRuns has the first table of each run in a running merge.
 	busyRuns     []table.ID
@@ -33,6 +35,8 @@ type compactionState struct {
 	needsReview bool
 
 	needsFullMerge, isEstimating bool
+	// hasRefreshed is true once the heads were refreshed for the full merge.
+	hasRefreshed bool
 	// estimated has the totals at the last estimate of garbage, or lower ones since.
 	estimated manifest.Totals
 	// maxRequestTimeMs covers the request rows in the tables.
@@ -41,6 +45,7 @@ type compactionState struct {
 	quietEstimate estimateInput
 
 	erasure erasureState
+	refresh refreshState
 }
 
 type estimateInput struct {
@@ -51,6 +56,7 @@ type estimateInput struct {
 func (s *Shard) noteTablesChanged() {
 	state := &s.compactions
 	state.needsReview, state.maxRequestTimeMs = true, 0
+	state.refresh.isDue = heads.IsDue(s.manifest, int64(s.engine.config.TableBytes))
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
 	state.estimated.RowCount = min(state.estimated.RowCount, s.totals.RowCount)
 	for info := range s.manifest.Tables() {
@@ -63,27 +69,58 @@ func (s *Shard) maybeCompact(now time.Duration) {
 	if s.maybeErase(now) || now < max(state.retryAt, state.mergeAt) || s.engine.compactionCount >= maxCompactionCount {
 		return
 	}
-	if state.needsFullMerge {
-		if state.runningCount == 0 {
-			state.needsFullMerge = false
-			s.startMerge(0, len(s.manifest.Runs))
+	for _, merge := range s.manifest.Merges {
+		if !s.isBeingMerged(s.manifest.Runs[merge.Start]) {
+			s.startMerge(merge)
 		}
+	}
+	if s.maybeRefreshHeads(now) {
 		return
 	}
+	if state.needsFullMerge && state.runningCount == 0 {
+		state.needsFullMerge, state.hasRefreshed = false, false
+		s.startMerge(manifest.Merge{Start: countRecentRuns(s.manifest), End: len(s.manifest.Runs)})
+	}
 	if state.needsReview {
-		runBytes := make([]int64, len(s.manifest.Runs))
-		for index, run := range s.manifest.Runs {
-			if runBytes[index] = run.SizeBytes(); slices.Contains(state.busyRuns, run[0].ID) {
-				runBytes[index] = compaction.Busy
-			}
-		}
-		start, end := s.engine.config.CompactionPolicy.SelectRuns(runBytes)
+		start, end := s.selectRuns()
 		state.needsReview = start < end
-		s.startMerge(start, end)
+		s.startMerge(manifest.Merge{Start: start, End: end})
 	}
 	if state.runningCount == 0 && !state.isEstimating {
 		s.maybeEstimateGarbage(now)
 	}
+}
+
+func (s *Shard) isBeingMerged(run manifest.Run) bool {
+	return slices.Contains(s.compactions.busyRuns, run[0].ID)
+}
+
+// selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of format version 1.
+func (s *Shard) selectRuns() (start, end int) {
+	m, policy := s.manifest, s.engine.config.CompactionPolicy
+	runBytes := make([]int64, len(m.Runs))
+	for index, run := range m.Runs {
+		if runBytes[index] = run.SizeBytes(); s.isBeingMerged(run) || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
+			runBytes[index] = compaction.Busy
+		}
+	}
+	recentCount := countRecentRuns(m)
+	if start, end = policy.SelectRuns(runBytes[:recentCount]); start < end {
+		return start, end
+	}
+	if start, end = policy.SelectRuns(runBytes[recentCount:]); start < end {
+		return recentCount + start, recentCount + end
+	}
+	needsRewrite := func(index int) bool {
+		return runBytes[index] != compaction.Busy && slices.ContainsFunc(m.Runs[index], (*table.Info).IsVersion1)
+	}
+	for start = recentCount; start < len(m.Runs) && !needsRewrite(start); {
+		start++
+	}
+	for end = start; end < len(m.Runs) && needsRewrite(end); {
+		end++
+	}
+	return start, end
 }
 
 // selectHorizon returns the timestamp before which a merge of runs drops requests. It is at most
@@ -102,28 +139,36 @@ func (s *Shard) selectHorizon(runs []manifest.Run) (horizonMs int64) {
 	return horizonMs
 }
 
-// startMerge merges the runs [start, end), if there are any.
-func (s *Shard) startMerge(start, end int) {
-	if start == end {
+// startMerge merges the next key range of merge, unless it has no runs.
+func (s *Shard) startMerge(merge manifest.Merge) {
+	if merge.Start == merge.End {
 		return
 	}
-	state, runs := &s.compactions, s.manifest.Runs[start:end]
-	rules := compaction.Rules{HorizonMs: s.selectHorizon(runs), IsOldest: end == len(s.manifest.Runs)}
+	e, state, runs := s.engine, &s.compactions, s.manifest.Runs[merge.Start:merge.End]
+	rules := compaction.Rules{
+		HorizonMs: s.selectHorizon(runs), IsOldest: merge.End == len(s.manifest.Runs),
+		KeepsVersions: true, HistoryStartIndex: s.manifest.History.StartIndex,
+		Range: compaction.MergeRange{Start: merge.NextKey, SizeBytes: e.config.MergeRangeBytes},
+	}
 	for _, run := range runs {
 		state.busyRuns = append(state.busyRuns, run[0].ID)
 	}
-	j := &job{shard: s}
+	j, commitAt := &job{shard: s}, e.executor.Now()+mergeCommitInterval
 	j.plan = func(source *reader.Source) ([]*compaction.Step, error) {
-		return compaction.PlanMerge(source, runs, rules, int64(s.engine.config.TableBytes))
+		return compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
 	}
+	j.shouldCommit = func() bool { return e.executor.Now() >= commitAt || s.isErasureDue() }
 	j.edit = func(next *manifest.Manifest) bool {
-		index := slices.IndexFunc(next.Runs, runs[0].Equal)
-		if index < 0 || !slices.EqualFunc(next.Runs[index:min(index+len(runs), len(next.Runs))], runs, manifest.Run.Equal) {
+		start := next.FindRuns(runs)
+		if start < 0 {
 			return false
 		}
-		next.Runs = slices.Delete(next.Runs, index, index+len(runs))
-		if run := j.getRun(); len(run) > 0 {
-			next.Runs = slices.Insert(next.Runs, index, run)
+		nextKey, isComplete := j.getProgress()
+		progress := manifest.Merge{Start: start, End: start + len(runs), NextKey: nextKey, Output: merge.Output.Extend(j.getOutput())}
+		if isComplete {
+			next.FinishMerge(progress)
+		} else {
+			next.SetMerge(progress)
 		}
 		next.HorizonMs = max(next.HorizonMs, rules.HorizonMs)
 		return true
@@ -140,13 +185,16 @@ func (s *Shard) startCompaction(j *job, finish func(error)) {
 	e, state := s.engine, &s.compactions
 	e.compactionCount++
 	state.runningCount++
+	// An earlier owner's late commit can hold tables that the plan has not seen.
+	edit, adoptedCount := j.edit, s.commits.adoptedCount
+	j.edit = func(next *manifest.Manifest) bool { return s.commits.adoptedCount == adoptedCount && edit(next) }
 	j.finish = func(err error) {
 		e.compactionCount--
 		state.runningCount--
 		state.needsReview = true
 		if err == nil {
 			e.stats.CompactionCount++
-			e.stats.CompactionBytes += j.getRun().SizeBytes()
+			e.stats.CompactionBytes += j.listTables().SizeBytes()
 		}
 		s.noteCompactionResult(err)
 		finish(err)

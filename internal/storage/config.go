@@ -25,6 +25,10 @@ type Config struct {
 	// ErasureDelay is the longest that a table holds bytes of a deleted account, provided that the
 	// bucket is available. The default is 30 minutes.
 	ErasureDelay time.Duration
+	// HistoryRetention is how long a shard keeps its changes and its replaced records. With 0 it keeps none.
+	HistoryRetention time.Duration
+	// GetWallTimeUs, unless nil, returns the node's Unix time in microseconds. It makes commit times more precise.
+	GetWallTimeUs func() int64
 	// IdleDelay is the time without a write after which the node finishes all background work, and
 	// then makes no request. The default is 30 seconds.
 	IdleDelay time.Duration
@@ -36,6 +40,8 @@ type Config struct {
 	BlockBytes int
 	// TableBytes is the approximate limit of a table. The default follows MemtableLimitBytes.
 	TableBytes int
+	// MergeRangeBytes is about the most input between two commits of a merge. The default is 64 tables.
+	MergeRangeBytes int64
 	// CompactionPolicy defaults to compaction.DefaultPolicy.
 	CompactionPolicy compaction.Policy
 	// BackgroundParallelism is the number of tables that are sorted or encoded at once. The default is 2.
@@ -58,13 +64,14 @@ func (c Config) withDefaults() Config {
 	c.SnapshotTimeout = cmp.Or(c.SnapshotTimeout, time.Minute)
 	c.BlockBytes = cmp.Or(c.BlockBytes, 32<<10)
 	c.TableBytes = cmp.Or(c.TableBytes, int(min(max(c.MemtableLimitBytes/12, 1<<20), 64<<20)))
+	c.MergeRangeBytes = cmp.Or(c.MergeRangeBytes, 64*int64(c.TableBytes))
 	c.CompactionPolicy = cmp.Or(c.CompactionPolicy, compaction.DefaultPolicy)
 	c.BackgroundParallelism = cmp.Or(c.BackgroundParallelism, 2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
 }
 
-// getErasurePhase divides ErasureDelay among gathering deletions, finishing a running compaction,
+// getErasurePhase divides ErasureDelay among gathering deletions, ending the running ranges of merges,
 // rewriting tables, and waiting for exports and the DELETE.
 func (c Config) getErasurePhase() time.Duration { return c.ErasureDelay / 4 }
 
@@ -107,6 +114,8 @@ const (
 	// takeoverDelayDivisor of CheckpointAge passes before a new owner merges, so that it first
 	// serves the clients' backlog.
 	takeoverDelayDivisor = 20
+	// mergeCommitInterval after the start of a range, a merge starts no more steps and commits those that it has.
+	mergeCommitInterval = 30 * time.Second
 	// maxStepCount bounds the steps in flight of each kind, and maxJobStepCount those of one job.
 	maxStepCount    = 256
 	maxJobStepCount = 8

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -42,6 +43,8 @@ type Engine struct {
 	executor task.Executor
 	client   bucket.Client
 	stats    Stats
+	// clockOffsetUs is the cluster's Unix time at the executor's time 0.
+	clockOffsetUs int64
 
 	// shards are those that are open and not fenced, in the order of opening.
 	shards     []*Shard
@@ -59,6 +62,9 @@ type Engine struct {
 	pressure      pressure
 
 	readState
+	// intervals and the shards' tails, which have tailBytes, serve ReadChanges.
+	intervals []*loadedInterval
+	tailBytes int64
 
 	checkpointCount, compactionCount   int
 	listingCount                       int
@@ -84,12 +90,14 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 }
 
 // Tick starts the background work that is due. Call it about every 50 ms. Request IDs with a
-// timestamp before horizonMs may be forgotten.
+// timestamp before horizonMs, which is record.RequestIDLifetime before the cluster's time, may be forgotten.
 func (e *Engine) Tick(horizonMs int64) {
 	now := e.executor.Now()
+	e.clockOffsetUs = horizonMs*1000 + (record.RequestIDLifetime - now).Microseconds()
 	e.requests.Expire(horizonMs)
 	e.pressure.observe(now)
 	e.tickReads(now)
+	e.expireIntervals(now)
 	e.quarantinedBytes = min(e.countQuarantinedBytes(), e.config.MemtableLimitBytes/4)
 	e.relievePressure(now)
 	// A shard's onCheckpoint may open or close shards.

@@ -7,7 +7,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // erasureState tracks account deletions. Those that this ownership applies wait for one phase of
@@ -20,6 +19,10 @@ type erasureState struct {
 	// The deletions through dueIndex need a checkpoint, and those through coveredIndex have had it.
 	dueIndex, coveredIndex uint64
 	isRunning              bool
+	// The manifest at rewrittenAt had no deletion through rewrittenIndex left to erase. That becomes
+	// erasedIndex once the garbage of that time is deleted.
+	rewrittenIndex, erasedIndex uint64
+	rewrittenAt                 time.Duration
 }
 
 // requireErasure records the deletion that was just applied, whose ID has the timestamp requestTimeMs.
@@ -47,7 +50,7 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 		// A merge may already have dropped the account, which leaves nothing to rewrite.
 		s.noteErased(now)
 	}
-	if !s.totals.HasUnerasedDeletion || s.manifest.ErasedIndex >= max(state.coveredIndex, s.base.Position.Index) {
+	if !s.isErasureDue() {
 		return state.isRunning
 	}
 	// Erasures have a higher limit, so that long merges of other shards do not delay them.
@@ -55,6 +58,10 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 		s.startErasure()
 	}
 	return true
+}
+
+func (s *Shard) isErasureDue() bool {
+	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < max(s.compactions.erasure.coveredIndex, s.base.Position.Index)
 }
 
 // noteErased ends what else keeps replaced tables in the bucket: exports, and orphans of earlier owners.
@@ -68,20 +75,19 @@ func (s *Shard) noteErased(now time.Duration) {
 func (s *Shard) startErasure() {
 	e, state, m := s.engine, &s.compactions.erasure, s.manifest
 	state.isRunning = true
-	j := &job{shard: s}
+	j := &job{shard: s, isUrgent: true}
 	j.plan = func(source *reader.Source) ([]*compaction.Step, error) { return compaction.PlanErasure(source, m) }
 	j.edit = func(next *manifest.Manifest) bool {
-		live, replacements := next.CollectTableIDs(), map[table.ID]*table.Info{}
+		current, retained := manifest.Replacements{}, manifest.Replacements{}
 		for index, step := range j.steps {
-			if !live[step.Replaces] {
-				return false
+			if step.IsInHistory {
+				retained[step.Replaces] = j.outputs[index].main
+			} else {
+				current[step.Replaces] = j.outputs[index].main
 			}
-			replacements[step.Replaces] = j.outputs[index]
 		}
-		for index, run := range next.Runs {
-			next.Runs[index] = replaceTables(run, replacements)
-		}
-		next.Runs = slices.DeleteFunc(next.Runs, func(run manifest.Run) bool { return len(run) == 0 })
+		next.ReplaceTables(current)
+		next.History.ReplaceTables(retained)
 		next.ErasedIndex = max(next.ErasedIndex, m.Checkpoint.Position.Index)
 		return true
 	}
@@ -93,14 +99,23 @@ func (s *Shard) startErasure() {
 	})
 }
 
-// replaceTables returns a copy of run with replacements applied. A nil replacement removes its table.
-func replaceTables(run manifest.Run, replacements map[table.ID]*table.Info) (result manifest.Run) {
-	for _, info := range run {
-		if replacement, isReplaced := replacements[info.ID]; !isReplaced {
-			result = append(result, info)
-		} else if replacement != nil {
-			result = append(result, replacement)
+// GetErasedIndex returns a log index through which no table in the bucket has bytes of a deleted
+// account. It advances only as it is called.
+func (s *Shard) GetErasedIndex() uint64 {
+	e, state := s.engine, &s.compactions.erasure
+	if s.manifest == nil || s.failure != nil || s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() {
+		return state.erasedIndex
+	}
+	if state.erasedIndex == state.rewrittenIndex {
+		state.rewrittenIndex, state.rewrittenAt = s.getCoveredIndex(), e.executor.Now()
+		if s.totals.HasUnerasedDeletion {
+			state.rewrittenIndex = max(state.erasedIndex, s.manifest.ErasedIndex)
 		}
 	}
-	return result
+	if !slices.ContainsFunc(e.garbage.tables, func(garbage garbageTable) bool {
+		return garbage.id.Shard == s.id && garbage.queuedAt <= max(state.rewrittenAt, s.collection.finishedAt)
+	}) {
+		state.erasedIndex = state.rewrittenIndex
+	}
+	return state.erasedIndex
 }

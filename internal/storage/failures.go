@@ -120,10 +120,15 @@ func (s *Shard) describeFailure(err error) *record.Error {
 	if !isDescribed {
 		return record.Errorf(record.CodeUnavailable, "shard %d cannot read its tables: %v", s.id, err)
 	}
-	if failure.Code == record.CodeDataCorrupt {
-		s.noteDamage(failure)
-	}
+	s.noteCorruption(failure)
 	return failure
+}
+
+// noteCorruption records err if it names a damaged object.
+func (s *Shard) noteCorruption(err error) {
+	if damage, isDescribed := errors.AsType[*record.Error](err); isDescribed && damage.Code == record.CodeDataCorrupt && s.failure == nil {
+		s.noteDamage(damage)
+	}
 }
 
 // noteDamage counts a damaged object and, if it is a table, reports it until it is repaired or replaced.

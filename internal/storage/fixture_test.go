@@ -118,8 +118,12 @@ func (f *fixture) appendEntry(kind record.EntryKind, body []byte) record.Positio
 	entry := record.NewEntry(record.Position{Epoch: f.epoch, Index: uint64(len(f.log)) + 1}, kind, body)
 	if kind != record.EntryWrite {
 		f.shard.Apply(entry)
-	} else if appended := f.shard.AppendWrite(entry.Position(), new(entry.Write())); !bytes.Equal(appended, entry) {
-		f.tb.Fatalf("AppendWrite returned %x, expected %x", appended, entry)
+	} else {
+		position := entry.Position()
+		entry = f.shard.AppendWrite(position, new(entry.Write()))
+		if expected := record.NewWriteEntry(nil, position, entry.TimeUs(), body); !bytes.Equal(entry, expected) || entry.TimeUs() == 0 {
+			f.tb.Fatalf("AppendWrite returned %x, expected %x with a commit time", entry, expected)
+		}
 	}
 	f.log = append(f.log, entry)
 	return entry.Position()

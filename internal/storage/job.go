@@ -7,8 +7,10 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -22,26 +24,51 @@ type job struct {
 	shard *Shard
 	// isCheckpoint is true if the input is in memory.
 	isCheckpoint bool
-	plan         func(*reader.Source) ([]*compaction.Step, error)
+	// isHeads reduces the output to heads.
+	isHeads bool
+	refills heads.Refills
+	// isUrgent lets the steps pass those of other jobs.
+	isUrgent bool
+	plan     func(*reader.Source) ([]*compaction.Step, error)
+	// shouldCommit, unless nil, ends the job early: steps is cut to those that have started, at least one.
+	shouldCommit func() bool
 	// edit applies the job to a copy of the manifest, or returns false if its input is gone.
 	edit func(next *manifest.Manifest) bool
 	// finish runs once, after a successful commit or with the error.
 	finish func(err error)
 
-	steps []*compaction.Step
-	// outputs has the table of each step, or nil for a step that kept no row.
-	outputs                    []*table.Info
+	steps                      []*compaction.Step
+	outputs                    []stepTables
 	startedCount, runningCount int
-	inputBytes                 int64
 	err                        error
 	// mayBeCommitted is true if the job was in a swap that is not known to have failed.
 	mayBeCommitted bool
 }
 
-// getRun returns the tables that the job has written.
-func (j *job) getRun() manifest.Run {
-	return slices.DeleteFunc(slices.Clone(j.outputs), func(info *table.Info) bool { return info == nil })
+// stepTables is the result of a step. A table that got no row is nil.
+type stepTables struct{ main, overflow *table.Info }
+
+// getOutput returns the runs that the job has written.
+func (j *job) getOutput() (output manifest.Output) {
+	for _, written := range j.outputs {
+		if written.main != nil {
+			output.Main = append(output.Main, written.main)
+		}
+		if written.overflow != nil {
+			output.Overflow = append(output.Overflow, written.overflow)
+		}
+	}
+	return output
 }
+
+// getProgress returns the key at which the steps of a merge end, and whether no row follows it.
+func (j *job) getProgress() (nextKey row.Key, isComplete bool) {
+	nextKey = j.steps[len(j.steps)-1].GetEndKey()
+	return nextKey, nextKey.Compare(&row.Everything.End) == 0
+}
+
+// listTables returns the tables that the job has written.
+func (j *job) listTables() manifest.Run { return slices.Concat(j.getOutput().ListRuns()...) }
 
 func (j *job) getPriority() bucket.Priority {
 	if j.isCheckpoint {
@@ -58,10 +85,7 @@ func (j *job) start() {
 		return err
 	}
 	startSteps := func() {
-		j.outputs = make([]*table.Info, len(j.steps))
-		for _, step := range j.steps {
-			j.inputBytes += step.InputBytes
-		}
+		j.outputs = make([]stepTables, len(j.steps))
 		j.advance()
 	}
 	if j.isCheckpoint {
@@ -131,54 +155,105 @@ func (j *job) runStep(index int) {
 	if j.isCheckpoint {
 		memory = &e.checkpointMemory
 	}
-	var output stepOutput
+	acquire := memory.acquire
+	if j.isUrgent {
+		acquire = memory.acquireUrgently
+	}
+	var main, overflow tableOutput
 	finishStep := func() {
-		if j.outputs[index] = output.info; output.info != nil && !j.hasFailed() {
-			j.shard.cacheTable(output.info, output.object, output.builder.Release)
-		}
+		j.outputs[index] = stepTables{main.info, overflow.info}
 		memory.release(step.InputBytes)
 		j.runningCount--
 		j.advance()
 	}
 	merge := func() {
-		e.tableCount++
-		id := table.ID{Shard: j.shard.id, Epoch: j.shard.epoch, Number: e.tableCount}
-		j.shard.commits.uncommitted = append(j.shard.commits.uncommitted, uncommittedTable{id, j})
-		j.runOnProcessor(func(context.Context) error { return output.build(step, id, e.config.BlockBytes) }, func() {
-			j.run(func(ctx context.Context) error { return j.upload(ctx, &output) }, finishStep)
+		main, overflow = j.newTableOutput(step.InputBytes), j.newTableOutput(0)
+		j.runOnProcessor(func(context.Context) error { return j.buildTables(step, &main, &overflow) }, func() {
+			j.storeTable(&main, func() { j.storeTable(&overflow, finishStep) })
 		})
 	}
-	memory.acquire(step.InputBytes, func() {
-		if j.isCheckpoint {
-			merge()
-			return
+	acquire(step.InputBytes, func() {
+		// Steps get their memory in order, so those that are left out are the last.
+		if index > 0 && j.shouldCommit != nil && j.shouldCommit() {
+			j.steps = j.steps[:min(index, len(j.steps))]
 		}
-		j.run(func(ctx context.Context) error { return step.Fetch(e.newBackgroundSource(ctx, j.getPriority())) }, merge)
+		switch {
+		case index >= len(j.steps):
+			finishStep()
+		case j.isCheckpoint:
+			merge()
+		default:
+			j.run(func(ctx context.Context) error { return step.Fetch(e.newBackgroundSource(ctx, j.getPriority())) }, merge)
+		}
 	})
 }
 
-// stepOutput passes a table from one task of a step to the next.
-type stepOutput struct {
+func (j *job) buildTables(step *compaction.Step, main, overflow *tableOutput) error {
+	defer main.finish()
+	defer overflow.finish()
+	if j.isHeads {
+		writer := heads.NewWriter(main.getBuilder())
+		writer.Refills = j.refills
+		defer writer.Finish()
+		return step.Merge(writer)
+	}
+	step.Overflow = overflow
+	return step.Merge(main)
+}
+
+// tableOutput passes a table from one task of a step to the next. It has no builder until its first row.
+type tableOutput struct {
+	id            table.ID
+	blockBytes    int
+	expectedBytes int64
+
 	builder *table.Builder
 	info    *table.Info
 	object  []byte
 }
 
-func (o *stepOutput) build(step *compaction.Step, id table.ID, blockBytes int) error {
-	o.builder = table.NewBuilder(id, blockBytes, step.InputBytes)
-	if err := step.Merge(o.builder); err != nil {
-		return err
-	}
-	o.info, o.object = o.builder.Finish()
-	return nil
+func (j *job) newTableOutput(expectedBytes int64) tableOutput {
+	s, e := j.shard, j.shard.engine
+	e.tableCount++
+	id := table.ID{Shard: s.id, Epoch: s.epoch, Number: e.tableCount}
+	return tableOutput{id: id, blockBytes: e.config.BlockBytes, expectedBytes: expectedBytes}
 }
 
-func (j *job) upload(ctx context.Context, output *stepOutput) error {
-	e := j.shard.engine
-	if output.info == nil {
-		output.builder.Release()
-		return nil
+func (o *tableOutput) getBuilder() *table.Builder {
+	if o.builder == nil {
+		o.builder = table.NewBuilder(o.id, o.blockBytes, o.expectedBytes)
 	}
-	client := e.client.WithMaxAttempts(maxBackgroundAttemptCount)
-	return client.Create(bucket.WithPriority(ctx, j.getPriority()), output.info.ID.ObjectKey(), output.object)
+	return o.builder
+}
+
+// Add implements compaction.Output.
+func (o *tableOutput) Add(next *row.Row) { o.getBuilder().Add(next) }
+
+// AddContinuedAccount implements compaction.Output.
+func (o *tableOutput) AddContinuedAccount(account *row.Row) {
+	o.getBuilder().AddContinuedAccount(account)
+}
+
+func (o *tableOutput) finish() {
+	if o.builder != nil {
+		o.info, o.object = o.builder.Finish()
+	}
+}
+
+// storeTable uploads output, unless it has no rows, and then calls next.
+func (j *job) storeTable(output *tableOutput, next func()) {
+	if output.info == nil {
+		next()
+		return
+	}
+	j.shard.commits.uncommitted = append(j.shard.commits.uncommitted, uncommittedTable{output.id, j})
+	client := j.shard.engine.client.WithMaxAttempts(maxBackgroundAttemptCount)
+	j.run(func(ctx context.Context) error {
+		return client.Create(bucket.WithPriority(ctx, j.getPriority()), output.id.ObjectKey(), output.object)
+	}, func() {
+		if !j.hasFailed() {
+			j.shard.cacheTable(output.info, output.object, output.builder.Release)
+		}
+		next()
+	})
 }

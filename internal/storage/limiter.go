@@ -1,5 +1,7 @@
 package storage
 
+import "slices"
+
 // limiter is a first-in, first-out semaphore for the event loop. A request that exceeds maxBytes
 // runs alone. The queue is bounded by its callers: each job or shard has few requests in it.
 type limiter struct {
@@ -8,7 +10,9 @@ type limiter struct {
 
 	count     int
 	usedBytes int64
-	queue     []limiterRequest
+	// queue begins with urgentCount urgent requests.
+	queue       []limiterRequest
+	urgentCount int
 }
 
 type limiterRequest struct {
@@ -22,6 +26,13 @@ func (l *limiter) acquire(sizeBytes int64, start func()) {
 	l.startQueued()
 }
 
+// acquireUrgently is like acquire, but passes all requests that are not urgent.
+func (l *limiter) acquireUrgently(sizeBytes int64, start func()) {
+	l.queue = slices.Insert(l.queue, l.urgentCount, limiterRequest{sizeBytes, start})
+	l.urgentCount++
+	l.startQueued()
+}
+
 func (l *limiter) release(sizeBytes int64) {
 	l.count--
 	l.usedBytes -= sizeBytes
@@ -32,7 +43,7 @@ func (l *limiter) startQueued() {
 	for len(l.queue) > 0 && (l.count == 0 || l.count < l.maxCount && l.usedBytes+l.queue[0].sizeBytes <= l.maxBytes) {
 		request := l.queue[0]
 		l.queue[0], l.queue = limiterRequest{}, l.queue[1:]
-		l.count++
+		l.count, l.urgentCount = l.count+1, max(l.urgentCount-1, 0)
 		l.usedBytes += request.sizeBytes
 		request.start()
 	}

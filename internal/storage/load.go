@@ -135,6 +135,7 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 	if s.manifest == nil || loaded.Sequence > s.manifest.Sequence {
 		s.installManifest(loaded)
 		if !s.commits.hasClaimed {
+			s.commits.adoptedCount++
 			s.collection.needsAudit = true
 			s.requireCollection(s.engine.executor.Now())
 		}
@@ -144,6 +145,9 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 
 // installManifest makes next the shard's state.
 func (s *Shard) installManifest(next *manifest.Manifest) {
+	if next.ClusterID == "" {
+		s.noteUntimedWrites()
+	}
 	s.retireMemtables(next)
 	s.setManifest(next)
 	s.noteManifest()

@@ -34,6 +34,8 @@ type modelRun struct {
 	accountCount int
 	keyCount     int
 	pendingCount int
+	// consumer is the position of the reader of changes.
+	consumer storage.ChangeQuery
 }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -46,6 +48,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 		CheckpointAge:      pick(random, 200*time.Millisecond, 2*time.Second), IdleDelay: 2 * time.Second,
 		ErasureDelay: pick(random, 4*time.Second, 40*time.Second), CollectionDelay: pick(random, time.Millisecond, time.Second),
 		BlockBytes: pick(random, 1, 200, 4096), TableBytes: pick(random, 700, 3000, 1<<20), SnapshotTimeout: 5 * time.Second,
+		MergeRangeBytes: pick[int64](random, 0, 8000), HistoryRetention: pick(random, 0, 5*time.Second, 20*time.Second, 24*time.Hour),
 		CompactionPolicy: pick(random, compaction.DefaultPolicy, compaction.Policy{GrowthFactor: 1.3, MaxRunCount: 3}),
 	})
 	if seed%3 == 2 {
@@ -75,7 +78,7 @@ func (r *modelRun) checkManifestWrite(key string, data []byte, expectedETag stri
 		r.tb.Fatalf("manifest %+v (%v) replaces %+v at the durable index %d", next, err, previous, r.durableIndex)
 	}
 	tables := r.listTables()
-	for info := range next.Tables() {
+	for info := range next.AllTables() {
 		if !slices.Contains(tables, info.ID.ObjectKey()) {
 			r.tb.Fatalf("the new manifest names the absent table %v", info.ID)
 		}
@@ -317,10 +320,17 @@ func (r *modelRun) checkQuiescence() {
 
 func runModel(t *testing.T, seed uint64) (traceHash uint64) {
 	r := newModelRun(t, seed)
-	for range 700 {
+	for step := range 700 {
 		r.takeStep()
+		if r.consumeChanges(); step%30 == 29 && len(r.log) > 0 {
+			r.checkPast()
+		}
 	}
 	r.checkQuiescence()
+	r.checkAllChanges()
+	for range 10 {
+		r.checkPast()
+	}
 	return r.bucket.traceHash
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type Shard struct {
 	scope         dedupe.Scope
 	// maxRequestTimeMs covers the applied entries, and base covers those before them.
 	maxRequestTimeMs int64
+	// timeUs is the last commit time.
+	timeUs int64
 	// mayRefuseWrites spares CheckWritable a look at failures.
 	mayRefuseWrites bool
 	base            record.Checkpoint
@@ -53,6 +56,7 @@ type Shard struct {
 	checkpoints checkpointState
 	compactions compactionState
 	collection  collectionState
+	history     historyState
 	failures    failureState
 	shardReadState
 }
@@ -65,9 +69,11 @@ func (e *Engine) Open(shard record.ShardID, epoch record.Epoch, base record.Chec
 	e.openCount++
 	s := &Shard{
 		engine: e, id: shard, epoch: epoch, applied: base.Position, durable: base.Position, scope: dedupe.Scope(e.openCount),
-		base: base, reported: base.Position, onCheckpoint: onCheckpoint,
+		base: base, timeUs: base.TimeUs, reported: base.Position, onCheckpoint: onCheckpoint,
 	}
 	e.shards = append(e.shards, s)
+	s.history.openTimeUs = e.getTimeUs()
+	s.compactions.refresh.refreshAt = e.executor.Now() + e.config.CheckpointAge
 	if base.Position.IsZero() {
 		// The memtables will hold the whole log, so reads need no stored manifest.
 		s.manifest = &manifest.Manifest{Shard: shard}
@@ -99,6 +105,7 @@ func (s *Shard) stop(failure *record.Error) {
 	s.addMemtableBytes(-s.memtableBytes)
 	s.active, s.frozen = nil, nil
 	s.setManifest(&manifest.Manifest{Shard: s.id})
+	s.expireTails(math.MaxInt64)
 	s.maybeCommit()
 }
 
@@ -113,17 +120,13 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 	var buffer []byte
 	if s.active != nil {
 		sizeBefore := s.active.SizeBytes()
-		buffer = s.active.Allocate(record.EntryHeaderBytes + len(write.Encoded))
+		buffer = s.active.Allocate(record.EntryHeaderBytes + len(write.Encoded) + record.EntryTimeBytes)
 		s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
 	}
 	prefetch.LoadBytes(buffer[:cap(buffer)], maxPrefetchedEntryBytes)
 	request := dedupe.DescribeWrite(position, write, record.HashAccount(write.Account))
-	var entry record.Entry
-	if buffer == nil {
-		entry = record.NewEntry(position, record.EntryWrite, write.Encoded)
-	} else {
-		entry = append(append(record.AppendPosition(buffer, position), byte(record.EntryWrite)), write.Encoded...)
-	}
+	s.timeUs = max(s.timeUs, s.engine.getTimeUs())
+	entry := record.NewWriteEntry(buffer, position, s.timeUs, write.Encoded)
 	s.engine.appendedBytes += int64(len(entry))
 	s.addWrite(entry, position, &request, write)
 	return entry
@@ -133,6 +136,9 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 func (s *Shard) Apply(entry record.Entry) {
 	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
+		if s.timeUs = max(s.timeUs, entry.TimeUs()); entry.TimeUs() == 0 {
+			s.noteUntimedWrites()
+		}
 		write := entry.Write()
 		request := dedupe.DescribeWrite(position, &write, record.HashAccount(write.Account))
 		s.addWrite(entry, position, &request, &write)
@@ -147,6 +153,7 @@ func (s *Shard) Apply(entry record.Entry) {
 func (s *Shard) addWrite(entry record.Entry, position record.Position, request *dedupe.Request, write *record.Write) {
 	s.noteWrite(write)
 	if s.addEntry(entry, position, request, write.OperationCount); write.DeleteAccount && s.failure == nil {
+		s.history.addDeletion(string(write.Account), position.Index)
 		s.requireErasure(write.ID.TimeMs())
 	}
 }
@@ -213,6 +220,7 @@ func (s *Shard) retireMemtables(next *manifest.Manifest) {
 	s.rebaseLookups(s.frozen[:count], coveredIndex)
 	for _, retired := range s.frozen[:count] {
 		s.addMemtableBytes(-retired.SizeBytes())
+		s.keepTail(retired)
 	}
 	s.frozen = slices.Delete(s.frozen, 0, count)
 }
@@ -235,12 +243,14 @@ func (s *Shard) schedule(now time.Duration) {
 	if s.manifest == nil {
 		return
 	}
+	s.expireTails(now)
 	s.maybeCheckRepairs(now)
 	if s.getQuarantine() == nil {
 		s.maybeCommit()
 		s.maybeScheduleCheckpoint(now)
 		s.maybeStartCheckpoint(now)
 		s.maybeCompact(now)
+		s.maybeExpireHistory()
 	}
 	s.maybeCollectOrphans(now)
 	if checkpoint := s.manifest.Checkpoint; checkpoint.Position.IsAfter(s.reported) && checkpoint.Position.Index <= s.applied.Index {

@@ -7,7 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
-// Entry is an encoded log entry: position, kind, body and, optionally, commit time. It is immutable, so the log, the memtable
+// Entry is an encoded log entry: position, kind, optional commit time, body. It is immutable, so the log, the memtable
 // and background tasks share it without copies.
 type Entry []byte
 
@@ -28,7 +28,7 @@ const (
 const EntryHeaderBytes = PositionBytes + 1
 
 const (
-	// flagHasTime, in the byte of the kind, says that the commit time follows the body.
+	// flagHasTime, in the byte of the kind, says that the commit time precedes the body.
 	flagHasTime = 0x80
 	// EntryTimeBytes is the size of a commit time.
 	EntryTimeBytes = 8
@@ -57,8 +57,8 @@ func NewWriteEntry(buffer []byte, position Position, timeUs int64, write []byte)
 	if buffer == nil {
 		buffer = make([]byte, 0, EntryHeaderBytes+len(write)+EntryTimeBytes)
 	}
-	buffer = append(append(AppendPosition(buffer, position), byte(EntryWrite)|flagHasTime), write...)
-	return codec.AppendUint64(buffer, uint64(timeUs))
+	buffer = append(AppendPosition(buffer, position), byte(EntryWrite)|flagHasTime)
+	return append(codec.AppendUint64(buffer, uint64(timeUs)), write...)
 }
 
 // EncodeRejection returns the body of the entry that rejects write because of operationIndex.
@@ -86,12 +86,12 @@ func (e Entry) TimeUs() int64 {
 	if !e.hasTime() {
 		return 0
 	}
-	return int64(binary.LittleEndian.Uint64(e[len(e)-EntryTimeBytes:]))
+	return int64(binary.LittleEndian.Uint64(e[EntryHeaderBytes:]))
 }
 
 func (e Entry) getBody() []byte {
 	if e.hasTime() {
-		return e[EntryHeaderBytes : len(e)-EntryTimeBytes]
+		return e[EntryHeaderBytes+EntryTimeBytes:]
 	}
 	return e[EntryHeaderBytes:]
 }

@@ -11,13 +11,15 @@ import (
 const sampleCount = 256
 
 // EstimateGarbage returns the fraction of the bytes of m that a merge of all its runs would drop:
-// tombstones, requests before horizonMs, and records with a newer version.
+// tombstones, requests before horizonMs, records with a newer version, and versions before the history.
 //
-// It finds the last kind by probing the filters of newer runs for the last keys of blocks. Those
+// It finds the last two kinds among the last keys of blocks, with the filters of newer runs. Those
 // are a sample weighted by size, and cost no data GET. A small shard has too few blocks for that;
 // with mayReadBlocks, its rows are sampled instead.
 func EstimateGarbage(source *reader.Source, m *manifest.Manifest, horizonMs int64, blockBytes int, mayReadBlocks bool) (float64, error) {
 	var totalBytes, garbageBytes, olderBytes int64
+	// The newest run hides nothing of its own, and has few expired versions unless it is the only one.
+	isSampled := func(index int) bool { return index > 0 || len(m.Runs) == 1 && m.History.StartTimeUs > 0 }
 	for index, run := range m.Runs {
 		for _, info := range run {
 			totalBytes += info.DataBytes
@@ -25,7 +27,7 @@ func EstimateGarbage(source *reader.Source, m *manifest.Manifest, horizonMs int6
 			if info.MaxRequestTimeMs < horizonMs {
 				garbageBytes += info.RequestBytes
 			}
-			if index > 0 {
+			if isSampled(index) {
 				olderBytes += info.DataBytes
 			}
 		}
@@ -33,13 +35,13 @@ func EstimateGarbage(source *reader.Source, m *manifest.Manifest, horizonMs int6
 	if totalBytes == 0 {
 		return 0, nil
 	}
-	s := sampler{source: source, intervalBytes: olderBytes/sampleCount + 1}
+	s := sampler{source: source, intervalBytes: olderBytes/sampleCount + 1, historyStartIndex: m.History.StartIndex}
 	s.readsBlocks = mayReadBlocks && s.intervalBytes < int64(blockBytes)/2
 	// keys holds the samples of the runs that are older than index and that no run has hidden yet.
 	var keys []sample
 	for index := len(m.Runs) - 1; index >= 0; index-- {
 		hiddenBytes, visible, err := probeRun(source, m.Runs[index], keys)
-		if err == nil && index > 0 {
+		if err == nil && isSampled(index) {
 			keys, err = s.appendSamples(visible, m.Runs[index])
 		}
 		if err != nil {
@@ -47,7 +49,7 @@ func EstimateGarbage(source *reader.Source, m *manifest.Manifest, horizonMs int6
 		}
 		garbageBytes += hiddenBytes
 	}
-	return float64(garbageBytes) / float64(totalBytes), nil
+	return float64(garbageBytes+s.expiredBytes) / float64(totalBytes), nil
 }
 
 // probeRun divides keys into the size of those that run has a version of, and the others.
@@ -83,15 +85,24 @@ type sampler struct {
 	intervalBytes int64
 	readsBlocks   bool
 	pendingBytes  int64
+	// expiredBytes counts the samples that are versions replaced through historyStartIndex.
+	historyStartIndex uint64
+	expiredBytes      int64
 }
 
 func (s *sampler) appendSample(keys []sample, key *row.Key, sizeBytes int64) []sample {
 	if key.IsRequest() {
 		return keys
 	}
-	if s.pendingBytes += sizeBytes; s.pendingBytes >= s.intervalBytes {
-		keys, s.pendingBytes = append(keys, sample{key.Clone(), s.pendingBytes}), 0
+	if s.pendingBytes += sizeBytes; s.pendingBytes < s.intervalBytes {
+		return keys
 	}
+	if !key.IsVersion() {
+		keys = append(keys, sample{key.Clone(), s.pendingBytes})
+	} else if _, replacement := key.ParseVersionKey(); replacement.Index <= s.historyStartIndex {
+		s.expiredBytes += s.pendingBytes
+	}
+	s.pendingBytes = 0
 	return keys
 }
 

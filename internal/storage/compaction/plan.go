@@ -1,9 +1,13 @@
 package compaction
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/history"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -71,21 +75,21 @@ func (p *partitioner) addTable(metadata *table.Metadata, bounds *row.Range) {
 	}
 }
 
-// createSteps returns steps of equal size that cover the bounds of the rules.
-func (p *partitioner) createSteps(source *input) []*Step {
+// createSteps returns steps of equal size that cover bounds.
+func (p *partitioner) createSteps(source *input, bounds row.Range) []*Step {
 	slices.SortStableFunc(p.samples, func(a, b sample) int { return a.key.Compare(&b.key) })
 	totalBytes := p.pendingBytes
 	for _, next := range p.samples {
 		totalBytes += next.sizeBytes
 	}
 	stepBytes := totalBytes/(totalBytes/p.tableBytes+1) + p.sampleBytes
-	last := &Step{InputBytes: p.pendingBytes, input: source, bounds: source.rules.getBounds()}
+	last := &Step{InputBytes: p.pendingBytes, input: source, bounds: bounds}
 	steps := []*Step{last}
 	for index, next := range p.samples {
 		last.InputBytes += next.sizeBytes
-		if last.InputBytes >= stepBytes && index+1 < len(p.samples) && next.key.Compare(&last.bounds.Start) > 0 {
+		if last.InputBytes >= stepBytes && index+1 < len(p.samples) && next.key.Compare(&last.bounds.Start) > 0 && next.key.Compare(&bounds.End) < 0 {
 			last.bounds.End = next.key
-			last = &Step{input: source, bounds: row.Range{Start: next.key, End: row.Everything.End}}
+			last = &Step{input: source, bounds: row.Range{Start: next.key, End: bounds.End}}
 			steps = append(steps, last)
 		}
 	}
@@ -101,20 +105,58 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 		source.requests = append(source.requests, dedupe.NewRows(frozen.Requests(), rules.HorizonMs))
 		totalBytes += frozen.SizeBytes()
 	}
+	if rules.KeepsVersions {
+		var entries []record.Entry
+		for index, frozen := range memtables {
+			entries = append(entries, frozen.Entries()...)
+			source.sortedRows = append(source.sortedRows, source.memtables[index].ListReplacedRows())
+		}
+		source.sortedRows = append(source.sortedRows, history.EncodeTimeline(entries))
+	}
 	if totalBytes <= tableBytes {
-		return []*Step{{InputBytes: totalBytes, input: source, bounds: rules.getBounds()}}
+		return []*Step{{InputBytes: totalBytes, input: source, bounds: row.Everything}}
 	}
 	p := newPartitioner(tableBytes, len(memtables))
 	for index, sorted := range source.memtables {
 		p.addRows(source.requests[index].Iterate(&row.Everything))
 		p.addRows(sorted.Iterate(&row.Everything, true))
 	}
-	return p.createSteps(source)
+	for _, rows := range source.sortedRows {
+		p.addRows(row.IterateSlice(rows, &row.Everything))
+	}
+	return p.createSteps(source, row.Everything)
 }
 
-// PlanMerge returns the steps that merge adjacent runs into one.
+// MergeRange selects the next part of a merge: the keys from Start on, with about SizeBytes of input.
+type MergeRange struct {
+	Start     row.Key
+	SizeBytes int64
+}
+
+// selectTables returns the bounds of the range, and the tables of runs that overlap them.
+func (r MergeRange) selectTables(runs []manifest.Run) (bounds row.Range, tables manifest.Run) {
+	bounds = row.Range{Start: r.Start, End: row.Everything.End}
+	for _, run := range runs {
+		tables = append(tables, run.FindTables(&bounds)...)
+	}
+	slices.SortStableFunc(tables, func(a, b *table.Info) int { return a.Last.Compare(&b.Last) })
+	for _, info := range tables {
+		if r.SizeBytes -= info.SizeBytes(); r.SizeBytes <= 0 && info.Last.Compare(&tables[len(tables)-1].Last) < 0 {
+			bounds.End = info.GetRange().End
+			break
+		}
+	}
+	return bounds, slices.DeleteFunc(tables, func(info *table.Info) bool { return info.First.Compare(&bounds.End) >= 0 })
+}
+
+// PlanMerge returns the steps that merge one range of adjacent runs, in key order.
 func PlanMerge(source *reader.Source, runs []manifest.Run, rules Rules, tableBytes int64) ([]*Step, error) {
-	shared, bounds, tables := &input{rules: rules, runs: runs}, rules.getBounds(), slices.Concat(runs...)
+	keys := MergeRange{rules.Range.Start, cmp.Or(rules.Range.SizeBytes, math.MaxInt64)}
+	if first := rules.getFirstKey(); keys.Start.Compare(&first) < 0 {
+		keys.Start = first
+	}
+	shared := &input{rules: rules, runs: runs}
+	bounds, tables := keys.selectTables(runs)
 	if totalBytes := tables.SizeBytes(); totalBytes <= tableBytes {
 		return []*Step{{InputBytes: totalBytes, input: shared, bounds: bounds}}, nil
 	}
@@ -122,7 +164,7 @@ func PlanMerge(source *reader.Source, runs []manifest.Run, rules Rules, tableByt
 	if err := visitMetadata(source, tables, func(metadata *table.Metadata) { p.addTable(metadata, &bounds) }); err != nil {
 		return nil, err
 	}
-	return p.createSteps(shared), nil
+	return p.createSteps(shared, bounds), nil
 }
 
 // visitMetadata calls visit for each table in order, with few tables in memory at a time.
@@ -138,44 +180,4 @@ func visitMetadata(source *reader.Source, tables []*table.Info, visit func(*tabl
 		source.Close()
 	}
 	return nil
-}
-
-// PlanErasure returns a step for each table of m that has bytes of a deleted account. Together
-// they remove the account's name too, since its deletion has nothing to hide once they are applied.
-func PlanErasure(source *reader.Source, m *manifest.Manifest) ([]*Step, error) {
-	tables := slices.Concat(m.Runs...)
-	withDeletions := slices.DeleteFunc(slices.Clone(tables), func(info *table.Info) bool { return info.MaxDeletionIndex <= m.ErasedIndex })
-	rules := Rules{deletions: map[string]uint64{}}
-	var deleted []string
-	err := visitMetadata(source, withDeletions, func(metadata *table.Metadata) {
-		accounts := metadata.IterateAccounts(&row.Everything)
-		for next, _ := accounts.Next(); next != nil; next, _ = accounts.Next() {
-			if next.DeletionIndex > max(m.ErasedIndex, rules.deletions[string(next.Account)]) {
-				deleted = append(deleted, string(next.Account))
-				rules.deletions[deleted[len(deleted)-1]] = next.DeletionIndex
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(deleted)
-	selectCovered := func(info *table.Info) []string {
-		start, _ := slices.BinarySearch(deleted, string(info.First.Account))
-		end, _ := slices.BinarySearch(deleted, string(row.GetSuccessor(info.Last.Account)))
-		return deleted[start:end]
-	}
-	var steps []*Step
-	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return len(selectCovered(info)) == 0 })
-	err = visitMetadata(source, tables, func(metadata *table.Metadata) {
-		info := metadata.Info
-		if slices.ContainsFunc(selectCovered(info), func(name string) bool {
-			var account row.Row
-			return metadata.FindAccount([]byte(name), &account) && account.Revision.Index <= rules.deletions[name]
-		}) {
-			single := &input{rules: rules, runs: []manifest.Run{{info}}}
-			steps = append(steps, &Step{InputBytes: info.SizeBytes(), Replaces: info.ID, input: single, bounds: info.GetRange()})
-		}
-	})
-	return steps, err
 }

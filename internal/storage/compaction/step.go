@@ -1,11 +1,14 @@
 // Package compaction turns memtables and tables into new tables, and decides when that pays.
 //
 // Every rewrite is a list of steps over disjoint key ranges. A step has about one table of input
-// and makes at most one table, so memory does not grow with the size of a run, and the steps of one
+// and normally makes one table, so memory does not grow with the size of a run, and the steps of one
 // rewrite run in parallel.
 package compaction
 
 import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
@@ -22,13 +25,32 @@ type Rules struct {
 	HorizonMs int64
 	// IsOldest says that no older run exists, so tombstones and deletions have nothing to hide.
 	IsOldest bool
+	// KeepsVersions keeps, as version rows, those that were replaced after the log index HistoryStartIndex.
+	KeepsVersions     bool
+	HistoryStartIndex uint64
+	// Range limits a merge. The zero value has all keys.
+	Range MergeRange
 	// deletions maps an account to the log index through which all of it is dropped.
 	deletions map[string]uint64
 }
 
-// getBounds returns the keys that HorizonMs keeps.
-func (r *Rules) getBounds() row.Range {
-	return row.Range{Start: dedupe.GetFirstRowKey(r.HorizonMs), End: row.Everything.End}
+// getFirstKey returns the first key of a merge, which drops the timelines and the requests before HorizonMs.
+func (r *Rules) getFirstKey() row.Key { return dedupe.GetFirstRowKey(max(r.HorizonMs, 1)) }
+
+func (r *Rules) isInHistory(logIndex uint64) bool {
+	return r.KeepsVersions && logIndex > r.HistoryStartIndex
+}
+
+// keepsRow decides about a row that no deletion hides. replacement is zero for the newest of its key.
+func (r *Rules) keepsRow(next *row.Row, replacement record.Position) bool {
+	switch {
+	case !replacement.IsZero():
+		return len(next.Collection) > 0 && !next.IsVersion() && r.isInHistory(replacement.Index)
+	case next.IsVersion():
+		_, replacement = next.ParseVersionKey()
+		return r.isInHistory(replacement.Index)
+	}
+	return !r.IsOldest || !next.IsTombstone && !next.IsDeletedAccount()
 }
 
 // getMinIndex returns the lowest log index that is kept of an account.
@@ -44,20 +66,29 @@ type input struct {
 	rules     Rules
 	memtables []*memtable.Sorted
 	requests  []*dedupe.Rows
-	runs      []manifest.Run
+	// sortedRows has the timelines and the replaced rows of the memtables.
+	sortedRows [][]row.Row
+	runs       []manifest.Run
 }
 
 // Step rewrites one key range.
 type Step struct {
 	// InputBytes estimates the stored size of the step's rows.
 	InputBytes int64
-	// Replaces is the table that a step of an erasure rewrites.
-	Replaces table.ID
+	// Replaces is the table that a step of an erasure rewrites, in the history or outside it.
+	Replaces    table.ID
+	IsInHistory bool
+	// Overflow gets the replaced versions that do not fit in the output; see accountWriter. The caller must
+	// set it if the rules keep versions.
+	Overflow Output
 
 	input  *input
 	bounds row.Range
 	spans  []reader.StoredSpan
 }
+
+// GetEndKey returns the exclusive end of the step's key range.
+func (s *Step) GetEndKey() row.Key { return s.bounds.End }
 
 // Fetch reads the step's part of the input tables.
 func (s *Step) Fetch(source *reader.Source) error {
@@ -69,6 +100,10 @@ func (s *Step) Fetch(source *reader.Source) error {
 			tables = append(tables, info)
 		}
 		tables = append(tables, overlapping...)
+		// An overflow run has the last account's row although its rows of it are after the bounds.
+		if info := run.FindTable(&row.Key{Account: s.bounds.End.Account}); info != nil && !slices.Contains(tables, info) {
+			tables = append(tables, info)
+		}
 	}
 	loaded, err := source.LoadMetadata(tables...)
 	if err != nil {
@@ -82,8 +117,11 @@ func (s *Step) Fetch(source *reader.Source) error {
 	return err
 }
 
-func (s *Step) mergeInputs() row.Iterator {
+func (s *Step) mergeInputs() *row.FullMerger {
 	var inputs []row.Iterator
+	for _, rows := range s.input.sortedRows {
+		inputs = append(inputs, row.IterateSlice(rows, &s.bounds))
+	}
 	for _, requests := range s.input.requests {
 		inputs = append(inputs, requests.Iterate(&s.bounds))
 	}
@@ -94,7 +132,7 @@ func (s *Step) mergeInputs() row.Iterator {
 		span := &s.spans[index]
 		inputs = append(inputs, span.Metadata.IterateAccounts(&s.bounds), span.IterateRows(&s.bounds))
 	}
-	return row.Merge(inputs, false)
+	return row.NewFullMerger(inputs)
 }
 
 func (s *Step) releaseSpans() {
@@ -104,42 +142,36 @@ func (s *Step) releaseSpans() {
 	s.spans = nil
 }
 
-// Output receives the rows of a step. It must copy what it keeps of them.
-type Output interface {
-	Add(*row.Row)
-	AddContinuedAccount(*row.Row)
-}
-
 // Merge writes the rows that the rules keep, and frees the fetched input. It does not block.
 func (s *Step) Merge(output Output) error {
 	rules, rows := &s.input.rules, s.mergeInputs()
 	defer s.releaseSpans()
+	writer := accountWriter{main: accountOutput{Output: output}, overflow: accountOutput{Output: s.Overflow}}
 	// minIndex is the lowest log index that is visible in the current account.
 	minIndex := rules.CoveredIndex + 1
-	// continued is the row of an account that began before the bounds, until a record of it is kept.
-	var continued *row.Row
 	for {
-		next, err := rows.Next()
+		next, replacement, err := rows.Next()
 		if next == nil {
+			writer.flushVersions(&s.bounds.End)
+			writer.spillVersions()
 			return err
 		}
-		if next.IsAccount() {
-			minIndex, continued = rules.getMinIndex(next), nil
+		if next.IsAccount() && replacement.IsZero() {
+			minIndex = rules.getMinIndex(next)
 		}
-		if next.Revision.Index < minIndex || rules.IsOldest && (next.IsTombstone || next.IsDeletedAccount()) {
-			continue
+		switch {
+		case next.Revision.Index < minIndex || !rules.keepsRow(next, replacement):
+		case !replacement.IsZero():
+			writer.addReplacedRow(next, replacement)
+		case next.IsRequest():
+			output.Add(next)
+		case next.IsAccount():
+			if next.DeletionIndex <= rules.CoveredIndex || rules.IsOldest {
+				next.DeletionIndex = 0
+			}
+			writer.addAccount(next, next.Compare(&s.bounds.Start) < 0)
+		default:
+			writer.addRow(next)
 		}
-		if rules.IsOldest || next.DeletionIndex <= rules.CoveredIndex {
-			next.DeletionIndex = 0
-		}
-		if next.IsAccount() && next.Compare(&s.bounds.Start) < 0 {
-			continued = &row.Row{Key: next.Clone(), Revision: next.Revision, DeletionIndex: next.DeletionIndex}
-			continue
-		}
-		if continued != nil {
-			output.AddContinuedAccount(continued)
-			continued = nil
-		}
-		output.Add(next)
 	}
 }

@@ -1,0 +1,77 @@
+package compaction
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// FindDeletions returns the log index of each account's last deletion in the tables of m, if it is not erased yet.
+func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint64, error) {
+	tables := slices.DeleteFunc(slices.Collect(m.AllTables()), func(info *table.Info) bool { return info.MaxDeletionIndex <= m.ErasedIndex })
+	deletions := map[string]uint64{}
+	err := visitMetadata(source, tables, func(metadata *table.Metadata) {
+		accounts := metadata.IterateAccounts(&row.Everything)
+		for next, _ := accounts.Next(); next != nil; next, _ = accounts.Next() {
+			if next.DeletionIndex > max(m.ErasedIndex, deletions[string(next.Account)]) {
+				deletions[string(next.Account)] = next.DeletionIndex
+			}
+		}
+	})
+	return deletions, err
+}
+
+// PlanErasure returns a step for each table of m that has bytes of a deleted account. They remove the
+// account's name too, since its deletion has nothing to hide once they are applied. Only the history
+// keeps the deletion, so a table that it shares with a run can have two steps.
+func PlanErasure(source *reader.Source, m *manifest.Manifest) ([]*Step, error) {
+	deletions, err := FindDeletions(source, m)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := planTableErasures(source, m.ListCurrentTables(), deletions)
+	if err != nil {
+		return nil, err
+	}
+	beforeDeletions := map[string]uint64{}
+	for name, index := range deletions {
+		beforeDeletions[name] = index - 1
+	}
+	historySteps, err := planTableErasures(source, m.History.ListTables(), beforeDeletions)
+	for _, step := range historySteps {
+		step.IsInHistory = true
+	}
+	return append(steps, historySteps...), err
+}
+
+// planTableErasures drops each account in erasedIndexes through its log index.
+func planTableErasures(source *reader.Source, tables []*table.Info, erasedIndexes map[string]uint64) (steps []*Step, err error) {
+	names := slices.Sorted(maps.Keys(erasedIndexes))
+	selectCovered := func(info *table.Info) []string {
+		start, _ := slices.BinarySearch(names, string(info.First.Account))
+		end, _ := slices.BinarySearch(names, string(row.GetSuccessor(info.Last.Account)))
+		return names[start:end]
+	}
+	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return len(selectCovered(info)) == 0 })
+	err = visitMetadata(source, tables, func(metadata *table.Metadata) {
+		info := metadata.Info
+		if !slices.ContainsFunc(selectCovered(info), func(name string) bool {
+			var account row.Row
+			return metadata.FindAccount([]byte(name), &account) && account.Revision.Index <= erasedIndexes[name]
+		}) {
+			return
+		}
+		step := &Step{Replaces: info.ID, input: &input{rules: Rules{deletions: erasedIndexes, KeepsVersions: true}}, bounds: info.GetRange()}
+		// A table with no other account is dropped unread.
+		if !bytes.Equal(info.First.Account, info.Last.Account) {
+			step.InputBytes, step.input.runs = info.SizeBytes(), []manifest.Run{{info}}
+		}
+		steps = append(steps, step)
+	})
+	return steps, err
+}

@@ -1,0 +1,123 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+var errOutsideTimeline = errors.New("a row has no commit time")
+
+// visitRows calls visit for the rows of tables within bounds, the account rows of each table last.
+func visitRows(source *reader.Source, tables []*table.Info, bounds *row.Range, visit func(*row.Row) error) error {
+	loaded, err := source.LoadMetadata(tables...)
+	if err != nil {
+		return err
+	}
+	spans := make([]reader.Span, len(loaded))
+	for index, metadata := range loaded {
+		spans[index] = reader.NewSpan(metadata, bounds)
+	}
+	stored, err := source.FetchSpans(spans)
+	for index := 0; index < len(stored) && err == nil; index++ {
+		span := &stored[index]
+		err = visitTableRows(span.Metadata.Info, []row.Iterator{span.IterateRows(bounds), span.Metadata.IterateAccounts(bounds)}, visit)
+		span.Release()
+	}
+	return err
+}
+
+func visitTableRows(info *table.Info, inputs []row.Iterator, visit func(*row.Row) error) error {
+	for len(inputs) > 0 {
+		switch next, err := inputs[0].Next(); {
+		case err != nil:
+			return err
+		case next == nil:
+			inputs = inputs[1:]
+		default:
+			if err := visit(next); err != nil {
+				return record.NewCorruptionError(info.ID.ObjectKey(), err)
+			}
+		}
+	}
+	return nil
+}
+
+// ReadTimeline returns the commit times of interval.
+func ReadTimeline(source *reader.Source, interval *manifest.Interval) (*Timeline, error) {
+	var tables []*table.Info
+	for _, run := range interval.Runs {
+		tables = append(tables, run.FindTables(&timelineRange)...)
+	}
+	timeline := new(Timeline)
+	return timeline, visitRows(source, tables, &timelineRange, timeline.addRow)
+}
+
+// partialWrite collects the rows of one log index.
+type partialWrite struct {
+	header     record.WriteHeader
+	operations []byte
+}
+
+// writeCollector sorts the rows of an interval by log index.
+type writeCollector struct {
+	timeline Timeline
+	// writes has an element for each entry of the timeline.
+	writes  []*partialWrite
+	account []byte
+}
+
+func (c *writeCollector) addRow(next *row.Row) error {
+	index := next.Revision.Index
+	switch {
+	case next.Compare(&timelineRange.End) < 0:
+		err := c.timeline.addRow(next)
+		c.writes = append(c.writes, make([]*partialWrite, len(c.timeline.timesUs)-len(c.writes))...)
+		return err
+	case next.IsRequest(), next.IsAccount() && next.DeletionIndex == 0:
+		return nil
+	case next.IsAccount():
+		index = next.DeletionIndex
+	case next.IsVersion():
+		original, _ := next.GetOriginal()
+		next = &original
+	}
+	offset := index - c.timeline.firstIndex
+	if offset >= uint64(len(c.writes)) {
+		return errOutsideTimeline
+	}
+	if !bytes.Equal(c.account, next.Account) {
+		c.account = bytes.Clone(next.Account)
+	}
+	write := cmp.Or(c.writes[offset], &partialWrite{header: record.WriteHeader{Account: c.account, DeleteAccount: next.IsAccount()}})
+	if c.writes[offset] = write; !next.IsAccount() {
+		write.header.OperationCount++
+		write.operations = record.AppendOperation(write.operations, &record.Operation{Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone})
+	}
+	return nil
+}
+
+// ReadWrites returns the writes and account deletions of interval, in log order. They have no request
+// ID and no conditions, and the order of a write's operations, which has no effect, is not kept.
+func ReadWrites(source *reader.Source, interval *manifest.Interval) (entries []record.Entry, err error) {
+	var c writeCollector
+	if err := visitRows(source, slices.Concat(interval.Runs...), &row.Everything, c.addRow); err != nil {
+		return nil, err
+	}
+	var encoded []byte
+	for offset, write := range c.writes {
+		if write != nil {
+			position := record.Position{Epoch: c.timeline.epochs[offset], Index: c.timeline.firstIndex + uint64(offset)}
+			encoded, c.writes[offset] = append(record.AppendWriteHeader(encoded[:0], &write.header), write.operations...), nil
+			entries = append(entries, record.NewWriteEntry(nil, position, c.timeline.timesUs[offset], encoded))
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,67 @@
+// Package history turns a shard's retained tables back into the writes and commit times of its log.
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// A timeline row has the commit times of consecutive entries of one epoch, as varint differences.
+// Its revision is the last entry's position. Its key is that of a request with the timestamp 0, so the
+// first merge drops it like an expired request.
+
+// maxTimelineRowEntryCount keeps a timeline row smaller than a block.
+const maxTimelineRowEntryCount = 4096
+
+var timelinePrefix = make([]byte, 8)
+
+// timelineRange contains the timeline rows and no others.
+var timelineRange = row.Range{End: row.Key{Name: append(bytes.Clone(timelinePrefix[:7]), 1)}}
+
+// EncodeTimeline returns the timeline rows of entries. One without a commit time gets that of its predecessor.
+func EncodeTimeline(entries []record.Entry) (rows []row.Row) {
+	var timeUs, encodedUs int64
+	for index, entry := range entries {
+		position := entry.Position()
+		if index%maxTimelineRowEntryCount == 0 || position.Epoch != rows[len(rows)-1].Revision.Epoch {
+			name := binary.BigEndian.AppendUint64(bytes.Clone(timelinePrefix), position.Index)
+			rows, encodedUs = append(rows, row.Row{Key: row.Key{Name: name}}), 0
+		}
+		last := &rows[len(rows)-1]
+		timeUs = max(timeUs, entry.TimeUs())
+		last.Value, last.Revision, encodedUs = codec.AppendUvarint(last.Value, uint64(timeUs-encodedUs)), position, timeUs
+	}
+	return rows
+}
+
+// Timeline has the epoch and commit time of each entry of an interval.
+type Timeline struct {
+	firstIndex uint64
+	epochs     []record.Epoch
+	timesUs    []int64
+}
+
+func (t *Timeline) addRow(next *row.Row) error {
+	var timeUs int64
+	isFirst, d := len(t.timesUs) == 0, codec.NewDecoder(next.Value)
+	for d.Len() > 0 {
+		timeUs += int64(d.ReadUvarint())
+		t.epochs, t.timesUs = append(t.epochs, next.Revision.Epoch), append(t.timesUs, timeUs)
+	}
+	firstIndex := next.Revision.Index + 1 - uint64(len(t.timesUs))
+	if !isFirst && firstIndex != t.firstIndex {
+		d.Fail()
+	}
+	t.firstIndex = firstIndex
+	return d.Finish()
+}
+
+// FindIndex returns the last log index whose commit time is at most timeUs.
+func (t *Timeline) FindIndex(timeUs int64) uint64 {
+	return t.firstIndex - 1 + uint64(sort.Search(len(t.timesUs), func(offset int) bool { return t.timesUs[offset] > timeUs }))
+}

@@ -1,0 +1,286 @@
+package reader
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+const (
+	// A difference looks up the past values of differenceBatchCount keys together, in lookupParallelism tasks.
+	differenceBatchCount = 128
+	lookupParallelism    = 32
+)
+
+// keyHistory is what the rows and versions of one key say about a past log index.
+type keyHistory struct {
+	key row.Key
+	// last is the key's newest put or delete.
+	last record.Position
+	// The revision of past is zero if no row is that old.
+	past, current recordState
+}
+
+type recordState struct {
+	revision record.Position
+	exists   bool
+	value    []byte
+}
+
+// pastScan joins an account's rows with its version rows.
+type pastScan struct {
+	index, deletionIndex uint64
+	rows                 *row.FullMerger
+	versions             row.Iterator
+	// nextRow and nextVersion are nil at the end. nextVersion has the key of its record.
+	nextRow, nextVersion               *row.Row
+	rowReplacement, versionReplacement record.Position
+}
+
+func (p *pastScan) advanceRows() (err error) {
+	for {
+		if p.nextRow, p.rowReplacement, err = p.rows.Next(); p.nextRow == nil || !p.nextRow.Revision.IsZero() {
+			return err
+		}
+	}
+}
+
+func (p *pastScan) advanceVersions() error {
+	for {
+		next, err := p.versions.Next()
+		if p.nextVersion = nil; next == nil {
+			return err
+		}
+		if !next.Revision.IsZero() {
+			original, replacement := next.GetOriginal()
+			p.nextVersion, p.versionReplacement = &original, replacement
+			return nil
+		}
+	}
+}
+
+// addRow takes a row of h.key, which is the current one if replacement is zero.
+func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Position) {
+	if next.Revision.Index < p.deletionIndex {
+		return
+	}
+	h.last = record.MaxPosition(h.last, record.MaxPosition(next.Revision, replacement))
+	if next.Revision.Index <= p.index && next.Revision.IsAfter(h.past.revision) {
+		// A merge may have dropped the tombstone that replaced the row.
+		isDeleted := next.IsTombstone || !replacement.IsZero() && replacement.Index <= p.index
+		h.past = recordState{next.Revision, !isDeleted, bytes.Clone(next.Value)}
+	} else if replacement.IsZero() {
+		h.current = recordState{next.Revision, !next.IsTombstone, bytes.Clone(next.Value)}
+	}
+}
+
+// readNextKey returns nil after the last key. It sets current only for a key that has changed since the index.
+func (p *pastScan) readNextKey() (h *keyHistory, err error) {
+	first := p.nextRow
+	if first == nil || p.nextVersion != nil && p.nextVersion.Compare(&first.Key) < 0 {
+		first = p.nextVersion
+	}
+	if first == nil {
+		return nil, nil
+	}
+	h = &keyHistory{key: first.Clone()}
+	for err == nil && p.nextRow != nil && p.nextRow.Compare(&h.key) == 0 {
+		p.addRow(h, p.nextRow, p.rowReplacement)
+		err = p.advanceRows()
+	}
+	for err == nil && p.nextVersion != nil && p.nextVersion.Compare(&h.key) == 0 {
+		p.addRow(h, p.nextVersion, p.versionReplacement)
+		err = p.advanceVersions()
+	}
+	return h, err
+}
+
+// pastWriter writes a page about the past of one account.
+type pastWriter struct {
+	pageWriter
+	scan pastScan
+}
+
+// AppendPastPage appends the result of a QueryExport or QueryDifference as of the log index, which
+// must be within the manifest's history. An export's page names index+1 as its snapshot. An account has
+// no past before its last deletion, as if its next write had first created it.
+func (v *View) AppendPastPage(dst []byte, s *Source, query *record.Query, index uint64) ([]byte, error) {
+	w := pastWriter{pageWriter{Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit}, pastScan{index: index}}
+	layers, err := w.listLayers()
+	switch {
+	case err != nil:
+	case w.scan.deletionIndex == w.revision.Index:
+		err = errAccountNotFound
+	case query.Kind == record.QueryDifference:
+		err = w.writeDifferences(layers)
+	default:
+		err = w.writePastRecords(layers)
+	}
+	return w.finish(err)
+}
+
+// listLayers also finds the account's revision and deletion. It continues past the run of a deletion,
+// whose overflow run has later versions.
+func (w *pastWriter) listLayers() (layers []layer, err error) {
+	for _, part := range w.view.Memtables {
+		w.revision, w.scan.deletionIndex = record.MaxPosition(w.revision, part.Revision), max(w.scan.deletionIndex, part.DeletionIndex)
+	}
+	for runs := w.view.Manifest.Runs; !w.view.hidesTables(); runs = w.listRunsAfter(layers[len(layers)-1]) {
+		view, count := View{Manifest: &manifest.Manifest{Runs: runs}}, len(layers)
+		layers, err = view.appendLayers(layers, w.source, allRuns, &row.Key{Account: w.Query.Account})
+		if err != nil || len(layers) == count || layers[len(layers)-1].account.DeletionIndex == 0 {
+			break
+		}
+	}
+	for _, l := range layers {
+		w.revision, w.scan.deletionIndex = record.MaxPosition(w.revision, l.account.Revision), max(w.scan.deletionIndex, l.account.DeletionIndex)
+	}
+	return slices.DeleteFunc(layers, func(l layer) bool { return l.account.Revision.Index < w.scan.deletionIndex }), err
+}
+
+func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
+	runs := w.view.Manifest.Runs
+	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
+}
+
+func (w *pastWriter) openScan(layers []layer) error {
+	query := w.Query
+	newScan := func(bounds row.Range) *scan {
+		return &scan{source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit}
+	}
+	rows := newScan(getAccountRange(query.Account, query.Collection, row.GetSuccessor(query.Key)))
+	inputs := []row.Iterator{}
+	for index := range w.view.Memtables {
+		inputs = append(inputs, w.view.Memtables[index].IterateRows(&rows.bounds, false, 0))
+	}
+	inputs = append(inputs, row.IterateSlice(w.view.listReplacedRows(), &rows.bounds))
+	for index := range layers {
+		inputs = append(inputs, &layerIterator{scan: rows, cursor: newBlockCursor(w.source, &layers[index], &rows.bounds, false)})
+	}
+	// The versions of the cursor's own key continue with a zero byte.
+	start := (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
+	start.Name[len(start.Name)-1] = 1
+	w.scan.rows = row.NewFullMerger(inputs)
+	w.scan.versions = newScan(row.Range{Start: start, End: row.Key{Account: query.Account, Collection: row.MaxName, Name: row.MaxName}}).open(nil)
+	if err := w.scan.advanceRows(); err != nil {
+		return err
+	}
+	return w.scan.advanceVersions()
+}
+
+func (v *View) listReplacedRows() (rows []row.Row) {
+	for index := range v.Memtables {
+		rows = v.Memtables[index].AppendReplacedRows(rows)
+	}
+	row.SortVersions(rows)
+	return rows
+}
+
+func (w *pastWriter) readNextKey() (*keyHistory, error) {
+	h, err := w.scan.readNextKey()
+	if err == nil {
+		err = w.countWork(1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// writePastRecords gives the page the account's revision at the index if the page shows it, and otherwise zero.
+func (w *pastWriter) writePastRecords(layers []layer) error {
+	var highest record.Position
+	err := w.openScan(layers)
+	for err == nil && !w.hasMore {
+		var h *keyHistory
+		if h, err = w.readNextKey(); h == nil {
+			break
+		}
+		if highest = record.MaxPosition(highest, h.past.revision); h.last.Index <= w.scan.index {
+			highest = record.MaxPosition(highest, h.last)
+		}
+		if h.past.exists {
+			err = w.addRecord(&row.Row{Key: h.key, Value: h.past.value, Revision: h.past.revision})
+		}
+	}
+	switch isWhole := !w.hasMore && len(w.Query.Collection) == 0; {
+	case err != nil || w.revision.Index <= w.scan.index:
+	case !isWhole:
+		w.revision = record.Position{}
+	case highest.IsZero():
+		return errAccountNotFound
+	default:
+		w.revision = highest
+	}
+	return err
+}
+
+// writeDifferences scans only the layers with writes after the index, and looks their keys up in the others.
+func (w *pastWriter) writeDifferences(layers []layer) error {
+	olderRuns, count := w.view.Manifest.Runs, len(layers)
+	for count > 0 && layers[count-1].account.Revision.Index <= w.scan.index {
+		count--
+	}
+	if count == len(layers) {
+		olderRuns = nil
+	} else if count > 0 {
+		olderRuns = w.listRunsAfter(layers[count-1])
+	}
+	err := w.openScan(layers[:count])
+	for isAtEnd := false; err == nil && !isAtEnd && !w.hasMore; {
+		var batch []*keyHistory
+		if batch, isAtEnd, err = w.readChangedKeys(); err == nil && len(olderRuns) > 0 {
+			err = w.findPastRecords(batch, olderRuns)
+		}
+		for index := 0; index < len(batch) && err == nil && !w.hasMore; index++ {
+			err = w.addDifference(batch[index])
+		}
+		// Each further batch could take several rounds of GETs.
+		w.hasMore = w.hasMore || !isAtEnd && w.rowCount > 0 && len(olderRuns) > 0 && w.source.HasUsedBucket()
+	}
+	return err
+}
+
+func (w *pastWriter) readChangedKeys() (batch []*keyHistory, isAtEnd bool, err error) {
+	for sizeBytes := 0; len(batch) < differenceBatchCount && sizeBytes < record.MaxPageBytes; {
+		h, err := w.readNextKey()
+		if h == nil {
+			return batch, true, err
+		}
+		if h.last.Index > w.scan.index {
+			batch, sizeBytes = append(batch, h), sizeBytes+len(h.past.value)+len(h.current.value)
+		}
+	}
+	return batch, false, nil
+}
+
+func (w *pastWriter) findPastRecords(batch []*keyHistory, runs []manifest.Run) error {
+	unknown := slices.DeleteFunc(slices.Clone(batch), func(h *keyHistory) bool { return !h.past.revision.IsZero() })
+	// Adjacent keys go to one task, since they tend to share blocks.
+	groups := slices.Collect(slices.Chunk(unknown, differenceBatchCount/lookupParallelism))
+	view := View{Manifest: &manifest.Manifest{Runs: runs}}
+	return w.source.RunParallel(len(groups), func(source *Source, index int) error {
+		for _, h := range groups[index] {
+			found, err := view.FindRecord(source, &h.key)
+			if err != nil {
+				return err
+			}
+			h.past = recordState{found.Revision, found.Revision.Index > w.scan.deletionIndex, bytes.Clone(found.Value)}
+		}
+		return nil
+	})
+}
+
+func (w *pastWriter) addDifference(h *keyHistory) error {
+	if h.past.exists == h.current.exists && (!h.past.exists || bytes.Equal(h.past.value, h.current.value)) {
+		return nil
+	}
+	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists}
+	if h.past.exists {
+		difference.PastValue = h.past.value
+	}
+	return w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: record.AppendDifference(nil, difference)})
+}
