@@ -42,5 +42,9 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 		}
 		hasOwner = hasOwner || record.ErasureState(body[0]) == record.ErasedByOwner
 	}
-	return hasOwner && c.routes.Load() == table, nil
+	if !hasOwner || c.routes.Load() != table {
+		c.refreshSignal.notify()
+		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering")
+	}
+	return true, nil
 }

@@ -15,7 +15,8 @@ const releaseTimeout = time.Second
 
 // Snapshot is an account at one revision, to be read once. It is not safe for concurrent use.
 type Snapshot struct {
-	// Revision is that of the last write that the snapshot includes.
+	// Revision is that of the last write that the snapshot includes. For a past time it can be
+	// unknown, and is then empty.
 	Revision Revision
 
 	client   *Client
@@ -49,7 +50,10 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{Revision: Revision(page.Revision.String()), client: c, revision: page.Revision, query: query}
+	s := &Snapshot{client: c, revision: page.Revision, query: query}
+	if query.AtUs == 0 || !page.Revision.IsZero() {
+		s.Revision = Revision(page.Revision.String())
+	}
 	s.setPage(page)
 	return s, nil
 }
@@ -118,7 +122,7 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 		query.Snapshot = 0
 		page, err = s.client.query(ctx, query)
 	}
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || err == nil && page.Revision != s.revision {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || err == nil && query.AtUs == 0 && page.Revision != s.revision {
 		return record.Page{}, record.Errorf(record.CodeUnavailable, "the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
 	}
 	return page, err
@@ -126,7 +130,8 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 
 // Close lets the owner free a snapshot that was not read to its end. It does not wait.
 func (s *Snapshot) Close() {
-	if s.query.Snapshot == 0 {
+	// The owner holds nothing for a past time.
+	if s.query.Snapshot == 0 || s.query.AtUs != 0 {
 		return
 	}
 	now, release := time.Now(), record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: s.query.Snapshot}

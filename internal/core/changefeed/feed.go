@@ -1,0 +1,170 @@
+// Package changefeed serves the change stream of the shards that one node owns.
+//
+// A request is a poll that passes through three queues. It is runnable until its turn to read its
+// shards. If it found items it is confirming, until the followers of those shards have confirmed
+// their owner, as for any read: a stale owner would not know that an account has been deleted since.
+// If it found none it is waiting, and becomes runnable again at each tick until its wait is over.
+//
+// All polls share one rate of work, so that consumers cannot take the event loop from writes.
+package changefeed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+const (
+	// workBytesPerSecond is the shared rate, at which copying takes about a tenth of the loop. A look at
+	// a shard and each item count as overheadBytes. After an idle time, maxBurst of work may run at once.
+	workBytesPerSecond = 192 << 20
+	overheadBytes      = 32
+	maxBurst           = time.Millisecond
+
+	// maxPositionCount bounds the memory of all polls, each of which counts as at least minPositionCount.
+	maxPositionCount = 1 << 18
+	minPositionCount = 32
+	// maxBacklogBytes of unread replies get a connection refusals instead of further items.
+	maxBacklogBytes = 4 << 20
+
+	// A reply leaves out the shards that are unconfirmed after stragglerTimeout if another one is
+	// confirmed, and after confirmationTimeout in any case.
+	stragglerTimeout    = 50 * time.Millisecond
+	confirmationTimeout = time.Second
+)
+
+// Source is a shard that this node serves.
+type Source interface {
+	// GetCommitIndex returns an index at or above that of every write that this owner has acknowledged.
+	GetCommitIndex() uint64
+	ReadChanges(query storage.ChangeQuery) (storage.ChangePage, *record.Error)
+	// RequestConfirmation starts a round, which IsConfirmed once followers have shown that no later epoch had begun.
+	RequestConfirmation() (round uint64)
+	IsConfirmed(round uint64) bool
+}
+
+// Config configures a Feed.
+type Config struct {
+	// FindSource returns a shard, or why this node does not serve it now.
+	FindSource       func(record.ShardID) (Source, *record.Error)
+	GetMap           func() *clustermap.Map
+	GetNow           func() time.Duration
+	GetClusterTimeMs func() int64
+	// Retention is the age at which a cursor expires.
+	Retention time.Duration
+}
+
+// Feed holds the polls of all consumers. It belongs to the event loop.
+type Feed struct {
+	config                        Config
+	runnable, waiting, confirming []*poll
+	positionCount                 int
+	// workDoneAt is when the work so far is within the shared rate.
+	workDoneAt time.Duration
+}
+
+// New returns a Feed with no polls.
+func New(config Config) *Feed { return &Feed{config: config} }
+
+// HandleRequest takes the body of a FrameChanges, and replies now or later.
+func (f *Feed) HandleRequest(client wire.Sender, callID uint64, body []byte) {
+	request, err := change.ParseRequest(body, len(f.config.GetMap().Shards))
+	p := &poll{Request: request, client: client, callID: callID}
+	switch {
+	case err != nil:
+		p.refuse(record.ConvertError(err))
+	case request.IssuedUs != 0 && request.IssuedUs < f.getTimeUs()-f.config.Retention.Microseconds():
+		p.refuse(record.Errorf(record.CodeCursorExpired, "the cursor is from %s, and history is retained for %v",
+			time.UnixMicro(request.IssuedUs).UTC().Format(time.RFC3339), f.config.Retention))
+	case f.positionCount >= maxPositionCount:
+		p.refuse(record.Errorf(record.CodeUnavailable, "consumers wait for %d shards of this node, which is the limit", f.positionCount))
+	default:
+		p.deadline = f.config.GetNow() + request.Wait
+		f.positionCount += p.getWeight()
+		f.runnable = append(f.runnable, p)
+	}
+}
+
+func (f *Feed) getTimeUs() int64 { return f.config.GetClusterTimeMs() * 1000 }
+
+// Cancel drops a call without a reply.
+func (f *Feed) Cancel(client wire.Sender, callID uint64) {
+	f.dropPolls(func(p *poll) bool { return p.callID == callID && p.client == client })
+}
+
+// CancelClient drops the calls of a connection that has ended.
+func (f *Feed) CancelClient(client wire.Sender) {
+	f.dropPolls(func(p *poll) bool { return p.client == client })
+}
+
+func (f *Feed) dropPolls(isDropped func(*poll) bool) {
+	for _, queue := range [...]*[]*poll{&f.runnable, &f.waiting, &f.confirming} {
+		*queue = slices.DeleteFunc(*queue, func(p *poll) bool {
+			if !isDropped(p) {
+				return false
+			}
+			f.positionCount -= p.getWeight()
+			return true
+		})
+	}
+}
+
+// Tick lets the waiting polls look again.
+func (f *Feed) Tick() {
+	f.runnable, f.waiting = append(f.runnable, f.waiting...), nil
+}
+
+// Advance runs the polls that are due. It returns the time of its next work, or limit if that is
+// earlier. The confirmations that it requests must be sent after it.
+func (f *Feed) Advance(limit time.Duration) time.Duration {
+	if f.positionCount == 0 {
+		return limit
+	}
+	now := f.config.GetNow()
+	f.confirming = slices.DeleteFunc(f.confirming, func(p *poll) bool {
+		isSettled := p.maybeSettle(now)
+		if isSettled {
+			f.reply(p)
+		}
+		return isSettled
+	})
+	for len(f.runnable) > 0 {
+		if f.workDoneAt > now {
+			return min(limit, f.workDoneAt)
+		}
+		p := f.runnable[0]
+		f.runnable[0], f.runnable = nil, f.runnable[1:]
+		f.workDoneAt = max(f.workDoneAt, now-maxBurst) + time.Duration(f.run(p, now))*time.Second/workBytesPerSecond
+	}
+	return limit
+}
+
+func (f *Feed) run(p *poll, now time.Duration) (workBytes int) {
+	if backlogBytes := p.client.Backlog(); backlogBytes > maxBacklogBytes {
+		f.positionCount -= p.getWeight()
+		p.refuse(record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies", backlogBytes))
+		return 0
+	}
+	workBytes, isUrgent := p.readShards(&f.config)
+	switch {
+	case len(p.confirmations) > 0:
+		p.readAt, f.confirming = now, append(f.confirming, p)
+	case isUrgent || now >= p.deadline:
+		f.reply(p)
+	default:
+		f.waiting = append(f.waiting, p)
+	}
+	return workBytes
+}
+
+func (f *Feed) reply(p *poll) {
+	f.positionCount -= p.getWeight()
+	buffer := p.client.Buffer()
+	frame := append(wire.BeginRequest(buffer, wire.FrameReply, p.callID), byte(record.CodeOK))
+	p.client.Commit(wire.EndFrame(change.AppendReply(frame, &change.Reply{NowUs: f.getTimeUs(), Sections: p.sections}), len(buffer)))
+}

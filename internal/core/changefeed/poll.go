@@ -1,0 +1,148 @@
+package changefeed
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+// poll is one request, from its arrival to its reply.
+type poll struct {
+	*change.Request
+	client   wire.Sender
+	callID   uint64
+	deadline time.Duration
+
+	// sections is the result of the last readShards, at readAt. Each one with items needs a confirmation.
+	sections      []change.Section
+	confirmations []confirmation
+	readAt        time.Duration
+	hasConfirmed  bool
+}
+
+type confirmation struct {
+	sectionIndex int
+	source       Source
+	round        uint64
+}
+
+func (p *poll) getWeight() int { return max(len(p.Positions), minPositionCount) }
+
+func (p *poll) refuse(failure *record.Error) {
+	p.client.Commit(wire.AppendErrorReply(p.client.Buffer(), p.callID, failure))
+}
+
+// readShards reports whether the consumer should hear of the result even if it has no item.
+func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
+	p.sections = p.sections[:0]
+	room, reports := storage.ChangeQuery{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes}, config.GetMap().LossReports
+	for _, position := range p.Positions {
+		if room.MaxCount <= 0 || room.MaxBytes <= 0 {
+			p.sections = append(p.sections, change.Section{End: position, State: change.HasMore})
+			return workBytes, true
+		}
+		section := change.Section{End: position, State: change.Failed}
+		var source Source
+		if source, section.Failure = config.FindSource(position.Shard); section.Failure == nil {
+			section = p.readShard(source, position, findLossReports(reports, position), room)
+		}
+		workBytes += overheadBytes
+		for _, item := range section.Items {
+			room.MaxCount, room.MaxBytes, workBytes = room.MaxCount-1, room.MaxBytes-len(item.Write), workBytes+overheadBytes+len(item.Write)
+		}
+		if len(section.Items) > 0 {
+			p.confirmations = append(p.confirmations, confirmation{len(p.sections), source, source.RequestConfirmation()})
+		}
+		if section.End != position || section.State != change.CaughtUp {
+			p.sections = append(p.sections, section)
+			isUrgent = isUrgent || section.State == change.HasMore || section.State == change.Failed && section.Failure.Code == record.CodeCursorExpired
+		}
+	}
+	return workBytes, isUrgent || p.IsOpening()
+}
+
+// findLossReports returns the shard's reports that the consumer has not had.
+func findLossReports(all []clustermap.LossReport, position change.Position) []clustermap.LossReport {
+	first, _ := slices.BinarySearchFunc(all, clustermap.LossReport{Shard: position.Shard, Epoch: position.LossEpoch + 1}, clustermap.CompareLossReports)
+	end := first
+	for end < len(all) && all[end].Shard == position.Shard {
+		end++
+	}
+	return all[first:end]
+}
+
+// readShard returns the writes after position, up to the next loss report and with it.
+func (p *poll) readShard(source Source, position change.Position, losses []clustermap.LossReport, query storage.ChangeQuery) change.Section {
+	for position.NextIndex == 0 && len(losses) > 0 && (p.IsOpening() || losses[0].TimeMs*1000 < p.SinceUs) {
+		position.LossEpoch, losses = losses[0].Epoch, losses[1:]
+	}
+	section := change.Section{End: position}
+	switch {
+	case p.IsOpening():
+		section.End.NextIndex = cmp.Or(position.NextIndex, source.GetCommitIndex()+1)
+		return section
+	case position.NextIndex > 0:
+		query.AfterIndex = position.NextIndex - 1
+	default:
+		query.SinceUs = p.SinceUs
+	}
+	page, failure := source.ReadChanges(query)
+	switch {
+	case failure != nil:
+		section.State, section.Failure = change.Failed, failure
+	case page.IsLoading:
+		section.State = change.Loading
+	default:
+		p.fillSection(&section, &page, losses)
+	}
+	return section
+}
+
+func (p *poll) fillSection(section *change.Section, page *storage.ChangePage, losses []clustermap.LossReport) {
+	// A later loss can take entries that an earlier one had recovered, before they became durable.
+	gapIndex := uint64(math.MaxUint64)
+	for _, loss := range losses {
+		gapIndex = min(gapIndex, loss.LastPosition.Index)
+	}
+	section.Items = slices.Grow(section.Items, len(page.Entries))
+	for _, entry := range page.Entries {
+		if entry.Position().Index <= gapIndex && (p.IsPresent || entry.TimeUs() >= p.SinceUs) {
+			section.Items = append(section.Items, change.Item{Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: entry.Write().Encoded})
+		}
+	}
+	// A new owner's durable point can be below that of its predecessor for a moment.
+	section.End.NextIndex = max(section.End.NextIndex, page.EndIndex+1)
+	if section.End.NextIndex > gapIndex {
+		// This goes backward if the bucket has lost entries that the consumer had, whose indexes are then reused.
+		loss := losses[0]
+		section.End.NextIndex, section.End.LossEpoch, section.State = gapIndex+1, loss.Epoch, change.HasMore
+		section.Items = append(section.Items, change.Item{Revision: loss.LastPosition, TimeUs: loss.TimeMs * 1000, LossEpoch: loss.Epoch})
+	} else if page.HasMore {
+		section.State = change.HasMore
+	}
+}
+
+// maybeSettle reports whether the reply may be sent, and then fails the sections that are unconfirmed.
+func (p *poll) maybeSettle(now time.Duration) bool {
+	pendingCount := len(p.confirmations)
+	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool { return c.source.IsConfirmed(c.round) })
+	p.hasConfirmed = p.hasConfirmed || len(p.confirmations) < pendingCount
+	if delay := now - p.readAt; len(p.confirmations) > 0 && delay < confirmationTimeout && (delay < stragglerTimeout || !p.hasConfirmed) {
+		return false
+	}
+	for _, c := range p.confirmations {
+		shard := p.sections[c.sectionIndex].End.Shard
+		p.sections[c.sectionIndex] = change.Section{
+			End: change.Position{Shard: shard}, State: change.Failed,
+			Failure: record.Errorf(record.CodeUnavailable, "the followers of shard %d have not confirmed its owner", shard),
+		}
+	}
+	return true
+}
