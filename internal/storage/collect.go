@@ -180,6 +180,7 @@ func (s *Shard) finishAudit(audit *tableAudit, isConclusive bool) {
 	}
 	switch {
 	case s.getQuarantine() != nil:
+		state.isNeeded, state.retryAt = true, s.engine.executor.Now()+corruptionDelay
 	case len(audit.unreferenced) == 0 || s.commits.hasClaimed:
 		state.finishedAt = s.engine.executor.Now()
 		s.deleteTables(audit.unreferenced)

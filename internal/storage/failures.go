@@ -177,7 +177,7 @@ func (s *Shard) forgetRepairedTables(checkedCount int, remaining map[table.ID]bo
 	if len(kept) == checkedCount {
 		return
 	}
-	if state.auditDamage != nil || checkedCount == maxDamagedTableCount {
+	if checkedCount == maxDamagedTableCount {
 		s.collection.isNeeded, s.collection.dueAt = true, 0
 	}
 	state.damagedTables = append(kept, state.damagedTables[checkedCount:]...)

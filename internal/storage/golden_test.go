@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 var createGolden = flag.Bool("create-golden", false, "write the golden bucket of a new format version")
@@ -85,5 +87,11 @@ func TestOpensGoldenBucket(t *testing.T) {
 	}
 	if verdict := f.evaluate(&first); verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[0].Position() {
 		t.Errorf("the verdict on a stored request is %+v, expected a duplicate", verdict)
+	}
+	_, failure := f.readPast(record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1, AtUs: (startTimeMs - 1) * 1000})
+	expectCode(t, failure, record.CodeCursorExpired)
+	f.markDurable()
+	if f.advance(5 * time.Minute); slices.ContainsFunc(slices.Collect(f.loadManifest().AllTables()), (*table.Info).IsVersion1) {
+		t.Error("the manifest still has a table of format version 1")
 	}
 }

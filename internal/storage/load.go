@@ -47,7 +47,7 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 	state, known := &s.loads, s.manifest
 	switch {
 	case state.isRunning:
-	case state.hasFailed:
+	case state.hasFailed || s.getQuarantine() != nil:
 		if now >= state.retryAt {
 			s.reloadManifest(func(*record.Error) {})
 		}
@@ -136,7 +136,7 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 		s.installManifest(loaded)
 		if !s.commits.hasClaimed {
 			s.commits.adoptedCount++
-			s.collection.needsAudit = true
+			s.collection.needsAudit, s.collection.retryAt = true, 0
 			s.requireCollection(s.engine.executor.Now())
 		}
 	}

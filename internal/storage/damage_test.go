@@ -1,0 +1,90 @@
+package storage_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+func (f *fixture) hasFailure(job status.Job, object string) bool {
+	return slices.ContainsFunc(f.owner.engine.ListFailures(), func(failure status.Failure) bool { return failure.Job == job && failure.Object == object })
+}
+
+func (f *fixture) expectNoFailure() {
+	f.tb.Helper()
+	if failures := f.owner.engine.ListFailures(); len(failures) > 0 || f.shard.CheckWritable() != nil {
+		f.tb.Fatalf("the failures are %+v and CheckWritable returns %v, expected neither", failures, f.shard.CheckWritable())
+	}
+}
+
+// The old manifest has the newest checkpoint, so no floor contradicts it.
+func TestManifestFromBeforeMergeIsQuarantined(t *testing.T) {
+	f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
+	for range 2 {
+		f.fill("alice", 0, 10)
+		f.checkpoint()
+	}
+	older := f.getObject(key)
+	f.advance(5 * time.Minute)
+	newest, merged := f.getObject(key), f.listTables()
+	f.replaceObject(key, older.Data)
+	f.takeOver()
+	f.markDurable()
+	f.advance(time.Hour)
+	expectCode(t, f.shard.CheckWritable(), record.CodeDataCorrupt)
+	if !f.hasFailure(status.JobCheckpoint, key) || f.getObject(key).ETag != older.ETag || !slices.Contains(f.listTables(), merged[0]) || len(f.verify().Problems) != 3 {
+		t.Fatalf("got failures %+v, tables %v and %+v; expected no change to the bucket", f.owner.engine.ListFailures(), f.listTables(), f.verify())
+	}
+	f.replaceObject(key, newest.Data)
+	f.advance(10 * time.Second)
+	f.expectNoFailure()
+	f.checkpoint()
+	_, failure := f.read(newGet("alice", "0000001"))
+	expectCode(t, failure, record.CodeOK)
+}
+
+func TestQuarantinedShardLeavesMemoryForOthers(t *testing.T) {
+	const limitBytes = 1 << 20
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes})
+	f.fill("alice", 0, 1)
+	f.checkpoint()
+	f.deleteObject(manifest.GetObjectKey(0))
+	for key := 0; f.owner.engine.FreeBytes() > 0; key++ {
+		f.fill("alice", key, 1)
+	}
+	f.markDurable()
+	f.advance(5 * time.Second)
+	expectCode(t, f.shard.CheckWritable(), record.CodeDataCorrupt)
+	if freeBytes := f.owner.engine.FreeBytes(); freeBytes < limitBytes/8 {
+		t.Errorf("FreeBytes is %d, expected at least %d", freeBytes, limitBytes/8)
+	}
+}
+
+func TestFailedJobsAreListedUntilTheySucceed(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 1 << 20})
+	for f.owner.engine.GetStats().CompactionCount == 0 {
+		f.fill("alice", 0, 10)
+		f.checkpoint()
+	}
+	f.fill("alice", 0, 10)
+	f.checkpoint()
+	f.bucket.isDown = true
+	f.advance(2 * time.Minute)
+	f.fill("alice", 0, 600)
+	f.markDurable()
+	f.advance(2 * time.Minute)
+	for _, job := range []status.Job{status.JobCheckpoint, status.JobCompaction, status.JobCollection} {
+		if !f.hasFailure(job, "") {
+			t.Errorf("the failures %+v lack the job %s", f.owner.engine.ListFailures(), job)
+		}
+	}
+	expectCode(t, f.shard.CheckWritable(), record.CodeBufferFull)
+	f.bucket.isDown = false
+	f.advance(time.Minute)
+	f.expectNoFailure()
+}

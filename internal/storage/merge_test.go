@@ -1,0 +1,103 @@
+package storage_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+const longMergeKeyCount = 2000
+
+func (f *fixture) loadManifest() *manifest.Manifest {
+	m, err := manifest.Decode(0, f.getObject(manifest.GetObjectKey(0)))
+	if err != nil {
+		f.tb.Fatal(err)
+	}
+	return m
+}
+
+func (f *fixture) hasStoredBytes(marker []byte) bool {
+	objects, _ := f.bucket.objects.List(f.tb.Context(), "")
+	return slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool { return bytes.Contains(f.getObject(object.Key).Data, marker) })
+}
+
+// startLongMerge returns two minutes into a merge of one account, which takes over ten on its slow
+// bucket. Two small accounts on either side of it have the value marker.
+func startLongMerge(t *testing.T, config storage.Config) (f *fixture, marker []byte) {
+	config.TableBytes, config.BlockBytes = 16<<10, 2<<10
+	f = newFixture(t, 1, config)
+	marker = generateBytes(f.random, 1000)
+	f.write("aaron", newPut("1", marker))
+	f.write("zoe", newPut("1", marker))
+	for run := range 4 {
+		f.fill("bob", run*longMergeKeyCount, longMergeKeyCount)
+		f.checkpoint()
+	}
+	f.waitUntil("the merge has begun", func() bool {
+		f.advance(100 * time.Millisecond)
+		return len(f.loadManifest().Merges) > 0
+	})
+	f.bucket.maxLatency = 2 * time.Second
+	f.advance(2 * time.Minute)
+	return f, marker
+}
+
+func (f *fixture) finishLongMerge() {
+	f.bucket.maxLatency = 50 * time.Millisecond
+	f.markDurable()
+	f.advance(10 * time.Minute)
+	if report := f.verify(); len(f.loadManifest().Merges) > 0 || len(report.Problems) > 0 || report.OrphanCount > 0 {
+		f.tb.Fatalf("the manifest has %d unfinished merges, and the report is %+v", len(f.loadManifest().Merges), report)
+	}
+	for key := 0; key < 4*longMergeKeyCount; key += 97 {
+		_, failure := f.read(newGet("bob", fmt.Sprintf("%07d", key)))
+		expectCode(f.tb, failure, record.CodeOK)
+	}
+}
+
+func TestNextOwnerContinuesMerge(t *testing.T) {
+	f, _ := startLongMerge(t, storage.Config{})
+	written := f.listTables()
+	f.advance(time.Minute)
+	if len(f.loadManifest().Merges) != 1 {
+		t.Fatal("the merge has ended before the takeover")
+	}
+	inputs := slices.Concat(f.loadManifest().Runs...)
+	for _, info := range append(inputs, f.loadManifest().Heads...) {
+		written = slices.DeleteFunc(written, func(key string) bool { return key == info.ID.ObjectKey() })
+	}
+	f.takeOver()
+	f.finishLongMerge()
+	kept := f.listTables()
+	if len(written) == 0 || slices.ContainsFunc(written, func(key string) bool { return !slices.Contains(kept, key) }) {
+		t.Errorf("expected the merged run to have all %d tables that were written a minute before the takeover", len(written))
+	}
+}
+
+func TestErasureInterruptsMerge(t *testing.T) {
+	const erasureDelay = 4 * time.Minute
+	f, marker := startLongMerge(t, storage.Config{ErasureDelay: erasureDelay, HistoryRetention: 72 * time.Hour})
+	f.write("aaron")
+	deletion := f.write("zoe")
+	for deadline := f.now + erasureDelay; f.shard.GetErasedIndex() < deletion.Index; f.advance(time.Second) {
+		f.write("carol", newPut("1", nil))
+		if f.markDurable(); f.now > deadline {
+			t.Fatalf("GetErasedIndex is %d after %v, expected %d", f.shard.GetErasedIndex(), erasureDelay, deletion.Index)
+		}
+	}
+	if f.hasStoredBytes(marker[:100]) || len(f.loadManifest().Merges) == 0 {
+		t.Fatalf("expected no byte of the deleted accounts while the merge is unfinished; the manifest has %d merges", len(f.loadManifest().Merges))
+	}
+	f.finishLongMerge()
+	for _, account := range []string{"aaron", "zoe"} {
+		_, failure := f.read(newGet(account, "1"))
+		expectCode(t, failure, record.CodeNotFound)
+	}
+}
