@@ -82,6 +82,7 @@ type Core struct {
 	stream     *logstream.Writer
 	engine     *storage.Engine
 	host       *replica.Host
+	history    history
 	controller *controller.Controller
 
 	succession succession
@@ -118,6 +119,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
 		HasHeapRoom: config.HasHeapRoom,
 	}, shardCount)
+	c.history = c.newHistory()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
@@ -213,8 +215,15 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	}
 	switch frameType {
 	case wire.FrameWrite, wire.FrameQuery:
-		c.host.HandleRequest(call, body)
+		if isErasureQuery(frameType, body) {
+			c.handleErasureQuery(call, body)
+		} else {
+			c.host.HandleRequest(call, body)
+		}
+	case wire.FrameChanges:
+		c.history.HandleRequest(client, call.ID, body)
 	case wire.FrameCancel:
+		c.history.Cancel(client, call.ID)
 		c.engine.CancelRead(storage.Caller{Connection: client, CallID: call.ID})
 	case wire.FrameRoutes:
 		c.handleGuardedRoutes(call)
@@ -227,7 +236,10 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 }
 
 // HandleClientClose ends the reads of a connection that has closed.
-func (c *Core) HandleClientClose(client wire.Sender) { c.engine.CancelReads(client) }
+func (c *Core) HandleClientClose(client wire.Sender) {
+	c.engine.CancelReads(client)
+	c.history.CancelClient(client)
+}
 
 // Advance runs timers and sends what the preceding events produced. It returns the time by which
 // it must be called again.
@@ -239,7 +251,7 @@ func (c *Core) Advance() time.Duration {
 		c.chooseTarget()
 		c.reporter.needsReport = true
 	}
-	deadline := c.host.Advance(c.nextTickAt)
+	deadline := c.host.Advance(c.history.Advance(c.nextTickAt))
 	c.maybeReport()
 	c.controller.Advance(c.succession.target == c.self)
 	return deadline
