@@ -271,6 +271,7 @@ func (c *Core) tick() {
 	c.host.Tick(clusterTimeMs)
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
+	c.history.Tick()
 	c.controller.Tick()
 	c.maybePollMap()
 	c.tickShutdown()
