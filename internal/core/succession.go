@@ -27,7 +27,7 @@ const (
 type succession struct {
 	// neighbors share an unsuperseded configuration with this process.
 	neighbors map[clustermap.Incarnation]bool
-	// incoming lists the shards that have this process as their next owner.
+	// incoming lists the shards that this process does not own, but is the next owner or the target owner of.
 	incoming []record.ShardID
 	// order lists the members in the order in which they would become the controller.
 	order []*clustermap.Member
@@ -42,10 +42,11 @@ type succession struct {
 func (c *Core) updateSuccession() {
 	m, s := c.current.Map, &c.succession
 	s.neighbors, s.incoming = map[clustermap.Incarnation]bool{}, nil
+	node := m.Target.FindNode(c.config.Identity.ID)
 	for index := range m.Shards {
 		shard := &m.Shards[index]
 		owner := shard.Current().Owner()
-		if shard.Current().NextOwner == c.self {
+		if shard.Current().NextOwner == c.self || owner != c.self && node != clustermap.NoNode && m.Target.Shards[index].Owner == node {
 			s.incoming = append(s.incoming, record.ShardID(index))
 		}
 		for _, config := range shard.Unsuperseded() {

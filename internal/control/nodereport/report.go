@@ -39,8 +39,7 @@ type Report struct {
 	AcknowledgedLosses []LossID `json:",omitzero"`
 
 	Shards []Shard `json:",omitzero"`
-	// WarmShards lists the shards that have the sender as clustermap.Config.NextOwner, and whose
-	// cache it has warmed.
+	// WarmShards lists the shards that the sender expects to own, and whose cache it has warmed.
 	WarmShards []record.ShardID `json:",omitzero"`
 	// RequestCounts has pairs of a shard ID and its requests since the previous report.
 	RequestCounts [][2]uint32 `json:",omitzero"`
