@@ -77,7 +77,8 @@ func (v accountVersion) executeQuery(query *record.Query) (page record.Page, isF
 	default:
 		page.Rows = slices.DeleteFunc(slices.Clone(v.rows), func(row record.Row) bool {
 			order := bytes.Compare(row.Key, query.Key)
-			return !bytes.Equal(row.Collection, query.Collection) || len(query.Key) > 0 && (order == 0 || order > 0 == query.Reverse)
+			isOutside := bytes.Compare(row.Key, query.Start) < 0 || len(query.End) > 0 && bytes.Compare(row.Key, query.End) >= 0
+			return isOutside || !bytes.Equal(row.Collection, query.Collection) || len(query.Key) > 0 && (order == 0 || order > 0 == query.Reverse)
 		})
 		if query.Reverse {
 			slices.Reverse(page.Rows)

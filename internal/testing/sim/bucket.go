@@ -51,12 +51,18 @@ type objectStore struct {
 	objects map[string]storedObject
 	// keys is sorted.
 	keys []string
+	// olderVersions has the contents that PUTs have replaced, oldest first.
+	olderVersions map[string][][]byte
 	// originals has the content that each damaged object should have, or nil if it should not exist.
 	originals map[string][]byte
 	// repairDeadline is when every node must have noticed the last repair of an object.
 	repairDeadline time.Duration
 	// lastRequestAt leaves out the controller's polls of the map, unless two are within a second.
 	lastRequestAt, lastPollAt time.Duration
+}
+
+func newObjectStore() objectStore {
+	return objectStore{objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, originals: map[string][]byte{}}
 }
 
 func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
@@ -84,13 +90,15 @@ func (s *objectStore) remove(key string) {
 }
 
 // ListKeys returns the keys in the bucket that start with prefix.
-func (c *Cluster) ListKeys(prefix string) []string {
-	start, _ := slices.BinarySearch(c.bucket.keys, prefix)
+func (c *Cluster) ListKeys(prefix string) []string { return c.bucket.listKeys(prefix) }
+
+func (s *objectStore) listKeys(prefix string) []string {
+	start, _ := slices.BinarySearch(s.keys, prefix)
 	end := start
-	for end < len(c.bucket.keys) && strings.HasPrefix(c.bucket.keys[end], prefix) {
+	for end < len(s.keys) && strings.HasPrefix(s.keys[end], prefix) {
 		end++
 	}
-	return slices.Clone(c.bucket.keys[start:end])
+	return slices.Clone(s.keys[start:end])
 }
 
 // bucketStore implements bucket.Store for one process.
@@ -104,7 +112,7 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 	}
 	p, c := request.Process, request.Process.cluster
 	request.Priority = bucket.GetPriority(ctx)
-	c.bucket.recordActivity(request, c.now)
+	p.Node.bucket.recordActivity(request, c.now)
 	action, rule := c.filterRequest(request)
 	c.recordRequest(request, action)
 	c.checker.observeRequest(request)
@@ -160,7 +168,7 @@ func (c *Cluster) filterRequest(request *BucketRequest) (Action, *Rule) {
 
 func (s bucketStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
 	return exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodGet, Key: key}, func() (bucket.Object, error) {
-		object, exists := s.cluster.bucket.objects[key]
+		object, exists := s.Node.bucket.objects[key]
 		if !exists {
 			return bucket.Object{}, bucket.ErrNotFound
 		}
@@ -175,18 +183,30 @@ func (s bucketStore) Get(ctx context.Context, key string, byteRange bucket.Range
 func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	c, request := s.cluster, &BucketRequest{Process: s.Process, Method: MethodPut, Key: key, Data: bytes.Clone(data)}
 	return exchange(ctx, request, func() (string, error) {
-		store := &c.bucket
+		store := s.Node.bucket
 		if store.objects[key].etag != expectedETag {
 			c.tracef("bucket refuses %s from %v", key, s.Process)
 			return "", bucket.ErrPreconditionFailed
 		}
-		c.checker.observeReplacement(key)
-		c.endDamage(key)
-		store.store(key, request.Data)
 		c.tracef("bucket stores %s from %v", key, s.Process)
-		c.checker.observeStored(request)
+		if s.usesCopiedBucket() {
+			store.store(key, request.Data)
+		} else {
+			c.applyPut(request)
+		}
 		return store.objects[key].etag, nil
 	})
+}
+
+func (c *Cluster) applyPut(request *BucketRequest) {
+	key := request.Key
+	if _, isDamaged := c.bucket.originals[key]; !isDamaged && c.GetObject(key) != nil {
+		c.bucket.olderVersions[key] = append(c.bucket.olderVersions[key], c.GetObject(key))
+	}
+	c.checker.observeReplacement(key)
+	c.endDamage(key)
+	c.bucket.store(key, request.Data)
+	c.checker.observeStored(request)
 }
 
 func (s bucketStore) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, error) {
@@ -198,12 +218,12 @@ func (s bucketStore) List(ctx context.Context, prefix string) ([]bucket.ObjectIn
 	var listed []bucket.ObjectInfo
 	for pageCount, cursor := 1, ""; ; pageCount, cursor = pageCount+1, listed[len(listed)-1].Key {
 		next, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodList, Key: prefix}, func() (result page, _ error) {
-			keys := slices.DeleteFunc(c.ListKeys(prefix), func(key string) bool { return key <= cursor })
+			keys := slices.DeleteFunc(s.Node.bucket.listKeys(prefix), func(key string) bool { return key <= cursor })
 			if result.hasMore = len(keys) > 1 && pageCount < maxListPageCount && c.drawChance(c.Settings.ListSplitRatio); result.hasMore {
 				keys = keys[:1+c.random.IntN(len(keys)-1)]
 			}
 			for _, key := range keys {
-				result.objects = append(result.objects, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(c.bucket.objects[key].data))})
+				result.objects = append(result.objects, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(s.Node.bucket.objects[key].data))})
 			}
 			return result, nil
 		})
@@ -223,7 +243,9 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 	c, keys := s.cluster, slices.Clone(keys)
 	_, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodDelete, Key: keys[0]}, func() (struct{}, error) {
 		for _, key := range keys {
-			if _, exists := c.bucket.objects[key]; exists || c.bucket.originals[key] != nil {
+			if s.usesCopiedBucket() {
+				s.Node.bucket.remove(key)
+			} else if _, exists := c.bucket.objects[key]; exists || c.bucket.originals[key] != nil {
 				c.tracef("bucket deletes %s for %v", key, s.Process)
 				c.checker.observeDeletion(s.Process, key)
 				c.endDamage(key)

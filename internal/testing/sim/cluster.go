@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
 
 // Violation is a broken promise.
 type Violation struct {
-	// Property is "P1" to "P5", "panic", "exit" or "protocol".
+	// Property is "P1" to "P5", or the name of another check, such as "panic" or "balance".
 	Property string
 	Time     time.Duration
 	Message  string
@@ -63,7 +64,7 @@ func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)), trace: trace{output: traceOutput, lastReports: map[*Process]string{}},
 		byIncarnation: map[clustermap.Incarnation]*Process{}, accountNames: make([][]string, settings.ShardCount),
 		network: network{listeners: map[string]*Process{}},
-		bucket:  objectStore{objects: map[string]storedObject{}, originals: map[string][]byte{}},
+		bucket:  newObjectStore(),
 	}
 	c.checker = newChecker(c)
 	c.client = c.NewClient(nil)
@@ -71,7 +72,8 @@ func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 		rack := index % settings.RackCount
 		node := &Node{
 			ID: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", rack), Feed: fmt.Sprintf("f%d", rack*settings.FeedCount/settings.RackCount),
-			IsInSync: c.drawChance(settings.InSyncRatio), cluster: c, index: index, blockCounts: make([]uint8, settings.NodeCount),
+			Disk: new(cachetest.FileSystem), IsInSync: c.drawChance(settings.InSyncRatio),
+			cluster: c, bucket: &c.bucket, index: index, address: fmt.Sprintf("n%d:0", index), blockCounts: make([]uint8, settings.NodeCount),
 		}
 		c.Nodes = append(c.Nodes, node)
 		node.Restart()

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -45,16 +44,65 @@ const (
 	PathSilentPair
 	PathCutOffOwner
 	PathQuiet
+	PathSilentGroup
+	PathIsolatedMinority
+	PathKillWhenReady
+	PathRollingRestart
+	PathRollingKill
+	PathCrashLoop
+	PathStaggeredStart
+	PathSwappedAddresses
+	PathDamagedObject
+	PathDiagnosedObject
+	PathEmptiedBucket
+	PathCopiedBucket
 	PathCount
 )
 
 var pathNames = [PathCount]string{
-	"checked result", "write refused as buffer_full", "write refused as request_expired", "epoch start", "change of commit policy",
-	"commit on witnesses", "answer through the bucket", "backfill", "recovery from one follower and witnesses", "truncation of a follower's log", "follower skips to the durable point",
-	"follower drops durable entries", "fetch", "fetch in several chunks", "follower flushes first", "recovery reads an unsealed stream",
-	"seal", "clean seal", "void seal", "loss report", "committed entry lost as P1 permits", "false declaration of death",
-	"stale owner serves after a false declaration", "manifest swap", "compaction request", "table deletion", "segment deletion",
-	"one node stays silent", "two nodes stay silent", "an owner stays cut off", "cluster becomes quiet",
+	PathResult:                 "checked result",
+	PathBackpressure:           "write refused as buffer_full",
+	PathExpiredRequest:         "write refused as request_expired",
+	PathEpochStart:             "epoch start",
+	PathPolicyChange:           "change of commit policy",
+	PathHedgedCommit:           "commit on witnesses",
+	PathStoredAnswer:           "answer through the bucket",
+	PathBackfill:               "backfill",
+	PathWitnessRecovery:        "recovery from one follower and witnesses",
+	PathTruncation:             "truncation of a follower's log",
+	PathBackfillSkip:           "follower skips to the durable point",
+	PathFollowerLogTrim:        "follower drops durable entries",
+	PathFetch:                  "fetch",
+	PathChunkedFetch:           "fetch in several chunks",
+	PathFollowerFlush:          "follower flushes first",
+	PathStreamFill:             "recovery reads an unsealed stream",
+	PathSeal:                   "seal",
+	PathCleanSeal:              "clean seal",
+	PathVoidSeal:               "void seal",
+	PathLossReport:             "loss report",
+	PathPermittedLoss:          "committed entry lost as P1 permits",
+	PathFalseDeath:             "false declaration of death",
+	PathServiceAfterFalseDeath: "stale owner serves after a false declaration",
+	PathCheckpoint:             "manifest swap",
+	PathCompaction:             "compaction request",
+	PathTableDeletion:          "table deletion",
+	PathSegmentDeletion:        "segment deletion",
+	PathSilentNode:             "one node stays silent",
+	PathSilentPair:             "two nodes stay silent",
+	PathCutOffOwner:            "an owner stays cut off",
+	PathQuiet:                  "cluster becomes quiet",
+	PathSilentGroup:            "three or more nodes stay silent",
+	PathIsolatedMinority:       "a minority reaches only the bucket",
+	PathKillWhenReady:          "a node is killed at ready",
+	PathRollingRestart:         "rolling restart",
+	PathRollingKill:            "rolling kill",
+	PathCrashLoop:              "crash loop",
+	PathStaggeredStart:         "staggered cold start",
+	PathSwappedAddresses:       "cold start on swapped addresses",
+	PathDamagedObject:          "damaged object",
+	PathDiagnosedObject:        "status names a damaged object",
+	PathEmptiedBucket:          "emptied bucket",
+	PathCopiedBucket:           "nodes start on a copy of the bucket",
 }
 
 func (p Path) String() string { return pathNames[p] }
@@ -114,7 +162,6 @@ func (k *checker) coverStart(s *shardHistory, epoch *epochHistory) {
 }
 
 func (k *checker) observeRequest(request *BucketRequest) {
-	k.isMapChanging = k.isMapChanging || request.Method == MethodPut && request.Key == clustermap.Key
 	k.Coverage.countIf(PathCompaction, request.Method == MethodPut && request.Priority == bucket.PriorityCompaction)
 	if request.Method == MethodGet && request.Priority == bucket.PriorityRecovery {
 		stream, _, isSlot := parseSlotKey(request.Key)

@@ -38,7 +38,7 @@ func startInjector(c *Cluster) *injector {
 	kinds := []fault{
 		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
 		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle, i.resetConnections, i.disturbFrames, i.disturbFrameType,
-		i.jumpClock, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
+		i.jumpClock, i.damageDisks, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
 	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {
 		i.faults = slices.DeleteFunc(slices.Clone(kinds), func(fault) bool { return !c.drawChance(enabledRatio) })
@@ -146,26 +146,26 @@ func (i *injector) armTrigger() {
 }
 
 // drawVictims aims at the roles of a random shard. The result is never empty.
-func (i *injector) drawVictims() []*Process {
-	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
-	replicas, witnesses, anyone := i.findProcesses(i.GetConfig(shard).Replicas[:]), i.GetWitnesses(shard), drawOne(i.random, i.Nodes...).Process
+func (c *Cluster) drawVictims() []*Process {
+	shard := record.ShardID(c.random.IntN(c.Settings.ShardCount))
+	replicas, witnesses, anyone := c.findProcesses(c.GetConfig(shard).Replicas[:]), c.GetWitnesses(shard), drawOne(c.random, c.Nodes...).Process
 	if len(replicas) < 2 {
 		return []*Process{anyone}
 	}
-	owner, follower, witness := replicas[0], drawOne(i.random, replicas[1:]...), anyone
+	owner, follower, witness := replicas[0], drawOne(c.random, replicas[1:]...), anyone
 	if len(witnesses) > 0 {
-		witness = drawOne(i.random, witnesses...)
+		witness = drawOne(c.random, witnesses...)
 	}
 	var feed []*Process
-	for _, n := range i.Nodes {
+	for _, n := range c.Nodes {
 		if n.Feed == anyone.Node.Feed {
 			feed = append(feed, n.Process)
 		}
 	}
-	return drawOne(i.random, [][]*Process{
+	return drawOne(c.random, [][]*Process{
 		{owner}, {owner}, {owner}, {follower}, {follower}, {owner, follower}, {owner, follower}, {owner, follower}, replicas[1:], replicas,
 		{witness}, {owner, witness}, {follower, witness}, {owner, follower, witness}, append(witnesses, follower),
-		{i.GetController()}, {i.GetController(), owner}, {anyone}, feed,
+		{c.GetController()}, {c.GetController(), owner}, {anyone}, feed,
 	}...)
 }
 

@@ -17,14 +17,11 @@ import (
 type checker struct {
 	*Cluster
 	current *clustermap.Map
-	// isMapChanging is true from a PUT of the map until a map is stored.
-	isMapChanging bool
-	// quorumPairs has each owner and follower that a map has left without witnesses while both were
-	// up, because of its commit policy or for lack of nodes. It covers the maps since it was last cleared.
-	quorumPairs [][2]clustermap.Incarnation
-	shards      []*shardHistory
-	streams     map[clustermap.Incarnation]*streamHistory
-	writes      map[record.RequestID]*writeHistory
+	// newestCopyKey is that of the newest copy of the map.
+	newestCopyKey string
+	shards        []*shardHistory
+	streams       map[clustermap.Incarnation]*streamHistory
+	writes        map[record.RequestID]*writeHistory
 
 	frameScratch Frame
 }
@@ -37,8 +34,6 @@ type shardHistory struct {
 	// committed is the highest position that a reply has relied on.
 	committed    record.Position
 	lastCommitAt time.Duration
-	// lastWriteAt is when the newest owner last acknowledged a new write. A read or a retry can also commit.
-	lastWriteAt  time.Duration
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
@@ -70,10 +65,11 @@ type logEntry struct {
 	write    *writeHistory
 	// witnesses and holders are the witnesses and replicas that the owner knew to hold the entry when
 	// it was first relied on.
-	witnesses []*Process
-	holders   []*Process
-	// isExcused is set once the entry's loss is known to be permitted.
-	isExcused bool
+	witnesses   []*Process
+	holders     []*Process
+	committedAt time.Duration
+	// isLossPermitted is set once the entry's loss is known to be permitted.
+	isLossPermitted bool
 	// rows is the content of the write's account after the entry, once isEvaluated is set.
 	rows        []record.Row
 	isEvaluated bool
@@ -115,6 +111,10 @@ func (s *shardHistory) findAncestor(end record.Position, epoch record.Epoch) (_ 
 func (s *shardHistory) contains(end, position record.Position) bool {
 	ancestor, isKnown := s.findAncestor(end, position.Epoch)
 	return isKnown && ancestor.Epoch == position.Epoch && ancestor.Index >= position.Index
+}
+
+func (s *shardHistory) isStored(position record.Position) bool {
+	return position.Index <= s.epochs[position.Epoch].storedIndex
 }
 
 func (k *checker) observeSent(frame *Frame) {
@@ -229,6 +229,7 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 		entry, config := s.entries[record.Position{Epoch: position.Epoch, Index: index}], &epoch.config
 		entry.holders = append(k.findProcesses(config.Replicas[:1]), k.listHolders(config.Replicas[1:], epoch.acceptedIndexes[:], index)...)
 		entry.witnesses = k.listHolders(config.Witnesses[:], epoch.hedgedIndexes[:], index)
+		entry.committedAt = k.now
 		k.Coverage.countIf(PathHedgedCommit, len(entry.holders) == 2 && len(entry.witnesses) > 0)
 	}
 	epoch.committedIndex, s.committed = position.Index, record.MaxPosition(s.committed, position)
@@ -272,7 +273,7 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 			epoch, s.id, tracePosition(s.epochs[epoch].base), tracePosition(position), entry.holders, reason)
 	}
 	switch {
-	case entry.isExcused:
+	case entry.isLossPermitted:
 	case position.Index <= s.epochs[position.Epoch].flushedIndex:
 		fail("which was in the bucket")
 	case !k.areDead(entry.holders):
@@ -285,7 +286,7 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 		fail("and no loss report covers it")
 	default:
 		k.tracef("s%d loses %v, as P1 permits", s.id, tracePosition(position))
-		entry.isExcused = true
+		entry.isLossPermitted = true
 		k.Coverage[PathPermittedLoss]++
 	}
 }
@@ -302,7 +303,7 @@ func (k *checker) areDead(processes []*Process) bool {
 // checkFlushed runs at the flush deadline of position.
 func (k *checker) checkFlushed(s *shardHistory, position record.Position, committedAt time.Duration) {
 	entry := s.entries[position]
-	if entry.isExcused || position.Index <= s.epochs[position.Epoch].storedIndex {
+	if entry.isLossPermitted || s.isStored(position) {
 		return
 	}
 	for _, p := range entry.holders {

@@ -219,6 +219,9 @@ func (d dialer) verifyAndConnect(target *Process, deadline time.Duration) {
 }
 
 func (d dialer) connect(target *Process) {
+	if d.Node.bucket != target.Node.bucket {
+		d.cluster.failf("damage", "%v accepted a link from %v, which uses another bucket", target, d.Process)
+	}
 	outbound, inbound := d.newSocket(), target.newSocket()
 	outbound.remote, inbound.remote = inbound, outbound
 	target.handle(func() { target.attach(inbound, false) })

@@ -63,6 +63,8 @@ func (k *checker) observeStored(request *BucketRequest) {
 		err = k.observeMap(request.Data)
 	} else if strings.HasSuffix(request.Key, "/manifest") {
 		err = k.observeManifest(request)
+	} else if strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix) {
+		k.newestCopyKey = max(k.newestCopyKey, request.Key)
 	}
 	k.Coverage.countIf(PathStoredAnswer, isAnswersKey(request.Key))
 	if err != nil {
@@ -123,7 +125,6 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 }
 
 func (k *checker) observeMap(data []byte) error {
-	k.isMapChanging = false
 	next, err := clustermap.Decode(data)
 	if err != nil {
 		return err
@@ -143,9 +144,6 @@ func (k *checker) observeMap(data []byte) error {
 	}
 	for index, s := range k.shards {
 		k.observeConfigs(s, &previous.Shards[index], &next.Shards[index])
-		if config := next.Shards[index].Current(); previous.Shards[index].Current().IsInSync() && !config.IsInSync() {
-			k.recordQuorumPairs(config)
-		}
 	}
 	for _, report := range next.LossReports {
 		if s := k.shards[report.Shard]; !slices.Contains(s.lossReports, report) {
@@ -154,18 +152,6 @@ func (k *checker) observeMap(data []byte) error {
 		}
 	}
 	return nil
-}
-
-func (k *checker) recordQuorumPairs(config *clustermap.Config) {
-	available := slices.DeleteFunc(slices.Clone(k.current.Members), func(member clustermap.Member) bool { return !member.IsAvailable() })
-	if k.current.IsInSync && len(available) >= len(config.Participants()) {
-		return
-	}
-	for _, follower := range config.Replicas[1:] {
-		if k.current.GetState(config.Owner()) == clustermap.Up && k.current.GetState(follower) == clustermap.Up {
-			k.quorumPairs = append(k.quorumPairs, [2]clustermap.Incarnation{config.Owner(), follower})
-		}
-	}
 }
 
 // checkLossReport checks that some owner and follower have both died without a clean seal.
@@ -260,7 +246,7 @@ func (k *checker) observeDeletion(p *Process, key string) {
 		k.checkSlotDeletion(p, key, k.getStream(id), sequence)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
-	} else if copies := k.ListKeys(clustermap.CopyKeyPrefix); !slices.Contains(copies, key) || key == copies[len(copies)-1] {
+	} else if !strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}
 }

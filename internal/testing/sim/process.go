@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
 
 const (
@@ -27,12 +28,17 @@ type Node struct {
 	IsInSync bool
 	// ClockOffset is added to the node's wall clock.
 	ClockOffset time.Duration
+	// Disk holds the cache, and outlives processes.
+	Disk *cachetest.FileSystem
 	// Process is the node's newest process, which may have ended.
 	Process *Process
 
 	cluster *Cluster
+	bucket  *objectStore
 	index   int
-	port    int
+	// address is the endpoint of the node's next process, and moveCount counts its changes.
+	address   string
+	moveCount int
 	// blockCounts has, for each node, the number of partitions that block traffic to it.
 	blockCounts []uint8
 }
@@ -83,6 +89,8 @@ func (p *Process) IsEnded() bool { return p.isEnded }
 
 func (p *Process) isTargeted() bool { return p.isStopRequested || p.isDrainRequested || p.isDeclared }
 
+func (p *Process) usesCopiedBucket() bool { return p.Node.bucket != &p.cluster.bucket }
+
 func (p *Process) isServing() bool { return p.Core != nil && !p.isEnded && !p.isPaused }
 
 // Restart starts a process at the node's endpoint, which proves that earlier ones there are dead.
@@ -96,7 +104,8 @@ func (n *Node) Restart() *Process {
 
 // RestartElsewhere starts a process at a new endpoint, and leaves the previous one as it is.
 func (n *Node) RestartElsewhere() *Process {
-	n.port++
+	n.moveCount++
+	n.address = fmt.Sprintf("%s:%d", n.ID, n.moveCount)
 	return n.startProcess()
 }
 
@@ -104,15 +113,21 @@ func (n *Node) startProcess() *Process {
 	c := n.cluster
 	p := &Process{
 		Node: n, Incarnation: clustermap.Incarnation(c.random.Uint64() | 1), cluster: c,
-		name: fmt.Sprintf("%s.%d", n.ID, len(n.listProcesses())+1), address: fmt.Sprintf("%s:%d", n.ID, n.port), peers: map[*Process]*socketPair{},
+		name: fmt.Sprintf("%s.%d", n.ID, len(n.listProcesses())+1), address: n.address, peers: map[*Process]*socketPair{},
 	}
 	p.endBatch = func() { p.isBatching = false }
-	n.Process, c.processes, c.byIncarnation[p.Incarnation] = p, append(c.processes, p), p
+	n.Process, c.byIncarnation[p.Incarnation] = p, p
+	if !p.usesCopiedBucket() {
+		c.processes = append(c.processes, p)
+	}
 	c.tracef("%v starts as %v at %s, in-sync %t", p, p.Incarnation, p.address, n.IsInSync)
 	c.listen(p)
 	config := p.getCoreConfig()
 	executor{p}.Spawn(func(ctx context.Context) func() {
 		initial, err := clustermap.LoadOrCreate(ctx, bucket.Client{Store: config.Store, Runtime: config.Executor}, config.Identity, c.Settings.ShardCount)
+		if err == nil {
+			config.Storage.Cache, err = p.openCache(initial.ClusterID)
+		}
 		return func() {
 			if err != nil {
 				config.OnExit(err)
@@ -189,6 +204,10 @@ func (p *Process) setTimer(at time.Duration) {
 func (p *Process) exit() {
 	c := p.cluster
 	c.tracef("%v exits: %v", p, p.ExitErr)
+	if p.usesCopiedBucket() {
+		p.end(false)
+		return
+	}
 	isExpected := p.isStopRequested
 	switch {
 	case errors.Is(p.ExitErr, core.ErrDeclaredDead), errors.Is(p.ExitErr, logstream.ErrSealed):
@@ -196,7 +215,7 @@ func (p *Process) exit() {
 		isExpected = c.GetMap().GetState(p.Incarnation) == clustermap.Dead
 	case p.ExitErr != nil:
 		// A process refuses to take the node ID of a live one, or of one that it has just heard.
-		isExpected = errors.Is(p.ExitErr, core.ErrNodeIDInUse) && p.Node.port > 0 || c.mayReportCorruption()
+		isExpected = errors.Is(p.ExitErr, core.ErrNodeIDInUse) && p.Node.moveCount > 0 || c.mayReportCorruption()
 	}
 	if !isExpected {
 		c.failf("exit", "%v exited without a request, with the error %v", p, p.ExitErr)

@@ -193,3 +193,15 @@ func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
 	}
 	c.RequireWritable()
 }
+
+// A witness crashes just before the pair, and is marked down first. Only the larger cluster can replace it.
+func TestSilentPairAfterCrashOfWitnessDoesNotBlockShard(t *testing.T) {
+	for _, nodeCount := range []int{6, 9} {
+		c := startCluster(t, NewSettings(nodeCount))
+		owner, follower := c.GetOwner(0), c.GetFollowers(0)[0]
+		c.GetWitnesses(0)[0].Crash()
+		owner.CrashSilently()
+		follower.CrashSilently()
+		c.RequireWritable()
+	}
+}

@@ -91,10 +91,6 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	var revealed record.Position
 	if call.frameType == wire.FrameWrite {
 		revealed = k.findWriteResult(s, call, end, reply)
-		// The first epoch has no start entry.
-		if reply.Failure == nil && revealed.Epoch == max(s.startedEpoch, 1) && revealed.IsAfter(arrived.committed) {
-			s.lastWriteAt = k.now
-		}
 	} else {
 		revealed = k.findQueryResult(s, call, arrived.committed, end, reply)
 	}

@@ -6,10 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/core/peer"
-	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -18,8 +15,6 @@ const (
 	// quietPeriod is longer than any interval at which a node may have background work.
 	quietPeriod  = 25 * time.Second
 	quietTimeout = 5 * time.Minute
-	// suspicionWindow covers a map that was planned before a silent death could be suspected.
-	suspicionWindow = 2 * peer.SilenceTimeout
 )
 
 // Result is the outcome of one seed.
@@ -40,6 +35,23 @@ type run struct {
 	silent []*Process
 }
 
+var phases = []struct {
+	name string
+	play func(*run)
+}{
+	{"faults", (*run).injectFaults},
+	{"repair", (*run).recover},
+	{"silent nodes", (*run).maybeSilenceNodes},
+	{"cut-off owner", (*run).maybeCutOffOwner},
+	{"isolated minority", (*run).maybeIsolateMinority},
+	{"restarts", (*run).maybeRestartNodes},
+	{"quiet", (*run).maybeQuiesce},
+	{"copied bucket", (*run).maybeCopyBucket},
+	{"emptied bucket", (*run).maybeEmptyBucket},
+	{"damaged object", (*run).maybeDamageObject},
+	{"cold start", (*run).coldStart},
+}
+
 // RunSeed simulates the cluster, workload and faults that seed selects. A readable trace goes to
 // traceOutput unless it is nil.
 func RunSeed(seed uint64, traceOutput io.Writer) Result {
@@ -47,16 +59,15 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	defer c.Close()
 	c.tracef("settings %+v", c.Settings)
 	r := &run{Cluster: c, load: startWorkload(c)}
-	for _, phase := range []func(){r.injectFaults, r.recover, r.maybeSilenceNodes, r.maybeCutOffOwner, r.maybeQuiesce, r.coldStart} {
-		if c.violation == nil {
-			phase()
+	var err error
+	for _, phase := range phases {
+		c.tracef("phase: %s", phase.name)
+		if phase.play(r); c.violation != nil {
+			err = fmt.Errorf("seed %d: phase %q: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace", seed, phase.name, c.Err(), seed)
+			break
 		}
 	}
-	result := Result{TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
-	if err := c.Err(); err != nil {
-		result.Err = fmt.Errorf("seed %d: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace", seed, err, seed)
-	}
-	return result
+	return Result{Err: err, TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
 }
 
 func (r *run) injectFaults() {
@@ -66,13 +77,16 @@ func (r *run) injectFaults() {
 	i := startInjector(r.Cluster)
 	r.onExit = i.scheduleReplacement
 	r.RunFor(r.drawDuration(4*time.Second, 24*time.Second))
+	if r.drawChance(0.3) {
+		r.killWhenReady(i)
+	}
 	i.repairAll()
 }
 
 // recover does what an operator must do after the faults, and then demands P5.
 func (r *run) recover() {
 	r.onExit = func(p *Process) { r.After(restartDelay, func() { r.replace(p) }) }
-	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool { return p.isEnded || p.isTargeted() || p.Node.port > 0 })
+	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool { return p.isEnded || p.isTargeted() || p.Node.moveCount > 0 })
 	if isIntact && r.GetOwner(0) != nil && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
 		r.silence(PathSilentNode, r.GetOwner(0))
 	}
@@ -110,117 +124,6 @@ func (r *run) replace(p *Process) {
 	}
 }
 
-func (r *run) silence(path Path, victims ...*Process) {
-	r.Coverage[path]++
-	for _, p := range victims {
-		p.CrashSilently()
-	}
-	r.silent = victims
-}
-
-// endSilence replaces the silent processes, after checking that the others need no help.
-func (r *run) endSilence() {
-	if len(r.silent) > 0 && len(r.Nodes)-len(r.silent) >= 3 {
-		r.RequireReady()
-	}
-	for _, p := range r.silent {
-		r.replace(p)
-	}
-	r.silent = nil
-}
-
-// isSettled reports whether every shard depends only on processes that serve, and that no
-// operator's request in flight can take away.
-func (r *run) isSettled() bool {
-	return r.GetStatus().MapVersion == r.GetMap().Version && !slices.ContainsFunc(r.GetMap().Shards, func(shard clustermap.Shard) bool {
-		participants := shard.Current().Participants()
-		return shard.DurableEpoch != shard.Current().Epoch ||
-			slices.ContainsFunc(r.findProcesses(participants[:]), func(p *Process) bool { return !p.isServing() || p.isTargeted() })
-	})
-}
-
-// maybeCutOffOwner demands P5 while one owner runs on with a fault that does not end.
-func (r *run) maybeCutOffOwner() {
-	if !r.drawChance(0.25) || !r.isSettled() {
-		return
-	}
-	r.Coverage[PathCutOffOwner]++
-	owner := r.GetOwner(0)
-	side := []*Node{owner.Node}
-	others := drawOne(r.random, r.listOtherNodes(side), listNodes(r.GetFollowers(0)), []*Node{r.GetController().Node})
-	var repair func()
-	switch r.random.IntN(7) {
-	case 0:
-		owner.Pause()
-		repair = owner.Resume
-	case 1:
-		repair = r.PartitionOneWay(side, others).Heal
-	case 2:
-		repair = r.PartitionOneWay(others, side).Heal
-	case 3:
-		r.tracef("%v loses the bucket", owner)
-		repair = r.InterceptRequests(func(request *BucketRequest) Action {
-			if request.Process == owner {
-				return Drop
-			}
-			return Pass
-		}).Remove
-	case 4:
-		repair = r.Throttle(side, others, drawOne(r.random, 300, 1000, 5000))
-	default:
-		repair = r.Partition(side, others).Heal
-	}
-	// The owner may accept writes at first, and the cluster must not relapse later.
-	for range 2 {
-		r.RunFor(r.drawDuration(0, logstream.FlushDeadline))
-		r.RequireWritable()
-	}
-	repair()
-	r.RequireWritable()
-	r.RequireReady()
-}
-
-// maybeSilenceNodes demands P5 without any operator: after one death, or after two under in-sync.
-func (r *run) maybeSilenceNodes() {
-	if !r.drawChance(0.4) {
-		return
-	}
-	r.RunFor(r.drawDuration(0, time.Second))
-	// A map that is already on its way may leave a shard without witnesses.
-	survivesTwo := !r.checker.isMapChanging
-	for shard := range record.ShardID(r.Settings.ShardCount) {
-		survivesTwo = survivesTwo && r.GetConfig(shard).IsInSync()
-	}
-	switch first := drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()); {
-	case !r.isSettled():
-		return
-	case survivesTwo:
-		second := drawOne(r.random, append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)...)
-		r.silencePair(first, second)
-	default:
-		r.silence(PathSilentNode, first)
-	}
-	r.RequireWritable()
-	r.endSilence()
-	r.RequireReady()
-}
-
-// silencePair restarts the two only if a map takes their shard's witnesses before they can be suspected,
-// and leaves them its owner and a follower. Such a shard must wait for them. The deadline of P5 runs on.
-func (r *run) silencePair(first, second *Process) {
-	r.silence(PathSilentPair, slices.Compact([]*Process{first, second})...)
-	r.checker.quorumPairs = nil
-	r.After(suspicionWindow, func() {
-		if slices.ContainsFunc(r.checker.quorumPairs, func(pair [2]clustermap.Incarnation) bool {
-			return slices.Contains(pair[:], first.Incarnation) && slices.Contains(pair[:], second.Incarnation) && first != second
-		}) {
-			r.tracef("a shard lost its witnesses before %v and %v were suspected", first, second)
-			r.replace(first)
-			r.replace(second)
-		}
-	})
-}
-
 // maybeQuiesce demands that an idle cluster collects its garbage and then leaves the bucket alone.
 func (r *run) maybeQuiesce() {
 	if !r.drawChance(0.1) {
@@ -235,6 +138,9 @@ func (r *run) maybeQuiesce() {
 			r.failf("P5", "the quiet cluster keeps %d configurations of shard %d", len(shard.Configs), index)
 		}
 	}
+	if memberCount := len(r.GetMap().Members); memberCount > len(r.Nodes) {
+		r.failf("map size", "the quiet cluster of %d nodes keeps %d members", len(r.Nodes), memberCount)
+	}
 	for _, key := range r.ListKeys(logstream.KeyPrefix) {
 		// A PUT that lands after the deletion of its segment is found only by a later listing.
 		if id, sequence, isSlot := parseSlotKey(key); isSlot && r.checker.getStream(id).isUncollected(sequence) {
@@ -246,8 +152,8 @@ func (r *run) maybeQuiesce() {
 	r.RunFor(r.drawDuration(0, 2*time.Second))
 }
 
-// coldStart kills everything one flush deadline after the last write, and audits from the bucket alone.
-func (r *run) coldStart() {
+// killAllNodesAfterFlush pauses the load, and kills every process one flush deadline after the last commit.
+func (r *run) killAllNodesAfterFlush() {
 	r.load.isPaused = true
 	r.RunUntil(readyTimeout, func() bool { return r.load.pendingCount == 0 })
 	r.RunFor(logstream.FlushDeadline)
@@ -256,13 +162,16 @@ func (r *run) coldStart() {
 		return !slices.ContainsFunc(r.checker.shards, func(s *shardHistory) bool { return r.now-s.lastCommitAt < logstream.FlushDeadline })
 	})
 	r.tracef("cold start")
-	lossCount := r.Coverage[PathPermittedLoss]
 	for _, p := range r.processes {
 		p.Crash()
 	}
-	for _, n := range r.Nodes {
-		r.After(r.drawDuration(0, time.Second), func() { n.Restart() })
-	}
+}
+
+// coldStart audits from the bucket alone.
+func (r *run) coldStart() {
+	r.killAllNodesAfterFlush()
+	lossCount := r.Coverage[PathPermittedLoss]
+	r.startAllNodes()
 	r.load.audit()
 	if r.Coverage[PathPermittedLoss] > lossCount {
 		r.failf("P1", "the cold start lost committed entries")

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -16,6 +15,8 @@ import (
 const (
 	// FailoverDeadline is the bound of P5.
 	FailoverDeadline = 15 * time.Second
+	// coldStartDeadline is the bound for a shard whose replicas have all ended.
+	coldStartDeadline = 30 * time.Second
 	// readyTimeout covers a drain that runs into its own timeout, and the restart after it.
 	readyTimeout = 60 * time.Second
 	pollInterval = 250 * time.Millisecond
@@ -178,48 +179,60 @@ func (c *Cluster) RequireReady() bool {
 // RequireWritable runs the cluster until every shard has acknowledged a new write, and returns the
 // time that took. It records a violation if that is longer than FailoverDeadline.
 func (c *Cluster) RequireWritable() time.Duration {
-	startedAt, pendingCount := c.now, c.Settings.ShardCount
-	// failures has the last failure of each shard that has not acknowledged a write.
-	failures := slices.Repeat([]*record.Error{errNoReply}, pendingCount)
-	var startProbe func(shard record.ShardID)
-	startProbe = func(shard record.ShardID) {
-		probe := c.NewPut(c.FindAccount(shard, 0), "probe", "")
+	return c.requireWritable(c.listShards(), FailoverDeadline)
+}
+
+func (c *Cluster) listShards() []record.ShardID {
+	shards := make([]record.ShardID, c.Settings.ShardCount)
+	for index := range shards {
+		shards[index] = record.ShardID(index)
+	}
+	return shards
+}
+
+func (c *Cluster) requireWritable(shards []record.ShardID, timeout time.Duration) time.Duration {
+	startedAt, pendingCount := c.now, len(shards)
+	for _, shard := range shards {
+		shardTimeout := timeout
+		if c.hasLostAllReplicas(shard) {
+			shardTimeout = max(timeout, c.Settings.getRestoreDeadline())
+		}
+		c.startProbe(shard, shardTimeout, func() { pendingCount-- })
+	}
+	c.RunUntil(timeout+coldStartDeadline, func() bool { return pendingCount == 0 })
+	return c.now - startedAt
+}
+
+func (c *Cluster) hasLostAllReplicas(shard record.ShardID) bool {
+	return slices.ContainsFunc(c.GetMap().Shards[shard].Unsuperseded(), func(config clustermap.Config) bool {
+		return !slices.ContainsFunc(c.findProcesses(config.Replicas[:]), func(p *Process) bool { return !p.isEnded && !p.isStopRequested && !c.checker.isDead(p) })
+	})
+}
+
+func (c *Cluster) newProbe(shard record.ShardID) *Call {
+	return c.NewPut(c.FindAccount(shard, 0), "probe", "")
+}
+
+// startProbe sends new writes to shard until one is acknowledged, and then calls onWritable. It
+// records a violation after timeout, and does not advance time.
+func (c *Cluster) startProbe(shard record.ShardID, timeout time.Duration, onWritable func()) {
+	lastFailure := errNoReply
+	var send func()
+	send = func() {
+		probe := c.newProbe(shard)
 		probe.onDone = func() {
-			if failures[shard] = probe.Failure; probe.IsOK() {
-				pendingCount--
+			if lastFailure = probe.Failure; probe.IsOK() {
+				onWritable()
 			} else {
-				c.After(pollInterval/4, func() { startProbe(shard) })
+				c.After(pollInterval/4, send)
 			}
 		}
 		c.client.Start(probe, time.Second)
 	}
-	for shard := range record.ShardID(len(failures)) {
-		startProbe(shard)
-	}
-	isWritable := func() bool { return pendingCount == 0 }
-	// P3 requires the refusals of a full owner, so the probe gets until the oldest request IDs expire.
-	if !c.RunUntil(FailoverDeadline, isWritable) && (!c.areOwnersFull(failures) || !c.RunUntil(record.RequestIDLifetime, isWritable)) {
-		shard := slices.IndexFunc(failures, func(failure *record.Error) bool { return failure != nil })
-		c.failf("P5", "shard %d is not writable after %v: %v", shard, FailoverDeadline, failures[max(shard, 0)])
-	}
-	return c.now - startedAt
-}
-
-// areOwnersFull reports whether every failure is a refusal by an owner that has just acknowledged other
-// writes, or whose request IDs take nine tenths of its memtable limit.
-func (c *Cluster) areOwnersFull(failures []*record.Error) bool {
-	for shard, failure := range failures {
-		if failure == nil {
-			continue
+	send()
+	c.After(timeout, func() {
+		if lastFailure != nil {
+			c.failf("P5", "shard %d is not writable after %v: %v", shard, timeout, lastFailure)
 		}
-		owner := c.GetOwner(record.ShardID(shard))
-		if failure.Code != record.CodeBufferFull || owner == nil || owner.Core == nil {
-			return false
-		}
-		isCommitting := c.now-c.checker.shards[shard].lastWriteAt < logstream.FlushDeadline
-		if !isCommitting && owner.Core.GetSnapshot().Storage.RequestBytes < c.Settings.Storage.MemtableLimitBytes/10*9 {
-			return false
-		}
-	}
-	return true
+	})
 }

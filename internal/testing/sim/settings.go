@@ -22,6 +22,9 @@ type Settings struct {
 	InitialNodeCount int
 	DeclareDeadAfter time.Duration
 
+	// CacheMemoryBytes is 0 for no cache, and CacheDiskBytes is 0 for none on disk.
+	CacheMemoryBytes, CacheDiskBytes int64
+
 	// NetworkDelay, BucketLatency and TaskDelay are upper bounds: of a packet's way, of a request's
 	// round trip, and of the start and the completion of a task.
 	NetworkDelay, BucketLatency, TaskDelay time.Duration
@@ -54,7 +57,7 @@ func drawSettings(seed uint64) Settings {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := NewSettings(drawOne(random, 3, 3, 4, 4, 5, 6, 6, 7, 7, 8, 9))
 	s.Seed, s.ShardCount = seed, drawOne(random, 1, 1, 2, 2, 3, 4)
-	if random.IntN(50) == 0 {
+	if random.IntN(25) == 0 {
 		// Rebalancing needs more shards than nodes.
 		s.ShardCount = 16
 	}
@@ -74,14 +77,20 @@ func drawSettings(seed uint64) Settings {
 		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
 		BlockBytes: drawOne(random, 128, 1024), TableBytes: drawOne(random, 1000, 1<<16), BackgroundParallelism: drawOne(random, 1, 2),
 	}
+	s.CacheMemoryBytes, s.CacheDiskBytes = drawOne[int64](random, 0, 8000, 1<<18, 1<<18), drawOne[int64](random, 0, 50_000, 1<<26, 1<<26)
 	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
 	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
-	// A node's window holds dozens of ordinary segments. One that holds a few meets P5 only on a fast bucket.
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
-	if s.BucketLatency > 100*time.Millisecond {
-		s.Limits.StreamReadBytes = 8 * s.Limits.BufferBytes
-	}
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	return s
+}
+
+// getRestoreDeadline bounds a recovery that may have to read sealed streams. With a window of a few
+// segments on a slow bucket, its GETs run almost one at a time, so only a cold start's bound applies.
+func (s *Settings) getRestoreDeadline() time.Duration {
+	if s.BucketLatency > 100*time.Millisecond && s.Limits.StreamReadBytes < 20_000 {
+		return coldStartDeadline
+	}
+	return FailoverDeadline
 }

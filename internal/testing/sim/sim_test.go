@@ -153,25 +153,6 @@ func TestLossOfBothHoldersIsReported(t *testing.T) {
 	}
 }
 
-func TestOnlyNewWriteExtendsFailoverDeadline(t *testing.T) {
-	c := startCluster(t, NewSettings(4))
-	refusals := []*record.Error{record.Errorf(record.CodeBufferFull, "full")}
-	write := c.Execute(c.NewPut("account", "key", "value"))
-	if !c.areOwnersFull(refusals) || c.areOwnersFull([]*record.Error{errNoReply}) {
-		t.Fatal("after a new write, expected an extension for buffer_full and for no other failure")
-	}
-	c.RunFor(logstream.FlushDeadline)
-	c.GetOwner(0).Crash()
-	requireValue(t, c, "key", "value")
-	retry := c.Wait(c.Send(c.GetOwner(0), write))
-	if commitAge := c.now - c.checker.shards[0].lastCommitAt; !retry.IsOK() || commitAge >= logstream.FlushDeadline {
-		t.Fatalf("the retry failed with %v and the last commit is %v old, expected a success and a recent commit", retry.Failure, commitAge)
-	}
-	if c.areOwnersFull(refusals) {
-		t.Error("a read and a retry extended the deadline")
-	}
-}
-
 func TestCheckerNoticesLostSegment(t *testing.T) {
 	c := startCluster(t, NewSettings(3))
 	requirePut(t, c, "key", "value")

@@ -15,16 +15,13 @@ const (
 	maxLateCopyCount = 16
 )
 
-var (
-	collectionNames = [][]byte{[]byte(defaultCollection), []byte("c1")}
-	keyNames        = [][]byte{[]byte("k0"), []byte("k1"), []byte("k2")}
-)
+var collectionNames = [][]byte{[]byte(defaultCollection), []byte("c1")}
 
 // workload sends random calls on a few records of a few accounts, so that they conflict.
 type workload struct {
 	*Cluster
-	clients  []*Client
-	accounts [][]byte
+	clients            []*Client
+	accounts, keyNames [][]byte
 	// revisions has the last revision that was acknowledged for each account and each record.
 	revisions map[[3]string]record.Position
 	// pastWrites are candidates for a late copy.
@@ -48,6 +45,10 @@ func startWorkload(c *Cluster) *workload {
 		for index := range drawOne(c.random, 1, 2, 4) {
 			w.accounts = append(w.accounts, []byte(c.FindAccount(shard, index)))
 		}
+	}
+	// Few keys make calls conflict. Many make a collection longer than its cached head.
+	for index := range drawOne(c.random, 3, 3, 3, 40) {
+		w.keyNames = append(w.keyNames, fmt.Append(nil, "k", index))
 	}
 	w.startCalls()
 	return w
@@ -117,10 +118,13 @@ func (w *workload) drawQuery(account []byte) *Call {
 	}
 	switch query.Kind {
 	case record.QueryRecord:
-		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, keyNames...)
+		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, w.keyNames...)
 	case record.QueryRecords:
-		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, nil, nil, drawOne(w.random, keyNames...))
-		query.Limit, query.Reverse = 1+w.random.IntN(len(keyNames)), w.drawChance(0.5)
+		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, nil, nil, drawOne(w.random, w.keyNames...))
+		query.Limit, query.Reverse = 1+w.random.IntN(min(len(w.keyNames), 12)), w.drawChance(0.5)
+		if start, end := drawOne(w.random, w.keyNames...), drawOne(w.random, w.keyNames...); w.drawChance(0.4) && string(start) < string(end) {
+			query.Start, query.End = drawOne(w.random, nil, start), drawOne(w.random, nil, end)
+		}
 	default:
 	}
 	return w.NewQuery(query)
@@ -147,7 +151,7 @@ func (w *workload) drawWrite(account []byte) *Call {
 }
 
 func (w *workload) drawOperation(account []byte) record.Operation {
-	operation := record.Operation{Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, keyNames...), Delete: w.drawChance(0.2)}
+	operation := record.Operation{Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, w.keyNames...), Delete: w.drawChance(0.2)}
 	if !operation.Delete {
 		operation.Value = fmt.Appendf(nil, "%*x", w.random.IntN(w.maxValueBytes+1), w.random.Uint32())
 	}
@@ -160,12 +164,19 @@ func (w *workload) drawOperation(account []byte) record.Operation {
 	return operation
 }
 
+func (w *workload) newExports() (calls []*Call) {
+	for _, account := range w.accounts {
+		calls = append(calls, w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}))
+	}
+	return calls
+}
+
 // audit reads every account and demands P5 meanwhile. The checker compares each reply with the
 // committed log. A read may outlast the failover, since one account can span dozens of tiny tables.
 func (w *workload) audit() {
-	var calls []*Call
-	for _, account := range w.accounts {
-		calls = append(calls, w.client.Start(w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}), readyTimeout))
+	calls := w.newExports()
+	for _, call := range calls {
+		w.client.Start(call, readyTimeout)
 	}
 	w.RequireWritable()
 	for _, call := range calls {

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/storage/cache"
+)
+
+// openCache returns the cache of a new process, on the disk that its predecessors used, or nil.
+func (p *Process) openCache(clusterID string) (*cache.Cache, error) {
+	settings := &p.cluster.Settings
+	if settings.CacheMemoryBytes == 0 {
+		return nil, nil
+	}
+	config := cache.Config{MemoryLimitBytes: settings.CacheMemoryBytes, ClusterID: clusterID, Logger: p.cluster.newLogger(p)}
+	if settings.CacheDiskBytes > 0 {
+		config.DiskLimitBytes, config.FileSystem = settings.CacheDiskBytes, p.Node.Disk
+	}
+	return cache.New(config)
+}
+
+// damageDisks fills disks, or corrupts, truncates, removes or exchanges their files.
+func (i *injector) damageDisks(victims []*Process) {
+	for _, n := range listNodes(victims) {
+		i.tracef("%v has its disk damaged", n)
+		if i.drawChance(0.3) {
+			n.Disk.IsFull = true
+			i.scheduleRepair(func() { n.Disk.IsFull = false })
+		}
+		files := n.Disk.Files
+		names := slices.Sorted(maps.Keys(files))
+		for _, name := range names {
+			switch content := files[name]; i.random.IntN(6) {
+			case 0:
+				delete(files, name)
+			case 1:
+				files[name] = content[:i.random.IntN(len(content)+1)]
+			case 2:
+				files[name] = slices.Clone(files[drawOne(i.random, names...)])
+			case 3:
+				if len(content) > 0 {
+					content[i.random.IntN(len(content))] ^= 1
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// damageDeadline is the time within which status must name a damaged object that affects a shard, and
+// within which service must return after its repair.
+const damageDeadline = 30 * time.Second
+
+// getForeignBucket returns the objects of another cluster, which has some of every kind.
+var getForeignBucket = sync.OnceValue(func() map[string][]byte {
+	settings := NewSettings(3)
+	settings.ShardCount, settings.Storage.CheckpointAge = 4, time.Second
+	c := NewCluster(settings, nil)
+	defer c.Close()
+	objects := map[string][]byte{}
+	for range 4 {
+		c.RequireWritable()
+		c.RunFor(logstream.FlushDeadline / 2)
+		maps.Copy(objects, c.SnapshotBucket())
+		c.GetOwner(0).Node.Restart()
+	}
+	return objects
+})
+
+// classifyObject returns the kind of an object, such as "manifest".
+func classifyObject(key string, data []byte) string {
+	_, _, isSlot := parseSlotKey(key)
+	_, isTable := table.ParseObjectKey(key)
+	switch directory, _, _ := strings.Cut(key, "/"); {
+	case isSlot && logstream.IsSeal(len(data)):
+		return "seal"
+	case isSlot:
+		return "segment"
+	case isTable:
+		return "table"
+	case directory == "streams" || directory == "shards":
+		return path.Base(key)
+	default:
+		return directory
+	}
+}
+
+// maybeDamageObject removes or replaces one object while the nodes run or are stopped, and restores it
+// later. Meanwhile no result may be wrong and no needed object deleted, as always.
+func (r *run) maybeDamageObject() {
+	if !r.drawChance(0.12) || !r.pollUntil(settleTimeout, r.isSettled) {
+		return
+	}
+	isStopped := r.drawChance(0.4)
+	if isStopped {
+		r.killAllNodesAfterFlush()
+	}
+	key := r.drawObjectKey()
+	r.SetObject(key, r.drawDamagedContent(key))
+	r.Coverage[PathDamagedObject]++
+	if isStopped {
+		r.startAllNodes()
+		r.load.isPaused = false
+	} else if r.drawChance(0.5) {
+		r.GetOwner(drawOne(r.random, r.listAffectedShards(key)...)).Node.Restart()
+	}
+	r.RunFor(r.drawSkewedDuration(damageDeadline))
+	r.requireServiceOrDiagnosis(key)
+	affected := r.listAffectedShards(key)
+	r.requireWritable(slices.DeleteFunc(r.listShards(), func(shard record.ShardID) bool { return slices.Contains(affected, shard) }), FailoverDeadline)
+	r.restoreAndRequireService()
+}
+
+func (r *run) restoreAndRequireService() {
+	r.RestoreObjects()
+	r.requireWritable(r.listShards(), damageDeadline)
+	var failure error
+	if !r.pollUntil(readyTimeout, func() bool { failure = r.checkService(); return failure == nil }) {
+		r.failf("damage", "service has not returned %v after the repair: %v", readyTimeout, failure)
+	}
+	r.RequireReady()
+}
+
+// drawObjectKey makes each kind of object equally likely.
+func (r *run) drawObjectKey() string {
+	keysByKind := map[string][]string{}
+	for _, key := range r.bucket.keys {
+		if kind := classifyObject(key, r.GetObject(key)); kind != "segment" || r.checker.isSegmentReferenced(key) {
+			keysByKind[kind] = append(keysByKind[kind], key)
+		}
+	}
+	return drawOne(r.random, keysByKind[drawOne(r.random, slices.Sorted(maps.Keys(keysByKind))...)]...)
+}
+
+// isSegmentReferenced reports whether a later slot says that the segment was stored. The loss of any
+// other segment leaves no evidence, which the guarantees state.
+func (k *checker) isSegmentReferenced(key string) bool {
+	id, sequence, _ := parseSlotKey(key)
+	stream := k.getStream(id)
+	return sequence < stream.flushedCount && (stream.isSealed || sequence < stream.segments[stream.flushedCount-1].FlushedCount)
+}
+
+// drawDamagedContent returns nil for a missing object, or a corrupt, foreign, older or newer one.
+func (r *run) drawDamagedContent(key string) []byte {
+	original, foreign := r.GetObject(key), getForeignBucket()
+	kind, candidates := classifyObject(key, original), [][]byte{nil, nil}
+	if corrupt := slices.Clone(original); len(corrupt) > 0 {
+		corrupt[r.random.IntN(len(corrupt))] ^= 1
+		candidates = append(candidates, corrupt)
+	}
+	foreignKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(foreign)), func(other string) bool {
+		return classifyObject(other, foreign[other]) != kind || foreign[key] != nil && other != key
+	})
+	if len(foreignKeys) > 0 {
+		candidates = append(candidates, foreign[drawOne(r.random, foreignKeys...)])
+	}
+	// The map's newest copy is the evidence of its version.
+	isDetectable := key != clustermap.Key || r.GetObject(clustermap.GetCopyKey(r.GetMap())) != nil
+	if versions := r.bucket.olderVersions[key]; len(versions) > 0 && isDetectable {
+		candidates = append(candidates, versions[len(versions)-1], drawOne(r.random, versions...))
+	}
+	if kind == "manifest" {
+		newer := *r.checker.shards[r.listAffectedShards(key)[0]].manifest
+		newer.Epoch += 1000
+		candidates = append(candidates, newer.Encode())
+	}
+	return drawOne(r.random, candidates...)
+}
+
+func (r *run) listAffectedShards(key string) []record.ShardID {
+	if id, isTable := table.ParseObjectKey(key); isTable {
+		return []record.ShardID{id.Shard}
+	}
+	if shard, isManifest := manifest.ParseObjectKey(key); isManifest {
+		return []record.ShardID{shard}
+	}
+	return r.listShards()
+}
+
+// requireServiceOrDiagnosis requires that every shard serves, or that an operator is told the key.
+func (r *run) requireServiceOrDiagnosis(key string) {
+	var failure error
+	if !r.pollUntil(damageDeadline, func() bool {
+		if failure = nil; !r.isDiagnosed(key) {
+			failure = r.checkService()
+		}
+		return failure == nil
+	}) && !r.isDiagnosed(key) {
+		r.failf("damage", "status does not name %s after %v, although %v; problems %+v", key, damageDeadline, failure, r.GetStatus().Problems)
+	}
+	r.Coverage.countIf(PathDiagnosedObject, r.isDiagnosed(key))
+}
+
+// isDiagnosed reports whether status names key, or a process that could not start does.
+func (r *run) isDiagnosed(key string) bool {
+	return strings.Contains(fmt.Sprint(r.GetStatus().Problems), key) || slices.ContainsFunc(r.processes, func(p *Process) bool {
+		return p.Core == nil && p.ExitErr != nil && strings.Contains(p.ExitErr.Error(), key)
+	})
+}
+
+// checkService writes to every shard and reads every account, and returns the first failure.
+func (r *run) checkService() error {
+	calls := r.load.newExports()
+	for _, shard := range r.listShards() {
+		calls = append(calls, r.newProbe(shard))
+	}
+	for _, call := range calls {
+		r.client.Start(call, FailoverDeadline)
+	}
+	for _, call := range calls {
+		if !r.Wait(call).IsDone || !isResult(&wire.Reply{Failure: call.Failure}) {
+			return fmt.Errorf("%v failed: %w", call, call.Failure)
+		}
+	}
+	return nil
+}
+
+// maybeEmptyBucket removes every object under running nodes, which must then refuse writes.
+func (r *run) maybeEmptyBucket() {
+	// A process that starts on the empty bucket finds no evidence of the cluster, which the guarantees state.
+	if !r.drawChance(0.01) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+		return
+	}
+	r.Coverage[PathEmptiedBucket]++
+	for _, key := range r.ListKeys("") {
+		r.RemoveObject(key)
+	}
+	r.RunFor(damageDeadline)
+	for _, shard := range r.listShards() {
+		if r.Wait(r.client.Start(r.newProbe(shard), 0)).IsOK() {
+			r.failf("damage", "shard %d acknowledges writes %v after the bucket was emptied", shard, damageDeadline)
+		}
+	}
+	if cluster := r.GetStatus(); cluster.Ready || !r.isDiagnosed(clustermap.Key) {
+		r.failf("damage", "%v after the bucket was emptied, status says ready %t with the problems %+v", damageDeadline, cluster.Ready, cluster.Problems)
+	}
+	r.restoreAndRequireService()
+}
+
+// maybeCopyBucket starts nodes on a copy of the bucket, with new IDs or those of members. They reach the
+// cluster, but must get no link to it and must exit.
+func (r *run) maybeCopyBucket() {
+	if !r.drawChance(0.02) || !r.pollUntil(settleTimeout, r.isSettled) {
+		return
+	}
+	r.Coverage[PathCopiedBucket]++
+	copied, prefix := newObjectStore(), drawOne(r.random, "n", "copy")
+	copied.objects, copied.keys = maps.Clone(r.bucket.objects), r.ListKeys("")
+	var processes []*Process
+	for _, original := range r.Nodes[:3] {
+		n := *original
+		n.ID, n.address, n.bucket, n.Disk = fmt.Sprint(prefix, n.index), fmt.Sprint("copy:", n.index), &copied, new(cachetest.FileSystem)
+		processes = append(processes, n.startProcess())
+	}
+	if !r.RunUntil(damageDeadline, func() bool { return !slices.ContainsFunc(processes, func(p *Process) bool { return !p.isEnded }) }) {
+		r.failf("damage", "some of %v still run %v after their start on a copy of the bucket", processes, damageDeadline)
+	}
+	r.RequireWritable()
+}
