@@ -18,6 +18,9 @@ const (
 	// MaxCommitDelay is the age of an uncommitted entry beyond which its shard refuses all writes. They
 	// would otherwise queue for as long as the buffer lasts, and all time out.
 	MaxCommitDelay = time.Second
+	// maxReadBurstBytes bounds the results of one round trip for a shard's heavy accounts. Queries are so
+	// small that one read from a socket could otherwise occupy the event loop before any delay is measured.
+	maxReadBurstBytes = 2 << 20
 	// An account's share of a resource's reserve is 1/reserveShareDivisor of what is left of it.
 	reserveShareDivisor = 16
 	// inheritancePeriod is long enough to checkpoint an inherited log on a slow bucket. That takes a
@@ -127,9 +130,10 @@ func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
 	return nil
 }
 
-// AdmitRead charges the account for a read, or returns why it is refused.
-func (r Request) AdmitRead() *record.Error {
-	if r.causesQueue() {
+// AdmitRead charges the account for a read, or returns why it is refused. waitingBytes is the size of
+// the shard's results that wait for their confirmation.
+func (r Request) AdmitRead(waitingBytes int) *record.Error {
+	if r.causesQueue() || waitingBytes > maxReadBurstBytes && r.account.cost > minShare {
 		return r.refuse(errCongested)
 	}
 	r.charge(usage{readCount: 1, cost: requestCostBytes})

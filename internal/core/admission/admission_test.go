@@ -158,7 +158,7 @@ func TestTopNamesBusyAccountsAmongMany(t *testing.T) {
 			m.write(fmt.Sprint(m.now, index), 1000)
 		}
 		m.write("writer", 1000)
-		if m.now%(10*time.Millisecond) == 0 && beginTestRequest(&m.controller, &m.shard, "reader", m.now).AdmitRead() != nil {
+		if m.now%(10*time.Millisecond) == 0 && beginTestRequest(&m.controller, &m.shard, "reader", m.now).AdmitRead(0) != nil {
 			t.Fatal("a read was refused")
 		}
 	})

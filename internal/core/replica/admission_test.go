@@ -109,3 +109,22 @@ func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK)
 }
+
+func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
+	const queryCount, valueBytes = 200, 512 << 10
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.Limits.BufferBytes = 100 * valueBytes
+	f.sendWrite(f.encodeWrite("flood", valueBytes))
+	f.acknowledge(2)
+	f.takeReplies()
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("flood"), Collection: []byte("c"), Key: []byte("k")})
+	for range 2 {
+		for range queryCount {
+			f.host.HandleRequest(Call{Client: &f.client}, query)
+		}
+		f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-4)...)
+		f.sendRead("other")
+		f.confirm(2)
+		f.expectReplies(record.CodeOK, record.CodeOK, record.CodeOK, record.CodeOK, record.CodeNotFound)
+	}
+}

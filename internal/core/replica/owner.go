@@ -39,6 +39,8 @@ type owner struct {
 	// awaitedRound is the last confirmation round that a reply waits for.
 	awaitedRound, confirmedRound uint64
 	waiters                      queue[waiter]
+	// waitingBytes sums the pages of waiters.
+	waitingBytes int
 
 	// isDirty and isWatched say that the transmitter lists this owner.
 	isDirty, isWatched bool
@@ -129,7 +131,7 @@ func (o *owner) end() {
 	h.flusher.unflushedBytes -= o.log.CountBytesAfter(o.durable.Index)
 	h.memory.unindexedBytes -= o.log.CountBytesAfter(o.appliedIndex)
 	h.memory.trimLog(o.shard, o.checkpoint.Position.Index)
-	for ; o.waiters.peek() != nil; o.waiters.pop() {
+	for ; o.waiters.peek() != nil; o.popWaiter() {
 		h.responder.abandon(o, o.waiters.peek())
 	}
 }
@@ -139,7 +141,7 @@ func (o *owner) tick() {
 	o.probeRecipients()
 	for w := o.waiters.peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.peek() {
 		o.host.responder.abandon(o, w)
-		o.waiters.pop()
+		o.popWaiter()
 	}
 	if len(o.host.current.Shards[o.id].Configs) > maxKeptConfigCount {
 		o.store.RequestCheckpoint(o.startIndex)
@@ -200,12 +202,17 @@ func (o *owner) advanceCommit() {
 	o.releaseWaiters()
 }
 
+func (o *owner) popWaiter() {
+	o.waitingBytes -= len(o.waiters.peek().page)
+	o.waiters.pop()
+}
+
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.peek() {
 		o.load.RecordDelay(o.host.responder.getQueueingDelay(w))
 		o.host.responder.complete(w)
-		o.waiters.pop()
+		o.popWaiter()
 	}
 	if o.commitIndex < o.log.End().Index || o.confirmedRound < o.awaitedRound {
 		o.host.transmitter.watch(o)

@@ -151,7 +151,7 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 	}
 	accountHash := record.HashAccount(query.Account)
 	request := o.beginRequest(query.Account, accountHash)
-	if failure := request.AdmitRead(); failure != nil {
+	if failure := request.AdmitRead(o.waitingBytes); failure != nil {
 		h.responder.fail(call, failure)
 		return
 	}
@@ -183,5 +183,6 @@ func (h *Host) confirmRead(o *owner, call Call, page []byte, failure *record.Err
 	case h.responder.reserve(call, len(page)):
 		reply.index, reply.round = o.log.End().Index, o.requestConfirmation()
 		o.waiters.push(reply)
+		o.waitingBytes += len(page)
 	}
 }
