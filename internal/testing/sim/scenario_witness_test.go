@@ -153,7 +153,7 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 		s.matchFrames(Drop, func(frame *Frame) bool {
 			switch frame.Type {
 			case wire.FrameAppend:
-				return frame.Epoch < 5 && frame.End.Epoch == frame.Epoch && (frame.Epoch != 3 || frame.To != s.spares[0])
+				return frame.Epoch < 5 && len(frame.Run.Entries) > 0 && frame.End.Epoch == frame.Epoch && (frame.Epoch != 3 || frame.To != s.spares[0])
 			case wire.FrameHedge:
 				return frame.Epoch != 3 || frame.To != s.witnesses[0]
 			case wire.FrameLogQuery:
@@ -163,6 +163,9 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 			return false
 		})
 		stored := s.matchFramesTo(Pass, wire.FrameHedgeReply, s.owner)
+		inherited := s.matchFrames(Pass, func(frame *Frame) bool {
+			return frame.From == s.second && frame.IsAccepted && frame.Epoch > 2 && frame.End.Index == 2
+		})
 		for _, replicas := range [][2]*Process{{s.first, s.spares[0]}, {s.owner, s.spares[0]}, {s.first, s.spares[1]}} {
 			// The first write is the inherited entry, and the third makes epoch 3 send its highest base.
 			s.RunFor(settleTime / 2)
@@ -171,7 +174,7 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 			s.publishInSyncEpoch(replicas[0], s.second, replicas[1])
 		}
 		s.RunFor(2 * settleTime)
-		s.require(stored.hasMatched() && s.getStartedEpoch() == 4, "a run of epoch 3, and the start of epoch 4")
+		s.require(stored.hasMatched() && inherited.matchCount == 2, "a run of epoch 3, and the survivor to accept the inherited entry and its replacement")
 		s.crashPair()
 		s.publishInSyncEpoch(s.second, s.spares[1], s.spares[2])
 		s.waitForEpochStart(5)
