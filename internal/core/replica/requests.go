@@ -155,6 +155,9 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 		h.responder.fail(call, failure)
 		return
 	}
+	if h.maybeReadPast(o, call, query) {
+		return
+	}
 	page, failure, pending := o.store.Read(query, h.pageBuffer[:0])
 	if pending != nil {
 		account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
