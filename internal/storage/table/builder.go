@@ -16,7 +16,7 @@ const (
 	// partitionDivisor of the block size is the size of a partition.
 	partitionDivisor = 4
 	// headBlockDivisor of the block size is that of a table of heads, whose every read decodes a block.
-	headBlockDivisor = 4
+	headBlockDivisor = 2
 )
 
 // Builder encodes one table. Rows are copied once, straight into the object's buffer.
