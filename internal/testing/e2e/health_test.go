@@ -203,3 +203,41 @@ func TestLossReportsCanBeAcknowledged(t *testing.T) {
 		t.Errorf("after a restart the loss reports are %+v, expected %d acknowledged ones", reports, reportCount)
 	}
 }
+
+func TestNodesOnEachOthersAddressesNeedADeclaration(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8})
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		for _, node := range f.Nodes {
+			f.signalNode(node.ID, signal)
+		}
+	}
+	for index, node := range f.Nodes {
+		_ = f.WaitForExit(clustertest.NewContext(t), index)
+		for position, argument := range node.Argv {
+			node.Argv[position] = strings.Replace(argument, node.Address, f.Nodes[(index+1)%len(f.Nodes)].Address, 1)
+		}
+	}
+	for index := range f.Nodes {
+		requireSuccess(t, f.Restart(index))
+	}
+	f.waitForProblem(status.KindShardsWaiting, "8 shards refuse", "n0 at ", "n1 at ", "n2 at ")
+	f.waitForProblem(status.KindDeclarationNeeded, "only a declaration of death can help")
+	for _, node := range f.Nodes {
+		f.runCommand("", "declare-dead", node.ID).expectSuccess()
+	}
+	f.waitUntilReady()
+}
+
+func TestTopNamesTheBusiestAccount(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8})
+	f.writeToAccounts(20)
+	clustertest.WaitUntil(t, func() error {
+		_, err := f.client.Put(clustertest.NewContext(t), "busy", "posts", "1", make([]byte, 100_000))
+		requireSuccess(t, err)
+		if lines := strings.Split(f.runCommand("", "top", "--limit=1").expectSuccess(), "\n"); !strings.HasPrefix(lines[1], "busy ") {
+			return fmt.Errorf("top printed %q", lines)
+		}
+		return nil
+	})
+	f.runCommand("", "top", "--limit=0").expectFailure("expected 1 to 100")
+}

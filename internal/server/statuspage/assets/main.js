@@ -84,7 +84,7 @@ async function refreshAccounts() {
     const response = await fetchWithToken("/v1/top?limit=3");
     const body = await response.json();
     if (!response.ok) throw new Error(body.message);
-    renderAccounts(body.accounts.length > 0 ? body.accounts : "No requests in the last seconds.");
+    renderAccounts(body.accounts.length > 0 ? body.accounts : "No request has reached a serving shard in the last seconds.");
   } catch (error) {
     renderAccounts(`Not available: ${error instanceof Error ? error.message : error}.`);
   }
