@@ -3,10 +3,10 @@
 ## Problem
 
 When 5 of 60 nodes die, some shards lose their owner and one follower. Under two-of-three the survivor cannot know what the other
-two acknowledged, so the shard must wait for a person or drop writes. In-sync tells witnesses before it commits without a follower,
-so an unmarked survivor recovers alone. The price is waiting for the slower follower.
+two acknowledged, so the shard must wait for a person or drop writes. In-sync first told witnesses before it committed without a follower,
+so that an unmarked survivor recovered alone. It now [sends them the entries](#hedged-replication).
 
-## Side by side
+## Marks and quorum side by side
 
 One quiet machine with 32 vCPUs, the policies alternately, three runs of 6 s each. Six nodes leave cores idle; 60 oversubscribe
 them. Latencies are in ms, as the range of the runs.
@@ -50,9 +50,36 @@ at once; we did not build them.
 On that slow network, 100 to 500 of 4,096 shards were exposed at any moment under the promise check's load, and in one storm 8 of
 the 34 shards that lost two replicas had to wait. In-sync narrows the window. It does not close it.
 
+## Hedged replication
+
+Marks still left 23 shards waiting in one storm of four on 60 machines. No timeout can fix that, because a marked follower's entries are on
+two nodes. Hedging puts them on three: see [the rules](../docs/replication.md).
+
+Commit `44687d8` on 18 separate machines of 4 vCPUs, with round trips of 2 to 3 ms and about 10 ms at p99. The rows are single runs in their order,
+and the hosts grew noisier after the third. Latencies are p50 and p99 in ms.
+
+| Policy | 1,000 writes/s a node | 3,000 | Hedge bytes over append bytes |
+|---|---|---|---|
+| in-sync | 5.4, 16.6 | 7.2, 23.4 | 6.8% and 13% |
+| quorum | 4.3, 13.3 | 5.4, 18.4 | |
+| in-sync with marks (`4fab224`) | 4.8, 16.1 | 6.8, 22.8 | |
+| quorum | 4.1, 21.1 | 5.6, 27.2 | |
+| in-sync | 5.5, 20.8 | 8.3, 29.9 | 8.3% and 13% |
+
+So p99 is 1.0 to 1.27 times quorum's, and the aim of 1.1 is missed. A hedge starts after the delay and takes another round trip, so it cuts
+long stalls but not ordinary jitter.
+
+Three guesses were wrong:
+
+- **A follower beyond its usual round trip is worth a hedge.** With every link throttled in the simulator, hedge frames outnumbered appends, congested
+  the witnesses' links too, and got up to five of nine nodes evicted. Comparing the followers' last round trips did not help, because the estimate
+  catches up with a standing queue and then hedges all of it. A follower that keeps pace with the other is now late only once its replies stop.
+- **A full witness need only ignore what it cannot store.** It rejected the following frames as a gap, and the owner resent them in every round trip.
+- **A recovery may start again as soon as a source is suspected.** One that still answered caused a query to everyone in every round trip.
+
 ## Decision
 
-In-sync is the default: it adds 1 to 4 ms to p99, and never took it near 20 ms where quorum held that. `--commit-policy quorum`
+In-sync is the default: it adds up to 5 ms to p99, and no shard waits after two deaths. `--commit-policy quorum`
 remains for operators who prefer the lower tail.
 
 `--declare-dead-after` is off by default. It ends every wait, but a node that was only paused or cut off then loses its unflushed

@@ -156,6 +156,15 @@ or "assertion" where only a test's own expectation failed. Seed numbers change w
 | `inactive_configuration_kept` | `UnstartedEpochDoesNotBlockRecovery` | P5 |
 | `epoch_number_reused` | `UnstartedEpochDoesNotBlockRecovery` | P4 |
 
+## Hedged replication
+
+The `witness_*` mutations above went with marks, and so did their scripts. 31 `rule_*` mutations remove the 13 rules of
+[hedged replication](../docs/replication.md). The first run caught 30: 21 by scenarios, 4 by seeds and 5 by unit tests alone.
+
+It missed `rule_02_base_uncommitted`, which the model's random search had missed too. The script for it dropped the owner's probes along with the start
+entry, so the survivor never held the inherited entry. `RunSurvivesTruncationOfInheritedEntry` now asserts that it did, and catches the mutant.
+No mutation keeps read confirmations across epochs, because [that is now safe](recovery.md#read-confirmations).
+
 ## The black-box checker
 
 `go run ./internal/testing/mutate --binary FILE NAME` builds a mutant for `qshard-check --binary`.

@@ -20,7 +20,7 @@ then only append bytes. The same argument moves the horizon from the log to the 
 |---|---|
 | Send the whole log since the checkpoint | Up to the memtable limit for each node. After the loss of a feed, half the cluster does that at once, on the links that carry writes. |
 | Send the unflushed part, then backfill at low priority | A second replication mechanism. |
-| Send up to 256 KiB; beyond that skip to the durable point and checkpoint the shard | 2 PUTs for each large shard. Chosen. |
+| Send up to 256 KiB; beyond that skip to the durable point and checkpoint the shard | 2 PUTs for each large shard. Chosen at first; see [backfill](#backfill). |
 
 The same path lets a follower drop durable entries when it is short of memory, which gives its memory a bound that does
 not depend on its owners.
@@ -61,3 +61,48 @@ of log. The survivor held almost all of it, yet read both streams whole, so the 
 now reads a shard's last 8 segments, then 64 and so on until they reach its durable point, and none if the stream ends at or before its durable point. The last segment names where each
 log ends, so a short read cannot lower the chain; if an entry is missing, the recovery starts again with whole streams. A cold start
 still reads everything.
+
+## Backfill
+
+A checkpoint closed a new follower's gap only after about 20 s, and planned moves need a learner with the whole log. So the second
+mechanism was built after all. It is small because the follower pulls, with the message that recoveries already use: it knows its
+memory and all its sources, and the owner keeps no state.
+
+We hoped to delete the stream span with it, and could not. Seven nodes of 2 GiB on a busy machine owned 233 MB of log each, and one was
+killed, which left about 700 MB of gaps. Backfill moved 233 MB in the first 1.5 s, and stopped at 375 MB after 6.2 s. That matches the
+free memory of the followers, whose logs get 32% of the heap for twice the 22% of the memtables. At the steady length, checkpoints
+must therefore close most gaps, three deaths 2 s apart still need a stream, and only the span bounds its length.
+
+## Within the memory limit
+
+A node that recovered 4,096 shards loaded all their logs at once. Segments of format 1 do not say how large a shard's log is, so a
+reservation cannot come first.
+
+| Option | Drawback |
+|---|---|
+| A fixed number of recoveries at a time | Logs range from nothing to 48 MiB, and each batch downloads the streams again. |
+| Estimate from the size of the segments | One hot shard makes all others look large. |
+| Take memory as entries arrive; on running out, finish measuring and queue for the exact size. Chosen. | One wasted pass, only if the logs do not fit. |
+
+Sealing a stream now reads only its end, and the entries follow once the evidence suffices. Otherwise a shard that waits for a silent
+node would hold memory for as long. At first both steps listed the stream, and 2 of 1,500 seeds missed P5 on a 500 ms bucket.
+A limit of only the followers' share made more seeds miss it, so recoveries may also use what the memtables leave.
+
+Six nodes of `4fab224` with 2 GiB wrote 1 GB and were killed. Restarted with 192 MiB on a busy machine, they peaked at 151 to 161 MiB,
+and served every shard after 128 s. Their window holds one of those segments at a time. Without grouping the queue by stream it took 135 s,
+which is no measurable gain.
+
+## Answers through the bucket
+
+The design put the answer in the writer's stream, as a record that garbage collection must keep. We write a separate object after the
+flush. A poll is then one GET where opening a stream takes three or more requests, the segment format is unchanged, and witness runs cannot be
+mistaken for a log. Any version of the object is safe, because it is no different from a delayed frame.
+
+It needed a change in the controller, which had kept a shard's configuration when too few members were up. A process answers only
+once it sees a later epoch.
+
+## Read confirmations
+
+An empty append confirmed the reads of one shard, so a busy node sent dozens to each peer in an iteration. Now one frame asks for the peer's
+map version. The model needs an owner to forget confirmations at a new epoch, because it keeps them by slot, and a follower can change
+slots. Kept by process, they stay true.

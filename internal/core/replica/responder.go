@@ -13,8 +13,7 @@ const (
 	// A page over largePageBytes is refused to a client that is behind, whose connection would
 	// otherwise exceed its memory and be closed with all its calls.
 	largePageBytes = 64 << 10
-	// clientBytesPerSecond converts the backlog of a client's connection to a delay. It is high, so that
-	// the replies of one loop iteration do not count as a queue.
+	// clientBytesPerSecond converts the backlog of a client's connection to a delay.
 	clientBytesPerSecond = 100 << 20
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
