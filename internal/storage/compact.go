@@ -241,7 +241,7 @@ func (s *Shard) maybeEstimateGarbage(now time.Duration) {
 // shard is still open, its result runs on the loop. finish runs after that in any case.
 func (s *Shard) inspect(work func(context.Context) (result func(), err error), finish func(error)) {
 	e := s.engine
-	e.inspections.acquire(0, func() {
+	e.inspections.Acquire(0, func() {
 		isOpen := s.failure == nil
 		e.executor.Spawn(func(ctx context.Context) func() {
 			result, err := func() {}, error(nil)
@@ -249,7 +249,7 @@ func (s *Shard) inspect(work func(context.Context) (result func(), err error), f
 				result, err = work(ctx)
 			}
 			return func() {
-				e.inspections.release(0)
+				e.inspections.Release(0)
 				if err == nil && s.failure == nil {
 					result()
 				}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -69,8 +70,8 @@ type Engine struct {
 	checkpointCount, compactionCount   int
 	listingCount                       int
 	pacedCheckpointBytes               int64
-	checkpointMemory, compactionMemory limiter
-	processors, inspections            limiter
+	checkpointMemory, compactionMemory limiter.Queue
+	processors, inspections            limiter.Queue
 	garbage                            garbageQueue
 }
 
@@ -82,10 +83,10 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		config: config, executor: executor, client: client,
 		pressure:         newPressure(executor.Now()),
 		readState:        newReadState(&config),
-		checkpointMemory: limiter{maxCount: maxStepCount, maxBytes: limitBytes / 4},
-		compactionMemory: limiter{maxCount: maxStepCount, maxBytes: min(limitBytes/3, maxCompactionBytes)},
-		processors:       limiter{maxCount: config.BackgroundParallelism},
-		inspections:      limiter{maxCount: maxInspectionCount},
+		checkpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 4},
+		compactionMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: min(limitBytes/3, maxCompactionBytes)},
+		processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
+		inspections:      limiter.Queue{MaxCount: maxInspectionCount},
 	}
 }
 

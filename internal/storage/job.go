@@ -121,9 +121,9 @@ func (j *job) run(work func(context.Context) error, next func()) {
 
 func (j *job) runOnProcessor(work func(context.Context) error, next func()) {
 	processors := &j.shard.engine.processors
-	processors.acquire(0, func() {
+	processors.Acquire(0, func() {
 		j.run(work, func() {
-			processors.release(0)
+			processors.Release(0)
 			next()
 		})
 	})
@@ -155,14 +155,14 @@ func (j *job) runStep(index int) {
 	if j.isCheckpoint {
 		memory = &e.checkpointMemory
 	}
-	acquire := memory.acquire
+	acquire := memory.Acquire
 	if j.isUrgent {
-		acquire = memory.acquireUrgently
+		acquire = memory.AcquireUrgently
 	}
 	var main, overflow tableOutput
 	finishStep := func() {
 		j.outputs[index] = stepTables{main.info, overflow.info}
-		memory.release(step.InputBytes)
+		memory.Release(step.InputBytes)
 		j.runningCount--
 		j.advance()
 	}

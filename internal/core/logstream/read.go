@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
@@ -16,9 +15,6 @@ import (
 
 const (
 	maxParallelReads = 64
-	// A GET is attempted attemptsPerClaim times within the window, and again after readRetryDelay.
-	attemptsPerClaim = 2
-	readRetryDelay   = 200 * time.Millisecond
 	// tailSegmentCount segments normally hold all of a shard's entries beyond its durable point.
 	// A tail that does not is extended to tailSegmentCount times its length.
 	tailSegmentCount = 8
@@ -165,27 +161,21 @@ func (r *segmentReader) readTails(ctx context.Context, extents []Extent, tailCou
 	})
 }
 
-// readResult leaves the window between attempts, so that a GET that keeps failing blocks no other read.
-func (r *segmentReader) readResult(ctx context.Context, offset Sequence) error {
-	result, runtime, isCancelled := &r.results[offset], r.Client.Runtime, r.request.IsCancelled.Load
-	for attemptCount := 1; ; attemptCount++ {
-		err := r.request.Window.run(ctx, runtime, r.found.segmentBytes[offset], isCancelled, func() (err error) {
-			result.runs, err = r.readRuns(ctx, r.found.bound+offset)
-			return err
-		})
-		if damage, isDamage := errors.AsType[*record.Error](err); isDamage {
-			result.damage = damage
-			return nil
-		}
-		if err == nil || isCancelled() || attemptCount == r.Client.MaxAttempts || runtime.Sleep(ctx, runtime.Jitter(readRetryDelay)) != nil {
-			return err
-		}
+func (r *segmentReader) readResult(ctx context.Context, offset Sequence) (err error) {
+	result := &r.results[offset]
+	if result.runs, err = r.readRuns(ctx, r.found.bound+offset); errors.As(err, &result.damage) {
+		return nil
 	}
+	return err
 }
 
 // readRuns copies the needed runs out of a segment, so that the segment's buffer can be reused.
 func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) ([]ShardRun, error) {
-	data, err := Stream{r.Client.WithMaxAttempts(attemptsPerClaim), r.ID}.readSlot(bucket.WithAllocator(ctx, bufferpool.Get), sequence)
+	ctx, cancel := context.WithCancel(bucket.WithAllocator(ctx, bufferpool.Get))
+	defer cancel()
+	windowed := r.Stream
+	windowed.Client.Store = windowedStore{r.Client.Store, r.Client.Runtime, r.request, r.found.segmentBytes[sequence-r.found.bound], cancel}
+	data, err := windowed.readSlot(ctx, sequence)
 	if errors.Is(err, errCollected) {
 		return nil, nil
 	}

@@ -2,10 +2,13 @@ package logstream
 
 import (
 	"context"
-	"slices"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -19,25 +22,33 @@ type Window struct {
 	LimitBytes int64
 
 	mutex sync.Mutex
-	// claims is in order of arrival. Those within the first LimitBytes may run, and so may the first.
-	claims []*claim
+	queue limiter.Queue
 }
-
-type claim struct{ sizeBytes int64 }
 
 // run calls download once sizeBytes fit, unless isCancelled returns true first.
 func (w *Window) run(ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error) error {
-	own := &claim{sizeBytes}
+	var hasStarted atomic.Bool
+	hasEnded := false
+	maybeRelease := func() {
+		if hasStarted.Load() && hasEnded {
+			w.queue.Release(sizeBytes)
+		}
+	}
 	w.mutex.Lock()
-	w.claims = append(w.claims, own)
+	w.queue.MaxCount, w.queue.MaxBytes = math.MaxInt, w.LimitBytes
+	w.queue.Acquire(sizeBytes, func() {
+		hasStarted.Store(true)
+		maybeRelease()
+	})
 	w.mutex.Unlock()
 	defer func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.claims = slices.DeleteFunc(w.claims, func(other *claim) bool { return other == own })
+		hasEnded = true
+		maybeRelease()
 	}()
 	for !isCancelled() {
-		if w.mayRun(own) {
+		if hasStarted.Load() {
 			return download()
 		}
 		if err := runtime.Sleep(ctx, runtime.Jitter(windowPollInterval)); err != nil {
@@ -47,17 +58,25 @@ func (w *Window) run(ctx context.Context, runtime task.Runtime, sizeBytes int64,
 	return context.Canceled
 }
 
-func (w *Window) mayRun(own *claim) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	var totalBytes int64
-	for index, other := range w.claims {
-		if totalBytes += other.sizeBytes; index > 0 && totalBytes > w.LimitBytes {
-			break
-		}
-		if other == own {
-			return true
-		}
+// windowedStore makes each attempt of a GET within the window of request, so that one that keeps
+// failing blocks no other read.
+type windowedStore struct {
+	bucket.Store
+	runtime   task.Runtime
+	request   *Request
+	sizeBytes int64
+	// cancel ends the retries of a cancelled request.
+	cancel context.CancelFunc
+}
+
+// Get implements bucket.Store.
+func (s windowedStore) Get(ctx context.Context, key string, byteRange bucket.Range) (object bucket.Object, err error) {
+	err = s.request.Window.run(ctx, s.runtime, s.sizeBytes, s.request.IsCancelled.Load, func() (err error) {
+		object, err = s.Store.Get(ctx, key, byteRange)
+		return err
+	})
+	if s.request.IsCancelled.Load() {
+		s.cancel()
 	}
-	return false
+	return object, err
 }

@@ -61,8 +61,12 @@ func TestCancelledReadSealsButDownloadsNoMore(t *testing.T) {
 	if _, err := f.reader.Read(t.Context(), request); !errors.Is(err, context.Canceled) {
 		t.Errorf("got error %v, expected %v", err, context.Canceled)
 	}
-	if isSealed, err := f.reader.HasSeal(t.Context()); err != nil || !isSealed || len(request.Window.claims) != 0 {
-		t.Errorf("isSealed is %v, the error %v, and %d claims remain", isSealed, err, len(request.Window.claims))
+	if isSealed, err := f.reader.HasSeal(t.Context()); err != nil || !isSealed {
+		t.Errorf("isSealed is %v, and the error %v", isSealed, err)
+	}
+	isFree := false
+	if request.Window.queue.Acquire(1, func() { isFree = true }); !isFree {
+		t.Error("the cancelled read still holds the window")
 	}
 }
 
@@ -101,17 +105,6 @@ func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
 	failing.IsCancelled.Store(true)
 	if err := <-result; err == nil || ctx.Err() != nil {
 		t.Errorf("the cancelled read returned %v, with the context's error %v", err, ctx.Err())
-	}
-}
-
-func TestWindowAdmitsClaimsInOrder(t *testing.T) {
-	running, large, small := &claim{6}, &claim{20}, &claim{1}
-	w := &Window{LimitBytes: 10, claims: []*claim{running, large, small}}
-	if !w.mayRun(running) || w.mayRun(large) || w.mayRun(small) {
-		t.Error("a claim may run although an earlier one does not fit")
-	}
-	if w.claims = w.claims[1:]; !w.mayRun(large) || w.mayRun(small) {
-		t.Error("a claim that exceeds the window does not run alone")
 	}
 }
 
