@@ -13,21 +13,22 @@ import (
 
 // Format version 1 stored no floors, so with its log trimmed only the tables contradict a manifest.
 func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
+	const shard = 2
 	f := newFixture(t)
 	f.load(filepath.Join("testdata", "v1"))
 	stored, err := clustermap.Load(f.ctx, f.bucket)
 	f.check(err)
-	evidence := storage.Evidence{Epoch: stored.Shards[0].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
+	evidence := storage.Evidence{Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
 	newest, err := storage.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
 	f.check(err)
-	key := manifest.GetObjectKey(0)
+	key := manifest.GetObjectKey(shard)
 	expectCorruption := func(fault string) {
 		_, err := storage.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
 		if damage, isDamage := errors.AsType[*record.Error](err); !isDamage || damage.ObjectKey != key {
 			t.Errorf("the %s manifest gave the error %v, expected data_corrupt for %s", fault, err, key)
 		}
 	}
-	older := manifest.Manifest{Epoch: 1, Sequence: 1, Checkpoint: record.Checkpoint{Position: record.Position{Epoch: 1, Index: 2}}}
+	older := manifest.Manifest{Shard: shard, Epoch: 1, Sequence: 1, Checkpoint: record.Checkpoint{Position: record.Position{Epoch: 1, Index: 2}}}
 	_, err = f.bucket.Swap(f.ctx, key, older.Encode(), newest.ETag)
 	f.check(err)
 	expectCorruption("older")
