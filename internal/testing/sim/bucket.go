@@ -200,6 +200,11 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 
 func (c *Cluster) applyPut(request *BucketRequest) {
 	key := request.Key
+	if bytes.Equal(request.Data, c.bucket.originals[key]) {
+		// A repeated PUT has undone the damage.
+		c.SetObject(key, request.Data)
+		return
+	}
 	if _, isDamaged := c.bucket.originals[key]; !isDamaged && c.GetObject(key) != nil {
 		c.bucket.olderVersions[key] = append(c.bucket.olderVersions[key], c.GetObject(key))
 	}

@@ -163,8 +163,6 @@ func checkValues(steps []step) error {
 				continue
 			case write == nil:
 				return fmt.Errorf("%w: w%d in %v", ErrRefusedWrite, found.Writer, read.Operation)
-			case !found.Revision.IsZero() && found.Revision == write.lostRevision:
-				return fmt.Errorf("%w: the lost write %v is in %v", ErrNotLinearizable, found, read.Operation)
 			case write.result.Code == record.CodeOutcomeUnknown && !found.Revision.IsZero() && read.result.Return.After(write.result.Call):
 				write.result.Code, write.result.Revision, write.result.Return = record.CodeOK, found.Revision, read.result.Return
 			}

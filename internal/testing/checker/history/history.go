@@ -68,8 +68,6 @@ type Operation struct {
 	Changes           []Change
 	DeleteAccount     bool
 	IfAccountRevision record.Position
-	// lostRevision is where the write was applied in a log suffix that was lost. A late copy may apply after it.
-	lostRevision record.Position
 
 	// Key is what a KindGet reads. Cells is what any read found.
 	Key   int

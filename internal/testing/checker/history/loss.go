@@ -16,8 +16,8 @@ type Loss struct {
 	PrecedesRecovery, IsStale func(attempt Attempt) bool
 }
 
-// ExcludeLoss returns the history without the results that may depend on a lost entry. All other
-// operations remain, so they must still be linearizable.
+// ExcludeLoss returns the history with a refusal for each result that may depend on a lost entry. All
+// other results remain, so they must still be linearizable.
 func (a *Account) ExcludeLoss(loss Loss) *Account {
 	firstLossAt, hasLoss := a.findFirstLoss(loss)
 	kept := &Account{Name: a.Name, Shard: a.Shard}
@@ -35,8 +35,7 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 				isExcluded = loss.IsStale(attempt) || loss.PrecedesRecovery(attempt)
 			}
 			if isExcluded {
-				operation.lostRevision = record.MaxPosition(operation.lostRevision, attempt.Revision)
-				operation.Attempts[index].Code, operation.Attempts[index].Revision = record.CodeOutcomeUnknown, record.Position{}
+				operation.Attempts[index].Code, operation.Attempts[index].Revision = record.CodeUnavailable, record.Position{}
 			}
 		}
 		kept.Operations = append(kept.Operations, operation)
