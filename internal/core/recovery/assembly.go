@@ -27,6 +27,8 @@ const (
 type assembly struct {
 	chain  shardlog.Chain
 	memory *claim
+	// isInherited says that the assembly began in an earlier epoch, so its streams may have grown since.
+	isInherited bool
 
 	// source is the peer that was last asked, at fetchedAt, or nil once it has replied.
 	source    *peer.Link
@@ -43,6 +45,10 @@ type assembly struct {
 }
 
 func (r *Recovery) beginAssembly() bool {
+	if r.assembly != nil {
+		r.assembly.chain = shardlog.NewChain(r.end)
+		return true
+	}
 	r.manager.refreshMemoryLimit()
 	memory := r.manager.memory.reserve(r.neededBytes)
 	if memory != nil {
@@ -97,11 +103,11 @@ func (r *Recovery) extendChain() bool {
 		slices.ContainsFunc(r.answers, func(source answer) bool { return slices.ContainsFunc(source.runs, chain.MaybePrepend) })
 }
 
-// handleMissingEntry starts again with whole streams if only their ends were read, and otherwise fails.
+// handleMissingEntry starts again if the streams were read only in part, and otherwise fails.
 func (r *Recovery) handleMissingEntry() {
 	a := r.assembly
-	if a.hasReadTails {
-		r.readsWholeStreams = true
+	if a.hasReadTails || a.isInherited {
+		r.readsWholeStreams = r.readsWholeStreams || !a.isInherited
 		r.restart()
 		return
 	}
@@ -236,7 +242,7 @@ func (r *Recovery) requestEntries(process clustermap.Incarnation) {
 	a.streams, a.pendingStreamCount = append(a.streams, process), a.pendingStreamCount+1
 	reader := streamReader{
 		recovery: r, memory: a.memory, onRead: r.addEntries,
-		isCurrent: func() bool { return r.assembly == a && r.phase == phaseAssembling },
+		isCurrent: func() bool { return r.assembly == a && r.phase <= phaseAssembling },
 	}
 	if !r.readsWholeStreams {
 		// What the checkpoint or this process holds is minutes of the stream.

@@ -56,8 +56,8 @@ type Recovery struct {
 // attempt is all that a recovery has learned. A new attempt starts from nothing.
 type attempt struct {
 	evidence
-	phase   phase
-	timerAt time.Duration
+	phase              phase
+	queriedAt, timerAt time.Duration
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
 
@@ -66,7 +66,7 @@ type attempt struct {
 	mayLose bool
 	// neededBytes is the memory for which phaseQueued waits.
 	neededBytes int64
-	// assembly is set in phaseAssembling and phaseActivating.
+	// assembly is set in phaseAssembling and phaseActivating, and earlier if it is inherited.
 	assembly *assembly
 }
 
@@ -75,15 +75,25 @@ func (r *Recovery) getNow() time.Duration { return r.manager.config.Executor.Now
 func (r *Recovery) getShard() *clustermap.Shard { return &r.manager.current.Shards[r.header.Shard] }
 
 func (r *Recovery) beginAttempt() {
-	if r.attempt != nil {
-		r.dropAssembly()
-	}
-	r.attempt = &attempt{timerAt: r.getNow() + protocol.ResendInterval}
+	r.attempt = &attempt{queriedAt: r.getNow(), timerAt: r.getNow() + protocol.ResendInterval}
 	r.addAnswer(answer{LogAnswer: r.local.DescribeLog(), process: r.manager.config.Self})
 	r.sendQueries(nil)
 }
 
+// BeginNextEpoch turns this into the recovery of the shard's current epoch, which has the same owner.
+// It asks for new answers, but keeps the loaded entries and the stream reads: a position names the
+// same entry in every epoch.
+func (r *Recovery) BeginNextEpoch() {
+	loaded := r.assembly
+	r.header = r.local.DescribeLog().Header
+	if r.beginAttempt(); loaded != nil {
+		loaded.runs, loaded.source, loaded.isInherited = append(loaded.runs, loaded.chain.GetRun()), nil, true
+		r.assembly = loaded
+	}
+}
+
 func (r *Recovery) restart() {
+	r.dropAssembly()
 	r.beginAttempt()
 	r.Advance()
 }

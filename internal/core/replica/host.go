@@ -156,11 +156,14 @@ func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 		h.backfiller.endTransfer(s)
 		s.isFollowing = false
 	}
-	if isNewEpoch {
+	switch {
+	case !isNewEpoch:
+	case s.recovery != nil && isOwner:
+		s.recovery.BeginNextEpoch()
+	case s.recovery != nil:
 		s.cancelRecovery()
-		if s.owner != nil && (!isOwner || !s.owner.maybeContinue(entry)) {
-			s.owner.end()
-		}
+	case s.owner != nil && (!isOwner || !s.owner.maybeContinue(entry)):
+		s.owner.end()
 	}
 	s.dropSuperseded(entry, h.Self)
 	switch {

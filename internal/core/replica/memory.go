@@ -65,7 +65,6 @@ func (s *shard) countCachedBytes() int64 {
 
 // enforceLimit measures the logs, and drops durable entries until they fit beside recoveringBytes.
 func (m *logMemory) enforceLimit(recoveringBytes int64) {
-	m.trimOwnedLogs()
 	var cachedBytes, incomingBytes, unflushedBytes int64
 	m.witnessBytes, m.pinnedBytes = 0, 0
 	for _, s := range m.held {
@@ -87,6 +86,7 @@ func (m *logMemory) enforceLimit(recoveringBytes int64) {
 	m.pinnedBytes += m.witnessBytes
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
 	m.isFollowerBufferFull, m.hasRoomToOwn = unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
+	m.trimOwnedLogs(spareBytes - incomingBytes)
 	m.unpinnedBytes = limitBytes - m.pinnedBytes - recoveringBytes
 	if !m.hasHeapRoom(0) {
 		// These entries are the only large part of the heap that can be freed without the bucket.
@@ -112,10 +112,8 @@ func (m *logMemory) evictEntries(excessBytes int64, isExempt func(*shard) bool) 
 	return excessBytes
 }
 
-// trimOwnedLogs drops the checkpointed entries of owned shards, except recent ones that fit in the
-// unused part of the memtables' limit.
-func (m *logMemory) trimOwnedLogs() {
-	spareBytes := m.Engine.FreeBytes()
+// trimOwnedLogs drops the checkpointed entries of owned shards, except recent ones that fit in spareBytes.
+func (m *logMemory) trimOwnedLogs(spareBytes int64) {
 	for _, s := range m.held {
 		index := s.checkpoint.Position.Index
 		if s.owner == nil || index <= s.log.Base().Index {

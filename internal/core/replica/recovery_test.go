@@ -189,3 +189,17 @@ func TestLostSourceThatStillAnswersCausesOneRestart(t *testing.T) {
 		t.Error("the recovery has not turned to the streams")
 	}
 }
+
+func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10), Run: newSizedRun(4, 10, 0)})
+	f.senders[2].TakeFrames()
+	if f.beginEpoch(processes{1, 3, 5}, processes{}); f.takeLast(2, wire.FrameFetch) != nil {
+		t.Fatal("the recovery fetches before it has new answers")
+	}
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 4), Run: newSizedRun(0, 4, 0)})
+	f.expectLogEnd(at(3, 11))
+}
