@@ -13,8 +13,8 @@ Each resource sets a share, and an account is refused while its recent usage exc
 - **Buffer and memtables** keep a reserve, of which an account gets a sixteenth of what is left. The memtables' reserve lies above
   their limit, and followers' logs make room for it. Below the limit it would be in use all the time, because checkpoints
   keep memtables seven eighths full.
-- **Links and processors** have no count of free bytes, but all of them delay a shard's replies. If even the quickest reply is 5 ms
-  late for 200 ms, the share falls by 15% in each 50 ms, and otherwise rises by 1.5%.
+- **Links and processors** have no count of free bytes, but all of them delay a shard's replies. Once even the quickest reply waits
+  100 ms, the share falls by 15% in each 50 ms with a delay above 20 ms plus five times the idle one, and otherwise rises by 1.5%.
 - **Usage** is in a set-associative table of 1,024 named accounts, which also serves `qshard top`.
 
 ## Measured
@@ -39,10 +39,13 @@ One account offers 200,000 lists of 50 KiB a second for 14 s, with `--memory-lim
 | And at most 2 MiB of a shard's results waiting | 15, 13 | 26, 22 | 12,100, 12,600 |
 
 The share from queueing delay was not measured on a saturated network link. In `TestFloodGetsMostOfLinkAndLeavesShortQueue`, a model
-of one, a flood of three times the capacity gets over three quarters of it, and another account's p99 is under 20 ms.
+of one, a flood of three times the capacity gets 95% of it, and another account's p99 is 50 ms. That misses the aim of 20 ms.
 
 ## Wrong guesses
 
+- A delay 5 ms above the idle one is a queue. That held the model's p99 under 20 ms. But on 60 separate machines at 180,000 writes/s, round trips grow
+  smoothly with a node's traffic, from about 4 to 10 ms. The hottest accounts were refused for as long as the load lasted, and 3% of all writes
+  failed, where `4fab224` failed none. The tables above were measured with that threshold.
 - Delay is a sufficient signal. One read from a socket holds thousands of queries, and their results are copied before any delay is measured.
 - A share should recover quickly. Steps that grew from the first window on overshot, and gave the model a p99 of 33 ms.
 - Two runs of `qshard bench` are independent. They name accounts alike, so the flooding accounts were also the hottest of the other run.

@@ -130,9 +130,10 @@ func TestFloodGetsMostOfLinkAndLeavesShortQueue(t *testing.T) {
 	m.runFor(60*time.Second, offer)
 	slices.Sort(delays)
 	utilization := float64(admittedCount*floodBytes*writeCopyCount) / 60 / float64(m.costPerSecond)
-	if p99 := delays[len(delays)*99/100]; delays[0] == 0 || p99 > 20*time.Millisecond || utilization < 0.75 {
+	if p99 := delays[len(delays)*99/100]; delays[0] == 0 || p99 > 60*time.Millisecond || utilization < 0.75 {
 		t.Errorf("the other account's delays are from %v (0 is a refusal) to a p99 of %v, and the flood got %.2f of the link", delays[0], p99, utilization)
 	}
+	t.Log(delays[len(delays)*99/100], utilization)
 	m.runFor(2*time.Second+2*windowDuration, func() {})
 	if m.shard.share != 0 {
 		t.Errorf("the share is %v after the flood, expected no limit", m.shard.share)
@@ -148,6 +149,25 @@ func TestDistanceAndPausesRefuseNothing(t *testing.T) {
 			}
 		})
 		m.drainedAt += 300 * time.Millisecond
+	}
+}
+
+// On a network that is tunnelled in user space, a round trip grows with traffic well below the capacity.
+func TestLoadThatFitsIsNotRefusedAndItsBacklogDrains(t *testing.T) {
+	const writesPerMs, sizeBytes = 9, 1000
+	for _, backlogCount := range []int{0, 2000 * writesPerMs} {
+		m := &queueModel{costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond}
+		m.runFor(time.Second, func() { m.write("busy", sizeBytes) })
+		m.propagationDelay = 25 * time.Millisecond
+		drainedBy := m.now + time.Duration(min(backlogCount, 1))*12*time.Second
+		m.runFor(time.Minute, func() {
+			for backlogCount += writesPerMs; backlogCount > 0 && len(m.pending) < 500*writesPerMs && m.write("busy", sizeBytes) != 0; {
+				backlogCount--
+			}
+			if backlogCount > 0 && m.now >= drainedBy {
+				t.Fatalf("%d writes are still refused at %v", backlogCount, m.now)
+			}
+		})
 	}
 }
 

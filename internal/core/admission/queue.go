@@ -3,12 +3,15 @@ package admission
 import "time"
 
 const (
-	// A queue is standing if every reply of a window waited targetDelay longer than the shard's
-	// replies do without load. Bursts and pauses drain within a window, and so refuse nothing.
-	targetDelay    = 5 * time.Millisecond
-	windowDuration = 50 * time.Millisecond
-	// A share is first set after onsetWindowCount such windows in a row.
+	// A queue is standing if every reply of a window waited longer than targetDelay plus baseDelayFactor
+	// times the shard's delay without load. Round trips can grow severalfold with traffic that still fits.
+	targetDelay     = 20 * time.Millisecond
+	baseDelayFactor = 5
+	windowDuration  = 50 * time.Millisecond
+	// A share is first set after onsetWindowCount such windows in a row, and only above onsetDelay. A load
+	// beyond the capacity soon reaches any delay, but bursts and pauses drain.
 	onsetWindowCount = 4
+	onsetDelay       = 100 * time.Millisecond
 	// Each such window multiplies the share by decreaseFactor, and each other one raises it by increaseStep.
 	// After probeWindowCount of those in a row the steps grow, and after twice as many the limit ends.
 	decreaseFactor   = 0.85
@@ -16,7 +19,7 @@ const (
 	probeWindowCount = 20
 	// The base delay closes 1/baseDriftDivisor of its distance to the present one in each window. A
 	// delay that refusals do not reduce thus stops counting as a queue.
-	baseDriftDivisor = 128
+	baseDriftDivisor = 512
 
 	// An account is never blamed for a queue while its cost is below 1/minShareDivisor of the node's,
 	// or below minShareBytesPerSecond.
@@ -66,7 +69,7 @@ func (q *Queue) endWindow(now time.Duration) {
 		q.baseDelay = max(min(q.minDelay, q.baseDelay+(q.minDelay-q.baseDelay)/baseDriftDivisor), 1)
 	}
 	// By Little's law, totalDelay/duration requests waited on average. A single large one is slow without a queue.
-	if q.totalDelay > 2*duration && q.minDelay > q.baseDelay+targetDelay {
+	if q.totalDelay > 2*duration && q.minDelay > baseDelayFactor*q.baseDelay+targetDelay {
 		q.decreaseShare()
 	} else {
 		q.increaseShare()
@@ -79,7 +82,7 @@ func (q *Queue) decreaseShare() {
 	switch {
 	case q.share > 0:
 		q.share = max(q.share*decreaseFactor, minShare)
-	case q.standingCount >= onsetWindowCount:
+	case q.standingCount >= onsetWindowCount && q.minDelay > onsetDelay:
 		q.share = max(q.maxCost*decreaseFactor, minShare)
 	}
 }

@@ -82,7 +82,7 @@ func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
 }
 
 func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
-	const valueBytes, tickInterval = 512 << 10, 50 * time.Millisecond
+	const valueBytes, commitDelay = 512 << 10, 110 * time.Millisecond
 	f := newFixture(t, processes{1, 2, 3}, processes{})
 	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1000*valueBytes, 1000*valueBytes
 	for step := 0; !slices.Contains(f.takeReplies(), record.CodeUnavailable); step++ {
@@ -92,15 +92,20 @@ func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
 		for _, account := range []string{"heavy", "heavy", "heavy", "light"} {
 			f.sendWrite(f.encodeWrite(account, map[string]int{"heavy": valueBytes}[account]))
 		}
-		f.executor.Time += time.Duration(min(step, 1)) * tickInterval
+		f.executor.Time += time.Duration(min(step, 1)) * commitDelay
 		f.acknowledge(2)
 		f.advance(time.Millisecond)
 	}
-	f.sendWrite(f.encodeWrite("heavy", 2*valueBytes))
+	for f.client.Backlog() == 0 {
+		f.sendWrite(f.encodeWrite("heavy", valueBytes))
+	}
+	f.expectReplies(record.CodeUnavailable)
+	f.acknowledge(2)
+	f.takeReplies()
 	f.sendRead("heavy")
 	f.sendWrite(f.encodeWrite("light", 1))
 	f.acknowledge(2)
-	f.expectReplies(record.CodeUnavailable, record.CodeOK, record.CodeOK)
+	f.expectReplies(record.CodeUnavailable, record.CodeOK)
 	if top := f.host.GetTop(1); top.Accounts[0].Account != "heavy" || top.Accounts[0].RefusalsPerSecond == 0 || top.Shards[0].RefusalsPerSecond == 0 {
 		t.Errorf("got %+v, expected the refusals of the heavy account", top)
 	}

@@ -114,6 +114,10 @@ func (m *logMemory) evictEntries(excessBytes int64, isExempt func(*shard) bool) 
 
 // trimOwnedLogs drops the checkpointed entries of owned shards, except recent ones that fit in spareBytes.
 func (m *logMemory) trimOwnedLogs(spareBytes int64) {
+	if slices.ContainsFunc(m.held, func(s *shard) bool { return s.recovery != nil }) {
+		// A recovery can take all spare memory before the next tick.
+		spareBytes = 0
+	}
 	for _, s := range m.held {
 		index := s.checkpoint.Position.Index
 		if s.owner == nil || index <= s.log.Base().Index {
