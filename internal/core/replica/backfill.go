@@ -58,6 +58,10 @@ func (b *backfiller) tick() {
 			b.waiting = append(b.waiting, s)
 		}
 	}
+	if urgentCount > 0 {
+		// Shards that still have three replicas elsewhere leave the link to those that this process is to own.
+		b.waiting = slices.DeleteFunc(b.waiting, func(s *shard) bool { return s.config.NextOwner != b.Self && !s.config.HasReplica(b.Self) })
+	}
 	b.beginTransfers()
 }
 
