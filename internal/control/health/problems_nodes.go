@@ -138,7 +138,7 @@ func (d *diagnosis) checkRedundancy() {
 		d.addProblem(status.KindShardsExposed, blockingWarning,
 			formatShards(s.unsettledCount, "has", "have")+" yet to flush after losing a node, so another failure could cause a wait.", waitForRepair)
 	}
-	if d.Map.IsInSync {
+	if d.Map.IsInSync && len(d.listNodesInState(status.NodeUnknown)) == 0 {
 		d.checkWitnesses()
 	}
 }

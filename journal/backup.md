@@ -1,0 +1,41 @@
+# Backup and restore
+
+## Problem
+
+A plain copy of a live bucket races with merges and log trimming, and a cluster that starts on one has its source's ID, members and revisions.
+
+## Options
+
+| For the log after a shard's checkpoint | Verdict |
+|---|---|
+| Ask the cluster to checkpoint, and copy only tables | Not built: it needs a running, healthy cluster, and 8,192 PUTs in it for each backup |
+| Copy the streams as they are | Not built: the restored map would need the source's members, and their unsealed streams give loss reports |
+| Turn each log into a table, with the storage engine offline | The first plan, not built: it needs an event loop in the command, and a new kind of configuration without members |
+| Keep each shard's log as a few objects, and restore them as the cleanly sealed stream of a dead placeholder | Chosen. The first start is an ordinary one, so the controller and recovery have no code for restores |
+
+Shards are copied independently, since the promise is for each account. A table that is deleted before it is copied makes only its shard
+read the manifest again, so the cluster pins nothing for a backup. The catalog is swapped at the start and the end of a run. That fences an
+overlapping run with no lease, so a killed one can be resumed at once.
+
+Adding 2^20 to the epochs is not enough: two restores of one backup would give the same revisions to different writes. The epoch therefore also follows
+the clock, at two a second.
+
+## Measured
+
+The aged data set at 100,000 accounts for each of 6 nodes (408 shards, 30.5 million records, 3.1 GiB), which is 15% of its full size. 6,000 writes/s ran during
+both backups, a node was killed during the first, and both stand-ins had their default latency and 2% each of failed GETs, failed PUTs, lost PUT replies and cut bodies.
+One run, on 4 cores of a busy machine.
+
+| Step | Time | Copied | Reused | Peak memory |
+|---|---|---|---|---|
+| Backup, resumed after SIGKILL at 8 s | 25.5 s | 2.6 GiB | 582 MiB | 1.8 GiB |
+| Second backup | 10.9 s | 45 MiB | 3.2 GiB | 0.2 GiB |
+| Restore, resumed after SIGKILL at 5 s | 25.4 s | 2.9 GiB | 313 MiB | 1.5 GiB |
+| Start of six nodes, until ready | 8.5 s | | | |
+
+`verify` passed. All 30,536,218 aged records and 268,816 of the load's were equal to the source's in value and revision. The other 180,352 were later than every
+restored record of their account. Verifying the tables takes nearly all the CPU: 54 s for the backup, and 55 s for `verify` alone.
+
+## Wrong guess
+
+The runbook first repaired a table with `aws s3 cp BACKUP - | aws s3 cp - CLUSTER`. In its trial the table was newer than the backup, and the pipe stored an empty object.
