@@ -36,6 +36,7 @@ type options struct {
 	Rate      int           `default:"6000" help:"Writes a second. There are as many reads."`
 	Quiet     time.Duration `default:"15s" help:"Load before the schedule."`
 	Duration  time.Duration `default:"1m" help:"Load from the start of the schedule."`
+	StartGap  time.Duration `default:"6s" help:"In cold-start, the time between the first three nodes and the rest."`
 	Schedules []string      `arg:"" enum:"rolling-restart,rolling-kill,crash-loop,cold-start,swapped-addresses,absence,drain,growth" help:"Any of ${enum}."`
 }
 
@@ -81,7 +82,7 @@ func (o options) runSchedule(ctx context.Context, name string) error {
 		return err
 	}
 
-	r := &run{Cluster: cluster, ctx: ctx, loadEndsAt: time.Now().Add(o.Duration)}
+	r := &run{Cluster: cluster, ctx: ctx, startGap: o.StartGap, loadEndsAt: time.Now().Add(o.Duration)}
 	var loadArguments []string
 	if name == "swapped-addresses" {
 		// Killing every node loses unflushed writes, so the load pauses from a flush before that until just after.

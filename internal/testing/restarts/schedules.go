@@ -35,7 +35,7 @@ var schedules = map[string]func(*run){
 	"cold-start": func(r *run) {
 		r.stopNodes(syscall.SIGTERM, r.listNodes(1)...)
 		r.startNodes(r.listNodes(1)[:3]...)
-		r.sleep(6 * time.Second)
+		r.sleep(r.startGap)
 		r.startNodes(r.listNodes(1)[3:]...)
 	},
 	"swapped-addresses": func(r *run) {
@@ -78,6 +78,7 @@ type run struct {
 	*devcluster.Cluster
 	ctx                       context.Context
 	err                       error
+	startGap                  time.Duration
 	loadEndsAt, lastStartAt   time.Time
 	longestStop, longestStart time.Duration
 	startCount, peakMemoryKiB int
