@@ -122,7 +122,8 @@ func (c *Config) Participants() (participants [6]Incarnation) {
 type Shard struct {
 	// Configs is in epoch order, and empty until the shard is first placed. A Config is kept until
 	// a checkpoint ends in a later epoch, because its replicas' streams hold the log until then.
-	// Only the last may be inactive.
+	// A superseded one also stands for any missing epochs after it, which had the same owner. Only
+	// the last may be inactive.
 	Configs []Config
 	// DurableEpoch is the highest epoch known to have a durable point. Earlier epochs are
 	// superseded: nothing in their replicas' or witnesses' memory is needed any more.

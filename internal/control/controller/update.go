@@ -6,10 +6,16 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/control/placement"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// maxLossReportsPerShard bounds the map's size. The oldest report is dropped.
-const maxLossReportsPerShard = 4
+// These bound the map's size.
+const (
+	// Beyond maxLossReportsPerShard the oldest report is dropped.
+	maxLossReportsPerShard = 4
+	// maxUnmergedCount configurations of a shard keep their followers, whose streams can replace a damaged segment.
+	maxUnmergedCount = 4
+)
 
 // update computes the shards of the next map. It runs in a task, and owns next.
 type update struct {
@@ -70,7 +76,7 @@ func (u *update) applyShardReport(report *nodereport.Shard) {
 	if report.DurableEpoch > shard.DurableEpoch && report.DurableEpoch <= report.Epoch {
 		shard.DurableEpoch, u.hasChanges = report.DurableEpoch, true
 	}
-	for len(shard.Configs) > 1 && shard.Configs[0].Epoch < min(report.CheckpointEpoch, shard.DurableEpoch) {
+	for len(shard.Configs) > 1 && shard.Configs[1].Epoch <= min(report.CheckpointEpoch, shard.DurableEpoch) {
 		shard.Configs, u.hasChanges = shard.Configs[1:], u.hasChanges || u.mayTrim
 	}
 	if !report.CanStart {
@@ -119,9 +125,22 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 	config.IsActive = config.IsActive || config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
 	// An inactive configuration can never become active now, and holds no entries.
 	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool { return !earlier.IsActive })
+	configs = mergeSuperseded(configs, shard.DurableEpoch)
 	for index := range configs {
 		configs[index].Learners, configs[index].NextOwner = [3]clustermap.Incarnation{}, 0
 	}
 	shard.Configs, u.hasChanges = append(configs, config), true
 	u.newEpochCount++
+}
+
+// mergeSuperseded lets the first of consecutive superseded configurations with one owner stand for
+// the others. That owner's stream holds all that they committed.
+func mergeSuperseded(configs []clustermap.Config, durableEpoch record.Epoch) []clustermap.Config {
+	if len(configs) <= maxUnmergedCount {
+		return configs
+	}
+	merged := slices.CompactFunc(configs[maxUnmergedCount-1:], func(a, b clustermap.Config) bool {
+		return a.Owner() == b.Owner() && max(a.Epoch, b.Epoch) < durableEpoch
+	})
+	return configs[:maxUnmergedCount-1+len(merged)]
 }

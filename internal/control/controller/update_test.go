@@ -59,6 +59,23 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 	}
 }
 
+func TestHistoryGrowsOnlyWithOwnersAndKeepsThemUntilCheckpointed(t *testing.T) {
+	u := &update{next: &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}}
+	shard := &u.next.Shards[0]
+	for epoch := clustermap.Incarnation(2); epoch < 30; epoch++ {
+		shard.DurableEpoch = shard.Current().Epoch
+		u.beginEpoch(shard, clustermap.Config{Replicas: processes{1 + epoch/10, 100 + epoch}, IsActive: true})
+	}
+	for _, test := range []struct {
+		checkpointEpoch record.Epoch
+		expected        []record.Epoch
+	}{{1, []record.Epoch{1, 2, 3, 4, 10, 20, 28, 29}}, {15, []record.Epoch{10, 20, 28, 29}}, {20, []record.Epoch{20, 28, 29}}} {
+		if u.applyShardReport(&nodereport.Shard{Epoch: 29, CheckpointEpoch: test.checkpointEpoch}); !reflect.DeepEqual(listEpochs(shard), test.expected) {
+			t.Errorf("the epochs are %v after a checkpoint in epoch %d, expected %v", listEpochs(shard), test.checkpointEpoch, test.expected)
+		}
+	}
+}
+
 func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 	m := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
 	reports := nodereport.Set{

@@ -57,6 +57,7 @@ type configPlanner struct {
 	// handoffCounts counts, for each member, the planned takeovers in this call.
 	// inheritedWeights sums its takeovers from failed owners, whatever their goal.
 	handoffCounts, inheritedWeights []int
+	initialOwnedCounts              []int
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -64,7 +65,7 @@ type configPlanner struct {
 // its next owner, and starts an epoch only once they are ready.
 func PlanConfigs(input Input) (changes []Change) {
 	m := input.Map
-	p := configPlanner{input, newSelector(m, input.Loads), make([]int, len(m.Members)), make([]int, len(m.Members))}
+	p := configPlanner{input, newSelector(m, input.Loads), make([]int, len(m.Members)), make([]int, len(m.Members)), nil}
 	if len(m.Target.Shards) == 0 || len(p.available) == 0 {
 		return nil
 	}
@@ -77,6 +78,7 @@ func PlanConfigs(input Input) (changes []Change) {
 			departed = append(departed, s)
 		}
 	}
+	p.initialOwnedCounts = slices.Clone(p.ownedCounts)
 	for _, s := range departed {
 		previous := s.current
 		p.addUsage(s.id, s.current, -1)
@@ -150,8 +152,9 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 	case replicas[0] == noNode || slices.ContainsFunc(replicas[:], func(node int) bool { return node != noNode && !p.isServing(node) }):
 		return true
 	case !s.Current().IsActive:
-		// A new epoch starts a recovery again from nothing, which costs nothing while it is queued.
-		return s.report != nil && s.report.IsQueued && !p.holdsLog(s, replicas[0]) && p.getGoal(s, false).replicas[0] != replicas[0]
+		// A new epoch starts a recovery again from nothing, which pays only if it waits behind many others.
+		isDelayed := s.report != nil && s.report.IsQueued || p.initialOwnedCounts[replicas[0]] > p.ownedLimits.overload
+		return isDelayed && !p.holdsLog(s, replicas[0]) && p.getGoal(s, false).replicas[0] != replicas[0]
 	}
 	lacksReplica := replicas.contains(noNode) && slices.ContainsFunc(p.available, func(node int) bool { return !replicas.contains(node) })
 	lacksWitness := s.current.witnesses.countNodes() < p.witnessCount ||

@@ -179,16 +179,23 @@ func TestColdStartWaitsAndQueuedRecoveriesMoveToLaterNodes(t *testing.T) {
 	c.IsAwaitingNodes = false
 	c.applyPlan()
 	requireAtMost(t, "peak share of owned shards on three nodes, one alone on its feed", c.getPeakShare(0, 1), 1.85)
-	for node := 3; node < 30; node++ {
+	for node := 3; node < 29; node++ {
 		c.restartNode(node)
 	}
+	c.applyPlan()
+	requireAtMost(t, "peak share of owned shards on 29 nodes", c.getPeakShare(0, 1), 1.3)
+	c.restartNode(29)
 	requireAtMost(t, "moves of running recoveries", len(c.applyPlan()), 0)
 	for _, change := range listConfigs(c.Map) {
-		report := c.Reports.Find(change.Config.Owner())
+		index, isFound := c.Reports.Search(change.Config.Owner())
+		if !isFound {
+			c.Reports = slices.Insert(c.Reports, index, nodereport.Received{Report: &nodereport.Report{}, Sender: change.Config.Owner()})
+		}
+		report := c.Reports[index]
 		report.Shards = append(report.Shards, nodereport.Shard{Shard: change.Shard, Epoch: change.Config.Epoch, IsRecovering: true, IsQueued: true})
 	}
 	c.applyPlan()
-	requireAtMost(t, "shards that are not with their target owner", CountPendingReturns(c.Map), 0)
+	requireAtMost(t, "peak share of owned shards on all nodes", c.getPeakShare(0, 1), 1.05)
 }
 
 func (c *cluster) injectEvent(random *rand.Rand, nodes []clustermap.Node) {
