@@ -229,6 +229,9 @@ func (h *Host) Tick(clusterTimeMs int64) {
 // that one write to each peer carries the messages of all shards. It returns the time at which it
 // must be called again, if that is before limit.
 func (h *Host) Advance(limit time.Duration) time.Duration {
+	if h.memory.isStale() {
+		h.memory.enforceLimit(h.recoveries.CountLoadedBytes())
+	}
 	h.recoveries.Advance()
 	if h.indexer.applyBatch(h.Executor.Now()) {
 		limit = h.Executor.Now()

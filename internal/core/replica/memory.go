@@ -24,8 +24,10 @@ type logMemory struct {
 	witnessBytes int64
 	// unindexedBytes of recovered logs have yet to enter a memtable.
 	unindexedBytes int64
+	// unmeasuredBytes have arrived from owners since enforceLimit last ran.
+	unmeasuredBytes int64
 
-	// The remaining fields are as of the last tick. pinnedBytes cannot be evicted. unpinnedBytes is what
+	// The remaining fields are as of that run. pinnedBytes cannot be evicted. unpinnedBytes is what
 	// they and the recoveries leave of the limit, and freeBytes what all leave.
 	pinnedBytes, unpinnedBytes, freeBytes int64
 	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
@@ -63,10 +65,15 @@ func (s *shard) countCachedBytes() int64 {
 	return s.log.CountBytes(0, s.durable.Index)
 }
 
+// isStale reports whether so much has arrived that enforceLimit cannot wait for the next tick.
+func (m *logMemory) isStale() bool {
+	return m.unmeasuredBytes > m.Limits.FollowerLogBytes/backfillMarginDivisor
+}
+
 // enforceLimit measures the logs, and drops durable entries until they fit beside recoveringBytes.
 func (m *logMemory) enforceLimit(recoveringBytes int64) {
 	var cachedBytes, incomingBytes, unflushedBytes int64
-	m.witnessBytes, m.pinnedBytes = 0, 0
+	m.witnessBytes, m.pinnedBytes, m.unmeasuredBytes = 0, 0, 0
 	for _, s := range m.held {
 		for _, run := range s.witnessRuns {
 			m.witnessBytes += run.SizeBytes()
