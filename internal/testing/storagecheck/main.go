@@ -45,7 +45,7 @@ type options struct {
 var steps = map[string]func(*rig, context.Context) error{
 	"bench": (*rig).runBench, "fill": (*rig).fill, "settle": (*rig).settle, "idle": (*rig).measureIdle,
 	"dormant": (*rig).measureDormantWrites, "reads": (*rig).measureReads, "takeover-reads": (*rig).measureTakeoverReads,
-	"failover": (*rig).measureFailover, "restart": (*rig).measureRestart, "crash": (*rig).measureCrash,
+	"failover": (*rig).measureFailover, "failover-reads": (*rig).measureFailoverReads, "restart": (*rig).measureRestart, "crash": (*rig).measureCrash,
 	"churn": (*rig).measureChurn, "erase": (*rig).measureErasure, "large-account": (*rig).measureLargeAccount,
 	"overload":        (*rig).measureOverload,
 	"fill-collection": (*rig).fillCollection, "delete-collection": (*rig).deleteCollection, "list-collection": (*rig).measureCollectionLists,

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
 )
 
 const (
@@ -115,4 +118,40 @@ func (r *rig) measureTakeoverReads(ctx context.Context) error {
 	report("first point read: calls by rounds of GETs: %v", countRounds(results[:len(accounts)/2]))
 	report("first list: calls by rounds of GETs: %v", countRounds(results[len(accounts)/2:]))
 	return errors.Join(r.setGetLatency(ctx, minGetLatency, maxGetLatency), r.cluster.Restart(nodeIndex), r.cluster.WaitUntilReady(ctx))
+}
+
+// measureFailoverReads kills the owner of the first account, and lists the newest records of that
+// account's shard in each of the next seconds.
+func (r *rig) measureFailoverReads(ctx context.Context) error {
+	const rate, secondCount = 100, 8
+	shard := r.getShard(getAccount(0))
+	var accounts []string
+	for len(accounts) < rate*secondCount {
+		if account := getAccount(rand.N(r.Accounts)); r.getShard(account) == shard {
+			accounts = append(accounts, account)
+		}
+	}
+	shards, err := r.client.GetShards(ctx)
+	if err != nil {
+		return err
+	}
+	nodeIndex := slices.IndexFunc(r.cluster.Nodes, func(node devcluster.NodeDescription) bool { return node.ID == shards[shard].Owner })
+	if err := r.cluster.Signal(nodeIndex, syscall.SIGKILL); err != nil {
+		return err
+	}
+	var writeErr error
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		writeErr = r.reportCalls(ctx, "write after SIGKILL", 1, unpaced, func(ctx context.Context, _ int) error { return r.writeProbe(ctx, accounts[0]) })
+	})
+	results := make(latencies, len(accounts))
+	_, err = runCalls(ctx, len(accounts), rate, func(ctx context.Context, index int) error {
+		defer func(startedAt time.Time) { results[index] = time.Since(startedAt) }(time.Now())
+		return r.listNewestRecords(ctx, accounts[index])
+	})
+	writer.Wait()
+	for second := range secondCount {
+		report("lists in second %d: %v", second+1, latencies(slices.Sorted(slices.Values(results[second*rate:][:rate]))))
+	}
+	return errors.Join(err, writeErr, r.cluster.Restart(nodeIndex), r.cluster.WaitUntilReady(ctx), r.waitForStillMap(ctx))
 }
