@@ -54,7 +54,9 @@ func (s *Shard) noteWrite(write *record.Write) {
 	}
 	if write.DeleteAccount {
 		// The gaps are still empty, but their bounds are keys that erasure must remove.
-		state.known, state.unwritten = nil, nil
+		if state.known, state.unwritten = nil, nil; !state.isRecording {
+			delete(s.gaps, string(write.Account))
+		}
 	}
 	for _, operation := range write.Operations() {
 		if key := (&row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}); !operation.Delete {

@@ -99,8 +99,13 @@ func (c *scan) fetchRound(missing extent, rest *row.Range) error {
 	if err := p.addBlocks(rest); err != nil {
 		return err
 	}
-	if p.readsAhead {
-		return c.source.fetchAhead(p.extents)
+	if !p.readsAhead {
+		return c.source.fetchToDisk(p.extents...)
 	}
-	return c.source.fetchToDisk(p.extents...)
+	err := c.source.fetchAhead(p.extents)
+	if _, isRetained := c.source.findFetched(missing); err == nil && !isRetained {
+		// The block spans two of the GETs.
+		return c.source.fetchToDisk(missing)
+	}
+	return err
 }
