@@ -59,13 +59,6 @@ func (m *Memtable) Index() {
 			writes = append(writes, m.locateRows(uint32(number)))
 		}
 	}
-	m.accounts.reserve(len(writes))
-	for index := range writes {
-		m.accounts.prefetchSlot(writes[index].id)
-	}
-	for index := range writes {
-		m.accounts.prefetchState(writes[index].id)
-	}
 	for index := range writes {
 		m.insertWrite(&writes[index], rowNumber)
 		rowNumber += writes[index].rowCount

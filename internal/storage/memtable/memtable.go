@@ -27,7 +27,7 @@ const (
 	memtableOverheadBytes = 512
 	entryOverheadBytes    = 72
 	rowOverheadBytes      = 72
-	accountOverheadBytes  = 92
+	accountOverheadBytes  = 120
 	// allocatorSlackDivisor estimates the rounding of an entry to its size class, or its share of a
 	// slab's unused end.
 	allocatorSlackDivisor = 16
