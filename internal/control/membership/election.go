@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,10 @@ func ListSuccession(m *clustermap.Map) []*clustermap.Member {
 	for index := range m.Members {
 		order[index] = &m.Members[index]
 	}
-	sortByKey(order, getRank)
+	// Incarnations are random, so restarts in the order of the node IDs do not hit each new controller in turn.
+	slices.SortFunc(order, func(a, b *clustermap.Member) int {
+		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.Incarnation, b.Incarnation))
+	})
 	// The standbys must not fail with the controller, because each further round of dials costs a silence timeout.
 	interleaveDomains(order, func(member *clustermap.Member) string { return member.Rack })
 	interleaveDomains(order, func(member *clustermap.Member) string { return member.Feed })
@@ -109,8 +113,7 @@ func (t *Tracker) isOutageGrowing(view View) bool {
 // ChooseController returns the controller of next. This process passes the role on before it leaves.
 func (t *Tracker) ChooseController(next *clustermap.Map, view View) clustermap.Incarnation {
 	if self := next.FindMember(t.self); self == nil || !self.IsAvailable() {
-		// A rolling restart in the order of the node IDs reaches the last node last.
-		for _, member := range slices.Backward(next.Members) {
+		for _, member := range ListSuccession(next) {
 			if member.IsAvailable() && view.Supporters.Find(member.Incarnation) != nil {
 				return member.Incarnation
 			}

@@ -202,7 +202,7 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	}
 	successor := chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
 		return rank{
-			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), toPenalty(p.mayHaveGap(s, node)),
+			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), p.rankGap(s, node),
 			toPenalty(node != s.target.replicas[0]), p.ownedWeights[node] + p.inheritedWeights[node],
 		}
 	})
@@ -210,16 +210,19 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	return successor
 }
 
-// mayHaveGap reports whether a follower may have to fetch part of the log before it could take over.
-// Without a word from the owner, that is one that has joined since the last checkpoint.
-func (p *configPlanner) mayHaveGap(s *shardState, follower int) bool {
+// rankGap is 0 for a follower that has the whole log, and rises with what it would have to fetch
+// before it could take over. Without a word from the owner, that is judged by the epochs that it missed.
+func (p *configPlanner) rankGap(s *shardState, follower int) (penalty int) {
 	switch config := s.Current(); {
 	case s.recentReport != nil && !s.recentReport.IsRecovering:
-		return s.recentReport.GapBytes[slices.Index(s.current.replicas[1:], follower)] > 0
+		return int(s.recentReport.GapBytes[slices.Index(s.current.replicas[1:], follower)])
 	case s.DurableEpoch == config.Epoch && p.RecentReports.Find(config.Owner()) != nil:
-		return false
+		return 0
 	}
-	return slices.ContainsFunc(s.Configs, func(config clustermap.Config) bool { return !config.HasReplica(p.Map.Members[follower].Incarnation) })
+	for index := range s.Configs {
+		penalty += toPenalty(!s.Configs[index].HasReplica(p.Map.Members[follower].Incarnation))
+	}
+	return penalty
 }
 
 // isCaughtUp reports whether the current epoch is durable, and the owner and new replicas of goal have its log.
@@ -236,7 +239,7 @@ func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
 		case node == noNode || node == s.current.replicas[0]:
 			return false
 		case s.current.replicas.contains(node):
-			return p.findReport(node) == nil || node == goal.replicas[0] && p.mayHaveGap(s, node)
+			return p.findReport(node) == nil || node == goal.replicas[0] && p.rankGap(s, node) > 0
 		}
 		return p.findReport(node) == nil || !s.current.learners.contains(node) || !slices.Contains(report.ReadyLearners, p.Map.Members[node].Incarnation)
 	})
