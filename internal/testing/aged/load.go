@@ -94,6 +94,7 @@ func (g *generator) sendLoad(ctx context.Context, t traffic, results *recorder) 
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
+		results.sendDelays.record(time.Since(scheduledAt), false)
 		g.send(&request{
 			generator: g, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard,
 			account: getAccount(accountIndex), name: string(appendAccountName(nil, accountIndex)),

@@ -71,6 +71,8 @@ type recorder struct {
 	startedAt   time.Time
 	duration    time.Duration
 	movedShards map[int]bool
+	// sendDelays belongs to the sending goroutine. It shows whether the generator was the limit.
+	sendDelays latencies
 
 	mutex   sync.Mutex
 	total   period
@@ -101,7 +103,8 @@ type phaseResult struct {
 	StartedAt time.Time `json:"started_at"`
 	Seconds   float64   `json:"seconds"`
 	periodSummary
-	Kinds map[string]summary `json:"kinds"`
+	Kinds     map[string]summary `json:"kinds"`
+	SendDelay summary            `json:"send_delay"`
 	// ReadsSlowUntil is the end of the last whole second whose read p99 missed latencyTarget, on the moved shards if there are any.
 	ReadsSlowUntil int `json:"reads_slow_until_s"`
 	// Bucket counts all requests of the nodes, also those of background work.
@@ -111,6 +114,7 @@ type phaseResult struct {
 
 func (r *recorder) summarize(phase string) *phaseResult {
 	result := &phaseResult{Phase: phase, StartedAt: r.startedAt, Seconds: r.duration.Seconds(), periodSummary: r.total.summarize(), Kinds: map[string]summary{}}
+	result.SendDelay = r.sendDelays.summarize()
 	for kind, name := range kindNames {
 		result.Kinds[name] = r.kinds[kind].summarize()
 	}
@@ -139,6 +143,7 @@ func (r *phaseResult) print(partCount int) {
 	}
 	printRow("all reads", r.Reads)
 	printRow("moved reads", r.MovedReads)
+	printRow("send delay", r.SendDelay)
 	if b := r.Bucket; b != nil {
 		seconds := time.Since(r.StartedAt).Seconds() // Includes the wait for the last replies.
 		report("  bucket: %.2f GETs for 100 reads, %.0f GETs/s, %.0f MB/s read, %.1f write-class requests/s, %d throttled",
