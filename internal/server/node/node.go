@@ -39,6 +39,7 @@ type node struct {
 	identity  clustermap.Identity
 	clusterID string
 	budget    memoryBudget
+	heap      heapRegion
 	guard     *security.Guard
 	store     *s3store.Store
 	// affinity is nil without Config.LoopCPU.
@@ -77,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	tuneRuntime(n.budget, &config)
+	n.heap = tuneRuntime(n.budget, &config)
 	// The port is held from before the map is read until the process ends, which is what proves
 	// that any other incarnation with this endpoint is dead.
 	listener, err := net.Listen("tcp", config.ListenAddress)
@@ -219,6 +220,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 
 	n.goroutines.Go(func() { n.accept(listener) })
 	n.loop.Spawn(n.reloadCredentials)
+	n.loop.Spawn(n.heap.prefault)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()
 	err = n.loop.Run(n.advance)
 	// The loop has ended, so this incarnation will never answer again, and the port may go.

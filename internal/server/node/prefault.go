@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	hugePageBytes = 2 << 20
+	// heapPartBytes limits the damage when the runtime zeroes an allocation because it includes a used
+	// page, which maps all of it in small pages.
+	heapPartBytes = 16 << 20
+	// prefaultBytes cover the heap's growth in a few intervals at the highest write rates.
+	prefaultBytes    = 48 << 20
+	prefaultInterval = 50 * time.Millisecond
+)
+
+// heapRegion has the address of each hugePageBytes of the heap, in ascending order. The runtime has no
+// setting for huge or prefaulted pages, but it never unmaps its heap, and it reuses low addresses first.
+// All advice to the kernel is only a hint, so its errors do not matter. See journal/memory.md.
+type heapRegion []uintptr
+
+// reserveHeap maps sizeBytes of heap, with huge pages. It returns the part that is not yet touched.
+func reserveHeap(sizeBytes int64, shouldTouch bool) (region heapRegion) {
+	parts := make([][]byte, max(sizeBytes/heapPartBytes, 1))
+	debug.SetGCPercent(-1)
+	for index := range parts {
+		parts[index] = make([]byte, heapPartBytes)
+		_ = unix.Madvise(parts[index], unix.MADV_HUGEPAGE)
+		for offset := 0; offset < heapPartBytes; offset += hugePageBytes {
+			region = append(region, uintptr(unsafe.Pointer(&parts[index][offset])))
+		}
+	}
+	if slices.Sort(region); !shouldTouch {
+		debug.FreeOSMemory()
+		return region
+	}
+	region.populate()
+	runtime.GC()
+	return nil
+}
+
+// populate maps the pages without changing them. It takes one at a time, because the call holds a lock
+// for which the runtime's mmap would wait.
+func (r heapRegion) populate() {
+	for _, address := range r {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE)
+	}
+}
+
+// prefault is a task that touches pages before the heap grows into them. A virtual machine's host
+// provides a page at its first touch, which would stall the event loop for milliseconds.
+func (r heapRegion) prefault(ctx context.Context) func() {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	for previousCount := 0; len(r) > 0 && (task.Goroutines{}).Sleep(ctx, prefaultInterval) == nil; {
+		metrics.Read(samples)
+		var usedBytes uint64
+		for _, sample := range samples {
+			usedBytes += sample.Value.Uint64()
+		}
+		// Pages that the runtime has returned to the kernel are touched again only when the heap grows.
+		usedCount := min(int(usedBytes/hugePageBytes), len(r))
+		if usedCount > previousCount {
+			r[usedCount:min(usedCount+prefaultBytes/hugePageBytes, len(r))].populate()
+		}
+		previousCount = usedCount
+	}
+	return nil
+}
