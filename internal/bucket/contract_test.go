@@ -98,6 +98,9 @@ func checkConditions(t *testing.T, store bucket.Store) {
 	if object := expectData(t, store, key, bucket.Range{}, []byte("first")); object.ETag != firstETag {
 		t.Errorf("Get returned ETag %s, expected %s", object.ETag, firstETag)
 	}
+	if listed := expectKeys(t, store, key, []string{key})[0]; listed.ETag != firstETag {
+		t.Errorf("List returned ETag %s, expected %s", listed.ETag, firstETag)
+	}
 	secondETag := put(t, store, key, []byte("second"), firstETag)
 	expectRefusal(firstETag)
 	expectData(t, store, key, bucket.Range{}, []byte("second"))

@@ -32,6 +32,8 @@ type Object struct {
 type ObjectInfo struct {
 	Key       string
 	SizeBytes int64
+	// ETag is as Put and Get return it, or empty if the store lists none.
+	ETag string
 }
 
 // Store is an object store, with keys relative to the cluster's prefix. Every call returns within

@@ -63,7 +63,7 @@ func (s *Store) List(_ context.Context, prefix string) ([]bucket.ObjectInfo, err
 		if !strings.HasPrefix(key, prefix) {
 			return false
 		}
-		infos = append(infos, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(object.Data))})
+		infos = append(infos, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(object.Data)), ETag: object.ETag})
 		return true
 	})
 	return infos, nil

@@ -96,9 +96,17 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 		defer output.Body.Close()
 		data, err := readBody(ctx, output, byteRange, progress)
 		s.counters.bytesIn.Add(uint64(len(data)))
-		return bucket.Object{Data: data, ETag: aws.ToString(output.ETag)}, err
+		return bucket.Object{Data: data, ETag: quoteETag(output.ETag)}, err
 	}
 	return run(ctx, s, call[bucket.Object]{s.readLane, 1, &s.counters.get, send})
+}
+
+// quoteETag gives all ETags one form, because some stores omit the quotes in a LIST.
+func quoteETag(etag *string) string {
+	if text := aws.ToString(etag); text == "" || strings.HasSuffix(text, `"`) {
+		return text
+	}
+	return `"` + *etag + `"`
 }
 
 // growStack gives a new goroutine, in one step, the stack that a call of the SDK needs. Otherwise the
@@ -159,7 +167,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 			return "", errors.New("the response has no ETag")
 		}
 		s.counters.bytesOut.Add(uint64(len(data)))
-		return *output.ETag, nil
+		return quoteETag(output.ETag), nil
 	}
 	return run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
 }
@@ -184,7 +192,7 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 			if len(objects) > 0 && key <= objects[len(objects)-1].Key {
 				return nil, fmt.Errorf("%w: %s lists key %q out of order", errMisconfigured, s.url, key)
 			}
-			objects = append(objects, bucket.ObjectInfo{Key: key, SizeBytes: aws.ToInt64(listed.Size)})
+			objects = append(objects, bucket.ObjectInfo{Key: key, SizeBytes: aws.ToInt64(listed.Size), ETag: quoteETag(listed.ETag)})
 		}
 		// Only IsTruncated marks the end: a page may be short or empty. The SDK accepts an empty
 		// response body as a page without it.

@@ -140,6 +140,9 @@ type Hello struct {
 
 // Welcome answers Hello. After a refusal the node closes the connection.
 type Welcome struct {
+	// HTTPURL is the base of the node's HTTP API, or empty if other machines cannot reach that.
+	HTTPURL string `json:"http_url,omitempty"`
+
 	Code        record.Code `json:"code,omitempty"`
 	Message     string      `json:"message,omitempty"`
 	ClusterID   string      `json:"cluster_id,omitempty"`

@@ -80,7 +80,7 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 		switch {
 		case len(body) > status.MaxRequestBytes || json.Unmarshal(body, &request) != nil:
 			return security.PermissionAdmin
-		case request.Action == status.ActionCountFailures:
+		case request.Action == status.ActionCountFailures, request.Action == status.ActionTop:
 			return security.PermissionRead
 		case !request.Action.IsReadOnly():
 			return security.PermissionAdmin

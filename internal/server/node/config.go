@@ -46,6 +46,8 @@ type Config struct {
 	CheckpointAge time.Duration
 	// ErasureDelay is the longest that the tables keep the bytes of a deleted account.
 	ErasureDelay time.Duration
+	// HistoryRetention is how long changes and replaced records are kept. nil selects the default.
+	HistoryRetention *time.Duration
 	// CredentialsDirectory holds the certificates and tokens. Without it, listening off loopback
 	// requires Insecure.
 	CredentialsDirectory string

@@ -20,6 +20,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/server/transport"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -31,6 +32,8 @@ const (
 	maxLabelBytes      = 128
 	startAttemptCount  = 4
 	startRetryInterval = time.Second
+
+	defaultHistoryRetention = 72 * time.Hour
 )
 
 // node is one running process. Only the event loop uses core, peers and clients.
@@ -38,6 +41,7 @@ type node struct {
 	config    Config
 	identity  clustermap.Identity
 	clusterID string
+	httpURL   string
 	budget    memoryBudget
 	heap      heapRegion
 	guard     *security.Guard
@@ -94,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.identity, err = createIdentity(&config, listener.Addr().(*net.TCPAddr)); err != nil {
 		return err
 	}
+	n.httpURL = httpapi.FormatPublicURL(n.identity.Address, listener.Addr(), httpListener.Addr(), n.guard.ServerTLS() != nil)
 	openHTTP, stopHTTP, err := n.listenHTTP(httpListener)
 	if err != nil {
 		return err
@@ -242,6 +247,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, CheckpointAge: config.CheckpointAge, ErasureDelay: config.ErasureDelay,
+			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
+			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
 			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), ReadParallelism: max(runtime.GOMAXPROCS(0)/2-1, 1),
 			Cache: blockCache, Logger: config.Logger,
 		},
