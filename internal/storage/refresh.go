@@ -19,6 +19,9 @@ type refreshState struct {
 	isDue, isRunning bool
 	// refreshAt is the earliest refresh of a shard that is being written.
 	refreshAt time.Duration
+	// isFragmented is true after a refresh from a large input, each of whose steps left a small table.
+	// A second one joins those, because every table costs the next owner a GET.
+	isFragmented bool
 }
 
 // countRecentRuns returns how many runs are newer than the heads, if there are any. No merge mixes them
@@ -34,7 +37,8 @@ func countRecentRuns(m *manifest.Manifest) int {
 // maybeRefreshHeads reports whether a refresh is running. A merge of all runs needs one first.
 func (s *Shard) maybeRefreshHeads(now time.Duration) bool {
 	state := &s.compactions.refresh
-	isNeeded := state.isDue && (now >= state.refreshAt || s.isQuiet(now)) || s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(s.manifest) > 0
+	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(s.manifest) > 0
+	isNeeded := state.isDue && (now >= state.refreshAt || s.isQuiet(now)) || state.isFragmented || precedesFullMerge
 	if isNeeded && !state.isRunning && len(s.failures.damagedTables) == 0 {
 		s.startRefresh()
 	}
@@ -67,6 +71,8 @@ func (s *Shard) startRefresh() {
 	s.startCompaction(j, func(err error) {
 		if state.isRunning = false; err == nil {
 			state.refreshAt, s.compactions.hasRefreshed = e.executor.Now()+e.config.CheckpointAge, s.compactions.needsFullMerge
+			run := j.getOutput().Main
+			state.isFragmented = !state.isFragmented && int64(len(run)) > 2*(run.SizeBytes()/int64(e.config.TableBytes)+1)
 		}
 	})
 }
