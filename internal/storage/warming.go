@@ -160,7 +160,7 @@ func (e *Engine) maybeUpdateCache() {
 	if c == nil || state.isUpdating || len(state.changed) == 0 && now < state.updateAt {
 		return
 	}
-	changed, hasExpected := state.changed, len(state.expected) > 0
+	changed, awaited := state.changed, e.listAwaitedShards()
 	freeCount, freeBytes := maxDownloadCount-state.downloadCount, e.config.getTransferLimit()-state.downloadBytes
 	state.changed, state.isUpdating, state.updateAt = nil, true, now+cacheUpdateInterval
 	e.executor.Spawn(func(context.Context) func() {
@@ -170,29 +170,22 @@ func (e *Engine) maybeUpdateCache() {
 		}
 		c.Update(now, claims, min(cacheRetention, e.config.ErasureDelay/8))
 		downloads := c.ReserveDownloads(freeCount, freeBytes)
-		var cold []record.ShardID
-		if hasExpected {
-			cold = c.ListColdShards()
-		}
+		warm := slices.DeleteFunc(awaited, func(expected *expectedShard) bool { return c.IsCold(expected.id) })
 		return func() {
 			state.isUpdating = false
 			for _, download := range downloads {
 				e.startDownload(download)
 			}
-			if hasExpected {
-				e.noteColdShards(cold)
+			for _, expected := range warm {
+				expected.isWarm = !slices.ContainsFunc(state.changed, func(shard changedShard) bool { return shard.id == expected.id })
 			}
 		}
 	})
 }
 
-func (e *Engine) noteColdShards(cold []record.ShardID) {
-	for _, shard := range e.warming.changed {
-		cold = append(cold, shard.id)
-	}
-	for _, expected := range e.warming.expected {
-		expected.isWarm = expected.isWarm || expected.manifest != nil && !slices.Contains(cold, expected.id)
-	}
+// listAwaitedShards returns the expected shards that wait only for the cache.
+func (e *Engine) listAwaitedShards() []*expectedShard {
+	return slices.DeleteFunc(slices.Clone(e.warming.expected), func(expected *expectedShard) bool { return expected.isWarm || expected.manifest == nil })
 }
 
 func (e *Engine) startDownload(download *cache.Download) {
@@ -210,7 +203,6 @@ func (e *Engine) startDownload(download *cache.Download) {
 		bufferpool.Put(object.Data)
 		return func() {
 			state.downloadCount, state.downloadBytes, state.updateAt = state.downloadCount-1, state.downloadBytes-sizeBytes, 0
-			e.maybeUpdateCache()
 		}
 	})
 }

@@ -120,7 +120,7 @@ func TestUnclaimedFilesExpire(t *testing.T) {
 func TestFullDiskDelaysDownloads(t *testing.T) {
 	files, tables := &cachetest.FileSystem{IsFull: true}, []*table.Info{newInfo(1)}
 	c := newCache(t, cache.Config{FileSystem: files})
-	if claim(c, 0, tables, nil); claim(c, time.Second, tables, nil) != 0 || len(c.ListColdShards()) != 0 {
+	if claim(c, 0, tables, nil); claim(c, time.Second, tables, nil) != 0 || c.IsCold(0) {
 		t.Error("expected no download, and no wait for one, right after a failed write")
 	}
 	files.IsFull = false

@@ -212,9 +212,9 @@ func (c *Cache) ReserveDownloads(maxCount int, maxBytes int64) (downloads []*Dow
 	return downloads
 }
 
-// ListColdShards returns the shards with a resident table that is being stored, or that
+// IsCold reports whether a shard has a resident table that is being stored, or that
 // ReserveDownloads has yet to return.
-func (c *Cache) ListColdShards() (cold []record.ShardID) {
+func (c *Cache) IsCold(id record.ShardID) bool {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -222,10 +222,7 @@ func (c *Cache) ListColdShards() (cold []record.ShardID) {
 		t := d.findTable(info)
 		return t != nil && t.files[kind] != nil && t.files[kind].lengthBytes == 0 || d.isDownloadable(info, kind)
 	}
-	for _, shard := range d.shards {
-		if slices.ContainsFunc(shard.Resident, func(info *table.Info) bool { return isPending(info, kindMetadata) || isPending(info, kindData) }) {
-			cold = append(cold, shard.Shard)
-		}
-	}
-	return cold
+	return slices.ContainsFunc(d.shards, func(shard *cachedShard) bool {
+		return shard.Shard == id && slices.ContainsFunc(shard.Resident, func(info *table.Info) bool { return isPending(info, kindMetadata) || isPending(info, kindData) })
+	})
 }
