@@ -27,17 +27,18 @@ import (
 const scheduleDelay = 2 * time.Second
 
 type options struct {
-	Binary    string        `default:"bin/qshard" type:"existingfile" help:"The qshard executable."`
-	Dir       string        `type:"path" help:"Keep the logs and timelines here (default: a temporary directory)."`
-	Nodes     int           `default:"6" help:"Number of nodes."`
-	Feeds     int           `default:"3" help:"Number of power feeds."`
-	Shards    int           `default:"4096" help:"Number of shards."`
-	MemoryMiB int64         `name:"memory-mib" default:"512" help:"Memory limit of each node."`
-	Rate      int           `default:"6000" help:"Writes a second. There are as many reads."`
-	Quiet     time.Duration `default:"15s" help:"Load before the schedule."`
-	Duration  time.Duration `default:"1m" help:"Load from the start of the schedule."`
-	StartGap  time.Duration `default:"6s" help:"In cold-start, the time between the first three nodes and the rest."`
-	Schedules []string      `arg:"" enum:"rolling-restart,rolling-kill,crash-loop,cold-start,swapped-addresses,absence,drain,growth" help:"Any of ${enum}."`
+	Binary      string        `default:"bin/qshard" type:"existingfile" help:"The qshard executable."`
+	Dir         string        `type:"path" help:"Keep the logs and timelines here (default: a temporary directory)."`
+	Nodes       int           `default:"6" help:"Number of nodes."`
+	Feeds       int           `default:"3" help:"Number of power feeds."`
+	Shards      int           `default:"4096" help:"Number of shards."`
+	MemoryMiB   int64         `name:"memory-mib" default:"512" help:"Memory limit of each node."`
+	Rate        int           `default:"6000" help:"Writes a second. There are as many reads."`
+	Quiet       time.Duration `default:"15s" help:"Load before the schedule."`
+	Duration    time.Duration `default:"1m" help:"Load from the start of the schedule."`
+	StartGap    time.Duration `default:"6s" help:"In cold-start, the time between the first three nodes and the rest."`
+	RestartFlag []string      `help:"A further flag for restarted nodes, such as a lower --memory-limit."`
+	Schedules   []string      `arg:"" enum:"rolling-restart,rolling-kill,crash-loop,cold-start,swapped-addresses,absence,drain,growth" help:"Any of ${enum}."`
 }
 
 func main() {
@@ -82,6 +83,9 @@ func (o options) runSchedule(ctx context.Context, name string) error {
 		return err
 	}
 
+	for index := range cluster.Nodes {
+		cluster.Nodes[index].Argv = append(cluster.Nodes[index].Argv, o.RestartFlag...)
+	}
 	r := &run{Cluster: cluster, ctx: ctx, startGap: o.StartGap, loadEndsAt: time.Now().Add(o.Duration)}
 	var loadArguments []string
 	if name == "swapped-addresses" {

@@ -34,6 +34,7 @@ var schedules = map[string]func(*run){
 	"crash-loop":   func(r *run) { r.repeatKills(1) },
 	"cold-start": func(r *run) {
 		r.stopNodes(syscall.SIGTERM, r.listNodes(1)...)
+		r.peakMemoryKiB = 0
 		r.startNodes(r.listNodes(1)[:3]...)
 		r.sleep(r.startGap)
 		r.startNodes(r.listNodes(1)[3:]...)
