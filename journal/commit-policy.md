@@ -69,6 +69,19 @@ and the hosts grew noisier after the third. Latencies are p50 and p99 in ms.
 So p99 is 1.0 to 1.27 times quorum's, and the aim of 1.1 is missed. A hedge starts after the delay and takes another round trip, so it cuts
 long stalls but not ordinary jitter.
 
+On 60 separate machines at 60,000 writes/s, hedging after the round trip that one reply in 8, 32 or 128 exceeds added 11%, 5.5% or 3.9% of bytes.
+The latencies of those runs were unusable, so 32 was chosen for its traffic alone.
+
+60 nodes on one otherwise idle machine of 32 vCPUs, the policies alternately, in runs of 5 to 6 s. Other tenants slowed the first run of quorum.
+
+| Load | quorum p99, ms | in-sync p99, ms | Hedge bytes |
+|---|---|---|---|
+| 60,000 writes/s | 15.9, 2.0, 2.1 | 2.6, 2.9, 2.4 | 3.1% to 3.3% |
+| 180,000 writes/s | 50, 7.5, 5.6 | 8.8, 8.9, 7.2 | 8.3% to 10.7% |
+| 60,000, the shards of a follower that is stopped for 20 ms in every 40 | 9.5, 3.0, 2.3 | 4.2, 4.2, 4.0 | 4.7% to 4.9% |
+
+That is 1.15 to 1.44 times quorum's p99 without faults. With marks the last row was 11 to 15 ms, in the earlier runs above.
+
 Three guesses were wrong:
 
 - **A follower beyond its usual round trip is worth a hedge.** With every link throttled in the simulator, hedge frames outnumbered appends, congested

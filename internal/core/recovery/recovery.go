@@ -46,6 +46,8 @@ type Recovery struct {
 	previousOwner clustermap.Incarnation
 	// failure is that of the last attempt, until a later one has assembled the log.
 	failure *record.Error
+	// neededBytes is the memory for which phaseQueued waits.
+	neededBytes int64
 	// readsWholeStreams is set once the ends of the streams have lacked an entry, and hasDroppedSource
 	// once a source has failed. Each permits one new attempt without retryDelay.
 	readsWholeStreams, hasDroppedSource bool
@@ -64,8 +66,6 @@ type attempt struct {
 	// end and mayLose are the result of phaseQuerying.
 	end     record.Position
 	mayLose bool
-	// neededBytes is the memory for which phaseQueued waits.
-	neededBytes int64
 	// assembly is set in phaseAssembling and phaseActivating, and earlier if it is inherited.
 	assembly *assembly
 }
