@@ -110,6 +110,10 @@ func (e exporter) exportStorage(s *Snapshot) {
 	e.sendGauge("stored_bytes", "Size of the owned shards' tables.", float64(s.Figures.StoredBytes))
 	e.sendCounter("checkpoints_total", "Completed checkpoints.", float64(s.CheckpointCount))
 	e.sendCounter("compactions_total", "Completed compactions.", float64(s.CompactionCount))
+	e.sendCounter("cold_reads_total", "Attempts of reads and conditions that made a GET.", float64(s.ColdReadCount))
+	e.sendGauge("disk_cache_bytes", "Size of the disk cache.", float64(s.DiskCacheBytes))
+	e.sendGauge("disk_cache_limit_bytes", "Limit of the disk cache.", float64(s.DiskCacheLimitBytes))
+	e.sendGauge("disk_cache_needed_bytes", "Size of the tables that reads of the newest records need.", float64(s.ResidentBytes))
 	for result, count := range map[string]uint64{"hit": s.CacheHitCount, "miss": s.CacheMissCount} {
 		e.sendCounter("cache_lookups_total", "Lookups in the table cache, by result.", float64(count), "result", result)
 	}

@@ -54,6 +54,8 @@ type Snapshot struct {
 	TableCount                       int
 	CheckpointCount, CompactionCount uint64
 	CacheHitCount, CacheMissCount    uint64
+	// See storage.ReadStats.
+	ColdReadCount, DiskCacheBytes, DiskCacheLimitBytes, ResidentBytes int64
 }
 
 // BucketCounts has the fields of s3store.Counts, which converts to it.

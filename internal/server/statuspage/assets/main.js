@@ -81,7 +81,7 @@ async function refreshPage() {
 async function refreshAccounts() {
   if (getElement("dashboard").hidden) return;
   try {
-    const response = await fetchWithToken("/v1/top?limit=3");
+    const response = await fetchWithToken("/v1/top");
     const body = await response.json();
     if (!response.ok) throw new Error(body.message);
     renderAccounts(body.accounts.length > 0 ? body.accounts : "No request has reached a serving shard in the last seconds.");

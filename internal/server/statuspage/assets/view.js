@@ -124,7 +124,9 @@ export function renderAccounts(accounts) {
   /** @type {(className: string, name: string, ...cells: string[]) => HTMLElement} */
   const createRow = (className, name, ...cells) =>
     createElement("tr", className, createElement("th", "", name), ...cells.map((cell) => createElement("td", "", cell)));
-  const rows = accounts.map((load) => createRow(load.refusals_per_s > 0 ? "bad state" : "", load.account,
+  // The list is ordered by bytes, and the accounts that are refused most are moved to its front.
+  const listed = accounts.toSorted((a, b) => b.refusals_per_s - a.refusals_per_s).slice(0, MAX_LISTED_COUNT);
+  const rows = listed.map((load) => createRow(load.refusals_per_s > 0 ? "bad state" : "", load.account,
     formatNumber(load.writes_per_s), formatNumber(load.reads_per_s), formatBytes(load.written_bytes_per_s),
     formatBytes(load.read_bytes_per_s), formatNumber(load.refusals_per_s)));
   updateChildren("accounts", heading, createElement("table", "", createRow("muted", "account", "writes", "reads", "written", "read", "refused attempts"), ...rows));
