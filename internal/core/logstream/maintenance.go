@@ -25,8 +25,8 @@ const (
 type maintenance struct {
 	// bound is the highest lower bound that is known to be stored.
 	bound Sequence
-	// segmentBytes has the size of each flushed segment from bound on.
-	segmentBytes []int64
+	// segments has the flushed ones from bound on.
+	segments []bucket.ObjectInfo
 
 	isRunning               bool
 	nextTrimAt, nextAuditAt time.Duration
@@ -69,10 +69,10 @@ func (w *Writer) selectBound() lowerBound {
 func (w *Writer) startMaintenance(bound *lowerBound) {
 	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(maxMaintenanceAttemptCount), w.config.Stream.ID}
 	m.isRunning = true
-	knownBound, segmentBytes, wasDamaged := m.bound, slices.Clip(m.segmentBytes), m.damage != nil
+	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
 	w.executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
-		objects, err := stream.audit(ctx, knownBound, segmentBytes)
+		objects, err := stream.audit(ctx, knownBound, segments)
 		damage, isDamaged := errors.AsType[*record.Error](err)
 		isAudited := err == nil || isDamaged
 		if isDamaged && !wasDamaged {
@@ -94,8 +94,8 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 }
 
 // audit lists the stream's slots. It returns a *record.Error, with the listing, unless the stored
-// bound is at least knownBound and the segments above it have the sizes in segmentBytes.
-func (s Stream) audit(ctx context.Context, knownBound Sequence, segmentBytes []int64) ([]bucket.ObjectInfo, error) {
+// bound is at least knownBound and those of segments above it are unchanged. segments begins at knownBound.
+func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo) ([]bucket.ObjectInfo, error) {
 	objects, err := s.Client.List(ctx, getSlotPrefix(s.ID))
 	if err != nil {
 		return nil, err
@@ -104,15 +104,13 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segmentBytes []i
 	if err != nil {
 		return objects, err
 	}
-	end := knownBound + Sequence(len(segmentBytes))
 	if stored.sequence < knownBound {
 		return objects, record.NewCorruptionError(getBoundKey(s.ID), fmt.Errorf("it is missing or older than the bound %d that was stored", knownBound))
 	}
 	listing := bucket.NewListing(objects)
-	for sequence := stored.sequence; sequence < end; sequence++ {
-		key := getSlotKey(s.ID, sequence)
-		if err := listing.CheckObject(key, segmentBytes[sequence-knownBound]); err != nil {
-			return objects, record.NewCorruptionError(key, err)
+	for offset, segment := range segments {
+		if err := listing.CheckObject(segment); err != nil && knownBound+Sequence(offset) >= stored.sequence {
+			return objects, record.NewCorruptionError(segment.Key, err)
 		}
 	}
 	return objects, nil
@@ -139,7 +137,7 @@ func (w *Writer) finishTrim(bound lowerBound, err error) {
 		w.config.Logger.Warn("deleting log segments failed", "error", err)
 		return
 	}
-	m.bound, m.segmentBytes = bound.sequence, m.segmentBytes[bound.sequence-m.bound:]
+	m.bound, m.segments = bound.sequence, m.segments[bound.sequence-m.bound:]
 	for shard, position := range bound.floors.Positions {
 		history := &w.histories[shard]
 		history.storedFloor = position

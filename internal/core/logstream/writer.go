@@ -53,7 +53,7 @@ type pendingSegment struct {
 	submittedAt time.Duration
 	onFlushed   func()
 	isStored    bool
-	sizeBytes   int64
+	object      bucket.ObjectInfo
 }
 
 type writtenRun struct {
@@ -135,27 +135,28 @@ func (w *Writer) Submit(batch Batch) {
 		// The size of a batch counts more for each entry than its encoding takes.
 		buffer := bufferpool.Get(int(batch.SizeBytes) + (len(segment.Extents)+len(segment.Floors.Positions)+len(segment.Runs))*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
-		err := w.createSlot(ctx, segment.Sequence, buffer)
+		object, err := w.createSlot(ctx, segment.Sequence, buffer)
 		bufferpool.Put(buffer)
-		return func() { w.completePut(pending, int64(len(buffer)), err) }
+		return func() { w.completePut(pending, object, err) }
 	})
 }
 
-func (w *Writer) createSlot(ctx context.Context, sequence Sequence, data []byte) error {
+func (w *Writer) createSlot(ctx context.Context, sequence Sequence, data []byte) (object bucket.ObjectInfo, err error) {
 	stream := w.config.Stream
-	err := stream.Client.Create(bucket.WithPriority(ctx, bucket.PriorityFlush), getSlotKey(stream.ID, sequence), data)
+	object = bucket.ObjectInfo{Key: getSlotKey(stream.ID, sequence), SizeBytes: int64(len(data))}
+	object.ETag, err = stream.Client.Swap(bucket.WithPriority(ctx, bucket.PriorityFlush), object.Key, data, "")
 	if conflict, ok := errors.AsType[*bucket.ConflictError](err); ok && IsSeal(len(conflict.Current.Data)) {
-		return ErrSealed
+		err = ErrSealed
 	}
-	return err
+	return object, err
 }
 
-func (w *Writer) completePut(segment *pendingSegment, sizeBytes int64, err error) {
+func (w *Writer) completePut(segment *pendingSegment, object bucket.ObjectInfo, err error) {
 	if err != nil {
 		w.config.OnFatal(fmt.Errorf("flush: %w", err))
 		return
 	}
-	segment.sizeBytes = sizeBytes
+	segment.object = object
 	segment.isStored = true
 	latency := w.executor.Now() - segment.submittedAt
 	w.RecordLatency(latency)
@@ -164,7 +165,7 @@ func (w *Writer) completePut(segment *pendingSegment, sizeBytes int64, err error
 		flushed := w.pending[0]
 		w.pending = slices.Delete(w.pending, 0, 1)
 		w.flushedCount++
-		w.maintenance.segmentBytes = append(w.maintenance.segmentBytes, flushed.sizeBytes)
+		w.maintenance.segments = append(w.maintenance.segments, flushed.object)
 		flushed.onFlushed()
 	}
 }
@@ -173,7 +174,7 @@ func (w *Writer) completePut(segment *pendingSegment, sizeBytes int64, err error
 func (w *Writer) SealCleanly(done func(error)) {
 	sequence := w.flushedCount
 	w.executor.Spawn(func(ctx context.Context) func() {
-		err := w.createSlot(ctx, sequence, w.config.Stream.encodeSeal(true))
+		_, err := w.createSlot(ctx, sequence, w.config.Stream.encodeSeal(true))
 		return func() { done(err) }
 	})
 }

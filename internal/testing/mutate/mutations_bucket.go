@@ -8,7 +8,7 @@ const (
 
 var streamMutations = []mutation{
 	replace("flush_counts_past_gap", writerFile, "segment.isStored = true", "segment.isStored = true\nsegment.onFlushed()\nsegment.onFlushed = func() {}"),
-	replace("writer_ignores_seal", writerFile, "return ErrSealed", "return nil"),
+	replace("writer_ignores_seal", writerFile, "err = ErrSealed", "err = nil"),
 	replace("seal_after_highest", streamFile, "case sequence == found.end:", "case sequence >= found.end:\nfound.end = sequence"),
 	replace("seal_without_bound_recheck", streamFile, "return s.readSeal(ctx, found)", "found.isSealed = true"),
 	replace("void_seal_accepted", streamFile, "if err == nil && !IsSeal(len(object.Data)) {", "if err == nil {"),
@@ -29,5 +29,10 @@ var storageMutations = []mutation{
 	replace("delete_table_of_later_epoch", "storage/evidence.go", " && id.Epoch <= maxEpoch", ""),
 	replace("delete_uncommitted_table", "storage/collect.go", "known[uncommitted.id] = true", "_ = uncommitted"),
 	replace("delete_orphan_before_fencing", "storage/collect.go", "len(audit.unreferenced) == 0 || s.commits.hasClaimed", "true"),
+	replace("floor_not_stored", "core/logstream/maintenance.go", "bound.floors.raise(record.ShardID(shard), w.histories[shard].floor)", ""),
+	disable("foreign_manifest_accepted", "storage/evidence.go", `m.ClusterID != "" && m.ClusterID != clusterID`),
+	replace("commit_before_audit", "storage/commit.go", " || s.collection.needsAudit", ""),
+	replace("erasure_skips_unfinished_merge", "storage/compaction/erasure.go", "m.ListCurrentTables()", "slices.Collect(m.Tables())"),
+	replace("erasure_skips_history", "storage/erasure.go", "next.History.ReplaceTables(retained)", ""),
 	replace("delete_table_of_unknown_swap", "storage/commit.go", "if !j.mayBeCommitted {", "if true {"),
 }
