@@ -172,7 +172,7 @@ func (v *Verifier) checkTables(ctx context.Context, shards []*shardCheck) error 
 	var bySizeClass [64][]*tableCheck
 	for _, shard := range shards {
 		for _, check := range shard.unchecked {
-			class := bits.Len64(uint64(check.info.SizeBytes()))
+			class := bits.Len64(uint64(max(check.info.SizeBytes(), verifyBufferBytes/verifyParallelism-1)))
 			bySizeClass[class] = append(bySizeClass[class], check)
 		}
 	}
