@@ -228,7 +228,8 @@ func (s bucketStore) List(ctx context.Context, prefix string) ([]bucket.ObjectIn
 				keys = keys[:1+c.random.IntN(len(keys)-1)]
 			}
 			for _, key := range keys {
-				result.objects = append(result.objects, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(s.Node.bucket.objects[key].data))})
+				object := s.Node.bucket.objects[key]
+				result.objects = append(result.objects, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(object.data)), ETag: object.etag})
 			}
 			return result, nil
 		})
