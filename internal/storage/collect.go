@@ -31,16 +31,19 @@ type garbageTable struct {
 	queuedAt time.Duration
 }
 
-// discardTables deletes those of tables that current, a later manifest, does not name.
-func (s *Shard) discardTables(tables []*table.Info, current *manifest.Manifest) {
-	live := current.CollectTableIDs()
-	var ids []table.ID
+// listReplacedTables returns the tables of previous and of the finished jobs that next does not name. A
+// job has such a table if the history that it has rewritten has expired meanwhile.
+func listReplacedTables(jobs []*job, previous, next *manifest.Manifest) (ids []table.ID) {
+	tables, live := slices.Collect(previous.AllTables()), next.CollectTableIDs()
+	for _, j := range jobs {
+		tables = append(tables, j.listTables()...)
+	}
 	for _, info := range tables {
 		if !live[info.ID] {
 			ids = append(ids, info.ID)
 		}
 	}
-	s.deleteTables(ids)
+	return ids
 }
 
 // deleteTables queues garbage, or holds it while an export reads it.

@@ -81,6 +81,7 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 	e.executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityCheckpoint)
 		etag, err := client.Swap(ctx, manifest.GetObjectKey(next.Shard), next.Encode(), previous.ETag)
+		replaced := listReplacedTables(jobs, previous, next)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		var current *manifest.Manifest
 		if isConflict {
@@ -98,7 +99,7 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 				return
 			default:
 				next.ETag = etag
-				s.finishCommit(jobs, previous, next)
+				s.finishCommit(jobs, next, replaced)
 			}
 			s.commits.isRunning = false
 			s.maybeCommit()
@@ -107,19 +108,14 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 	})
 }
 
-func (s *Shard) finishCommit(jobs []*job, previous, next *manifest.Manifest) {
+func (s *Shard) finishCommit(jobs []*job, next *manifest.Manifest, replaced []table.ID) {
 	s.commits.hasClaimed, s.collection.needsAudit = true, false
 	s.noteManifestResult(nil)
 	s.noteJobResult(status.JobCheckpoint, nil)
 	if s.failure == nil && next.Sequence > s.manifest.Sequence {
 		s.installManifest(next)
 	}
-	candidates := slices.Collect(previous.AllTables())
-	for _, j := range jobs {
-		// The history that an erasure has rewritten may have expired meanwhile.
-		candidates = append(candidates, j.listTables()...)
-	}
-	s.discardTables(candidates, next)
+	s.deleteTables(replaced)
 	for _, j := range jobs {
 		s.releaseTables(j)
 		j.finish(nil)

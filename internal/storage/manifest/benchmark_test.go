@@ -38,7 +38,7 @@ func measureHeapBytes() float64 {
 	return float64(stats.HeapAlloc)
 }
 
-// BenchmarkLargeManifest reports the stored and decoded size, and times what a commit does on the event loop.
+// BenchmarkLargeManifest reports the stored and decoded size, and times a pass that a commit makes twice on the event loop.
 func BenchmarkLargeManifest(b *testing.B) {
 	for _, tableMiB := range []int64{16, 64} {
 		for _, shardMB := range []int64{500, 10_000, 500_000} {
