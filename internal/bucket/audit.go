@@ -13,27 +13,25 @@ const (
 	RepairCheckInterval = 4 * time.Second
 )
 
-// Listing has the objects that a LIST returned, by key.
-type Listing map[string]ObjectInfo
+// Listing has the size of each object that a LIST returned.
+type Listing map[string]int64
 
 // NewListing indexes objects by key.
 func NewListing(objects []ObjectInfo) Listing {
 	listing := make(Listing, len(objects))
 	for _, object := range objects {
-		listing[object.Key] = object
+		listing[object.Key] = object.SizeBytes
 	}
 	return listing
 }
 
-// CheckObject returns an error unless expected is listed with its size, and with its ETag if both have one.
-func (l Listing) CheckObject(expected ObjectInfo) error {
-	switch actual, isListed := l[expected.Key]; {
+// CheckObject returns an error unless key is listed with expectedBytes.
+func (l Listing) CheckObject(key string, expectedBytes int64) error {
+	switch sizeBytes, isListed := l[key]; {
 	case !isListed:
 		return ErrNotFound
-	case actual.SizeBytes != expected.SizeBytes:
-		return fmt.Errorf("it has %d bytes, expected %d", actual.SizeBytes, expected.SizeBytes)
-	case actual.ETag != expected.ETag && actual.ETag != "" && expected.ETag != "":
-		return fmt.Errorf("it has the ETag %s, expected %s", actual.ETag, expected.ETag)
+	case sizeBytes != expectedBytes:
+		return fmt.Errorf("it has %d bytes, expected %d", sizeBytes, expectedBytes)
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func auditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 	audit, referenced := &tableAudit{manifest: m, listing: bucket.NewListing(objects)}, map[table.ID]bool{}
 	for info := range m.AllTables() {
 		referenced[info.ID] = true
-		if err := audit.listing.CheckObject(bucket.ObjectInfo{Key: info.ID.ObjectKey(), SizeBytes: info.SizeBytes()}); err != nil {
+		if err := audit.listing.CheckObject(info.ID.ObjectKey(), info.SizeBytes()); err != nil {
 			audit.damage = append(audit.damage, record.NewCorruptionError(info.ID.ObjectKey(), err))
 			audit.hasWrongSize = audit.hasWrongSize || !errors.Is(err, bucket.ErrNotFound)
 		}
@@ -166,7 +166,7 @@ func (a *tableAudit) checkLogEnd(ctx context.Context, client bucket.Client, logE
 	end := record.MaxPosition(logEnd, a.manifest.Checkpoint.Position)
 	return client.Runtime.RunParallel(ctx, len(a.unreferenced), maxParallelGetCount, func(ctx context.Context, index int) error {
 		key := a.unreferenced[index].ObjectKey()
-		revision, err := readRevisionBound(ctx, client, key, a.listing[key].SizeBytes)
+		revision, err := readRevisionBound(ctx, client, key, a.listing[key])
 		if err == nil && revision.IsAfter(end) {
 			return newManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
 		}

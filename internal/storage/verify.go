@@ -224,6 +224,6 @@ func (r *Report) addShard(shard *shardCheck) {
 		r.Problems = append(r.Problems, problem)
 	}
 	for _, id := range audit.unreferenced {
-		r.OrphanCount, r.OrphanBytes = r.OrphanCount+1, r.OrphanBytes+audit.listing[id.ObjectKey()].SizeBytes
+		r.OrphanCount, r.OrphanBytes = r.OrphanCount+1, r.OrphanBytes+audit.listing[id.ObjectKey()]
 	}
 }

@@ -1,6 +1,7 @@
 package logstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,13 +108,24 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucke
 	if stored.sequence < knownBound {
 		return objects, record.NewCorruptionError(getBoundKey(s.ID), fmt.Errorf("it is missing or older than the bound %d that was stored", knownBound))
 	}
-	listing := bucket.NewListing(objects)
 	for offset, segment := range segments {
-		if err := listing.CheckObject(segment); err != nil && knownBound+Sequence(offset) >= stored.sequence {
+		if err := checkListed(objects, segment); err != nil && knownBound+Sequence(offset) >= stored.sequence {
 			return objects, record.NewCorruptionError(segment.Key, err)
 		}
 	}
 	return objects, nil
+}
+
+// checkListed returns an error unless the sorted objects have expected. Not every store lists ETags.
+func checkListed(objects []bucket.ObjectInfo, expected bucket.ObjectInfo) error {
+	index, isListed := slices.BinarySearchFunc(objects, expected.Key, func(object bucket.ObjectInfo, key string) int { return cmp.Compare(object.Key, key) })
+	if !isListed {
+		return bucket.ErrNotFound
+	}
+	if actual := objects[index]; actual.SizeBytes != expected.SizeBytes || cmp.Or(actual.ETag, expected.ETag) != expected.ETag {
+		return fmt.Errorf("it has %d bytes and the ETag %s, expected %d and %s", actual.SizeBytes, actual.ETag, expected.SizeBytes, expected.ETag)
+	}
+	return nil
 }
 
 func (w *Writer) setDamage(damage *record.Error) {
