@@ -101,3 +101,11 @@ five checkpoints pending on a node that normally makes one request a second:
 | Hang | 3.2 | 2.3 | 2.07 s | 1.96 s |
 
 The price is that the probe's PUT precedes the others. Leaving the 503s of checkpoints to the rate limit, whose floor is 2 a second, gave 4.2.
+
+On six real nodes at 600 writes a second, on a busy machine, with one outage of 20 s of each kind. The normal rate was 6.3 requests a second before and 6.1 after:
+
+| Outage | Requests a second, `4fab224` | After | Until 30 accounts accept writes, `4fab224` | After |
+|---|---|---|---|---|
+| 500 | 89 | 14.6 | 1.6 s | 1.7 s |
+| 503 | 317 | 15.1 | 1.1 s | 1.7 s |
+| Hang | 31 | 13.5 | 2.6 s | 2.7 s |

@@ -87,7 +87,7 @@ func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 	switch {
 	case welcome.ClusterID != n.clusterID:
 	case welcome.PeerProtocolVersion != wire.PeerProtocolVersion:
-		return fmt.Errorf("it speaks peer protocol version %d, but this node speaks version %d; %s",
+		return fmt.Errorf("it speaks peer protocol version %d, expected version %d; %s",
 			welcome.PeerProtocolVersion, wire.PeerProtocolVersion, upgradeAdvice)
 	case welcome.IsUnregistered:
 		return bucketguard.ErrOtherBucket

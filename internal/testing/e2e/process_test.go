@@ -6,10 +6,16 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -169,4 +175,40 @@ func TestNodeOutlivesItsStandardError(t *testing.T) {
 	if waitForExitCode(t, node) != 0 {
 		t.Errorf("the node ended with %v", node.ProcessState)
 	}
+}
+
+func TestReplacedBucketKeySavesUnflushedWrite(t *testing.T) {
+	standInURL, err := url.Parse(servertest.Start(t, bucketserver.Config{InMemory: true}).URL)
+	requireSuccess(t, err)
+	var isFirstKeyRevoked, wasFlushRejected atomic.Bool
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isFirstKeyRevoked.Load() && strings.Contains(r.Header.Get("Authorization"), "Credential=first/") {
+			wasFlushRejected.CompareAndSwap(false, r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/log/"))
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(standInURL).ServeHTTP(w, r)
+	}))
+	t.Cleanup(store.Close)
+	path := filepath.Join(t.TempDir(), "credentials")
+	writeKey := func(keyID string) {
+		requireSuccess(t, os.WriteFile(path, []byte("[default]\naws_secret_access_key = secret\naws_access_key_id = "+keyID), 0o600))
+	}
+	writeKey("first")
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 3, BucketEndpoint: store.URL, Environment: []string{
+		"AWS_SHARED_CREDENTIALS_FILE=" + path, "AWS_CONFIG_FILE=" + os.DevNull, "AWS_EC2_METADATA_DISABLED=true",
+		"AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_WEB_IDENTITY_TOKEN_FILE=",
+	}})
+
+	isFirstKeyRevoked.Store(true)
+	_, err = f.client.Put(clustertest.NewContext(t), "alice", "posts", "1", nil)
+	requireSuccess(t, err)
+	clustertest.WaitUntil(t, func() error {
+		if !wasFlushRejected.Load() {
+			return errors.New("no flush was rejected")
+		}
+		return nil
+	})
+	writeKey("second")
+	f.waitUntilFlushed(1)
 }

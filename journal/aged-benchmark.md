@@ -1,0 +1,24 @@
+# A benchmark on aged data
+
+## Problem
+
+Every headline figure came from a cluster that was seconds old, whose reads never left memory. Six nodes' share of the brief is 200 million
+records, or nine hours of traffic.
+
+## Building the data set
+
+| Option | Result |
+|---|---|
+| Write it through a cluster in time order | By calculation 19 minutes at 180,000 writes a second, with checkpoints of the wrong size |
+| Import each account in batches | Faster, but an account then lies in one run, which hides the cost of a list |
+| Write tables directly | Duplicates the compaction policy, and goes stale with it |
+| **One storage engine for each shard, under a virtual clock** | With `4fab224`'s engine: 21.4 GB and 4.6 runs a shard, in 444 s on about 6 cores of an overloaded machine |
+
+The map names three decommissioned members with clean seals, so real nodes take the shards over by the ordinary cold start.
+
+## The load
+
+History reads choose a record, not an account. The median account has 7 records, so a random record of a random account is nearly always among its
+newest 10, and would have measured the heads again.
+
+The first version did not report its own send delay. On `4fab224` writes took seconds, and that run cannot tell the nodes from the generator.
