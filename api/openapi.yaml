@@ -215,11 +215,95 @@ paths:
             One line for each record, with `account`, `collection`, `key`, and `value` or `value_base64`.
             If the export fails midway, the last line is an Error and the connection is aborted.
           headers:
-            ETag: {$ref: "#/components/headers/ETag"}
+            ETag:
+              description: The account's revision, in double quotes. A long export of a past time may lack it.
+              schema: {type: string}
           content:
             application/x-ndjson:
               schema: {type: string}
         "304": {$ref: "#/components/responses/NotModified"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    post:
+      operationId: readChanges
+      tags: [data]
+      summary: Read the change stream
+      description: |
+        A consumer that stores each reply's cursor with its results gets every durable write exactly once,
+        in each account's order. Of a deleted account only the deletion remains.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                cursor: {type: string, description: From an earlier reply of any node. The changes follow it.}
+                since: {type: string, format: date-time, description: "Without a cursor, the time to start from. The default is now."}
+                partition: {type: integer, minimum: 0, description: One of partition_count disjoint sets of accounts.}
+                partition_count: {type: integer, minimum: 1, description: At most the number of shards. The cursor remembers both.}
+                limit: {type: integer, minimum: 1, maximum: 10000, description: "The most changes in the reply: 1,000 by default."}
+                wait: {type: string, description: "How long to wait for a first change, as a Go duration. More than 1m counts as 1m."}
+      responses:
+        "200":
+          description: One page, cut at 4 MiB.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, cursor, has_more, stalled_shard_count]
+                properties:
+                  changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                  cursor: {type: string}
+                  has_more: {type: boolean, description: False once the consumer has caught up on all shards that are not stalled.}
+                  stalled_shard_count: {type: integer, description: "The shards that could not be read, whose changes come later."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/rollback:
+    post:
+      operationId: rollBackAccount
+      tags: [data]
+      summary: Return an account to its state at a past time
+      description: It writes the difference under new revisions. Repeating it after an error resumes it.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - {name: at, in: query, required: true, description: A time within the history's retention., schema: {type: string, format: date-time}}
+        - {name: dry_run, in: query, description: Only report the difference., schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The account is rolled back.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RollbackResult"}
+        "409":
+          description: The account is rolled back, except for its conflicts.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RollbackResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/erasure:
+    get:
+      operationId: getErasure
+      tags: [data]
+      summary: Check whether a deleted account's bytes have left the bucket
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - {name: revision, in: query, required: true, description: The revision that the deletion returned., schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The state of the erasure.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [erased]
+                properties:
+                  erased: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     get:
@@ -618,6 +702,48 @@ components:
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
         cursor: {type: string, description: Absent on the last page.}
+    Change:
+      type: object
+      description: |
+        A `loss` has a shard instead of an account, and says that acknowledged writes of that shard after
+        its revision may have been lost.
+      additionalProperties: false
+      required: [kind, revision, time]
+      properties:
+        kind: {type: string, enum: [write, account_deleted, loss]}
+        account: {type: string}
+        shard: {type: integer}
+        revision: {$ref: "#/components/schemas/Revision"}
+        time: {type: string, format: date-time, description: "The commit time, which never falls within an account."}
+        operations:
+          description: Those of a write, by collection and key and without conditions.
+          type: array
+          items: {$ref: "#/components/schemas/Operation"}
+    RollbackResult:
+      type: object
+      description: Conflicts were written by someone else after the rollback began, and are left as they are.
+      additionalProperties: false
+      required: [account, restored, deleted, conflicts]
+      properties:
+        account: {type: string}
+        restored: {$ref: "#/components/schemas/RecordNames"}
+        deleted: {$ref: "#/components/schemas/RecordNames"}
+        conflicts: {$ref: "#/components/schemas/RecordNames"}
+    RecordNames:
+      type: object
+      additionalProperties: false
+      required: [count, records]
+      properties:
+        count: {type: integer}
+        records:
+          description: The first 1,000.
+          type: array
+          items:
+            type: object
+            required: [collection, key]
+            properties:
+              collection: {type: string}
+              key: {type: string}
     AccountPage:
       type: object
       additionalProperties: false

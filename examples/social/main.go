@@ -1,5 +1,5 @@
-// Command social is a small social network on qshard. It shows atomic batches, conditions and safe
-// retries. Start `qshard dev`, and then run `go run ./examples/social`.
+// Command social is a small social network on qshard. It shows atomic batches, conditions, safe retries,
+// and timelines that are built from the change stream. Start `qshard dev`, and then run `go run ./examples/social`.
 package main
 
 import (
@@ -32,7 +32,8 @@ func runScenario(endpoint string, output io.Writer) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	store := Store{c}
+	// The margin allows for a difference between this clock and the cluster's.
+	store, startTime := Store{c}, time.Now().Add(-time.Minute)
 
 	postKey, err := store.Post(ctx, "alice", "Hello, world")
 	if err != nil {
@@ -42,6 +43,7 @@ func runScenario(endpoint string, output io.Writer) error {
 		store.SetDisplayName(ctx, "alice", "Alice"),
 		store.Follow(ctx, "bob", "alice"),
 		store.Like(ctx, "bob", "alice", postKey),
+		store.UpdateTimelines(ctx, startTime),
 		printUser(ctx, store, "alice", output),
 		printUser(ctx, store, "bob", output),
 	)
@@ -57,5 +59,9 @@ func printUser(ctx context.Context, store Store, user string, output io.Writer) 
 	for _, post := range posts {
 		fmt.Fprintf(output, "  %q\n", post.Value)
 	}
-	return err
+	timeline, timelineErr := store.ReadTimeline(ctx, user, 5)
+	for _, post := range timeline {
+		fmt.Fprintf(output, "  timeline: %s wrote %q\n", post.Author, post.Text)
+	}
+	return errors.Join(err, timelineErr)
 }

@@ -18,7 +18,8 @@ func TestScenario(t *testing.T) {
 	t.Parallel()
 	var output strings.Builder
 	err := runScenario(clustertest.Start(t, devcluster.Config{}).GetEndpoints()[0], &output)
-	const expected = "alice: {DisplayName:Alice PostCount:1 FollowCount:0}\n  \"Hello, world\"\nbob: {DisplayName: PostCount:0 FollowCount:1}\n"
+	const expected = "alice: {DisplayName:Alice PostCount:1 FollowCount:0}\n  \"Hello, world\"\nbob: {DisplayName: PostCount:0 FollowCount:1}\n" +
+		"  timeline: alice wrote \"Hello, world\"\n"
 	if err != nil || output.String() != expected {
 		t.Errorf("the output is %q with error %v, expected %q", output.String(), err, expected)
 	}

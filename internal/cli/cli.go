@@ -38,6 +38,10 @@ type commands struct {
 	Import   ImportCommand   `cmd:"" group:"Data" help:"Store the records in a JSON Lines file."`
 	Export   ExportCommand   `cmd:"" group:"Data" help:"Print accounts as JSON Lines, each at one revision."`
 
+	DeleteAccount DeleteAccountCommand `cmd:"" group:"Data" help:"Delete an account, and erase its history."`
+	Changes       ChangesCommand       `cmd:"" group:"Data" help:"Print the change stream as JSON Lines."`
+	Rollback      RollbackCommand      `cmd:"" group:"Data" help:"Return accounts to their state at a past time."`
+
 	Status            StatusCommand            `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
 	Top               TopCommand               `cmd:"" group:"Operations" help:"Show the busiest accounts and shards."`
 	Drain             DrainCommand             `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`

@@ -9,11 +9,15 @@ import (
 )
 
 // checkPreconditions sets the ETag of a read's result, and evaluates If-Match and If-None-Match as
-// RFC 9110 does. If isAnswered, the handler returns err and sends nothing more.
+// RFC 9110 does. An empty revision is an unknown one.
+// If isAnswered, the handler returns err and sends nothing more.
 func (x *exchange) checkPreconditions(revision client.Revision) (isAnswered bool, err error) {
 	header := x.request.Header
 	if tags := header["If-Match"]; tags != nil && !matchEntityTags(tags, revision, false) {
 		return true, record.Errorf(record.CodeConditionFailed, "the revision is %s, which If-Match does not name", revision)
+	}
+	if revision == "" {
+		return false, nil
 	}
 	// Header.Set would send the name as "Etag".
 	x.writer.Header()["ETag"] = []string{`"` + string(revision) + `"`}

@@ -109,11 +109,15 @@ func (x *exchange) replyWithJSON(value any, err error) error {
 	if err != nil {
 		return err
 	}
+	return x.replyWithStatusAndJSON(http.StatusOK, value)
+}
+
+func (x *exchange) replyWithStatusAndJSON(status int, value any) error {
 	body, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	x.reply(http.StatusOK, jsonType, append(body, '\n'))
+	x.reply(status, jsonType, append(body, '\n'))
 	return nil
 }
 

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuhollow/qshard/client"
+)
+
+// RollbackCommand returns accounts to their state at a past time.
+type RollbackCommand struct {
+	ClientFlags
+	AccountSelection
+	At          TimeFlag `required:"" placeholder:"TIME" help:"RFC 3339 time to return to, within the history's retention."`
+	DryRun      bool     `help:"Print what would change, and write nothing."`
+	Concurrency int      `default:"256" help:"Most accounts in progress."`
+}
+
+// Validate is called by the parser.
+func (c *RollbackCommand) Validate() error {
+	if !c.All && c.Accounts == "" {
+		return errors.New("expected --accounts or --all")
+	}
+	return validateConcurrency(c.Concurrency)
+}
+
+// Run implements the command.
+func (c *RollbackCommand) Run(ctx context.Context, streams *Streams) error {
+	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
+		rollback, err := cluster.BeginRollback(ctx, client.RollbackOptions{At: c.At.time, DryRun: c.DryRun, StepTimeout: c.Timeout})
+		if err != nil {
+			return err
+		}
+		report := &rollbackReport{command: c, output: output, progress: newProgressLine(streams.Error), startTime: time.Now()}
+		names := rollback.ChangedAccounts(ctx)
+		if !c.All {
+			if names, err = readAccountFile(ctx, streams, c.Accounts); err != nil {
+				return err
+			}
+		}
+		stopProgress := report.progress.start(report.summarize)
+		err = c.applyAll(ctx, rollback, names, report)
+		stopProgress()
+		err = errors.Join(err, output.Flush())
+		report.progress.printAbove(report.summarize())
+		return report.explainOutcome(err)
+	})
+}
+
+func (c *RollbackCommand) applyAll(ctx context.Context, rollback *client.Rollback, names iter.Seq2[string, error], report *rollbackReport) error {
+	workers, workerContext := errgroup.WithContext(ctx)
+	workers.SetLimit(c.Concurrency)
+	for name, err := range names {
+		if err != nil || workerContext.Err() != nil {
+			return errors.Join(err, workers.Wait(), context.Cause(ctx))
+		}
+		workers.Go(func() error { return report.addResult(rollback.Apply(workerContext, name)) })
+	}
+	return workers.Wait()
+}
+
+// rollbackReport prints and counts the results of accounts.
+type rollbackReport struct {
+	command   *RollbackCommand
+	progress  *progressLine
+	startTime time.Time
+
+	mutex                                   sync.Mutex
+	output                                  *bufio.Writer
+	accountCount, changedCount, failedCount int
+	restoredCount, deletedCount             int
+	conflictCount, absentCount              int
+}
+
+// addResult returns the errors that every other account would get too.
+func (r *rollbackReport) addResult(result client.RollbackResult, err error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.accountCount++
+	r.restoredCount, r.deletedCount = r.restoredCount+result.Restored.Count, r.deletedCount+result.Deleted.Count
+	r.conflictCount += result.Conflicts.Count
+	if result.Restored.Count+result.Deleted.Count+result.Conflicts.Count > 0 {
+		r.changedCount++
+		if err := r.printResult(&result); err != nil {
+			return err
+		}
+	}
+	switch {
+	case err == nil:
+	case errors.Is(err, client.ErrNotFound):
+		r.absentCount++
+		r.progress.printAbove(fmt.Sprintf("qshard: account %q does not exist, or was deleted since; only a backup has it", result.Account))
+	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrCursorExpired), errors.Is(err, client.ErrPermissionDenied):
+		return err
+	default:
+		r.failedCount++
+		r.progress.printAbove(fmt.Sprintf("qshard: account %q: %s", result.Account, escapeText(err.Error())))
+	}
+	return nil
+}
+
+func (r *rollbackReport) printResult(result *client.RollbackResult) error {
+	if r.command.JSON {
+		return printJSON(r.output, result)
+	}
+	printRecordNames(r.output, "restore", result.Account, result.Restored)
+	printRecordNames(r.output, "delete", result.Account, result.Deleted)
+	printRecordNames(r.output, "conflict", result.Account, result.Conflicts)
+	return nil
+}
+
+func printRecordNames(output io.Writer, action, account string, records client.RecordNames) {
+	for _, name := range records.Names {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", action, escapeText(account), escapeText(name.Collection), escapeText(name.Key))
+	}
+	if omittedCount := records.Count - len(records.Names); omittedCount > 0 {
+		fmt.Fprintf(output, "%s\t%s\t\t(%d more)\n", action, escapeText(account), omittedCount)
+	}
+}
+
+func (r *rollbackReport) summarize() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	format := "%d of %d accounts differed: %d records restored, %d deleted, %d in conflict, in %.1fs"
+	if r.command.DryRun {
+		format = "dry run: %d of %d accounts differ: %d records to restore, %d to delete, %d in conflict, in %.1fs"
+	}
+	return fmt.Sprintf(format, r.changedCount, r.accountCount, r.restoredCount, r.deletedCount, r.conflictCount, time.Since(r.startTime).Seconds())
+}
+
+func (r *rollbackReport) explainOutcome(err error) error {
+	if r.failedCount > 0 {
+		err = errors.Join(err, fmt.Errorf("accounts that failed: %d", r.failedCount))
+	}
+	if err != nil && !errors.Is(err, client.ErrCursorExpired) {
+		err = fmt.Errorf("%w (the rollback is incomplete; the same command resumes it)", err)
+	}
+	if r.conflictCount > 0 {
+		err = errors.Join(err, fmt.Errorf("conflict: %d records were written during the rollback and are left as they are; another run would roll them back", r.conflictCount))
+	}
+	if r.absentCount > 0 && !r.command.All {
+		err = errors.Join(err, fmt.Errorf("listed accounts that were not found: %d", r.absentCount))
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	maxChangesBodyBytes = 1 << 20
+	// changeOverheadBytes is about what a change has in JSON besides its names and values.
+	changeOverheadBytes = 160
+)
+
+// changesBody is the body of POST /v1/changes. A null member counts as absent.
+type changesBody struct {
+	Cursor         *string `json:"cursor"`
+	Since          *string `json:"since"`
+	Partition      int     `json:"partition"`
+	PartitionCount *int    `json:"partition_count"`
+	Limit          *int    `json:"limit"`
+	Wait           *string `json:"wait"`
+}
+
+// parseChangeOptions refuses the values that the client would take for absent ones.
+func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
+	var body changesBody
+	if len(bytes.TrimSpace(text)) > 0 {
+		if err := decodeBody(text, &body); err != nil {
+			return options, err
+		}
+	}
+	if body.Since != nil {
+		if options.Since, err = record.ParseTime("since", *body.Since); err != nil {
+			return options, err
+		}
+	}
+	if body.Cursor != nil {
+		// A consumer that has lost its cursor would otherwise skip to the present unnoticed.
+		if options.Cursor = *body.Cursor; options.Cursor == "" && body.Since == nil {
+			return options, newInvalidArgumentError("cursor is empty; leave it out to start from now")
+		}
+	}
+	if options.Partition = body.Partition; body.PartitionCount != nil {
+		if options.PartitionCount = *body.PartitionCount; options.PartitionCount == 0 {
+			return options, newInvalidArgumentError("partition_count is 0, expected 1 or more")
+		}
+	}
+	if body.Limit != nil {
+		if options.Limit = *body.Limit; options.Limit == 0 {
+			return options, newInvalidArgumentError("limit is 0, expected 1 to %d", client.MaxChangeLimit)
+		}
+	}
+	if body.Wait != nil {
+		if options.Wait, err = time.ParseDuration(*body.Wait); err != nil || options.Wait < 0 {
+			return options, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 10s", *body.Wait)
+		}
+	}
+	options.Wait = min(options.Wait, maxRequestTimeout)
+	return options, nil
+}
+
+func (s *server) readChanges(x *exchange) error {
+	var options client.ChangeOptions
+	x.isRead = true
+	err := s.consumeBody(x, maxChangesBodyBytes, func(text []byte) (err error) {
+		options, err = parseChangeOptions(text)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	x.timeout += options.Wait
+	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.ChangePage, int, error) {
+		page, err := s.Client.ReadChanges(ctx, options)
+		return page, measureChanges(page.Changes), err
+	})
+	defer s.releaseResult(reservedBytes)
+	if err != nil {
+		return err
+	}
+	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"changes":[`)}
+	for index := range page.Changes {
+		if index > 0 {
+			reply.buffer = append(reply.buffer, ',')
+		}
+		reply.drain(jsonl.AppendChange(reply.buffer, &page.Changes[index]))
+	}
+	reply.buffer = fmt.Appendf(reply.buffer, `],"cursor":"%s","has_more":%t,"stalled_shard_count":%d}`+"\n", page.Cursor, page.HasMore, page.StalledShardCount)
+	reply.finish()
+	return nil
+}
+
+func measureChanges(changes []client.Change) (sizeBytes int) {
+	for index := range changes {
+		sizeBytes += changeOverheadBytes + len(changes[index].Account)
+		for _, operation := range changes[index].Operations {
+			sizeBytes += len(operation.Collection) + len(operation.Key) + len(operation.Value)
+		}
+	}
+	return sizeBytes
+}
+
+// rollBackAccount answers a conflict with 409, so that a caller who checks only the status notices it.
+func (s *server) rollBackAccount(x *exchange) error {
+	headers, err := parseWriteHeaders(x.request.Header)
+	if err != nil {
+		return err
+	}
+	if headers.ifAbsent || headers.ifRevision != "" {
+		return newInvalidArgumentError("a rollback takes neither If-Match nor If-None-Match")
+	}
+	var options client.RollbackOptions
+	if options.At, err = x.parseTime("at"); err != nil {
+		return err
+	}
+	if options.DryRun, err = x.parseBoolean("dry_run"); err != nil {
+		return err
+	}
+	result, err := s.Client.RollBackAccount(x.startTimeout(), x.account, options)
+	if err != nil || result.Conflicts.Count == 0 {
+		return x.replyWithJSON(result, err)
+	}
+	return x.replyWithStatusAndJSON(http.StatusConflict, result)
+}
+
+func (s *server) getErasure(x *exchange) error {
+	isErased, err := s.Client.IsErased(x.startTimeout(), x.account, client.Revision(x.query.Get("revision")))
+	return x.replyWithJSON(map[string]bool{"erased": isErased}, err)
+}
