@@ -393,6 +393,39 @@ paths:
                   shards: {type: array, items: {$ref: "#/components/schemas/Load"}}
                   silent_nodes: {type: array, items: {type: string}, description: Addresses of the nodes whose load is missing.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/routes:
+    get:
+      operationId: getRoutes
+      tags: [cluster]
+      summary: Find the owners of all shards
+      description: |
+        A request that is sent to its account's owner saves a hop. An account's shard is the XXH64 of its
+        name in UTF-8, with seed 0, modulo the length of `owners`. Any other node still answers, and adds
+        the header `Qshard-Owner` with the URL to use for that shard from then on.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The routes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, owners]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [address, url]
+                      properties:
+                        address: {type: string, description: The host:port of the binary protocol.}
+                        url: {type: string, description: "The base of the HTTP API, or empty if it is unknown or private."}
+                  owners:
+                    description: For each shard, an index into nodes, or -1.
+                    type: array
+                    items: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/discovery:
     get:
       operationId: getDiscovery

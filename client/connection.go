@@ -25,6 +25,7 @@ func (l *link) serve(connection *connection) *Error {
 	ctx, cancel := context.WithCancelCause(l.lifetime)
 	defer cancel(nil)
 
+	l.httpURL.Store(new(connection.httpURL))
 	l.mutex.Lock()
 	l.disconnect, l.failure, l.largestBatchBytes = cancel, nil, 0
 	l.recordProgress()

@@ -90,6 +90,7 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 		_ = connection.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
+	connection.httpURL = welcome.HTTPURL
 	return connection, nil
 }
 
@@ -101,7 +102,7 @@ func (c *Client) openSocket(ctx context.Context, address string) (*connection, e
 	}
 	s := &socket{TCPConn: dialed.(*net.TCPConn)}
 	if c.options.TLS == nil {
-		return &connection{s, s}, nil
+		return &connection{Conn: s, socket: s}, nil
 	}
 	config := c.options.TLS.Clone()
 	if config.ServerName == "" {
@@ -112,7 +113,7 @@ func (c *Client) openSocket(ctx context.Context, address string) (*connection, e
 		_ = s.Close()
 		return nil, err
 	}
-	return &connection{secured, s}, nil
+	return &connection{Conn: secured, socket: s}, nil
 }
 
 // checkClusterID binds the Client to the first cluster that it reaches. A node without a map has no ID.

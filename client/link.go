@@ -22,8 +22,10 @@ type link struct {
 	// sendSignal wakes the goroutine that dials and sends.
 	sendSignal       signal
 	announcedVersion atomic.Uint64
-	budget           retryBudget
-	polled           polledSlot
+	// httpURL is from the last handshake, and nil before the first.
+	httpURL atomic.Pointer[string]
+	budget  retryBudget
+	polled  polledSlot
 	// These are prepared, so that a refusal costs less than a call.
 	errOverloaded, errMemoryFull *Error
 

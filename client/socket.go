@@ -8,6 +8,8 @@ import (
 type connection struct {
 	net.Conn
 	socket *socket
+	// httpURL is from the node's Welcome.
+	httpURL string
 }
 
 // socket is a TCP connection that blocks until it is detached, and never afterwards. A detached

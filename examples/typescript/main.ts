@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import createClient from "openapi-fetch";
 import { v7 as generateRequestID } from "uuid";
 import type { components, paths } from "./generated/schema.js";
+import { createOwnerRouting } from "./routing.js";
 
 const MAX_ATTEMPT_COUNT = 5;
 const RETRY_DELAY_MS = 1000;
@@ -13,6 +14,10 @@ const client = createClient<paths>({
   baseUrl: process.argv[2] ?? "http://127.0.0.1:7401",
   headers: token ? { Authorization: `Bearer ${token}` } : {},
 });
+
+const routes = await client.GET("/v1/routes");
+assert(routes.data, routes.error?.message);
+client.use(await createOwnerRouting(routes.data));
 
 /** Applies a batch at most once: all attempts carry the same Idempotency-Key. */
 async function applyBatch(account: string, body: components["schemas"]["Batch"]): Promise<string> {
@@ -42,6 +47,7 @@ const stored = await client.GET("/v1/accounts/{account}/records/{collection}/{ke
 });
 assert.equal(stored.data, value);
 assert.equal(stored.response.headers.get("ETag"), `"${revision}"`);
+assert.equal(stored.response.headers.get("Qshard-Owner"), null, "the request went to the owner");
 
 const newest = await client.GET("/v1/accounts/{account}/records/{collection}", {
   params: { path: { account, collection }, query: { limit: 1, reverse: true } },

@@ -42,7 +42,7 @@ type BenchCommand struct {
 	Keys      int      `group:"Data" placeholder:"N" help:"Overwrite N records in all, dealt to the accounts in turn (default: a new key for each write)."`
 	Seed      uint64   `group:"Data" placeholder:"N" help:"Seed of the arrivals and accounts (default: random)."`
 
-	Protocol      string        `group:"Generator" enum:"binary,http" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn."`
+	Protocol      string        `group:"Generator" enum:"binary,http,http-owner" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn; http-owner sends to the owners."`
 	FailFast      bool          `group:"Generator" help:"Count buffer_full as a refusal instead of retrying, as HTTP always does."`
 	Generators    int           `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
 	SendInterval  time.Duration `group:"Generator" placeholder:"DURATION" help:"How long a generator collects requests before it writes them (default: 1 ms at a million writes a second, less in proportion)."`

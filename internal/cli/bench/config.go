@@ -20,6 +20,8 @@ import (
 const (
 	ProtocolBinary = "binary"
 	ProtocolHTTP   = "http"
+	// ProtocolHTTPOwner sends each request to the owner of its account.
+	ProtocolHTTPOwner = "http-owner"
 )
 
 // Defaults for the zero fields of a Config.
@@ -44,7 +46,7 @@ const (
 // Config describes one run.
 type Config struct {
 	Client client.Options
-	// Protocol is ProtocolBinary (the default) or ProtocolHTTP.
+	// Protocol is ProtocolBinary (the default), ProtocolHTTP or ProtocolHTTPOwner.
 	Protocol string
 
 	// Rate is in writes a second. Warmup precedes Duration and is not measured.
@@ -130,8 +132,8 @@ func (c *Config) applyDefaults() {
 }
 
 func (c *Config) validate() error {
-	if c.Protocol != ProtocolBinary && c.Protocol != ProtocolHTTP {
-		return fmt.Errorf("protocol is %q, expected %q or %q", c.Protocol, ProtocolBinary, ProtocolHTTP)
+	if c.Protocol != ProtocolBinary && c.Protocol != ProtocolHTTP && c.Protocol != ProtocolHTTPOwner {
+		return fmt.Errorf("protocol is %q, expected %q, %q or %q", c.Protocol, ProtocolBinary, ProtocolHTTP, ProtocolHTTPOwner)
 	}
 	return errors.Join(
 		checkRange("rate", c.Rate, 0.001, maxRate),

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -26,7 +27,12 @@ func openTarget(config *Config) (target, error) {
 		options.ManualPolling = true
 		return client.New(options)
 	}
-	httpClient, err := httpclient.New(config.Client)
+	httpClient, err := httpclient.NewPooled(config.Client)
+	if err == nil && config.Protocol == ProtocolHTTPOwner {
+		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+		defer cancel()
+		err = httpClient.RouteToOwners(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +51,11 @@ func startCall[Result any](ctx context.Context, deadline time.Time, done func(Re
 	go func() {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		done(call(ctx))
+		result, err := call(ctx)
+		if errors.Is(err, httpclient.ErrPoolExhausted) {
+			err = errInFlightLimit
+		}
+		done(result, err)
 	}()
 }
 

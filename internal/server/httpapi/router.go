@@ -58,6 +58,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, "/v1/shards", monitor, limitConcurrency(s.shardListSlots, "shard lists", s.listShards))
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
 	add(http.MethodGet, "/v1/top", read, s.getTop, "limit")
+	add(http.MethodGet, "/v1/routes", monitor, s.getRoutes)
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, s.withoutBody(s.drainNode))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin, s.withoutBody(s.declareNodeDead), "dry_run")
@@ -109,7 +110,9 @@ func (s *server) serveRoute(x *exchange, path string) error {
 		return failure
 	}
 	if route.permission == security.PermissionRead || route.permission == security.PermissionWrite {
-		x.startTime = time.Now()
+		if x.startTime = time.Now(); x.account != "" {
+			s.pointToOwner(x)
+		}
 	}
 	// Probes and scrapers add parameters of their own, so only the versioned API is strict.
 	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {

@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
@@ -130,5 +134,25 @@ func TestBulkExportEqualsSingleExports(t *testing.T) {
 	partial := f.runCommand("gone\n"+names[0], "export", "--accounts", "-")
 	if partial.expectFailure(`not_found: account "gone"`); partial.output != exports[names[0]] {
 		t.Errorf("the export is %.200s, expected account %s", partial.output, names[0])
+	}
+}
+
+func TestRoutesLeadToOwners(t *testing.T) {
+	f := startFixture(t, devcluster.Config{})
+	// A new cluster may still move a shard between the requests.
+	for index := range 20 {
+		clustertest.WaitUntil(t, func() error {
+			var routes client.Routes
+			_, _, body := f.sendOverHTTP(http.MethodGet, "/v1/routes", "")
+			requireSuccess(t, json.Unmarshal([]byte(body), &routes))
+			account := fmt.Sprint("user", index)
+			routed := routes.Nodes[routes.Owners[xxhash.Sum64String(account)%uint64(len(routes.Owners))]].URL
+			_, header, _ := f.sendOverHTTP(http.MethodGet, "/v1/accounts/"+account, "")
+			pointed, expected := cmp.Or(header.Get("Qshard-Owner"), f.Nodes[0].HTTPURL), f.Nodes[f.FindNode(f.getPlacement(account).Owner)].HTTPURL
+			if routed != expected || pointed != expected {
+				return fmt.Errorf("the routes give %s and the header %s, expected %s", routed, pointed, expected)
+			}
+			return nil
+		})
 	}
 }

@@ -4,17 +4,18 @@ package httpclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -39,6 +40,19 @@ type Client struct {
 	token        string
 	transport    *http.Transport
 	requestCount atomic.Uint64
+	// pools, unless nil, replaces transport. It has a *pool for each host.
+	pools *sync.Map
+	// ownerURLs is indexed by shard, and is empty without RouteToOwners.
+	ownerURLs []atomic.Pointer[string]
+}
+
+// NewPooled is New for a load generator. A request that finds no connection gives ErrPoolExhausted.
+func NewPooled(options client.Options) (*Client, error) {
+	c, err := New(options)
+	if err == nil {
+		c.pools = new(sync.Map)
+	}
+	return c, err
 }
 
 // New returns a client for options.Endpoints, which must be HTTP URLs.
@@ -64,21 +78,26 @@ func New(options client.Options) (*Client, error) {
 
 // Close closes the idle connections.
 func (c *Client) Close() error {
-	c.transport.CloseIdleConnections()
+	if c.transport.CloseIdleConnections(); c.pools != nil {
+		for _, hostPool := range c.pools.Range {
+			hostPool.(*pool).closeIdleConnections()
+		}
+	}
 	return nil
 }
 
-// call is one request. Its path segments follow /v1/accounts/.
+// call is one request. Its segments follow path, which is /v1/accounts if empty.
 type call struct {
 	method   string
+	path     string
 	segments []string
 	query    url.Values
 	header   http.Header
 	body     []byte
 }
 
-func (c *Client) newRequest(ctx context.Context, call call) (*http.Request, error) {
-	address := c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))] + "/v1/accounts"
+func (c *Client) newRequest(ctx context.Context, baseURL string, call call) (*http.Request, error) {
+	address := baseURL + cmp.Or(call.path, "/v1/accounts")
 	for _, segment := range call.segments {
 		address += "/" + url.PathEscape(segment)
 	}
@@ -105,22 +124,39 @@ func (c *Client) newRequest(ctx context.Context, call call) (*http.Request, erro
 
 // send returns a *client.Error only if the node sent one or the request was certainly not sent.
 func (c *Client) send(ctx context.Context, call call) ([]byte, http.Header, error) {
-	request, err := c.newRequest(ctx, call)
+	ownerURL := c.findOwnerURL(&call)
+	request, err := c.newRequest(ctx, *cmp.Or(ownerURL.Load(), &c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))]), call)
 	if err != nil {
 		return nil, nil, err
 	}
-	response, err := c.transport.RoundTrip(request)
+	reply, err := c.exchange(request)
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
-		return nil, nil, record.Errorf(record.CodeUnavailable, "%v", err)
-	} else if err != nil {
+		err = record.Errorf(record.CodeUnavailable, "%v", err)
+	}
+	if err != nil {
+		if !errors.Is(err, ErrPoolExhausted) {
+			ownerURL.Store(nil)
+		}
 		return nil, nil, err
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = parseError(response.StatusCode, body)
+	if owner := reply.header["Qshard-Owner"]; owner != nil {
+		ownerURL.Store(&owner[0])
 	}
-	return body, response.Header, err
+	if reply.statusCode != http.StatusOK {
+		err = parseError(reply.statusCode, reply.body)
+	}
+	return reply.body, reply.header, err
+}
+
+func (c *Client) exchange(request *http.Request) (reply, error) {
+	if c.pools == nil {
+		return readReply(c.transport.RoundTrip(request)) //nolint:bodyclose // readReply closes it.
+	}
+	hostPool, ok := c.pools.Load(request.URL.Host)
+	if !ok {
+		hostPool, _ = c.pools.LoadOrStore(request.URL.Host, newPool(c.transport.TLSClientConfig))
+	}
+	return hostPool.(*pool).exchange(request)
 }
 
 func parseError(statusCode int, body []byte) error {

@@ -1,0 +1,120 @@
+package httpclient
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// maxPoolWait is how long a request waits for a connection that other requests keep busy. A longer
+// queue would only measure the generator.
+const maxPoolWait = 250 * time.Millisecond
+
+// ErrPoolExhausted reports a request that was not sent.
+var ErrPoolExhausted = errors.New("the request was not sent: all connections to the node are busy")
+
+// pool has the connections to one node. It makes each exchange on the caller's goroutine, where
+// http.Transport involves three and takes more CPU than the node does.
+type pool struct {
+	tlsConfig *tls.Config
+	// busy has an element for each exchange in progress.
+	busy chan struct{}
+
+	mutex sync.Mutex
+	idle  []*pooledConnection
+}
+
+type pooledConnection struct {
+	net.Conn
+	reader *bufio.Reader
+	writer *bufio.Writer
+}
+
+func newPool(tlsConfig *tls.Config) *pool {
+	return &pool{tlsConfig: tlsConfig, busy: make(chan struct{}, maxConnectionsPerNode)}
+}
+
+func (p *pool) exchange(request *http.Request) (reply, error) {
+	ctx := request.Context()
+	select {
+	case p.busy <- struct{}{}:
+		defer func() { <-p.busy }()
+	case <-time.After(maxPoolWait):
+		return reply{}, ErrPoolExhausted
+	}
+	connection, err := p.takeConnection(request)
+	if err != nil {
+		return reply{}, err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	received, err := connection.exchange(request)
+	if stopClosing() && err == nil && !received.isLast {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.idle = append(p.idle, connection)
+	} else if _ = connection.Close(); ctx.Err() == nil {
+		// The node has probably closed the idle ones too, which nothing else would notice.
+		p.closeIdleConnections()
+	}
+	return received, err
+}
+
+func (p *pool) takeConnection(request *http.Request) (*pooledConnection, error) {
+	p.mutex.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		defer p.mutex.Unlock()
+		connection := p.idle[last]
+		p.idle = p.idle[:last]
+		return connection, nil
+	}
+	p.mutex.Unlock()
+	dial := new(net.Dialer).DialContext
+	if request.URL.Scheme == "https" {
+		dial = (&tls.Dialer{Config: p.tlsConfig}).DialContext
+	}
+	connection, err := dial(request.Context(), "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
+	if err != nil {
+		return nil, err
+	}
+	return &pooledConnection{connection, bufio.NewReader(connection), bufio.NewWriter(connection)}, nil
+}
+
+func (p *pool) closeIdleConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.idle {
+		_ = connection.Close()
+	}
+	p.idle = nil
+}
+
+func (c *pooledConnection) exchange(request *http.Request) (reply, error) {
+	if err := cmp.Or(request.Write(c.writer), c.writer.Flush()); err != nil {
+		return reply{}, err
+	}
+	return readReply(http.ReadResponse(c.reader, request)) //nolint:bodyclose // readReply closes it.
+}
+
+type reply struct {
+	statusCode int
+	header     http.Header
+	body       []byte
+	// isLast is set if the node closes the connection.
+	isLast bool
+}
+
+func readReply(response *http.Response, err error) (reply, error) {
+	if err != nil {
+		return reply{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	return reply{response.StatusCode, response.Header, body, response.Close}, err
+}
