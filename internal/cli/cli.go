@@ -52,6 +52,7 @@ type commands struct {
 	Restore           RestoreCommand           `cmd:"" group:"Operations" help:"Make a new cluster from a backup."`
 	Credentials       CredentialsCommand       `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
 	Bench             BenchCommand             `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
+	BenchChanges      BenchChangesCommand      `cmd:"" group:"Operations" help:"Measure the rate and the delay of the change stream."`
 	Version           VersionCommand           `cmd:"" group:"Operations" help:"Print the version."`
 }
 
