@@ -55,7 +55,7 @@ type Config struct {
 	GetMap           func() *clustermap.Map
 	GetNow           func() time.Duration
 	GetClusterTimeMs func() int64
-	// Retention is the age at which a cursor expires.
+	// Retention is the age at which a cursor expires. With 0, one expires only when a shard has passed it.
 	Retention time.Duration
 }
 
@@ -78,7 +78,7 @@ func (f *Feed) HandleRequest(client wire.Sender, callID uint64, body []byte) {
 	switch {
 	case err != nil:
 		p.refuse(record.ConvertError(err))
-	case request.IssuedUs != 0 && request.IssuedUs < f.getTimeUs()-f.config.Retention.Microseconds():
+	case f.config.Retention > 0 && request.IssuedUs != 0 && request.IssuedUs < f.getTimeUs()-f.config.Retention.Microseconds():
 		p.refuse(record.Errorf(record.CodeCursorExpired, "the cursor is from %s, and history is retained for %v",
 			time.UnixMicro(request.IssuedUs).UTC().Format(time.RFC3339), f.config.Retention))
 	case f.positionCount >= maxPositionCount:
