@@ -78,6 +78,8 @@ type call struct {
 
 	// These belong to the current holder of the call. hasHistory is set once a link has held it.
 	hasHistory bool
+	// isBacklog is set once the call has waited for a new owner or connection.
+	isBacklog  bool
 	retryCount int
 	retryTime  time.Time
 	refusedBy  *link

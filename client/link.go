@@ -34,6 +34,8 @@ type link struct {
 	// deferred has, for each window, the calls that it did not admit, the oldest first. New calls pass them.
 	deferred      [2][]*call
 	deferredBytes int
+	// backlogTime is when the last call of a failover's backlog arrived, or the node was last silent.
+	backlogTime time.Time
 	// isDelayed is set while the sender waits for a larger batch.
 	isDelayed     bool
 	lastBatchTime time.Time
@@ -71,6 +73,9 @@ func (c *Client) startLink(endpoint string) *link {
 // enqueue takes over a call, unless it was routed with a table that is no longer current.
 func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	l.mutex.Lock()
+	if k.isBacklog {
+		l.backlogTime = time.Now()
+	}
 	switch {
 	case !k.isPinned && routedWith != l.client.routes.Load():
 		l.mutex.Unlock()
@@ -102,7 +107,7 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 // maybeDefer takes over a call that its window has not admitted, or returns why it fails. It requires the mutex.
 func (l *link) maybeDefer(k *call) *Error {
 	switch options := &l.client.options; {
-	case options.FailFastWhenFull && !k.isAmbiguous:
+	case options.FailFastWhenFull && !k.isAmbiguous && time.Since(l.backlogTime) > backlogDrainTime:
 		return l.errOverloaded
 	case l.deferredBytes >= options.MaxPendingBytes && k.isAsynchronous():
 		return l.errMemoryFull

@@ -56,6 +56,9 @@ func (l *link) inspect(now time.Time) bool {
 		return false
 	}
 	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.owedCount > 0, !now.Before(l.earliestDeadline)
+	if silence > probeDelay {
+		l.backlogTime = now
+	}
 	for index := range l.calls.windows {
 		l.calls.windows[index].update(now, silence > unresponsiveDelay)
 	}

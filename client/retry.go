@@ -100,6 +100,7 @@ func (c *Client) scheduleRetry(k *call, refusedBy *link, policy backoff) {
 // scheduleResend passes a call of a backlog to its owner as soon as that node's budget allows. All at
 // once, the backlog of a busy shard would overwhelm each new owner in turn.
 func (c *Client) scheduleResend(k *call) {
+	k.isBacklog = true
 	if owner := c.routes.Load().getOwner(k.shardHash); owner != nil && len(k.frame) > 0 {
 		c.scheduleRetry(k, owner, resendBackoff)
 	} else {

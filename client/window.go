@@ -13,6 +13,8 @@ const (
 	minWindowCount = 16
 	// congestionDelay lets a burst through, and is long enough to tell a slow node from a silent one.
 	congestionDelay = unresponsiveDelay + windowInterval
+	// The backlog of a failover is finite, so for backlogDrainTime it makes other calls wait but not fail.
+	backlogDrainTime = 5 * time.Second
 	// callOverheadBytes is the size that costs a node as much as a call's fixed work.
 	callOverheadBytes      = 1 << 10
 	shareCount             = 64

@@ -14,6 +14,7 @@ type modelNode struct {
 	link      *link
 	tick      int
 	queuedIDs []uint64
+	isBacklog bool
 }
 
 const answersPerTick = 200
@@ -30,6 +31,7 @@ func (n *modelNode) sendWrites(count int, getAccountHash func(index int) uint64,
 	for index := range count {
 		k, sentAt := newCall(wire.FrameWrite), n.tick
 		k.frame, k.shardHash, k.isMutation, k.deadline = wire.EndFrame(k.frame, 0), getAccountHash(index)<<32, true, noDeadline
+		k.isBacklog = n.isBacklog
 		k.onRevision = func(_ Revision, err error) {
 			if errors.Is(err, ErrBufferFull) && n.tick == sentAt {
 				results.refusalCount++
@@ -109,5 +111,20 @@ func TestSilentNodeCausesNoRefusal(t *testing.T) {
 	}
 	if results.refusalCount > 0 {
 		t.Errorf("%d calls were refused instead of waiting for a failover", results.refusalCount)
+	}
+}
+
+func TestBacklogOfFailoverCausesNoRefusal(t *testing.T) {
+	node := newModelNode(Options{FailFastWhenFull: true})
+	var results outcomes
+	node.isBacklog = true
+	node.sendWrites(100*answersPerTick, spreadAccounts, &results)
+	node.isBacklog = false
+	for range 300 {
+		node.sendWrites(answersPerTick/2, spreadAccounts, &results)
+		node.advance(answersPerTick)
+	}
+	if results.successCount != 250*answersPerTick {
+		t.Errorf("the calls gave %+v, expected only successes", results)
 	}
 }
