@@ -43,17 +43,17 @@ type BenchCommand struct {
 	Seed      uint64   `group:"Data" placeholder:"N" help:"Seed of the arrivals and accounts (default: random)."`
 
 	Protocol      string        `group:"Generator" enum:"binary,http,http-owner" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn; http-owner sends to the owners."`
-	FailFast      bool          `group:"Generator" help:"Count buffer_full as a refusal instead of retrying, as HTTP always does."`
 	Generators    int           `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
 	SendInterval  time.Duration `group:"Generator" placeholder:"DURATION" help:"How long a generator collects requests before it writes them (default: 1 ms at a million writes a second, less in proportion)."`
 	InFlightLimit ByteSize      `group:"Generator" default:"1GiB" help:"Memory for pending requests. A request beyond it counts as refused."`
 	StartAt       time.Time     `group:"Generator" placeholder:"TIME" help:"RFC 3339 time of the first request, to start several processes together."`
 
-	VerifyAll bool     `group:"Results" help:"Read back every acknowledged write instead of a sample, and check that refused writes are absent."`
-	WatchNode string   `group:"Results" placeholder:"NODE" help:"Report apart the shards that this node owned, followed or did not hold at the start."`
-	Timeline  string   `group:"Results" placeholder:"FILE" help:"Write the rate and latency of every 100 ms as CSV."`
-	Save      string   `group:"Results" placeholder:"FILE" help:"Write the histograms, for --merge."`
-	Merge     []string `group:"Results" placeholder:"FILE" help:"Send no load, and report the sum of the --save files of concurrent runs."`
+	VerifyAll     bool     `group:"Results" help:"Read back every acknowledged write instead of a sample, and check that refused writes are absent."`
+	WatchNode     string   `group:"Results" placeholder:"NODE" help:"Report apart the shards that this node owned, followed or did not hold at the start."`
+	ExceptHottest uint32   `group:"Results" placeholder:"N" help:"Also report the latency and failures of all accounts but the N hottest."`
+	Timeline      string   `group:"Results" placeholder:"FILE" help:"Write the rate and latency of every 100 ms as CSV."`
+	Save          string   `group:"Results" placeholder:"FILE" help:"Write the histograms, for --merge."`
+	Merge         []string `group:"Results" placeholder:"FILE" help:"Send no load, and report the sum of the --save files of concurrent runs."`
 }
 
 // Run implements the command.
@@ -107,7 +107,6 @@ func (c *BenchCommand) buildConfig() (bench.Config, error) {
 		return bench.Config{}, fmt.Errorf("--accounts (%d), --list-limit (%d) and --in-flight-limit (%d) must be at least 1", c.Accounts, c.ListLimit, c.InFlightLimit)
 	}
 	options, err := c.Options()
-	options.FailFastWhenFull = c.FailFast
 	return bench.Config{
 		Client: options, Protocol: c.Protocol, Timeout: c.Timeout,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, StartAt: c.StartAt,
@@ -116,7 +115,7 @@ func (c *BenchCommand) buildConfig() (bench.Config, error) {
 		ReadRatio: c.ReadRatio, ListRatio: c.ListRatio, ListLimit: c.ListLimit,
 		AccountCount: c.Accounts, ZipfExponent: c.Zipf, ValueBytes: int(c.ValueSize), KeyCount: c.Keys, Seed: c.Seed,
 		GeneratorCount: c.Generators, SendInterval: c.SendInterval, InFlightBytes: int64(c.InFlightLimit),
-		VerifyAll: c.VerifyAll, WatchNode: c.WatchNode, RecordTimeline: c.Timeline != "" || c.Save != "",
+		VerifyAll: c.VerifyAll, WatchNode: c.WatchNode, HottestCount: c.ExceptHottest, RecordTimeline: c.Timeline != "" || c.Save != "",
 	}, err
 }
 

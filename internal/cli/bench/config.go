@@ -90,6 +90,8 @@ type Config struct {
 	SkipReadBack bool
 	// WatchNode splits the write latency by the role that this node had at the start.
 	WatchNode string
+	// HottestCount, unless 0, is the number of accounts that GroupOrdinary leaves out.
+	HottestCount uint32
 	// RecordTimeline keeps the write latency of every TimelineInterval.
 	RecordTimeline bool
 

@@ -180,6 +180,11 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 	}
 }
 
+// isOrdinary relies on the accounts being numbered by rank, with those of a hot spot beyond them.
+func (g *generator) isOrdinary(accountIndex uint32) bool {
+	return g.config.HottestCount > 0 && g.config.HottestCount <= accountIndex && accountIndex < maxAccountCount
+}
+
 // measureWrite requires g.mutex.
 func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency time.Duration) {
 	m, isFailed := g.measurements, outcome.Err != nil
@@ -202,6 +207,9 @@ func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency
 	}
 	m.MaxOutage = max(m.MaxOutage, latency)
 	m.Writes.Record(latency, isFailed)
+	if g.isOrdinary(receipt.AccountIndex) {
+		getHistogram(m.Groups, GroupOrdinary, reportDigits).Record(latency, isFailed)
+	}
 	if g.shardGroups != nil {
 		group := g.shardGroups[outcome.Shard]
 		if outcome.IsHot {
@@ -243,6 +251,9 @@ func (g *generator) completeRead(q *request, mismatch *Mismatch, err error) {
 	defer g.mutex.Unlock()
 	m := g.measurements
 	m.Reads.Record(latency, err != nil)
+	if g.isOrdinary(q.AccountIndex) {
+		getHistogram(m.Groups, groupOrdinaryReads, reportDigits).Record(latency, err != nil)
+	}
 	switch {
 	case errors.Is(err, errInFlightLimit):
 		m.FailedReads++

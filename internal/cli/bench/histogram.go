@@ -65,8 +65,8 @@ func (h *Histogram) getQuantile(fraction float64) Milliseconds {
 // Summarize returns the quantiles of a report.
 func (h *Histogram) Summarize() Latency {
 	return Latency{
-		Count: h.countSuccesses() + h.failureCount,
-		P50:   h.getQuantile(0.5), P99: h.getQuantile(0.99), P999: h.getQuantile(0.999), P9999: h.getQuantile(0.9999),
+		Count: h.countSuccesses() + h.failureCount, FailedCount: h.failureCount,
+		P50: h.getQuantile(0.5), P99: h.getQuantile(0.99), P999: h.getQuantile(0.999), P9999: h.getQuantile(0.9999),
 		Max: h.getQuantile(1),
 	}
 }
@@ -129,6 +129,8 @@ type Latency struct {
 	P999  Milliseconds `json:"p999"`
 	P9999 Milliseconds `json:"p9999"`
 	Max   Milliseconds `json:"max"`
+	// FailedCount is a part of Count.
+	FailedCount int64 `json:"failed,omitempty"`
 }
 
 func (l Latency) String() string {

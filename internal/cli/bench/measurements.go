@@ -26,6 +26,10 @@ const (
 	GroupOwned    = "owned"
 	GroupFollowed = "followed"
 	GroupOther    = "other"
+	// GroupOrdinary overlaps the others: it has all accounts but the Config.HottestCount hottest.
+	GroupOrdinary = "ordinary"
+	// groupOrdinaryReads has their reads.
+	groupOrdinaryReads = "ordinary reads"
 )
 
 // Counts are the outcomes of a run. All but Wrong exclude the warm-up.

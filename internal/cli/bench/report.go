@@ -19,9 +19,11 @@ type Report struct {
 	Write     Latency `json:"write_ms"`
 	Read      Latency `json:"read_ms"`
 	SendDelay Latency `json:"send_delay_ms"`
-	// WriteGroups is set with a hot account or a watched node. Write covers all groups.
+	// WriteGroups is set with a hot account, a watched node or Config.HottestCount. Write covers all groups.
 	WriteGroups map[string]Latency `json:"write_groups_ms,omitempty"`
-	MaxOutage   Milliseconds       `json:"max_outage_ms"`
+	// OrdinaryRead has the reads of the accounts in GroupOrdinary.
+	OrdinaryRead Latency      `json:"ordinary_read_ms,omitzero"`
+	MaxOutage    Milliseconds `json:"max_outage_ms"`
 	// GeneratorCPUMicrosecondsPerWrite includes the client, and the reads that accompany a write.
 	GeneratorCPUMicrosecondsPerWrite float64 `json:"generator_cpu_us_per_write"`
 	// ClusterUsage is nil if the cluster's status was not available at both ends of the run.
@@ -93,6 +95,8 @@ func (m *Measurements) Summarize() Report {
 	for group, histogram := range m.Groups {
 		report.WriteGroups[group] = histogram.Summarize()
 	}
+	report.OrdinaryRead = report.WriteGroups[groupOrdinaryReads]
+	delete(report.WriteGroups, groupOrdinaryReads)
 	return report
 }
 
@@ -117,11 +121,14 @@ func (r Report) String() string {
 	addLine("writes", "%.0f/s: %d acknowledged, %d refused, %d unknown", r.WritesPerSecond, r.Acknowledged, r.Refused, r.Unknown)
 	addLine("write latency", "%v", r.Write)
 	for _, group := range slices.Sorted(maps.Keys(r.WriteGroups)) {
-		addLine("  "+group, "%v (%d writes)", r.WriteGroups[group], r.WriteGroups[group].Count)
+		addLine("  "+group, "%v (%d writes, %d failed)", r.WriteGroups[group], r.WriteGroups[group].Count, r.WriteGroups[group].FailedCount)
 	}
 	if r.Read.Count > 0 {
 		addLine("reads", "%.0f/s: %d gets, %d lists, %d failed", r.ReadsPerSecond, r.Gets, r.Lists, r.FailedReads)
 		addLine("read latency", "%v", r.Read)
+	}
+	if reads := r.OrdinaryRead; reads.Count > 0 {
+		addLine("  "+GroupOrdinary, "%v (%d reads, %d failed)", reads, reads.Count, reads.FailedCount)
 	}
 	addLine("send delay", "%v (included above)", r.SendDelay)
 	addLine("generator", "%.1f µs of CPU a write", r.GeneratorCPUMicrosecondsPerWrite)
