@@ -22,7 +22,7 @@ const (
 	maxSendIntervalRate = 1e6
 
 	// A generator's CPU time for a request, for each byte of values, and for a write to a socket.
-	requestSeconds, byteSeconds, socketWriteSeconds = 1.7e-6, 0.8e-9, 15e-6
+	requestSeconds, byteSeconds, socketWriteSeconds = 3.5e-6, 0.8e-9, 15e-6
 	// targetUtilization leaves a generator time to catch up after a stall.
 	targetUtilization = 0.55
 	// maxBatchedOwnerCount is the most nodes that a generator can write to in turn without delaying
