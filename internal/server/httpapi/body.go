@@ -38,7 +38,7 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if len(head) <= smallBodyBytes {
 		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
 		if !s.smallBodyBudget.TryAcquire(int64(len(head))) && s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
-			return record.Errorf(record.CodeBufferFull, "other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
+			return x.newRefusal(record.CodeBufferFull, "other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
 		}
 		defer s.smallBodyBudget.Release(int64(len(head)))
 		return consume(head)
@@ -49,7 +49,7 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 		reservedBytes = maxBytes
 	}
 	if s.bodyBudget.Acquire(x.startTimeout(), reservedBytes) != nil {
-		return record.Errorf(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", s.bodyBudget.size)
+		return x.newRefusal(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", s.bodyBudget.size)
 	}
 	defer s.bodyBudget.Release(reservedBytes)
 	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))

@@ -61,10 +61,18 @@ func newLimits(memoryBytes int64) limits {
 	}
 }
 
+// newRefusal counts and returns the error of a request for which a budget has no room.
+func (x *exchange) newRefusal(code record.Code, format string, arguments ...any) error {
+	if x.onRefusal != nil {
+		x.onRefusal(x.request.ContentLength != 0 && !x.isRead)
+	}
+	return record.Errorf(code, format, arguments...)
+}
+
 // acquireSlot waits for one unit. name is the plural of the request.
 func (b budget) acquireSlot(x *exchange, name string) error {
 	if b.Acquire(x.startTimeout(), 1) != nil {
-		return record.Errorf(record.CodeUnavailable, "this node has %d %s in progress, which is the limit", b.size, name)
+		return x.newRefusal(record.CodeUnavailable, "this node has %d %s in progress, which is the limit", b.size, name)
 	}
 	return nil
 }

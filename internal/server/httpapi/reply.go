@@ -56,7 +56,7 @@ func readWithinBudget[T any](s *server, x *exchange, read func(context.Context) 
 		return result, int64(sizeBytes), err
 	}
 	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
-		return *new(T), 0, record.Errorf(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
+		return *new(T), 0, x.newRefusal(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
 	}
 	result, _, err = read(ctx)
 	return result, record.MaxPageBytes, err

@@ -24,6 +24,7 @@ type exchange struct {
 	// errorStatus, unless zero, replaces the status that an error's code implies.
 	errorStatus int
 	cancel      context.CancelFunc
+	onRefusal   func(isWrite bool)
 	// isRead marks a request that has a body, and still ends with its caller.
 	isRead bool
 	// startTime is zero unless this is a data request, whose calls report to timing.

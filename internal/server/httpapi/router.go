@@ -95,7 +95,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	header["Cache-Control"] = noStore
-	x := &exchange{writer: w, request: r}
+	x := &exchange{writer: w, request: r, onRefusal: s.OnRefusal}
 	if err := s.serveRoute(x, path); err != nil {
 		s.replyWithError(x, err)
 	}

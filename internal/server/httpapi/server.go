@@ -45,6 +45,8 @@ type Config struct {
 	Metrics, StatusPage http.Handler
 	// CheckReady, unless nil, is the node's own part of /readyz.
 	CheckReady func() error
+	// OnRefusal, unless nil, is told of each request that the server refuses for lack of its own resources.
+	OnRefusal func(isWrite bool)
 }
 
 type server struct {
