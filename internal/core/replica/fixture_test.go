@@ -32,7 +32,7 @@ type processes = [3]clustermap.Incarnation
 
 // fixture is the Host of process 1. The test plays processes 2 to 6.
 type fixture struct {
-	*testing.T
+	testing.TB
 	executor tasktest.Executor
 	host     *Host
 	current  *clustermap.Map
@@ -47,8 +47,8 @@ func newFixture(t *testing.T, replicas, witnesses processes) *fixture {
 }
 
 // newShardedFixture gives all shards the same configuration.
-func newShardedFixture(t *testing.T, shardCount int, replicas, witnesses processes) *fixture {
-	f := &fixture{T: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}}
+func newShardedFixture(t testing.TB, shardCount int, replicas, witnesses processes) *fixture {
+	f := &fixture{TB: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}}
 	logger, client := slog.New(slog.DiscardHandler), bucket.Client{Store: memstore.New(), Runtime: &f.executor}
 	peers := peer.NewTable(peer.Config{GetWallTimeMs: func() int64 { return testTimeMs }, Logger: logger}, &f.executor, clustermap.Stored{Map: f.current})
 	for process := self; process <= processCount; process++ {

@@ -29,6 +29,9 @@ type Log struct {
 	// are rarely in the CPU's cache, and this struct is read anyway.
 	end, beforeEnd record.Position
 	endBytes       int64
+	// cached repeats the last size and arrival that were looked up, which every tick asks for again.
+	sizeIndex, arrivalIndex uint64
+	cached                  entryInfo
 	// chunks are the reusable buffers of the entries, in log order.
 	chunks []chunk
 }
@@ -72,8 +75,10 @@ func (l *Log) getTotalBytes(index uint64) int64 {
 		return l.baseBytes
 	case index == l.end.Index:
 		return l.endBytes
+	case index != l.sizeIndex:
+		l.sizeIndex, l.cached.totalBytes = index, l.infos[l.getOffset(index)-1].totalBytes
 	}
-	return l.infos[l.getOffset(index)-1].totalBytes
+	return l.cached.totalBytes
 }
 
 // CountBytes returns the size of the entries in (afterIndex, lastIndex].
@@ -86,7 +91,10 @@ func (l *Log) CountBytesAfter(index uint64) int64 { return l.CountBytes(index, l
 
 // GetArrival requires index in (base.Index, end.Index].
 func (l *Log) GetArrival(index uint64) time.Duration {
-	return l.infos[l.getOffset(index)-1].arrivedAt
+	if index != l.arrivalIndex {
+		l.arrivalIndex, l.cached.arrivedAt = index, l.infos[l.getOffset(index)-1].arrivedAt
+	}
+	return l.cached.arrivedAt
 }
 
 // Append adds entry, which must follow the end, without copying it.
@@ -139,6 +147,7 @@ func (l *Log) Prepend(run record.Run) {
 func (l *Log) Truncate(index uint64) {
 	offset := l.getOffset(index)
 	l.end, l.endBytes, l.beforeEnd = l.GetPosition(index), l.getTotalBytes(index), l.base
+	l.sizeIndex, l.arrivalIndex = 0, 0
 	l.ShareEntries()
 	l.entries, l.infos = slices.Clone(l.entries[:offset]), l.infos[:offset]
 }
