@@ -96,6 +96,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	now := e.executor.Now()
 	e.clockOffsetUs = horizonMs*1000 + (record.RequestIDLifetime - now).Microseconds()
 	e.requests.Expire(horizonMs)
+	e.maybeEvictRequests()
 	e.pressure.observe(now)
 	e.tickReads(now)
 	e.expireIntervals(now)

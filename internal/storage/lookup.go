@@ -25,7 +25,9 @@ type Lookup struct {
 	shard *Shard
 	write *record.Write
 
+	// request is valid until the index evicts more than the evictedCount at the lookup's end.
 	request         requestResult
+	evictedCount    int64
 	accountRevision record.Position
 	// revisions has the record revision, or zero, of each conditional operation.
 	revisions []record.Position
@@ -43,6 +45,7 @@ func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error))
 	p := &pendingTask{shard: s, prepare: lookup.prepare}
 	p.done = func(failure *record.Error) {
 		s.lookups = slices.DeleteFunc(s.lookups, func(other *Lookup) bool { return other == lookup })
+		lookup.evictedCount = s.engine.requests.EvictedCount()
 		if lookup.write, lookup.BucketWait = nil, p.bucketWait; failure != nil {
 			done(nil, failure)
 		} else {
@@ -56,9 +59,12 @@ func (l *Lookup) prepare() (tableRead, *record.Error) {
 	s, write := l.shard, l.write
 	l.retired, l.coveredIndex = nil, s.getCoveredIndex()
 	view, key := s.getDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
-	needsRequest := s.mayPrecedeBase(key)
+	needsRequest, recentRequests := s.mayPrecedeBase(key) || s.mayBeEvicted(key), s.listMemtableRequests()
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
+			l.request = recentRequests.findRequest(key)
+		}
+		if needsRequest && !l.request.isFound {
 			l.request, err = findStoredRequest(source, view.Manifest, key)
 		}
 		if err == nil && write.HasIfAccountRevision {

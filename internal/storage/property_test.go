@@ -44,7 +44,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	random := rand.New(rand.NewPCG(seed, 1))
 	r := &modelRun{states: []model{{}}, accountCount: pick(random, 1, 4, 40), keyCount: pick(random, 3, 30, 300)}
 	r.fixture = newFixture(t, seed, storage.Config{
-		MemtableLimitBytes: pick[int64](random, 8<<10, 64<<10, 1<<20),
+		MemtableLimitBytes: pick[int64](random, 2<<10, 8<<10, 64<<10, 1<<20),
 		CheckpointAge:      pick(random, 200*time.Millisecond, 2*time.Second), IdleDelay: 2 * time.Second,
 		ErasureDelay: pick(random, 4*time.Second, 40*time.Second), CollectionDelay: pick(random, time.Millisecond, time.Second),
 		BlockBytes: pick(random, 1, 200, 4096), TableBytes: pick(random, 700, 3000, 1<<20), SnapshotTimeout: 5 * time.Second,

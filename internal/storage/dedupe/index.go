@@ -32,6 +32,8 @@ type Index struct {
 	// forgottenBeforeMs follows the requests that were dropped and not the horizon, so that a clock
 	// that jumps ahead and returns leaves no range of unused timestamps expired.
 	forgottenBeforeMs int64
+	// evictedCount requests were evicted before they expired, all with timestamps below evictedBeforeMs.
+	evictedBeforeMs, evictedCount int64
 }
 
 func (x *Index) findWindow(key Key) (index int, isPresent bool) {
@@ -91,6 +93,25 @@ func (x *Index) Expire(horizonMs int64) {
 		x.windows = x.windows[1:]
 	}
 }
+
+// Evict drops the oldest requests before beforeMs until the Index has at most limitBytes. It drops none
+// with a timestamp in keptTimesMs.
+func (x *Index) Evict(limitBytes, beforeMs int64, keptTimesMs []int64) {
+	x.windows = slices.DeleteFunc(x.windows, func(w window) bool {
+		if x.SizeBytes() <= limitBytes || w.maxTimeMs >= beforeMs || slices.ContainsFunc(keptTimesMs, func(timeMs int64) bool { return timeMs/windowMs == w.number }) {
+			return false
+		}
+		x.evictedBeforeMs = max(x.evictedBeforeMs, w.maxTimeMs+1)
+		x.requestCount, x.evictedCount = x.requestCount-int64(len(w.requests)), x.evictedCount+int64(len(w.requests))
+		return true
+	})
+}
+
+// EvictedBeforeMs returns the lowest timestamp above those of all evicted requests.
+func (x *Index) EvictedBeforeMs() int64 { return x.evictedBeforeMs }
+
+// EvictedCount returns the number of requests that were ever evicted.
+func (x *Index) EvictedCount() int64 { return x.evictedCount }
 
 // HorizonMs returns the argument of the last Expire.
 func (x *Index) HorizonMs() int64 { return x.horizonMs }

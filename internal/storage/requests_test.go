@@ -1,0 +1,28 @@
+package storage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
+	const limitBytes = 64 << 10
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes})
+	// The IDs of these 50 s would take twice the limit.
+	for range 50 {
+		for range 50 {
+			f.write("alice", newPut("1", nil))
+		}
+		f.markDurable()
+		if f.advance(time.Second); f.owner.engine.FreeBytes() <= 0 {
+			t.Fatalf("the memory is full after %v: %+v", f.now, f.owner.engine.GetStats())
+		}
+	}
+	for index := 0; index < len(f.log); index += 111 {
+		if verdict := f.evaluate(new(f.log[index].Write())); verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[index].Position() {
+			t.Fatalf("the verdict on the retry of write %d is %+v, expected a duplicate", index, verdict)
+		}
+	}
+}
