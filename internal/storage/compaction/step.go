@@ -50,7 +50,7 @@ func (r *Rules) keepsRow(next *row.Row, replacement record.Position) bool {
 		_, replacement = next.ParseVersionKey()
 		return r.isInHistory(replacement.Index)
 	}
-	return !r.IsOldest || !next.IsTombstone && !next.IsDeletedAccount()
+	return !r.IsOldest || !next.IsDeletedAccount()
 }
 
 // getMinIndex returns the lowest log index that is kept of an account.
@@ -158,6 +158,10 @@ func (s *Step) Merge(output Output) error {
 		}
 		if next.IsAccount() && replacement.IsZero() {
 			minIndex = rules.getMinIndex(next)
+		}
+		if rules.IsOldest && next.IsTombstone && replacement.IsZero() {
+			// The tombstone hides nothing, but the history needs the key's last write.
+			replacement = next.Revision
 		}
 		switch {
 		case next.Revision.Index < minIndex || !rules.keepsRow(next, replacement):
