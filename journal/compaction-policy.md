@@ -65,3 +65,17 @@ too few blocks for that, so when it is idle its rows are sampled instead. The te
 
 Erasing an account by merging its whole shard would rewrite tens of gigabytes for each deletion. An erasure rewrites only
 the tables whose directories hold the account.
+
+## Merges that commit by key range
+
+By a queue model, the longest merge takes 53 minutes after a month. It committed only at its end, so a move discarded it and an erasure
+waited for it.
+
+| Option | Verdict |
+|---|---|
+| Replace the inputs range by range, narrowing the tables that straddle the boundary | Frees space early, but every reader must respect the narrowed bounds, or a dropped tombstone uncovers an old value. |
+| The same, rewriting the straddling tables | One more table for each run in every commit. |
+| **Record the output so far and the next key, and switch reads at the end** | Reads do not change. Both copies exist until the end, as before. |
+
+A range ends after 64 tables of input or 30 s, since 32 merges can share a node's 64 MiB in flight. For the same reason an erasure's steps pass
+the queue: behind eight steps of each of 32 merges, by calculation each round of its own would wait over a minute.
