@@ -133,6 +133,7 @@ func (r *modelRun) listDifferences(account []byte, index int) (rows []record.Row
 
 // readPast returns the rows of all pages of query. The log must not change meanwhile.
 func (f *fixture) readPast(query record.Query) (rows []record.Row, failure *record.Error) {
+	query.Timeout = record.MaxQueryTimeout
 	for hasMore := true; hasMore && failure == nil; {
 		var page record.Page
 		isDone := false

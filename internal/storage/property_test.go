@@ -294,6 +294,10 @@ func (r *modelRun) checkQuiescence() {
 	r.shard.Close()
 	r.open(r.nodes[0], r.checkpoints[len(r.checkpoints)-1])
 	r.markDurable()
+	if r.config.HistoryRetention > 0 {
+		// Replaced versions can fill hundreds of the smallest tables, which a few merges must rewrite.
+		r.advance(time.Duration(len(r.listTables())) * 250 * time.Millisecond)
+	}
 	r.advance(r.requestLifetime + time.Minute)
 	requestCount := r.bucket.getRequestCount()
 	r.advance(10 * time.Second)
