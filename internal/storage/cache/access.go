@@ -108,6 +108,7 @@ func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
 // write fills a reservation.
 func (d *diskCache) write(file *cacheFile, data []byte, offset int64) {
 	err := d.files.WriteAt(file.name, data, offset)
+	d.lastErr.Store(&err)
 	d.mutex.Lock()
 	defer d.unlock()
 	switch {

@@ -57,6 +57,7 @@ func New(config Config) (*Cache, error) {
 	if config.FileSystem != nil {
 		if err := c.disk.open(config.FileSystem, config.DiskLimitBytes); err != nil {
 			c.disk.logger.Warn("the disk cache is off", "directory", config.Directory, "error", err)
+			c.disk.lastErr.Store(&err)
 		}
 	}
 	return c, nil
@@ -64,6 +65,15 @@ func New(config Config) (*Cache, error) {
 
 // HasDisk reports whether there is a disk tier. The event loop may call it.
 func (c *Cache) HasDisk() bool { return c != nil && c.disk.files != nil }
+
+// GetDiskError returns why the directory could not be opened or its last write has failed, or nil.
+// The event loop may call it.
+func (c *Cache) GetDiskError() error {
+	if c == nil {
+		return nil
+	}
+	return *cmp.Or(c.disk.lastErr.Load(), new(error))
+}
 
 // Stats is a snapshot of a Cache's gauges and cumulative counters.
 type Stats struct {

@@ -120,17 +120,19 @@ func TestUnclaimedFilesExpire(t *testing.T) {
 func TestFullDiskDelaysDownloads(t *testing.T) {
 	files, tables := &cachetest.FileSystem{IsFull: true}, []*table.Info{newInfo(1)}
 	c := newCache(t, cache.Config{FileSystem: files})
-	if claim(c, 0, tables, nil); claim(c, time.Second, tables, nil) != 0 || c.IsCold(0) {
-		t.Error("expected no download, and no wait for one, right after a failed write")
+	if claim(c, 0, tables, nil); claim(c, time.Second, tables, nil) != 0 || c.IsCold(0) || c.GetDiskError() == nil {
+		t.Error("expected an error, no download, and no wait for one, right after a failed write")
 	}
 	files.IsFull = false
-	claim(c, time.Hour, tables, nil)
+	if claim(c, time.Hour, tables, nil); c.GetDiskError() != nil {
+		t.Errorf("the error after a successful write is %v", c.GetDiskError())
+	}
 	expectStored(t, c, tables[0], true, true)
 }
 
 func TestUnusableDirectoryLeavesMemoryCache(t *testing.T) {
-	if c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")}); c.HasDisk() {
-		t.Error("expected no disk cache")
+	if c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")}); c.HasDisk() || c.GetDiskError() == nil {
+		t.Error("expected an error and no disk cache")
 	}
 	if _, err := cache.New(cache.Config{DiskLimitBytes: -1}); err == nil {
 		t.Error("a negative limit was accepted")

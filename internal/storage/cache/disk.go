@@ -79,6 +79,7 @@ type diskCache struct {
 	limitBytes                int64
 	logger                    *slog.Logger
 	totalBytes, residentBytes atomic.Int64
+	lastErr                   atomic.Pointer[error]
 
 	mutex  sync.Mutex
 	tables map[table.ID]*cachedTable
