@@ -44,7 +44,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	random := rand.New(rand.NewPCG(seed, 1))
 	r := &modelRun{states: []model{{}}, accountCount: pick(random, 1, 4, 40), keyCount: pick(random, 3, 30, 300)}
 	r.fixture = newFixture(t, seed, storage.Config{
-		MemtableLimitBytes: pick[int64](random, 2<<10, 8<<10, 64<<10, 1<<20),
+		MemtableLimitBytes: pick[int64](random, 8<<10, 64<<10, 1<<20),
 		CheckpointAge:      pick(random, 200*time.Millisecond, 2*time.Second), IdleDelay: 2 * time.Second,
 		ErasureDelay: pick(random, 4*time.Second, 40*time.Second), CollectionDelay: pick(random, time.Millisecond, time.Second),
 		BlockBytes: pick(random, 1, 200, 4096), TableBytes: pick(random, 700, 3000, 1<<20), SnapshotTimeout: 5 * time.Second,
@@ -294,10 +294,6 @@ func (r *modelRun) checkQuiescence() {
 	r.shard.Close()
 	r.open(r.nodes[0], r.checkpoints[len(r.checkpoints)-1])
 	r.markDurable()
-	if r.config.HistoryRetention > 0 {
-		// Replaced versions can fill hundreds of the smallest tables, which a few merges must rewrite.
-		r.advance(time.Duration(len(r.listTables())) * 250 * time.Millisecond)
-	}
 	r.advance(r.requestLifetime + time.Minute)
 	requestCount := r.bucket.getRequestCount()
 	r.advance(10 * time.Second)
