@@ -189,6 +189,9 @@ func (e *Engine) ListFailures() (failures []status.Failure) {
 	for _, s := range e.shards {
 		failures = s.appendFailures(failures)
 	}
+	if err := e.config.Cache.GetDiskError(); err != nil {
+		failures = append(failures, status.NewFailure(status.JobDiskCache, status.NoShard, err, false))
+	}
 	if e.garbage.err != nil {
 		failures = append(failures, status.NewFailure(status.JobCollection, status.NoShard, e.garbage.err, false))
 	}
