@@ -69,3 +69,30 @@ func TestReplacedValueIsKeptForRetentionOnly(t *testing.T) {
 		t.Errorf("expected only the last value in the bucket, which has %+v", f.verify())
 	}
 }
+
+func TestCompressibleIntervalsAreLoadedWithinMemory(t *testing.T) {
+	const shardCount, limitBytes = 8, 16 << 20
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes, HistoryRetention: time.Hour})
+	var shards []*storage.Shard
+	for id := range record.ShardID(shardCount) {
+		shard := f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {})
+		for index := range uint64(3) {
+			shard.SetDurable(shard.AppendWrite(record.Position{Epoch: 1, Index: index + 1}, f.newWrite("alice", newPut("1", make([]byte, 1<<20)))).Position())
+		}
+		shards = append(shards, shard)
+		f.advance(time.Minute)
+	}
+	// A quarter of the limit holds one interval, which stays while its consumer is within it.
+	loadedCount := 0
+	for range 5 {
+		loadedCount = 0
+		for _, shard := range shards {
+			page, _ := shard.ReadChanges(storage.ChangeQuery{MaxCount: 1})
+			loadedCount += len(page.Entries)
+		}
+		f.advance(time.Second)
+	}
+	if loadedCount != 1 {
+		t.Errorf("%d intervals of 3 MiB are loaded, expected 1", loadedCount)
+	}
+}

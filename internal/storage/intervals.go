@@ -17,8 +17,9 @@ const (
 	// intervalLimitDivisor of MemtableLimitBytes bounds the loaded intervals of all shards.
 	intervalLimitDivisor = 4
 	maxIntervalLoadCount = 32
-	// An interval is assumed to grow by expansionFactor when it is decompressed.
-	expansionFactor = 4
+	// An interval is assumed to grow by at least minExpansionFactor when it is decompressed. A load that
+	// finds more in the metadata ends, and the next request reserves enough.
+	minExpansionFactor = 4
 	// intervalTimeout after its last use, an interval is dropped although no consumer has finished it.
 	intervalTimeout = 10 * time.Second
 )
@@ -61,7 +62,8 @@ func (s *Shard) requestInterval(interval *manifest.Interval) *loadedInterval {
 			consumedBytes += loaded.sizeBytes
 		}
 	}
-	sizeBytes, limitBytes := expansionFactor*slices.Concat(interval.Runs...).SizeBytes(), e.config.MemtableLimitBytes/intervalLimitDivisor
+	sizeBytes := max(s.history.expansionFactor, minExpansionFactor) * slices.Concat(interval.Runs...).SizeBytes()
+	limitBytes := e.config.MemtableLimitBytes / intervalLimitDivisor
 	if loadCount == maxIntervalLoadCount || usedBytes > consumedBytes && usedBytes-consumedBytes+sizeBytes > limitBytes {
 		return nil
 	}
@@ -84,7 +86,7 @@ func (l *loadedInterval) startLoad() {
 	m, needsDeletions := s.manifest, !s.history.hasStoredDeletions
 	e.executor.Spawn(func(ctx context.Context) func() {
 		source := e.newBackgroundSource(ctx, bucket.PriorityCompaction)
-		entries, err := history.ReadWrites(source, &l.interval)
+		entries, err := history.ReadWrites(source, &l.interval, l.sizeBytes)
 		var deletions map[string]uint64
 		if err == nil && needsDeletions {
 			deletions, err = compaction.FindDeletions(source, m)
@@ -108,6 +110,9 @@ func (l *loadedInterval) startLoad() {
 
 func (l *loadedInterval) finishLoad(err error) {
 	e := l.shard.engine
+	if tooLarge, isTooLarge := errors.AsType[*history.TooLargeError](err); isTooLarge {
+		l.shard.history.expansionFactor, err = tooLarge.DecodedBytes/slices.Concat(l.interval.Runs...).SizeBytes()+1, errSuperseded
+	}
 	switch l.isLoading, l.expiresAt = false, e.executor.Now()+intervalTimeout; {
 	case errors.Is(err, errSuperseded):
 		e.intervals = slices.DeleteFunc(e.intervals, func(other *loadedInterval) bool { return other == l })

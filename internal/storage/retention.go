@@ -70,6 +70,8 @@ type historyState struct {
 	openTimeUs     int64
 	resolved       resolvedTime
 
+	// expansionFactor is the highest that a loaded interval has needed, or 0.
+	expansionFactor int64
 	// tails is in log order.
 	tails          []tail
 	keepsTailUntil time.Duration

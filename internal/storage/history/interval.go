@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -15,15 +17,27 @@ import (
 
 var errOutsideTimeline = errors.New("a row has no commit time")
 
+// TooLargeError reports that tables would decode to more than the caller has room for.
+type TooLargeError struct{ DecodedBytes int64 }
+
+func (e *TooLargeError) Error() string {
+	return fmt.Sprintf("the tables decode to %d bytes", e.DecodedBytes)
+}
+
 // visitRows calls visit for the rows of tables within bounds, the account rows of each table last.
-func visitRows(source *reader.Source, tables []*table.Info, bounds *row.Range, visit func(*row.Row) error) error {
+func visitRows(source *reader.Source, tables []*table.Info, bounds *row.Range, maxDecodedBytes int64, visit func(*row.Row) error) error {
 	loaded, err := source.LoadMetadata(tables...)
 	if err != nil {
 		return err
 	}
 	spans := make([]reader.Span, len(loaded))
+	var decodedBytes int64
 	for index, metadata := range loaded {
 		spans[index] = reader.NewSpan(metadata, bounds)
+		decodedBytes += spans[index].DecodedBytes()
+	}
+	if decodedBytes > maxDecodedBytes {
+		return &TooLargeError{decodedBytes}
 	}
 	stored, err := source.FetchSpans(spans)
 	for index := 0; index < len(stored) && err == nil; index++ {
@@ -57,7 +71,7 @@ func ReadTimeline(source *reader.Source, interval *manifest.Interval) (*Timeline
 		tables = append(tables, run.FindTables(&timelineRange)...)
 	}
 	timeline := new(Timeline)
-	return timeline, visitRows(source, tables, &timelineRange, timeline.addRow)
+	return timeline, visitRows(source, tables, &timelineRange, math.MaxInt64, timeline.addRow)
 }
 
 // partialWrite collects the rows of one log index.
@@ -106,9 +120,9 @@ func (c *writeCollector) addRow(next *row.Row) error {
 
 // ReadWrites returns the writes and account deletions of interval, in log order. They have no request
 // ID and no conditions, and the order of a write's operations, which has no effect, is not kept.
-func ReadWrites(source *reader.Source, interval *manifest.Interval) (entries []record.Entry, err error) {
+func ReadWrites(source *reader.Source, interval *manifest.Interval, maxDecodedBytes int64) (entries []record.Entry, err error) {
 	var c writeCollector
-	if err := visitRows(source, slices.Concat(interval.Runs...), &row.Everything, c.addRow); err != nil {
+	if err := visitRows(source, slices.Concat(interval.Runs...), &row.Everything, maxDecodedBytes, c.addRow); err != nil {
 		return nil, err
 	}
 	var encoded []byte
