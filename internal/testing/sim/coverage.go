@@ -47,6 +47,7 @@ const (
 	PathSilentGroup
 	PathIsolatedMinority
 	PathKillWhenReady
+	PathMemoryPressure
 	PathRollingRestart
 	PathRollingKill
 	PathCrashLoop
@@ -94,6 +95,7 @@ var pathNames = [PathCount]string{
 	PathSilentGroup:            "three or more nodes stay silent",
 	PathIsolatedMinority:       "a minority reaches only the bucket",
 	PathKillWhenReady:          "a node is killed at ready",
+	PathMemoryPressure:         "a process holds a quarter of its memory limits",
 	PathRollingRestart:         "rolling restart",
 	PathRollingKill:            "rolling kill",
 	PathCrashLoop:              "crash loop",

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 // GetObject returns the content of an object, or nil if it does not exist. The caller must not modify it.
@@ -27,6 +29,10 @@ func (c *Cluster) SetObject(key string, data []byte) {
 		original = c.GetObject(key)
 	}
 	c.bucket.originals[key] = original
+	if stream, _, isSlot := parseSlotKey(key); isSlot && logstream.IsSeal(len(original)) {
+		// Without its clean seal, a process may have lost entries for all that a recovery knows.
+		c.checker.getStream(stream).isClean = false
+	}
 	if bytes.Equal(data, original) {
 		c.endDamage(key)
 	}

@@ -17,6 +17,8 @@ import (
 type checker struct {
 	*Cluster
 	current *clustermap.Map
+	// entryBytes is the size of all entries ever seen.
+	entryBytes int64
 	// newestCopyKey is that of the newest copy of the map.
 	newestCopyKey string
 	shards        []*shardHistory
@@ -185,6 +187,7 @@ func (k *checker) observeRun(s *shardHistory, run record.Run) {
 func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	position := entry.Position()
 	s.entries[position] = entry
+	k.entryBytes += int64(len(entry.Entry))
 	if entry.Kind() != record.EntryStart {
 		k.attributeEntry(entry)
 		return

@@ -59,6 +59,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	defer c.Close()
 	c.tracef("settings %+v", c.Settings)
 	r := &run{Cluster: c, load: startWorkload(c)}
+	c.WatchMemory(memoryCheckInterval)
 	var err error
 	for _, phase := range phases {
 		c.tracef("phase: %s", phase.name)

@@ -75,6 +75,7 @@ func drawSettings(seed uint64) Settings {
 	s.Storage = storage.Config{
 		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
 		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
+		HistoryRetention: drawOne(random, 0, 3*time.Second, 72*time.Hour, 72*time.Hour), MergeRangeBytes: drawOne[int64](random, 0, 3000),
 		BlockBytes: drawOne(random, 128, 1024), TableBytes: drawOne(random, 1000, 1<<16), BackgroundParallelism: drawOne(random, 1, 2),
 	}
 	s.CacheMemoryBytes, s.CacheDiskBytes = drawOne[int64](random, 0, 8000, 1<<18, 1<<18), drawOne[int64](random, 0, 50_000, 1<<26, 1<<26)
