@@ -35,11 +35,12 @@ type loadFlags struct {
 	Keys        int     `group:"Load" placeholder:"N" help:"Overwrite N records instead of writing new keys, for long runs."`
 	ValueSize   int     `group:"Load" default:"1024" help:"Bytes in a background value."`
 	HistoryRate float64 `group:"Load" default:"600" help:"Operations a second that are checked for linearizability."`
+	Consumers   int     `group:"Load" default:"2" help:"Partitions in which the change stream is read and checked; 0 for none."`
 	Seed        uint64  `group:"Load" default:"1" help:"Seed of the faults and the load."`
 }
 
 func (f *loadFlags) getLoad() checker.Load {
-	return checker.Load{Rate: f.Rate, ReadRatio: f.ReadRatio, KeyCount: f.Keys, ValueBytes: f.ValueSize, HistoryRate: f.HistoryRate, Seed: f.Seed}
+	return checker.Load{Rate: f.Rate, ReadRatio: f.ReadRatio, KeyCount: f.Keys, ValueBytes: f.ValueSize, HistoryRate: f.HistoryRate, ConsumerCount: f.Consumers, Seed: f.Seed}
 }
 
 type runCommand struct {

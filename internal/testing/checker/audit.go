@@ -33,6 +33,8 @@ type auditor struct {
 	*reporter
 	cluster *client.Client
 	losses  *lossPolicy
+	// changes is nil if the change stream was not followed.
+	changes *changeMonitor
 	// directory receives the histories that fail.
 	directory  string
 	savedCount atomic.Int64
@@ -58,6 +60,9 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	a.addFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported", counts.Verified, counts.Wrong-int64(lossCount), lossCount)
 	if counts.Unverified > 0 {
 		a.addViolation(Safety, "%d background writes could not be read back", counts.Unverified)
+	}
+	if a.changes != nil {
+		a.changes.auditChanges(ctx, a, recording.Accounts)
 	}
 }
 

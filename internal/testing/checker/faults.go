@@ -51,10 +51,12 @@ func (h *harness) checkBound(name string, measured, limit time.Duration) {
 
 func (h *harness) sleep(duration time.Duration) { h.sleepUntil(time.Now().Add(duration)) }
 
-func (h *harness) sleepUntil(end time.Time) {
+func (h *harness) sleepUntil(end time.Time) { sleepUntil(h.ctx, end) }
+
+func sleepUntil(ctx context.Context, end time.Time) {
 	select {
 	case <-time.After(time.Until(end)):
-	case <-h.ctx.Done():
+	case <-ctx.Done():
 	}
 }
 

@@ -31,14 +31,18 @@ type Load struct {
 	KeyCount, ValueBytes int
 	// HistoryRate is the operations a second whose histories are checked for linearizability.
 	HistoryRate float64
-	Seed        uint64
+	// ConsumerCount is the number of partitions in which the change stream is read. With 0 it is not checked.
+	ConsumerCount int
+	Seed          uint64
 }
 
 // traffic is the running load: the background of package bench and the recorded workload.
 type traffic struct {
 	observer
 	recorder *workload.Recorder
-	stop     chan struct{}
+	// changes is nil without consumers.
+	changes *changeMonitor
+	stop    chan struct{}
 	// finished is closed when the background has ended and report and err are set.
 	finished chan struct{}
 	report   bench.Report
@@ -49,7 +53,7 @@ type traffic struct {
 }
 
 // startTraffic completes config from load. config.OnAcknowledged also receives the background writes.
-func startTraffic(ctx context.Context, load Load, config workload.Config) (*traffic, error) {
+func startTraffic(ctx context.Context, r *reporter, load Load, config workload.Config) (*traffic, error) {
 	t := &traffic{stop: make(chan struct{}), finished: make(chan struct{})}
 	t.outages, t.recording.ShardCount = map[[2]int64]shardInterval{}, config.ShardCount
 	config.Rate, config.Seed = load.HistoryRate, load.Seed
@@ -57,6 +61,11 @@ func startTraffic(ctx context.Context, load Load, config workload.Config) (*traf
 		config.OnAcknowledged = func(int, record.Position, time.Time) {}
 	}
 	var err error
+	if load.ConsumerCount > 0 {
+		if t.changes, err = startChangeMonitor(ctx, r, config.Client, config.ShardCount, load); err != nil {
+			return nil, err
+		}
+	}
 	if t.recorder, err = workload.Start(ctx, config); err != nil {
 		return nil, err
 	}
@@ -68,6 +77,9 @@ func startTraffic(ctx context.Context, load Load, config workload.Config) (*traf
 			t.observeWrite(outcome)
 			if outcome.Err == nil {
 				config.OnAcknowledged(outcome.Shard, outcome.Position, outcome.Completed)
+			}
+			if outcome.Err == nil && !outcome.IsProbe && t.changes != nil {
+				t.changes.live.recordAcknowledgement(outcome.Shard, outcome.Position, outcome.Scheduled)
 			}
 		},
 	}
@@ -88,7 +100,9 @@ func (t *traffic) recordMismatch(mismatch bench.Mismatch) {
 
 // finish stops the load, reports on it, and checks the longest outage outside exempt.
 func (t *traffic) finish(r *reporter, exempt *exemptions, maxOutage time.Duration) (*Recording, error) {
-	close(t.stop)
+	if close(t.stop); t.changes != nil {
+		t.changes.stopConsumers()
+	}
 	t.recording.Accounts = t.recorder.Stop()
 	<-t.finished
 	if t.err != nil {

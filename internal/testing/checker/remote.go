@@ -92,11 +92,11 @@ func Record(ctx context.Context, config RemoteConfig) (Result, error) {
 		return Result{}, err
 	}
 	defer file.Close()
-	load, err := startTraffic(ctx, config.Load, workload.Config{Client: config.Client, ShardCount: before.Shards.Total})
+	r := newReporter(config.Output)
+	load, err := startTraffic(ctx, r, config.Load, workload.Config{Client: config.Client, ShardCount: before.Shards.Total})
 	if err != nil {
 		return Result{}, err
 	}
-	r := newReporter(config.Output)
 	r.logEvent("recording for %v", config.Duration)
 	select {
 	case <-time.After(config.Duration):
@@ -115,7 +115,7 @@ func Record(ctx context.Context, config RemoteConfig) (Result, error) {
 		return r.getResult(), err
 	}
 	r.logEvent("saved %s", config.Path)
-	return config.auditRecording(ctx, r, cluster, recording)
+	return config.auditRecording(ctx, r, cluster, recording, load.changes)
 }
 
 // Audit checks a saved recording against what the cluster now holds.
@@ -134,15 +134,15 @@ func Audit(ctx context.Context, config RemoteConfig) (Result, error) {
 		return Result{}, err
 	}
 	defer cluster.Close()
-	return config.auditRecording(ctx, newReporter(config.Output), cluster, recording)
+	return config.auditRecording(ctx, newReporter(config.Output), cluster, recording, nil)
 }
 
-func (c *RemoteConfig) auditRecording(ctx context.Context, r *reporter, cluster *client.Client, recording *Recording) (Result, error) {
+func (c *RemoteConfig) auditRecording(ctx context.Context, r *reporter, cluster *client.Client, recording *Recording, changes *changeMonitor) (Result, error) {
 	losses := &lossPolicy{reports: recording.LossReports}
 	if c.AllowReportedLoss {
 		losses.allowed.begin(time.Time{}, nil)
 	}
 	r.addFigure("loss reports", "%d", len(losses.reports))
-	(&auditor{reporter: r, cluster: cluster, losses: losses, directory: filepath.Dir(c.Path)}).audit(ctx, recording)
+	(&auditor{reporter: r, cluster: cluster, losses: losses, changes: changes, directory: filepath.Dir(c.Path)}).audit(ctx, recording)
 	return r.getResult(), ctx.Err()
 }

@@ -205,7 +205,7 @@ func (h *harness) playAndAudit(ctx context.Context, scenario Scenario) error {
 		addresses[node.ID] = node.Address
 	}
 	var err error
-	h.traffic, err = startTraffic(ctx, h.config.Load, workload.Config{
+	h.traffic, err = startTraffic(ctx, h.reporter, h.config.Load, workload.Config{
 		Client: h.getClientOptions(), ShardCount: h.config.ShardCount, DirectAddresses: addresses, OnAcknowledged: h.flushes.recordAcknowledgement,
 	})
 	if err != nil {
@@ -239,7 +239,7 @@ func (h *harness) playAndAudit(ctx context.Context, scenario Scenario) error {
 	stopScanning()
 	h.flushes.checkAges(h.reporter, &h.flushExempt, &h.losses)
 	h.restartFromBucket()
-	(&auditor{reporter: h.reporter, cluster: h.client, losses: &h.losses, directory: h.config.Directory}).audit(ctx, recording)
+	(&auditor{reporter: h.reporter, cluster: h.client, losses: &h.losses, changes: h.traffic.changes, directory: h.config.Directory}).audit(ctx, recording)
 	return nil
 }
 

@@ -14,7 +14,7 @@ func TestRandomFaultsOnRealProcesses(t *testing.T) {
 	result, err := Run(t.Context(), Config{
 		Scenario: "random", Duration: 10 * time.Second, WarmUp: 2 * time.Second, RebalanceWait: 3 * time.Second, Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Output: t.Output(),
 		NodeCount: 6, RackCount: 6, FeedCount: 3, ShardCount: 32, CommitPolicy: PolicyInSync, BucketLatencyMs: [2]float64{2, 10},
-		Load: Load{Rate: 200, ReadRatio: 1, ValueBytes: 256, HistoryRate: 200, Seed: 1},
+		Load: Load{Rate: 200, ReadRatio: 1, ValueBytes: 256, HistoryRate: 200, ConsumerCount: 2, Seed: 1},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -57,6 +57,8 @@ const (
 	PathDiagnosedObject
 	PathEmptiedBucket
 	PathCopiedBucket
+	PathChange
+	PathLossChange
 	PathCount
 )
 
@@ -105,6 +107,8 @@ var pathNames = [PathCount]string{
 	PathDiagnosedObject:        "status names a damaged object",
 	PathEmptiedBucket:          "emptied bucket",
 	PathCopiedBucket:           "nodes start on a copy of the bucket",
+	PathChange:                 "checked change",
+	PathLossChange:             "loss report in the change stream",
 }
 
 func (p Path) String() string { return pathNames[p] }

@@ -40,7 +40,9 @@ type shardHistory struct {
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
 	// manifestsByETag has every version that a node has stored.
-	manifestsByETag map[string]*manifest.Manifest
+	manifestsByETag  map[string]*manifest.Manifest
+	accountDeletions []*logEntry
+	highestIndex     uint64
 	// logEnds has the last position that each process has shown to be in its log.
 	logEnds map[*Process]record.Position
 }
@@ -186,10 +188,12 @@ func (k *checker) observeRun(s *shardHistory, run record.Run) {
 
 func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	position := entry.Position()
-	s.entries[position] = entry
+	s.entries[position], s.highestIndex = entry, max(s.highestIndex, position.Index)
 	k.entryBytes += int64(len(entry.Entry))
 	if entry.Kind() != record.EntryStart {
-		k.attributeEntry(entry)
+		if k.attributeEntry(entry); entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount {
+			s.accountDeletions = append(s.accountDeletions, entry)
+		}
 		return
 	}
 	epoch := s.getEpoch(position.Epoch)

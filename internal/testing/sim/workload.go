@@ -21,6 +21,7 @@ var collectionNames = [][]byte{[]byte(defaultCollection), []byte("c1")}
 type workload struct {
 	*Cluster
 	clients            []*Client
+	consumers          []*consumer
 	accounts, keyNames [][]byte
 	// revisions has the last revision that was acknowledged for each account and each record.
 	revisions map[[3]string]record.Position
@@ -51,6 +52,9 @@ func startWorkload(c *Cluster) *workload {
 		w.keyNames = append(w.keyNames, fmt.Append(nil, "k", index))
 	}
 	w.startCalls()
+	for range drawOne(c.random, 0, 0, 1, 2) {
+		c.After(c.drawSkewedDuration(maxFaultDuration), func() { w.startConsumer(c.drawChance(0.3)) })
+	}
 	return w
 }
 
@@ -174,6 +178,10 @@ func (w *workload) newExports() (calls []*Call) {
 // audit reads every account and demands P5 meanwhile. The checker compares each reply with the
 // committed log. A read may outlast the failover, since one account can span dozens of tiny tables.
 func (w *workload) audit() {
+	if len(w.consumers) > 0 {
+		w.startConsumer(false)
+		defer w.auditChanges()
+	}
 	calls := w.newExports()
 	for _, call := range calls {
 		w.client.Start(call, readyTimeout)

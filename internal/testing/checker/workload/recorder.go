@@ -174,8 +174,7 @@ func (r *Recorder) openSession(focus []int, random *rand.Rand) *session {
 	if len(focus) > 0 {
 		shard = focus[random.IntN(len(focus))]
 	}
-	// The percent sign tests the escaping of HTTP paths.
-	name := FindAccount(fmt.Sprintf("did:web:check%%3A%s.%x.", r.runID, random.Uint64()), shard, r.config.ShardCount)
+	name := FindAccount(fmt.Sprintf("%s%s.%x.", accountPrefix, r.runID, random.Uint64()), shard, r.config.ShardCount)
 	s := &session{recorder: r, account: history.Account{Name: name, Shard: shard}}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,0 +1,239 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// consumer reads the change stream from current and former owners. It applies any prefix of a reply,
+// resumes from the cursor's text, and pauses long enough to fall behind the checkpoints.
+type consumer struct {
+	*workload
+	sinceUs int64
+	// cursor is nil until the cluster exists.
+	cursor   *change.Cursor
+	progress []shardProgress
+	// isCatchingUp ends the pauses and the partial consumption.
+	isCatchingUp bool
+	// hasExpired is set once the consumer has fallen behind a short retention.
+	hasExpired  bool
+	lastFailure *record.Error
+}
+
+// shardProgress is what a consumer has received of one shard.
+type shardProgress struct {
+	// last is the last write received. floorIndex is the last index that may precede the cursor's origin.
+	last       record.Position
+	floorIndex uint64
+	timeUs     int64
+	lossEpoch  record.Epoch
+}
+
+// startConsumer starts at the beginning of history, or at the present if isPresent is set.
+func (w *workload) startConsumer(isPresent bool) {
+	c := &consumer{workload: w, sinceUs: 1, progress: make([]shardProgress, w.Settings.ShardCount)}
+	if isPresent {
+		c.sinceUs = 0
+	}
+	w.consumers = append(w.consumers, c)
+	c.sendRequest()
+}
+
+func (c *consumer) scheduleRequest() {
+	delay := c.drawDuration(0, pollInterval/10)
+	if !c.isCatchingUp {
+		delay = c.drawSkewedDuration(maxFaultDuration / 2)
+	}
+	c.After(delay, c.sendRequest)
+}
+
+func (c *consumer) sendRequest() {
+	if c.cursor == nil && c.GetMap().ClusterID != "" {
+		c.cursor, _ = change.NewCursor(c.GetMap().ClusterID, c.Settings.ShardCount, 0, 1, c.sinceUs) // One partition is always valid.
+	}
+	first := record.ShardID(c.random.IntN(c.Settings.ShardCount))
+	p := c.GetOwner(first)
+	if p == nil || c.isPaused && !c.isCatchingUp {
+		c.After(time.Second, c.sendRequest)
+		return
+	}
+	if !c.isCatchingUp && c.drawChance(0.3) {
+		p = c.drawOwner(first)
+	}
+	shards := slices.DeleteFunc(c.listShards(), func(shard record.ShardID) bool { return shard == first || c.GetOwner(shard) != p })
+	request := c.cursor.NewRequest(append([]record.ShardID{first}, shards...))
+	if request.Wait = pollInterval; !c.isCatchingUp {
+		request.MaxCount, request.Wait = drawOne(c.random, 1, 5, change.MaxItemCount), drawOne(c.random, 0, change.MaxWait)
+	}
+	var committed []record.Position
+	for _, s := range c.checker.shards {
+		committed = append(committed, s.committed)
+	}
+	call := newCall(wire.FrameChanges)
+	call.payload = change.AppendRequest(call.payload, request)
+	call = c.Send(p, call)
+	call.onDone = func() {
+		if c.recordFailure(p, call.Failure); call.Failure == nil {
+			c.handleReply(p, call.Body, committed)
+		}
+		c.scheduleRequest()
+	}
+	c.After(request.Wait+2*time.Second, func() {
+		if call.onDone = nil; !call.IsDone {
+			c.scheduleRequest()
+		}
+	})
+}
+
+func (c *consumer) recordFailure(p *Process, failure *record.Error) {
+	if failure == nil {
+		return
+	}
+	c.lastFailure = failure
+	if code := failure.Code; code == record.CodeCursorExpired && c.Settings.Storage.HistoryRetention < time.Hour {
+		c.hasExpired = true
+	} else if code == record.CodeCursorExpired || code == record.CodeInvalidArgument || code == record.CodeDataCorrupt && !c.mayReportCorruption() {
+		c.failf("changes", "%v replied %v", p, failure)
+	}
+}
+
+// handleReply takes each shard's commit point from when the request was sent.
+func (c *consumer) handleReply(p *Process, body []byte, committed []record.Position) {
+	reply, err := change.ParseReply(body)
+	if err != nil {
+		c.failf("protocol", "%v sent malformed changes: %v", p, err)
+		return
+	}
+	c.cursor.RecordTime(reply.NowUs)
+	for index := range reply.Sections {
+		section := &reply.Sections[index]
+		s, itemCount := c.checker.shards[section.End.Shard], len(section.Items)
+		if c.recordFailure(p, section.Failure); c.sinceUs == 0 && c.cursor.FindPosition(s.id).NextIndex == 0 {
+			c.progress[s.id].floorIndex = s.highestIndex
+		}
+		if !c.isCatchingUp && c.drawChance(0.3) {
+			itemCount = c.random.IntN(itemCount + 1)
+		}
+		c.tracef("consumer %d takes %d of %d changes from %v, from %+v to %+v, state %d, failure %v",
+			slices.Index(c.consumers, c), itemCount, len(section.Items), p, *c.cursor.FindPosition(s.id), section.End, section.State, section.Failure)
+		for _, item := range section.Items[:itemCount] {
+			c.checkItem(s, &item)
+			if item.LossEpoch == 0 && c.violation == nil && !c.checker.isDead(p) {
+				c.checkNotErased(s, s.entries[item.Revision], committed[s.id])
+			}
+		}
+		c.cursor.Consume(section, itemCount)
+	}
+	if c.cursor, err = change.ParseCursor(c.cursor.String(), c.GetMap().ClusterID, c.Settings.ShardCount); err != nil {
+		c.failf("changes", "a cursor does not parse: %v", err)
+	}
+}
+
+func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
+	progress, entry := &c.progress[s.id], s.entries[item.Revision]
+	fail := func(reason string) {
+		c.failf("changes", "after %v, shard %d emitted %v with loss epoch %d, %s", tracePosition(progress.last), s.id, tracePosition(item.Revision), item.LossEpoch, reason)
+	}
+	if item.LossEpoch != 0 {
+		c.Coverage[PathLossChange]++
+		if item.LossEpoch <= progress.lossEpoch || !slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
+			return report.Epoch == item.LossEpoch && report.LastPosition == item.Revision
+		}) {
+			fail("which is no new loss report")
+		}
+		progress.lossEpoch = item.LossEpoch
+		return
+	}
+	c.Coverage[PathChange]++
+	commit, isCommitted := s.findCommit(item.Revision, nil)
+	switch {
+	case entry == nil || entry.Kind() != record.EntryWrite || !haveSameEffect(entry.write.Write, record.ViewWrite(item.Write)):
+		fail("which differs from the log")
+	case !isCommitted || !s.isStored(item.Revision):
+		fail("which is not durable")
+	case !s.contains(entry.previous, progress.last):
+		fail("which does not follow it")
+	case item.TimeUs < progress.timeUs:
+		fail("with an earlier time")
+	default:
+		c.checker.commit(s, commit)
+		c.checkSkipped(s, entry.previous)
+		progress.last, progress.timeUs = item.Revision, item.TimeUs
+	}
+}
+
+func haveSameEffect(expected, actual record.Write) bool {
+	listOperations := func(write record.Write) (operations []string) {
+		for _, operation := range write.Operations() {
+			operations = append(operations, fmt.Sprintf("%q %q %q %t", operation.Collection, operation.Key, operation.Value, operation.Delete))
+		}
+		slices.Sort(operations)
+		return operations
+	}
+	return bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount && slices.Equal(listOperations(expected), listOperations(actual))
+}
+
+// isErased reports whether a later deletion of entry's account satisfies isEffective.
+func (s *shardHistory) isErased(entry *logEntry, isEffective func(deletion *logEntry) bool) bool {
+	return slices.ContainsFunc(s.accountDeletions, func(deletion *logEntry) bool {
+		return bytes.Equal(deletion.write.Account, entry.write.Account) && s.contains(deletion.previous, entry.Position()) && isEffective(deletion)
+	})
+}
+
+func (c *consumer) checkNotErased(s *shardHistory, entry *logEntry, committed record.Position) {
+	if s.isErased(entry, func(deletion *logEntry) bool {
+		return !deletion.isLossPermitted && s.contains(committed, deletion.Position())
+	}) {
+		c.failf("changes", "shard %d emitted %v after the deletion of its account was acknowledged", s.id, tracePosition(entry.Position()))
+	}
+}
+
+// checkSkipped requires a committed deletion of its account for each write through end that the consumer has not received.
+func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
+	progress := &c.progress[s.id]
+	for entry := s.entries[end]; entry != nil && entry.Position().Index > max(progress.last.Index, progress.floorIndex); entry = s.entries[entry.previous] {
+		if entry.Kind() == record.EntryWrite && !s.isErased(entry, func(deletion *logEntry) bool {
+			_, isCommitted := s.findCommit(deletion.Position(), nil)
+			return isCommitted
+		}) {
+			c.failf("changes", "shard %d skipped the write %v of account %s", s.id, tracePosition(entry.Position()), entry.write.Account)
+		}
+	}
+}
+
+// auditChanges requires that every consumer receives all that is committed now.
+func (w *workload) auditChanges() {
+	for _, c := range w.consumers {
+		c.isCatchingUp = true
+	}
+	for _, s := range w.checker.shards {
+		end := s.committed
+		for _, c := range w.consumers {
+			if !w.pollUntil(readyTimeout, func() bool {
+				return c.hasExpired || c.cursor != nil && c.cursor.FindPosition(s.id).NextIndex > end.Index
+			}) {
+				w.failf("changes", "a consumer has not reached %v of shard %d after %v; its last failure is %v", tracePosition(end), s.id, readyTimeout, c.lastFailure)
+				return
+			}
+			if c.hasExpired {
+				continue
+			}
+			c.checkSkipped(s, end)
+			if !s.contains(s.committed, c.progress[s.id].last) {
+				w.failf("changes", "shard %d emitted %v, which was lost later", s.id, tracePosition(c.progress[s.id].last))
+			}
+			for _, report := range s.lossReports {
+				if progress := &c.progress[s.id]; report.Epoch > progress.lossEpoch && report.Epoch <= end.Epoch && report.LastPosition.Index > progress.floorIndex {
+					w.failf("changes", "shard %d did not emit the loss report of epoch %d", s.id, report.Epoch)
+				}
+			}
+		}
+	}
+}
