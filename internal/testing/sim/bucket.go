@@ -40,6 +40,8 @@ type BucketRequest struct {
 	Key string
 	// Data is the body of a PUT.
 	Data []byte
+
+	sentAt time.Duration
 }
 
 type storedObject struct {
@@ -54,7 +56,8 @@ type objectStore struct {
 	// olderVersions has the contents that PUTs have replaced, oldest first.
 	olderVersions map[string][][]byte
 	// originals has the content that each damaged object should have, or nil if it should not exist.
-	originals map[string][]byte
+	originals    map[string][]byte
+	lastDamageAt time.Duration
 	// repairDeadline is when every node must have noticed the last repair of an object.
 	repairDeadline time.Duration
 	// lastRequestAt leaves out the controller's polls of the map, unless two are within a second.
@@ -111,7 +114,7 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 		return result, ctx.Err()
 	}
 	p, c := request.Process, request.Process.cluster
-	request.Priority = bucket.GetPriority(ctx)
+	request.Priority, request.sentAt = bucket.GetPriority(ctx), c.now
 	p.Node.bucket.recordActivity(request, c.now)
 	action, rule := c.filterRequest(request)
 	c.recordRequest(request, action)
@@ -200,8 +203,8 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 
 func (c *Cluster) applyPut(request *BucketRequest) {
 	key := request.Key
-	if bytes.Equal(request.Data, c.bucket.originals[key]) {
-		// A repeated PUT has undone the damage.
+	if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || request.sentAt < c.bucket.lastDamageAt) {
+		// Only the damage lets this late or repeated PUT apply, so it changes or undoes the damage.
 		c.SetObject(key, request.Data)
 		return
 	}

@@ -26,7 +26,7 @@ func (c *Cluster) SnapshotBucket() map[string][]byte {
 func (c *Cluster) SetObject(key string, data []byte) {
 	original, isDamaged := c.bucket.originals[key]
 	if !isDamaged {
-		original = c.GetObject(key)
+		original, c.bucket.lastDamageAt = c.GetObject(key), c.now
 	}
 	c.bucket.originals[key] = original
 	if stream, _, isSlot := parseSlotKey(key); isSlot && logstream.IsSeal(len(original)) {
