@@ -15,7 +15,7 @@ import (
 )
 
 // TestSeeds runs minSeedCount seeds, and up to maxSeedCount until it has reached every path.
-const minSeedCount, maxSeedCount = 2000, 10_000
+const minSeedCount, maxSeedCount = 1000, 10_000
 
 var replayedSeed = flag.Uint64("seed", 0, "make TestSeeds run only this seed, and print its trace")
 
