@@ -20,8 +20,9 @@ type consumer struct {
 	// cursor is nil until the cluster exists.
 	cursor   *change.Cursor
 	progress []shardProgress
-	// isCatchingUp ends the pauses and the partial consumption.
+	// isCatchingUp ends the pauses and the partial consumption, and directs all requests to the owner of auditedShard.
 	isCatchingUp bool
+	auditedShard record.ShardID
 	// hasExpired is set once the consumer has fallen behind a short retention.
 	hasExpired  bool
 	lastFailure *record.Error
@@ -59,6 +60,9 @@ func (c *consumer) sendRequest() {
 		c.cursor, _ = change.NewCursor(c.GetMap().ClusterID, c.Settings.ShardCount, 0, 1, c.sinceUs) // One partition is always valid.
 	}
 	first := record.ShardID(c.random.IntN(c.Settings.ShardCount))
+	if c.isCatchingUp {
+		first = c.auditedShard
+	}
 	p := c.GetOwner(first)
 	if p == nil || c.isPaused && !c.isCatchingUp {
 		c.After(time.Second, c.sendRequest)
@@ -210,11 +214,11 @@ func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
 
 // auditChanges requires that every consumer receives all that is committed now.
 func (w *workload) auditChanges() {
-	for _, c := range w.consumers {
-		c.isCatchingUp = true
-	}
 	for _, s := range w.checker.shards {
 		end := s.committed
+		for _, c := range w.consumers {
+			c.isCatchingUp, c.auditedShard = true, s.id
+		}
 		for _, c := range w.consumers {
 			if !w.pollUntil(readyTimeout, func() bool {
 				return c.hasExpired || c.cursor != nil && c.cursor.FindPosition(s.id).NextIndex > end.Index
