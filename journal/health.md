@@ -44,3 +44,5 @@ page trails by up to one poll. No fault showed as healthy again while it lasted.
   `/readyz`. Only the first request of a series waits now.
 - A node that had lost the bucket kept the cluster critical and unready after its shards had moved away. What a process reports once no shard needs it is now only a note on `node_down`.
 - Waiting shards were also counted as lacking witnesses, which buried the cause under two more problems.
+- `qshard bench` at 500 writes/s showed 267,988 refusals in status and 4,609 in its own report, which looked like double counting. The nodes had sent 268,023: the
+  rest were the generator's outage probes, which are calls too.

@@ -129,7 +129,7 @@ func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(
 		acknowledgement := c.acknowledgeLosses(request.Through)
 		return func(health.View) any { return acknowledgement }, nil
 	case status.ActionCountFailures:
-		c.monitor.failedCalls.Add(request.Failed)
+		c.CountFailedCalls(request.Failed)
 		return func(health.View) any { return struct{}{} }, nil
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)

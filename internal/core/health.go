@@ -88,6 +88,9 @@ func (c *Core) getFigures() status.Figures {
 	return figures
 }
 
+// CountFailedCalls adds counts to this node's figures.
+func (c *Core) CountFailedCalls(counts status.FailedCalls) { c.monitor.failedCalls.Add(counts) }
+
 // isCollector reports whether the other nodes should be sending their reports to this one.
 func (c *Core) isCollector() bool { return c.succession.target == c.self }
 

@@ -30,7 +30,7 @@ const (
 
 // IsReadOnly reports whether the action changes nothing but measurements.
 func (a Action) IsReadOnly() bool {
-	return a == ActionStatus || a == ActionShards || a == ActionPlacement || a == ActionCountFailures
+	return a == ActionStatus || a == ActionShards || a == ActionPlacement || a == ActionTop || a == ActionCountFailures
 }
 
 // MaxRequestBytes bounds an encoded Request.

@@ -37,7 +37,7 @@ func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) 
 	}
 	server := httpapi.NewServer(httpapi.Config{
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger, Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
-		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(), CheckReady: n.checkReady,
+		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(), CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
 	open = httpapi.RefuseUntilOpened(server)
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
@@ -64,6 +64,14 @@ func (n *node) checkReady() (err error) {
 		return errStopped
 	}
 	return err
+}
+
+func (n *node) countRefusal(isWrite bool) {
+	counts := status.FailedCalls{FailedReadCount: 1}
+	if isWrite {
+		counts = status.FailedCalls{RefusedCount: 1}
+	}
+	n.loop.Post(func() { n.core.CountFailedCalls(counts) })
 }
 
 func (n *node) addFigures(figures *status.Figures) {
