@@ -197,6 +197,9 @@ func (j *job) buildTables(step *compaction.Step, main, overflow *tableOutput) er
 		defer writer.Finish()
 		return step.Merge(writer)
 	}
+	if step.IsInHeads {
+		main.getBuilder().UseHeadLayout()
+	}
 	step.Overflow = overflow
 	return step.Merge(main)
 }

@@ -101,3 +101,20 @@ func TestErasureInterruptsMerge(t *testing.T) {
 		expectCode(t, failure, record.CodeNotFound)
 	}
 }
+
+func TestErasureKeepsFloorsOfHeads(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20})
+	f.fill("alice", 0, 200)
+	f.fill("bob", 0, 200)
+	f.checkpoint()
+	f.advance(5 * time.Minute)
+	before := f.loadManifest()
+	f.write("bob")
+	f.checkpoint()
+	f.advance(5 * time.Minute)
+	if after := f.loadManifest(); after.HeadsIndex != before.HeadsIndex || after.Heads.Equal(before.Heads) {
+		t.Fatalf("the heads went from index %d to %d, expected only the erasure to rewrite them", before.HeadsIndex, after.HeadsIndex)
+	}
+	_, failure := f.read(newGet("alice", "0000001"))
+	expectCode(t, failure, record.CodeOK)
+}

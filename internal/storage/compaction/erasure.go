@@ -38,6 +38,9 @@ func PlanErasure(source *reader.Source, m *manifest.Manifest) ([]*Step, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, step := range steps {
+		step.IsInHeads = slices.ContainsFunc(m.Heads, func(info *table.Info) bool { return info.ID == step.Replaces })
+	}
 	beforeDeletions := map[string]uint64{}
 	for name, index := range deletions {
 		beforeDeletions[name] = index - 1
