@@ -209,8 +209,9 @@ func (c *Cluster) hasLostAllReplicas(shard record.ShardID) bool {
 	})
 }
 
+// newProbe uses an account that the workload does not, because P3 lets a shard refuse a flooding account.
 func (c *Cluster) newProbe(shard record.ShardID) *Call {
-	return c.NewPut(c.FindAccount(shard, 0), "probe", "")
+	return c.NewPut(c.FindAccount(shard, maxShardAccountCount), "probe", "")
 }
 
 // startProbe sends new writes to shard until one is acknowledged, and then calls onWritable. It

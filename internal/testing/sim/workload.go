@@ -12,7 +12,8 @@ const (
 	// maxPendingCallCount bounds the retries that pile up during an outage.
 	maxPendingCallCount = 8
 	// maxLateCopyCount bounds the copies that reach a process long after their call has ended.
-	maxLateCopyCount = 16
+	maxLateCopyCount     = 16
+	maxShardAccountCount = 4
 )
 
 var collectionNames = [][]byte{[]byte(defaultCollection), []byte("c1")}
@@ -43,7 +44,7 @@ func startWorkload(c *Cluster) *workload {
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
 	for shard := range record.ShardID(c.Settings.ShardCount) {
-		for index := range drawOne(c.random, 1, 2, 4) {
+		for index := range drawOne(c.random, 1, 2, maxShardAccountCount) {
 			w.accounts = append(w.accounts, []byte(c.FindAccount(shard, index)))
 		}
 	}
@@ -169,7 +170,11 @@ func (w *workload) drawOperation(account []byte) record.Operation {
 }
 
 func (w *workload) newExports() (calls []*Call) {
-	for _, account := range w.accounts {
+	accounts := slices.Clone(w.accounts)
+	for _, shard := range w.listShards() {
+		accounts = append(accounts, []byte(w.FindAccount(shard, maxShardAccountCount)))
+	}
+	for _, account := range accounts {
 		calls = append(calls, w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}))
 	}
 	return calls
