@@ -127,8 +127,8 @@ func (o options) runLoad(ctx context.Context, cluster *devcluster.Cluster, durat
 
 // formatReport omits the latencies of a load with failed requests, which have none.
 func formatReport(report bench.Report) string {
-	if failedCount := report.Refused + report.Unknown + report.FailedReads; failedCount > 0 {
-		return fmt.Sprintf("%d requests failed; longest outage %v ms", failedCount, report.MaxOutage)
+	if report.Refused+report.Unknown+report.FailedReads > 0 {
+		return fmt.Sprintf("%d writes refused, %d with unknown outcome, %d reads failed; longest outage %v ms", report.Refused, report.Unknown, report.FailedReads, report.MaxOutage)
 	}
 	return fmt.Sprintf("no request failed; write p99 %v ms, max %v ms; read p99 %v ms, max %v ms", report.Write.P99, report.Write.Max, report.Read.P99, report.Read.Max)
 }

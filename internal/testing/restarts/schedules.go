@@ -51,6 +51,7 @@ var schedules = map[string]func(*run){
 		r.stopNodes(syscall.SIGKILL, r.listNodes(13)...)
 		r.sleep(20 * time.Second)
 		r.startNodes(r.listNodes(13)...)
+		r.waitUntilReady(0)
 	},
 	"drain": func(r *run) {
 		operator, err := client.New(client.Options{Endpoints: r.GetEndpoints()})
