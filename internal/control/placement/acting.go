@@ -153,7 +153,7 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 		return true
 	case !s.Current().IsActive:
 		// A new epoch starts a recovery again from nothing, which pays only if it waits behind many others.
-		isDelayed := s.report != nil && s.report.IsQueued || p.initialOwnedCounts[replicas[0]] > p.ownedLimits.overload
+		isDelayed := s.report != nil && s.report.IsQueued || p.initialOwnedCounts[replicas[0]] > p.ownedLimits.excess+1
 		return isDelayed && !p.holdsLog(s, replicas[0]) && p.getGoal(s, false).replicas[0] != replicas[0]
 	}
 	lacksReplica := replicas.contains(noNode) && slices.ContainsFunc(p.available, func(node int) bool { return !replicas.contains(node) })

@@ -54,7 +54,7 @@ func main() {
 }
 
 func (o options) runSchedule(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, o.Quiet+o.Duration+2*time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, o.Quiet+o.Duration+5*time.Minute)
 	defer cancel()
 	directory, err := os.MkdirTemp(o.Dir, name)
 	if err != nil {
