@@ -104,3 +104,12 @@ report of progress no longer causes a decision, counting supporters is no longer
 
 The controller is not flat. Dropping three reports in four saved only 18% of its CPU, so I did not build binary reports. I expect, without a profile,
 that most of the rest is its 6,000 heartbeats a second and their wake-ups. Removing those heartbeats would need the controller's neighbors to tell everyone else of its death.
+
+## Restarts
+
+[Restarts and moves](restarts.md) replaced the minute's wait and the rounds of moves under "Churn". Three changes concern the election:
+
+- Within a feed and rack, succession follows incarnations, which are random. In the order of node IDs, a rolling restart hit each new controller in turn.
+- New processes find each other through the first member's address. The one that held it recognised that only under the same node ID, so processes
+  on each other's addresses all deferred to another, and none became the controller.
+- A decision changes no state of the controller until its map is stored. One that loses the swap is simply made again, and only stored changes are logged.

@@ -1,5 +1,7 @@
 # Placement
 
+This is the planner of `4fab224`, which has its code and tests. [Restarts and moves](restarts.md) says why and how it was replaced.
+
 ## Problem
 
 Place 4,096 shards so that five simultaneous deaths rarely take all three replicas of a shard, nodes are balanced,

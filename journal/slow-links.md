@@ -134,3 +134,18 @@ The eight 60-node scenarios of the [fault figures](../docs/performance.md#failov
 `--preallocate --memory-limit 700MiB`. With default flags, `backlog`, `correlated-loss` and `last-holder` had failed their time bounds at `c373c5b`, each
 from before its first fault. A profile showed the kernel clearing fresh pages, at 5 s a GiB, and `4bfab77` could not hold 60,000 writes/s with no fault there
 either. They were not repeated with default flags. Preallocation of untouched memory once outlasted the start timeout, so the memory is now touched first.
+
+## One graph
+
+Five rules evicted a member: majority suspicion, a broken link, a common end of broken links, a stalled bucket and slow links. The third only
+repaired the second, which spared the controller and saw only members that were up. The last four are now one. It takes members out of the graph of
+bad links, the one with the most first, until no link is broken and nobody has two slow ones. A member that stays in that set for 4 s is evicted, even the controller.
+
+| Before | Now |
+|---|---|
+| Delays of 3 s and 8 s, and breaks of up to 4 s | 4 s for all |
+| A readmission delay that doubled, and a hold of 20 s with two exceptions | Readmission after 0.5 s, into a quarantine of 20 s. A quarantined member fills any role that no other can, so no exception is needed |
+| Exemptions for a member without shards, and for followers with gaps | None. A gap is backfilled, or read from the bucket |
+| Slow links count only if one member in 20 explains them, and not for a member that acknowledges 1,000 writes a second | Kept, because the cascades above began without them |
+
+The slow-link, overload and cut-off-controller scripts pass unchanged. Capped links were not measured again on separate machines.

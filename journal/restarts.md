@@ -1,0 +1,101 @@
+# Restarts and moves
+
+## Problem
+
+At `4fab224`, ordinary operations concentrated the cluster on a few nodes. A rolling restart of six nodes left three with everything. Rolling
+kills left one owner, and outages of up to 69 s. A cold start of 30 nodes, three of them 6 s early, gave one node all 4,096 shards. A node that
+restarted every 3 s took the controller to 1.2 GiB.
+
+The [planner](placement.md) remembered only the current assignment. A restart was so a death and an unrelated join, and each cure was another
+timer or budget.
+
+## Choice
+
+| Part | Rule |
+|---|---|
+| Target | It names node IDs and is stored in the map. It changes when a node is added, drained or away for 10 minutes, or when a plan for the measured load would have cut the busiest node's by 15% throughout a minute. |
+| Repair | A failed participant is replaced at once. The follower with the smallest gap takes over. |
+| Move | Every other change names learners and a next owner first, with no epoch. One epoch follows when the learners have the log and the next owner has a warm cache. |
+| Substitutes | One takes a copyset's shards up to 1.12 times its share, and then the next does. At 1.75 times, balance outranks racks and feeds. |
+| Quarantine | A node that returns twice within 10 s gets, for 5 s, only the roles that no other can fill. |
+| Cold start | After each arrival it waits 10 s times the share of the nodes that are absent. Unfinished recoveries leave a node that is above its share. |
+| History | Superseded configurations with one owner are merged. |
+
+Controller, placement, membership, reports and succession went from 3,230 lines and 62 constants to 2,520 and 41, without status and tests.
+Placement alone went from 1,663 and 26 to 908 and 10.
+
+## The target
+
+Each node heads one copyset, so copysets come and go with nodes, and nothing has to create, merge or count them. Followers, witnesses and then
+shards each take their best choice in turn. The figures are from `go test -v ./internal/control/placement`, for 60 nodes in 6 racks. The risk is that five
+random deaths make some shard wait: it loses all three replicas, or its owner, a follower and two witnesses. It has 40,000 samples, so about ±0.15 points.
+
+| | Three feeds | Two feeds |
+|---|---|---|
+| Risk; with three feeds it was 3.0%, for 80 copysets | 2.2% | 2.1% |
+| After growth from 3 nodes, and 10 removals and additions | 2.3% | 2.1% |
+| While one node is away; five | 2.7%; 4.1% | 2.6%; 4.3% |
+| Copies when a node fails; when it returns (its share is 205) | 205; 205 | 205; 205 |
+| Copies for a 61st node; a removal; growth from 48 | 307; 419; 2,656 | 258; 341; 2,768 |
+| Replicas of a node, with 60 nodes; 59 | 204-205; 174-238 | 204-206; 147-269 |
+
+The last two rows are the price. With three feeds the old planner copied 247 for a 61st node, and it kept replicas within 15%. Now uneven feeds leave
+a few nodes in four copysets instead of three. A cost for a copy of 3%, 6% and 10% of a share made a removal copy 543, 419 and 355 replicas, and left at
+most 231, 238 and 247 on a node. We took 6%.
+
+By calculation, and not built: two copysets for each node would give a risk of 1.5%, but only four successors for a failed node's load. Copysets that
+witness each other would save under 0.3 points.
+
+## Wrong guesses
+
+| Guess | What happened |
+|---|---|
+| One learner is enough | A move to another copyset would take three epochs, with misplaced steps between. With three learners it takes one |
+| Spread substitutes as evenly as possible | Replicas stayed within 1.04 times the mean, but each substitute is a new copyset. The risk with five nodes away was 6.5% |
+| Balanced owners have many successors | A node owned mostly in one of its copysets, so one peer inherited up to half of its shards |
+| Feeds outrank balance | Of three early nodes, the one alone on its feed owned every shard |
+| A ranking of substitutes converges | Owner and replica limits interact, and random histories cycled under three versions of it. Substitutes now move only in the update in which members change |
+| Rank every node for every role | The repair of a rack took 135 ms at 60 nodes and 1.3 s at 600. With a sample of 64, and witnesses that stay, it takes 64 and 95 ms |
+| Checkpoints bound the history | They did not keep up with owners that changed every few seconds. After 44 rolling kills a shard had 110 configurations, and outages reached 20 s |
+| A follower has a gap or has none | When both had one, the less loaded node took over, which is the one that has just restarted. Succession also followed the node IDs, so rolling kills kept hitting the controller, which alone knew the gaps. With merged history but these two faults, a starved machine had an outage of 155 s. With both fixed together, the longest write took 1.4 s |
+| Only queued recoveries should move | A recovery queues only after one pass over the streams. With 27 of 30 nodes 20 s late, almost none moved, and readiness took 32 s instead of 14 |
+
+## Measurements
+
+`go run ./internal/testing/restarts SCHEDULE` runs real processes with 4,096 shards, a bucket of 50 to 500 ms, and a read for each write. These are single
+runs of `8be9460` on one 32-core machine. Three of the six-node clusters ran side by side. No request failed in any row, and no process exceeded its limit.
+
+| Schedule | Nodes, writes/s | Start to ready | Write p99: quiet, during | Longest request | Largest owned share: peak, end |
+|---|---|---|---|---|---|
+| `rolling-restart` | 6, 3,000 | 5.3 s | 3.8, 40 ms | 481 ms | 1.20, 1.00 |
+| `rolling-kill`, 32 times | 6, 3,000 | 6.2 s | 3.6, 282 ms | 2.1 s | 1.95, 1.00 |
+| `crash-loop`, 32 times | 6, 3,000 | 10.3 s | 3.8, 12 ms | 499 ms | 1.26, 1.00 |
+| `rolling-restart`, first five nodes | 60, 20,000 | 5.1 s | 4.1, 6.3 ms | 65 ms | 1.10, 1.01 |
+| `drain` | 60, 20,000 | | 2.0, 2.6 ms | 37 ms | 1.08, 1.07 |
+| `growth` from 48 | 60, 20,000 | 9.5 s | 2.0, 5.1 ms | 78 ms | 1.30, 1.03 |
+| `absence` of five for 20 s | 60, 20,000 | | 2.3, 2.7 ms | 233 ms | 1.35, 1.01 |
+
+Status showed no under-replicated shard in the restart, drain and growth of 60 nodes. In one six-node restart it showed 2,048. A repeat that polled every 30 ms
+saw a count only once, from a new controller that had yet to hear the others. The map stayed at 17 configurations a shard and about 40 KiB through 32 and
+through 43 rolling kills, and at 11 KiB or less through 32 and 75 restarts of one node.
+
+| All nodes stop | Last start to ready | Peak memory |
+|---|---|---|
+| 30 nodes of 256 MiB, 27 of them 6 s late | 11.8 s | 219 MiB |
+| The same 20 s late, on a busy machine | 14.1 s | 217 MiB |
+| 6 nodes of 512 MiB on each other's addresses, `--declare-dead-after 5s` | 13.9 s | 421 MiB |
+| 6 nodes with 1.2 GB of logs, their limit lowered from 1,536 to 256 MiB, on a busy machine | not within 114 s | 269 MiB |
+
+The last row is a miss. Each pass over the streams takes about 30 s through the small read window, and admits only what fits. A checkpoint before a
+clean stop of the whole cluster would avoid that, but not after a power cut. It is not built.
+
+On 60 separate machines at 60,000 writes/s, with long logs, `b0f132a` took 6.5 to 29 s from a start to readiness. Moves completed at a steady 12 shards a
+second or so, which fits a link of 60 MB/s. Backfill now serves the shards that the node will own before the others.
+
+In `qshard-sim scale`, the controller takes 16 ms of CPU a second at 60 nodes and 39 ms at 600: 0.27 and 0.06 ms for each node.
+
+## Limits
+
+- A node's last restart in a crash loop pays the quarantine, and so took 10.3 s to be ready.
+- With six nodes, every restart changes every shard's epoch twice or more, which raises p99 tenfold on one machine.
+- With two feeds, only a replica that is alone on its feed owns. If one feed has a single rack, its nodes own everything.
