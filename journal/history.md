@@ -42,5 +42,5 @@ treat like any other.
 - An account that was deleted and created again gave "not found" for a time before the deletion, but only until its erasure, which leaves no trace. It now always looks as if it
   had first been created after that time.
 - A merge dropped the delete of a record that was already absent, so a rollback could miss that it had raced.
-- An erasure rewrote a table of the heads in the ordinary layout, whose summaries cannot describe a floor row. Old records of other accounts were then "not found".
+- An erasure rewrote a table of the heads in the ordinary layout, whose summaries cannot describe a floor row. Old records of some other accounts were then "not found".
   One seed in 900 showed it, so it now has a test of its own.

@@ -88,3 +88,14 @@ func TestFailedJobsAreListedUntilTheySucceed(t *testing.T) {
 	f.advance(time.Minute)
 	f.expectNoFailure()
 }
+
+func TestCheckpointEndsIfConflictPrecedesFirstLoad(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	f.fill("alice", 0, 3)
+	f.checkpoint()
+	f.owner.isDead, f.bucket.isDown = true, true
+	f.open(f.startNode(), record.Checkpoint{})
+	f.waitUntil("the first load has failed", func() bool { return f.hasFailure(status.JobRead, "") })
+	f.bucket.isDown = false
+	f.checkpoint()
+}

@@ -47,7 +47,7 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 	state, known := &s.loads, s.manifest
 	switch {
 	case state.isRunning:
-	case state.hasFailed || s.getQuarantine() != nil:
+	case state.isNeeded || state.hasFailed || s.getQuarantine() != nil:
 		if now >= state.retryAt {
 			s.reloadManifest(func(*record.Error) {})
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,19 +103,27 @@ func TestErasureInterruptsMerge(t *testing.T) {
 	}
 }
 
+// In a table with summaries, a floor row is missed if it ends a block and its collection has a long last key.
 func TestErasureKeepsFloorsOfHeads(t *testing.T) {
-	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20})
-	f.fill("alice", 0, 200)
-	f.fill("bob", 0, 200)
+	const accountCount = 200
+	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20, BlockBytes: 4096})
+	for account := range accountCount {
+		for key := range 40 {
+			f.write(fmt.Sprint(account), newPut(fmt.Sprint(key), generateBytes(f.random, f.random.IntN(40))))
+		}
+		f.write(fmt.Sprint(account), newPut(strings.Repeat("z", 40), nil))
+	}
 	f.checkpoint()
 	f.advance(5 * time.Minute)
 	before := f.loadManifest()
-	f.write("bob")
+	f.write("0")
 	f.checkpoint()
 	f.advance(5 * time.Minute)
 	if after := f.loadManifest(); after.HeadsIndex != before.HeadsIndex || after.Heads.Equal(before.Heads) {
 		t.Fatalf("the heads went from index %d to %d, expected only the erasure to rewrite them", before.HeadsIndex, after.HeadsIndex)
 	}
-	_, failure := f.read(newGet("alice", "0000001"))
-	expectCode(t, failure, record.CodeOK)
+	for account := 1; account < accountCount; account++ {
+		_, failure := f.read(newGet(fmt.Sprint(account), "0"))
+		expectCode(t, failure, record.CodeOK)
+	}
 }
