@@ -154,6 +154,16 @@ func TestWarmedNodeReadsWithoutBucket(t *testing.T) {
 	f.countGets(150)
 }
 
+func TestWarmingEndsDespiteFrequentCheckpoints(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }
+	next, checkpoint := f.startNode(), f.checkpoints[len(f.checkpoints)-1].Position
+	f.waitUntil("the shard is warm", func() bool {
+		checkpoint.Index++
+		return next.engine.WarmShard(0, checkpoint)
+	})
+}
+
 func TestErasurePurgesDiskCaches(t *testing.T) {
 	formerDirectory, directory := t.TempDir(), t.TempDir()
 	f := newDiskFixture(t, formerDirectory)

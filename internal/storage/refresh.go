@@ -38,7 +38,9 @@ func countRecentRuns(m *manifest.Manifest) int {
 func (s *Shard) maybeRefreshHeads(now time.Duration) bool {
 	state := &s.compactions.refresh
 	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(s.manifest) > 0
-	isNeeded := state.isDue && (now >= state.refreshAt || s.isQuiet(now)) || state.isFragmented || precedesFullMerge
+	// After an upgrade, nearly every read is cold until the first refresh.
+	isUpgraded := state.isDue && s.manifest.HeadsIndex == 0 && s.manifest.Runs[len(s.manifest.Runs)-1][0].IsVersion1()
+	isNeeded := state.isDue && (now >= state.refreshAt || s.isQuiet(now)) || isUpgraded || state.isFragmented || precedesFullMerge
 	if isNeeded && !state.isRunning && len(s.failures.damagedTables) == 0 {
 		s.startRefresh()
 	}

@@ -66,11 +66,12 @@ func (e *Engine) WarmShard(shard record.ShardID, checkpoint record.Position) (is
 		expected = &expectedShard{id: shard}
 		e.warming.expected = append(e.warming.expected, expected)
 		e.loadExpectedManifest(expected, checkpoint)
-	} else if checkpoint.IsAfter(expected.checkpoint) && !expected.isLoading {
+	} else if checkpoint.IsAfter(expected.checkpoint) && expected.isWarm && !expected.isLoading {
+		// The shard stays warm while it catches up, or one with frequent checkpoints would never move.
 		e.loadExpectedManifest(expected, checkpoint)
 	}
 	expected.expiresAt = e.executor.Now() + expectationTimeout
-	return expected.isWarm && !expected.isLoading
+	return expected.isWarm
 }
 
 func (e *Engine) findExpectedShard(id record.ShardID) *expectedShard {
@@ -91,7 +92,7 @@ func (e *Engine) loadExpectedManifest(expected *expectedShard, checkpoint record
 		return func() {
 			// The owner reports a manifest that is unreadable or foreign, so the move need not wait.
 			isUsable := err == nil && (m.ClusterID == "" || m.ClusterID == e.config.ClusterID) && !e.isOpen(expected.id)
-			expected.isLoading, expected.isWarm = false, !isUsable
+			expected.isLoading, expected.isWarm = false, expected.isWarm || !isUsable
 			if isUsable && e.findExpectedShard(expected.id) == expected {
 				expected.manifest, expected.checkpoint = m, record.MaxPosition(checkpoint, m.Checkpoint.Position)
 				e.noteChangedShard(expected.id, m)

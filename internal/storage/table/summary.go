@@ -80,7 +80,7 @@ func (a *Account) FindSummary(collection []byte) (summary Summary, isKnown bool)
 	for d := codec.NewDecoder(a.summaries); d.Len() > 0; {
 		hash, rowCount, first, sharedLength, suffix := d.ReadFixed(2), int(d.ReadUvarint()), d.ReadBytes(), int(d.ReadUint8()), d.ReadBytes()
 		switch {
-		case d.Failed() || rowCount <= 0 || len(first) == 0 || sharedLength > len(first):
+		case d.Failed() || rowCount <= 0 || len(first) == 0 || first[len(first)-1] == 0 || sharedLength > len(first):
 			return Summary{}, false
 		case binary.LittleEndian.Uint16(hash) != expectedHash:
 			continue
@@ -93,7 +93,6 @@ func (a *Account) FindSummary(collection []byte) (summary Summary, isKnown bool)
 			terminator = row.MaxName
 		}
 		names := slices.Concat(first, row.MaxName, first[:sharedLength], suffix, terminator)
-		// A valid name has no zero byte.
 		names[len(first)-1]--
 		summary = Summary{rowCount, names[:len(first)+1], names[len(first)+1:]}
 	}
