@@ -15,6 +15,10 @@ const (
 	// probeIntervalDivisor spaces probes at 2% of the outage so far, which bounds both their load
 	// and the error of the measurement.
 	probeIntervalDivisor = 50
+	// All shards together get one probe in each probeTickInterval, and probesPerSuccess for each one that
+	// succeeds. So probes add little to an outage or an overload, and still find its end at once.
+	probeTickInterval = 20 * time.Millisecond
+	probesPerSuccess  = 2
 )
 
 // outageTracker measures outages that contain a failed write. Most accounts are written too rarely
@@ -27,6 +31,8 @@ type outageTracker struct {
 	target    target
 	isProbing []atomic.Bool
 	probes    sync.WaitGroup
+	ticks     <-chan time.Time
+	credits   chan struct{}
 
 	mutex     sync.Mutex
 	maxOutage time.Duration
@@ -34,7 +40,10 @@ type outageTracker struct {
 
 func newOutageTracker(ctx context.Context, config *Config, target target, shardCount int) *outageTracker {
 	ctx, cancel := context.WithCancel(ctx)
-	return &outageTracker{ctx: ctx, cancel: cancel, config: config, target: target, isProbing: make([]atomic.Bool, shardCount)}
+	return &outageTracker{
+		ctx: ctx, cancel: cancel, config: config, target: target, isProbing: make([]atomic.Bool, shardCount),
+		ticks: time.Tick(probeTickInterval), credits: make(chan struct{}, shardCount),
+	}
 }
 
 // recordFailure starts a probe unless the shard has one.
@@ -61,10 +70,21 @@ func (t *outageTracker) recordFailure(account string, failure WriteOutcome) {
 func (t *outageTracker) probeAccount(account string, outageStart time.Time) (record.Position, error) {
 	operations := []client.Operation{{Collection: probeCollection, Key: "probe", Value: []byte("probe")}}
 	for {
+		select {
+		case <-t.ticks:
+		case <-t.credits:
+		case <-t.ctx.Done():
+		}
 		ctx, cancel := context.WithTimeout(t.ctx, t.config.Timeout)
 		revision, err := t.target.Write(ctx, client.Write{Account: account, Operations: operations})
 		cancel()
 		if err == nil {
+			for range probesPerSuccess {
+				select {
+				case t.credits <- struct{}{}:
+				default:
+				}
+			}
 			return record.ParseRevision(string(revision))
 		}
 		select {

@@ -150,7 +150,7 @@ func (c *Client) send(ctx context.Context, call call) ([]byte, http.Header, erro
 
 func (c *Client) exchange(request *http.Request) (reply, error) {
 	if c.pools == nil {
-		return readReply(c.transport.RoundTrip(request)) //nolint:bodyclose // readReply closes it.
+		return readReply(c.transport.RoundTrip(request))
 	}
 	hostPool, ok := c.pools.Load(request.URL.Host)
 	if !ok {

@@ -99,7 +99,7 @@ func (c *pooledConnection) exchange(request *http.Request) (reply, error) {
 	if err := cmp.Or(request.Write(c.writer), c.writer.Flush()); err != nil {
 		return reply{}, err
 	}
-	return readReply(http.ReadResponse(c.reader, request)) //nolint:bodyclose // readReply closes it.
+	return readReply(http.ReadResponse(c.reader, request))
 }
 
 type reply struct {
