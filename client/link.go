@@ -34,8 +34,7 @@ type link struct {
 	// deferred has, for each window, the calls that it did not admit, the oldest first. New calls pass them.
 	deferred      [2][]*call
 	deferredBytes int
-	// backlogTime is when the last call of a failover's backlog arrived, or the node was last silent.
-	backlogTime time.Time
+	backlog       backlog
 	// isDelayed is set while the sender waits for a larger batch.
 	isDelayed     bool
 	lastBatchTime time.Time
@@ -74,7 +73,7 @@ func (c *Client) startLink(endpoint string) *link {
 func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	l.mutex.Lock()
 	if k.isBacklog {
-		l.backlogTime = time.Now()
+		l.backlog.add(time.Now(), k.getMemoryBytes())
 	}
 	switch {
 	case !k.isPinned && routedWith != l.client.routes.Load():
@@ -107,7 +106,7 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 // maybeDefer takes over a call that its window has not admitted, or returns why it fails. It requires the mutex.
 func (l *link) maybeDefer(k *call) *Error {
 	switch options := &l.client.options; {
-	case options.FailFastWhenFull && !k.isAmbiguous && time.Since(l.backlogTime) > backlogDrainTime:
+	case options.FailFastWhenFull && !k.isAmbiguous && l.deferredBytes >= backlogFactor*l.backlog.getBytes(time.Now()):
 		return l.errOverloaded
 	case l.deferredBytes >= options.MaxPendingBytes && k.isAsynchronous():
 		return l.errMemoryFull

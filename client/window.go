@@ -13,7 +13,9 @@ const (
 	minWindowCount = 16
 	// congestionDelay lets a burst through, and is long enough to tell a slow node from a silent one.
 	congestionDelay = unresponsiveDelay + windowInterval
-	// The backlog of a failover is finite, so for backlogDrainTime it makes other calls wait but not fail.
+	// The backlog of a failover is finite, so for backlogDrainTime it makes other calls wait but not fail,
+	// up to backlogFactor times its size.
+	backlogFactor    = 4
 	backlogDrainTime = 5 * time.Second
 	// callOverheadBytes is the size that costs a node as much as a call's fixed work.
 	callOverheadBytes      = 1 << 10
@@ -91,3 +93,18 @@ func (w *window) update(now time.Time, isSilent bool) {
 	w.largestShareBytes = max(slices.Max(w.shareBytes[:]), w.largestShareBytes*3/4)
 	w.answeredBytes, w.intervalStart, w.wasFull = 0, now, false
 }
+
+// backlog measures the calls that have recently reached a link after waiting for a failover or a silent node.
+type backlog struct {
+	lastArrival time.Time
+	sizeBytes   int
+}
+
+func (b *backlog) getBytes(now time.Time) int {
+	if now.Sub(b.lastArrival) > backlogDrainTime {
+		return 0
+	}
+	return b.sizeBytes
+}
+
+func (b *backlog) add(now time.Time, sizeBytes int) { *b = backlog{now, b.getBytes(now) + sizeBytes} }
