@@ -74,6 +74,10 @@ func (j *job) getPriority() bucket.Priority {
 	if j.isCheckpoint {
 		return bucket.PriorityCheckpoint
 	}
+	if j.isHeads || j.isUrgent {
+		// Cold reads can use all of the bucket's rate. They must starve neither the job that ends them, nor an erasure.
+		return bucket.PriorityRead
+	}
 	return bucket.PriorityCompaction
 }
 
