@@ -84,7 +84,7 @@ through 43 rolling kills, and at 11 KiB or less through 32 and 75 restarts of on
 | 30 nodes of 256 MiB, 27 of them 6 s late | 11.8 s | 219 MiB |
 | The same 20 s late, on a busy machine | 14.1 s | 217 MiB |
 | 6 nodes of 512 MiB on each other's addresses, `--declare-dead-after 5s` | 13.9 s | 421 MiB |
-| 6 nodes with 1.2 GB of logs, their limit lowered from 1,536 to 256 MiB, on a busy machine | not within 114 s | 269 MiB |
+| 6 nodes with 1.1 to 1.2 GB of logs, their limit lowered from 1,536 to 256 MiB, on a busy machine | 72 s; two earlier runs were cut off after 110 and 114 s | 240; 253 and 269 MiB |
 
 The last row is a miss. Each pass over the streams takes about 30 s through the small read window, and admits only what fits. A checkpoint before a
 clean stop of the whole cluster would avoid that, but not after a power cut. It is not built.
