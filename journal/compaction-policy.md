@@ -79,3 +79,8 @@ waited for it.
 
 A range ends after 64 tables of input or 30 s, since 32 merges can share a node's 64 MiB in flight. For the same reason an erasure's steps pass
 the queue: behind eight steps of each of 32 merges, by calculation each round of its own would wait over a minute.
+
+One run on a busy machine had four nodes of 256 MiB, one shard of about 0.6 GB, no disk cache, `--erasure-delay 4m`, GETs of 2.5 to 3 s and
+PUTs of 1 to 1.5 s. The owner was killed with eight unfinished merges, some over two minutes old. Its successor kept the progress of all eight, the last of it
+committed 5 s before the kill. An account that was deleted 6 s after the kill had left the bucket 133 s later. A shard of 10 GB was not tried;
+`TestNextOwnerContinuesMerge` and `TestErasureInterruptsMerge` cover a long merge in simulated time.
