@@ -1,0 +1,51 @@
+# Checks that exempt only what the guarantees name
+
+## Problem
+
+Each rare failure of a seed or a fault run had been answered with an exemption. Together they hid real defects:
+
+| Exemption | What it hid | Now |
+|---|---|---|
+| P5 got 60 s more if the owner answered `buffer_full` | Request IDs alone could fill the memtable limit, and the node refused writes until they expired | The engine evicts IDs. The bound is 15 s |
+| The same | Nothing: the probe used an account that the load flooded | The probe has its own account |
+| A silent pair was restarted if its shard had just lost its witnesses | With five nodes left, a map took all witnesses away | Four or five nodes keep one witness. Nothing is restarted |
+| Small download windows were not drawn with a slow bucket | Recoveries read streams several times | They are drawn; see below |
+| No cache | All of the cache | Three seeds in four have one, most with a disk that outlives processes and is damaged |
+| The checker's test ignored time bounds, and `random` exempted all shards once two faults overlapped | Any slow failover | Only shards that may wait, or on which no holder can flush |
+| A history that overlapped a permitted loss could fail in any way | Stale reads and further losses | It is checked again without the results that depend on the loss |
+
+One function, in `internal/testing/guarantee`, says for both tools which shards may wait.
+
+## Exemptions that remain
+
+A model that did not write them reviewed each.
+
+- **Serial downloads.** With a window of 750 bytes and 500 ms GETs, a recovery fetches one segment at a time, and about one seed
+  in 5,000 needed over 15 s. A minimum count of parallel GETs would break a small node's memory limit. Under such settings, a shard whose
+  replicas all ended together gets a cold start's 30 s. A real window has at least 4 MiB.
+- **A planned move in flight.** Under the quorum policy both followers fell silent, and 180 ms later a map made one of them the
+  owner. The controller now needs recent reports for a planned epoch, but a death can always fall between a report and the PUT. So each
+  configuration that is stored before the first victim is marked down counts for who may wait.
+- **Balance with two feeds**, if one has a single rack or node. Placement then permits owners on only one feed.
+- **A process that starts on a just emptied bucket** finds no evidence of the cluster, so that is not drawn.
+
+## What the stricter checks found
+
+| Symptom | Rate | Cause |
+|---|---|---|
+| Hedges are resent at wire speed for ever | 1 seed in 2,500 | A full witness dropped one frame and rejected the next as a gap, and the owner rewound at once |
+| One seed took 67 GiB | 1 in 5,000 | A recovery restarted without delay, and each restart queried every peer. The simulator now bounds events |
+| An isolated minority blocks shards | 1 in 5 of those seeds | The old controller issued no epoch while all replicas were down |
+| A cold start takes over 15 s | 1 in 1,700 | Recoveries could use only the followers' memory while the memtables were empty |
+| 1.63 MB of entries under limits of 1.3 MB | a script | Followers evicted only once a tick. 1.34 MB remain if the buffer limit is lowered too, from inherited unflushed entries |
+| Checkpoints stop for ever | 1 in 100,000 | A manifest conflict cancelled the retry of a failed first load |
+| A planned move never ends | 1 in 60,000 | Each checkpoint made the next owner's cache count as cold again |
+
+## Wrong guesses
+
+- *A lost write can be treated as one with an unknown outcome.* A few seconds of them made the linearizability search time out. It is
+  now treated as refused, which is also stricter.
+- *A PUT that applies is always the node's doing.* A late copy of the cluster's first map applied to an emptied bucket. Such a PUT now
+  counts as part of the damage.
+- *A seed can be made cheap again.* It rose from 50 to about 85 ms on a busy machine, with a flat profile. Profile-guided optimization
+  gained nothing (18.1 against 18.5 s for 200 seeds), and one processor for each process about 5%.
