@@ -17,6 +17,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/control/health"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
@@ -194,7 +195,7 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 		}
 		return err
 	case wire.FrameReport:
-		report := new(controller.Report)
+		report := new(nodereport.Report)
 		if err := json.Unmarshal(payload, report); err != nil {
 			return err
 		}
