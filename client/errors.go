@@ -45,6 +45,9 @@ var (
 // ErrClosed is matched, in addition to its code, by the error of a call that Close ended or preceded.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrNotReserved is matched, in addition to ErrBufferFull, by a read that ReadManyWithin had no memory for.
+var ErrNotReserved = errors.New("the caller has reserved no memory for it")
+
 // interruptedError is the state in which a call was when cause ended it.
 type interruptedError struct {
 	failure *Error
@@ -70,11 +73,6 @@ func isTransient(failure *Error) bool {
 	default:
 		return false
 	}
-}
-
-func hasCode(err error, code record.Code) bool {
-	failure, ok := errors.AsType[*Error](err)
-	return ok && failure.Code == code
 }
 
 func isCredentialFailure(failure *Error) bool {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -36,7 +37,7 @@ func (c *Client) ReadMany(ctx context.Context, reads []Read) []ReadResult {
 
 // ReadManyWithin is ReadMany for a caller that bounds its memory. It passes the size of each result
 // to reserve, which must not block. If that returns false, the result is dropped, no further read
-// is sent, and all of these fail with ErrBufferFull. reserve is not called after the return.
+// is sent, and all of these fail with ErrNotReserved. reserve is not called after the return.
 func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(sizeBytes int) bool) []ReadResult {
 	results, calls := make([]ReadResult, len(reads)), make([]*call, len(reads))
 	sentCount, windowSize, receivedBytes, isFull := 0, firstReadWindowSize, 0, false
@@ -54,7 +55,7 @@ func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(
 		}
 		body, err := c.waitForResult(ctx, calls[index], nil)
 		results[index], receivedBytes = reads[index].decodeResult(body, err), receivedBytes+len(body)
-		isFull = isFull || reserve != nil && hasCode(err, record.CodeBufferFull)
+		isFull = isFull || errors.Is(err, ErrNotReserved)
 		// The window at most quadruples in a round trip, since the first results may be unusually small.
 		windowSize = min(windowSize+3, max(readWindowBytes*(index+1)/max(receivedBytes, 1), 2))
 	}
@@ -82,5 +83,5 @@ func (r *Read) decodeResult(body []byte, err error) (result ReadResult) {
 }
 
 func newDroppedReplyError() error {
-	return record.Errorf(record.CodeBufferFull, "the caller has no memory left for the result")
+	return attachCause(record.Errorf(record.CodeBufferFull, "the result was dropped"), ErrNotReserved)
 }

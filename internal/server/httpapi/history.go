@@ -78,6 +78,9 @@ func (s *server) readChanges(x *exchange) error {
 	}
 	x.timeout += options.Wait
 	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.ChangePage, int, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.lifetime, cancel)()
 		page, err := s.Client.ReadChanges(ctx, options)
 		return page, measureChanges(page.Changes), err
 	})

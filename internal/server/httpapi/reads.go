@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -80,21 +81,24 @@ type resultSource struct {
 	// reads are those whose results have not been taken, and results are those of the first of them.
 	reads   []client.Read
 	results []client.ReadResult
+	// takenCount results of the last batch were of use. Its other reads were wasted, so the next is sized by it.
+	takenCount int
 	// results holds these shares of the read-ahead budget and of the result budget.
 	readAheadBytes atomic.Int64
 	resultBytes    int64
 }
 
 func (r *resultSource) takeResult() client.ReadResult {
-	if len(r.results) == 0 || errors.Is(r.results[0].Err, client.ErrBufferFull) {
+	if len(r.results) == 0 || errors.Is(r.results[0].Err, client.ErrNotReserved) {
 		r.release()
-		r.results = r.server.Client.ReadManyWithin(r.exchange.startTimeout(), r.reads, r.reserve)
-		if errors.Is(r.results[0].Err, client.ErrBufferFull) {
+		batch := r.reads[:min(len(r.reads), cmp.Or(2*r.takenCount, maxReadCount))]
+		r.results, r.takenCount = r.server.Client.ReadManyWithin(r.exchange.startTimeout(), batch, r.reserve), 0
+		if errors.Is(r.results[0].Err, client.ErrNotReserved) {
 			r.results[0] = r.readAlone()
 		}
 	}
 	result := r.results[0]
-	r.reads, r.results = r.reads[1:], r.results[1:]
+	r.reads, r.results, r.takenCount = r.reads[1:], r.results[1:], r.takenCount+1
 	return result
 }
 

@@ -129,3 +129,15 @@ func TestStalledExportYieldsItsSlotAndResumes(t *testing.T) {
 		}
 	}
 }
+
+func TestShutdownEndsLongPoll(t *testing.T) {
+	t.Parallel()
+	node := wiretest.Start(t, 1, 1).Nodes[0]
+	httpServer := NewServer(newConfig(node.Address))
+	e := serve(t, httpServer)
+	const body = `{"wait":"1m"}`
+	poll := e.open(e.formatHead(http.MethodPost, "/v1/changes", fmt.Sprint("Content-Length: ", len(body))) + body)
+	node.Receive()
+	go func() { _ = httpServer.Shutdown(t.Context()) }()
+	e.receive(poll, http.MethodPost, "/v1/changes").expectError(http.StatusServiceUnavailable, "unavailable")
+}

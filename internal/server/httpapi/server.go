@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"context"
 	"log"
 	"log/slog"
 	"net"
@@ -54,6 +55,8 @@ type server struct {
 	limits
 	routes          []route
 	connectionCount atomic.Int64
+	// lifetime ends when the shutdown begins, which long polls must not delay.
+	lifetime context.Context
 }
 
 // NewServer returns a server that bounds connections, headers, bodies and slow clients. The caller
@@ -62,12 +65,13 @@ func NewServer(config Config) *http.Server {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	s := &server{Config: config, limits: newLimits(config.MemoryLimitBytes)}
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	s := &server{Config: config, lifetime: lifetime, limits: newLimits(config.MemoryLimitBytes)}
 	s.routes = s.buildRoutes()
 	// With HTTP/2, one connection would carry many requests past connectionLimit.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return &http.Server{
+	httpServer := &http.Server{
 		Handler:           s,
 		Protocols:         &protocols,
 		ReadHeaderTimeout: headerTimeout,
@@ -79,6 +83,8 @@ func NewServer(config Config) *http.Server {
 		ConnState:      s.limitConnections,
 		ErrorLog:       log.New(errorLogWriter{config.Logger}, "", 0),
 	}
+	httpServer.RegisterOnShutdown(endLifetime)
+	return httpServer
 }
 
 func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
