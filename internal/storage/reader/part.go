@@ -124,14 +124,14 @@ func (s *Source) widenMetadata(part extent) extent {
 	return part
 }
 
+// loadRoot and loadPartition serve scans, which go on to the following partitions. They therefore
+// fetch all of the table's metadata.
 func (s *Source) loadRoot(info *table.Info) (*table.Root, error) {
-	part := extent{info, info.GetRootLocation()}
-	return roots.load(s, part, func() error { return s.fetchToDisk(s.widenMetadata(part)) })
+	return roots.load(s, extent{info, info.GetRootLocation()}, func() error { return s.fetchToDisk(extent{info, info.GetMetadataLocation()}) })
 }
 
 func (s *Source) loadPartition(info *table.Info, location table.Location) (*table.Partition, error) {
-	part := extent{info, location}
-	return partitions.load(s, part, func() error { return s.fetchToDisk(s.widenMetadata(part)) })
+	return partitions.load(s, extent{info, location}, func() error { return s.fetchToDisk(extent{info, info.GetMetadataLocation()}) })
 }
 
 // findPartition returns the partition of key in a table, or else the part that takes a GET.
