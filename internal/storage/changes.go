@@ -49,9 +49,6 @@ type tail struct {
 	expiresAt time.Duration
 }
 
-// GetDurable returns the position through which ReadChanges returns the log.
-func (s *Shard) GetDurable() record.Position { return s.durable }
-
 // ReadChanges returns the next writes up to the durable point, without those that a later deletion of
 // their account has erased. It never blocks.
 func (s *Shard) ReadChanges(query ChangeQuery) (ChangePage, *record.Error) {

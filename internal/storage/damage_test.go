@@ -99,3 +99,35 @@ func TestCheckpointEndsIfConflictPrecedesFirstLoad(t *testing.T) {
 	f.bucket.isDown = false
 	f.checkpoint()
 }
+
+func TestOwnerSavesManifestThatBucketHasLost(t *testing.T) {
+	f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
+	f.fill("alice", 0, 3)
+	f.checkpoint()
+	f.deleteObject(key)
+	f.fill("alice", 3, 1)
+	f.advance(time.Minute)
+	f.takeOver()
+	f.advance(time.Minute)
+	f.replaceObject(key, f.getObject(key+".1-1").Data)
+	f.advance(5 * time.Second)
+	f.expectNoFailure()
+	_, failure := f.read(newGet("alice", "0000001"))
+	expectCode(t, failure, record.CodeOK)
+}
+
+// Encoding a manifest of format version 1 again changes its ETag but not its meaning.
+func TestManifestRestoredUnderNewETagEndsQuarantine(t *testing.T) {
+	f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
+	if err := f.loadGoldenBucket(); err != nil {
+		t.Fatal(err)
+	}
+	original := f.loadManifest()
+	f.open(f.startNode(), original.Checkpoint)
+	f.waitUntil("the manifest is loaded", func() bool { return f.owner.engine.GetStats().TableCount > 0 })
+	f.deleteObject(key)
+	f.waitUntil("the shard is quarantined", func() bool { return f.shard.CheckWritable() != nil })
+	f.replaceObject(key, original.Encode())
+	f.checkpoint()
+	f.expectNoFailure()
+}

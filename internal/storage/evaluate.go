@@ -105,10 +105,13 @@ func (s *Shard) findRequest(key dedupe.Key, lookup *Lookup) (result requestResul
 	switch {
 	case s.mayBeEvicted(key) && (lookup == nil || lookup.evictedCount != requests.EvictedCount()):
 		return result, reader.ErrWouldBlock
-	case !s.mayPrecedeBase(key) && !s.mayBeEvicted(key):
+	case s.mayBeEvicted(key):
+		// The index has any request that was applied since the lookup began.
+		return lookup.request, nil
+	case !s.mayPrecedeBase(key):
 		return result, nil
 	case lookup != nil:
-		// The index has any request that was applied since the lookup began.
+		// The entries through base never change, so this part of a lookup is never stale.
 		return lookup.request, nil
 	case s.getReadManifest() == nil:
 		return result, reader.ErrWouldBlock

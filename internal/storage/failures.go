@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -27,6 +29,9 @@ type failureState struct {
 	// so that putting the right object back repairs it.
 	manifestDamage, auditDamage *record.Error
 
+	// copyKey names the copy of the manifest that is stored, or being stored.
+	copyKey string
+
 	damagedTables []damagedTable
 	isChecking    bool
 	checkAt       time.Duration
@@ -40,7 +45,7 @@ type damagedTable struct {
 	damage *record.Error
 }
 
-func isCorruption(err error) bool { return errors.Is(err, &record.Error{Code: record.CodeDataCorrupt}) }
+func isCorruption(err error) bool { return record.IsCorruption(err) }
 
 // getQuarantine returns the reason for the shard's quarantine, or nil.
 func (s *Shard) getQuarantine() *record.Error {
@@ -63,6 +68,29 @@ func (s *Shard) setQuarantine(reason **record.Error, damage *record.Error) {
 		s.resumeJobs()
 	}
 	s.updateRefusal()
+}
+
+// maybeStoreManifestCopy saves the manifest in memory, which may be the only one left, beside the damaged
+// object. It returns damage with the copy's key.
+func (s *Shard) maybeStoreManifestCopy(damage *record.Error) *record.Error {
+	m, state := s.manifest, &s.failures
+	if m == nil || m.Sequence == 0 || state.auditDamage != nil {
+		return damage
+	}
+	key := fmt.Sprintf("%s.%d-%d", manifest.GetObjectKey(s.id), m.Epoch, m.Sequence)
+	if client := s.engine.client.WithMaxAttempts(maxBackgroundAttemptCount); state.copyKey != key {
+		state.copyKey = key
+		s.engine.executor.Spawn(func(ctx context.Context) func() {
+			if client.Create(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), key, m.Encode()) == nil {
+				return nil
+			}
+			// The next check of the manifest tries again.
+			return func() { state.copyKey = "" }
+		})
+	}
+	described := *damage
+	described.Message += "; the owner saves its version as " + key
+	return &described
 }
 
 func (s *Shard) updateRefusal() {

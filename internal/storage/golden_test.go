@@ -47,14 +47,8 @@ func saveGoldenBucket(t *testing.T, f *fixture) {
 	}
 }
 
-// TestOpensGoldenBucket reads objects that the first release wrote. They must never be regenerated.
-func TestOpensGoldenBucket(t *testing.T) {
-	if *createGolden {
-		f := newFixture(t, 1, storage.Config{BlockBytes: 1500, TableBytes: 4000, CollectionDelay: time.Hour})
-		writeGoldenLog(f)
-		saveGoldenBucket(t, f)
-	}
-	f := newFixture(t, 1, storage.Config{})
+// loadGoldenBucket fills the bucket and the log.
+func (f *fixture) loadGoldenBucket() error {
 	err := fs.WalkDir(os.DirFS(goldenDirectory), ".", func(key string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			var data []byte
@@ -64,12 +58,24 @@ func TestOpensGoldenBucket(t *testing.T) {
 		return err
 	})
 	encodedLog, logErr := os.ReadFile(goldenDirectory + ".entries")
+	f.log = record.ReadRun(new(codec.NewDecoder(encodedLog)), nil).Entries
+	return errors.Join(err, logErr)
+}
+
+// TestOpensGoldenBucket reads objects that the first release wrote. They must never be regenerated.
+func TestOpensGoldenBucket(t *testing.T) {
+	if *createGolden {
+		f := newFixture(t, 1, storage.Config{BlockBytes: 1500, TableBytes: 4000, CollectionDelay: time.Hour})
+		writeGoldenLog(f)
+		saveGoldenBucket(t, f)
+	}
+	f := newFixture(t, 1, storage.Config{})
+	err := f.loadGoldenBucket()
 	stored, manifestErr := manifest.Load(t.Context(), f.getAuditClient(), 0)
-	if err := errors.Join(err, logErr, manifestErr, errors.Join(f.verify().Problems...)); err != nil {
+	if err := errors.Join(err, manifestErr, errors.Join(f.verify().Problems...)); err != nil {
 		t.Fatal(err)
 	}
-	decoder, state := codec.NewDecoder(encodedLog), model{}
-	f.log = record.ReadRun(&decoder, nil).Entries
+	state := model{}
 	for _, entry := range f.log {
 		state = state.apply(entry)
 	}

@@ -73,7 +73,7 @@ func (r *modelRun) checkNextChanges() {
 	}
 	switch {
 	case failure != nil && failure.Code == record.CodeCursorExpired && r.mayHaveExpired(query.AfterIndex):
-		r.consumer = storage.ChangeQuery{AfterIndex: r.shard.GetDurable().Index}
+		r.consumer = storage.ChangeQuery{AfterIndex: uint64(r.durableIndex)}
 		return
 	case failure != nil && failure.Code != record.CodeUnavailable:
 		r.tb.Fatalf("ReadChanges(%+v) failed: %v", query, failure)

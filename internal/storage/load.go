@@ -108,6 +108,7 @@ func (s *Shard) finishLoad(err error) {
 // noteManifestResult records what a load or a swap has found out about the stored manifest.
 func (s *Shard) noteManifestResult(err error) {
 	state, executor := &s.loads, s.engine.executor
+	hadFailed := state.hasFailed
 	state.hasFailed = err != nil
 	damage, isDamaged := errors.AsType[*record.Error](err)
 	if err != nil && !isDamaged {
@@ -115,7 +116,12 @@ func (s *Shard) noteManifestResult(err error) {
 		return
 	}
 	state.checkedAt, state.retryAt = executor.Now(), executor.Now()+bucket.RepairCheckInterval
-	s.noteJobResult(status.JobRead, nil)
+	if hadFailed {
+		s.noteJobResult(status.JobRead, nil)
+	}
+	if damage != nil {
+		damage = s.maybeStoreManifestCopy(damage)
+	}
 	s.setQuarantine(&s.failures.manifestDamage, damage)
 }
 
@@ -131,6 +137,10 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 	}
 	if err := checkFloor(loaded, s.base.Position); err != nil {
 		return err
+	}
+	if s.manifest == known && known != nil && loaded.Sequence == known.Sequence && loaded.ETag != known.ETag {
+		s.manifest = new(*known)
+		s.manifest.ETag = loaded.ETag
 	}
 	if s.manifest == nil || loaded.Sequence > s.manifest.Sequence {
 		s.installManifest(loaded)

@@ -84,6 +84,9 @@ func ConvertError(err error) *Error {
 	return Errorf(CodeUnavailable, "%v", err)
 }
 
+// IsCorruption reports whether err has CodeDataCorrupt.
+func IsCorruption(err error) bool { return errors.Is(err, &Error{Code: CodeDataCorrupt}) }
+
 func (e *Error) Error() string { return e.Code.String() + ": " + e.Message }
 
 // Is matches any Error with the same code.

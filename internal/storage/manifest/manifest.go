@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,11 @@ func ParseObjectKey(key string) (shard record.ShardID, isManifest bool) {
 
 // IsSuccessorOf reports whether m is the same version as earlier, or can have replaced it.
 func (m *Manifest) IsSuccessorOf(earlier *Manifest) bool {
-	return m.ETag == earlier.ETag || m.Sequence > earlier.Sequence && m.Epoch >= earlier.Epoch &&
+	if m.Sequence == earlier.Sequence {
+		// Some stores give the same content a new ETag when it is restored.
+		return m.ETag == earlier.ETag || bytes.Equal(m.Encode(), earlier.Encode())
+	}
+	return m.Sequence > earlier.Sequence && m.Epoch >= earlier.Epoch &&
 		!earlier.Checkpoint.Position.IsAfter(m.Checkpoint.Position) && (earlier.ClusterID == "" || m.ClusterID == earlier.ClusterID)
 }
 
