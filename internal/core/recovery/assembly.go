@@ -208,8 +208,10 @@ func (r *Recovery) areStreamsRead() bool {
 	for _, config := range earlier {
 		r.requestEntries(config.Owner())
 	}
-	for _, config := range listEarlierConfigs(shard) {
-		r.requestFollowerEntries(&config)
+	if !slices.ContainsFunc(earlier, r.hasOwnerFlushed) {
+		for _, config := range listEarlierConfigs(shard) {
+			r.requestFollowerEntries(&config)
+		}
 	}
 	for _, source := range r.answers {
 		// A witness that was also a learner has flushed a log, although it is no replica.
@@ -217,13 +219,20 @@ func (r *Recovery) areStreamsRead() bool {
 			r.requestEntries(source.process)
 		}
 	}
-	// The owners' streams hold all that superseded epochs committed, unless a segment is damaged.
+	// The owners' streams hold all that is durable, unless a segment is damaged.
 	if r.assembly.pendingStreamCount == 0 {
 		for _, config := range earlier {
 			r.requestFollowerEntries(&config)
 		}
 	}
 	return r.assembly.pendingStreamCount == 0
+}
+
+// hasOwnerFlushed reports whether the missing entry is durable or ends the stream of config's owner.
+// A follower's stream then adds nothing, and two flushes far apart make all of it one extent.
+func (r *Recovery) hasOwnerFlushed(config clustermap.Config) bool {
+	missing, stream := r.assembly.chain.Missing(), r.findDeadStream(config.Owner())
+	return missing.Index <= r.durable.Index || stream != nil && stream.end == missing
 }
 
 func (r *Recovery) requestFollowerEntries(config *clustermap.Config) {
@@ -244,12 +253,9 @@ func (r *Recovery) requestEntries(process clustermap.Incarnation) {
 		recovery: r, memory: a.memory, onRead: r.addEntries,
 		isCurrent: func() bool { return r.assembly == a && r.phase <= phaseAssembling },
 	}
-	if !r.readsWholeStreams {
-		// What the checkpoint or this process holds is minutes of the stream.
-		reader.heldIndex = r.checkpoint.Position.Index
-		if own := r.getOwnAnswer(); own.Base.Index <= reader.heldIndex {
-			reader.heldIndex = max(reader.heldIndex, own.Durable.Index)
-		}
+	// What this process holds is minutes of the stream. With a gap it needs all, so tails would only add rounds.
+	if own := r.getOwnAnswer(); !r.readsWholeStreams && own.Base.Index <= r.checkpoint.Position.Index {
+		reader.heldIndex = max(r.checkpoint.Position.Index, own.Durable.Index)
 		a.hasReadTails = a.hasReadTails || reader.heldIndex > 0
 	}
 	r.manager.requestStream(process, reader)

@@ -4,12 +4,16 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
+
+// readBatchDelay lets the recoveries of one failover share a pass, although some first fetch entries from a peer.
+const readBatchDelay = 50 * time.Millisecond
 
 // streamReader is one recovery's part in a streamRead.
 type streamReader struct {
@@ -24,9 +28,10 @@ type streamReader struct {
 
 // streamRead is one pass over a stream, for all recoveries that asked for it in time.
 type streamRead struct {
-	stream     clustermap.Incarnation
-	shouldSeal bool
-	readers    []streamReader
+	stream      clustermap.Incarnation
+	shouldSeal  bool
+	readers     []streamReader
+	requestedAt time.Duration
 	// request is nil until the read starts.
 	request *logstream.Request
 }
@@ -43,7 +48,7 @@ func (m *Manager) findStreamRead(stream clustermap.Incarnation, shouldSeal, isSt
 func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamReader) {
 	read := m.findStreamRead(stream, reader.memory == nil, false)
 	if read == nil {
-		read = &streamRead{stream: stream, shouldSeal: reader.memory == nil}
+		read = &streamRead{stream: stream, shouldSeal: reader.memory == nil, requestedAt: m.config.Executor.Now()}
 		m.streamReads = append(m.streamReads, read)
 	}
 	read.readers = append(read.readers, reader)
@@ -60,7 +65,8 @@ func (m *Manager) startStreamReads() {
 		return isObsolete && read.request == nil
 	})
 	for _, read := range m.streamReads {
-		if read.request != nil || m.findStreamRead(read.stream, read.shouldSeal, true) != nil {
+		isBatching := !read.shouldSeal && m.config.Executor.Now() < read.requestedAt+readBatchDelay
+		if read.request != nil || isBatching || m.findStreamRead(read.stream, read.shouldSeal, true) != nil {
 			continue
 		}
 		read.request = m.newStreamRequest(read)

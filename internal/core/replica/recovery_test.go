@@ -39,10 +39,7 @@ func (f *fixture) recoverFromDamagedStream() (damagedKey string) {
 		m.FindMember(2).State, m.FindMember(3).State = clustermap.Dead, clustermap.Dead
 	})
 	f.beginEpoch(processes{1, 4, 5}, processes{})
-	for range 4 {
-		f.executor.RunTasks()
-		f.advance(0)
-	}
+	f.runFor(time.Second)
 	return damagedKey
 }
 
@@ -110,11 +107,11 @@ func TestSharedStreamReadOutlivesOneOfItsRecoveries(t *testing.T) {
 	}
 }
 
-func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
-	const shardCount, segmentCount, bodyBytes, limitBytes = 16, 10, 1000, 35_000
-	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
-	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: f.host.Bucket, ID: 2}, ShardCount: shardCount}, &f.executor)
-	for index := range uint64(segmentCount) {
+// writeStream gives process a stream in which each segment has one entry of every shard.
+func (f *fixture) writeStream(process clustermap.Incarnation, segmentCount uint64, bodyBytes int) {
+	shardCount := len(f.current.Shards)
+	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: f.host.Bucket, ID: process}, ShardCount: shardCount}, &f.executor)
+	for index := range segmentCount {
 		batch := logstream.Batch{DurablePoints: make([]record.Position, shardCount), OnFlushed: func() {}}
 		for shard := range record.ShardID(shardCount) {
 			batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: shard, Run: newSizedRun(index, index+1, bodyBytes)})
@@ -122,6 +119,29 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 		writer.Submit(batch)
 	}
 	f.executor.RunTasks()
+}
+
+func TestColdStartReadsFollowerStreamOnlyIfItEndsBeyondOwnerStream(t *testing.T) {
+	for extraCount := range 2 {
+		f := newFixture(t, processes{2, 3, 4}, processes{})
+		f.writeStream(2, 10, 0)
+		f.writeStream(3, 10+uint64(extraCount), 0)
+		f.setStates(clustermap.Dead, 2, 3, 4)
+		f.beginEpoch(processes{1, 5, 6}, processes{})
+		f.executor.RunTasks()
+		if count := f.host.recoveries.CountStreamReads(); count != 1+extraCount {
+			t.Errorf("%d streams are read, expected %d", count, 1+extraCount)
+		}
+		if f.runFor(time.Second); !f.host.ListShardReports()[0].CanStart {
+			t.Errorf("got %+v, expected a loaded log", f.host.ListShardReports()[0])
+		}
+	}
+}
+
+func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
+	const shardCount, segmentCount, bodyBytes, limitBytes = 16, 10, 1000, 35_000
+	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
+	f.writeStream(2, segmentCount, bodyBytes)
 	f.setStates(clustermap.Dead, 2, 3, 4)
 	f.beginEpoch(processes{1, 5, 6}, processes{})
 	// A loaded log stays in its recovery until the loss is recorded.
