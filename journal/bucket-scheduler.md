@@ -79,7 +79,7 @@ and recovery requests get another attempt every 2 s (or 1.25 times the tail) out
 A hedge that gets 412 waits for the first attempt, which probably caused it, but only for one tail latency: that attempt's response
 may be lost, and the caller resolves a 412 by reading the object back anyway.
 
-The rescue delay was first twice the tail. After a spell of 2 s PUTs that is 4 s, and writes resumed 4.4 to 4.9 s after a
+The forced hedge delay was first twice the tail. After a spell of 2 s PUTs that is 4 s, and writes resumed 4.4 to 4.9 s after a
 hanging bucket returned, against a limit of 5 s. It is now 1.25 times the tail.
 
 ## Dead connections
@@ -109,3 +109,6 @@ On six real nodes at 600 writes a second, on a busy machine, with one outage of 
 | 500 | 89 | 14.6 | 1.6 s | 1.7 s |
 | 503 | 317 | 15.1 | 1.1 s | 1.7 s |
 | Hang | 31 | 13.5 | 2.6 s | 2.7 s |
+
+Both tables are for a breaker that opens after three failures. That was too few: on a bucket that throttles a third of the requests, one flush took 3.4 s
+and failed the scheduler's test. With eight, the slowest in 20 runs took 1.7 s, and the model's outages cost 2.7, 2.8 and 2.4 requests a second.

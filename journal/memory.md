@@ -48,3 +48,23 @@ the logs came from the paused node itself.
 
 With a follower paused or killed, its shards' p99.9 was 42 to 57 ms. With `--preallocate`, 600 MiB nodes and the bucket's files in
 RAM it was 11 to 14 ms, so first touches of memory, and not the marks, are the likely cause.
+
+## Memory that was never touched
+
+With default flags on a fresh virtual machine, the write p99 was about three times that on touched memory. Each cell has three runs of 5 to 7 s on a quiet
+machine of 32 vCPUs. Before an untouched run, a file in RAM took the pages that earlier runs had freed. The cells come from three series, on three such machines.
+
+| Heap | 12 nodes at 3,000 writes/s each: p99 untouched | Touched | 6 nodes at 30,000 writes/s each: p99, mostly touched |
+|---|---|---|---|
+| Small pages, no preparation | 5.5, 5.3, 5.6 ms | 2.6, 2.3, 2.6 ms | 25, 21, 26 ms |
+| Huge pages (`4fab224`) | 10.3, 10.7, 10.8 | 2.2, 2.4, 2.3 | 8.1 and 8.0, where small pages gave 20 and 17 |
+| Small pages, touched up to 256 MiB ahead | 7.8, 7.4, 7.1 | | |
+| Huge pages, touched up to 256 MiB ahead | 5.9, 6.6, 6.1 | | |
+| **Huge pages, touched 48 MiB ahead** | 5.1, 4.8, 5.1 | 2.6, 2.6, 2.5 | 11.5, 65, 17 |
+
+Wrong guess, twice. First, that touching far ahead is free: it doubles the faults of a young process, and a thread that waits for the host still occupies
+a CPU. Second, after that series, that huge pages should go (commit `b0f132a`): at high rates the faults of small pages double the p99 even on
+touched memory. In that second series one run of each kind collapsed, with the generator 17 s behind, and is not in the table.
+
+The result is 1.9 times the touched p99, where the aim was 1.3. Six nodes at 180,000 writes/s need about 0.6 GB/s of new memory, which is what this host can
+provide, so the task falls behind: one untouched run had 67 ms, and the 65 ms above has the CPU time of such a run. Only `--preallocate` removes that.

@@ -134,3 +134,37 @@ With default flags, stalls of 300 to 550 ms hit all shards of a six-node cluster
 fresh pages, which this virtual machine supplies slowly. `--preallocate` exists for that.
 
 Not tried: follower logs without pointers, one table object for many shards, and io_uring.
+
+## What pinning gains by itself
+
+Quiet machine, runs of 5 to 7 s.
+
+| | p50 | p99 | CPU a write |
+|---|---|---|---|
+| 6 nodes, 180,000 writes/s, default | 1.5 to 2.1 ms | 11.5, 65, 17 ms | 27 to 39 µs |
+| `--loop-cpu`, with all other processes kept off those CPUs | 0.6 | 4.9, 5.0, 5.0 | 32 |
+| The same load on a heap of small pages, default | 2.2 to 2.4 | 20, 17, and one collapse of the generator | 27 |
+| `--loop-cpu` alone | 1.1 to 1.2 | 326, 12, 15 | 28 to 29 |
+| A time slice of 0.1 ms for the loop's thread | 2.1 to 2.6 | 18, 13, 17 | 25 to 26 |
+| 12 processors instead of 5 | 1.7 to 2.3 | 12, 17, 21 | 25 to 27 |
+| 12 nodes, 36,000 writes/s, small pages, default | 0.7 | 2.6, 2.3, 2.6 | 119 to 126 |
+| `--loop-cpu` alone | 0.5 | 2.4, 2.3, 2.2 | 141 to 144 |
+
+The flag stays, because it more than halves the tail at a high rate. It cannot be the default: most of that gain needs other processes kept off the CPU,
+which a node cannot arrange.
+
+## Against Valkey, at `92ecf50`
+
+Default flags, touched memory, three alternating runs of 7 s. The host was busy during the first runs of `4fab224` and Valkey.
+
+| | `92ecf50` | `4fab224` | Valkey |
+|---|---|---|---|
+| 180,000 writes/s: p99 | 11.0, 12.1, 13.5 ms | 50, 7.6, 9.5 ms | 3.5, 2.8, 2.9 ms, in another series |
+| CPU a write | 26 to 27 µs | 29, 21, 21 µs | 42 µs |
+| 600,000 writes/s: p99 | 201, 207, 40 ms | 3,092, 16, 19 ms | 754, 12.7, 7.4 ms |
+| CPU a write | 25 to 26 µs | 29, 24, 24 µs | 28, 24, 25 µs |
+| Failed writes | 0.5%, 0.4%, none | none | none |
+
+Both aims are missed, and this commit is slower than `4fab224`. It hedged a fifth of all writes with no fault, which is the likely cause but was not isolated.
+At 180,000 writes/s the loop's profile is flat: peers' frames take 28% of a node's CPU, requests 21%, building appends and hedges 14%, sockets 13% and the tick 7%.
+The replication prototype needs 9 to 16 µs a write, so half of Valkey's 24 µs would leave almost nothing for indexes, checksums and flushes.

@@ -19,7 +19,7 @@ import (
 // logFlushTimeout keeps a blocked log reader from delaying the exit.
 const logFlushTimeout = time.Second
 
-// maxBatchDelay stays well below the time after which a follower is marked as late.
+// maxBatchDelay keeps the delays of an owner and a follower well within the 20 ms that a write may take.
 const maxBatchDelay = 2 * time.Millisecond
 
 // NodeCommand runs one node.

@@ -13,7 +13,8 @@ import (
 
 const (
 	// maxFailureCount failures of one priority, with no success of any between them, open its breaker.
-	maxFailureCount = 3
+	// With fewer, a bucket that throttles a third of the requests would open it, and delay flushes.
+	maxFailureCount = 8
 	// A node flushes about once a second, so together these keep an outage under three times that rate.
 	foregroundProbeInterval = 500 * time.Millisecond
 	backgroundProbeInterval = 4 * time.Second

@@ -22,7 +22,7 @@ func (n *modelNode) Put(ctx context.Context, _ string, _ []byte, _ string) (stri
 // measureOutage returns the mean request rate during outages in which five flushes and some
 // checkpoints are retried, and the mean time from the end of one until all those flushes are stored.
 func measureOutage(t *testing.T, hasBreaker bool, setFault func(b *modelBucket, ratio float64)) (ratePerS float64, recoveryTime time.Duration) {
-	const runCount = 40
+	const runCount = 200
 	for run := range runCount {
 		synctest.Test(t, func(t *testing.T) {
 			target, duration := newModelBucket(3500), 30*time.Second+time.Duration(run)*37*time.Millisecond

@@ -22,9 +22,9 @@ const (
 
 	// minHedgeDelay keeps scheduling noise from causing hedges on a fast store.
 	minHedgeDelay = 200 * time.Millisecond
-	// minRescueDelay leaves a flush that starts after 1 s, and whose PUT hangs, time for another.
-	minRescueDelay = 2 * time.Second
-	minTimeout     = 8 * time.Second
+	// minForcedHedgeDelay leaves a flush that starts after 1 s, and whose PUT hangs, time for another.
+	minForcedHedgeDelay = 2 * time.Second
+	minTimeout          = 8 * time.Second
 )
 
 var (
@@ -75,20 +75,20 @@ func run[Result any](ctx context.Context, s *Store, c call[Result]) (result Resu
 type thresholds struct {
 	// hedge starts a second attempt, if the budget allows.
 	hedge time.Duration
-	// rescue starts another attempt whatever the budget. It is for requests with a deadline to meet.
-	rescue time.Duration
+	// forcedHedge starts another attempt whatever the budget. It is for requests with a deadline to meet.
+	forcedHedge time.Duration
 	// timeout fails the call.
 	timeout time.Duration
 }
 
 func getThresholds(tail time.Duration, priority bucket.Priority) thresholds {
 	timeout := max(minTimeout, 3*tail)
-	result := thresholds{hedge: timeout, rescue: timeout, timeout: timeout}
+	result := thresholds{hedge: timeout, forcedHedge: timeout, timeout: timeout}
 	if priority <= bucket.PriorityRead {
 		result.hedge = max(minHedgeDelay, tail+tail/8)
 	}
 	if priority <= bucket.PriorityRecovery {
-		result.rescue = max(minRescueDelay, tail+tail/4)
+		result.forcedHedge = max(minForcedHedgeDelay, tail+tail/4)
 	}
 	return result
 }
@@ -192,7 +192,7 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 		stalls[index], _ = attempt.getStalls()
 	}
 	shortest, longest := slices.Min(stalls), slices.Max(stalls)
-	if shortest >= limits.rescue {
+	if shortest >= limits.forcedHedge {
 		h.lane.breaker.recordFailure(h.needed.priority, errStalled)
 	}
 	switch {
@@ -200,10 +200,10 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 		return false, limits.hedge - shortest, nil
 	case longest >= limits.timeout:
 		return false, 0, fmt.Errorf("no response for %v", longest.Round(time.Millisecond))
-	case shortest >= limits.rescue || len(h.attempts) == 1 && h.lane.latency.spendHedge():
+	case shortest >= limits.forcedHedge || len(h.attempts) == 1 && h.lane.latency.spendHedge():
 		return h.lane.breaker.allow(h.needed.priority) && h.lane.tryAcquire(h.needed), limits.hedge, nil
 	}
-	return false, min(limits.rescue-shortest, limits.timeout-longest), nil
+	return false, min(limits.forcedHedge-shortest, limits.timeout-longest), nil
 }
 
 // sendAttempt sends an admitted attempt and accounts for its outcome.

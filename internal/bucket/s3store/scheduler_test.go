@@ -304,7 +304,7 @@ func TestFlushRecoversAfterEveryRequestHung(t *testing.T) {
 			for node.request(t.Context(), bucket.PriorityFlush) != nil {
 				continue
 			}
-			if delay := time.Since(start) - outage; delay > minRescueDelay+target.maxLatency {
+			if delay := time.Since(start) - outage; delay > minForcedHedgeDelay+target.maxLatency {
 				t.Errorf("the flush ended %v after an outage of %v", delay, outage)
 			}
 		})
@@ -366,7 +366,7 @@ func TestHedgeWaitsForThePutThatFailedItsCondition(t *testing.T) {
 				return "etag", task.Goroutines{}.Sleep(ctx, firstLatency)
 			}
 			etag, err := run(bucket.WithPriority(t.Context(), bucket.PriorityFlush), &node.Store, call[string]{node.writeLane, 1, &node.counters.put, send})
-			if !errors.Is(err, expected) || (etag == "") != (err != nil) || node.GetCounts().Hedged != 1 || time.Since(start) > minRescueDelay {
+			if !errors.Is(err, expected) || (etag == "") != (err != nil) || node.GetCounts().Hedged != 1 || time.Since(start) > minForcedHedgeDelay {
 				t.Errorf("first PUT of %v: %q, %v after %v with %+v; expected %v", firstLatency, etag, err, time.Since(start), node.GetCounts(), expected)
 			}
 		})

@@ -249,7 +249,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 			MemtableLimitBytes: n.budget.memtableBytes, CheckpointAge: config.CheckpointAge, ErasureDelay: config.ErasureDelay,
 			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
-			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), ReadParallelism: max(runtime.GOMAXPROCS(0)/2-1, 1),
+			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), ReadParallelism: max((runtime.GOMAXPROCS(0)-1)/2, 2),
 			Cache: blockCache, Logger: config.Logger,
 		},
 		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
