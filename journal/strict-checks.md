@@ -49,3 +49,8 @@ A model that did not write them reviewed each.
   counts as part of the damage.
 - *A seed can be made cheap again.* It rose from 50 to about 85 ms on a busy machine, with a flat profile. Profile-guided optimization
   gained nothing (18.1 against 18.5 s for 200 seeds), and one processor for each process about 5%.
+
+## Can the change stream's checks fail?
+
+Four defects were planted. Skipping an entry, omitting a loss report and emitting before the flush failed seeds 4, 1 and 3. A reply
+without the followers' confirmation passed 25 s of seeds on four cores, so it has a script, `StaleOwnerEmitsNoChangeOfDeletedAccount`.
