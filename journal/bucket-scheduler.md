@@ -112,3 +112,4 @@ On six real nodes at 600 writes a second, on a busy machine, with one outage of 
 
 Both tables are for a breaker that opens after three failures. That was too few: on a bucket that throttles a third of the requests, one flush took 3.4 s
 and failed the scheduler's test. With eight, the slowest in 20 runs took 1.7 s, and the model's outages cost 2.7, 2.8 and 2.4 requests a second.
+Six real nodes then made 16.0, 16.3 and 15.9 requests a second, and recovered in 1.7, 1.7 and 2.6 s.
