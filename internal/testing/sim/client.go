@@ -262,14 +262,19 @@ func (client *Client) handleReply(call *Call, deadline time.Duration, reply wire
 	call.finish(reply)
 }
 
-// refreshRoutes asks a random node, and keeps the newest routes.
+// refreshRoutes asks a random node that is running, as one of those would announce a new map to a real
+// client. It keeps the newest routes.
 func (client *Client) refreshRoutes() {
 	c := client.cluster
 	if c.now < client.nextRefreshAt {
 		return
 	}
+	p := c.drawServingProcess()
+	if p == nil {
+		return
+	}
 	client.nextRefreshAt = c.now + maxRetryDelay/4
-	(&attempt{call: newCall(wire.FrameRoutes), process: drawOne(c.random, c.Nodes...).Process, home: client.home, onReply: func(reply wire.Reply) {
+	(&attempt{call: newCall(wire.FrameRoutes), process: p, home: client.home, onReply: func(reply wire.Reply) {
 		if reply.Failure != nil {
 			return
 		}

@@ -164,6 +164,8 @@ func (r *run) requireServiceOrDiagnosis(key string) {
 
 // isDiagnosed reports whether status names key, or a process that could not start does.
 func (r *run) isDiagnosed(key string) bool {
+	// An older bound cannot be told from the loss of the segments above it, so any key of its stream counts.
+	key = strings.TrimSuffix(key, "bound")
 	return strings.Contains(fmt.Sprint(r.GetStatus().Problems), key) || slices.ContainsFunc(r.processes, func(p *Process) bool {
 		return p.Core == nil && p.ExitErr != nil && strings.Contains(p.ExitErr.Error(), key)
 	})

@@ -112,9 +112,17 @@ func (c *Cluster) SendAdmin(p *Process, request status.Request) *Call {
 
 // sendOperatorRequest sends request to a random process that can take it, if there is one.
 func (c *Cluster) sendOperatorRequest(request status.Request) {
-	if serving := slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !p.isServing() }); len(serving) > 0 {
-		c.SendAdmin(drawOne(c.random, serving...), request)
+	if p := c.drawServingProcess(); p != nil {
+		c.SendAdmin(p, request)
 	}
+}
+
+// drawServingProcess returns nil if no process can take a request.
+func (c *Cluster) drawServingProcess() *Process {
+	if serving := slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !p.isServing() }); len(serving) > 0 {
+		return drawOne(c.random, serving...)
+	}
+	return nil
 }
 
 // DeclareDead asks random nodes to declare p dead, whenever the map shows it as alive, until
