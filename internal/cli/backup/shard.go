@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -77,6 +78,10 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		m, err := storage.ReadManifest(ctx, c.source, c.catalog.clusterID, c.log.Evidence)
 		if err != nil {
 			return nil, err
+		}
+		if m.ClusterID == "" && m.Sequence > 0 {
+			// Format version 1 has no history, which an owner can tell only by the missing cluster ID.
+			m.History.StartTimeUs = time.Now().UnixMicro()
 		}
 		m.ClusterID = c.catalog.clusterID
 		next := &snapshot{manifest: m}
