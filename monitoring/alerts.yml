@@ -48,7 +48,7 @@ groups:
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharddeclarationneeded
 
       - alert: QshardShardsWaiting
-        expr: max by (job) (qshard_cluster_problem{kind="shards_waiting"})
+        expr: max by (job) (qshard_cluster_problem{kind="shards_waiting"}) or sum by (job) (qshard_owned_shards{state="waiting"}) > 0
         for: 15s
         keep_firing_for: 30s
         labels: { severity: critical }

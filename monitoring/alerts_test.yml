@@ -3,7 +3,7 @@ rule_files: [alerts.yml]
 evaluation_interval: 15s
 
 tests:
-  - name: Each lasting problem fires its alert
+  - name: Each problem fires its alert after its delay, and no earlier
     interval: 1m
     input_series:
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="data_corrupt", severity="warning"}', values: 1x31 stale }
@@ -50,7 +50,7 @@ tests:
             exp_annotations:
               summary: "Bucket requests keep failing."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketerrors
-      - { alertname: QshardBucketErrors, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardBucketErrors, eval_time: 15s, exp_alerts: [] }
       - alertname: QshardBucketSlow
         eval_time: 31m
         exp_alerts:
@@ -58,7 +58,7 @@ tests:
             exp_annotations:
               summary: "PUTs to the bucket are slow."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardbucketslow
-      - { alertname: QshardBucketSlow, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardBucketSlow, eval_time: 1m45s, exp_alerts: [] }
       - alertname: QshardDeclarationNeeded
         eval_time: 31m
         exp_alerts:
@@ -82,7 +82,7 @@ tests:
             exp_annotations:
               summary: "No node is the controller, so no shard can fail over."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnocontroller
-      - { alertname: QshardNoController, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardNoController, eval_time: 45s, exp_alerts: [] }
       - alertname: QshardNodeSilent
         eval_time: 31m
         exp_alerts:
@@ -98,7 +98,7 @@ tests:
             exp_annotations:
               summary: "A node is down."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedown
-      - { alertname: QshardNodeDown, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardNodeDown, eval_time: 4m45s, exp_alerts: [] }
       - alertname: QshardLinksBroken
         eval_time: 31m
         exp_alerts:
@@ -106,7 +106,7 @@ tests:
             exp_annotations:
               summary: "Links between running nodes are broken or slow."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlinksbroken
-      - { alertname: QshardLinksBroken, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardLinksBroken, eval_time: 1m45s, exp_alerts: [] }
       - alertname: QshardJobFailing
         eval_time: 31m
         exp_alerts:
@@ -114,7 +114,7 @@ tests:
             exp_annotations:
               summary: "A background job keeps failing."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardjobfailing
-      - { alertname: QshardJobFailing, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardJobFailing, eval_time: 1m45s, exp_alerts: [] }
       - alertname: QshardWritesRefused
         eval_time: 31m
         exp_alerts:
@@ -122,7 +122,7 @@ tests:
             exp_annotations:
               summary: "Nodes refuse writes."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardwritesrefused
-      - { alertname: QshardWritesRefused, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardWritesRefused, eval_time: 15s, exp_alerts: [] }
       - alertname: QshardRequestsFailing
         eval_time: 31m
         exp_alerts:
@@ -130,7 +130,7 @@ tests:
             exp_annotations:
               summary: "More than 1% of the callers' reads or writes fail."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardrequestsfailing
-      - { alertname: QshardRequestsFailing, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardRequestsFailing, eval_time: 45s, exp_alerts: [] }
       - alertname: QshardNodeStopped
         eval_time: 31m
         exp_alerts:
@@ -138,7 +138,7 @@ tests:
             exp_annotations:
               summary: "A node is stopped, and has been neither started nor drained."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodestopped
-      - { alertname: QshardNodeStopped, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardNodeStopped, eval_time: 29m45s, exp_alerts: [] }
       - alertname: QshardShardsRecovering
         eval_time: 31m
         exp_alerts:
@@ -146,7 +146,7 @@ tests:
             exp_annotations:
               summary: "Shards have been recovering for a minute."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsrecovering
-      - { alertname: QshardShardsRecovering, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardShardsRecovering, eval_time: 45s, exp_alerts: [] }
       - alertname: QshardShardsUnderReplicated
         eval_time: 31m
         exp_alerts:
@@ -154,7 +154,7 @@ tests:
             exp_annotations:
               summary: "Shards have fewer than three current replicas."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunderreplicated
-      - { alertname: QshardShardsUnderReplicated, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardShardsUnderReplicated, eval_time: 4m45s, exp_alerts: [] }
       - alertname: QshardShardsExposed
         eval_time: 31m
         exp_alerts:
@@ -162,7 +162,7 @@ tests:
             exp_annotations:
               summary: "Two failures at once could make shards wait."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsexposed
-      - { alertname: QshardShardsExposed, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardShardsExposed, eval_time: 29m45s, exp_alerts: [] }
       - alertname: QshardShardsMisplaced
         eval_time: 31m
         exp_alerts:
@@ -170,7 +170,7 @@ tests:
             exp_annotations:
               summary: "Shards have replicas that share a rack or a power feed."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
-      - { alertname: QshardShardsMisplaced, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardShardsMisplaced, eval_time: 29m45s, exp_alerts: [] }
       - alertname: QshardShardsMoving
         eval_time: 31m
         exp_alerts:
@@ -178,7 +178,7 @@ tests:
             exp_annotations:
               summary: "A drain, or the return of shards to a node, does not finish."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmoving
-      - { alertname: QshardShardsMoving, eval_time: 0s, exp_alerts: [] }
+      - { alertname: QshardShardsMoving, eval_time: 29m45s, exp_alerts: [] }
       - alertname: QshardLossReported
         eval_time: 31m
         exp_alerts:
@@ -201,6 +201,20 @@ tests:
             exp_annotations:
               summary: "Acknowledged writes are overdue for their flush. Restart nothing."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardflushoverdue
+
+  - name: QshardShardsWaiting needs no controller
+    interval: 15s
+    input_series:
+      - { series: 'qshard_owned_shards{job="qshard", instance="n1", state="waiting"}', values: 0 3x4 }
+    alert_rule_test:
+      - { alertname: QshardShardsWaiting, eval_time: 15s, exp_alerts: [] }
+      - alertname: QshardShardsWaiting
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Shards refuse all requests."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardswaiting
 
   - name: QshardNoController ignores an election
     interval: 15s
