@@ -1,10 +1,14 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import test from "node:test";
+import { promisify } from "node:util";
 
+import { copyPrefix, replaceObject, waitForNewVersion } from "./objects.js";
 import { createNode, createStatus } from "./fixtures.js";
-import { openPage, startCluster } from "./harness.js";
+import { openPage, startCluster, TIMEOUT_MS } from "./harness.js";
 
 test("the page asks for a token and follows the death of a node", async (t) => {
   const { nodes, token } = await startCluster(t, { hasCredentials: true });
@@ -89,4 +93,54 @@ test("a cluster without credentials", async (t) => {
     // The same request succeeds from the node's own origin, so its origin was the cause.
     assert.equal(await writeFrom(origin), 200);
   });
+});
+
+test("the page names a wrong object for as long as it is wrong", async (t) => {
+  const { nodes, bucket } = await startCluster(t, { hasCredentials: false, shardCount: 4, nodeFlags: ["--checkpoint-age=1s"] });
+  const origin = nodes[0].http_url;
+  let writeCount = 0;
+  const writeRecord = () => fetch(`${origin}/v1/accounts/a${writeCount++ % 32}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text(), () => {});
+  const load = setInterval(writeRecord, 50);
+  t.after(() => clearInterval(load));
+  const { page, errors } = await openPage(t);
+  await page.goto(origin);
+
+  const manifestKey = "shards/1/manifest";
+  const getObjectURL = (/** @type {string} */ key) => `${bucket.url}/qshard/dev/${key}`;
+  const readForeignObject = (/** @type {string} */ key) => readFileSync(new URL(`../../../testing/golden/testdata/v2/bucket/${key}`, import.meta.url));
+  const stale = await waitForNewVersion(getObjectURL(manifestKey), "");
+  await waitForNewVersion(getObjectURL(manifestKey), stale.etag);
+  for (const { name, key, data, cause } of [
+    { name: "a stale manifest", key: manifestKey, data: stale.data, cause: "was stored before" },
+    { name: "a foreign manifest", key: manifestKey, data: readForeignObject(manifestKey), cause: "belongs to cluster" },
+    { name: "a foreign map", key: "map", data: readForeignObject("map"), cause: "belongs to cluster" },
+  ]) {
+    await t.test(name, async () => {
+      const original = await replaceObject(getObjectURL(key), data);
+      const problem = page.locator("#problems .bad", { hasText: new RegExp(`another cluster: ${key}\\..*${cause}`) });
+      await problem.waitFor();
+      for (let refreshCount = 0; refreshCount < 5; refreshCount++) {
+        await page.waitForResponse(/v1\/status/);
+        assert.equal(await problem.count(), 1);
+        assert.match(await page.locator("#health").innerText(), /Critical: data corrupt.*do not stop/);
+      }
+      await replaceObject(getObjectURL(key), original);
+      await page.getByText("Healthy").waitFor();
+    });
+  }
+
+  await t.test("a node on a copy of the bucket exits, and never appears", async () => {
+    await copyPrefix(`${bucket.url}/qshard`, "dev/", "copy/");
+    const freePort = Number(new URL(bucket.url).port) + nodes.length + 1;
+    const flags = [
+      "--id=copied", "--rack=r", "--feed=f", "--shards=4", "--cache-dir=none", "--bucket=s3://qshard/copy", `--bucket-endpoint=${bucket.url}`,
+      `--listen=127.0.0.1:${freePort}`, `--http-listen=127.0.0.1:${freePort + 1}`,
+    ];
+    const env = { AWS_ACCESS_KEY_ID: "test", AWS_SECRET_ACCESS_KEY: "test", AWS_REGION: "us-east-1", AWS_EC2_METADATA_DISABLED: "true" };
+    await assert.rejects(promisify(execFile)(nodes[0].argv[0], ["node", ...flags], { env, timeout: TIMEOUT_MS }), /bucket is a copy/);
+    await page.reload();
+    await page.getByText("Healthy").waitFor();
+    assert.equal(await page.locator(".node").count(), nodes.length);
+  });
+  assert.deepEqual(errors, []);
 });

@@ -10,10 +10,10 @@ import { createInterface } from "node:readline";
 
 import { chromium } from "playwright-core";
 
-/** @typedef {{id: string, http_url: string, pid: number}} NodeDescription */
+/** @typedef {{id: string, http_url: string, pid: number, argv: string[]}} NodeDescription */
 
 // The timeout detects a hang and is no measure of speed.
-const TIMEOUT_MS = 90_000;
+export const TIMEOUT_MS = 90_000;
 const BASE_PORT = process.env.BROWSER_TEST_BASE_PORT ?? "23240";
 
 /**
@@ -38,21 +38,21 @@ export async function openPage(t) {
 /**
  * Builds qshard and runs `qshard dev` until the test ends.
  * @param {import("node:test").TestContext} t
- * @param {{hasCredentials: boolean}} options
+ * @param {{hasCredentials: boolean, shardCount?: number, nodeFlags?: string[]}} options
  * @returns {Promise<{nodes: NodeDescription[], bucket: {url: string}, token: string}>} token is the monitor's, or empty.
  */
-export async function startCluster(t, { hasCredentials }) {
+export async function startCluster(t, { hasCredentials, shardCount = 64, nodeFlags = [] }) {
   const directory = mkdtempSync(join(tmpdir(), "qshard-page-"));
   const binary = join(directory, "qshard");
   execFileSync("go", ["build", "-o", binary, "github.com/wuhollow/qshard/cmd/qshard"]);
-  const flags = ["--dir", join(directory, "cluster"), "--shards", "64", "--base-port", BASE_PORT];
+  const flags = ["--dir", join(directory, "cluster"), "--shards", String(shardCount), "--base-port", BASE_PORT];
   let token = "";
   if (hasCredentials) {
     execFileSync(binary, ["credentials", "--dir", directory]);
     flags.push("--credentials-dir", directory);
     token = readFileSync(join(directory, "client/monitor.token"), "utf8");
   }
-  const cluster = spawn(binary, ["dev", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  const cluster = spawn(binary, ["dev", ...flags, "--", ...nodeFlags], { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(cluster, "exit");
   t.after(async () => {
     cluster.kill();
