@@ -174,7 +174,7 @@ func (r *backupRun) copyGroup(ctx context.Context, current *clustermap.Map, shar
 		logs[index].runs = nil
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if isCorruption(err) {
+		if record.IsCorruption(err) {
 			r.damage[shards[index]] = err
 			return nil
 		}

@@ -87,7 +87,7 @@ func TestTailIsTheHighestChainAndNeverALowerOne(t *testing.T) {
 	}
 	// The first is before a gap, and the second is off the chain.
 	for _, checkpoint := range []record.Position{{}, {Epoch: 1, Index: 4}} {
-		if _, err := log.assembleTail(checkpoint); !isCorruption(err) {
+		if _, err := log.assembleTail(checkpoint); !record.IsCorruption(err) {
 			t.Errorf("the tail after %v gave %v, expected data_corrupt", checkpoint, err)
 		}
 	}

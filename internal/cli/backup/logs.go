@@ -61,7 +61,7 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 		if !admit(0, 0) {
 			return errLogsTooLarge
 		}
-		if err != nil && !isCorruption(err) {
+		if err != nil && !record.IsCorruption(err) {
 			return err
 		}
 		mutex.Lock()

@@ -61,7 +61,7 @@ func (c *shardCopy) loadPrevious(ctx context.Context) error {
 	}
 	c.previousRun = generations[len(generations)-1].snapshotRuns[c.log.Shard]
 	previous, err := loadSnapshot(ctx, c.destination, c.catalog.clusterID, c.log.Shard, c.previousRun)
-	if isCorruption(err) {
+	if record.IsCorruption(err) {
 		return nil
 	}
 	if err == nil && !slices.ContainsFunc(previous.listKeys(), func(key string) bool { return c.listed[key] == 0 }) {
@@ -143,7 +143,7 @@ func (c *shardCopy) listGarbage(ctx context.Context, nextRun uint64) ([]string, 
 		}
 		nextRun = runNumber
 		older, err := loadSnapshot(ctx, c.destination, c.catalog.clusterID, c.log.Shard, runNumber)
-		if isCorruption(err) {
+		if record.IsCorruption(err) {
 			// What it needs is unknown, so everything stays until its generation has expired.
 			return nil, nil
 		}

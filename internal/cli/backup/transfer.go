@@ -18,7 +18,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/task"
@@ -139,5 +138,3 @@ func (t *Transfer) copyTables(ctx context.Context, m *manifest.Manifest, present
 	}
 	return missingKey, nil
 }
-
-func isCorruption(err error) bool { return errors.Is(err, &record.Error{Code: record.CodeDataCorrupt}) }
