@@ -113,8 +113,9 @@ func (c *Client) RollBackAccount(ctx context.Context, account string, options Ro
 }
 
 // Apply rolls back one account, atomically if the difference fits in one write. With an error, the
-// result has what was written before it. An account that does not exist, or was deleted since the
-// time, gives ErrNotFound: its history is erased.
+// result has what was written before it. An account that does not exist now gives ErrNotFound. A deletion
+// erases the history before it, so an account that was deleted and written again since the time loses all
+// its records, like one that was created since.
 func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, error) {
 	none := RecordNames{Names: []RecordName{}}
 	result := RollbackResult{Account: account, Restored: none, Deleted: none, Conflicts: none}

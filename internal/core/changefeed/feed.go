@@ -32,7 +32,7 @@ const (
 	// maxBacklogBytes of unread replies get a connection refusals instead of further items.
 	maxBacklogBytes = 4 << 20
 
-	// A reply leaves out the shards that are unconfirmed after stragglerTimeout if another one is
+	// A reply with items leaves out the shards that are unconfirmed after stragglerTimeout if another one is
 	// confirmed, and after confirmationTimeout in any case.
 	stragglerTimeout    = 50 * time.Millisecond
 	confirmationTimeout = time.Second

@@ -151,6 +151,18 @@ func TestUnconfirmedShardGivesNothingAndStallsNoOther(t *testing.T) {
 	}
 }
 
+func TestStaleOwnerGivesNoPresentPosition(t *testing.T) {
+	f := newFixture(t, 0)
+	f.shards = [...]fakeShard{{durableIndex: 5, isCutOff: true}, {durableIndex: 5}}
+	f.sendRequest(1, 100, 0)
+	for _, section := range f.expectReply(2 * confirmationTimeout).Sections {
+		f.cursor.Consume(&section, 0)
+	}
+	if positions := f.cursor.Positions; positions[0].NextIndex != 0 || positions[1].NextIndex != 6 {
+		t.Errorf("the positions are %+v, expected none and 6", positions)
+	}
+}
+
 func TestPollEndsWithChangeWaitCancellationOrRetention(t *testing.T) {
 	f := newFixture(t, 1)
 	f.sendRequest(1, 1, time.Second)

@@ -20,7 +20,7 @@ type poll struct {
 	callID   uint64
 	deadline time.Duration
 
-	// sections is the result of the last readShards, at readAt. Each one with items needs a confirmation.
+	// sections is the result of the last readShards, at readAt. Each one with items or a commit index needs a confirmation.
 	sections      []change.Section
 	confirmations []confirmation
 	readAt        time.Duration
@@ -57,7 +57,8 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 		for _, item := range section.Items {
 			room.MaxCount, room.MaxBytes, workBytes = room.MaxCount-1, room.MaxBytes-len(item.Write), workBytes+overheadBytes+len(item.Write)
 		}
-		if len(section.Items) > 0 {
+		// A stale owner's commit index can be below writes that were acknowledged before the request.
+		if len(section.Items) > 0 || p.IsOpening() && section.End != position {
 			p.confirmations = append(p.confirmations, confirmation{len(p.sections), source, source.RequestConfirmation()})
 		}
 		if section.End != position || section.State != change.CaughtUp {
@@ -134,7 +135,7 @@ func (p *poll) maybeSettle(now time.Duration) bool {
 	pendingCount := len(p.confirmations)
 	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool { return c.source.IsConfirmed(c.round) })
 	p.hasConfirmed = p.hasConfirmed || len(p.confirmations) < pendingCount
-	if delay := now - p.readAt; len(p.confirmations) > 0 && delay < confirmationTimeout && (delay < stragglerTimeout || !p.hasConfirmed) {
+	if delay := now - p.readAt; len(p.confirmations) > 0 && delay < confirmationTimeout && (delay < stragglerTimeout || !p.hasConfirmed || p.IsOpening()) {
 		return false
 	}
 	for _, c := range p.confirmations {
