@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -72,8 +73,13 @@ func Main() int {
 
 // Run runs one command line and returns its exit code. --help exits the process.
 func Run(ctx context.Context, arguments []string, streams *Streams) int {
-	if len(arguments) == 0 {
+	switch {
+	case len(arguments) == 0:
 		arguments = []string{"--help"}
+	case arguments[0] == "help":
+		arguments = slices.Concat(arguments[1:], []string{"--help"})
+	case arguments[0] == "--version":
+		arguments = slices.Concat([]string{"version"}, arguments[1:])
 	}
 	command, err := newParser(ctx, &commands{}, streams).Parse(arguments)
 	if parseError, ok := errors.AsType[*kong.ParseError](err); ok {

@@ -149,7 +149,9 @@ func TestTokenIsSentOnlyWithTLS(t *testing.T) {
 }
 
 func TestVersion(t *testing.T) {
-	if exitCode, output, _ := runArguments(t, "version"); exitCode != 0 || !strings.HasPrefix(output, "qshard "+getVersion()) {
-		t.Errorf("version exited with %d and printed %q", exitCode, output)
+	for _, argument := range []string{"version", "--version"} {
+		if exitCode, output, _ := runArguments(t, argument); exitCode != 0 || !strings.HasPrefix(output, "qshard "+getVersion()) {
+			t.Errorf("%s exited with %d and printed %q", argument, exitCode, output)
+		}
 	}
 }
