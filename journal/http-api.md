@@ -40,3 +40,21 @@ An empty `If-Match` or `if_revision` is an error. Passed on, it would mean "no c
 - The first version started `timeout` when the headers arrived, so a slow upload would have used it up. It now starts
   after the body.
 - A failed export aborts the connection. HTTP/1.0 cannot show that, so it first sends an error line that no import accepts.
+
+## Sending to the owner
+
+At 3,000 writes/s for each of three nodes, a write cost the nodes about three times as much CPU over HTTP as from the Go client. In
+a profile, `net/http` with the handler took 32%, the event loop 29%, and the scheduler's search for work 25%: each request wakes
+threads several times. Microseconds a write, on a busy machine:
+
+| | One cluster at a time | Five clusters at once, so with equal noise |
+|---|---|---|
+| Go client | 105, 100, 103 | 43, 47, 47 |
+| HTTP to any node | 325, 276, 338 | 162, 162, 132 |
+| **HTTP to the owner** | 262, 242, 233 | 155, 153, 126 |
+| The same, with buffers in memory instead of the node's socket to itself | 246, 214, 267 | 149, 148, 133 |
+| The same, with the handler sending and without `net/http`'s background read | 251, 258, 327 | 142, 154, 113 |
+
+The last two were prototypes, and were dropped: their gain is within the noise, since a thread must be woken whether by a socket or a futex.
+They would also need a second copy of the transport's backpressure. The target of twice the Go client's CPU is missed.
+Reaching it probably needs HTTP parsed on an event loop, which was not tried.
