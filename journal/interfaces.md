@@ -3,7 +3,7 @@
 ## Problem
 
 Only single 1 KiB writes had been tuned. `internal/cli/bench/features` times the rest through the Go client, HTTP and the CLI; the
-[current figures](../docs/interfaces-performance.md) have the method. The first run showed these gaps:
+[figures](first-version-figures.md#performance-of-each-feature) have the method. The first run showed these gaps:
 
 | Gap | Cause, from a profile or the code |
 |---|---|

@@ -1,5 +1,5 @@
 // Package features_test times each feature through the Go client, HTTP and the CLI. It needs a running
-// cluster in QSHARD_ENDPOINT, and qshard in PATH. See docs/interfaces-performance.md.
+// cluster in QSHARD_ENDPOINT, and qshard in PATH. See docs/performance.md.
 package features_test
 
 import (
