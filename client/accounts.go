@@ -61,9 +61,9 @@ func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (Ac
 
 // Accounts iterates over all accounts. An error ends the iteration.
 func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
-	return iteratePages("", func(cursor string) ([]Account, string, error) {
+	return iteratePages(ctx, "", func(ctx context.Context, cursor string) (cursorPage[Account], error) {
 		page, err := c.ListAccounts(ctx, record.MaxPageLimit, cursor)
-		return page.Accounts, page.Cursor, err
+		return cursorPage[Account]{page.Accounts, page.Cursor}, err
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -58,24 +59,33 @@ func (p *prefetch[T]) abandon() {
 	<-p.finished
 }
 
-// iteratePages concatenates the pages of fetchPage, which returns an empty cursor with the last one.
-func iteratePages[T any](firstCursor string, fetchPage func(cursor string) ([]T, string, error)) iter.Seq2[T, error] {
+// cursorPage is a page with the cursor of the next one, which is empty for the last.
+type cursorPage[T any] struct {
+	elements []T
+	cursor   string
+}
+
+// iteratePages concatenates the pages of fetchPage. It reads one page ahead once the caller has taken
+// readAheadCount elements, and so is unlikely to stop early.
+func iteratePages[T any](ctx context.Context, firstCursor string, fetchPage func(ctx context.Context, cursor string) (cursorPage[T], error)) iter.Seq2[T, error] {
+	const readAheadCount = 500
 	return func(yield func(T, error) bool) {
-		for cursor := firstCursor; ; {
-			elements, next, err := fetchPage(cursor)
-			if err != nil {
-				var zero T
-				yield(zero, err)
+		page, err := fetchPage(ctx, firstCursor)
+		for takenCount := 0; err == nil; {
+			cursor := page.cursor
+			fetchNext, abandon := func() (cursorPage[T], error) { return fetchPage(ctx, cursor) }, func() {}
+			if cursor != "" && takenCount >= readAheadCount {
+				next := startPrefetch(ctx, func(ctx context.Context) (cursorPage[T], error) { return fetchPage(ctx, cursor) })
+				fetchNext, abandon = next.wait, next.abandon
+			}
+			if isStopped := slices.ContainsFunc(page.elements, func(element T) bool { return !yield(element, nil) }); isStopped || cursor == "" {
+				abandon()
 				return
 			}
-			for _, element := range elements {
-				if !yield(element, nil) {
-					return
-				}
-			}
-			if cursor = next; cursor == "" {
-				return
-			}
+			takenCount += len(page.elements)
+			page, err = fetchNext()
 		}
+		var zero T
+		yield(zero, err)
 	}
 }

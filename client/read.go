@@ -131,30 +131,31 @@ func (c *Client) ListAsync(account, collection string, options ListOptions, dead
 }
 
 // Records iterates over a collection from options.Cursor to its end, in pages of options.Limit.
-// Each page is read at its own revision. An error ends the iteration.
+// Each page is read at its own revision, in a long iteration one page ahead of the caller. An error
+// ends the iteration.
 func (c *Client) Records(ctx context.Context, account, collection string, options ListOptions) iter.Seq2[Record, error] {
-	return iteratePages(options.Cursor, func(cursor string) ([]Record, string, error) {
+	return iteratePages(ctx, options.Cursor, func(ctx context.Context, cursor string) (cursorPage[Record], error) {
 		pageOptions := options
 		pageOptions.Cursor = cursor
 		page, err := c.List(ctx, account, collection, pageOptions)
-		return page.Records, page.Cursor, err
+		return cursorPage[Record]{page.Records, page.Cursor}, err
 	})
 }
 
 // Collections iterates over an account's non-empty collections in bytewise order. An error ends the
 // iteration.
 func (c *Client) Collections(ctx context.Context, account string) iter.Seq2[string, error] {
-	return iteratePages("", func(cursor string) (names []string, next string, err error) {
+	return iteratePages(ctx, "", func(ctx context.Context, cursor string) (names cursorPage[string], err error) {
 		page, err := c.query(ctx, &record.Query{
 			Kind: record.QueryCollections, Account: []byte(account), Collection: []byte(cursor), Limit: record.MaxPageLimit,
 		})
 		for _, row := range page.Rows {
-			names = append(names, string(row.Collection))
+			names.elements = append(names.elements, string(row.Collection))
 		}
 		if page.HasMore {
-			next = names[len(names)-1]
+			names.cursor = names.elements[len(page.Rows)-1]
 		}
-		return names, next, err
+		return names, err
 	})
 }
 

@@ -52,4 +52,9 @@ collector (15%), timeouts (7%) and the queue's map. The round trip here is under
   Reads from the bucket were the guess. But in two reproductions only the first pass was slow, by 1.3 and 1.9 s, and the nodes had
   made just 17 GETs since their start. The cause was not found.
 - **The CLI's start** is 21 of the 26 ms of a `get`, and is the same for `qshard version`.
-- **`Records` does not read ahead**, since a caller that stops early would pay for a page that it never sees.
+
+## Reading ahead in lists
+
+`qshard list` of 5 KB records ran at half the rate of an export. `Records` had not read ahead, since a caller that stops early would pay for
+a page that it never sees. It now does so after 500 records. 30,000 records took 1.19, 1.08 and 1.16 s instead of 1.45, 1.50 and 1.62 s,
+alternating on a busy machine.
