@@ -156,3 +156,18 @@ func TestRoutesLeadToOwners(t *testing.T) {
 		})
 	}
 }
+
+func TestIgnorableConditionsWriteNothing(t *testing.T) {
+	f := startFixture(t, devcluster.Config{})
+	f.runCommand("", "put", "alice", "c", "k", "original").expectSuccess()
+	for _, arguments := range [][]string{{"put", "alice", "c", "k", "new"}, {"delete", "alice", "c", "k"}, {"delete-account", "alice"}} {
+		if result := f.runCommand("", append(arguments, "--if-revision", "")...); result.exitCode != 2 {
+			t.Errorf("%q exited with %d, expected 2", result.arguments, result.exitCode)
+		}
+	}
+	f.runCommand(`{"account":"alice","collection":"c","key":"k","value":"new","if_absent":true}`, "import", "-").expectFailure("if_absent")
+	if statusCode, _, _ := f.sendOverHTTP(http.MethodPut, "/v1/accounts/alice/records/c/k", "new", "Content-Range", "bytes 0-2/8"); statusCode != http.StatusBadRequest {
+		t.Errorf("a partial PUT gave %d, expected 400", statusCode)
+	}
+	f.runCommand("", "get", "alice", "c", "k").expectOutput("original")
+}
