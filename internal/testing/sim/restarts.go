@@ -33,10 +33,14 @@ func (r *run) maybeRestartNodes() {
 	}
 }
 
-// startProbes requires P5 from now, without advancing time.
-func (c *Cluster) startProbes() {
-	for _, shard := range c.listShards() {
-		c.startProbe(shard, FailoverDeadline, func() {})
+// startProbes requires P5 from now, without advancing time. A shard has one probe at a time: the pending
+// one has the earlier deadline, and dozens would make their account a flooding one.
+func (r *run) startProbes() {
+	for _, shard := range r.listShards() {
+		if !r.hasPendingProbe[shard] {
+			r.hasPendingProbe[shard] = true
+			r.startProbe(shard, FailoverDeadline, func() { r.hasPendingProbe[shard] = false })
+		}
 	}
 }
 

@@ -32,7 +32,8 @@ type run struct {
 	*Cluster
 	load *workload
 	// silent processes are neither restarted nor declared dead.
-	silent []*Process
+	silent          []*Process
+	hasPendingProbe []bool
 }
 
 var phases = []struct {
@@ -58,7 +59,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	c := NewCluster(drawSettings(seed), traceOutput)
 	defer c.Close()
 	c.tracef("settings %+v", c.Settings)
-	r := &run{Cluster: c, load: startWorkload(c)}
+	r := &run{Cluster: c, load: startWorkload(c), hasPendingProbe: make([]bool, c.Settings.ShardCount)}
 	c.WatchMemory(memoryCheckInterval)
 	var err error
 	for _, phase := range phases {
