@@ -75,7 +75,7 @@ func newSwapFixture(t *testing.T) *swapFixture {
 }
 
 // deliverReports has all members report, except those in failed, and then lets the controller decide.
-func (f *swapFixture) deliverReports(report Report, failed ...clustermap.Incarnation) {
+func (f *swapFixture) deliverReports(report nodereport.Report, failed ...clustermap.Incarnation) {
 	for id := clustermap.Incarnation(1); id <= swapTestMemberCount; id++ {
 		if slices.Contains(failed, id) {
 			f.config.Peers.HandleDisconnected(id)
@@ -102,11 +102,11 @@ func (f *swapFixture) expectFailover(expectedVersion uint64) {
 	}
 }
 
-var ownerSuspected = Report{Suspected: []clustermap.Incarnation{2}}
+var ownerSuspected = nodereport.Report{Suspected: []clustermap.Incarnation{2}}
 
 // startCompetingUpdates leaves the swap of a progress update waiting, and then those of a failover.
 func (f *swapFixture) startCompetingUpdates() {
-	f.deliverReports(Report{Shards: []nodereport.Shard{{Epoch: 1, DurableEpoch: 1}}})
+	f.deliverReports(nodereport.Report{Shards: []nodereport.Shard{{Epoch: 1, DurableEpoch: 1}}})
 	f.tasks.RunTask(0)
 	f.expectTaskCount(1)
 	f.deliverReports(ownerSuspected, 2)
@@ -162,9 +162,9 @@ func TestLateFailureOfStoredUpdateIsNoStall(t *testing.T) {
 
 func TestMembersThatFailTogetherShareOneUpdate(t *testing.T) {
 	f := newSwapFixture(t)
-	f.deliverReports(Report{Suspected: []clustermap.Incarnation{2}, Reachable: []clustermap.Incarnation{5}}, 2, 5)
+	f.deliverReports(nodereport.Report{Suspected: []clustermap.Incarnation{2}, Reachable: []clustermap.Incarnation{5}}, 2, 5)
 	f.expectTaskCount(0)
-	f.deliverReports(Report{Suspected: []clustermap.Incarnation{2, 5}}, 2, 5)
+	f.deliverReports(nodereport.Report{Suspected: []clustermap.Incarnation{2, 5}}, 2, 5)
 	f.tasks.RunTasks()
 	if f.expectFailover(2); f.current.GetState(5) != clustermap.Down {
 		t.Error("process 5 is not down")
@@ -193,7 +193,7 @@ func TestLoadIsRequestRateAtEveryReportInterval(t *testing.T) {
 		f.current.Members = make([]clustermap.Member, memberCount)
 		for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += minReportInterval {
 			if f.tasks.Time += minReportInterval; elapsed%expectedInterval == 0 {
-				f.HandleReport(2, &Report{RequestCounts: [][2]uint32{{0, uint32(expectedInterval.Milliseconds())}}})
+				f.HandleReport(2, &nodereport.Report{RequestCounts: [][2]uint32{{0, uint32(expectedInterval.Milliseconds())}}})
 			}
 			f.Tick()
 		}
@@ -206,7 +206,7 @@ func TestLoadIsRequestRateAtEveryReportInterval(t *testing.T) {
 func TestReportedLoadsReplaceLowerAverages(t *testing.T) {
 	f := newSwapFixture(t)
 	for _, load := range []uint32{500, 500, 20} {
-		f.HandleReport(2, &Report{Loads: [][2]uint32{{0, load}, {9, load}}})
+		f.HandleReport(2, &nodereport.Report{Loads: [][2]uint32{{0, load}, {9, load}}})
 	}
 	if loads := f.newUpdate(membership.View{}, membership.Decision{Members: f.current.Members}, true).loads; loads[0] != 500 {
 		t.Errorf("the update is planned with a load of %v, expected 500", loads[0])

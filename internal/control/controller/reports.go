@@ -30,9 +30,6 @@ func (c *Controller) getLoadWindow() time.Duration {
 	return loadWindowIntervals * c.GetReportInterval()
 }
 
-// Report is the payload of a wire.FrameReport.
-type Report = nodereport.Report
-
 // ListReports returns the reports of the nodes that now rely on this process as the controller.
 func (c *Controller) ListReports() nodereport.Set {
 	return slices.DeleteFunc(slices.Clone(c.reports), func(report nodereport.Received) bool {
@@ -75,7 +72,7 @@ func (c *Controller) HandleReport(sender clustermap.Incarnation, report *noderep
 	}
 }
 
-// RecordRequestCounts adds Report.RequestCounts to the average of each shard's request rate.
+// RecordRequestCounts adds nodereport.Report.RequestCounts to the average of each shard's request rate.
 func (c *Controller) RecordRequestCounts(counts [][2]uint32) {
 	for _, count := range counts {
 		if int(count[0]) < len(c.loads) {
@@ -84,7 +81,7 @@ func (c *Controller) RecordRequestCounts(counts [][2]uint32) {
 	}
 }
 
-// ListOwnedLoads returns Report.Loads for this process.
+// ListOwnedLoads returns nodereport.Report.Loads for this process.
 func (c *Controller) ListOwnedLoads() (loads [][2]uint32) {
 	for shard, load := range c.loads {
 		if load >= 1 && c.current.Shards[shard].Current().Owner() == c.config.Self {
@@ -94,7 +91,7 @@ func (c *Controller) ListOwnedLoads() (loads [][2]uint32) {
 	return loads
 }
 
-// ListRedirected returns Report.Redirected for this process.
+// ListRedirected returns nodereport.Report.Redirected for this process.
 func (c *Controller) ListRedirected() (senders []clustermap.Incarnation) {
 	if c.IsActing() {
 		return nil

@@ -79,8 +79,8 @@ func TestHistoryGrowsOnlyWithOwnersAndKeepsThemUntilCheckpointed(t *testing.T) {
 func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 	m := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
 	reports := nodereport.Set{
-		{Sender: 1, Report: &Report{Shards: []nodereport.Shard{{Epoch: 2}, {Shard: 1, Epoch: 1}}}},
-		{Sender: 2, Report: &Report{Shards: []nodereport.Shard{{Epoch: 1}}}},
+		{Sender: 1, Report: &nodereport.Report{Shards: []nodereport.Shard{{Epoch: 2}, {Shard: 1, Epoch: 1}}}},
+		{Sender: 2, Report: &nodereport.Report{Shards: []nodereport.Shard{{Epoch: 1}}}},
 	}
 	if report := reports.IndexShards(m)[0]; report != nil {
 		t.Errorf("the report %+v was used", report)

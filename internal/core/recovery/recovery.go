@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -153,10 +152,7 @@ func (r *Recovery) Cancel() {
 
 // fail discards the attempt, and refuses requests with err until another succeeds.
 func (r *Recovery) fail(err error) {
-	failure, isDescribed := errors.AsType[*record.Error](err)
-	if !isDescribed {
-		failure = record.Errorf(record.CodeUnavailable, "%v", err)
-	}
+	failure := record.ConvertError(err)
 	r.manager.config.Logger.Error("shard recovery failed", "shard", r.header.Shard, "epoch", r.header.Epoch, "error", failure)
 	r.dropAssembly()
 	r.failure, r.attempt = failure, &attempt{phase: phaseFailed, timerAt: r.getNow() + retryDelay}

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"errors"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -13,8 +12,8 @@ import (
 // maxReusedPageBytes keeps one large page from pinning its buffer.
 const maxReusedPageBytes = 256 << 10
 
-// heapMarginFactor multiplies an account's usage, and divides the buffer limit for the highest margin.
-const heapMarginFactor = 8
+// A write needs a heap margin of heapMarginFactor times its account's usage, up to 1/maxHeapMarginDivisor of the buffer limit.
+const heapMarginFactor, maxHeapMarginDivisor = 8, 8
 
 // HandleRequest executes a write or a query, and replies to it now or later. payload is valid
 // only during the call.
@@ -22,7 +21,7 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 	if call.IsWrite {
 		write, err := record.ParseWrite(payload)
 		if err != nil {
-			h.responder.fail(call, toFailure(err))
+			h.responder.fail(call, record.ConvertError(err))
 			return
 		}
 		h.handleWrite(call, &write, nil)
@@ -35,17 +34,10 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 		err = record.Errorf(record.CodeInvalidArgument, "shard is %d, expected less than %d", query.Shard, len(h.shards))
 	}
 	if err != nil {
-		h.responder.fail(call, toFailure(err))
+		h.responder.fail(call, record.ConvertError(err))
 	} else if o := h.findOwner(call, query.Shard, payload); o != nil {
 		h.handleQuery(o, call, &query)
 	}
-}
-
-func toFailure(err error) *record.Error {
-	if failure, ok := errors.AsType[*record.Error](err); ok {
-		return failure
-	}
-	return record.Errorf(record.CodeUnavailable, "%v", err)
 }
 
 // findOwner returns the shard if it can serve. Otherwise it parks or refuses the request.
@@ -115,7 +107,7 @@ func (h *Host) admitWrite(o *owner, write *record.Write, accountHash uint64) *re
 	}
 	request := o.beginRequest(write.Account, accountHash)
 	// An account needs a margin that grows with what it has just written, so that the heaviest stop first.
-	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + min(heapMarginFactor*request.GetWrittenBytes(), int(h.Limits.BufferBytes/heapMarginFactor)))
+	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + min(heapMarginFactor*request.GetWrittenBytes(), int(h.Limits.BufferBytes/maxHeapMarginDivisor)))
 	return request.AdmitWrite(len(write.Encoded), &admission.Load{
 		BufferBytes: h.Limits.BufferBytes, FreeBufferBytes: h.Limits.BufferBytes - h.flusher.unflushedBytes,
 		FreeMemtableBytes: h.Engine.FreeBytes() + min(h.memory.unpinnedBytes, 0), OverdraftBytes: max(h.memory.unpinnedBytes, 0),
