@@ -109,8 +109,15 @@ func TestOwnershipIsBalancedOnUnevenFeeds(t *testing.T) {
 	for _, size := range [][3]int{{61, 5, 3}, {60, 5, 2}, {4, 3, 3}, {5, 5, 2}, {7, 6, 3}} {
 		c := newCluster(t, newNodes(size[0], size[1], size[2]), productionShardCount)
 		c.requireNoneMisplaced()
-		owned, _, _ := countRoles(c.Map.Target)
+		owned, replicas, _ := countRoles(c.Map.Target)
 		requireAtMost(t, fmt.Sprint("deviation of owned shards with nodes, racks, feeds ", size), getDeviation(owned), map[int]float64{3: 0.1, 2: 0.2}[size[2]])
+		replicasByFeed := map[string][]int{}
+		for index, node := range c.Map.Target.Nodes {
+			replicasByFeed[node.Feed] = append(replicasByFeed[node.Feed], replicas[index])
+		}
+		for feed, counts := range replicasByFeed {
+			requireAtMost(t, fmt.Sprint("deviation of replicas on feed ", feed, " with nodes, racks, feeds ", size), getDeviation(counts), map[int]float64{3: 0.15, 2: 0.3}[size[2]])
+		}
 	}
 }
 
