@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
@@ -34,7 +35,7 @@ type backfiller struct {
 	*environment
 	memory    *logMemory
 	transfers []*transfer
-	// waiting lists the shards that had a gap at the last tick, those that this process is to own first.
+	// waiting lists the shards that had a gap at the last tick, in order of priority.
 	waiting []*shard
 	// nextRequestAt paces all transfers together.
 	nextRequestAt time.Duration
@@ -44,23 +45,39 @@ func (b *backfiller) needsTransfer(s *shard) bool {
 	return s.isFollowing && s.hasGap() && b.memory.canBackfill(s) && !b.isStopped
 }
 
+// hasCompleteFollower reports whether a follower has been a replica in every epoch since the checkpoint.
+func (b *backfiller) hasCompleteFollower(s *shard) bool {
+	return slices.ContainsFunc(s.config.Replicas[1:], func(follower clustermap.Incarnation) bool {
+		return follower != b.Self && !slices.ContainsFunc(b.current.Shards[s.id].Configs, func(config clustermap.Config) bool { return !config.HasReplica(follower) })
+	})
+}
+
+// tick puts first the shards whose owner's death would cost a download of streams, and then those that
+// this process is to own.
 func (b *backfiller) tick() {
-	clear(b.waiting)
-	b.waiting = b.waiting[:0]
-	urgentCount := 0
+	var exposed, incoming, followed, learned []*shard
 	for _, s := range b.held {
 		switch {
 		case !b.needsTransfer(s):
 			b.endTransfer(s)
+		case s.config.HasReplica(b.Self) && !b.hasCompleteFollower(s):
+			exposed = append(exposed, s)
 		case s.config.NextOwner == b.Self:
-			b.waiting, urgentCount = slices.Insert(b.waiting, urgentCount, s), urgentCount+1
+			incoming = append(incoming, s)
+		case s.config.HasReplica(b.Self):
+			followed = append(followed, s)
 		default:
-			b.waiting = append(b.waiting, s)
+			learned = append(learned, s)
 		}
 	}
-	if urgentCount > 0 {
-		// Shards that still have three replicas elsewhere leave the link to those that this process is to own.
-		b.waiting = slices.DeleteFunc(b.waiting, func(s *shard) bool { return s.config.NextOwner != b.Self && !s.config.HasReplica(b.Self) })
+	// All transfers share one rate, so the others wait. Those of a learner have three replicas elsewhere.
+	switch {
+	case len(exposed) > 0:
+		b.waiting = slices.Concat(exposed, incoming)
+	case len(incoming) > 0:
+		b.waiting = slices.Concat(incoming, followed)
+	default:
+		b.waiting = slices.Concat(followed, learned)
 	}
 	b.beginTransfers()
 }

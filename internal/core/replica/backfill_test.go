@@ -58,6 +58,22 @@ func TestLearnerBackfillsAtBoundedRateAndTakesOverFromMemory(t *testing.T) {
 	f.expectLogEnd(at(2, entryCount+2))
 }
 
+func TestBackfillStartsWithShardThatHasNoCompleteFollower(t *testing.T) {
+	f := newShardedFixture(t, 2, processes{2, 3, 4}, processes{})
+	f.changeMap(func(m *clustermap.Map) {
+		for id, replicas := range []processes{{2, 3, 1}, {2, 5, 1}} {
+			m.Shards[id].Configs = append(slices.Clone(m.Shards[id].Configs), clustermap.Config{Epoch: 2, Replicas: replicas, IsActive: true})
+		}
+	})
+	for id := range record.ShardID(2) {
+		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: id, Epoch: 2}, Durable: at(1, 10), Run: newRun(at(1, 10), 2)})
+	}
+	f.advance(0)
+	if transfers := f.host.backfiller.transfers; len(transfers) != 1 || transfers[0].shard.id != 1 {
+		t.Errorf("got the transfers %+v, expected one of shard 1", transfers)
+	}
+}
+
 func TestFollowerWithoutMemoryAsksForCheckpoint(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	f.host.Limits.FollowerLogBytes = 100_000
