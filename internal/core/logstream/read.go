@@ -1,15 +1,16 @@
 package logstream
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -26,8 +27,10 @@ type Request struct {
 	// HeldIndexes has, for some shards, the index through which the reader holds the log. The read
 	// goes back only to a run from that index, so the reader must ask again if it then lacks an entry.
 	HeldIndexes map[record.ShardID]uint64
-	// Admit, unless nil, is called before a run is copied, possibly by several tasks at once. A run that it refuses is dropped.
-	Admit func(shard record.ShardID, sizeBytes int64) bool
+	// Admit, unless nil, is called before a run is copied, from any task. If it refuses, the read drops
+	// that run and the shard's earlier ones. OnDrop, unless nil, gets the size of those.
+	Admit  func(shard record.ShardID, sizeBytes int64) bool
+	OnDrop func(shard record.ShardID, sizeBytes int64)
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
 	ShouldSeal bool
 	// Sealed, unless nil, is that of an earlier read of the stream. It saves the requests that open it.
@@ -48,14 +51,6 @@ func (r *Request) selectFirst(extent Extent, tailCount Sequence) Sequence {
 		return extent.Last + 1
 	}
 	return max(extent.First+tailCount, extent.Last+1) - tailCount
-}
-
-func (r *Request) admitRun(run *ShardRun) bool {
-	var sizeBytes int64
-	for _, entry := range run.Entries {
-		sizeBytes += int64(len(entry))
-	}
-	return r.Admit == nil || r.Admit(run.Shard, sizeBytes)
 }
 
 // ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
@@ -106,7 +101,10 @@ func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 		contents.Sealed = &SealedLayout{found, extents}
 	}
 	extents = slices.DeleteFunc(slices.Clone(extents), func(extent Extent) bool { return !slices.Contains(request.Shards, extent.Shard) })
-	reader := segmentReader{s, request, found, map[record.ShardID]Sequence{}, make([]segmentResult, found.end-found.bound)}
+	reader := segmentReader{
+		Stream: s, request: request, found: found, firstSequences: map[record.ShardID]Sequence{},
+		results: make([]segmentResult, found.end-found.bound), keptBytes: map[record.ShardID]int64{},
+	}
 	for _, extent := range extents {
 		reader.firstSequences[extent.Shard] = extent.First
 	}
@@ -134,6 +132,9 @@ type segmentReader struct {
 	firstSequences map[record.ShardID]Sequence
 	// results has an element for each segment of found.
 	results []segmentResult
+	// mutex guards keptBytes and the runs of results while segments are downloaded.
+	mutex     sync.Mutex
+	keptBytes map[record.ShardID]int64
 }
 
 type segmentResult struct {
@@ -157,46 +158,56 @@ func (r *segmentReader) readTails(ctx context.Context, extents []Extent, tailCou
 	// A read claims about one window, so that a short one does not queue behind much of a long one.
 	limit := min(r.request.Window.LimitBytes*int64(len(offsets))/max(totalBytes, 1)+1, maxParallelReads)
 	return r.Client.Runtime.RunParallel(ctx, len(offsets), int(limit), func(ctx context.Context, index int) error {
-		return r.readResult(ctx, offsets[index])
+		err := r.readRuns(ctx, r.found.bound+offsets[index])
+		if errors.As(err, &r.results[offsets[index]].damage) {
+			return nil
+		}
+		return err
 	})
 }
 
-func (r *segmentReader) readResult(ctx context.Context, offset Sequence) (err error) {
-	result := &r.results[offset]
-	if result.runs, err = r.readRuns(ctx, r.found.bound+offset); errors.As(err, &result.damage) {
-		return nil
-	}
-	return err
-}
-
-// readRuns copies the needed runs out of a segment, so that the segment's buffer can be reused.
-func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) ([]ShardRun, error) {
+func (r *segmentReader) readRuns(ctx context.Context, sequence Sequence) error {
 	ctx, cancel := context.WithCancel(bucket.WithAllocator(ctx, bufferpool.Get))
 	defer cancel()
 	windowed := r.Stream
 	windowed.Client.Store = windowedStore{r.Client.Store, r.Client.Runtime, r.request, r.found.segmentBytes[sequence-r.found.bound], cancel}
 	data, err := windowed.readSlot(ctx, sequence)
 	if errors.Is(err, errCollected) {
-		return nil, nil
+		return nil
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer bufferpool.Put(data)
 	segment, err := r.decodeSlot(sequence, data)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	runs := slices.DeleteFunc(segment.Runs, func(run ShardRun) bool {
-		first, isRequested := r.firstSequences[run.Shard]
-		return !isRequested || sequence < first || run.End().Index < r.request.HeldIndexes[run.Shard] || !r.request.admitRun(&run)
-	})
-	for _, run := range runs {
-		for index, entry := range run.Entries {
-			run.Entries[index] = bytes.Clone(entry)
+	for _, run := range segment.Runs {
+		if first, isRequested := r.firstSequences[run.Shard]; isRequested && sequence >= first && run.End().Index >= r.request.HeldIndexes[run.Shard] {
+			r.maybeKeepRun(&r.results[sequence-r.found.bound], run)
 		}
 	}
-	return runs, nil
+	return nil
+}
+
+// maybeKeepRun copies an admitted run, so that its segment's buffer can be reused.
+func (r *segmentReader) maybeKeepRun(result *segmentResult, run ShardRun) {
+	sizeBytes := shardlog.CountEntryBytes(run.Entries)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch keptBytes := r.keptBytes[run.Shard]; {
+	case r.request.Admit == nil || r.request.Admit(run.Shard, sizeBytes):
+		shardlog.DetachEntries(run.Entries)
+		result.runs, r.keptBytes[run.Shard] = append(result.runs, run), keptBytes+sizeBytes
+	case keptBytes > 0:
+		for index := range r.results {
+			r.results[index].runs = slices.DeleteFunc(r.results[index].runs, func(other ShardRun) bool { return other.Shard == run.Shard })
+		}
+		if delete(r.keptBytes, run.Shard); r.request.OnDrop != nil {
+			r.request.OnDrop(run.Shard, keptBytes)
+		}
+	}
 }
 
 // collectLog returns what the segments of extent hold of its shard, from the sequence first on.

@@ -58,6 +58,14 @@ func (c *claim) take(sizeBytes int64) bool {
 	return !c.isRefused
 }
 
+// shrink frees the memory of dropped entries, so that the other recoveries of their pass can complete.
+func (c *claim) shrink(sizeBytes int64) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	sizeBytes = min(sizeBytes, c.reservedBytes)
+	c.pool.reservedBytes, c.reservedBytes = c.pool.reservedBytes-sizeBytes, c.reservedBytes-sizeBytes
+}
+
 func (c *claim) isExceeded() bool { return !c.take(0) }
 
 // release frees the claim, and returns the sum of its requests.

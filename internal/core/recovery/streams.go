@@ -12,8 +12,14 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// readBatchDelay lets the recoveries of one failover share a pass, although some first fetch entries from a peer.
-const readBatchDelay = 50 * time.Millisecond
+// A recovery that misses a pass waits for a whole further one, so a pass starts only once its requests
+// have paused. Those of one failover follow replies of peers or of the bucket, and those of queued
+// recoveries follow the checkpoints that free memory.
+const (
+	batchDelay       = 50 * time.Millisecond
+	queuedBatchDelay = time.Second
+	maxBatchDelay    = 5 * time.Second
+)
 
 // streamReader is one recovery's part in a streamRead.
 type streamReader struct {
@@ -28,10 +34,11 @@ type streamReader struct {
 
 // streamRead is one pass over a stream, for all recoveries that asked for it in time.
 type streamRead struct {
-	stream      clustermap.Incarnation
-	shouldSeal  bool
-	readers     []streamReader
-	requestedAt time.Duration
+	stream     clustermap.Incarnation
+	shouldSeal bool
+	readers    []streamReader
+	// requestedAt is the time of the first request.
+	requestedAt, startAt time.Duration
 	// request is nil until the read starts.
 	request *logstream.Request
 }
@@ -52,6 +59,14 @@ func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamRead
 		m.streamReads = append(m.streamReads, read)
 	}
 	read.readers = append(read.readers, reader)
+	if read.shouldSeal {
+		return
+	}
+	delay := batchDelay
+	if reader.recovery.neededBytes > 0 && slices.ContainsFunc(m.recoveries, func(r *Recovery) bool { return r.phase == phaseQueued }) {
+		delay = queuedBatchDelay
+	}
+	read.startAt = min(m.config.Executor.Now()+delay, read.requestedAt+maxBatchDelay)
 }
 
 // startStreamReads runs one pass of each kind over a stream at a time, so that later requests share
@@ -65,8 +80,7 @@ func (m *Manager) startStreamReads() {
 		return isObsolete && read.request == nil
 	})
 	for _, read := range m.streamReads {
-		isBatching := !read.shouldSeal && m.config.Executor.Now() < read.requestedAt+readBatchDelay
-		if read.request != nil || isBatching || m.findStreamRead(read.stream, read.shouldSeal, true) != nil {
+		if read.request != nil || m.config.Executor.Now() < read.startAt || m.findStreamRead(read.stream, read.shouldSeal, true) != nil {
 			continue
 		}
 		read.request = m.newStreamRequest(read)
@@ -82,7 +96,8 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 	claims := map[record.ShardID]*claim{}
 	request := &logstream.Request{
 		HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, Window: &m.streamWindow,
-		Admit: func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
+		Admit:  func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
+		OnDrop: func(shard record.ShardID, sizeBytes int64) { claims[shard].shrink(sizeBytes) },
 	}
 	for _, reader := range read.readers {
 		if !reader.isCurrent() {

@@ -3,17 +3,15 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 )
 
 const (
-	// tailRetention is how long an owner keeps entries that a checkpoint covers, if it has the memory,
-	// so that readers of recent changes need no GET.
-	tailRetention = 6 * time.Second
 	// Backfill leaves 1/backfillMarginDivisor of the limit for the growth of the logs.
 	backfillMarginDivisor = 8
+	// The logs are measured before the next tick once 1/unmeasuredDivisor of the limit has arrived.
+	unmeasuredDivisor = 8
 )
 
 // logMemory divides Limits.FollowerLogBytes. Unflushed entries, witness runs and memtables come
@@ -42,10 +40,11 @@ func (m *logMemory) hasHeapRoom(sizeBytes int) bool {
 // getFreeMemtableBytes is negative while the memtables hold more than their own limit, or are about to.
 func (m *logMemory) getFreeMemtableBytes() int64 { return m.Engine.FreeBytes() - m.unindexedBytes }
 
-// getRecoveryLimit includes the memtables' limit, because recovered logs become memtables.
+// getRecoveryLimit includes the memtables' limit, because recovered logs become memtables. It leaves
+// room for the segments in flight.
 func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
-	freeBytes := m.getFreeMemtableBytes()
-	return m.Limits.FollowerLogBytes - m.pinnedBytes + freeBytes, freeBytes < 0
+	freeBytes, windowBytes := m.getFreeMemtableBytes(), min(m.Limits.StreamReadBytes, m.Limits.FollowerLogBytes/2)
+	return m.Limits.FollowerLogBytes - windowBytes - m.pinnedBytes + freeBytes, freeBytes < 0
 }
 
 func (m *logMemory) canBackfill(s *shard) bool {
@@ -67,7 +66,7 @@ func (s *shard) countCachedBytes() int64 {
 
 // isStale reports whether so much has arrived that enforceLimit cannot wait for the next tick.
 func (m *logMemory) isStale() bool {
-	return m.unmeasuredBytes > m.Limits.FollowerLogBytes/backfillMarginDivisor
+	return m.unmeasuredBytes > m.Limits.FollowerLogBytes/unmeasuredDivisor
 }
 
 // enforceLimit measures the logs, and drops durable entries until they fit beside recoveringBytes.
@@ -93,7 +92,6 @@ func (m *logMemory) enforceLimit(recoveringBytes int64) {
 	m.pinnedBytes += m.witnessBytes
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
 	m.isFollowerBufferFull, m.hasRoomToOwn = unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
-	m.trimOwnedLogs(spareBytes - incomingBytes)
 	m.unpinnedBytes = limitBytes - m.pinnedBytes - recoveringBytes
 	if !m.hasHeapRoom(0) {
 		// These entries are the only large part of the heap that can be freed without the bucket.
@@ -117,23 +115,4 @@ func (m *logMemory) evictEntries(excessBytes int64, isExempt func(*shard) bool) 
 		m.trimLog(s, s.durable.Index)
 	}
 	return excessBytes
-}
-
-// trimOwnedLogs drops the checkpointed entries of owned shards, except recent ones that fit in spareBytes.
-func (m *logMemory) trimOwnedLogs(spareBytes int64) {
-	if slices.ContainsFunc(m.held, func(s *shard) bool { return s.recovery != nil }) {
-		// A recovery can take all spare memory before the next tick.
-		spareBytes = 0
-	}
-	for _, s := range m.held {
-		index := s.checkpoint.Position.Index
-		if s.owner == nil || index <= s.log.Base().Index {
-			continue
-		}
-		if sizeBytes := s.log.CountBytes(0, index); sizeBytes <= spareBytes && m.Executor.Now()-s.log.GetArrival(index) < tailRetention {
-			spareBytes -= sizeBytes
-		} else {
-			m.trimLog(s, index)
-		}
-	}
 }

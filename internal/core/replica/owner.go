@@ -248,6 +248,7 @@ func (o *owner) handleCheckpoint(checkpoint record.Checkpoint) {
 		o.raiseDurable(checkpoint.Position)
 	}
 	o.checkpoint = checkpoint
+	o.host.memory.trimLog(o.shard, checkpoint.Position.Index)
 	o.host.Stream.Release(o.id, checkpoint.Position)
 	o.announceProgress()
 }

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -138,6 +140,10 @@ func TestColdStartReadsFollowerStreamOnlyIfItEndsBeyondOwnerStream(t *testing.T)
 	}
 }
 
+func (f *fixture) setRecoveryLimit(limitBytes int64) {
+	f.host.Limits.FollowerLogBytes, f.host.memory.unindexedBytes = limitBytes, f.host.Engine.FreeBytes()
+}
+
 func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 	const shardCount, segmentCount, bodyBytes, limitBytes = 16, 10, 1000, 35_000
 	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
@@ -146,8 +152,8 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 	f.beginEpoch(processes{1, 5, 6}, processes{})
 	// A loaded log stays in its recovery until the loss is recorded.
 	for startedCount := 0; startedCount < shardCount; {
-		f.host.Limits.FollowerLogBytes = limitBytes - f.host.Engine.FreeBytes()
-		f.runFor(time.Second)
+		f.setRecoveryLimit(limitBytes)
+		f.runFor(2 * time.Second)
 		var losses []clustermap.LossReport
 		for _, report := range f.host.ListShardReports() {
 			if report.CanStart {
@@ -156,7 +162,7 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 				t.Fatalf("got %+v, expected a recovery that is queued for memory", report)
 			}
 		}
-		if expected := min(limitBytes/segmentCount/bodyBytes, shardCount-startedCount); len(losses) != expected {
+		if expected := min(limitBytes/segmentCount/(bodyBytes+shardlog.EntryOverheadBytes), shardCount-startedCount); len(losses) != expected {
 			t.Fatalf("%d logs are loaded at once, expected %d", len(losses), expected)
 		}
 		f.changeMap(func(m *clustermap.Map) { m.LossReports = losses })
@@ -165,9 +171,24 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 	f.expectLogEnd(at(2, segmentCount+1))
 }
 
+func TestFirstPassOverStreamCompletesTheLogsThatFit(t *testing.T) {
+	f := newShardedFixture(t, 16, processes{2, 3, 4}, processes{})
+	f.writeStream(2, 10, 1000)
+	f.setRecoveryLimit(60_000)
+	f.setStates(clustermap.Dead, 2, 3, 4)
+	f.beginEpoch(processes{1, 5, 6}, processes{})
+	f.executor.RunTasks()
+	f.advance(time.Second)
+	f.executor.RunTasks()
+	loaded := slices.DeleteFunc(f.host.ListShardReports(), func(report nodereport.Shard) bool { return !report.CanStart })
+	if len(loaded) != 5 {
+		t.Errorf("%d logs of 11 KB are loaded within 60 KB, expected 5", len(loaded))
+	}
+}
+
 func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
-	f.host.Limits.FollowerLogBytes = 2500 - f.host.Engine.FreeBytes()
+	f.setRecoveryLimit(2500)
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10), Durable: at(1, 10)})
 	for range 20 {

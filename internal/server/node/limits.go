@@ -26,8 +26,9 @@ const (
 	// minClientBacklogBytes fits the largest frame twice.
 	minClientBacklogBytes = 16 << 20
 	maxSegmentBytes       = 16 << 20
-	// minStreamReadBytes lets a node with a small buffer still read small segments in parallel.
-	minStreamReadBytes = 4 << 20
+	// smallStreamReadBytes, within streamReadPercent, lets a node with a small buffer read in parallel
+	// the segments that a larger one has written.
+	smallStreamReadBytes = 2 * maxSegmentBytes
 	// streamReadBytesPerProcessor downloads about 50 MB/s a processor if a GET takes 300 ms.
 	streamReadBytesPerProcessor = 16 << 20
 )
@@ -44,6 +45,8 @@ const (
 	// Unflushed entries are within the first two shares. The requests that wait take as much again.
 	defaultBufferPercent, maxBufferPercent = 10, 12
 	clientBacklogPercent                   = 10
+	// Recoveries leave this much of the first two shares to their downloads.
+	streamReadPercent = 14
 )
 
 // memoryBudget divides the memory limit.
@@ -74,7 +77,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: followerLogPercent * percentBytes,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), BackfillBytes: 256 << 10, TransferBytes: 512 << 10,
-			StreamReadBytes: min(max(bufferBytes/2, minStreamReadBytes), processorCount*streamReadBytesPerProcessor),
+			StreamReadBytes: min(max(bufferBytes/2, min(smallStreamReadBytes, streamReadPercent*percentBytes)), processorCount*streamReadBytesPerProcessor),
 		},
 	}, nil
 }
