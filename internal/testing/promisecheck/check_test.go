@@ -1,0 +1,131 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/checker/history"
+	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+)
+
+const stepCount = 30
+
+func getTime(second int) time.Time { return time.Unix(1_800_000_000+int64(second), 0) }
+
+func getRevision(sequence int) record.Position {
+	return record.Position{Epoch: 1, Index: uint64(sequence)}
+}
+
+// fixture is a correct recording of one account, with a write in each second.
+type fixture struct {
+	*recording
+	*accountHistory
+	faults []fault
+}
+
+func newFixture() *fixture {
+	account := &accountHistory{Name: "alice", IsReplayed: true, RestoredRevision: record.Position{Epoch: 1 << 20, Index: 1}}
+	for sequence := 1; sequence <= stepCount; sequence++ {
+		written := entry{sequence, getRevision(sequence)}
+		attempt := history.Attempt{Route: []string{workload.RouteGo, workload.RouteHTTP}[sequence%2], Call: getTime(sequence), Return: getTime(sequence), Revision: written.Revision}
+		account.Steps = append(account.Steps, step{Attempts: []history.Attempt{attempt, attempt}, Read: attempt, Observed: written})
+		account.Stored = append(account.Stored, written)
+	}
+	account.Steps[5].Condition = getRevision(5)
+	account.Emitted, account.Replayed, account.Restored = slices.Clone(account.Stored), slices.Clone(account.Stored), slices.Clone(account.Stored[:10])
+	shard := client.ShardStatus{Owner: "n0", Followers: []string{"n1", "n2"}, Witnesses: []string{"n3", "n4", "n5"}}
+	return &fixture{accountHistory: account, recording: &recording{
+		Start: getTime(0), End: getTime(stepCount), BackupStart: getTime(12), Accounts: []*accountHistory{account},
+		Placements: map[int][]placement{0: {{getTime(0), shard}}}, Erasures: []erasure{{DeletedAt: getTime(1), ErasedAt: getTime(5)}},
+	}}
+}
+
+// loseWrites kills nodes at the end of the recording, and reports the loss of the last count writes.
+func (f *fixture) loseWrites(count int, nodes ...string) {
+	keptCount := stepCount - count
+	f.Stored, f.Emitted, f.Replayed = f.Stored[:keptCount], f.Emitted[:keptCount], f.Replayed[:keptCount]
+	f.LossReports = []status.LossReport{{Epoch: 2, LastRevision: getRevision(keptCount).String()}}
+	f.faults = []fault{{Start: f.End, End: f.End.Add(time.Second), SilentNodes: nodes, LosesMemory: true}}
+}
+
+// addOutage ends the recording with an outage, in whose first 20 s nodes are silent.
+func (f *fixture) addOutage(seconds int, nodes ...string) {
+	f.faults, f.End = []fault{{Start: f.End, End: getTime(stepCount + 20), SilentNodes: nodes}}, getTime(stepCount+seconds)
+}
+
+func TestCheckReportsEachCorruption(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected promise
+		corrupt  func(*fixture)
+	}{
+		{"intact", "", func(*fixture) {}},
+		{"permitted loss", "", func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2") }},
+		{"permitted wait", "", func(f *fixture) { f.addOutage(25, "n0", "n1", "n2") }},
+		{"loss with a survivor", promiseDurability, func(f *fixture) { f.loseWrites(2, "n0", "n1") }},
+		{"loss after the flush deadline", promiseDurability, func(f *fixture) { f.loseWrites(7, "n0", "n1", "n2") }},
+		{"loss without a report", promiseDurability, func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.LossReports = nil }},
+		{"loss in a pause", promiseDurability, func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.faults[0].LosesMemory = false }},
+		{"stale read", promiseOrder, func(f *fixture) { f.Steps[8].Observed = f.Stored[7] }},
+		{"reused revision", promiseOrder, func(f *fixture) { f.Stored[8].Revision = f.Stored[7].Revision }},
+		{"falling revision", promiseOrder, func(f *fixture) { f.Steps[8].Attempts = f.Steps[6].Attempts }},
+		{"partial batch", promiseAtomicity, func(f *fixture) { f.Steps[8].Observed.Sequence = foreignSequence }},
+		{"ignored condition", promiseConditions, func(f *fixture) { f.Steps[5].Condition = getRevision(4) }},
+		{"failure without a conflict", promiseConditions, func(f *fixture) { f.Steps[5].Attempts = []history.Attempt{{Code: record.CodeConditionFailed}} }},
+		{"retry applied twice", promiseRetries, func(f *fixture) { f.Steps[8].Attempts[1].Revision = getRevision(99) }},
+		{"applied refusal", promiseRefusals, func(f *fixture) { f.Steps[8].Attempts = []history.Attempt{{Code: record.CodeBufferFull}} }},
+		{"data_corrupt without damage", promiseErrors, func(f *fixture) { f.Steps[8].Read.Code = record.CodeDataCorrupt }},
+		{"empty recording", promiseErrors, func(f *fixture) { f.Accounts = nil }},
+		{"wait with a survivor", promiseFailover, func(f *fixture) { f.addOutage(16, "n0", "n1") }},
+		{"wait beyond the fault", promiseFailover, func(f *fixture) { f.addOutage(36, "n0", "n1", "n2") }},
+		{"missing change", promiseChanges, func(f *fixture) { f.Emitted = slices.Delete(f.Emitted, 3, 4) }},
+		{"duplicate change", promiseChanges, func(f *fixture) { f.Emitted = slices.Insert(f.Emitted, 3, f.Emitted[3]) }},
+		{"reordered replay", promiseChanges, func(f *fixture) { slices.Reverse(f.Replayed[3:5]) }},
+		{"change of a lost write", promiseChanges, func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.Emitted = f.Emitted[:stepCount] }},
+		{"unfinished erasure", promiseErasure, func(f *fixture) { f.Erasures[0].ErasedAt = time.Time{} }},
+		{"wrong rollback", promiseRollback, func(f *fixture) { f.Comparisons = []comparison{{promiseRollback, "state", "bad", "good"}} }},
+		{"short backup", promiseRestore, func(f *fixture) { f.Restored = f.Restored[:5] }},
+		{"gap in a backup", promiseRestore, func(f *fixture) { f.Restored = slices.Delete(f.Restored, 8, 9) }},
+		{"revision reused after a restore", promiseRestore, func(f *fixture) { f.RestoredRevision = getRevision(11) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture()
+			test.corrupt(f)
+			violations := checkRecording(f.recording, f.faults, 10*time.Second).Violations
+			if test.expected == "" && len(violations) > 0 || test.expected != "" && len(violations[test.expected]) == 0 {
+				t.Errorf("the violations are %v, expected %q", violations, test.expected)
+			}
+		})
+	}
+}
+
+func TestParsersRejectPartialBatches(t *testing.T) {
+	revision := client.Revision(getRevision(1).String())
+	newRegister := func(key, value string) client.Record {
+		return client.Record{Key: key, Value: []byte(value), Revision: revision}
+	}
+	for _, test := range []struct {
+		expected int
+		records  []client.Record
+	}{
+		{2, []client.Record{newRegister("a", "2 alice"), newRegister("b", "2 alice")}},
+		{3, []client.Record{newRegister("a", "3 alice")}},
+		{foreignSequence, []client.Record{newRegister("a", "2 alice")}},
+		{foreignSequence, []client.Record{newRegister("a", "3 alice"), newRegister("b", "2 alice")}},
+		{foreignSequence, []client.Record{newRegister("a", "3 bob")}},
+	} {
+		if actual := parseRecords("alice", registerCollection, test.records).Sequence; actual != test.expected {
+			t.Errorf("the sequence of %v is %d, expected %d", test.records, actual, test.expected)
+		}
+	}
+	for operationCount, expected := range []int{foreignSequence, foreignSequence, foreignSequence, 2} {
+		change := client.Change{Account: "alice", Revision: revision, Operations: buildOperations("alice", 2)[:operationCount]}
+		if actual := parseChange(&change).Sequence; actual != expected {
+			t.Errorf("the sequence of a change with %d operations is %d, expected %d", operationCount, actual, expected)
+		}
+	}
+}
