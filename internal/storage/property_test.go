@@ -36,6 +36,8 @@ type modelRun struct {
 	pendingCount int
 	// consumer is the position of the reader of changes.
 	consumer storage.ChangeQuery
+	// accountRows caches the directories of tables.
+	accountRows map[table.ID][]row.Row
 }
 
 func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -43,6 +45,7 @@ func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(l
 func newModelRun(t *testing.T, seed uint64) *modelRun {
 	random := rand.New(rand.NewPCG(seed, 1))
 	r := &modelRun{states: []model{{}}, accountCount: pick(random, 1, 4, 40), keyCount: pick(random, 3, 30, 300)}
+	r.accountRows = map[table.ID][]row.Row{}
 	r.fixture = newFixture(t, seed, storage.Config{
 		MemtableLimitBytes: pick[int64](random, 8<<10, 64<<10, 1<<20),
 		CheckpointAge:      pick(random, 200*time.Millisecond, 2*time.Second), IdleDelay: 2 * time.Second,
@@ -65,7 +68,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	return r
 }
 
-// checkManifestWrite checks fencing, and that a manifest names only tables that exist.
+// checkManifestWrite checks fencing, that a manifest names only tables that exist, and their account rows.
 func (r *modelRun) checkManifestWrite(key string, data []byte, expectedETag string) {
 	current := r.getObject(key)
 	if key != manifest.GetObjectKey(0) || current.ETag != expectedETag {
@@ -83,6 +86,7 @@ func (r *modelRun) checkManifestWrite(key string, data []byte, expectedETag stri
 			r.tb.Fatalf("the new manifest names the absent table %v", info.ID)
 		}
 	}
+	r.checkAccountRows(next)
 }
 
 func (r *modelRun) getState() model {
@@ -311,9 +315,12 @@ func (r *modelRun) checkQuiescence() {
 	if err != nil || describeResult(actual, nil) != describeResult(expected, nil) {
 		r.tb.Fatalf("the tables gave %d rows and %v, which differ from the model's %d", len(actual.Rows), err, len(expected.Rows))
 	}
-	for _, name := range listStoredAccounts(r.fixture) {
-		if _, isPresent := r.getState()[name]; !isPresent {
-			r.tb.Fatalf("the tables still have the deleted account %s", name)
+	m, _ := manifest.Decode(0, r.getObject(manifest.GetObjectKey(0)))
+	for info := range m.Tables() {
+		for _, account := range r.listAccountRows(info) {
+			if _, isPresent := r.getState()[string(account.Account)]; !isPresent {
+				r.tb.Fatalf("the tables still have the deleted account %s", account.Account)
+			}
 		}
 	}
 }
@@ -349,22 +356,6 @@ func TestIsDeterministic(t *testing.T) {
 			t.Errorf("two runs of seed %d made different bucket requests", seed)
 		}
 	}
-}
-
-// listStoredAccounts returns the names in the directories of all tables, deleted or not.
-func listStoredAccounts(f *fixture) (names []string) {
-	m, _ := manifest.Decode(0, f.getObject(manifest.GetObjectKey(0)))
-	for info := range m.Tables() {
-		metadata, err := table.ParseMetadata(info, f.getObject(info.ID.ObjectKey()).Data[info.DataBytes:][:info.MetadataBytes])
-		if err != nil {
-			f.tb.Fatal(err)
-		}
-		accounts := metadata.IterateAccounts(&row.Everything)
-		for next, _ := accounts.Next(); next != nil; next, _ = accounts.Next() {
-			names = append(names, string(next.Account))
-		}
-	}
-	return names
 }
 
 // readStoredRecords merges the shard's tables without an engine, and returns all records in key order.

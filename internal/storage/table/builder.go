@@ -29,6 +29,8 @@ type Builder struct {
 	// tombstoneBytes and requestBytes count within the open block.
 	tombstoneBytes, requestBytes int
 	hasRows                      bool
+	// continuedAccount waits for a row of its account, unless its name is empty.
+	continuedAccount row.Row
 }
 
 // builders keeps the small buffers of released builders.
@@ -65,8 +67,14 @@ func (b *Builder) Add(next *row.Row) {
 	if !b.hasRows {
 		b.hasRows, b.info.First = true, next.Clone()
 	}
+	if name := b.continuedAccount.Account; len(name) > 0 {
+		if bytes.Equal(name, next.Account) {
+			b.addAccount(&b.continuedAccount)
+		}
+		b.continuedAccount.Account = name[:0]
+	}
 	if next.IsAccount() {
-		b.AddContinuedAccount(next)
+		b.addAccount(next)
 		return
 	}
 	b.beginRow(next)
@@ -88,9 +96,15 @@ func (b *Builder) Add(next *row.Row) {
 	}
 }
 
-// AddContinuedAccount appends the account row of an account that began in an earlier table. One of
-// its records must follow.
+// AddContinuedAccount takes the account row of an account that began in an earlier table, and appends it
+// only if the next row is of that account. Alone it would be outside the table's bounds, where no
+// erasure finds it.
 func (b *Builder) AddContinuedAccount(account *row.Row) {
+	b.continuedAccount.Set(&account.Key)
+	b.continuedAccount.Revision, b.continuedAccount.DeletionIndex = account.Revision, account.DeletionIndex
+}
+
+func (b *Builder) addAccount(account *row.Row) {
 	b.beginRow(account)
 	b.metadata.addAccount(account)
 	b.info.MaxDeletionIndex = max(b.info.MaxDeletionIndex, account.DeletionIndex)
