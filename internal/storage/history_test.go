@@ -96,3 +96,23 @@ func TestCompressibleIntervalsAreLoadedWithinMemory(t *testing.T) {
 		t.Errorf("%d intervals of 3 MiB are loaded, expected 1", loadedCount)
 	}
 }
+
+func TestPastExportFailsIfAccountIsRecreatedBetweenPages(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+	position := f.write("alice", newPut("1", nil), newPut("2", nil))
+	secondPage := newGet("alice", "1")
+	secondPage.Kind, secondPage.Limit, secondPage.AtUs, secondPage.Snapshot = record.QueryExport, 1, f.log[0].TimeUs(), position.Index+1
+	if rows, failure := f.readPast(secondPage); failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {
+		t.Fatalf("the second page has the rows %v and the failure %v, expected the key 2", rows, failure)
+	}
+	f.write("alice")
+	f.checkpoint()
+	f.write("alice", newPut("1", nil))
+	_, failure := f.readPast(secondPage)
+	expectCode(t, failure, record.CodeNotFound)
+	// The erasure also removes the deletion from the runs.
+	f.markDurable()
+	f.waitUntil("the account is erased", func() bool { return f.owner.engine.GetStats().ErasureCount > 0 })
+	_, failure = f.readPast(secondPage)
+	expectCode(t, failure, record.CodeNotFound)
+}

@@ -146,12 +146,18 @@ func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
 	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
 }
 
-func (w *pastWriter) openScan(layers []layer) error {
+// openScan starts after the query's cursor, or at it with includesCursor.
+func (w *pastWriter) openScan(layers []layer, includesCursor bool) error {
 	query := w.Query
+	firstName, firstVersion := query.Key, (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
+	if !includesCursor {
+		// The versions of the cursor's own key continue with a zero byte.
+		firstName, firstVersion.Name[len(firstVersion.Name)-1] = row.GetSuccessor(query.Key), 1
+	}
 	newScan := func(bounds row.Range) *scan {
 		return &scan{source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit}
 	}
-	rows := newScan(getAccountRange(query.Account, query.Collection, row.GetSuccessor(query.Key)))
+	rows := newScan(getAccountRange(query.Account, query.Collection, firstName))
 	inputs := []row.Iterator{}
 	for index := range w.view.Memtables {
 		inputs = append(inputs, w.view.Memtables[index].IterateRows(&rows.bounds, false, 0))
@@ -160,11 +166,8 @@ func (w *pastWriter) openScan(layers []layer) error {
 	for index := range layers {
 		inputs = append(inputs, &layerIterator{scan: rows, cursor: newBlockCursor(w.source, &layers[index], &rows.bounds, false)})
 	}
-	// The versions of the cursor's own key continue with a zero byte.
-	start := (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
-	start.Name[len(start.Name)-1] = 1
 	w.scan.rows = row.NewFullMerger(inputs)
-	w.scan.versions = newScan(row.Range{Start: start, End: row.Key{Account: query.Account, Collection: row.MaxName, Name: row.MaxName}}).open(nil)
+	w.scan.versions = newScan(row.Range{Start: firstVersion, End: row.Key{Account: query.Account, Collection: row.MaxName, Name: row.MaxName}}).open(nil)
 	if err := w.scan.advanceRows(); err != nil {
 		return err
 	}
@@ -190,10 +193,24 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 	return h, nil
 }
 
+// openExport fails if the previous page's last record is gone. That shows a deletion of the account
+// since then, even after the erasure has removed the deletion itself.
+func (w *pastWriter) openExport(layers []layer) error {
+	isContinued := len(w.Query.Collection) > 0
+	if err := w.openScan(layers, isContinued); err != nil || !isContinued {
+		return err
+	}
+	h, err := w.readNextKey()
+	if err == nil && (h == nil || !h.past.exists) {
+		return errAccountNotFound
+	}
+	return err
+}
+
 // writePastRecords gives the page the account's revision at the index if the page shows it, and otherwise zero.
 func (w *pastWriter) writePastRecords(layers []layer) error {
 	var highest record.Position
-	err := w.openScan(layers)
+	err := w.openExport(layers)
 	for err == nil && !w.hasMore {
 		var h *keyHistory
 		if h, err = w.readNextKey(); h == nil {
@@ -229,7 +246,7 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 	} else if count > 0 {
 		olderRuns = w.listRunsAfter(layers[count-1])
 	}
-	err := w.openScan(layers[:count])
+	err := w.openScan(layers[:count], false)
 	for isAtEnd := false; err == nil && !isAtEnd && !w.hasMore; {
 		var batch []*keyHistory
 		if batch, isAtEnd, err = w.readChangedKeys(); err == nil && len(olderRuns) > 0 {
