@@ -23,6 +23,10 @@ const (
 	// among those that were measured within estimateLifetime.
 	outlierFactor    = 3
 	estimateLifetime = 5 * time.Second
+	// Hedges for jitter may add one byte for every appendBytesPerHedgeByte.
+	appendBytesPerHedgeByte = 32
+	// Each tick expires 1/budgetDecayDivisor of the budget or debt, so that a fault has no lasting effect.
+	budgetDecayDivisor = 16
 )
 
 // roundTripEstimate follows a high quantile of one peer's round trips, by stochastic approximation.
@@ -68,22 +72,40 @@ func (t *transmitter) updateMaxHedgeDelay() {
 	}
 }
 
-// getHedgeDelay returns the round trip beyond which the peer of c is late.
+// getHedgeBudget returns the bytes that hedges for jitter may still use. lateOdds does not bound
+// them: a peer's pause is one slow sample, but it delays every entry that is sent meanwhile.
+func (t *transmitter) getHedgeBudget() int64 {
+	return int64(t.Stats.AppendBytes/appendBytesPerHedgeByte) - int64(t.Stats.HedgeBytes) - t.expiredBudgetBytes
+}
+
+func (t *transmitter) decayHedgeBudget() {
+	t.expiredBudgetBytes += t.getHedgeBudget() / budgetDecayDivisor
+}
+
+// getHedgeDelay returns the round trip beyond which the peer of c is late. While the budget is
+// exceeded, only an outlier is.
 func (t *transmitter) getHedgeDelay(c *channel) time.Duration {
+	if t.getHedgeBudget() < 0 {
+		return t.maxHedgeDelay
+	}
+	return t.getUsualRoundTrip(c)
+}
+
+func (t *transmitter) getUsualRoundTrip(c *channel) time.Duration {
 	return min(cmp.Or(c.quantile, t.maxHedgeDelay), t.maxHedgeDelay)
 }
 
-// getHedgeTime returns when laggard is late with a request that other has answered. A standing queue
+// getHedgeTime returns when straggler is late with a request that other has answered. A standing queue
 // slows both followers, and a hedge would only copy it to the witnesses' links.
-func (t *transmitter) getHedgeTime(laggard, other *channel, askedAt time.Duration) time.Duration {
-	if laggard.lastSample <= outlierFactor*other.lastSample {
-		// The laggard keeps pace with the other follower, so it is late only once its replies stop.
-		askedAt = max(askedAt, laggard.sampledAt)
+func (t *transmitter) getHedgeTime(straggler, other *channel, askedAt time.Duration) time.Duration {
+	if straggler.lastSample <= outlierFactor*other.lastSample {
+		// The straggler keeps pace with the other follower, so it is late only once its replies stop.
+		askedAt = max(askedAt, straggler.sampledAt)
 	}
-	if other.lastSample > t.getHedgeDelay(other) {
+	if other.lastSample > t.getUsualRoundTrip(other) {
 		return askedAt + outlierFactor*other.lastSample
 	}
-	return askedAt + t.getHedgeDelay(laggard)
+	return askedAt + t.getHedgeDelay(straggler)
 }
 
 // watch has the next advance check whether o must hedge.
@@ -120,16 +142,16 @@ func (o *owner) maybeHedgeAtOnce() {
 	}
 }
 
-// findLaggard returns the follower that alone delays the next commit or confirmation, or nil, the other
+// findStraggler returns the follower that alone delays the next commit or confirmation, or nil, the other
 // follower, and when both were asked.
-func (o *owner) findLaggard() (laggard, other *channel, askedAt time.Duration) {
+func (o *owner) findStraggler() (straggler, other *channel, askedAt time.Duration) {
 	index, w := max(o.commitIndex+1, o.startIndex), o.waiters.peek()
 	for slot, r := range o.recipients[:firstWitnessSlot] {
-		switch laggard = o.recipients[1-slot].channel; {
+		switch straggler = o.recipients[1-slot].channel; {
 		case r.matchIndex >= index:
-			return laggard, r.channel, o.log.GetArrival(index)
+			return straggler, r.channel, o.log.GetArrival(index)
 		case w != nil && w.round > o.confirmedRound && r.channel.confirmedRound >= w.round:
-			return laggard, r.channel, w.createdAt
+			return straggler, r.channel, w.createdAt
 		}
 	}
 	return nil, nil, 0
@@ -145,18 +167,18 @@ func (o *owner) maybeHedge(limit time.Duration) (_ time.Duration, isPending bool
 		o.advanceConfirmation()
 	}
 	t, now := &o.host.transmitter, o.getNow()
-	laggard, other, askedAt := o.findLaggard()
-	if laggard == nil {
+	straggler, other, askedAt := o.findStraggler()
+	if straggler == nil {
 		if o.hasOneLateFollower() {
 			o.hedge(0, limit)
 		}
 		return limit, false
 	}
-	if !laggard.isKnownLate() {
-		if lateAt := t.getHedgeTime(laggard, other, askedAt); lateAt > now {
+	if !straggler.isKnownLate() {
+		if lateAt := t.getHedgeTime(straggler, other, askedAt); lateAt > now {
 			return min(limit, lateAt), true
 		}
-		laggard.isLate = true
+		straggler.isLate = true
 	}
 	return o.hedge(now-askedAt, limit), true
 }

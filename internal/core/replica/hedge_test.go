@@ -105,6 +105,45 @@ func TestLateFollowerIsReplacedByTwoWitnesses(t *testing.T) {
 	}
 }
 
+func TestExceededBudgetHedgesOnlyOutliersUntilItDecays(t *testing.T) {
+	f := newInSyncFixture(t)
+	// measureHedgeDelay commits one write through the witnesses. The late follower then catches up.
+	measureHedgeDelay := func() time.Duration {
+		f.sendWrite(f.encodeWrite("a", 1000))
+		f.acknowledge(2)
+		delay := f.host.Advance(time.Hour) - f.executor.Time
+		f.expectNoHedge(6)
+		f.executor.Time += delay
+		f.host.Advance(time.Hour)
+		f.acknowledgeHedge(4)
+		f.acknowledgeHedge(5)
+		f.expectReplies(record.CodeOK)
+		f.acknowledge(3)
+		return delay
+	}
+	commitOnFollowers := func(writeCount int) {
+		for range writeCount {
+			f.sendWrite(f.encodeWrite("a", 1))
+			f.advance(testRoundTrip)
+			f.acknowledge(3)
+			f.acknowledge(2)
+			f.expectReplies(record.CodeOK)
+		}
+	}
+	const outlierDelay = outlierFactor * testRoundTrip
+	if delay := measureHedgeDelay(); delay >= outlierDelay {
+		t.Errorf("the delay within the budget is %v, expected less than %v", delay, outlierDelay)
+	}
+	commitOnFollowers(1)
+	if delay := measureHedgeDelay(); delay < outlierDelay {
+		t.Errorf("the delay beyond the budget is %v, expected at least %v", delay, outlierDelay)
+	}
+	commitOnFollowers(8 * budgetDecayDivisor)
+	if delay := measureHedgeDelay(); delay >= outlierDelay {
+		t.Errorf("the delay after the debt has expired is %v, expected less than %v", delay, outlierDelay)
+	}
+}
+
 func TestLateWitnessIsReplacedByThird(t *testing.T) {
 	f := newInSyncFixture(t)
 	f.sendWrite(f.encodeWrite("a", 1))

@@ -33,6 +33,8 @@ type transmitter struct {
 	round uint64
 	// maxHedgeDelay bounds the hedge delay of every channel. It is 0 until a round trip was measured.
 	maxHedgeDelay time.Duration
+	// expiredBudgetBytes is the part of the hedge budget, or of the debt, that no longer counts.
+	expiredBudgetBytes int64
 }
 
 func (t *transmitter) getChannel(process clustermap.Incarnation) *channel {
@@ -59,6 +61,7 @@ func (t *transmitter) tick() {
 		return isGone
 	})
 	t.updateMaxHedgeDelay()
+	t.decayHedgeBudget()
 	for _, c := range t.channels {
 		if t.Executor.Now()-c.requestedAt > protocol.ResendInterval {
 			t.repeatConfirmation(c)
