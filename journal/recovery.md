@@ -72,6 +72,8 @@ We hoped to delete the stream span with it, and could not. Seven nodes of 2 GiB 
 killed, which left about 700 MB of gaps. Backfill moved 233 MB in the first 1.5 s, and stopped at 375 MB after 6.2 s. That matches the
 free memory of the followers, whose logs get 32% of the heap for twice the 22% of the memtables. At the steady length, checkpoints
 must therefore close most gaps, three deaths 2 s apart still need a stream, and only the span bounds its length.
+The memory goes first to shards whose other follower is new too. That order is tested, but its gain was not measured: one remaining shard
+costs a whole pass, so it cannot shorten the longest outage when deaths are only 2 s apart.
 
 ## Within the memory limit
 
@@ -82,7 +84,7 @@ reservation cannot come first.
 |---|---|
 | A fixed number of recoveries at a time | Logs range from nothing to 48 MiB, and each batch downloads the streams again. |
 | Estimate from the size of the segments | One hot shard makes all others look large. |
-| Take memory as entries arrive; on running out, finish measuring and queue for the exact size. Chosen. | One wasted pass, only if the logs do not fit. |
+| Take memory as entries arrive; on running out, finish measuring and queue for the exact size. Chosen. | Several passes, only if the logs do not fit. |
 
 Sealing a stream now reads only its end, and the entries follow once the evidence suffices. Otherwise a shard that waits for a silent
 node would hold memory for as long. At first both steps listed the stream, and 2 of 1,500 seeds missed P5 on a 500 ms bucket.
@@ -91,6 +93,30 @@ A limit of only the followers' share made more seeds miss it, so recoveries may 
 Six nodes of `4fab224` with 2 GiB wrote 1 GB and were killed. Restarted with 192 MiB on a busy machine, they peaked at 151 to 161 MiB,
 and served every shard after 128 s. Their window holds one of those segments at a time. Without grouping the queue by stream it took 135 s,
 which is no measurable gain.
+
+## Fewer passes over streams
+
+Six nodes with 1.1 GB of logs stopped, and restarted with 256 MiB instead of 1,536:
+`restarts --memory-mib 1536 --rate 25000 --quiet 45s --duration 4s --restart-flag=--memory-limit=256MiB cold-start`.
+We expected to need ranged GETs. Sampling one node's metrics each second showed other causes. It downloaded 1.4 GB for a stream of 200 MB.
+
+Each row adds to those above. They are single runs on 32 cores at load averages of 45 to 150, so the middle rows do not differ measurably.
+
+| Cause | Change | Last start to ready | Peak memory |
+|---|---|---|---|
+| | None | 116 s | 252 MiB |
+| Two flushes far apart make a follower's whole stream one extent | Read it only if the owner's stream may lack the entry | 81 s | 253 MiB |
+| All logs grew together, and refused ones kept their entries, so the first pass completed 1 of 683 | A refused log frees its entries at once | 79 s | 259 MiB |
+| A pass started for the first 4 to 16 shards, and hundreds waited for the next | A pass starts once its requests pause | 100 s, with an eviction | 257 MiB |
+| The window held one or two segments, and was outside the recoveries' limit | 26 MiB instead of 9, within that limit | 36, 41 and 47 s | 223, 241 and 244 MiB |
+
+The aim of 30 s is still missed. An ordinary node serves all its shards after 22 s, in three rounds of a pass and its checkpoints. Readiness also waits
+for the slowest node, and for the moves that follow a staggered start. In the runs of 100 and 47 s a node was evicted for slow links just after its first round.
+We did not isolate why; the machine was starved. Ranged GETs would shorten each later pass, and are not built.
+
+The pause helps failovers too. When an owner and a follower died beside a new follower, the shards that first fetched from a witness missed the pass by
+milliseconds, and a follower with a gap read tails of 8 and 64 segments before the whole stream. Fixing both took the median outage from 3.9 to 2.95 s, and
+the longest from 6.05 to 3.59 s, in 14 and 15 trials on a busy machine. They were not measured apart.
 
 ## Answers through the bucket
 

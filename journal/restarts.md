@@ -41,7 +41,8 @@ random deaths make some shard wait: it loses all three replicas, or its owner, a
 
 The last two rows are the price. With three feeds the old planner copied 247 for a 61st node, and it kept replicas within 15%. Now uneven feeds leave
 a few nodes in four copysets instead of three. A cost for a copy of 3%, 6% and 10% of a share made a removal copy 543, 419 and 355 replicas, and left at
-most 231, 238 and 247 on a node. We took 6%.
+most 231, 238 and 247 on a node. We took 6%. The tests' bounds rose with that: a node's replicas after a change from 1.15 or 1.2 times the mean to 1.33, and the
+copies for one node from 1.6 shares to 2.1. Within each of three uneven feeds, replicas still deviate by under 15%; with two uneven feeds, by up to 27%.
 
 By calculation, and not built: two copysets for each node would give a risk of 1.5%, but only four successors for a failed node's load. Copysets that
 witness each other would save under 0.3 points.
@@ -86,8 +87,8 @@ through 43 rolling kills, and at 11 KiB or less through 32 and 75 restarts of on
 | 6 nodes of 512 MiB on each other's addresses, `--declare-dead-after 5s` | 13.9 s | 421 MiB |
 | 6 nodes with 1.1 to 1.2 GB of logs, their limit lowered from 1,536 to 256 MiB, on a busy machine | 72 s; two earlier runs were cut off after 110 and 114 s | 240; 253 and 269 MiB |
 
-The last row is a miss. Each pass over the streams takes about 30 s through the small read window, and admits only what fits. A checkpoint before a
-clean stop of the whole cluster would avoid that, but not after a power cut. It is not built.
+The last row is a miss. [Later changes](recovery.md#fewer-passes-over-streams) took it to 36 to 47 s and at most 244 MiB, which still misses 30 s.
+A checkpoint before a clean stop of the whole cluster would avoid the passes, but not after a power cut. It is not built.
 
 On 60 separate machines at 60,000 writes/s, with long logs, `b0f132a` took 6.5 to 29 s from a start to readiness. Moves completed at a steady 12 shards a
 second or so, which fits a link of 60 MB/s. Backfill now serves the shards that the node will own before the others.

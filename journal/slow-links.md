@@ -130,7 +130,7 @@ Seeds 1 to 1,000,000 pass at `e95f9ef`. A failed controller whose queued frames 
 On real processes, four `random` runs of 15.5 minutes pass at `2871f1b`: seeds 1 to 4, one with two feeds and one under `quorum`. Four at `fc669e0` had each
 missed the 15 s bound once, in the same half minute, in which we had also started a 60-node run and the simulator on that machine.
 
-The eight 60-node scenarios of the [fault figures](../docs/performance.md#failover-on-one-machine) pass at `e95f9ef`, with
+The eight 60-node scenarios of the [fault figures](first-version-figures.md#failover-on-one-machine) pass at `e95f9ef`, with
 `--preallocate --memory-limit 700MiB`. With default flags, `backlog`, `correlated-loss` and `last-holder` had failed their time bounds at `c373c5b`, each
 from before its first fault. A profile showed the kernel clearing fresh pages, at 5 s a GiB, and `4bfab77` could not hold 60,000 writes/s with no fault there
 either. They were not repeated with default flags. Preallocation of untouched memory once outlasted the start timeout, so the memory is now touched first.
