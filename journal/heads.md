@@ -4,6 +4,23 @@
 and many of those accounts are dormant. On the [aged data set](../docs/aged-benchmark.md), with a disk cache for a third of the data, the
 previous release failed 37% of the reads at the normal rate and 96% on uniformly drawn accounts, with the bucket at its GET limit.
 
+## The previous release on the aged data set
+
+One run at full size, with `--warm-up 120s --duration 15s`, on a 32-vCPU machine that was busy with other work. The tool was linked against that
+version's engine and client. No answer was wrong. Under every mixed load the bucket was at its GET limit, and the read p99 was the timeout of 20 s.
+
+| Phase | Reads over 20 ms | Reads failed | Write p99 |
+|---|---|---|---|
+| `cold-start` | 99% | 49% | 7.4 s |
+| `steady` | 91% | 37% | 9.4 s |
+| `spike` | 98% | 49% | 20 s |
+| `uniform` | 100% | 96% | 17 s |
+| `rolling-restart` | 99% | 60% | 20 s |
+| `drain` | 96% | 50% | 7.2 s |
+| `kill` | 94% | 50% | 9.1 s |
+
+By themselves, a list of history took 2.6 GETs with a p99 of 2.4 s, and a get 0.94 with a p99 of 0.5 s.
+
 ## Where heads live
 
 | Candidate | Disk: aged set, of 22.1 GB in runs | 10,000 accounts, 0.55 GB | The same accounts, 10.7 GB | Warming a node |
@@ -44,6 +61,7 @@ calculation that is 8 to 10 write-class requests a second for 60 nodes with 64 M
   recover from a failover, against 2 s. A second refresh now joins them, into 9.
 - **Priorities.** Cold reads use all of the bucket's rate, and so starved the two things that end them: downloads and the first refresh after an upgrade.
 - **One processor for reads was too few.** A node with five processors first gave reads one. The uniform spike then queued for seconds on a busy machine.
+  On a quiet one its read p99 was 6.6, 6.8 and 10.4 ms, against 4.6, 4.7 and 5.3 ms for a later commit with two.
 
 ## The CPU of a read
 

@@ -1,5 +1,7 @@
 # Table format
 
+This entry has version 1. [heads.md](heads.md) continues it with partitions, summaries and heads.
+
 **Problem.** A table is read over a 50 to 500 ms link, so rounds of GETs matter more than bytes. Writing it competes with
 the write path for CPU. Account revisions must be answerable from memory.
 

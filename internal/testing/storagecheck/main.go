@@ -1,4 +1,4 @@
-// Command storage-check measures the figures of docs/storage.md. It starts the same cluster as
+// Command storage-check measures memory, reads and space. It starts the same cluster as
 // `qshard dev`, runs the named steps through the Go client and the HTTP API, and checks every answer.
 // It reports figures and judges none, except that it fails if a node exceeds its memory limit.
 package main
