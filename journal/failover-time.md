@@ -57,4 +57,4 @@ So the misses above came with the shared machine. On six nodes at 60,000 writes/
 and up to 550 ms on memory that was never touched. Both are from commits `98da050` to `fc669e0`.
 
 The [bounds on an overloaded node](overload.md) did not slow a failover. In three alternating runs the outage was 0.21 to 0.28 s before them (`6623aa3`)
-and 0.15 to 0.22 s after (`d1df799`), which is within the spread of one PUT. [Performance](../docs/performance.md#failover-on-one-machine) has the current figures.
+and 0.15 to 0.22 s after (`d1df799`), which is within the spread of one PUT. [Performance](first-version-figures.md#failover-on-one-machine) has the current figures.

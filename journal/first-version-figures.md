@@ -337,3 +337,26 @@ An import into one account has one write in flight, which keeps its order. 300,0
 The lowest figures for `qshard export` and `qshard list` of 5 KB records are single passes that took seconds longer, soon after the import.
 Without `--preallocate`, on memory that this virtual machine had never touched, a put of 1 MiB took 27 to 30 ms. The
 [journal](interfaces.md) has both.
+
+## The stand-in's throughput
+
+`go test ./internal/cli/bucketserver -run '^$' -bench . -cpu 4 -benchtime 0.7s`, on an AMD EPYC virtual machine. The node's client and the
+server share the four cores, no latency is injected, and the disk mode stays within the page cache.
+
+| Storage | PUT 8 MiB | GET 8 MiB | PUT 4 KiB | GET 4 KiB |
+|---|---|---|---|---|
+| Memory | 4.0 GB/s | 3.5 GB/s | 9,800/s | 9,800/s |
+| Disk | 3.0 GB/s | 3.6 GB/s | 6,000/s | 9,700/s |
+| Router and two upstreams in memory | 3.3 GB/s | 3.1 GB/s | 5,500/s | 7,400/s |
+
+## The cost of TLS
+
+| | Plaintext | TLS |
+|---|---|---|
+| Cluster CPU for each write | 182 to 190 µs | 206 to 218 µs (10 to 15% more) |
+| Write latency, p50 | 0.57 to 0.66 ms | 0.59 to 0.77 ms |
+| Write latency, p99 | 8.0 to 10.3 ms | 6.9 to 9.8 ms |
+
+These are three alternating runs each of `qshard bench --rate 10000 --duration 8s` against
+`qshard dev --shards 256 -- --memory-limit 1GiB`. The machine's 32 AMD EPYC cores were busy with other work, which
+dominates p99.

@@ -2,7 +2,7 @@
 
 All runs are `internal/testing/storagecheck` or `qshard bench` against six nodes, the stand-in and the load on one virtual machine
 (8 AMD EPYC cores, 32 GiB), with the stand-in's default latency and limits. Each is a single run. Today's figures are in
-[docs/storage.md](../docs/storage.md); this entry has what failed on the way.
+[the figures of the first version](first-version-figures.md#storage-figures); this entry has what failed on the way.
 
 ## The memory limit did not hold
 

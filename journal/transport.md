@@ -125,7 +125,7 @@ That code also gave these figures, in runs of 30 s on several hosts. They show h
 
 ## What is left
 
-The aim was twice Valkey's rate at half its CPU, and [the result](../docs/performance.md#highest-rate-against-valkey) is at most 1.2 times at
+The aim was twice Valkey's rate at half its CPU, and [the result](first-version-figures.md#highest-rate-against-valkey) is at most 1.2 times at
 three quarters. A million writes a second are sustained, but then the nodes, the stand-in and the generator take over 80% of the machine,
 and the tail passes 60 ms. About half of our CPU is flushes, tables and their garbage, which Valkey does not do. The loop's half is flat: its
 largest parts are system calls (a quarter) and cache misses on followers' logs (a sixth).
