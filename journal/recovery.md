@@ -112,7 +112,7 @@ Each row adds to those above. They are single runs on 32 cores at load averages 
 
 The aim of 30 s is still missed. An ordinary node serves all its shards after 22 s, in three rounds of a pass and its checkpoints. Readiness also waits
 for the slowest node, and for the moves that follow a staggered start. In the runs of 100 and 47 s a node was evicted for slow links just after its first round.
-We did not isolate why; the machine was starved. Ranged GETs would shorten each later pass, and are not built.
+We did not isolate why; the machine was starved. Thirty nodes of 256 MiB with an unchanged limit still took 12.3 s and 210 MiB. Ranged GETs would shorten each later pass, and are not built.
 
 The pause helps failovers too. When an owner and a follower died beside a new follower, the shards that first fetched from a witness missed the pass by
 milliseconds, and a follower with a gap read tails of 8 and 64 segments before the whole stream. Fixing both took the median outage from 3.9 to 2.95 s, and
