@@ -26,6 +26,8 @@ A model that did not write them reviewed each.
 - **A planned move in flight.** Under the quorum policy both followers fell silent, and 180 ms later a map made one of them the
   owner. The controller now needs recent reports for a planned epoch, but a death can always fall between a report and the PUT. So each
   configuration that is stored before the first victim is marked down counts for who may wait.
+- **A recovering owner dies too.** Rolling kills 2.8 s apart hit four successive owners of a shard whose followers had evicted its log,
+  each before its recovery ended. P5 counts from each owner's death, so the shard was unwritable for over 15 s in all.
 - **Balance with two feeds**, if one has a single rack or node. Placement then permits owners on only one feed.
 - **A process that starts on a just emptied bucket** finds no evidence of the cluster, so that is not drawn.
 
@@ -33,6 +35,7 @@ A model that did not write them reviewed each.
 
 | Symptom | Rate | Cause |
 |---|---|---|
+| A deleted account exists again, with no records | 1 seed in 15,000 | A table of heads held the account's row outside its bounds, so the erasure skipped it |
 | Hedges are resent at wire speed for ever | 1 seed in 2,500 | A full witness dropped one frame and rejected the next as a gap, and the owner rewound at once |
 | One seed took 67 GiB | 1 in 5,000 | A recovery restarted without delay, and each restart queried every peer. The simulator now bounds events |
 | An isolated minority blocks shards | 1 in 5 of those seeds | The old controller issued no epoch while all replicas were down |
@@ -40,6 +43,7 @@ A model that did not write them reviewed each.
 | 1.63 MB of entries under limits of 1.3 MB | a script | Followers evicted only once a tick. 1.34 MB remain if the buffer limit is lowered too, from inherited unflushed entries |
 | Checkpoints stop for ever | 1 in 100,000 | A manifest conflict cancelled the retry of a failed first load |
 | A planned move never ends | 1 in 60,000 | Each checkpoint made the next owner's cache count as cold again |
+| A newly added survivor takes up to 6 s | 3 of 10 trials on real processes | Shards that asked for a stream milliseconds late waited for a second pass, and tails were read in sequence. Fixing both cut the median from 3.9 to 3.0 s |
 
 ## Wrong guesses
 

@@ -18,8 +18,9 @@ type consumer struct {
 	*workload
 	sinceUs int64
 	// cursor is nil until the cluster exists.
-	cursor   *change.Cursor
-	progress []shardProgress
+	cursor        *change.Cursor
+	progress      []shardProgress
+	receivedCount int
 	// isCatchingUp ends the pauses and the partial consumption, and directs all requests to the owner of auditedShard.
 	isCatchingUp bool
 	auditedShard record.ShardID
@@ -134,6 +135,7 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 			}
 		}
 		c.cursor.Consume(section, itemCount)
+		c.receivedCount += itemCount
 	}
 	if c.cursor, err = change.ParseCursor(c.cursor.String(), c.GetMap().ClusterID, c.Settings.ShardCount); err != nil {
 		c.failf("changes", "a cursor does not parse: %v", err)
@@ -210,6 +212,18 @@ func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
 			c.failf("changes", "shard %d skipped the write %v of account %s", s.id, tracePosition(entry.Position()), entry.write.Account)
 		}
 	}
+}
+
+// waitForIndex fails if the consumer gets no change of any shard for readyTimeout. The load is paused,
+// so the other shards' changes, which share the owner's memory, are finite.
+func (c *consumer) waitForIndex(shard record.ShardID, index uint64) bool {
+	for previousCount := -1; c.receivedCount > previousCount; {
+		previousCount = c.receivedCount
+		if c.pollUntil(readyTimeout, func() bool { return c.hasExpired || c.cursor != nil && c.cursor.FindPosition(shard).NextIndex > index }) {
+			return true
+		}
+	}
+	return false
 }
 
 // auditChanges requires that every consumer receives all that is committed now.

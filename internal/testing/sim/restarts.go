@@ -37,9 +37,8 @@ func (r *run) maybeRestartNodes() {
 // one has the earlier deadline, and dozens would make their account a flooding one.
 func (r *run) startProbes() {
 	for _, shard := range r.listShards() {
-		if !r.hasPendingProbe[shard] {
-			r.hasPendingProbe[shard] = true
-			r.startProbe(shard, FailoverDeadline, func() { r.hasPendingProbe[shard] = false })
+		if r.probes[shard] == nil {
+			r.probes[shard] = r.startProbe(shard, FailoverDeadline, func() { r.probes[shard] = nil })
 		}
 	}
 }
@@ -62,6 +61,12 @@ func (r *run) killEachNode() {
 	r.Coverage[PathRollingKill]++
 	interval := r.drawDuration(2*time.Second, 4*time.Second)
 	for _, index := range r.random.Perm(len(r.Nodes)) {
+		for _, shard := range r.listShards() {
+			// P5 counts from an owner's death, also if that owner was still recovering.
+			if probe := r.probes[shard]; probe != nil && r.GetOwner(shard) == r.Nodes[index].Process {
+				probe.deadline = r.now + FailoverDeadline
+			}
+		}
 		r.Nodes[index].Restart()
 		r.startProbes()
 		r.RunFor(interval)

@@ -32,8 +32,9 @@ type run struct {
 	*Cluster
 	load *workload
 	// silent processes are neither restarted nor declared dead.
-	silent          []*Process
-	hasPendingProbe []bool
+	silent []*Process
+	// probes has the pending probe of each shard during restarts, or nil.
+	probes []*availabilityProbe
 }
 
 var phases = []struct {
@@ -59,7 +60,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	c := NewCluster(drawSettings(seed), traceOutput)
 	defer c.Close()
 	c.tracef("settings %+v", c.Settings)
-	r := &run{Cluster: c, load: startWorkload(c), hasPendingProbe: make([]bool, c.Settings.ShardCount)}
+	r := &run{Cluster: c, load: startWorkload(c), probes: make([]*availabilityProbe, c.Settings.ShardCount)}
 	c.WatchMemory(memoryCheckInterval)
 	var err error
 	for _, phase := range phases {

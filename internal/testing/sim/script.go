@@ -222,26 +222,37 @@ func (c *Cluster) newProbe(shard record.ShardID) *Call {
 	return c.NewPut(c.FindAccount(shard, maxShardAccountCount), "probe", "")
 }
 
-// startProbe sends new writes to shard until one is acknowledged, and then calls onWritable. It
-// records a violation after timeout, and does not advance time.
-func (c *Cluster) startProbe(shard record.ShardID, timeout time.Duration, onWritable func()) {
-	lastFailure := errNoReply
-	var send func()
+// availabilityProbe sends new writes to a shard until one is acknowledged.
+type availabilityProbe struct {
+	// lastFailure is nil after the acknowledgement. Before that, deadline may be raised.
+	lastFailure *record.Error
+	deadline    time.Duration
+}
+
+// startProbe calls onWritable after the acknowledgement, or records a violation at the probe's deadline.
+// It does not advance time.
+func (c *Cluster) startProbe(shard record.ShardID, timeout time.Duration, onWritable func()) *availabilityProbe {
+	probe := &availabilityProbe{errNoReply, c.now + timeout}
+	var send, checkDeadline func()
 	send = func() {
-		probe := c.newProbe(shard)
-		probe.onDone = func() {
-			if lastFailure = probe.Failure; probe.IsOK() {
+		write := c.newProbe(shard)
+		write.onDone = func() {
+			if probe.lastFailure = write.Failure; write.IsOK() {
 				onWritable()
 			} else {
 				c.After(pollInterval/4, send)
 			}
 		}
-		c.client.Start(probe, time.Second)
+		c.client.Start(write, time.Second)
+	}
+	checkDeadline = func() {
+		if c.now < probe.deadline {
+			c.After(probe.deadline-c.now, checkDeadline)
+		} else if probe.lastFailure != nil {
+			c.failf("P5", "shard %d is not writable after %v: %v", shard, timeout, probe.lastFailure)
+		}
 	}
 	send()
-	c.After(timeout, func() {
-		if lastFailure != nil {
-			c.failf("P5", "shard %d is not writable after %v: %v", shard, timeout, lastFailure)
-		}
-	})
+	checkDeadline()
+	return probe
 }
