@@ -234,10 +234,8 @@ func (w *workload) auditChanges() {
 			c.isCatchingUp, c.auditedShard = true, s.id
 		}
 		for _, c := range w.consumers {
-			if !w.pollUntil(readyTimeout, func() bool {
-				return c.hasExpired || c.cursor != nil && c.cursor.FindPosition(s.id).NextIndex > end.Index
-			}) {
-				w.failf("changes", "a consumer has not reached %v of shard %d after %v; its last failure is %v", tracePosition(end), s.id, readyTimeout, c.lastFailure)
+			if !c.waitForIndex(s.id, end.Index) {
+				w.failf("changes", "a consumer got no change for %v before %v of shard %d; its last failure is %v", readyTimeout, tracePosition(end), s.id, c.lastFailure)
 				return
 			}
 			if c.hasExpired {
