@@ -2,6 +2,8 @@ package core
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/changefeed"
@@ -11,8 +13,13 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// maxErasureCheckCount bounds the erasure queries that list the bucket at once.
-const maxErasureCheckCount = 2
+// Up to maxErasureCheckCount erasure queries read the bucket at once, each erasureCheckParallelism streams at a time.
+const (
+	maxErasureCheckCount    = 2
+	erasureCheckParallelism = 4
+)
+
+var errErasurePending = errors.New("a stream may hold entries of the deleted account")
 
 // history serves the requests about the past that are not for one shard's owner alone.
 type history struct {
@@ -50,24 +57,27 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	case erasedIndex < deletionIndex || c.history.erasureCheckCount == maxErasureCheckCount:
 		reply(record.ErasurePending)
 	default:
-		c.checkStoppedStreams(reply)
+		c.checkStoppedStreams(shard, deletionIndex, reply)
 	}
 }
 
 // checkStoppedStreams looks at the streams of the processes that a client cannot ask.
-func (c *Core) checkStoppedStreams(reply func(record.ErasureState)) {
-	members, client := c.current.Members, c.bucket.WithMaxAttempts(1)
+func (c *Core) checkStoppedStreams(shard record.ShardID, deletionIndex uint64, reply func(record.ErasureState)) {
+	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
+		return member.State == clustermap.Up || member.IsCollected
+	})
+	client := c.bucket.WithMaxAttempts(1)
 	c.history.erasureCheckCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		state := record.ErasedByOwner
-		for _, member := range members {
-			if member.State == clustermap.Up || member.IsCollected {
-				continue
+		if client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
+			stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
+			if mayHold, err := stream.MayHoldEntries(ctx, shard, deletionIndex); !mayHold {
+				return err
 			}
-			if hasSegments, err := (logstream.Stream{Client: client, ID: member.Incarnation}).HasSegments(ctx); hasSegments || err != nil {
-				state = record.ErasurePending
-				break
-			}
+			return errErasurePending
+		}) != nil {
+			state = record.ErasurePending
 		}
 		return func() {
 			c.history.erasureCheckCount--

@@ -153,7 +153,7 @@ func (w *Writer) finishTrim(bound lowerBound, err error) {
 	for shard, position := range bound.floors.Positions {
 		history := &w.histories[shard]
 		history.storedFloor = position
-		history.released = slices.DeleteFunc(history.released, func(run writtenRun) bool { return run.sequence < bound.sequence })
+		history.forgetRuns(bound.sequence)
 	}
 }
 

@@ -91,6 +91,15 @@ type Segment struct {
 	// Floors has those that the writer did not know to be in the stored bound.
 	Floors Floors
 	Runs   []ShardRun
+	// LowestIndexes covers the runs of this segment, and of the earlier ones that the writer had not
+	// deleted. It is optional: empty means unknown.
+	LowestIndexes []LowestIndex
+}
+
+// LowestIndex is the lowest log index that a stream holds of a shard, checkpointed or not.
+type LowestIndex struct {
+	Shard record.ShardID
+	Index uint64
 }
 
 // AppendSegment appends the stored form of segment.
@@ -110,6 +119,9 @@ func AppendSegment(dst []byte, segment *Segment) []byte {
 			prefetchRun(&segment.Runs[index+1])
 		}
 		dst = record.AppendRun(codec.AppendUvarint(dst, uint64(run.Shard)), run.Run)
+	}
+	for _, lowest := range segment.LowestIndexes {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(lowest.Shard)), lowest.Index)
 	}
 	return segmentFormat.End(dst, start)
 }
@@ -144,6 +156,9 @@ func DecodeSegment(data []byte) (*Segment, error) {
 	segment.Floors = readFloors(&d, version)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		segment.Runs = append(segment.Runs, ShardRun{record.ShardID(d.ReadUvarint()), record.ReadRun(&d, nil)})
+	}
+	for version > 1 && d.Len() > 0 && !d.Failed() {
+		segment.LowestIndexes = append(segment.LowestIndexes, LowestIndex{record.ShardID(d.ReadUvarint()), d.ReadUvarint()})
 	}
 	return segment, d.Finish()
 }

@@ -71,6 +71,24 @@ type shardHistory struct {
 	floor, storedFloor record.Position
 	// released has the runs that are checkpointed, until their segments are deleted.
 	released []writtenRun
+	// lowestIndex is the lowest firstIndex in released and runs, or 0 if both are empty.
+	lowestIndex uint64
+}
+
+func (h *shardHistory) includeIndex(index uint64) {
+	if h.lowestIndex == 0 || index < h.lowestIndex {
+		h.lowestIndex = index
+	}
+}
+
+// forgetRuns drops the released runs whose segments, those below bound, are deleted.
+func (h *shardHistory) forgetRuns(bound Sequence) {
+	h.released, h.lowestIndex = slices.DeleteFunc(h.released, func(run writtenRun) bool { return run.sequence < bound }), 0
+	for _, runs := range [...][]writtenRun{h.released, h.runs} {
+		for _, run := range runs {
+			h.includeIndex(run.firstIndex)
+		}
+	}
 }
 
 // Writer appends to this process's own stream. It runs on the event loop.
@@ -116,6 +134,7 @@ func (w *Writer) Submit(batch Batch) {
 	for index, run := range batch.Runs {
 		history := &w.histories[run.Shard]
 		history.runs = append(history.runs, writtenRun{segment.Sequence, run.Previous.Index + 1, run.End()})
+		history.includeIndex(run.Previous.Index + 1)
 		history.end = record.MaxPosition(history.end, run.End())
 		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
 	}
@@ -123,6 +142,9 @@ func (w *Writer) Submit(batch Batch) {
 		history := &w.histories[shard]
 		if history.floor != history.storedFloor {
 			segment.Floors.raise(record.ShardID(shard), history.floor)
+		}
+		if history.lowestIndex != 0 {
+			segment.LowestIndexes = append(segment.LowestIndexes, LowestIndex{record.ShardID(shard), history.lowestIndex})
 		}
 		if len(history.runs) > 0 {
 			first, last := history.runs[0].sequence, history.runs[len(history.runs)-1].sequence
@@ -133,7 +155,8 @@ func (w *Writer) Submit(batch Batch) {
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
-		buffer := bufferpool.Get(int(batch.SizeBytes) + (len(segment.Extents)+len(segment.Floors.Positions)+len(segment.Runs))*extentBytes)
+		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Runs) + len(segment.LowestIndexes)
+		buffer := bufferpool.Get(int(batch.SizeBytes) + elementCount*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
 		object, err := w.createSlot(ctx, segment.Sequence, buffer)
 		bufferpool.Put(buffer)
@@ -190,6 +213,6 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 
 // HoldsEntries reports whether a segment that is not deleted yet has an entry of shard through throughIndex.
 func (w *Writer) HoldsEntries(shard record.ShardID, throughIndex uint64) bool {
-	history := &w.histories[shard]
-	return slices.ContainsFunc(slices.Concat(history.released, history.runs), func(run writtenRun) bool { return run.firstIndex <= throughIndex })
+	lowestIndex := w.histories[shard].lowestIndex
+	return lowestIndex != 0 && lowestIndex <= throughIndex
 }

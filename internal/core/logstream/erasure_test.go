@@ -1,0 +1,55 @@
+package logstream
+
+import (
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func (f *fixture) expectMayHoldEntries(shard record.ShardID, throughIndex uint64, expected bool) {
+	f.Helper()
+	if actual, err := f.reader.MayHoldEntries(f.Context(), shard, throughIndex); actual != expected || err != nil {
+		f.Errorf("MayHoldEntries(%d, %d) = %v, %v; expected %v", shard, throughIndex, actual, err, expected)
+	}
+}
+
+func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
+	f := newFixture(t)
+	f.expectMayHoldEntries(0, 1, false)
+	f.submitted[1] = 10
+	f.flush(0, 1, 0)
+	first, _ := f.store.Get(t.Context(), getSlotKey(testStreamID, 0), bucket.Range{})
+	f.expectMayHoldEntries(0, 1, true)
+	f.expectMayHoldEntries(1, 10, false)
+	f.expectMayHoldEntries(1, 11, true)
+	f.expectMayHoldEntries(2, 100, false)
+
+	// Shard 1 keeps the segment with the checkpointed index 2 of shard 0.
+	f.release(0, 2)
+	f.executor.RunTasks()
+	f.flush(1)
+	f.expectMayHoldEntries(0, 1, false)
+	f.expectMayHoldEntries(0, 2, true)
+	if f.writer.HoldsEntries(0, 1) || !f.writer.HoldsEntries(0, 2) {
+		t.Error("expected the writer to hold shard 0 from index 2 on")
+	}
+
+	// A segment beyond a gap is not flushed, but its bytes are stored.
+	f.submit(1)
+	f.submit(2)
+	f.executor.RunTask(1)
+	f.expectMayHoldEntries(2, 1, true)
+
+	if _, err := f.store.Put(t.Context(), getSlotKey(testStreamID, 0), first.Data, ""); err != nil {
+		t.Fatal(err)
+	}
+	f.expectMayHoldEntries(0, 1, true)
+}
+
+func TestSegmentWithoutLowestIndexesMayHoldAnyEntry(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0)
+	f.damage(getSlotKey(testStreamID, 0), func([]byte) []byte { return AppendSegment(nil, &Segment{Stream: testStreamID}) })
+	f.expectMayHoldEntries(2, 1, true)
+}
