@@ -251,7 +251,8 @@ func (r *Recovery) requestEntries(process clustermap.Incarnation) {
 	a.streams, a.pendingStreamCount = append(a.streams, process), a.pendingStreamCount+1
 	reader := streamReader{
 		recovery: r, memory: a.memory, onRead: r.addEntries,
-		isCurrent: func() bool { return r.assembly == a && r.phase <= phaseAssembling },
+		// The read outlasts phaseAssembling, because a later epoch may inherit pendingStreamCount.
+		isCurrent: func() bool { return r.assembly == a },
 	}
 	// What this process holds is minutes of the stream. With a gap it needs all, so tails would only add rounds.
 	if own := r.getOwnAnswer(); !r.readsWholeStreams && own.Base.Index <= r.checkpoint.Position.Index {

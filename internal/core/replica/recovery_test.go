@@ -244,3 +244,25 @@ func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
 	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 4), Run: newSizedRun(0, 4, 0)})
 	f.expectLogEnd(at(3, 11))
 }
+
+func TestStreamReadThatEndsDuringActivationCountsInNextEpoch(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.writeStream(2, 5, 0)
+	f.changeMap(func(m *clustermap.Map) {
+		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs), clustermap.Config{Epoch: 2, Replicas: processes{1, 5, 6}})
+	})
+	f.setStates(clustermap.Down, 3, 4)
+	f.host.Peers.HandleDisconnected(2)
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 3)})
+	if f.host.recoveries.CountStreamReads() == 0 {
+		t.Fatal("no stream is read while the source is disconnected")
+	}
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Run: newSizedRun(0, 3, 0)})
+	if f.runFor(time.Second); !f.host.ListShardReports()[0].CanStart {
+		t.Fatalf("got %+v, expected to wait for activation", f.host.ListShardReports()[0])
+	}
+	f.beginEpoch(processes{1, 6, 5}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), Base: at(1, 5), End: at(1, 5), Durable: at(1, 5)})
+	f.runFor(time.Second)
+	f.expectLogEnd(at(3, 6))
+}
