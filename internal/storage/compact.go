@@ -70,7 +70,7 @@ func (s *Shard) maybeCompact(now time.Duration) {
 		return
 	}
 	for _, merge := range s.manifest.Merges {
-		if !s.isBeingMerged(s.manifest.Runs[merge.Start]) {
+		if !slices.ContainsFunc(s.manifest.Runs[merge.Start:merge.End], s.isBeingMerged) {
 			s.startMerge(merge)
 		}
 	}
@@ -100,7 +100,9 @@ func (s *Shard) selectRuns() (start, end int) {
 	m, policy := s.manifest, s.engine.config.CompactionPolicy
 	runBytes := make([]int64, len(m.Runs))
 	for index, run := range m.Runs {
-		if runBytes[index] = run.SizeBytes(); s.isBeingMerged(run) || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
+		// An adopted manifest can have a merge that still waits for a superseded job to end.
+		isInMerge := s.isBeingMerged(run) || m.FindMerge(index, index+1) != nil
+		if runBytes[index] = run.SizeBytes(); isInMerge || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
 			runBytes[index] = compaction.Busy
 		}
 	}
