@@ -118,6 +118,10 @@ The pause helps failovers too. When an owner and a follower died beside a new fo
 milliseconds, and a follower with a gap read tails of 8 and 64 segments before the whole stream. Fixing both took the median outage from 3.9 to 2.95 s, and
 the longest from 6.05 to 3.59 s, in 14 and 15 trials on a busy machine. They were not measured apart.
 
+The span bounds each stream, not their number. Two of about 110,000 seeds took over 30 s to restore a shard, with a window of 750 bytes and a 500 ms bucket.
+In one, repeated restarts had spread the logs over five streams, and a node read about 70 segments once, one at a time. In the other, a queued recovery
+moved after 14 s and then needed three streams. A real node's window is at least 5 MiB, so it would have to inherit several full streams at once. This is not fixed.
+
 ## Answers through the bucket
 
 The design put the answer in the writer's stream, as a record that garbage collection must keep. We write a separate object after the
