@@ -223,7 +223,8 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		if h.links.wasEvicted {
 			quarantine = evictionQuarantine
 		}
-		h.down.Update(d.Now, isDown)
+		// A process that hears nobody is probably the one that is cut off, and could serve no shard alone.
+		h.down.Update(d.Now, isDown && len(d.Supporters) > 1)
 		h.healthy.Update(d.Now, isDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)
@@ -236,8 +237,7 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 			d.setState(id, clustermap.Up, "it is reachable again")
 		case d.GetStream(id).IsCollected && (!d.next.IsNewest(index) || member.IsDecommissioned) && !d.Map.IsReferenced(id):
 			d.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
-		case d.declareDeadAfter > 0 && !isReporting && h.down.HasLasted(d.Now, d.declareDeadAfter) && len(d.Supporters) > 1:
-			// A process that hears nobody is probably the one that is cut off, and could serve no shard alone.
+		case d.declareDeadAfter > 0 && !isReporting && h.down.HasLasted(d.Now, d.declareDeadAfter):
 			d.setState(id, clustermap.Dead, "it was silent for longer than --declare-dead-after")
 		}
 	}

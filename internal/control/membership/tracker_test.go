@@ -186,3 +186,21 @@ func TestSilentMemberIsDeclaredDeadOnlyIfConfigured(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeInIsolationDoesNotCountTowardDeath(t *testing.T) {
+	f := newFixture(t, 3)
+	f.declareDeadAfter, f.silent = 4*reportInterval, processes{2, 3}
+	f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Suspected = f.silent }
+	for range 10 {
+		f.decide()
+	}
+	f.silent = processes{3}
+	for _, expected := range []clustermap.MemberState{clustermap.Down, clustermap.Dead} {
+		for range 4 {
+			f.decide()
+		}
+		if state := f.Map.GetState(3); state != expected {
+			t.Fatalf("member 3 is %v, expected %v", state, expected)
+		}
+	}
+}
