@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	// stallTimeout ends such an export if no memory is left for its chunk to wait in.
 	stallTimeout = 2 * time.Second
 )
+
+// errNoExportSlot ends an attempt that has sent nothing. The export starts again once it has a slot.
+var errNoExportSlot = errors.New("no export slot is free")
 
 // export is the reply to one export request. Once it is longer than a chunk it holds pages, and so
 // needs a slot. A client that stops reading loses the pages and the slot, and later resumes.
@@ -32,6 +36,19 @@ func (s *server) exportAccount(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	e := &export{chunkedReply: chunkedReply{exchange: x, contentType: jsonLinesType}, server: s}
+	defer e.releaseSlot()
+	if err := e.sendSnapshot(at); !errors.Is(err, errNoExportSlot) {
+		return err
+	}
+	if err := e.waitForSlot(); err != nil {
+		return err
+	}
+	return e.sendSnapshot(at)
+}
+
+func (e *export) sendSnapshot(at time.Time) error {
+	s, x := e.server, e.exchange
 	snapshot, err := s.Client.OpenSnapshot(x.startTimeout(), x.account, at)
 	if err != nil {
 		return err
@@ -40,13 +57,14 @@ func (s *server) exportAccount(x *exchange) error {
 	if isAnswered, err := x.checkPreconditions(snapshot.Revision); isAnswered {
 		return err
 	}
-	e := &export{chunkedReply: chunkedReply{exchange: x, contentType: jsonLinesType}, server: s}
-	defer e.releaseSlot()
 	for {
 		isComplete, err := e.appendRecords(snapshot)
 		if isComplete {
 			e.finish()
 			return nil
+		}
+		if errors.Is(err, errNoExportSlot) {
+			return err
 		}
 		if err == nil {
 			err = e.waitForSlot()
@@ -63,10 +81,14 @@ func (e *export) appendRecords(snapshot *client.Snapshot) (isComplete bool, _ er
 		if err != nil {
 			return false, err
 		}
-		if e.buffer = jsonl.AppendRecord(e.buffer, e.exchange.account, stored); len(e.buffer) < chunkBytes {
-			continue
+		if len(stored.Value) >= chunkBytes && !e.tryAcquireSlot() {
+			return false, errNoExportSlot
 		}
-		if e.hasSlot = e.hasSlot || e.server.exportSlots.TryAcquire(1); !e.hasSlot || !e.sendUnlessStalled() {
+		switch e.buffer = jsonl.AppendRecord(e.buffer, e.exchange.account, stored); {
+		case len(e.buffer) < chunkBytes:
+		case !e.tryAcquireSlot():
+			return false, errNoExportSlot
+		case !e.sendUnlessStalled():
 			return false, nil
 		}
 	}
@@ -99,6 +121,12 @@ func (e *export) sendUnlessStalled() bool {
 	}
 }
 
+func (e *export) tryAcquireSlot() bool {
+	e.hasSlot = e.hasSlot || e.server.exportSlots.TryAcquire(1)
+	return e.hasSlot
+}
+
+// waitForSlot drops the buffer, which one record can grow to megabytes, since no budget covers the wait.
 func (e *export) waitForSlot() error {
 	if e.releaseSlot(); e.stalledSend != nil {
 		err := <-e.stalledSend
@@ -106,6 +134,7 @@ func (e *export) waitForSlot() error {
 		e.server.readAheadBudget.Release(e.stalledBytes)
 		abortOnError(err)
 	}
+	e.buffer = nil
 	err := e.server.exportSlots.acquireSlot(e.exchange, "exports")
 	e.hasSlot = err == nil
 	return err

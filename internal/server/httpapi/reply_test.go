@@ -168,3 +168,25 @@ func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {
 		t.Errorf("the status is %s, expected an empty array of loss reports", body)
 	}
 }
+
+func TestExportWaitsForSlotWithoutSnapshot(t *testing.T) {
+	e, node, s := startScripted(t)
+	s.exportSlots.TryAcquire(s.exportSlots.size)
+	connection := e.open(e.formatHead(http.MethodGet, exportPath+"?timeout=20s"))
+	rows := []record.Row{
+		{Collection: []byte("c"), Key: []byte("a"), Value: []byte("outdated")},
+		{Collection: []byte("c"), Key: []byte("b"), Value: bytes.Repeat([]byte("v"), chunkBytes)},
+	}
+	node.Receive().ReplyWithPage(record.Page{Rows: rows, Snapshot: 1, HasMore: true})
+	// The next page may have been requested ahead.
+	request := node.Receive()
+	for request.Query().Kind != record.QueryRelease {
+		request = node.Receive()
+	}
+	request.ReplyWithPage(record.Page{})
+	s.exportSlots.Release(1)
+	node.Receive().ReplyWithPage(record.Page{Rows: rows[1:]})
+	if body := e.receive(connection, http.MethodGet, exportPath).expectOK(); strings.Count(body, "\n") != 1 || strings.Contains(body, "outdated") {
+		t.Errorf("the export starts with %.200s, expected only the record of the second snapshot", body)
+	}
+}
