@@ -121,6 +121,14 @@ the longest from 6.05 to 3.59 s, in 14 and 15 trials on a busy machine. They wer
 The span bounds each stream, not their number. Two of about 110,000 seeds took over 30 s to restore a shard, with a window of 750 bytes and a 500 ms bucket.
 In one, repeated restarts had spread the logs over five streams, and a node read about 70 segments once, one at a time. In the other, a queued recovery
 moved after 14 s and then needed three streams. A real node's window is at least 5 MiB, so it would have to inherit several full streams at once. This is not fixed.
+We tried a checkpoint as soon as a shard's kept configurations have three owners, on the seeds from 80,000 to 119,999 with a small window and a slow bucket:
+
+| | Restores | p50, p99, p99.9 | Over 15 s |
+|---|---|---|---|
+| Without it | 6,455 | 5.4, 8.5, 12.0 s | 2 |
+| With it | 6,443 | 5.4, 8.4, 11.5 s | 1 |
+
+Any change of timing can make one seed pass, so that is no clear gain, and it would add checkpoints during storms. We left it out.
 
 ## Answers through the bucket
 
