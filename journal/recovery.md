@@ -130,6 +130,11 @@ We tried a checkpoint as soon as a shard's kept configurations have three owners
 
 Any change of timing can make one seed pass, so that is no clear gain, and it would add checkpoints during storms. We left it out.
 
+Real nodes miss the deadline too. On 15 nodes of 4 GiB with 280 s of logs, on one busy machine, three replicas that died 2 s apart cost 17.3 s at `00ed628`, and
+7.9 s in a run before the changes above. After a feed's loss they cost 11.3 and 13.4 s. These are single trials, and were not traced. The likely cause is that
+all three were owners in one copyset, so that one substitute read three full streams through one window. A third of the span would cover that, at up to three
+times the checkpoints.
+
 ## Answers through the bucket
 
 The design put the answer in the writer's stream, as a record that garbage collection must keep. We write a separate object after the
