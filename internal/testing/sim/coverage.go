@@ -97,7 +97,7 @@ var pathNames = [PathCount]string{
 	PathSilentGroup:            "three or more nodes stay silent",
 	PathIsolatedMinority:       "a minority reaches only the bucket",
 	PathKillWhenReady:          "a node is killed at ready",
-	PathMemoryPressure:         "a process holds a quarter of its memory limits",
+	PathMemoryPressure:         "logs exceed the memory limits, and a process holds a third of its memtable limit",
 	PathRollingRestart:         "rolling restart",
 	PathRollingKill:            "rolling kill",
 	PathCrashLoop:              "crash loop",

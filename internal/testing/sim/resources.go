@@ -75,7 +75,7 @@ func (c *Cluster) WatchMemory(interval time.Duration) {
 		if counter.visitValue(reflect.ValueOf(p.Core)); counter.sizeBytes > limitBytes {
 			c.failf("memory", "%v holds %d bytes of log entries, but its limits add up to %d", p, counter.sizeBytes, limitBytes)
 		}
-		c.Coverage.countIf(PathMemoryPressure, counter.sizeBytes > limitBytes/4)
+		c.Coverage.countIf(PathMemoryPressure, counter.sizeBytes > c.Settings.Storage.MemtableLimitBytes/3)
 	}
 	c.After(interval, func() { c.WatchMemory(interval) })
 }

@@ -37,7 +37,7 @@ type Settings struct {
 	// SocketBufferBytes is how much a connection takes before its sender sees a backlog.
 	SocketBufferBytes int
 
-	measuresCPU bool
+	measuresCPU, hasHeavyLoad bool
 }
 
 // NewSettings returns settings for scripts: in-sync nodes on their own racks, one shard, a fast
@@ -82,6 +82,10 @@ func drawSettings(seed uint64) Settings {
 	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
 	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
+	if s.hasHeavyLoad = seed%50 == 0; s.hasHeavyLoad {
+		// The logs soon exceed these limits together, which the check of memory needs.
+		s.Limits.BufferBytes, s.Limits.FollowerLogBytes, s.Storage.MemtableLimitBytes, s.Storage.CheckpointAge = 10_000, 20_000, 30_000, 20*time.Second
+	}
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	return s

@@ -43,6 +43,9 @@ func startWorkload(c *Cluster) *workload {
 		meanInterval:  drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
+	if c.Settings.hasHeavyLoad {
+		w.meanInterval, w.maxValueBytes = 25*time.Millisecond, 400
+	}
 	for shard := range record.ShardID(c.Settings.ShardCount) {
 		for index := range drawOne(c.random, 1, 2, maxShardAccountCount) {
 			w.accounts = append(w.accounts, []byte(c.FindAccount(shard, index)))
