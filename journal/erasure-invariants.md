@@ -21,3 +21,9 @@ With a restart every 15 s, 32 of 32 deletions were still pending after 102 s at 
 | Skip processes that joined later | a rolling restart stops only earlier ones |
 | Read all segments | exact, but a whole stream for each poll |
 | Each segment lists each shard's lowest stored index | chosen: about 5 bytes for each shard of the node, and two more GETs for each stopped stream in a poll |
+
+## Moves postponed erasure from the log
+
+On 60 machines under faults, with a `--checkpoint-age` of 90 s, erasure took up to 382 s. Each new owner restarted the checkpoint's age, and
+one old entry of any shard keeps a segment. The age now counts from the commit time. A dead process's stream is still collected only as a whole,
+which can add one more `--checkpoint-age`.

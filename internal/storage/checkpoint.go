@@ -53,6 +53,16 @@ func (s *Shard) noteDirty() {
 	}
 }
 
+// limitCheckpointAge counts the age of an inherited write from its commit time, if it has one. A shard
+// that keeps moving would otherwise keep old segments, and the deleted accounts in them, without a bound.
+// An overdue checkpoint waits as long as the first merge, so that it does not compete with recoveries.
+func (s *Shard) limitCheckpointAge(commitTimeUs int64) {
+	if e, state := s.engine, &s.checkpoints; commitTimeUs != 0 {
+		age := time.Duration(e.getTimeUs()-commitTimeUs) * time.Microsecond
+		state.dueAt = min(state.dueAt, max(e.executor.Now()+e.config.CheckpointAge-age, s.compactions.mergeAt))
+	}
+}
+
 // noteCheckpointed updates the state after memtables were retired or the target has moved.
 func (s *Shard) noteCheckpointed() {
 	state := &s.checkpoints

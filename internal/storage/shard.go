@@ -142,6 +142,7 @@ func (s *Shard) Apply(entry record.Entry) {
 		write := entry.Write()
 		request := dedupe.DescribeWrite(position, &write, record.HashAccount(write.Account))
 		s.addWrite(entry, position, &request, &write)
+		s.limitCheckpointAge(entry.TimeUs())
 	case record.EntryRejection:
 		request := dedupe.DescribeRejection(entry)
 		s.addEntry(entry, position, &request, 0)
