@@ -124,3 +124,25 @@ func TestLongPollEndsWithFirstChangeAndCancelsTheOthers(t *testing.T) {
 	}
 	cluster.Nodes[0].WaitForCancellation(idle)
 }
+
+func TestRollbackBeginsAfterSlowFailover(t *testing.T) {
+	cluster, c := startConsumer(t)
+	servePresent := func(request *wiretest.Request) {
+		parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+		replyWithSection(request, change.Section{End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: 1}})
+	}
+	cluster.Nodes[0].SetHandler(servePresent)
+	servingAt := time.Now().Add(4 * time.Second)
+	cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+		if time.Now().Before(servingAt) {
+			request.Refuse(record.CodeUnavailable)
+			return
+		}
+		servePresent(request)
+	})
+	rollback, err := c.client.BeginRollback(t.Context(), client.RollbackOptions{At: time.Unix(1, 0)})
+	expectError(t, err)
+	cluster.Nodes[1].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
+	_, err = rollback.Apply(t.Context(), findAccount(1))
+	expectError(t, err)
+}

@@ -90,8 +90,8 @@ func (c *Client) beginRollback(ctx context.Context, options RollbackOptions, par
 	ctx, cancel := context.WithTimeout(ctx, options.StepTimeout)
 	defer cancel()
 	start, err := c.resolveCursor(ctx, &ChangeOptions{Partition: partition, PartitionCount: partitionCount})
-	// A shard that is failing over is asked again. One that takes longer fails only its own accounts.
-	for deadline := time.Now().Add(silenceTimeout); err == nil; sleep(ctx, fetchRetryDelay) {
+	// A shard that is failing over is asked again for most of StepTimeout. One that takes longer fails only its own accounts.
+	for deadline := time.Now().Add(options.StepTimeout * 3 / 4); err == nil; sleep(ctx, fetchRetryDelay) {
 		if start, err = c.openPresent(ctx, start, start); err == nil && (start.IsResolved() || time.Now().After(deadline)) {
 			return &Rollback{client: c, options: options, start: start}, nil
 		}
