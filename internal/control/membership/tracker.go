@@ -224,7 +224,8 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 			quarantine = evictionQuarantine
 		}
 		// A process that hears nobody is probably the one that is cut off, and could serve no shard alone.
-		h.down.Update(d.Now, isDown && len(d.Supporters) > 1)
+		// A running member can contest only a map that is stored.
+		h.down.Update(d.Now, isDown && d.Map.GetState(id) == clustermap.Down && len(d.Supporters) > 1)
 		h.healthy.Update(d.Now, isDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)

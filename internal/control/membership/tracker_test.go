@@ -204,3 +204,17 @@ func TestTimeInIsolationDoesNotCountTowardDeath(t *testing.T) {
 		}
 	}
 }
+
+func TestUnstoredEvictionDoesNotCountTowardDeath(t *testing.T) {
+	f := newFixture(t, 3)
+	f.declareDeadAfter, f.silent = reportInterval, processes{3}
+	f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Suspected = f.silent }
+	stored := f.Map
+	for range 10 {
+		f.Map = stored
+		f.decide()
+	}
+	if state := f.Map.GetState(3); state != clustermap.Down {
+		t.Errorf("member 3 is %v, expected %v", state, clustermap.Down)
+	}
+}
