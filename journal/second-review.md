@@ -68,6 +68,7 @@ lists with its own model. One run each, on a busy machine.
 | Old nodes stopped by | New nodes ready after | Writes | Failed calls | Comparisons that differed |
 |---|---|---|---|---|
 | SIGTERM, as the changelog says | 11 s | 391,052 | 0 | 0 |
+| The same, to `a489c8d` | 11 s | 385,227 | 0 | 0 |
 | SIGKILL, 5 s after the last write | 13 s | 391,055 | 0 | 0 |
 
 A first run sent SIGKILL under load. It had 2,176 differing comparisons and a loss report for every shard. The program could not tell whether only
