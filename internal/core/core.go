@@ -32,8 +32,9 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// streamWindowCount rounds of GETs, about 5 s, download the part of a stream that is in no table.
-	streamWindowCount = 14
+	// streamWindowCount rounds of GETs download the part of a stream that is in no table. After three
+	// deaths one node may need three streams, which must fit in the failover deadline. See journal/stream-span.md.
+	streamWindowCount = 6
 )
 
 // ErrDeclaredDead ends a process that the cluster no longer counts as alive.
