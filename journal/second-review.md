@@ -76,3 +76,21 @@ the last seconds were missing, as P1 permits, so the second row pauses it first.
 
 A new node beside the old ones exited with the cause, and so did an old node on the upgraded bucket. `verify` passed, the old `qshard status` worked,
 and a time before the upgrade gave `cursor_expired`. The packages and the Kubernetes manifest were not part of the trial.
+
+## The benchmark on 60 nodes
+
+`scripts/benchmark writes:60000:6 writes:180000:6 kill-owner:180000:6` on one machine of 32 vCPUs, alternately, after one warm-up each. Each version
+used its own generator. No write failed and no answer was wrong.
+
+| | `4fab224` | `eeae529` |
+|---|---|---|
+| p99 at 60,000 writes/s, ms | 3.4, 3.6, 3.1 | 2.2, 4.4, 2.2 |
+| p99 at 180,000 writes/s, ms | 15.1, 13.4, 9.7 | 10.2, 13.5, 9.9 |
+| CPU a write at 60,000/s, µs | 193 to 200 | 209 to 218 |
+| Longest outage after the kill, ms | 330, 206, 216 | 478, 190, 242 |
+
+Six more runs of the new code, on a host that was busy for the first three, gave 47, 27, 17, 7.2, 15 and 9.6 ms at 180,000 writes/s. The shards that
+a `slow-node` follows had a p99 of 16, 25, 9.7, 3.7, 3.8 and 3.7 ms.
+
+In six of the new code's ten runs, 31 to 738 of the 1.08 million writes could not be read back. The first guess was admission on the node. It was the
+client's overload window, which with `FailFastWhenFull` also refuses reads, here of the hottest account, and the read-back did not retry them.
