@@ -58,3 +58,24 @@ A model that did not write them reviewed each.
 
 Four defects were planted. Skipping an entry, omitting a loss report and emitting before the flush failed seeds 4, 1 and 3. A reply
 without the followers' confirmation passed 25 s of seeds on four cores, so it has a script, `StaleOwnerEmitsNoChangeOfDeletedAccount`.
+
+## Results
+
+Seeds 1 to 400,000 ran on a dozen successive commits, as fixes landed. None broke P1 to P4. Twelve failed other checks:
+
+| Seeds | Cause | State |
+|---|---|---|
+| 3472, 5164 | The checks required more than the guarantees | Corrected |
+| 80858 | A recovery inherited a count of stream reads that included a cancelled one, and never ended | Fixed |
+| 187566, 338422 | With `--declare-dead-after`, a cut-off process counted time before its map was stored, and then declared running nodes dead | Fixed |
+| 252989, 355304 | With `--declare-dead-after 500ms`, the two sides of a lasting partition declare each other dead in turn | Open |
+| 94983, 108345, 229360, 262587, 266214 | Serial downloads, through a window of at most 3,000 bytes at 500 ms, miss their bound | Open |
+
+On real processes, on a busy 32-core machine:
+
+| Scenario | Result |
+|---|---|
+| `lagging-survivor`, 100 trials | All passed. The longest outages were 2.8 s (slowed), 4.4 s (newly added) and 3.2 s (paused) |
+| `isolated-minority`, 21 trials | All passed, in at most 8.7 s |
+| `successive-deaths`, 15 nodes at 3,000 writes/s each, 1 GiB each, gaps of 2 and 20 s | 4 trials passed, in at most 5.8 s |
+| The same with 4 GiB and 280 s of logs, gaps of 2 s, two runs | 7.9 and **17.3 s**; after a feed's loss, 13.4 and 11.3 s |
