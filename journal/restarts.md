@@ -95,6 +95,21 @@ second or so, which fits a link of 60 MB/s. Backfill now serves the shards that 
 
 In `qshard-sim scale`, the controller takes 16 ms of CPU a second at 60 nodes and 39 ms at 600: 0.27 and 0.06 ms for each node.
 
+## What a planned change of owner waits for
+
+On 60 machines the longest write took 348 ms in a drain and 486 ms in a rolling restart, against an aim of 100. We timed the phases of 854 takeovers in one
+rolling restart of `0cc7c75`: six nodes and 512 shards on one busy machine, at 6,000 writes/s and 3,000 more to one account. The longest write took 124 ms.
+
+| Phase, ms | Median | p99 | The hot shard, with 33,612 entries |
+|---|---|---|---|
+| Answers and the log's end | 1.5 | 14 | 7 |
+| Indexing | 4.4 | 38 | 98 |
+| Commit of the start entry, which overlaps indexing | 6.1 | 40 | 17 |
+
+No write waited for a manifest, request IDs or another GET. One list of the hot account took 326 ms, which suggests a GET. So indexing dominates, at 2 to 4 µs
+an entry on most long logs, and a log may have 48 MiB. The 60 machines were not profiled. Nothing is built yet. We would first checkpoint a long log when the
+next owner is named, and hand over right after that, which leaves about 2 s of writes. Indexing on the next owner before the epoch would remove the rest.
+
 ## Limits
 
 - A node's last restart in a crash loop pays the quarantine, and so took 10.3 s to be ready.
