@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math/rand/v2"
 	"sync"
@@ -17,6 +18,7 @@ const (
 	receiptsPerChunk = 1 << 15
 	// readBackConcurrency keeps cold reads, which take a bucket round trip, near the bucket's limit.
 	readBackConcurrency = 1024
+	readBackRetryDelay  = 20 * time.Millisecond
 )
 
 // Ledger holds the writes to read back after a run.
@@ -94,6 +96,17 @@ type Getter interface {
 	GetAsync(account, collection, key string, deadline time.Time, done func(client.Record, error))
 }
 
+// getWithRetries repeats a read that a client with FailFastWhenFull has refused, until deadline.
+func getWithRetries(getter Getter, account, collection, key string, deadline time.Time, done func(client.Record, error)) {
+	getter.GetAsync(account, collection, key, deadline, func(found client.Record, err error) {
+		if errors.Is(err, client.ErrBufferFull) && time.Now().Before(deadline) {
+			time.AfterFunc(readBackRetryDelay, func() { getWithRetries(getter, account, collection, key, deadline, done) })
+			return
+		}
+		done(found, err)
+	})
+}
+
 // ReadBack checks that the acknowledged writes are present and the refused ones absent, and returns
 // Verified, Unverified and Wrong. It calls onMismatch serially. It stops early, and counts the rest
 // as unverified, when ctx ends or no read has been answered for timeout.
@@ -117,7 +130,7 @@ func (l *Ledger) ReadBack(ctx context.Context, getter Getter, timeout time.Durat
 		}
 		expected := newExpectation(l.Shape, receipt)
 		pending.Add(1)
-		getter.GetAsync(expected.account, getCollection(l.HasFixedKeys), expected.key, time.Now().Add(timeout), func(found client.Record, err error) {
+		getWithRetries(getter, expected.account, getCollection(l.HasFixedKeys), expected.key, time.Now().Add(timeout), func(found client.Record, err error) {
 			defer func() { <-slots; pending.Done() }()
 			if !isAnswer(err) {
 				return
