@@ -93,4 +93,4 @@ Six more runs of the new code, on a host that was busy for the first three, gave
 a `slow-node` follows had a p99 of 16, 25, 9.7, 3.7, 3.8 and 3.7 ms.
 
 In six of the new code's ten runs, 31 to 738 of the 1.08 million writes could not be read back. The first guess was admission on the node. It was the
-client's overload window, which with `FailFastWhenFull` also refuses reads, here of the hottest account, and the read-back did not retry them.
+client's overload window, which with `FailFastWhenFull` also refuses reads, here of the hottest account, and the read-back did not retry them. It now does; that was not run again on 60 nodes.
