@@ -51,6 +51,10 @@ So only the control plane became simpler. Admission has 23, half of them in the 
 | A congested shard refuses only its heavy account | Stricter for reads. Looser in time: refusals may start after 1 s instead of 100 ms, and end 1 s later |
 | Placement after nodes are added or removed | No: 1.33 times the mean of replicas instead of 1.2, and 2.1 shares copied instead of 1.6. A dropped check of uneven feeds was restored. The bound on waiting shards is stricter |
 | Eviction for slow links | Yes. The simulator's scenarios are unchanged |
+| The promise checker orders replies by time, not by step | Yes: that is what P2 promises |
+| A lost write counts as refused; a late PUT onto a damaged object counts as damage; an export's timeout in `TestExportsAreBounded` | Yes |
+| The simulator's coverage of memory pressure | The bound is unchanged and the load heavier, but the path now counts at a third of the memtable limit alone, and does not check that logs exceed the limits |
+| Recovery with lowered limits keeps its buffer limit | No, but the guarantees name that excess |
 | Metrics and the status page | Yes |
 | Alerts | No: they checked silence only at the first evaluation. Each now checks the evaluation before its delay ends |
 
