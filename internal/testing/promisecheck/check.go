@@ -102,14 +102,14 @@ func (c *checker) indexStored(account *accountHistory) map[int]int {
 	return indexes
 }
 
-// checkSteps returns each write's result. The client is sequential, so every reply must follow all earlier ones.
+// checkSteps returns each write's result.
 func (c *checker) checkSteps(account *accountHistory) (results []history.Attempt) {
 	indexes := c.indexStored(account)
 	isStored := func(e entry) bool {
 		index, isFound := indexes[e.Sequence]
 		return isFound && account.Stored[index] == e
 	}
-	var highest record.Position
+	var replies []reply
 	var acknowledgedAt []time.Time
 	for index, s := range account.Steps {
 		sequence := index + 1
@@ -123,15 +123,12 @@ func (c *checker) checkSteps(account *accountHistory) (results []history.Attempt
 			if !isStored(entry{sequence, result.Revision}) {
 				c.addViolation(promiseDurability, account, "write %d is not stored as acknowledged: %v", sequence, result)
 			}
-			if !result.Revision.IsAfter(highest) {
-				c.addViolation(promiseOrder, account, "write %d does not follow revision %v: %v", sequence, highest, result)
-			}
-			highest, acknowledgedAt = result.Revision, append(acknowledgedAt, result.Return)
+			replies, acknowledgedAt = append(replies, reply{result, true}), append(acknowledgedAt, result.Return)
 		case isApplied && result.Code != record.CodeOutcomeUnknown:
 			c.addViolation(promiseRefusals, account, "write %d is stored, but was refused: %v", sequence, s.Attempts)
 		}
 		if !s.Condition.IsZero() {
-			c.checkCondition(account, sequence, result.Code, storedIndex, isApplied)
+			c.checkCondition(account, sequence, result, storedIndex, isApplied)
 		}
 		if c.checkCode(account, s.Read); s.Read.Code != record.CodeOK || c.isPermittedLoss(account.Shard, s.Observed.Revision, s.Read.Return) {
 			continue
@@ -139,15 +136,37 @@ func (c *checker) checkSteps(account *accountHistory) (results []history.Attempt
 		switch c.Counts["reads"]++; {
 		case s.Observed.Sequence == foreignSequence:
 			c.addViolation(promiseAtomicity, account, "a read returned no whole write at revision %v: %v", s.Observed.Revision, s.Read)
-		case highest.IsAfter(s.Observed.Revision):
-			c.addViolation(promiseOrder, account, "a read returned write %v after revision %v: %v", s.Observed, highest, s.Read)
 		case s.Observed != entry{} && !isStored(s.Observed):
 			c.addViolation(promiseDurability, account, "a read returned write %v, which is not stored: %v", s.Observed, s.Read)
 		}
-		highest = record.MaxPosition(highest, s.Observed.Revision)
+		s.Read.Revision = s.Observed.Revision
+		replies = append(replies, reply{s.Read, false})
 	}
-	c.checkOutages(account, acknowledgedAt)
+	c.checkOrder(account, replies)
+	c.checkOutages(account, slices.SortedFunc(slices.Values(acknowledgedAt), time.Time.Compare))
 	return results
+}
+
+// reply is an acknowledgement, or a read with the revision that it observed.
+type reply struct {
+	history.Attempt
+	isWrite bool
+}
+
+// checkOrder requires that each reply follows all that ended before its request began. That is the order of
+// the steps, except for a lost write whose repetition applied it again.
+func (c *checker) checkOrder(account *accountHistory, replies []reply) {
+	ended := slices.SortedFunc(slices.Values(replies), func(a, b reply) int { return a.Return.Compare(b.Return) })
+	slices.SortFunc(replies, func(a, b reply) int { return a.Call.Compare(b.Call) })
+	var highest record.Position
+	for _, r := range replies {
+		for ; len(ended) > 0 && ended[0].Return.Before(r.Call); ended = ended[1:] {
+			highest = record.MaxPosition(highest, ended[0].Revision)
+		}
+		if highest.IsAfter(r.Revision) || r.isWrite && highest == r.Revision {
+			c.addViolation(promiseOrder, account, "a reply (to a write: %t) does not follow revision %v: %v", r.isWrite, highest, r.Attempt)
+		}
+	}
 }
 
 // resolveWrite reduces a write's attempts to one. A result whose loss is permitted counts as an unknown outcome.
@@ -188,15 +207,18 @@ func (c *checker) checkCode(account *accountHistory, attempt history.Attempt) {
 }
 
 // checkCondition requires that an applied write directly follows its condition, and that a failed one has a conflict.
-func (c *checker) checkCondition(account *accountHistory, sequence int, code record.Code, storedIndex int, isApplied bool) {
+func (c *checker) checkCondition(account *accountHistory, sequence int, result history.Attempt, storedIndex int, isApplied bool) {
 	condition := account.Steps[sequence-1].Condition
 	c.Counts["conditions"]++
 	if isApplied && (storedIndex == 0 || account.Stored[storedIndex-1].Revision != condition) {
 		c.addViolation(promiseConditions, account, "write %d was applied, but not directly after revision %v", sequence, condition)
 	}
-	isConflict := func(e entry) bool { return e.Sequence < sequence && e.Revision.IsAfter(condition) }
+	isConflict := func(e entry) bool {
+		isSent := e.Sequence >= 1 && e.Sequence <= len(account.Steps) && account.Steps[e.Sequence-1].Attempts[0].Call.Before(result.Return)
+		return isSent && e.Sequence != sequence && e.Revision.IsAfter(condition)
+	}
 	isCondition := func(e entry) bool { return e.Revision == condition }
-	if code == record.CodeConditionFailed && slices.ContainsFunc(account.Stored, isCondition) && !slices.ContainsFunc(account.Stored, isConflict) {
+	if result.Code == record.CodeConditionFailed && slices.ContainsFunc(account.Stored, isCondition) && !slices.ContainsFunc(account.Stored, isConflict) {
 		c.addViolation(promiseConditions, account, "write %d failed, although the account had revision %v", sequence, condition)
 	}
 }

@@ -32,7 +32,8 @@ func newFixture() *fixture {
 	for sequence := 1; sequence <= stepCount; sequence++ {
 		written := entry{sequence, getRevision(sequence)}
 		attempt := history.Attempt{Route: []string{workload.RouteGo, workload.RouteHTTP}[sequence%2], Call: getTime(sequence), Return: getTime(sequence), Revision: written.Revision}
-		account.Steps = append(account.Steps, step{Attempts: []history.Attempt{attempt, attempt}, Read: attempt, Observed: written})
+		readAt := getTime(sequence).Add(time.Millisecond)
+		account.Steps = append(account.Steps, step{Attempts: []history.Attempt{attempt, attempt}, Read: history.Attempt{Call: readAt, Return: readAt}, Observed: written})
 		account.Stored = append(account.Stored, written)
 	}
 	account.Steps[5].Condition = getRevision(5)
@@ -52,6 +53,22 @@ func (f *fixture) loseWrites(count int, nodes ...string) {
 	f.faults = []fault{{Start: f.End, End: f.End.Add(time.Second), SilentNodes: nodes, LosesMemory: true}}
 }
 
+// repeatLostWrite loses write 20, whose repetition applies it again after all others.
+func (f *fixture) repeatLostWrite() {
+	for index := 20; index < stepCount; index++ {
+		s := &f.Steps[index]
+		f.Stored[index].Revision.Epoch = 2
+		s.Attempts, s.Observed = s.Attempts[:1], f.Stored[index]
+		s.Attempts[0].Revision = s.Observed.Revision
+	}
+	repeated := entry{20, record.Position{Epoch: 2, Index: stepCount + 1}}
+	f.Steps[19].Attempts[1] = history.Attempt{Call: getTime(stepCount + 1), Return: getTime(stepCount + 1), Revision: repeated.Revision}
+	f.Stored = append(slices.Delete(f.Stored, 19, 20), repeated)
+	f.Emitted, f.Replayed = f.Stored, f.Stored
+	f.LossReports = []status.LossReport{{Epoch: 2, LastRevision: getRevision(19).String()}}
+	f.faults = []fault{{Start: getTime(20), End: getTime(21), SilentNodes: []string{"n0", "n1", "n2"}, LosesMemory: true}}
+}
+
 // addOutage ends the recording with an outage, in whose first 20 s nodes are silent.
 func (f *fixture) addOutage(seconds int, nodes ...string) {
 	f.faults, f.End = []fault{{Start: f.End, End: getTime(stepCount + 20), SilentNodes: nodes}}, getTime(stepCount+seconds)
@@ -65,6 +82,7 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 	}{
 		{"intact", "", func(*fixture) {}},
 		{"permitted loss", "", func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2") }},
+		{"repetition of a lost write", "", (*fixture).repeatLostWrite},
 		{"permitted wait", "", func(f *fixture) { f.addOutage(25, "n0", "n1", "n2") }},
 		{"loss with a survivor", promiseDurability, func(f *fixture) { f.loseWrites(2, "n0", "n1") }},
 		{"loss after the flush deadline", promiseDurability, func(f *fixture) { f.loseWrites(7, "n0", "n1", "n2") }},
@@ -72,10 +90,12 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 		{"loss in a pause", promiseDurability, func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.faults[0].LosesMemory = false }},
 		{"stale read", promiseOrder, func(f *fixture) { f.Steps[8].Observed = f.Stored[7] }},
 		{"reused revision", promiseOrder, func(f *fixture) { f.Stored[8].Revision = f.Stored[7].Revision }},
-		{"falling revision", promiseOrder, func(f *fixture) { f.Steps[8].Attempts = f.Steps[6].Attempts }},
+		{"falling revision", promiseOrder, func(f *fixture) { f.Steps[8].Attempts[0].Revision = getRevision(7) }},
 		{"partial batch", promiseAtomicity, func(f *fixture) { f.Steps[8].Observed.Sequence = foreignSequence }},
 		{"ignored condition", promiseConditions, func(f *fixture) { f.Steps[5].Condition = getRevision(4) }},
-		{"failure without a conflict", promiseConditions, func(f *fixture) { f.Steps[5].Attempts = []history.Attempt{{Code: record.CodeConditionFailed}} }},
+		{"failure without a conflict", promiseConditions, func(f *fixture) {
+			f.Steps[5].Attempts = []history.Attempt{{Code: record.CodeConditionFailed, Call: getTime(6), Return: getTime(6)}}
+		}},
 		{"retry applied twice", promiseRetries, func(f *fixture) { f.Steps[8].Attempts[1].Revision = getRevision(99) }},
 		{"applied refusal", promiseRefusals, func(f *fixture) { f.Steps[8].Attempts = []history.Attempt{{Code: record.CodeBufferFull}} }},
 		{"data_corrupt without damage", promiseErrors, func(f *fixture) { f.Steps[8].Read.Code = record.CodeDataCorrupt }},
