@@ -8,7 +8,8 @@ import (
 )
 
 // IsErased reports whether the bucket holds no more bytes of an account from before its deletion, whose
-// revision DeleteAccount returned. That takes up to the nodes' --erasure-delay.
+// revision DeleteAccount returned. Tables take up to the nodes' --erasure-delay. The log takes until
+// its shards are checkpointed, which restarts prolong.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
 	position, err := record.ParseRevision(string(deletion))
 	if err != nil {

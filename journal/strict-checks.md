@@ -61,7 +61,7 @@ without the followers' confirmation passed 25 s of seeds on four cores, so it ha
 
 ## Results
 
-Seeds 1 to 400,000 ran on a dozen successive commits, as fixes landed. None broke P1 to P4. Twelve failed other checks:
+About 470,000 seeds ran on a dozen successive commits, as fixes landed. None broke P1 to P4. Fifteen failed other checks:
 
 | Seeds | Cause | State |
 |---|---|---|
@@ -69,6 +69,8 @@ Seeds 1 to 400,000 ran on a dozen successive commits, as fixes landed. None brok
 | 80858 | A recovery inherited a count of stream reads that included a cancelled one, and never ended | Fixed |
 | 187566, 338422 | With `--declare-dead-after`, a cut-off process counted time before its map was stored, and then declared running nodes dead | Fixed |
 | 252989, 355304 | With `--declare-dead-after 500ms`, the two sides of a lasting partition declare each other dead in turn | Open |
+| 444193, 446607 | With `--declare-dead-after`, a minority declared the running majority dead. Status was still ready, and writes were lost under a report | Open |
+| 416680 | In a cluster of three, an owner whose links carried 1,000 bytes a second was not evicted within 15 s | Open |
 | 94983, 108345, 229360, 262587, 266214 | Serial downloads, through a window of at most 3,000 bytes at 500 ms, miss their bound | Open |
 
 On real processes, on a busy 32-core machine:
@@ -79,3 +81,4 @@ On real processes, on a busy 32-core machine:
 | `isolated-minority`, 21 trials | All passed, in at most 8.7 s |
 | `successive-deaths`, 15 nodes at 3,000 writes/s each, 1 GiB each, gaps of 2 and 20 s | 4 trials passed, in at most 5.8 s |
 | The same with 4 GiB and 280 s of logs, gaps of 2 s, two runs | 7.9 and **17.3 s**; after a feed's loss, 13.4 and 11.3 s |
+| The same with a [shorter stream span](stream-span.md), gaps of 2 to 20 s | 10 trials passed, in at most 1.5 s |
