@@ -35,8 +35,10 @@ type Limits struct {
 	FollowerLogBytes int64
 	// SegmentBytes is the amount of new entries that triggers a flush early.
 	SegmentBytes int64
-	// BackfillBytes is how much of the durable log a follower is sent in order. One that lacks more
+	// MaxResendBytes is how much of the durable log a follower is sent in order. One that lacks more
 	// skips to the durable point, and fetches its gap in the background.
+	MaxResendBytes int64
+	// BackfillBytes is the former name of MaxResendBytes.
 	BackfillBytes int64
 	// TransferBytes bounds the entries in one fetch, and the backlog of a link.
 	TransferBytes int64
