@@ -154,7 +154,6 @@ func TestThrottledLargePutIsRetriedWithoutSendingItsBody(t *testing.T) {
 	}
 }
 
-// TestPutReleasesItsData needs the race detector, which reports a read that overlaps clear.
 // The body is larger than the socket's buffers, so it takes many partial writes.
 func TestLargePutArrivesIntact(t *testing.T) {
 	data := make([]byte, 24<<20+1)
@@ -165,11 +164,13 @@ func TestLargePutArrivesIntact(t *testing.T) {
 		}
 		w.Header().Set("ETag", `"1"`)
 	})
-	if _, err := store.Put(t.Context(), "key", data, ""); err != nil {
+	// This priority is never hedged. A hedge that wins cancels the other attempt in the middle of its body.
+	if _, err := store.Put(bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint), "key", data, ""); err != nil {
 		t.Error(err)
 	}
 }
 
+// TestPutReleasesItsData needs the race detector, which reports a read that overlaps clear.
 func TestPutReleasesItsData(t *testing.T) {
 	data := make([]byte, 16<<20)
 	for _, isCancelled := range []bool{false, true, false, true} {
