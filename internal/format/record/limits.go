@@ -71,3 +71,7 @@ func ParseTime(field, text string) (time.Time, error) {
 	}
 	return time.UnixMicro(max(parsed.UnixMicro(), 1)), nil
 }
+
+// DefaultQueryTimeout is how long an owner works on a read that names no timeout, whose caller may
+// be unable to cancel it.
+const DefaultQueryTimeout = 10 * time.Second
