@@ -11,8 +11,9 @@ const (
 	// MaxUnflushedAge is the age of the oldest unflushed write beyond which writes are refused.
 	MaxUnflushedAge = 4 * time.Second
 
-	// plannedDeadline leaves slack for the shortest delay and for timer granularity.
-	plannedDeadline  = FlushDeadline - minDelay - 50*time.Millisecond
+	// PlannedDeadline leaves slack for the shortest delay and for timer granularity. A node whose
+	// last flush took longer refuses writes.
+	PlannedDeadline  = FlushDeadline - minDelay - 50*time.Millisecond
 	maxOwnerDelay    = time.Second
 	maxFollowerDelay = 3 * time.Second
 	minDelay         = 550 * time.Millisecond
@@ -35,7 +36,7 @@ func (p *Policy) estimateLatency() time.Duration { return slices.Max(p.latencies
 // GetOwnerDelay returns how long an owner collects entries for one segment. It leaves time for
 // two PUTs in sequence: the owner's, and a follower's if the owner's does not arrive.
 func (p *Policy) GetOwnerDelay() time.Duration {
-	return min(max(plannedDeadline-2*p.estimateLatency(), minDelay), maxOwnerDelay)
+	return min(max(PlannedDeadline-2*p.estimateLatency(), minDelay), maxOwnerDelay)
 }
 
 // GetFollowerDelay returns how long a follower waits for the owner's flush before it starts its own.
@@ -45,5 +46,5 @@ func (p *Policy) GetFollowerDelay() time.Duration {
 
 // IsTooSlow reports whether the last PUT took so long that a new write would miss the deadline.
 func (p *Policy) IsTooSlow() bool {
-	return p.count > 0 && p.latencies[(p.count-1)%len(p.latencies)] > plannedDeadline
+	return p.count > 0 && p.latencies[(p.count-1)%len(p.latencies)] > PlannedDeadline
 }
