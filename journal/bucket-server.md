@@ -33,7 +33,7 @@ The same table is why the client sends `UNSIGNED-PAYLOAD` and a CRC-32. Over pla
 A body is written with no lock held. The commit takes one of 1,024 locks by name, checks the condition, and renames the file. File
 names are random, so there is no limit from the file system on keys; a generation number settles the two versions that a killed
 process can leave. The memory mode takes 64 KiB chunks from `mmap` and reuses them, since a collected heap would grow to twice the
-data and keep touching fresh pages. A heap-based variant was not measured. Throughput is in `docs/buckets.md`; the benchmark overwrites
+data and keep touching fresh pages. A heap-based variant was not measured. The benchmark overwrites
 a few objects, so it does not show the cost of growing into fresh memory or of a disk that cannot keep up.
 
 ## CPU under a cluster's load

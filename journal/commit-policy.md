@@ -53,7 +53,7 @@ the 34 shards that lost two replicas had to wait. In-sync narrows the window. It
 ## Hedged replication
 
 Marks still left 23 shards waiting in one storm of four on 60 machines. No timeout can fix that, because a marked follower's entries are on
-two nodes. Hedging puts them on three: see [the rules](../docs/replication.md).
+two nodes. Hedging puts them on three: see [the rules](../internal/core/quorum/doc.go).
 
 Commit `44687d8` on 18 separate machines of 4 vCPUs, with round trips of 2 to 3 ms and about 10 ms at p99. The rows are single runs in their order,
 and the hosts grew noisier after the third. Latencies are p50 and p99 in ms.

@@ -19,7 +19,7 @@ scripts/benchmark writes:60000:10 writes:180000:12 kill-owner:180000:8    # --he
 ```
 
 Memory, cold reads and space are in [storage figures](#storage-figures), each feature and interface in
-[interface figures](#performance-of-each-feature), and clusters of 600 nodes in [simulation](../docs/simulation.md).
+[interface figures](#performance-of-each-feature), and clusters of 600 nodes in [simulation](../docs/testing.md).
 
 ### Writes on one machine
 
@@ -70,7 +70,7 @@ Except in `baseline`, no write failed. Every acknowledged write was read back, o
 Most of an outage after a kill is the PUT of the map. The [journal](failover-time.md) has worse runs of earlier commits: on
 a shared machine, with several deaths in a row, and on six nodes.
 
-These [scenarios](../docs/fault-testing.md) ran once each at 60,000 writes/s and 30,000 reads/s, with `--preallocate --memory-limit 700MiB`, on a machine
+These [scenarios](../docs/testing.md) ran once each at 60,000 writes/s and 30,000 reads/s, with `--preallocate --memory-limit 700MiB`, on a machine
 that takes free memory back within seconds:
 
 | Scenario | Result |

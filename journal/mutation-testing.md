@@ -159,7 +159,7 @@ or "assertion" where only a test's own expectation failed. Seed numbers change w
 ## Hedged replication
 
 The `witness_*` mutations above went with marks, and so did their scripts. 31 `rule_*` mutations remove the 13 rules of
-[hedged replication](../docs/replication.md). The first run caught 30: 21 by scenarios, 4 by seeds and 5 by unit tests alone.
+[hedged replication](../internal/core/quorum/doc.go). The first run caught 30: 21 by scenarios, 4 by seeds and 5 by unit tests alone.
 
 It missed `rule_02_base_uncommitted`, which the model's random search had missed too. The script for it dropped the owner's probes along with the start
 entry, so the survivor never held the inherited entry. `RunSurvivesTruncationOfInheritedEntry` now asserts that it did, and catches the mutant.

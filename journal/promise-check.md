@@ -12,7 +12,7 @@ machines with `internal/testing/promisecheck`. Run A was on `9ec7ae0`, and run B
 defaults but for `--erasure-delay 3m` and `--checkpoint-age 90s`, so that checkpoints, merges and collection happen in a run of 8.5 minutes.
 Traffic crosses user-space tunnels on the same cores, and processors differ by up to a factor of two.
 
-- **Data.** A and B began with 1.5 million [aged](../docs/aged-benchmark.md) accounts, about 11 GB. C began with a restore of B's backup.
+- **Data.** A and B began with 1.5 million [aged](../docs/performance.md#reads-and-writes-on-aged-data) accounts, about 11 GB. C began with a restore of B's backup.
 - **Background.** `qshard bench` offers 60,000 writes/s of 1 KiB and 30,000 reads/s. For the first 6 minutes, `aged load` adds 3,600 checked requests a
   second, and for 5.5 minutes `qshard-check record` adds concurrent histories for Porcupine.
 - **Recorders.** Eight machines have one sequential client for each shard. A write is a batch of a unique log record and two registers, so the final

@@ -1,4 +1,4 @@
-// Command qshard-check tests a qshard cluster's promises under faults. See docs/fault-testing.md.
+// Command qshard-check tests a qshard cluster's promises under faults. See docs/testing.md.
 package main
 
 import (

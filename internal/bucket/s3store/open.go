@@ -1,9 +1,3 @@
-// Package s3store implements bucket.Store over the AWS SDK.
-//
-// A call passes through three layers. The lane of its class (read or write) admits it by priority,
-// under a concurrency limit and an adaptive rate limit. runHedged sends one or more attempts and
-// bounds their time. The SDK sends each attempt once: its own retries are off, because they would
-// bypass the first two layers.
 package s3store
 
 import (

@@ -1,9 +1,3 @@
-// Package backup copies a cluster's bucket while the cluster runs, and makes new clusters from such a copy.
-//
-// A backup is not a cluster: it has no map, so no node can start on it and reuse revisions. Each shard
-// is copied by itself, as its manifest, its tables and the flushed log after them. All objects but the
-// catalog are immutable, and a key determines the content, which makes a copy incremental and
-// resumable. Nothing is ever written to a source. docs/backup.md has the formats.
 package backup
 
 import (

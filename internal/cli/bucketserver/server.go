@@ -1,6 +1,3 @@
-// Package bucketserver is a stand-in for S3, for development and tests. It speaks S3's protocol in
-// path style, commits conditional writes atomically, and injects latency, rate limits and faults.
-// It checks no signatures.
 package bucketserver
 
 import (

@@ -1,5 +1,3 @@
-// Package clustermap defines the cluster map: the one object in the bucket that says which
-// processes exist and which of them hold each shard.
 package clustermap
 
 import (

@@ -1,10 +1,3 @@
-// Package logstream stores shard logs in the bucket. Each process has one stream of numbered
-// segments, and each segment holds new entries of all its shards, so the PUT rate follows the
-// number of nodes and not the number of shards or writes.
-//
-// Only a gap-free prefix of a stream counts as flushed. A seal in the first free slot ends the
-// stream for good, and a lower bound records which segments may have been deleted. Whatever drops
-// entries, from the extents or from the bucket, records their floor.
 package logstream
 
 import (

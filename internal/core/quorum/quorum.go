@@ -1,9 +1,3 @@
-// Package quorum holds the two rules whose intersection is the safety argument: which processes
-// must hold an entry before it commits, and which must answer before a new epoch starts.
-//
-// A process answers a new owner only after it has adopted the new epoch, and from then on takes no
-// part in older ones. Every set that satisfies Commit meets every set that Assess finds Complete,
-// so the answers contain every committed entry and the old epoch can commit no more.
 package quorum
 
 import (

@@ -1,6 +1,3 @@
-// Package recovery rebuilds the log of a shard for its new owner, from the memory of the earlier
-// epochs' participants and from the bucket. It is a deterministic state machine without I/O.
-// Package quorum says when the answers suffice.
 package recovery
 
 import (

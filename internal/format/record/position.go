@@ -1,5 +1,3 @@
-// Package record defines the data model and its encodings: positions, writes, log entries,
-// queries, result pages, limits and errors. It performs no I/O.
 package record
 
 import (

@@ -1,8 +1,3 @@
-// Package wire defines the frames that clients and peers exchange with a node over TCP.
-//
-// A frame is a 4-byte little-endian payload size, a 1-byte type and the payload. The dialer sends
-// Hello and waits for Welcome. A client then sends requests, each starting with an 8-byte call ID
-// of its choice, and receives replies in any order.
 package wire
 
 import (

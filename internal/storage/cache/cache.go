@@ -1,11 +1,3 @@
-// Package cache keeps decoded parts of tables in memory, and their stored bytes on a disposable disk.
-//
-// Tables are immutable and their IDs are never reused, so an entry is never stale: a reader asks only
-// for the tables that its manifest names. It verifies what it gets from the disk against that
-// manifest, so the files need no index, checksum or fsync of their own.
-//
-// The package has no goroutine, clock or randomness, so the simulator runs it unchanged. The event
-// loop may call only the methods that say so, which take no lock. A nil *Cache stores nothing.
 package cache
 
 import (

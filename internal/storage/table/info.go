@@ -1,9 +1,3 @@
-// Package table encodes the immutable sorted objects that hold a shard's rows. A table is a
-// sequence of data blocks followed by its metadata: partitions of a few kilobytes, each with a block
-// index, an account directory and a row filter, and a root that indexes the partitions. The manifest
-// has the root's checksum, the root those of the partitions, and they those of the blocks, so every
-// byte that is read is tied to the manifest. docs/formats-tables.md has the byte layout. The package
-// performs no I/O.
 package table
 
 import (

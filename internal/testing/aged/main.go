@@ -1,5 +1,3 @@
-// Command aged is the main benchmark: reads and writes on a data set whose records are in tables.
-// docs/aged-benchmark.md describes it.
 package main
 
 import (

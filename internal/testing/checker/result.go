@@ -1,6 +1,3 @@
-// Package checker tests a cluster's promises from the outside. It records what clients send and
-// receive while faults are injected under load, and checks the record. It shares no protocol code
-// with the nodes, only formats.
 package checker
 
 import (

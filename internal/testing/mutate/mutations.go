@@ -121,7 +121,7 @@ var recoveryMutations = []mutation{
 	replace("recovery_ignores_memory", "core/recovery/memory.go", "p.willLimitRise = limitBytes,", "p.willLimitRise = 1<<50,"),
 }
 
-// witnessMutations are named after the rules of hedged replication in docs/replication.md.
+// witnessMutations are named after the rules of hedged replication in package quorum.
 var witnessMutations = []mutation{
 	replace("rule_01_commit_on_one_follower", quorumFile, "switch CountCommitWitnesses(config) {", "switch 0 * CountCommitWitnesses(config) {"),
 	replace("rule_01_commit_on_one_witness", quorumFile, "findMedian(witnesses[0], witnesses[1], witnesses[2])", "max(witnesses[0], witnesses[1], witnesses[2])"),

@@ -1,8 +1,3 @@
-// Package sim runs whole clusters of the production core on one thread, in virtual time, over a
-// simulated network and bucket. A seed determines everything, so any failure can be replayed.
-//
-// The checkers see only what crosses a process's boundary: frames, replies and bucket requests.
-// They run in every Cluster, whether RunSeed or a test's script drives it. See docs/simulation.md.
 package sim
 
 import (

@@ -1,0 +1,28 @@
+// Package backup copies a cluster's bucket while the cluster runs, and makes new clusters from such a copy.
+//
+// A backup is not a cluster: it has no map, so no node can start on it and reuse revisions. Each shard
+// is copied by itself, as its manifest, its tables and the flushed log after them. All objects but the
+// catalog are immutable, and a key determines the content, which makes a copy incremental and
+// resumable. Nothing is ever written to a source.
+//
+// # Formats
+//
+// Each object but the tables is an envelope (docs/formats.md) of version 1. The keys and magics are:
+//
+//   - backup, the catalog: QBAK. Payload: cluster ID bytes, run count varint, nonce u64,
+//     list<generation>.
+//   - shards/SHARD/snapshots/RUN: QBSH. Payload: the manifest bytes, list<previous position, end
+//     position, deletes an account bool> of the log after its checkpoint.
+//   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, run.
+//   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
+//
+// A generation is its run's number varint, its start in Unix milliseconds i64, the highest epoch u32,
+// and a list<varint> with the run of each shard's snapshot. A run swaps the catalog when it begins and
+// when it ends. It then deletes the objects that no generation needs.
+//
+// restore first writes shards/restore (QRST: the source's cluster ID bytes, run varint, new ID u64),
+// which keeps nodes from starting and lets it resume. It copies the tables, writes the manifests with
+// the new ID, and makes the logs the cleanly sealed stream of a dead placeholder member. It writes the
+// map last, and then deletes the marker. The cluster drops the placeholder after its first
+// checkpoints.
+package backup

@@ -1,0 +1,39 @@
+// Package recovery rebuilds the log of a shard for its new owner, from the memory of the earlier
+// epochs' participants and from the bucket. It is a deterministic state machine without I/O.
+// Package quorum says when the answers suffice.
+//
+// # Phases
+//
+//   - Querying: collects answers, seals the streams of dead pairs, and takes the highest log end.
+//     Requests: wait up to 1 s, or are refused with the names of the awaited nodes.
+//   - Queued: waits for memory. Requests: are refused.
+//   - Assembling: loads the log back to the checkpoint: from its own memory, then from peers, then
+//     from streams. Requests: wait up to 1 s.
+//   - Activating: waits for the map to activate its epoch, and to record a possible loss. Requests:
+//     wait up to 1 s.
+//   - Failed: has met a missing, damaged or outdated object, and tries again every 2 s. Requests: are
+//     refused with the cause.
+//
+// Recoveries share the memory that memtables, followers' unflushed entries and the segments in flight
+// leave. A log's size is known only once it has been read, so a recovery that runs out drops what it
+// has, and queues for the size that it measured. After --memory-limit is lowered, a stream may
+// therefore be downloaded several times. A single shard's log is always loaded whole, even if it alone
+// exceeds that memory. Checkpoints keep it to about 48 MiB. A follower accepts the unflushed entries
+// that a new owner has inherited even beyond its own buffer, because nothing can drain before the new
+// epoch commits.
+//
+// # Answers through the bucket
+//
+// A process that is cut off from its peers still reads the map. Once that shows it as down and gives
+// its shards new epochs, it flushes its logs and writes its answers to streams/<incarnation>/answers.
+// New owners poll that object, at first every 300 ms and later every 2 s. A minority that reaches the
+// bucket therefore makes no shard wait, even one that has all its replicas there.
+//
+// The object is an envelope with the magic QANS and version 1. A missing or damaged one is no answer.
+//
+//   - Incarnation; number of answers: 8 bytes; uvarint.
+//   - For each answer: shard, epoch: 4 bytes each.
+//   - Base, end and durable point of the log; checkpoint: positions; a checkpoint.
+//   - Number of witness runs; for each its epoch, base and end: uvarint; 4 bytes and two positions.
+//   - Number of runs; the runs with their entries: uvarint; as in a segment.
+package recovery

@@ -1,0 +1,33 @@
+package replica
+
+// # When the owner hedges
+//
+// This affects only speed. Each node estimates, for each peer, the round trip that one reply in 32
+// exceeds. In each situation, the owner acts as follows.
+//
+//   - One follower has replied, and the other is beyond its estimate, or beyond three times that of
+//     the median peer: sends what that follower lacks to two witnesses.
+//   - Hedges have recently added more than 1/32 to the bytes of appends: ignores that follower's own
+//     estimate, and waits for three times that of the median peer.
+//   - That follower is still late, or is suspected: sends new entries to the witnesses at once.
+//   - One of the two witnesses is late too: also sends to the third.
+//   - Both followers are slow but keep replying: waits, because a hedge would only spread the
+//     congestion.
+//
+// A dead follower so doubles the traffic of its shards until the next epoch. Hedges take turns with
+// appends on a full link, and a witness holds at most --buffer-limit for all its shards.
+// qshard_replication_bytes_total counts the bytes of appends, hedges and backfill.
+//
+// # Reads
+//
+// After a read arrives, the owner asks its followers which map version they have, and hedges that
+// question like a write. A reply counts if the version is not above the owner's. One exchange with
+// each peer serves all reads of an iteration of the event loop.
+//
+// # New followers and learners
+//
+// A new follower starts at the durable point, and counts for commits at once. It then fetches the
+// older entries from the owner, back to the checkpoint, at up to 64 MiB/s for each node and only while
+// the link has no backlog. Shards whose other follower is new too come first. If it has no memory for
+// them, the owner checkpoints the shard instead. A learner gets the log in the same way before a
+// planned move, but counts for nothing until an epoch names it as a replica.

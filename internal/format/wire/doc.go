@@ -1,0 +1,123 @@
+// Package wire defines the frames that clients and peers exchange with a node over TCP.
+//
+// docs/formats.md defines the notation.
+//
+// Clients and peers use one TCP port, with optional TLS. Only peer frames have a checksum of their
+// own, so without TLS nothing but TCP's checksum protects a request and its reply.
+//
+//	frame = payload_size u32, type u8, payload
+//
+// A payload has at most 8 MiB, or 8 KiB in the handshake. A node closes the connection after an
+// oversized frame, an unknown type or a malformed peer frame. A malformed request body gets
+// invalid_argument.
+//
+// # Handshake
+//
+//   - 1: hello. Payload, as JSON: protocol_version (2), token, cluster_id; a peer adds
+//     peer_protocol_version (1), its incarnation and the target incarnation.
+//   - 2: welcome. Payload, as JSON: cluster_id, node_id, incarnation; for a peer
+//     peer_protocol_version, and unregistered if the bucket lacks its processes/ object; or code and
+//     message for a refusal.
+//
+// The dialer sends hello and waits for welcome. The node closes the connection after a refusal, or if
+// it is not target.
+//
+// # Client frames
+//
+// A request starts with a call ID, u64, of the client's choice, which precedes the payloads below.
+// Replies come in any order.
+//
+//   - 3: write. Payload: write. Reply: the revision, position.
+//   - 4: query. Payload: query. Reply: page.
+//   - 5: routes. Payload: none. Reply: routes.
+//   - 6: admin. Payload: JSON of at most 4 KiB: action, node, shard, dry_run,
+//     through, limit, failed. Reply: JSON.
+//   - 7: reply. Payload: code u8; then the body for code 0, or else operation index
+//     i32 and a message.
+//   - 9: cancel. Payload: none; the call ID is that of a query or change request.
+//     Reply: no reply.
+//   - 10: changes. Payload: change_request. Reply: change_reply.
+//   - 11: timing. Payload: microseconds queued, replicating and waiting for the
+//     bucket, varint each. A node sends it before the reply to a call ID with the top bit set.
+//
+// Type 8 has no call ID. Its payload is a map version, u64. A node sends it to a new client, and to
+// all clients when the routes change.
+//
+//	query  = kind u8, account bytes, collection bytes, key bytes, limit varint, reverse bool,
+//	         shard varint, snapshot varint,
+//	         [start bytes, end bytes, keys_only bool, if_not_revision position, at_us varint, timeout_ms varint]
+//	page   = rows up to the last 21 bytes, account_revision position, snapshot u64, has_more bool
+//	row    = collection bytes, key bytes, revision position, value bytes
+//	routes = map_version u64, list<node_id bytes, address bytes>, controller varint, list<owner varint>
+//
+//	change_request = is_present bool, since_us varint, issued_us varint, max_count varint, max_bytes varint,
+//	                 wait_ns varint, list<shard_position>
+//	change_reply   = now_us i64, list<shard_position, state u8, [code u8, message bytes], list<change>>
+//	shard_position = shard varint, next_index varint, loss_epoch varint
+//	change         = position, time_us i64, loss_epoch varint, write as bytes
+//
+// controller and each shard's owner are an index in the nodes plus 1, or 0 for none. A shard's state
+// is 0 if it has caught up, 1 if it has more, 2 while it is loading, and 3 for a failure, which adds
+// the code and message.
+//
+// The kinds of a query return:
+//
+//   - 0: one record.
+//   - 1: a collection's records. Exclusive cursor: key.
+//   - 2: an account's revision.
+//   - 3: an account's collections. Exclusive cursor: collection.
+//   - 4: the accounts of shard, as the rows' keys. Exclusive cursor: account.
+//   - 5: an account's records in snapshot; 0 takes a new one, as of at_us if that is set. Exclusive
+//     cursor: collection, key.
+//   - 6: none; it releases snapshot.
+//   - 7: an account's keys that differ from their state at at_us. A value is existed bool, exists
+//     bool, and the past value. Exclusive cursor: collection, key.
+//   - 8: one byte in place of a page: the progress of erasing the deletion at the log index snapshot.
+//
+// The codes from 0 are ok, invalid_argument, too_large, unauthenticated, permission_denied, not_found,
+// condition_failed, buffer_full, unavailable, outcome_unknown, request_expired, data_corrupt,
+// not_owner and cursor_expired. not_owner tells a client to fetch the routes and retry.
+//
+// # Peer frames
+//
+// Each payload is followed by a u32, which payload_size includes: the payload's CRC-32C, XORed with
+// the frame's type. A mismatch closes the connection, and the sender repeats what was lost.
+//
+// Types 35 to 44 start with shard u32 and epoch u32. A node drops such a frame unless that is the
+// shard's current epoch in its map.
+//
+//   - 32: heartbeat. Payload: map version u64, Unix milliseconds i64, monotonic nanoseconds i64, the
+//     last such value received i64, is watching bool, receiver is silent bool, bucket is stalled bool.
+//   - 33: map. Payload: version u64, ETag bytes; then the stored object, a delta, or nothing.
+//   - 34: report. Payload: nodereport.Report as JSON.
+//   - 35: append. Payload: round u64, durable position, checkpoint, run.
+//   - 36: append reply. Payload: round u64, is accepted bool, needs checkpoint bool, end position, u64
+//     index of the follower's base if accepted, or else of its durable point.
+//   - 37: log query. Payload: nothing more.
+//   - 38: log answer. Payload: base, end and durable position, checkpoint, the witness runs as
+//     list<epoch u32, base position, end position>.
+//   - 39: fetch. Payload: last position, exclusive lowest index u64, an empty run.
+//   - 40: fetch reply. Payload: as fetch, with a run that ends at last, or has no entries.
+//   - 41: hedge. Payload: round u64, base position, run.
+//   - 42: hedge reply. Payload: as append reply.
+//   - 43, 44: backfill and its reply. Payload: as fetch and its reply.
+//   - 45, 46: confirm and its reply. Payload: round u64, monotonic nanoseconds i64, map version u64.
+//
+// # Map frames
+//
+// A node sends each version that it adopts on every link, before any frame of its epochs. It sends up
+// to 8 deltas, each from the version before, and otherwise the stored object. A frame with neither
+// asks for all that follows its version. A node sends that when a heartbeat shows that it has missed a
+// frame, or with version 0 when a delta fails.
+//
+// A delta is an envelope with the magic QDLT around a zstd frame. It is never stored.
+//
+//	delta = digest u64, cluster_id bytes, version u64, controller u64, is_in_sync bool,
+//	        list<step varint, [member]>, shard count x (is_changed bool, [shard]),
+//	        have_losses_changed bool, [list<loss>], has_target_changed bool, [target]
+//
+// A step of 0 is followed by a member. Any other copies the member that many indexes after the last
+// one copied from the earlier version. digest is the XXH64 of every field of the resulting map
+// (computeDigest in internal/control/clustermap/delta.go), and the receiver drops a result that does
+// not match.
+package wire

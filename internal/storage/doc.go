@@ -1,0 +1,85 @@
+package storage
+
+// # Jobs
+//
+//   - Checkpoint: under memory pressure; at 48 MiB of memtables; when a follower cannot
+//     fill its gap; at half to all of --checkpoint-age, or of the node's stream span, whichever comes
+//     first; after 30 s without a write on the node.
+//   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. Runs
+//     before and after the heads are merged apart.
+//   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.
+//   - Merge of the runs of format version 1: once, after the upgrade.
+//   - Erasure: the tables with a deleted account are rewritten without it: a quarter of
+//     --erasure-delay after the deletion; at once when idle or after a takeover.
+//   - History expires: with the first commit after --history-retention, and at most a sixteenth of
+//     that later.
+//   - Replaced tables are deleted: within 30 s, in one request for the node; an export keeps those
+//     that it reads.
+//   - Tables are listed, and orphans deleted: before a new owner's first commit, after a failed job,
+//     and after an erasure on a shard that was taken over.
+//
+// A write's age counts from its commit, also under a new owner, which waits at most a twentieth of
+// --checkpoint-age with an overdue checkpoint.
+//
+// A node merges about 64 MiB at a time, and a new owner first waits a twentieth of --checkpoint-age. A
+// merge records its progress in the manifest after 64 tables of input or 30 s, and the next owner
+// continues from there. Reads use the input runs until the last key range, so the bucket holds both
+// meanwhile. A shard's checkpoints wait while it has 96 runs and a merge is running.
+//
+// An erasure ends the current key range of each merge, and its steps pass those of all merges on the
+// node. It rewrites runs, heads, unfinished merges and history in one commit. It finds the tables by
+// their bounds, which cover every account row. It needs a working bucket and intact tables. A stale
+// owner that writes a table after its successor's listing and then dies leaves an orphan until the
+// next listing.
+//
+// A shard's first heads are built from all of its runs in one job, which a move or an erasure
+// discards. That matters only for a shard that grew large under format version 1.
+//
+// # History
+//
+// Each write has a commit time, in microseconds. It is the owner's clock, or the cluster's median if
+// the two differ by over a second, and it never falls within a shard. It selects what since and --at
+// mean, and no promise depends on it.
+//
+//   - Changes of the last minutes: memtables, and the last 10 s of each checkpoint. Cost: no request.
+//   - Older changes: the tables of each checkpoint, which stay in the manifest for
+//     --history-retention. Cost: two GETs a table, unless it is on disk.
+//   - An account at a past time: its current rows, and the versions that merges keep for the
+//     retention. Cost: about that of an export.
+//
+// History adds no PUT to a checkpoint or merge, except for an account that spans tables or has over 4
+// MiB of replaced versions in one. It adds one compressed copy of the retention's writes to the
+// bucket. Erasing an account reads the metadata of every retained table, and rewrites each that has
+// one of its writes.
+//
+// # Heads
+//
+// A shard's heads are a run of tables with every account's revision and the 10 highest records of each
+// collection, as of one log index. The recent tables hold the log after that index. Both together are
+// the shard's resident tables. A read uses the memtables and the resident tables, and goes on to the
+// older runs only below a collection's floor.
+//
+// The owner rewrites the heads once the recent tables have a sixth of their size, at most once in
+// --checkpoint-age unless the shard is idle. That reads only resident tables, and the history of up to
+// 512 collections whose newest records were deleted. Until then, a list of such a collection costs a
+// GET. A shard has no heads, and is resident whole, while it is smaller than a sixteenth of a table or
+// the heads would hold over two thirds of its records.
+//
+// # Deleted records
+//
+// Tombstones stay in the tables until a merge reaches the oldest run. A list that meets 128 in a row
+// records their range as a gap, and later lists skip it in either direction. One list of an account
+// records at a time, while the others wait for its result; if it times out, the next resumes where it
+// ended. A put splits a gap. A shard remembers 128 gaps for each of 64 accounts, until it moves.
+//
+// # Bounds of a read
+//
+//   - A read on the event loop: 2,048 rows or 2 MiB, from memory and without a lock. Otherwise it runs
+//     in a task.
+//   - Reads in tasks: Just under half as many as there are processors, and at least two, compute at a
+//     time, in turns of 2,048 rows. 32 use the disk.
+//   - A read's life: It ends when its caller cancels it, its timeout passes, its connection closes or
+//     its shard moves. A client that sends no timeout gets 10 s.
+//   - Reads from the bucket: A third of the pending reads and three quarters of their memory. One is
+//     refused with unavailable after waiting 1 s for the bucket's rate limit, and at once if others
+//     have waited 0.5 s.

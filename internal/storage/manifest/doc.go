@@ -1,0 +1,38 @@
+package manifest
+
+// # Stored format
+//
+// The manifest is an envelope (docs/formats.md).
+//
+//	manifest = shard u32, epoch u32, sequence u64, checkpoint, horizon_ms i64, erased_index u64, list<run>,
+//	           cluster_id bytes*, heads_index u64*, heads run*, list<merge>*, history*
+//	merge    = start varint, end varint, next_key key, output run, overflow run
+//	history  = start_index u64, start_time_us i64, list<end_index u64, end_time_us i64, list<run>>
+//	run      = list<table>
+//	table    = epoch varint, number varint, data_size varint, metadata_size varint, row_count varint,
+//	           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
+//	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*, head_row_count varint*
+//	key      = account bytes, collection bytes, name bytes
+//
+//   - epoch is the writer's, and no writer replaces a higher one. sequence rises with each version,
+//     and checkpoint never goes backward.
+//   - Request rows before horizon_ms may have been dropped. Account deletions through erased_index
+//     have been erased.
+//   - The runs are newest first. A run's tables have disjoint, ascending key ranges. root_size is 0
+//     for a table of version 1.
+//   - A merge is an unfinished one, of the runs from start up to end. Its two runs cover the keys
+//     before next_key.
+//   - The history has the runs of each checkpoint after start_index that had a write, the oldest
+//     first.
+//
+// History adds two kinds of row to those of a table. The numbers in their names are big-endian.
+//
+//   - a replaced record or tombstone: (account, 0xff, name). The name is the collection, 0, the key,
+//     0, the replacing write's inverted index (8 bytes) and epoch (4), the row's own inverted index
+//     (8), and 1 for a tombstone or else 0. Revision and value: those of the replaced row.
+//   - commit times, only in a checkpoint's tables: ("", "", 8 zero bytes and the first log index).
+//     Revision and value: the last position; a varint for each entry, the difference from the previous
+//     time.
+//
+// A tombstone with nothing left to hide counts as replaced by itself. Replaced rows that do not fit in
+// the table of their key range form an overflow run, which follows the run that they belong to.

@@ -1,0 +1,82 @@
+// Package table encodes the immutable sorted objects that hold a shard's rows. A table is a
+// sequence of data blocks followed by its metadata: partitions of a few kilobytes, each with a block
+// index, an account directory and a row filter, and a root that indexes the partitions. The manifest
+// has the root's checksum, the root those of the partitions, and they those of the blocks, so every
+// byte that is read is tied to the manifest. The package performs no I/O.
+// docs/formats.md defines the notation below.
+//
+// # Rows
+//
+// A key is three fields of type bytes: account, collection and name. Keys sort bytewise, field by field.
+//
+//   - ("", "", 16 bytes): a recent request. Value: the write's digest u32; the result u16: 0 if
+//     applied, 1 if the account's condition failed, else the failed operation's index + 2.
+//   - (account, "", ""): an account. Value: none; it has the log index of its last deletion, which
+//     hides its rows with a lower index.
+//   - (account, collection, name): a record. Value: the value, or a tombstone.
+//
+// Every row has a revision, and the highest revision of a key wins. An account is deleted if its
+// revision is its deletion. A request's name is its UUIDv7, with the xxHash64 of the account XORed,
+// big-endian, into the last 8 bytes.
+//
+// # Table
+//
+// Data blocks, then the metadata (the partitions and the root), then the root's size as a u32. A block
+// ends once it has 32 KiB before compression, and a partition once it has 8 KiB. A table has up to
+// about a twelfth of the node's memtable limit, between 1 and 64 MiB.
+//
+// A located checksum is the CRC-32C of the bytes, XORed with the upper 32 bits of (((shard << 32 |
+// epoch) * K + number) * K + offset) * K modulo 2^64, where K is 0x9e3779b97f4a7c15 and offset is
+// where the part starts. The manifest has the root's, the root those of the partitions, and a
+// partition those of its blocks. Intact bytes from another offset, table or cluster therefore fail.
+//
+// # Data block
+//
+// The content; one byte, 0 for raw or 1 for a zstd frame; and the located checksum of both. A block is
+// compressed if that saves an eighth of it, unless it is mostly request rows. The content is its rows,
+// a u32 offset for each, and their count as a u32. A row is:
+//
+//   - offset of the account, and of the collection: varint each; a field earlier in the block, shared
+//     by consecutive rows.
+//   - name: bytes.
+//   - epoch, index: varint each.
+//   - value length + 1, or 0 for a tombstone: varint.
+//   - value.
+//
+// # Root and partitions
+//
+// An index is block content with a row for each of several consecutive parts. The row's key is the
+// part's last. Its value is four varints (offset, stored size, decoded size and row count; the last
+// two are 0 for a partition) and the located checksum as a u32.
+//
+// The root is an envelope with the magic QTBL, version 2, around an index of the partitions. A
+// partition is one byte, 1 if it has summaries, and three fields of type bytes:
+//
+//   - index: its data blocks.
+//   - directory: the account rows, a u32 offset for every 16th, and the count of those as a u32. A row
+//     is the length of the prefix shared with its predecessor (varint, 0 at each offset), the rest of
+//     the name (bytes), epoch, index and deletion index (varint each), and the summaries (bytes).
+//     A partition repeats the last account of its predecessor, and a table that continues an account
+//     repeats its row.
+//   - filter: a split-block Bloom filter of the keys in the blocks, with 32-byte groups and 16 bits a
+//     key. row.Key.Hash and internal/storage/table/filter.go define its hashes. An empty filter passes
+//     every key.
+//
+// An account has a summary for each collection with rows in the partition: the low 16 bits of the
+// collection's xxHash64 (u16), the row count (varint), the first name (bytes), the length of the
+// prefix that the last name shares with it (u8), and the rest of the last name (bytes). Both names are
+// cut to 32 bytes. A list reads no block of a run whose names its page does not reach.
+//
+// In version 1 the metadata is one partition, without the first byte, summaries or block checksums, in
+// an envelope of version 1. The footer has its size.
+//
+// # Heads
+//
+// A shard's heads are one more run, with 16 KiB blocks and no filters or summaries. As of the
+// manifest's heads index it repeats the row of every live account and, of each collection, the 10
+// highest records, or as many as fit in 64 KiB. A table is recent if it has a row after that index.
+//
+// A collection with more records also has a floor row. Its name is that of the highest record left
+// out, followed by a zero byte. Its value is one byte, a lower bound of the number of records below
+// it.
+package table

@@ -1,0 +1,113 @@
+// Package sim runs whole clusters of the production core on one thread, in virtual time, over a
+// simulated network and bucket. A seed determines everything, so any failure can be replayed.
+//
+// The checkers see only what crosses a process's boundary: frames, replies and bucket requests.
+// They run in every Cluster, whether RunSeed or a test's script drives it. See docs/testing.md.
+//
+// # What a seed does
+//
+// It draws 3 to 9 nodes, 1 to 4 shards (rarely 16), racks, feeds, each node's commit policy,
+// latencies, and limits so small that flush, checkpoint, compaction, garbage collection and
+// backpressure all happen within seconds. Clients send puts, deletes, batches, conditions, account
+// deletions and reads, retry under one request ID, and sometimes deliver an old copy late or call a
+// former owner. Consumers of the change stream keep any prefix of a reply, pause, and resume from
+// their cursor.
+//
+// Every seed has the first two phases and the last. It draws the others.
+//
+//   - Faults: 4 to 24 s of the faults below, aimed at a shard's participants, the controller or a
+//     feed, at random times or at a step such as a log query, a hedge or a seal. What must hold: If
+//     status says ready 5 s after the last fault began, any one node can be killed, and no shard waits
+//     or loses a write.
+//   - Repair: All faults end. Each ended process is restarted or declared dead. What must hold: P5,
+//     then ready.
+//   - Silent nodes: One to five die silently, sometimes while the surviving follower lags. No operator
+//     acts. What must hold: P5, except on the shards that the guarantees let wait.
+//   - Cut-off owner: It stays paused, throttled, or cut off from its followers, the controller, all
+//     nodes or the bucket. What must hold: P5.
+//   - Isolated minority: It reaches only the bucket. What must hold: P5 on every shard.
+//   - Restarts: A rolling restart, rolling kills or a crash loop. What must hold: P5 from each step,
+//     no loss, and then no node owns over 1.3 times its share, rounded up.
+//   - Quiet: No load. What must hold: Old segments, configurations and members go, and only the
+//     controller's poll of the map remains.
+//   - Copied bucket: Three nodes start on a copy. What must hold: They get no link to the cluster, and
+//     exit.
+//   - Emptied bucket: Every object is removed, then restored. What must hold: Within 30 s writes are
+//     refused and status says why.
+//   - Damaged object: One object of any kind is missing, corrupt, older, newer than the map or another
+//     cluster's, with nodes running or stopped. It is restored later. What must hold: Within 30 s all
+//     shards serve or status names the object. Other shards stay writable, and service returns after
+//     the repair.
+//   - Cold start: All processes are killed 5 s after the last write. They restart together or
+//     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
+//     stream are read from the bucket alone.
+//
+// P5 means that each shard acknowledges a new write within 15 s. A shard whose replicas all ended
+// together gets 30 s if the seed has both a 500 ms bucket and a download window under 20 KB, which is
+// far below a real node's.
+//
+// # Faults
+//
+//   - Process: crash with or without resets, pause, clean stop, drain, restart at the same or another
+//     endpoint, restart of all, a second process of a paused node.
+//   - Operator: true and false declarations of death, --declare-dead-after.
+//   - Network: symmetric, one-way and partial partitions; resets that lose a suffix; lost, late and
+//     repeated frames; full socket buffers; throttled links.
+//   - Clock: one node off by up to a day, or several by up to 2 s.
+//   - Disk: full; cache files corrupt, truncated, removed or exchanged.
+//   - Bucket, for some nodes or all: errors, hangs, slow or lost replies, PUTs and DELETEs applied
+//     late or twice, listings that are not snapshots.
+//
+// # Checks
+//
+// The checkers rebuild each shard's log as a tree with one branch for each epoch, and evaluate it with
+// their own model of an account.
+//
+//   - P1: Every epoch inherits each entry that a reply has relied on. The one exception needs all of:
+//     the entry never reached a gap-free stream prefix or a table, all replicas that held it are dead,
+//     so are its witnesses or the third replica, and a loss report covers it. A running process is
+//     dead only by declaration. A holder that is neither paused nor sees a bucket fault has the entry
+//     in the bucket within 5 s. No loss report appears unless two holders died without a clean seal.
+//   - P2: A read matches a version of its account that is no older than the last one revealed before
+//     it arrived. Conditions and batches match the model. A request ID is in a log once, and a
+//     position never names two entries. No owner answers a request that arrived after a later epoch
+//     began, unless it was falsely declared dead.
+//   - P3: A refused attempt leaves no entry. A reply reveals only entries that the configuration's
+//     commit rule has committed.
+//   - P4: Manifests and maps never go backward. A checkpoint is committed, and later epochs inherit
+//     it. No seal, named table or uncheckpointed segment is deleted. No reply is data_corrupt unless
+//     an object was damaged.
+//   - Changes: Each change is a committed, flushed, whole entry that follows the consumer's last one.
+//     A write is skipped only for a committed deletion of its account, and is never emitted after that
+//     was acknowledged. Times never fall, and loss reports appear once.
+//   - Memory: The log entries that are reachable from a process's core fit the sum of its limits.
+//   - Other: No panic, livelock, malformed frame, second reply or unrequested exit.
+//
+// # Scripts
+//
+// A test can drive a cluster itself, with all checks running. internal/testing/sim/regression_test.go
+// has examples.
+//
+//		c := sim.NewCluster(sim.NewSettings(6), nil) // pass os.Stdout for a trace
+//		defer c.Close()
+//		c.RequireReady()
+//		c.Execute(c.NewPut("account", "key", "value"))
+//		c.GetFollowers(0)[0].CrashSilently()
+//		c.GetOwner(0).CrashSilently()
+//		rows := c.Execute(c.NewGet("account", "key")).GetRows()
+//		err := c.Err() // the first violation
+//
+//	  - Time: RunFor, RunUntil, After, RequireReady, RequireWritable, RequireBalance, WatchMemory.
+//	  - State: GetOwner, GetFollowers, GetWitnesses, GetController, GetConfig, GetMap, GetStatus,
+//	    GetCheckpoint, ListKeys, Coverage.
+//	  - Calls: NewPut, NewGet, NewWrite, NewQuery, FindAccount; Execute (routes and retries), Send (one
+//	    attempt to one process), Wait, NewClient.
+//	  - Processes: Crash, CrashSilently, Pause, Resume, Stop, ResetConnections; Node.Restart,
+//	    Node.RestartElsewhere, Node.ClockOffset.
+//	  - Operator: DeclareDead, Drain, SendAdmin.
+//	  - Objects: GetObject, SetObject, RemoveObject, RestoreObjects, SnapshotBucket.
+//	  - Partitions: Partition, PartitionOneWay, Isolate, then Heal.
+//	  - Single frames and requests: InterceptFrames and InterceptRequests choose Pass, Drop, Hold or
+//	    Duplicate, and for requests also HoldReply, LoseReply, ApplyLate or Hang; then Rule.Release and
+//	    Rule.Remove.
+package sim
