@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -145,8 +144,8 @@ func (s *Shard) selectChanges(query ChangeQuery, entries []record.Entry, endInde
 		if entry.Kind() != record.EntryWrite || entry.TimeUs() < query.SinceUs {
 			continue
 		}
-		switch deletionIndex := s.history.findDeletion(entry); {
-		case deletionIndex <= index:
+		switch deletionIndex := s.history.findNextDeletion(entry); {
+		case deletionIndex == 0:
 			page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
 		case deletionIndex > s.durable.Index:
 			// The deletion hides the write already, but may yet be lost.
@@ -156,18 +155,26 @@ func (s *Shard) selectChanges(query ChangeQuery, entries []record.Entry, endInde
 	return page
 }
 
-func (h *historyState) findDeletion(write record.Entry) uint64 {
+// findNextDeletion returns the log index of the first deletion of write's account after it, or 0. With the
+// last one, an account that is deleted more often than the log is flushed would stall its shard's changes.
+func (h *historyState) findNextDeletion(write record.Entry) uint64 {
 	if len(h.deletions) == 0 {
 		return 0
 	}
-	return h.deletions[string(write.Write().Account)]
+	indexes := h.deletions[string(write.Write().Account)]
+	if offset, _ := slices.BinarySearch(indexes, write.Position().Index+1); offset < len(indexes) {
+		return indexes[offset]
+	}
+	return 0
 }
 
 func (h *historyState) addDeletion(account string, index uint64) {
 	if h.deletions == nil {
-		h.deletions = map[string]uint64{}
+		h.deletions = map[string][]uint64{}
 	}
-	h.deletions[account] = max(h.deletions[account], index)
+	if offset, isKnown := slices.BinarySearch(h.deletions[account], index); !isKnown {
+		h.deletions[account] = slices.Insert(h.deletions[account], offset, index)
+	}
 }
 
 // keepTail keeps the recent entries of a retired memtable, if the shard has a consumer.
@@ -199,6 +206,12 @@ func (s *Shard) expireTails(now time.Duration) {
 	}
 	if erasedIndex > state.prunedIndex {
 		state.prunedIndex = erasedIndex
-		maps.DeleteFunc(state.deletions, func(_ string, index uint64) bool { return index <= erasedIndex })
+		for account, indexes := range state.deletions {
+			if offset, _ := slices.BinarySearch(indexes, erasedIndex+1); offset < len(indexes) {
+				state.deletions[account] = indexes[offset:]
+			} else {
+				delete(state.deletions, account)
+			}
+		}
 	}
 }

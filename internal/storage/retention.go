@@ -75,9 +75,9 @@ type historyState struct {
 	// tails is in log order.
 	tails          []tail
 	keepsTailUntil time.Duration
-	// deletions has the log index of each account's last deletion above prunedIndex: of those applied
+	// deletions has the sorted log indexes of each account's deletions above prunedIndex: of those applied
 	// here, and with hasStoredDeletions of those in the tables too.
-	deletions          map[string]uint64
+	deletions          map[string][]uint64
 	prunedIndex        uint64
 	hasStoredDeletions bool
 }
