@@ -79,11 +79,17 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (Change
 	if options.Wait < 0 {
 		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "wait is %v, but must not be negative", options.Wait)
 	}
+	waitEnd := time.Now().Add(options.Wait)
 	cursor, err := c.resolveCursor(ctx, &options)
 	if err != nil {
 		return ChangePage{}, err
 	}
-	return c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), options.Wait)
+	if cursor.IsOpening() {
+		if page, err := c.openCursor(ctx, cursor); err != nil || options.Wait == 0 {
+			return page, err
+		}
+	}
+	return c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), time.Until(waitEnd))
 }
 
 func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*change.Cursor, error) {
@@ -111,7 +117,7 @@ func (c *Client) openPresent(ctx context.Context, partition, known *change.Curso
 	if present.IsResolved() {
 		return present, nil
 	}
-	_, err := c.gatherChanges(ctx, present, 0, 0)
+	_, err := c.openCursor(ctx, present)
 	return present, err
 }
 

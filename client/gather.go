@@ -29,6 +29,9 @@ const (
 type gathering struct {
 	client *Client
 	cursor *change.Cursor
+	// origin is the cursor's at the start. The first reply ends the cursor's opening, but the shards that
+	// are asked after it, as when the routes change, must still start at their commit point.
+	origin change.Origin
 	// waitEnd is when an empty page is due.
 	waitEnd time.Time
 
@@ -57,9 +60,14 @@ type fetchResult struct {
 	err    error
 }
 
-// gatherChanges advances cursor by up to limit changes. With a limit of 0 it only opens the cursor.
+// openCursor gives the shards of an opening cursor their position, as far as their owners answer.
+func (c *Client) openCursor(ctx context.Context, cursor *change.Cursor) (ChangePage, error) {
+	return c.gatherChanges(ctx, cursor, 0, 0)
+}
+
+// gatherChanges advances cursor by up to limit changes.
 func (c *Client) gatherChanges(ctx context.Context, cursor *change.Cursor, limit int, wait time.Duration) (ChangePage, error) {
-	g := &gathering{client: c, cursor: cursor, waitEnd: time.Now().Add(wait), roomCount: limit, roomBytes: record.MaxPageBytes}
+	g := &gathering{client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), roomCount: limit, roomBytes: record.MaxPageBytes}
 	for isFinished := false; !isFinished; {
 		var err error
 		if isFinished, err = g.gatherFromOwners(ctx, c.routes.Load()); err != nil {
@@ -162,7 +170,8 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 		}
 		first := rand.IntN(len(source.shards))
 		request := g.cursor.NewRequest(slices.Concat(source.shards[first:], source.shards[:first]))
-		request.MaxCount, request.MaxBytes, request.Wait = g.roomCount/max(readyCount, 1)+1, g.roomBytes/max(readyCount, 1)+1, wait
+		request.MaxCount, request.MaxBytes = g.roomCount/max(readyCount, 1)+1, g.roomBytes/max(readyCount, 1)+1
+		request.Origin, request.Wait = g.origin, wait
 		isRetry := source.state == change.Failed
 		source.isFetching = true
 		go func() {
