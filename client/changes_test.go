@@ -146,3 +146,71 @@ func TestRollbackBeginsAfterSlowFailover(t *testing.T) {
 	_, err = rollback.Apply(t.Context(), findAccount(1))
 	expectError(t, err)
 }
+
+// serveLog answers like an owner whose log has scriptedLogLength recent writes.
+func serveLog(request *wiretest.Request) {
+	if parsed, _ := change.ParseRequest(request.Body, scriptedShardCount); parsed.IsOpening() {
+		replyWithSection(request, change.Section{End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: scriptedLogLength + 1}})
+	} else {
+		serveChanges(request)
+	}
+}
+
+// moveShardAfterFirstReply gives shard 1 to node 2, once the client has taken a reply of node 0 and none of node 1.
+func moveShardAfterFirstReply(cluster *wiretest.Cluster) {
+	replyWithSection(cluster.Nodes[0].Receive(), change.Section{State: change.HasMore})
+	second := cluster.Nodes[0].Receive()
+	cluster.Nodes[0].SetHandler(serveLog)
+	cluster.Nodes[2].SetHandler(serveLog)
+	serveLog(second)
+	cluster.Announce(cluster.AssignShards(0, 2))
+}
+
+func TestRollbackBeginsAcrossChangeOfRoutes(t *testing.T) {
+	cluster, c := startConsumer(t)
+	cluster.Nodes[0].SetHandler(nil)
+	var rollback *client.Rollback
+	pending := startCall(t, func(ctx context.Context) (err error) {
+		rollback, err = c.client.BeginRollback(ctx, client.RollbackOptions{At: time.Unix(1, 0), StepTimeout: wiretest.Timeout / 2})
+		return err
+	})
+	moveShardAfterFirstReply(cluster)
+	pending.expect()
+	cluster.Nodes[2].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
+	_, err := rollback.Apply(t.Context(), findAccount(1))
+	expectError(t, err)
+}
+
+func TestNewCursorSkipsEarlierWritesAcrossChangeOfRoutes(t *testing.T) {
+	cluster, c := startConsumer(t)
+	cluster.Nodes[0].SetHandler(nil)
+	var page client.ChangePage
+	pending := startCall(t, func(ctx context.Context) (err error) {
+		page, err = c.client.ReadChanges(ctx, client.ChangeOptions{})
+		return err
+	})
+	moveShardAfterFirstReply(cluster)
+	if pending.expect(); len(page.Changes) > 0 {
+		t.Errorf("a cursor for the present gave %d earlier changes", len(page.Changes))
+	}
+}
+
+func TestRollbackKeepsRacingWriteAtReusedIndex(t *testing.T) {
+	cluster, c := startConsumer(t)
+	cluster.Nodes[0].SetHandler(nil)
+	var result client.RollbackResult
+	pending := startCall(t, func(ctx context.Context) (err error) {
+		result, err = c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
+		return err
+	})
+	replyWithSection(cluster.Nodes[0].Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
+	// Epoch 3 begins with the loss of the entries after index 90.
+	created := record.AppendDifference(nil, record.Difference{ExistsNow: true})
+	cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{
+		{Collection: []byte("posts"), Key: []byte("earlier"), Revision: record.Position{Epoch: 2, Index: 90}, Value: created},
+		{Collection: []byte("posts"), Key: []byte("racing"), Revision: record.Position{Epoch: 3, Index: 92}, Value: created},
+	}})
+	if pending.expect(); result.Deleted.Count != 1 || result.Conflicts.Count != 1 || result.Conflicts.Names[0].Key != "racing" {
+		t.Errorf("the result is %+v, expected one deletion, and a conflict for the key racing", result)
+	}
+}

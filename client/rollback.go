@@ -113,9 +113,9 @@ func (c *Client) RollBackAccount(ctx context.Context, account string, options Ro
 }
 
 // Apply rolls back one account, atomically if the difference fits in one write. With an error, the
-// result has what was written before it. An account that does not exist now gives ErrNotFound. A deletion
-// erases the history before it, so an account that was deleted and written again since the time loses all
-// its records, like one that was created since.
+// result has what was written before it. An account that does not exist now, or is deleted between two
+// of the writes, gives ErrNotFound. A deletion erases the history before it, so an account that was deleted
+// and written again between the time and the start loses all its records, like one that was created since.
 func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, error) {
 	none := RecordNames{Names: []RecordName{}}
 	result := RollbackResult{Account: account, Restored: none, Deleted: none, Conflicts: none}
@@ -125,19 +125,19 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 		return result, record.Errorf(record.CodeUnavailable, "shard %d was not serving when the rollback began", start.Shard)
 	}
 	for {
-		step, err := r.applyStep(ctx, &query, start.NextIndex)
+		step, err := r.applyStep(ctx, &query, record.Position{Epoch: start.OpeningEpoch, Index: start.NextIndex - 1})
 		if err != nil {
 			return result, err
 		}
 		if step.addTo(&result); !step.hasMore {
 			return result, nil
 		}
-		query.Collection, query.Key = []byte(step.last.Collection), []byte(step.last.Key)
+		query.Collection, query.Key, query.CursorRevision = step.last.Collection, step.last.Key, step.last.Revision
 	}
 }
 
 // applyStep reads the page again whenever another write has come between the read and its own write.
-func (r *Rollback) applyStep(ctx context.Context, query *record.Query, firstConflictIndex uint64) (rollbackStep, error) {
+func (r *Rollback) applyStep(ctx context.Context, query *record.Query, start record.Position) (rollbackStep, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
 	defer cancel()
 	for {
@@ -145,7 +145,7 @@ func (r *Rollback) applyStep(ctx context.Context, query *record.Query, firstConf
 		if err != nil {
 			return rollbackStep{}, err
 		}
-		step, err := planRollbackStep(string(query.Account), &page, firstConflictIndex)
+		step, err := planRollbackStep(string(query.Account), &page, start)
 		if err == nil && len(step.write.Operations) > 0 && !r.options.DryRun {
 			_, err = r.client.Write(ctx, step.write)
 		}
@@ -159,13 +159,13 @@ func (r *Rollback) applyStep(ctx context.Context, query *record.Query, firstConf
 type rollbackStep struct {
 	write     Write
 	conflicts []RecordName
-	last      RecordName
+	last      record.Row
 	hasMore   bool
 }
 
 // planRollbackStep makes the write fail if any of its keys is written after the page was read. A record's
 // revision shows that. An absent key has none, so it needs the revision of the whole account.
-func planRollbackStep(account string, page *record.Page, firstConflictIndex uint64) (rollbackStep, error) {
+func planRollbackStep(account string, page *record.Page, start record.Position) (rollbackStep, error) {
 	step, valueBytes := rollbackStep{write: Write{Account: account}, hasMore: page.HasMore}, 0
 	for _, row := range page.Rows {
 		difference, err := record.ParseDifference(row.Value)
@@ -177,7 +177,7 @@ func planRollbackStep(account string, page *record.Page, firstConflictIndex uint
 			break
 		}
 		name := RecordName{string(row.Collection), string(row.Key)}
-		if step.last = name; row.Revision.Index >= firstConflictIndex {
+		if step.last = row; row.Revision.IsAfter(start) {
 			step.conflicts = append(step.conflicts, name)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -38,13 +39,9 @@ func (f *fixture) getEngineTimeUs() int64 {
 	return f.getWallTimeMs()*1000 + (record.RequestIDLifetime - f.requestLifetime).Microseconds()
 }
 
-// mayHaveExpired reports whether a write after the log index is older than the retention. A checkpoint
-// that ends with other entries expires with its last write.
+// mayHaveExpired reports whether a write after the log index is older than the retention.
 func (r *modelRun) mayHaveExpired(index uint64) bool {
 	limitUs := r.getEngineTimeUs() + time.Millisecond.Microseconds() - r.config.HistoryRetention.Microseconds()
-	for index > 0 && (index == uint64(len(r.log)) || r.log[index].Kind() != record.EntryWrite) {
-		index--
-	}
 	return r.config.HistoryRetention == 0 || slices.ContainsFunc(r.log[index:], func(entry record.Entry) bool {
 		return entry.Kind() == record.EntryWrite && entry.TimeUs() <= limitUs
 	})
@@ -133,53 +130,115 @@ func (r *modelRun) listDifferences(account []byte, index int) (rows []record.Row
 
 // readPast returns the rows of all pages of query. The log must not change meanwhile.
 func (f *fixture) readPast(query record.Query) (rows []record.Row, failure *record.Error) {
-	query.Timeout = record.MaxQueryTimeout
 	for hasMore := true; hasMore && failure == nil; {
 		var page record.Page
-		isDone := false
-		f.shard.ReadPast(&query, storage.Caller{}, func(encoded []byte, result *record.Error) {
-			page, _ = record.ParsePage(encoded, nil)
-			failure, isDone = result, true
-		})
-		f.waitUntil("the read ends", func() bool { return isDone })
-		if rows, hasMore = append(rows, page.Rows...), page.HasMore; hasMore {
-			last := page.Rows[len(page.Rows)-1]
-			query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
-		}
+		page, failure = f.readPastPage(&query)
+		rows, hasMore = append(rows, page.Rows...), page.HasMore
 	}
 	return rows, failure
 }
 
-// checkPast compares an export or a difference as of a random write's time with the model.
-func (r *modelRun) checkPast() {
-	query := record.Query{Kind: pick(r.random, record.QueryExport, record.QueryDifference), Account: r.generateQuery().Account, Limit: r.keyCount}
+// readPastPage also moves query to the next page, if there is one.
+func (f *fixture) readPastPage(query *record.Query) (page record.Page, failure *record.Error) {
+	isDone := false
+	query.Timeout = record.MaxQueryTimeout
+	f.shard.ReadPast(query, storage.Caller{}, func(encoded []byte, result *record.Error) {
+		page, _ = record.ParsePage(encoded, nil)
+		failure, isDone = result, true
+	})
+	if f.waitUntil("the read ends", func() bool { return isDone }); page.HasMore {
+		last := page.Rows[len(page.Rows)-1]
+		query.Collection, query.Key, query.CursorRevision, query.Snapshot = last.Collection, last.Key, last.Revision, page.Snapshot
+	}
+	return page, failure
+}
+
+// checkPast compares each page of an export or a difference as of a random write's time with the model.
+func (r *modelRun) checkPast() { r.checkPastPages(func() {}) }
+
+// checkPastPages calls interleave between the pages.
+func (r *modelRun) checkPastPages(interleave func()) {
+	query := record.Query{Kind: pick(r.random, record.QueryExport, record.QueryDifference), Account: r.generateQuery().Account}
 	if query.AtUs = pick(r.random, r.log...).TimeUs(); query.AtUs == 0 {
 		return
 	}
 	query.AtUs -= r.random.Int64N(2)
 	index := slices.IndexFunc(r.log, func(entry record.Entry) bool { return entry.TimeUs() > query.AtUs })
-	if r.getState(); index < 0 {
+	if index < 0 {
 		index = len(r.log)
 	}
-	expected := r.states[index][string(query.Account)].listRows()
+	// A deletion after startIndex ends the read.
+	startIndex := index
 	if query.Kind == record.QueryDifference {
-		expected = r.listDifferences(query.Account, index)
+		startIndex = len(r.log)
 	}
-	_, exists := r.getState()[string(query.Account)]
-	isDeleted, entryCount := !exists || query.Kind == record.QueryExport && hasDeletion(r.log[index:], query.Account), len(r.log)
-	switch actual, failure := r.readPast(query); {
+	for r.checkPastPage(&query, index, startIndex) {
+		// An owner replies only once its log is committed, so no takeover drops what a page has shown.
+		r.markDurable()
+		interleave()
+	}
+}
+
+// checkPastPage reports whether query has another page that can be checked.
+func (r *modelRun) checkPastPage(query *record.Query, index, startIndex int) bool {
+	query.Limit = pick(r.random, 1+r.keyCount/10, r.keyCount)
+	current, exists := r.getState()[string(query.Account)]
+	past := r.states[index][string(query.Account)]
+	expected := record.Page{Rows: past.listRows(), Revision: past.revision}
+	if query.Kind == record.QueryDifference {
+		expected = record.Page{Rows: r.listDifferences(query.Account, index), Revision: current.revision}
+	}
+	expected.Rows = slices.DeleteFunc(expected.Rows, func(next record.Row) bool {
+		return joinKey(next.Collection, next.Key) <= joinKey(query.Collection, query.Key)
+	})
+	isDeleted, entryCount := !exists || hasDeletion(r.log[startIndex:], query.Account), len(r.log)
+	switch actual, failure := r.readPastPage(query); {
 	case len(r.log) != entryCount:
 		// A write that was being evaluated has changed the expected result.
 	case failure == nil && !isDeleted:
-		if actual, expected := describeResult(record.Page{Rows: actual}, nil), describeResult(record.Page{Rows: expected}, nil); actual != expected {
+		// A page may end before its limit, and the revision of an export may be unknown.
+		if expected.HasMore = actual.HasMore; actual.HasMore {
+			expected.Rows = expected.Rows[:min(len(expected.Rows), len(actual.Rows))]
+		}
+		if query.Kind == record.QueryExport && actual.Revision.IsZero() && past.revision != current.revision {
+			expected.Revision = record.Position{}
+		}
+		if actual, expected := describeResult(actual, nil), describeResult(expected, nil); actual != expected {
 			r.tb.Fatalf("query kind %d of %s at index %d returned\n%s\nexpected\n%s", query.Kind, query.Account, index, actual, expected)
 		}
+		return actual.HasMore
 	case failure == nil:
 		r.tb.Fatalf("query kind %d at index %d found %s, which was deleted later", query.Kind, index, query.Account)
 	case failure.Code == record.CodeUnavailable && r.bucket.failureRatio > 0:
-	case failure.Code == record.CodeNotFound && (isDeleted || len(expected) == 0):
+	case failure.Code == record.CodeNotFound && (isDeleted || query.Kind == record.QueryExport && len(past.records) == 0):
 	case failure.Code == record.CodeCursorExpired && r.mayHaveExpired(uint64(index)):
 	default:
 		r.tb.Fatalf("query kind %d of %s at index %d failed: %v", query.Kind, query.Account, index, failure)
+	}
+	return false
+}
+
+// TestHistoryMatchesModelBetweenPages puts writes, deletions, takeovers, merges and erasures between the pages of a read.
+func TestHistoryMatchesModelBetweenPages(t *testing.T) {
+	for seed := range *seedCount / 3 {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			r, stepCount := newModelRun(t, seed), 0
+			takeSteps := func() {
+				for range pick(r.random, 1, 1, 5, 30) {
+					r.takeStep()
+					r.consumeChanges()
+					stepCount++
+				}
+				if r.random.IntN(20) == 0 {
+					r.advance(4 * time.Second)
+				}
+			}
+			for stepCount < 700 {
+				if takeSteps(); len(r.log) > 0 {
+					r.checkPastPages(takeSteps)
+				}
+			}
+		})
 	}
 }

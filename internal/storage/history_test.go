@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,22 +98,52 @@ func TestCompressibleIntervalsAreLoadedWithinMemory(t *testing.T) {
 	}
 }
 
-func TestPastExportFailsIfAccountIsRecreatedBetweenPages(t *testing.T) {
-	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
-	position := f.write("alice", newPut("1", nil), newPut("2", nil))
-	secondPage := newGet("alice", "1")
-	secondPage.Kind, secondPage.Limit, secondPage.AtUs, secondPage.Snapshot = record.QueryExport, 1, f.log[0].TimeUs(), position.Index+1
-	if rows, failure := f.readPast(secondPage); failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {
-		t.Fatalf("the second page has the rows %v and the failure %v, expected the key 2", rows, failure)
+func TestPastReadFailsIfAccountIsRecreatedBetweenPages(t *testing.T) {
+	for _, kind := range []record.QueryKind{record.QueryExport, record.QueryDifference} {
+		f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+		f.write("alice", newPut("1", nil), newPut("2", nil))
+		f.advance(time.Second)
+		f.write("alice", newPut("1", []byte("bad")), newPut("2", []byte("bad")))
+		query := record.Query{Kind: kind, Account: []byte("alice"), Limit: 1, AtUs: f.log[0].TimeUs()}
+		_, firstFailure := f.readPastPage(&query)
+		// A rollback writes between its pages.
+		f.write("alice", newPut("1", nil))
+		if rows, failure := f.readPast(query); firstFailure != nil || failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {
+			t.Fatalf("the second page of query kind %d has the rows %v after the failures %v and %v, expected the key 2", kind, rows, firstFailure, failure)
+		}
+		f.write("alice")
+		f.checkpoint()
+		f.write("alice", newPut("1", nil))
+		_, failure := f.readPast(query)
+		expectCode(t, failure, record.CodeNotFound)
+		// The erasure also removes the deletion from the runs.
+		f.markDurable()
+		f.waitUntil("the account is erased", func() bool { return f.owner.engine.GetStats().ErasureCount > 0 })
+		f.takeOver()
+		_, failure = f.readPast(query)
+		expectCode(t, failure, record.CodeNotFound)
 	}
-	f.write("alice")
-	f.checkpoint()
-	f.write("alice", newPut("1", nil))
-	_, failure := f.readPast(secondPage)
-	expectCode(t, failure, record.CodeNotFound)
-	// The erasure also removes the deletion from the runs.
-	f.markDurable()
-	f.waitUntil("the account is erased", func() bool { return f.owner.engine.GetStats().ErasureCount > 0 })
-	_, failure = f.readPast(secondPage)
-	expectCode(t, failure, record.CodeNotFound)
+}
+
+func TestRepeatedDeletionsOfOneAccountDoNotStallChanges(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+	query := storage.ChangeQuery{MaxCount: 1000, MaxBytes: 1 << 20}
+	var expected, actual []record.Position
+	for range 4 {
+		expected = append(expected, f.write("bob", newPut("1", nil)))
+		f.write("alice", newPut("1", nil))
+		f.markDurable()
+		// The last deletion is never durable when the consumer asks.
+		f.write("alice")
+		page, failure := f.shard.ReadChanges(query)
+		expectCode(t, failure, record.CodeOK)
+		for _, entry := range page.Entries {
+			actual = append(actual, entry.Position())
+		}
+		query.AfterIndex = page.EndIndex
+	}
+	// The consumer waits at the third deletion, which the fourth hides.
+	if !slices.Equal(actual, expected[:3]) {
+		t.Fatalf("the changes are %v, expected %v", actual, expected[:3])
+	}
 }

@@ -40,8 +40,8 @@ const (
 
 // Source is a shard that this node serves.
 type Source interface {
-	// GetCommitIndex returns an index at or above that of every write that this owner has acknowledged.
-	GetCommitIndex() uint64
+	// GetCommitPosition returns a position at or after that of every write that this owner has acknowledged.
+	GetCommitPosition() record.Position
 	ReadChanges(query storage.ChangeQuery) (storage.ChangePage, *record.Error)
 	// RequestConfirmation starts a round, which IsConfirmed once followers have shown that no later epoch had begun.
 	RequestConfirmation() (round uint64)

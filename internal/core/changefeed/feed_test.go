@@ -25,7 +25,10 @@ type fakeShard struct {
 	isCutOff     bool
 }
 
-func (s *fakeShard) GetCommitIndex() uint64      { return s.durableIndex }
+func (s *fakeShard) GetCommitPosition() record.Position {
+	return record.Position{Epoch: 1, Index: s.durableIndex}
+}
+
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }
 
@@ -158,8 +161,8 @@ func TestStaleOwnerGivesNoPresentPosition(t *testing.T) {
 	for _, section := range f.expectReply(2 * confirmationTimeout).Sections {
 		f.cursor.Consume(&section, 0)
 	}
-	if positions := f.cursor.Positions; positions[0].NextIndex != 0 || positions[1].NextIndex != 6 {
-		t.Errorf("the positions are %+v, expected none and 6", positions)
+	if positions := f.cursor.Positions; positions[0].NextIndex != 0 || positions[1] != (change.Position{Shard: 1, NextIndex: 6, OpeningEpoch: 1}) {
+		t.Errorf("the positions are %+v, expected none, and index 6 after epoch 1", positions)
 	}
 }
 

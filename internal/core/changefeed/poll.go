@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -87,7 +86,10 @@ func (p *poll) readShard(source Source, position change.Position, losses []clust
 	section := change.Section{End: position}
 	switch {
 	case p.IsOpening():
-		section.End.NextIndex = cmp.Or(position.NextIndex, source.GetCommitIndex()+1)
+		if position.NextIndex == 0 {
+			committed := source.GetCommitPosition()
+			section.End.OpeningEpoch, section.End.NextIndex = committed.Epoch, committed.Index+1
+		}
 		return section
 	case position.NextIndex > 0:
 		query.AfterIndex = position.NextIndex - 1

@@ -31,7 +31,7 @@ func (h *Host) FindChangeSource(id record.ShardID) (changefeed.Source, *record.E
 	}
 }
 
-func (s changeSource) GetCommitIndex() uint64 { return s.commitIndex }
+func (s changeSource) GetCommitPosition() record.Position { return s.log.GetPosition(s.commitIndex) }
 
 func (s changeSource) ReadChanges(query storage.ChangeQuery) (storage.ChangePage, *record.Error) {
 	return s.store.ReadChanges(query)

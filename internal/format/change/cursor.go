@@ -30,6 +30,9 @@ type Position struct {
 	NextIndex uint64
 	// LossEpoch is the epoch of the last loss report that is consumed.
 	LossEpoch record.Epoch
+	// OpeningEpoch is that of the entry before NextIndex, right after a cursor for the present is opened. A
+	// loss reuses indexes, so it takes both to tell which writes came later. The public form omits it.
+	OpeningEpoch record.Epoch
 }
 
 // Origin is where a consumer began.

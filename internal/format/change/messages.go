@@ -108,11 +108,14 @@ func (c *Cursor) Consume(section *Section, itemCount int) {
 
 func appendPosition(dst []byte, position Position) []byte {
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(position.Shard)), position.NextIndex)
-	return codec.AppendUvarint(dst, uint64(position.LossEpoch))
+	return codec.AppendUvarint(codec.AppendUvarint(dst, uint64(position.LossEpoch)), uint64(position.OpeningEpoch))
 }
 
 func readPosition(d *codec.Decoder) Position {
-	return Position{Shard: record.ShardID(d.ReadUvarint()), NextIndex: d.ReadUvarint(), LossEpoch: record.Epoch(d.ReadUvarint())}
+	return Position{
+		Shard: record.ShardID(d.ReadUvarint()), NextIndex: d.ReadUvarint(),
+		LossEpoch: record.Epoch(d.ReadUvarint()), OpeningEpoch: record.Epoch(d.ReadUvarint()),
+	}
 }
 
 // AppendRequest appends the encoding of request.

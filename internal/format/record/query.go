@@ -73,6 +73,9 @@ type Query struct {
 	IfNotRevision Position
 	// AtUs, unless 0, is the Unix time in microseconds as of which a QueryExport or QueryDifference reads.
 	AtUs int64
+	// CursorRevision, in a later page of a QueryDifference, is the cursor's Row.Revision. The query gives
+	// CodeNotFound if the account was deleted after it. It is encoded only with AtUs.
+	CursorRevision Position
 	// Timeout is how long the caller waits for the reply. 0 selects the owner's default.
 	Timeout time.Duration
 }
@@ -88,6 +91,9 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	}
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(dst, query.Start), query.End), query.KeysOnly)
 	dst = codec.AppendUvarint(AppendPosition(dst, query.IfNotRevision), uint64(query.AtUs))
+	if query.AtUs != 0 {
+		dst = AppendPosition(dst, query.CursorRevision)
+	}
 	// Rounding up keeps a short timeout from selecting the default.
 	timeoutMs := (min(max(query.Timeout, 0), MaxQueryTimeout) + time.Millisecond - 1).Milliseconds()
 	return codec.AppendUvarint(dst, uint64(timeoutMs))
@@ -102,7 +108,9 @@ func ParseQuery(encoded []byte) (Query, error) {
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
-		query.IfNotRevision, query.AtUs = ReadPosition(&d), int64(d.ReadUvarint())
+		if query.IfNotRevision, query.AtUs = ReadPosition(&d), int64(d.ReadUvarint()); query.AtUs != 0 {
+			query.CursorRevision = ReadPosition(&d)
+		}
 		query.Timeout = time.Duration(min(d.ReadUvarint(), uint64(MaxQueryTimeout.Milliseconds()))) * time.Millisecond
 	}
 	if d.Finish() != nil {

@@ -22,6 +22,9 @@ func TestQueryRoundTrips(t *testing.T) {
 			KeysOnly: rapid.Bool().Draw(t, "keysOnly"), IfNotRevision: rapid.Make[record.Position]().Draw(t, "ifNotRevision"),
 			AtUs: rapid.Int64().Draw(t, "atUs"), Timeout: time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
 		}
+		if query.AtUs != 0 {
+			query.CursorRevision = rapid.Make[record.Position]().Draw(t, "cursorRevision")
+		}
 		parsed, err := record.ParseQuery(record.AppendQuery(nil, &query))
 		expectSame(t, []any{parsed, err}, []any{query, nil})
 	})

@@ -18,8 +18,8 @@ const (
 // keyHistory is what the rows and versions of one key say about a past log index.
 type keyHistory struct {
 	key row.Key
-	// last is the key's newest put or delete.
-	last record.Position
+	// first and last are the key's oldest and newest put or delete in the scanned layers.
+	first, last record.Position
 	// The revision of past is zero if no row is that old.
 	past, current recordState
 }
@@ -66,6 +66,9 @@ func (p *pastScan) advanceVersions() error {
 func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Position) {
 	if next.Revision.Index < p.deletionIndex {
 		return
+	}
+	if h.first.IsZero() || h.first.IsAfter(next.Revision) {
+		h.first = next.Revision
 	}
 	h.last = record.MaxPosition(h.last, record.MaxPosition(next.Revision, replacement))
 	if next.Revision.Index <= p.index && next.Revision.IsAfter(h.past.revision) {
@@ -146,18 +149,14 @@ func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
 	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
 }
 
-// openScan starts after the query's cursor, or at it with includesCursor.
-func (w *pastWriter) openScan(layers []layer, includesCursor bool) error {
+// openScan starts after the query's cursor.
+func (w *pastWriter) openScan(layers []layer) error {
 	query := w.Query
-	firstName, firstVersion := query.Key, (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
-	if !includesCursor {
-		// The versions of the cursor's own key continue with a zero byte.
-		firstName, firstVersion.Name[len(firstVersion.Name)-1] = row.GetSuccessor(query.Key), 1
-	}
+	firstVersion := (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
 	newScan := func(bounds row.Range) *scan {
 		return &scan{source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit}
 	}
-	rows := newScan(getAccountRange(query.Account, query.Collection, firstName))
+	rows := newScan(getAccountRange(query.Account, query.Collection, query.Key))
 	inputs := []row.Iterator{}
 	for index := range w.view.Memtables {
 		inputs = append(inputs, w.view.Memtables[index].IterateRows(&rows.bounds, false, 0))
@@ -171,7 +170,23 @@ func (w *pastWriter) openScan(layers []layer, includesCursor bool) error {
 	if err := w.scan.advanceRows(); err != nil {
 		return err
 	}
-	return w.scan.advanceVersions()
+	if err := w.scan.advanceVersions(); err != nil || len(query.Collection) == 0 {
+		return err
+	}
+	return w.skipCursor()
+}
+
+// skipCursor fails if the write that the previous page showed for its last key is gone. That reveals a
+// deletion of the account since then, even after the erasure has removed the deletion itself.
+func (w *pastWriter) skipCursor() error {
+	switch h, err := w.readNextKey(); {
+	case err != nil:
+		return err
+	case h != nil && (h.past.exists || !h.first.IsZero() && !h.first.IsAfter(w.Query.CursorRevision)):
+		return nil
+	default:
+		return errAccountNotFound
+	}
 }
 
 func (v *View) listReplacedRows() (rows []row.Row) {
@@ -193,24 +208,10 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 	return h, nil
 }
 
-// openExport fails if the previous page's last record is gone. That shows a deletion of the account
-// since then, even after the erasure has removed the deletion itself.
-func (w *pastWriter) openExport(layers []layer) error {
-	isContinued := len(w.Query.Collection) > 0
-	if err := w.openScan(layers, isContinued); err != nil || !isContinued {
-		return err
-	}
-	h, err := w.readNextKey()
-	if err == nil && (h == nil || !h.past.exists) {
-		return errAccountNotFound
-	}
-	return err
-}
-
 // writePastRecords gives the page the account's revision at the index if the page shows it, and otherwise zero.
 func (w *pastWriter) writePastRecords(layers []layer) error {
 	var highest record.Position
-	err := w.openExport(layers)
+	err := w.openScan(layers)
 	for err == nil && !w.hasMore {
 		var h *keyHistory
 		if h, err = w.readNextKey(); h == nil {
@@ -246,7 +247,7 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 	} else if count > 0 {
 		olderRuns = w.listRunsAfter(layers[count-1])
 	}
-	err := w.openScan(layers[:count], false)
+	err := w.openScan(layers[:count])
 	for isAtEnd := false; err == nil && !isAtEnd && !w.hasMore; {
 		var batch []*keyHistory
 		if batch, isAtEnd, err = w.readChangedKeys(); err == nil && len(olderRuns) > 0 {
