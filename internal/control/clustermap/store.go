@@ -141,7 +141,7 @@ func LoadOrCreate(ctx context.Context, client bucket.Client, self Identity, shar
 	if len(stored.Shards) != shardCount {
 		return Stored{}, fmt.Errorf("the cluster in this bucket has %d shards, but this node is configured for %d", len(stored.Shards), shardCount)
 	}
-	return stored, register(ctx, client, self)
+	return stored, register(ctx, client, self.Incarnation)
 }
 
 func create(ctx context.Context, client bucket.Client, founder Identity, shardCount int, remains []bucket.ObjectInfo) (_ Stored, err error) {

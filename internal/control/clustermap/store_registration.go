@@ -21,17 +21,42 @@ var registrationFormat = codec.Format{Magic: "QREG", Version: 1}
 
 func getRegistrationKey(process Incarnation) string { return RegistrationKeyPrefix + process.String() }
 
-func register(ctx context.Context, client bucket.Client, self Identity) error {
-	encoded := registrationFormat.End(codec.AppendBytes(registrationFormat.Begin(nil), self.ID), 0)
-	return client.Create(ctx, getRegistrationKey(self.Incarnation), encoded)
+// encodeRegistration gives each renewal its own content, and so its own ETag. Nothing decodes it.
+func encodeRegistration(renewalCount uint64) []byte {
+	return registrationFormat.End(codec.AppendUint64(registrationFormat.Begin(nil), renewalCount), 0)
+}
+
+func register(ctx context.Context, client bucket.Client, self Incarnation) error {
+	return client.Create(ctx, getRegistrationKey(self), encodeRegistration(0))
+}
+
+// RenewRegistration changes the ETag of the registration of self, and returns it. renewalCount must
+// rise with each call. An outdated expectedETag costs two more requests.
+func RenewRegistration(ctx context.Context, client bucket.Client, self Incarnation, renewalCount uint64, expectedETag string) (string, error) {
+	for {
+		etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), getRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
+		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
+		if !isConflict {
+			return etag, err
+		}
+		expectedETag = conflict.Current.ETag
+	}
+}
+
+// ReadRegistrationETag returns "" if the bucket lacks the registration of process.
+func ReadRegistrationETag(ctx context.Context, client bucket.Client, process Incarnation) (string, error) {
+	object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityMap), getRegistrationKey(process), bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return "", nil
+	}
+	return object.ETag, err
 }
 
 // CheckRegistration returns ErrUnregistered if the bucket lacks the registration of process.
 func CheckRegistration(ctx context.Context, client bucket.Client, process Incarnation) error {
-	key := getRegistrationKey(process)
-	_, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityMap), key, bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, key)
+	etag, err := ReadRegistrationETag(ctx, client, process)
+	if err == nil && etag == "" {
+		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, getRegistrationKey(process))
 	}
 	return err
 }

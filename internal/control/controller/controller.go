@@ -32,9 +32,10 @@ type Config struct {
 	IsInSync bool
 	// InitialNodeCount, unless 0, is how many nodes a new cluster waits for.
 	InitialNodeCount int
-	// DeclareDeadAfter, unless 0, declares a node dead once it has been down that long. It trades
-	// P1 and P2 for availability on the shards that wait, because the node may only be paused.
-	// Turn it on only where silence proves death. See journal/commit-policy.md.
+	// DeclareDeadAfter, unless 0, declares a node dead once it has reached neither the controller nor
+	// the bucket for that long, and for at least MinDeclareDeadAfter. It trades P1 and P2 for
+	// availability on the shards that wait, because the node may only be paused. Turn it on only
+	// where silence proves death. See journal/automatic-declaration.md.
 	DeclareDeadAfter time.Duration
 
 	Bucket        bucket.Client
@@ -55,6 +56,7 @@ type Controller struct {
 	target          targetTracker
 	streams         map[clustermap.Incarnation]*streamCheck
 	streamReadCount int
+	liveness        liveness
 	// loads has each shard's average requests a second.
 	loads []float64
 
@@ -71,10 +73,14 @@ type Controller struct {
 
 // New returns a Controller that has heard from no node.
 func New(config Config, executor task.Executor, current clustermap.Stored) *Controller {
+	if config.DeclareDeadAfter > 0 {
+		config.DeclareDeadAfter = max(config.DeclareDeadAfter, MinDeclareDeadAfter)
+	}
 	return &Controller{
 		config: config, executor: executor, current: current, members: membership.NewTracker(config.Self, config.DeclareDeadAfter),
 		target:  targetTracker{initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(), departureTimes: map[string]time.Duration{}},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
+		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},
 	}
 }
 
@@ -87,6 +93,7 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	c.target.recordDepartures(now, current.Map)
 	c.current, c.isDue = current, true
 	c.forgetStreams()
+	c.updateRegistrations()
 	c.endPending()
 }
 
@@ -113,6 +120,7 @@ func (c *Controller) ListFailures() (failures []status.Failure) {
 func (c *Controller) Tick() {
 	c.expireReports()
 	c.decayLoads()
+	c.maybeRenewRegistration()
 	c.isDue = true
 }
 
@@ -124,7 +132,8 @@ func (c *Controller) Advance(isCandidate bool) {
 	}
 	c.isDue = false
 	view := membership.View{
-		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard, GetStream: c.getStreamState,
+		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
+		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence,
 	}
 	if !isCandidate && (c.IsActing() || !view.HasMajority()) {
 		c.members.ResetTimers()

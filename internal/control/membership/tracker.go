@@ -48,6 +48,9 @@ type View struct {
 	IsHeard func(clustermap.Incarnation) bool
 	// GetStream returns what is known of the log stream of a member that is not up.
 	GetStream func(clustermap.Incarnation) StreamState
+	// GetBucketSilence returns for how long a member that is down has not renewed its registration,
+	// while this process could renew its own.
+	GetBucketSilence func(clustermap.Incarnation) time.Duration
 }
 
 // StreamState says whether a log stream ends in a seal, and whether its segments are deleted.
@@ -73,12 +76,12 @@ type Tracker struct {
 
 // history is what a Tracker remembers of a member beyond the map.
 type history struct {
-	healthy, down, quarantined Timer
-	links                      linkHistory
+	healthy, silent, quarantined Timer
+	links                        linkHistory
 }
 
 // NewTracker returns the Tracker of the process self. declareDeadAfter, unless 0, declares a member
-// dead once it has been down that long.
+// dead once it has been silent that long, both on the network and in the bucket.
 func NewTracker(self clustermap.Incarnation, declareDeadAfter time.Duration) *Tracker {
 	return &Tracker{self: self, declareDeadAfter: declareDeadAfter, histories: map[clustermap.Incarnation]*history{}, returnTimes: map[string]time.Duration{}}
 }
@@ -213,6 +216,7 @@ func (d *decider) applyRequests() {
 // reviewMembers ends quarantines, marks up the members that are healthy again, and marks others
 // dead where that is safe or configured. cutOff has the members that still have a broken link.
 func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
+	mayDeclare := d.declareDeadAfter > 0 && d.hasHalfOfNodes()
 	for index := range d.next.Members {
 		member := &d.next.Members[index]
 		if member.State == clustermap.Dead {
@@ -223,9 +227,8 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		if h.links.wasEvicted {
 			quarantine = evictionQuarantine
 		}
-		// A process that hears nobody is probably the one that is cut off, and could serve no shard alone.
 		// A running member can contest only a map that is stored.
-		h.down.Update(d.Now, isDown && d.Map.GetState(id) == clustermap.Down && len(d.Supporters) > 1)
+		h.silent.Update(d.Now, mayDeclare && !isReporting && d.Map.GetState(id) == clustermap.Down)
 		h.healthy.Update(d.Now, isDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)
@@ -238,10 +241,23 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 			d.setState(id, clustermap.Up, "it is reachable again")
 		case d.GetStream(id).IsCollected && (!d.next.IsNewest(index) || member.IsDecommissioned) && !d.Map.IsReferenced(id):
 			d.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
-		case d.declareDeadAfter > 0 && !isReporting && h.down.HasLasted(d.Now, d.declareDeadAfter):
+		case h.silent.HasLasted(d.Now, d.declareDeadAfter) && d.GetBucketSilence(id) >= d.declareDeadAfter:
 			d.setState(id, clustermap.Dead, "it was silent for longer than --declare-dead-after")
 		}
 	}
+}
+
+// hasHalfOfNodes reports whether the supporters are no fewer than the other nodes that may be running.
+// Unlike the election, it counts the nodes that are down, since a minority can have marked them so.
+// A single process could serve no shard.
+func (d *decider) hasHalfOfNodes() bool {
+	otherCount := 0
+	for member := range d.next.NewestMembers() {
+		if member.State != clustermap.Dead && d.Supporters.Find(member.Incarnation) == nil {
+			otherCount++
+		}
+	}
+	return len(d.Supporters) >= max(otherCount, 2)
 }
 
 // isFlapping reports whether a node that returns now must be quarantined. At most a third of the

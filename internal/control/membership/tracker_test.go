@@ -31,6 +31,7 @@ func newFixture(t *testing.T, memberCount int) *fixture {
 	}
 	m.IndexMembers()
 	view := View{Now: time.Hour, Map: m, GetStream: func(clustermap.Incarnation) StreamState { return StreamState{} }}
+	view.GetBucketSilence = func(clustermap.Incarnation) time.Duration { return time.Hour }
 	return &fixture{Tracker: NewTracker(1, 0), View: view, t: t, fillReport: func(clustermap.Incarnation, *nodereport.Report) {}}
 }
 
@@ -202,6 +203,20 @@ func TestTimeInIsolationDoesNotCountTowardDeath(t *testing.T) {
 		if state := f.Map.GetState(3); state != expected {
 			t.Fatalf("member 3 is %v, expected %v", state, expected)
 		}
+	}
+}
+
+func TestTimeOfReportingDoesNotCountTowardDeath(t *testing.T) {
+	f := newFixture(t, 3)
+	f.declareDeadAfter = 4 * reportInterval
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = sender == 3 }
+	f.expectEviction(3)
+	for range 10 {
+		f.decide()
+	}
+	f.silent = processes{3}
+	if f.decide(); f.Map.GetState(3) != clustermap.Down {
+		t.Errorf("member 3 is %v after one missing report, expected %v", f.Map.GetState(3), clustermap.Down)
 	}
 }
 

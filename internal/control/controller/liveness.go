@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// A process that the map shows as down renews its registration in the bucket, which proves that it is
+// alive to a controller that cannot hear it. The controller renews its own before each read of the
+// others, and counts their silence in those renewals. A bucket that is slow or rejects PUTs therefore
+// delays a declaration as much as it delays the proof. See journal/automatic-declaration.md.
+const (
+	renewalInterval = time.Second
+	// MinDeclareDeadAfter covers a process's next poll of the map and its first renewal.
+	MinDeclareDeadAfter = 10 * time.Second
+)
+
+// liveness has this process's renewals, and what it has read of those of the members that are down.
+type liveness struct {
+	etag          string
+	renewalCount  uint64
+	isRenewing    bool
+	nextRenewalAt time.Duration
+	registrations map[clustermap.Incarnation]*registration
+}
+
+// registration is a version of a member's registration.
+type registration struct {
+	isReading bool
+	etag      string
+	// readCount reads have found etag. The first ended at firstReadAt, and the last began at lastReadAt.
+	readCount               int
+	firstReadAt, lastReadAt time.Duration
+}
+
+// getBucketSilence implements membership.View.GetBucketSilence.
+func (c *Controller) getBucketSilence(member clustermap.Incarnation) time.Duration {
+	found := c.liveness.registrations[member]
+	if found == nil || found.readCount < 2 {
+		return 0
+	}
+	return min(time.Duration(found.readCount-1)*renewalInterval, found.lastReadAt-found.firstReadAt)
+}
+
+// isWatchingRegistration reports whether this process may come to declare member dead.
+func (c *Controller) isWatchingRegistration(member clustermap.Incarnation) bool {
+	return c.config.DeclareDeadAfter > 0 && c.IsActing() && c.current.GetState(member) == clustermap.Down
+}
+
+// updateRegistrations follows a new map.
+func (c *Controller) updateRegistrations() {
+	registrations := c.liveness.registrations
+	maps.DeleteFunc(registrations, func(member clustermap.Incarnation, _ *registration) bool { return !c.isWatchingRegistration(member) })
+	for index := range c.current.Members {
+		if member := c.current.Members[index].Incarnation; c.isWatchingRegistration(member) && registrations[member] == nil {
+			registrations[member] = &registration{}
+		}
+	}
+}
+
+// maybeRenewRegistration does not depend on Config.DeclareDeadAfter, which may differ on the controller.
+func (c *Controller) maybeRenewRegistration() {
+	l, now := &c.liveness, c.executor.Now()
+	if l.isRenewing || now < l.nextRenewalAt || len(l.registrations) == 0 && c.current.GetState(c.config.Self) != clustermap.Down {
+		return
+	}
+	l.isRenewing, l.nextRenewalAt = true, now.Truncate(renewalInterval)+renewalInterval
+	l.renewalCount++
+	renewalCount, expectedETag := l.renewalCount, l.etag
+	c.executor.Spawn(func(ctx context.Context) func() {
+		etag, err := clustermap.RenewRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.config.Self, renewalCount, expectedETag)
+		return func() {
+			if l.isRenewing = false; err != nil {
+				c.config.Logger.Warn("renewing the registration failed", "error", err)
+				return
+			}
+			l.etag = etag
+			for index := range c.current.Members {
+				c.maybeReadRegistration(c.current.Members[index].Incarnation)
+			}
+		}
+	})
+}
+
+func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
+	known, startedAt := c.liveness.registrations[member], c.executor.Now()
+	if known == nil || known.isReading {
+		return
+	}
+	known.isReading = true
+	c.executor.Spawn(func(ctx context.Context) func() {
+		etag, err := clustermap.ReadRegistrationETag(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), member)
+		return func() {
+			switch known.isReading = false; {
+			case err != nil:
+				c.config.Logger.Warn("reading a registration failed", "incarnation", member, "error", err)
+			case known.readCount == 0 || etag != known.etag:
+				*known = registration{etag: etag, readCount: 1, firstReadAt: c.executor.Now()}
+			default:
+				known.readCount, known.lastReadAt = known.readCount+1, startedAt
+			}
+		}
+	})
+}
