@@ -149,3 +149,9 @@ bad links, the one with the most first, until no link is broken and nobody has t
 | Slow links count only if one member in 20 explains them, and not for a member that acknowledges 1,000 writes a second | Kept, because the cascades above began without them |
 
 The slow-link, overload and cut-off-controller scripts pass unchanged. Capped links were not measured again on separate machines.
+
+### A quarantined follower
+
+Seed 416680: in a cluster of three, an owner's links carried 1,000 bytes a second, and it stayed for over 15 s. One follower had just
+returned from an eviction. The graph left out the links of quarantined members, on the assumption that they have no roles, so the owner had only one
+slow link for those 20 s. The graph now asks the map whether the member has a role.

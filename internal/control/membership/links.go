@@ -118,8 +118,13 @@ func (d *decider) buildLinkGraphs() (broken, slow linkGraph, stalled []clusterma
 		state := d.next.GetState(member)
 		return state == clustermap.Up || state == clustermap.Down && (d.Supporters.Find(member) != nil || slices.Contains(redirected, member))
 	}
+	// A quarantined member's links matter only while it fills a role that no other member can.
+	cachedHasRoles := map[clustermap.Incarnation]bool{}
 	hasRoles := func(member clustermap.Incarnation) bool {
-		return d.isUp(member) && !d.next.FindMember(member).IsQuarantined
+		if _, isCached := cachedHasRoles[member]; !isCached {
+			cachedHasRoles[member] = d.isUp(member) && (!d.next.FindMember(member).IsQuarantined || d.Map.IsNeeded(member))
+		}
+		return cachedHasRoles[member]
 	}
 	add := func(graph linkGraph, counts func(clustermap.Incarnation) bool, sender, receiver clustermap.Incarnation) {
 		if counts(sender) && counts(receiver) {
