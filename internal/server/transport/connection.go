@@ -168,7 +168,7 @@ func (c *Connection) write() {
 	if c.isClosed {
 		return
 	}
-	count, err := c.socket.write(c.output[c.writtenBytes:])
+	count, err := c.socket.write(c.output[c.writtenBytes:], &c.loop.cipherBuffer)
 	if err != nil {
 		c.fail(err)
 		return

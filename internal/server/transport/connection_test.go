@@ -61,6 +61,10 @@ func TestFramesOfAllSizesEchoAndFreeTheirBuffers(t *testing.T) {
 		f.check(<-written)
 		f.waitUntil("the large input buffer is freed", func() bool { return s.connection.partial == nil })
 		f.waitUntil("the large output buffer is freed", func() bool { return s.connection.output == nil })
+		f.waitUntil("the ciphertext buffer is freed", func() bool {
+			cipher := s.connection.socket.cipher
+			return cipher == nil || cap(cipher.output) == 0
+		})
 	})
 }
 

@@ -138,10 +138,15 @@ func (s *Socket) read(dst []byte, maxBytes int, scratch *[]byte) ([]byte, error)
 }
 
 // write returns how much of data it has taken. With TLS, some of that may remain unwritten.
-func (s *Socket) write(data []byte) (takenBytes int, err error) {
+// scratch holds the ciphertext, and the socket keeps only what the kernel does not take.
+func (s *Socket) write(data []byte, scratch *[]byte) (takenBytes int, err error) {
 	if s.secure == nil {
 		takenBytes, _, err = s.transfer(unix.SYS_SENDTO, data)
 		return takenBytes, err
+	}
+	isShared := len(s.cipher.output) == 0
+	if isShared {
+		s.cipher.output = (*scratch)[:0]
 	}
 	if len(s.cipher.output) < readBytes && len(data) > 0 {
 		if takenBytes, err = s.secure.Write(data[:min(len(data), readBytes)]); err != nil {
@@ -149,7 +154,17 @@ func (s *Socket) write(data []byte) (takenBytes int, err error) {
 		}
 	}
 	count, _, err := s.transfer(unix.SYS_SENDTO, s.cipher.output)
-	s.cipher.output = append(s.cipher.output[:0], s.cipher.output[count:]...)
+	if isShared {
+		*scratch = s.cipher.output
+	}
+	switch unwritten := s.cipher.output[count:]; {
+	case len(unwritten) == 0:
+		s.cipher.output = nil
+	case isShared:
+		s.cipher.output = slices.Clone(unwritten)
+	default:
+		s.cipher.output = append(s.cipher.output[:0], unwritten...)
+	}
 	return takenBytes, err
 }
 
