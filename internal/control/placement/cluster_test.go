@@ -200,7 +200,7 @@ func (c *cluster) requireTarget() {
 	p := newSelector(c.Map, c.Loads)
 	for id := range record.ShardID(len(c.Map.Shards)) {
 		actual, expected := toRoles(c.Map, c.Map.Shards[id].Current()), p.resolveTarget(id)
-		if p.isExposed(actual.replicas, actual.replicas[0]) {
+		if p.sharesFeed(actual.replicas, actual.replicas[0]) {
 			// The witnesses of such an owner must be off its feed.
 			expected.witnesses = actual.witnesses
 		}

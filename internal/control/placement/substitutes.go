@@ -111,7 +111,7 @@ func (p *selector) chooseGoal(s *shardState) roles {
 	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
 		isTarget, usage := node == s.target.replicas[0], p.ownedLimits.classify(p.ownedCounts[node])
 		return rank{
-			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), toPenalty(p.isExposed(replicas, node)), toPenalty(!isTarget),
+			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), toPenalty(p.sharesFeed(replicas, node)), toPenalty(!isTarget),
 			usage.excess, toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]), p.ownedWeights[node],
 		}
 	}))
@@ -148,15 +148,15 @@ func (p *selector) fillReplicas(s *shardState, replicas nodeSet, candidates []in
 
 // wouldOwn reports whether node in slot may be the only replica that is alone on its feed.
 func (t topology) wouldOwn(replicas nodeSet, slot, node int) bool {
-	areOthersExposed := t.isExposed(replicas, replicas[(slot+1)%len(replicas)])
-	return !t.isExposed(replicas, node) && (areOthersExposed || slot == 0 && replicas.countNodes() < MinReplicaCount)
+	doOthersShareFeed := t.sharesFeed(replicas, replicas[(slot+1)%len(replicas)])
+	return !t.sharesFeed(replicas, node) && (doOthersShareFeed || slot == 0 && replicas.countNodes() < MinReplicaCount)
 }
 
-// chooseWitnesses keeps a majority of them off the feed of an exposed owner.
+// chooseWitnesses keeps a majority of them off the feed of an owner that shares it with a follower.
 func (p *selector) chooseWitnesses(s *shardState, replicas nodeSet) nodeSet {
-	witnesses, isExposed := emptySet, p.isExposed(replicas, replicas[0])
+	witnesses, sharesFeed := emptySet, p.sharesFeed(replicas, replicas[0])
 	isUnsafe := func(node int) bool {
-		return isExposed && p.feeds[node] == p.feeds[replicas[0]] && countSharing(p.feeds, witnesses, node) >= p.witnessCount/2
+		return sharesFeed && p.feeds[node] == p.feeds[replicas[0]] && countSharing(p.feeds, witnesses, node) >= p.witnessCount/2
 	}
 	getRank := func(node int) rank {
 		usage := p.replicaLimits.classify(p.witnessCounts[node])

@@ -141,7 +141,7 @@ func (p *targetPlanner) improveWitnesses(index int) bool {
 
 // mayOwn reports whether node is in replicas, and is alone on its feed if any of them is.
 func (t topology) mayOwn(replicas nodeSet, node int) bool {
-	isAlone := func(replica int) bool { return replica != noNode && !t.isExposed(replicas, replica) }
+	isAlone := func(replica int) bool { return replica != noNode && !t.sharesFeed(replicas, replica) }
 	return node != noNode && replicas.contains(node) && (isAlone(node) || !slices.ContainsFunc(replicas[:], isAlone))
 }
 

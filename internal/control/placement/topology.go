@@ -152,8 +152,8 @@ func countSharing(labels []int, set nodeSet, node int) (count int) {
 	return count
 }
 
-// isExposed reports whether owner shares a feed with a follower, so that a write can be acknowledged on one feed.
-func (t topology) isExposed(replicas nodeSet, owner int) bool {
+// sharesFeed reports whether owner shares a feed with a follower, so that a write can be acknowledged on one feed.
+func (t topology) sharesFeed(replicas nodeSet, owner int) bool {
 	return countSharing(t.feeds, replicas, owner) > 0
 }
 
@@ -165,5 +165,5 @@ func (t topology) getOverlap(set nodeSet, node int) int {
 // getReplicaOverlap ranks node as the replica in slot: by racks, by feeds, and then by the exposure of the first replica.
 func (t topology) getReplicaOverlap(replicas nodeSet, slot, node int) int {
 	replicas[slot] = node
-	return 2*t.getOverlap(replicas, node) + toPenalty(t.isExposed(replicas, replicas[0]))
+	return 2*t.getOverlap(replicas, node) + toPenalty(t.sharesFeed(replicas, replicas[0]))
 }
