@@ -177,8 +177,7 @@ func newListCall(account, collection string, options ListOptions, deadline time.
 
 func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 	// A longer call gets the owner's default for each attempt.
-	const maxAttemptTimeout = 10 * time.Second
-	if query.Timeout = time.Until(cmp.Or(deadline, noDeadline)); query.Timeout > maxAttemptTimeout {
+	if query.Timeout = time.Until(cmp.Or(deadline, noDeadline)); query.Timeout > record.DefaultQueryTimeout {
 		query.Timeout = 0
 	}
 	if err := query.Validate(); err != nil {

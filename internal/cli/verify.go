@@ -19,8 +19,6 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-const verifyAttemptCount = 8
-
 // VerifyCommand reads a cluster's objects and reports those that are missing or damaged. It needs
 // no running node and changes nothing.
 type VerifyCommand struct {
@@ -50,7 +48,7 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 	}
 	defer store.Close()
 	check := new(bucketCheck)
-	check.Client, check.Shard = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: verifyAttemptCount}, c.Shard
+	check.Client, check.Shard = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: bucket.JobAttemptCount}, c.Shard
 	stopProgress := newProgressLine(streams.Error).start(check.formatProgress)
 	report, err := check.buildReport(ctx)
 	stopProgress()

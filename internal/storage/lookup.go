@@ -52,7 +52,7 @@ func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error))
 			done(lookup, nil)
 		}
 	}
-	p.start(defaultReadTimeout)
+	p.start(record.DefaultQueryTimeout)
 }
 
 func (l *Lookup) prepare() (tableRead, *record.Error) {

@@ -38,7 +38,7 @@ func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []by
 		}
 		done(r.page, failure)
 	}}
-	task.start(cmp.Or(query.Timeout, defaultReadTimeout))
+	task.start(cmp.Or(query.Timeout, record.DefaultQueryTimeout))
 }
 
 func (r *pastRead) prepare() (tableRead, *record.Error) {

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// defaultReadTimeout ends the reads of callers that name no timeout and cannot cancel.
-	defaultReadTimeout = 10 * time.Second
 	// readQueueTimeout is how long a read's GET may wait for the bucket's rate limit.
 	readQueueTimeout = time.Second
 	// readFailureLifetime is how long a failed read is reported if no other uses the bucket.

@@ -19,7 +19,7 @@ import (
 
 const (
 	// The first requests fail soon, because a flag may be wrong. Later ones outlast about a minute of errors.
-	firstAttemptCount, laterAttemptCount = 8, 160
+	firstAttemptCount, laterAttemptCount = bucket.JobAttemptCount, 160
 
 	parallelShardCount = 256
 	parallelTableCount = 16

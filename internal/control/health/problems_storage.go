@@ -9,13 +9,13 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 const (
-	// Above about slowPutLatency nodes flush more often, and above about maxPutLatency they refuse writes.
+	// Above about slowPutLatency nodes flush more often.
 	slowPutLatency = 1700 * time.Millisecond
-	maxPutLatency  = 4400 * time.Millisecond
 	// maxFailedPercent of reads, or of writes, may fail without being a problem.
 	maxFailedPercent = 1
 
@@ -103,7 +103,7 @@ func (d *diagnosis) checkBucketLatency() {
 	var slowest time.Duration
 	rated := warning
 	nodes := d.listReporters(func(report *nodereport.Report) bool {
-		if slowest = max(slowest, report.PutLatency); report.IsFlushTooSlow || report.PutLatency > maxPutLatency {
+		if slowest = max(slowest, report.PutLatency); report.IsFlushTooSlow || report.PutLatency > logstream.PlannedDeadline {
 			rated = blockingCritical
 		}
 		return report.PutLatency > slowPutLatency

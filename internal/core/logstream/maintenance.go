@@ -18,8 +18,6 @@ const (
 	DefaultTrimInterval = time.Minute
 	// earlyTrimBytes of new segments bring the next deletion forward, to bound a busy node's garbage.
 	earlyTrimBytes = 256 << 20
-	// maxMaintenanceAttemptCount bounds the attempts of a request of a trim or an audit.
-	maxMaintenanceAttemptCount = 8
 )
 
 // maintenance is the state of a Writer's trims and audits. At most one of them runs at a time.
@@ -68,7 +66,7 @@ func (w *Writer) selectBound() lowerBound {
 // startMaintenance audits the stream and, unless bound is nil, trims it. New damage postpones the
 // trim, so that it is reported before a higher bound makes it harmless.
 func (w *Writer) startMaintenance(bound *lowerBound) {
-	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(maxMaintenanceAttemptCount), w.config.Stream.ID}
+	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), w.config.Stream.ID}
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
 	w.executor.Spawn(func(ctx context.Context) func() {

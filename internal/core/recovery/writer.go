@@ -11,8 +11,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-const maxDeleteAttempts = 10
-
 // AnswerWriter keeps this process's answers in the bucket while the map shows it as down.
 type AnswerWriter struct {
 	manager *Manager
@@ -84,7 +82,7 @@ func replaceAnswers(ctx context.Context, config *Config, answers []StoredAnswer,
 	key := logstream.GetAnswersKey(config.Self)
 	if len(answers) == 0 {
 		// A bucket that denies deletes must not block later answers. The stream's collection deletes what is left.
-		if err := config.Bucket.WithMaxAttempts(maxDeleteAttempts).Delete(ctx, []string{key}); err != nil {
+		if err := config.Bucket.WithMaxAttempts(bucket.JobAttemptCount).Delete(ctx, []string{key}); err != nil {
 			config.Logger.Warn("deleting stored answers failed", "error", err)
 		}
 		return "", nil

@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/record/recordtest"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -183,15 +184,4 @@ func (f *fixture) expectLogEnd(expected record.Position) {
 	}
 }
 
-func at(epoch record.Epoch, index uint64) record.Position {
-	return record.Position{Epoch: epoch, Index: index}
-}
-
-// newRun returns a run with one entry without a body for each of epochs.
-func newRun(previous record.Position, epochs ...record.Epoch) record.Run {
-	run := record.Run{Previous: previous}
-	for _, epoch := range epochs {
-		run.Entries = append(run.Entries, record.NewEntry(at(epoch, run.End().Index+1), record.EntryStart, nil))
-	}
-	return run
-}
+var at, newRun = recordtest.NewPosition, recordtest.NewRun

@@ -9,20 +9,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/record/recordtest"
 )
-
-func at(epoch record.Epoch, index uint64) record.Position {
-	return record.Position{Epoch: epoch, Index: index}
-}
-
-// newRun returns a run with one entry without a body for each of epochs.
-func newRun(previous record.Position, epochs ...record.Epoch) record.Run {
-	run := record.Run{Previous: previous}
-	for _, epoch := range epochs {
-		run.Entries = append(run.Entries, record.NewEntry(at(epoch, run.End().Index+1), record.EntryStart, nil))
-	}
-	return run
-}
 
 // checkLog compares log with model, which holds the entry of index i at i-1 and is never trimmed.
 func checkLog(t *testing.T, log *Log, model []record.Entry, maxBytes int64) {
@@ -88,13 +76,13 @@ func TestLogMatchesModelAndNeverChangesEarlierRuns(t *testing.T) {
 
 func TestChainFollowsPredecessorsAndSkipsStaleRuns(t *testing.T) {
 	// Epoch 1 wrote indexes 1 to 4, and epoch 2 took over after index 2.
-	runs := []record.Run{newRun(at(0, 0), 1, 1, 1), newRun(at(1, 2), 2, 2), newRun(at(1, 3), 1), newRun(at(2, 3), 2, 2, 2)}
+	runs := []record.Run{recordtest.NewRun(recordtest.NewPosition(0, 0), 1, 1, 1), recordtest.NewRun(recordtest.NewPosition(1, 2), 2, 2), recordtest.NewRun(recordtest.NewPosition(1, 3), 1), recordtest.NewRun(recordtest.NewPosition(2, 3), 2, 2, 2)}
 	for seed := range uint64(20) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(runs), reflect.Swapper(runs))
-		c := NewChain(at(2, 5))
+		c := NewChain(recordtest.NewPosition(2, 5))
 		for c.MaybePrependAny(runs) {
 		}
-		if actual, expected := c.GetRun().Entries, newRun(at(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
+		if actual, expected := c.GetRun().Entries, recordtest.NewRun(recordtest.NewPosition(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: the chain is %v, expected %v", seed, actual, expected)
 		}
 	}
@@ -129,7 +117,7 @@ func TestChunkReuseNeverOverwritesLiveOrSharedEntries(t *testing.T) {
 			log.ReleaseChunks(pool)
 			reuseCount += len(pool.free)
 		default:
-			log.Append(log.CopyEntry(newEntry(at(step, log.end.Index+1)), pool), 0)
+			log.Append(log.CopyEntry(newEntry(recordtest.NewPosition(step, log.end.Index+1)), pool), 0)
 		}
 	}
 	if checkEntries(shared); reuseCount == 0 {
