@@ -108,7 +108,7 @@ func (l *link) takeDueBatch() (source *chunk, batch []byte, delay time.Duration)
 	}
 	now := time.Now()
 	delay = l.lastBatchTime.Add(minBatchInterval).Sub(now)
-	if l.isDelayed = delay > 0 && l.isBatchWorthWaitingFor(); l.isDelayed {
+	if l.isDelayed = delay > 0 && l.shouldDelayBatch(); l.isDelayed {
 		return nil, nil, delay
 	}
 	if source, batch = l.takeBatch(); l.calls.unsentBytes == 0 {
@@ -117,8 +117,8 @@ func (l *link) takeDueBatch() (source *chunk, batch []byte, delay time.Duration)
 	return source, batch, 0
 }
 
-// isBatchWorthWaitingFor requires the mutex.
-func (l *link) isBatchWorthWaitingFor() bool {
+// shouldDelayBatch requires the mutex.
+func (l *link) shouldDelayBatch() bool {
 	return l.calls.inFlightCount >= busyCallCount && l.calls.unsentBytes < chunkBytes
 }
 
@@ -227,7 +227,7 @@ func (l *link) deliver(answers []answeredCall) {
 	l.budget.successCount.Add(successCount)
 	l.resumeDeferred()
 	l.recordProgress()
-	if l.isDelayed && !l.isBatchWorthWaitingFor() {
+	if l.isDelayed && !l.shouldDelayBatch() {
 		l.sendSignal.notify()
 	}
 	l.mutex.Unlock()

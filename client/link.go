@@ -92,7 +92,7 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 		k.fail(l.errMemoryFull, nil)
 	default:
 		isSenderNeeded := l.calls.unsentBytes == 0
-		if l.hold(k); l.isDelayed && !l.isBatchWorthWaitingFor() {
+		if l.hold(k); l.isDelayed && !l.shouldDelayBatch() {
 			isSenderNeeded, l.isDelayed = true, false
 		}
 		l.mutex.Unlock()

@@ -210,7 +210,7 @@ func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 	}
 }
 
-func TestPeerIsNotBlamedForLateOutboundFrames(t *testing.T) {
+func TestLateOutboundFramesAreNotAttributedToPeer(t *testing.T) {
 	f := newFixture(t)
 	for range 4 * slowRoundTrip / heartbeatInterval {
 		f.advance(heartbeatInterval)

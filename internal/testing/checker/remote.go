@@ -28,7 +28,7 @@ type Recording struct {
 	Ledger     bench.Ledger
 	// Mismatches are the wrong answers to the background load.
 	Mismatches []bench.Mismatch
-	// LossReports are those made while recording. Later ones excuse nothing.
+	// LossReports are those made while recording. Later ones permit no loss.
 	LossReports []status.LossReport
 }
 

@@ -1,5 +1,5 @@
 // Package guarantee restates the limits of docs/guarantees.md for the simulator and the black-box
-// checker. It shares no code with package quorum, so a change there cannot excuse itself.
+// checker. It shares no code with package quorum, so a change there cannot weaken the check.
 package guarantee
 
 import "slices"

@@ -66,7 +66,7 @@ type Process struct {
 	// deferred holds the events that fell due during a pause.
 	deferred []func()
 	// disturbanceCount counts pauses and faulty bucket requests in progress, and lastDisturbedAt is
-	// when the last one ended. They excuse the process from the flush deadline.
+	// when the last one ended. They exempt the process from the flush deadline.
 	disturbanceCount int
 	lastDisturbedAt  time.Duration
 

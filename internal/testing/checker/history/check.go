@@ -28,7 +28,7 @@ var (
 
 // Check returns nil if a linearizable store with atomic, exactly-once writes and rising revisions
 // could have produced the history. It returns one error, and prefers those that a lost write cannot
-// cause, so a caller that excuses a loss hides no other defect.
+// cause, so a caller that permits a loss hides no other defect.
 func (a *Account) Check(timeout time.Duration) error {
 	steps, retryErr := a.resolveSteps()
 	valuesErr := checkValues(steps)
