@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
@@ -45,13 +45,20 @@ func TestLedgerAcceptsOnlyLinearizablePages(t *testing.T) {
 	l, id := newLedger(dataSetEndUs), timelineID{a.index, likes}
 	var times [4]int64
 	for index := range times {
-		times[index], _ = l.addWrite(id, 0)
+		times[index] = l.addWrite(id, 0)
 	}
 	const acknowledged, refused, unresolved, concurrent = 0, 1, 2, 3
-	l.resolveWrite(id, acknowledged, true)
-	l.resolveWrite(id, refused, false)
-	acknowledgedCount := l.countAcknowledged()
-	l.resolveWrite(id, concurrent, true)
+	l.resolveWrite(times[acknowledged], true)
+	l.resolveWrite(times[refused], false)
+	expected := l.getExpectation(&a, likes)
+	for index := range 3 * generationSize {
+		if l.resolveWrite(l.addWrite(timelineID{a.index, posts}, 0), true); index == generationSize {
+			l.resolveWrite(times[concurrent], true)
+		}
+	}
+	if count := len(l.newest) + len(l.unresolved) + len(l.acknowledged.writes); count > generationSize {
+		t.Errorf("the ledger has %d entries, expected at most %d", count, generationSize)
+	}
 	newPage := func(newest ...int64) []int64 { return a.appendTimes(newest, likes, a.recordCount, pageLimit) }
 	for name, test := range map[string]struct {
 		page    []int64
@@ -66,30 +73,51 @@ func TestLedgerAcceptsOnlyLinearizablePages(t *testing.T) {
 		"short":                {newPage(times[acknowledged])[:pageLimit-1], false},
 		"skips an aged record": {slices.Delete(a.appendTimes(times[:1:1], likes, a.recordCount, pageLimit+1), 4, 5), false},
 	} {
-		if err := l.checkNewest(&a, likes, acknowledgedCount, test.page); (err == nil) != test.isValid {
+		if err := l.checkNewest(expected, test.page); (err == nil) != test.isValid {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
 
+func TestReportMergesGeneratorsWithinRange(t *testing.T) {
+	start := time.UnixMicro(dataSetEndUs)
+	command := reportCommand{From: start.Add(time.Minute), To: start.Add(3 * time.Minute), Step: time.Minute}
+	for _, latency := range []time.Duration{time.Millisecond, time.Second} {
+		path := filepath.Join(t.TempDir(), "output")
+		command.Files = append(command.Files, path)
+		for minute := range int64(5) {
+			line := &interval{Time: start.Add(time.Duration(minute) * time.Minute)}
+			line.SendDelays.record(0, false)
+			line.Reads.record(latency, false)
+			requireSuccess(t, appendIntervals(path, []*interval{line, {Time: line.Time, Bucket: &bucketStats{Put: 60 * minute * minute}}}))
+		}
+	}
+	total, rows, err := command.mergeFiles()
+	requireSuccess(t, err)
+	if reads := total.requests.Reads; reads.Count != 4 || reads.SlowCount != 2 || reads.getPercentileMs(50) > 2 || reads.getPercentileMs(99) < 1000 {
+		t.Errorf("the reads are %+v, expected two of 1 ms and two of 1 s", reads)
+	}
+	totalRates, _ := total.bucket.computeRates()
+	if rowRates, _ := rows[1].bucket.computeRates(); totalRates.puts != 4 || rowRates.puts != 3 {
+		t.Errorf("the PUT rate is %v, and %v in the first minute, expected 4 and 3", totalRates.puts, rowRates.puts)
+	}
+}
+
 func TestClusterServesDataSetThatWasBuiltInParts(t *testing.T) {
 	ctx, standIn := clustertest.NewContext(t), servertest.Start(t, bucketserver.Config{InMemory: true})
-	options := LoadOptions{Size: Size{Nodes: 3, AccountsPerNode: 500, Shards: 6}, WritesPerNode: 100, Duration: time.Second, Output: filepath.Join(t.TempDir(), "output")}
+	options := LoadOptions{Size: Size{Nodes: 3, AccountsPerNode: 500, Shards: 6}, WritesPerNode: 100, Duration: time.Second, Interval: 100 * time.Millisecond, Output: filepath.Join(t.TempDir(), "output")}
 	for part := range 2 {
 		requireSuccess(t, (&buildCommand{Size: options.Size, Range: ShardRange{part, 2}}).build(ctx, s3store.Config{
 			URL: devcluster.DefaultBucketURL, Endpoint: standIn.URL, AccessKeyID: servertest.Credential, SecretAccessKey: servertest.Credential,
 		}))
 	}
 	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 6, BucketEndpoint: standIn.URL, Environment: devcluster.StandInEnvironment})
-	load := loadCommand{options, wholeDataSet, cluster.GetEndpoints(), standIn.URL, []string{"steady", "history-lists", "history-gets"}}
+	connection := cli.ClientFlags{Endpoint: cluster.GetEndpoints(), Timeout: requestTimeout}
+	load := loadCommand{options, wholeDataSet, connection, standIn.URL, []phaseArgument{{name: "steady"}, {name: "history-lists"}, {name: "history-gets"}}}
 	requireSuccess(t, load.Run(ctx))
-	output, err := os.ReadFile(options.Output)
-	requireSuccess(t, err)
-	for line := range strings.Lines(string(output)) {
-		var result phaseResult
-		if err := json.Unmarshal([]byte(line), &result); err != nil || result.Reads.Count == 0 || result.Reads.FailureCount > 0 {
-			t.Errorf("got %v for the result %s", err, line)
-		}
+	total, _, err := (&reportCommand{Step: time.Second, Files: []string{options.Output}}).mergeFiles()
+	if reads := total.requests.Reads; err != nil || reads.Count == 0 || reads.FailureCount > 0 || total.requests.countPending() != 0 {
+		t.Errorf("the output has %+v and the error %v, expected reads that all succeed", total.requests, err)
 	}
 
 	load.Size.AccountsPerNode *= 2

@@ -23,6 +23,8 @@ const (
 	// historyRatio of the reads are from anywhere in the data set.
 	historyRatio   = 0.003
 	requestTimeout = 20 * time.Second
+	// maxPrintedCount bounds the wrong answers that are described.
+	maxPrintedCount = 100
 )
 
 type requestKind int
@@ -65,9 +67,8 @@ type generator struct {
 	ledger *ledger
 	random *rand.Rand
 
-	pending sync.WaitGroup
-	// wrongAnswer is the first one.
-	wrongAnswer atomic.Pointer[error]
+	pending          sync.WaitGroup
+	wrongAnswerCount atomic.Int64
 }
 
 func newGenerator(cluster *client.Client, size Size, shards ShardRange) *generator {
@@ -75,12 +76,12 @@ func newGenerator(cluster *client.Client, size Size, shards ShardRange) *generat
 }
 
 // sendLoad sends the part of t that belongs to its shards until ctx ends, and waits for the replies.
-func (g *generator) sendLoad(ctx context.Context, t traffic, results *recorder) error {
+func (g *generator) sendLoad(ctx context.Context, t traffic, results *recorder) {
 	drawAccount := bench.NewZipfSampler(g.size.countAccounts(), zipfExponent)
 	if t.isUniform {
 		drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(g.size.countAccounts())) }
 	}
-	for scheduledAt := results.startedAt; ctx.Err() == nil && g.wrongAnswer.Load() == nil; {
+	for scheduledAt := results.startedAt; ctx.Err() == nil; {
 		scheduledAt = scheduledAt.Add(time.Duration(g.random.ExpFloat64() / t.requestsPerSecond * float64(time.Second)))
 		kind, accountIndex := t.drawKind(g.random), drawAccount(g.random)
 		if kind >= kindHistoryList {
@@ -94,15 +95,17 @@ func (g *generator) sendLoad(ctx context.Context, t traffic, results *recorder) 
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
-		results.sendDelays.record(time.Since(scheduledAt), false)
 		g.send(&request{
-			generator: g, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard,
+			generator: g, results: results, interval: results.recordRequest(scheduledAt), kind: kind, scheduledAt: scheduledAt, shard: shard,
 			account: getAccount(accountIndex), name: string(appendAccountName(nil, accountIndex)),
 		})
 	}
-	results.duration = time.Since(results.startedAt)
-	if g.pending.Wait(); g.wrongAnswer.Load() != nil {
-		return *g.wrongAnswer.Load()
+	g.pending.Wait()
+}
+
+func (g *generator) checkAnswers() error {
+	if count := g.wrongAnswerCount.Load(); count > 0 {
+		return fmt.Errorf("%d wrong answers", count)
 	}
 	return nil
 }
@@ -122,6 +125,7 @@ func (g *generator) drawAccountBySize() uint32 {
 type request struct {
 	*generator
 	results     *recorder
+	interval    *interval
 	kind        requestKind
 	scheduledAt time.Time
 	shard       int
@@ -134,13 +138,12 @@ func (g *generator) send(r *request) {
 	g.pending.Add(1)
 	recordIndex := g.random.IntN(r.account.recordCount)
 	r.collection = r.account.getCollection(recordIndex)
-	switch acknowledgedCount := g.ledger.countAcknowledged(); r.kind {
+	switch r.kind {
 	case kindList:
-		r.sendList("", func(timesUs []int64) error {
-			return g.ledger.checkNewest(&r.account, r.collection, acknowledgedCount, timesUs)
-		})
+		expected := g.ledger.getExpectation(&r.account, r.collection)
+		r.sendList("", func(timesUs []int64) error { return g.ledger.checkNewest(expected, timesUs) })
 	case kindGet:
-		newest := g.ledger.listNewest(&r.account, r.collection, acknowledgedCount)
+		newest := g.ledger.getExpectation(&r.account, r.collection).requiredUs
 		r.sendGet(newest[g.random.IntN(len(newest))])
 	case kindHistoryList:
 		r.sendList(string(appendKey(nil, r.account.getTimeUs(recordIndex)+1)), func(timesUs []int64) error {
@@ -158,14 +161,13 @@ func (g *generator) send(r *request) {
 }
 
 func (r *request) sendWrite() {
-	id := timelineID{r.account.index, r.collection}
-	timeUs, index := r.ledger.addWrite(id, r.scheduledAt.UnixMicro())
+	timeUs := r.ledger.addWrite(timelineID{r.account.index, r.collection}, r.scheduledAt.UnixMicro())
 	write := client.Write{Account: r.name, Operations: []client.Operation{{
 		Collection: r.collection.String(), Key: string(appendKey(nil, timeUs)), Value: appendValue(make([]byte, 0, 256), r.account.index, r.collection, timeUs),
 	}}}
 	r.client.WriteAsync(write, r.scheduledAt.Add(requestTimeout), func(_ client.Revision, err error) {
 		if !errors.Is(err, client.ErrOutcomeUnknown) {
-			r.ledger.resolveWrite(id, index, err == nil)
+			r.ledger.resolveWrite(timeUs, err == nil)
 		}
 		r.finish(err, func() error { return nil })
 	})
@@ -200,14 +202,17 @@ func (r *request) checkValue(timeUs int64, value []byte) error {
 	return nil
 }
 
-// finish counts a refusal or a timeout as a failure. Any other error is a wrong answer.
+// faultErrors are refusals and timeouts. Any other error is a wrong answer.
+var faultErrors = []error{client.ErrUnavailable, client.ErrBufferFull, client.ErrOutcomeUnknown}
+
 func (r *request) finish(err error, checkAnswer func() error) {
 	defer r.pending.Done()
-	r.results.record(r.kind, r.shard, r.scheduledAt, err != nil)
+	r.results.recordReply(r, err != nil)
 	if err == nil {
 		err = checkAnswer()
 	}
-	if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrBufferFull) && !errors.Is(err, client.ErrOutcomeUnknown) {
-		r.wrongAnswer.CompareAndSwap(nil, new(fmt.Errorf("wrong answer to a %s of %s in %v: %w", kindNames[r.kind], r.name, r.collection, err)))
+	isWrong := err != nil && !slices.ContainsFunc(faultErrors, func(target error) bool { return errors.Is(err, target) })
+	if isWrong && r.wrongAnswerCount.Add(1) <= maxPrintedCount {
+		report("wrong answer to a %s of %s in %v, shard %d, sent at time %d: %v", kindNames[r.kind], r.name, r.collection, r.shard, r.scheduledAt.UnixMicro(), err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
@@ -120,7 +121,7 @@ type localRunner struct {
 }
 
 func (c *runCommand) runPhases(ctx context.Context, cluster *devcluster.Cluster) error {
-	base, err := newRunner(&c.LoadOptions, wholeDataSet, cluster.GetEndpoints(), cluster.Bucket.URL)
+	base, err := newRunner(&c.LoadOptions, wholeDataSet, client.Options{Endpoints: cluster.GetEndpoints()}, cluster.Bucket.URL)
 	if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func (c *runCommand) runPhases(ctx context.Context, cluster *devcluster.Cluster)
 			return err
 		}
 	}
-	return nil
+	return r.checkAnswers()
 }
 
 // runLocalPhase ends with all nodes running and the cluster ready.

@@ -3,13 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
-	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -91,68 +91,53 @@ type LoadOptions struct {
 	Size          Size          `embed:""`
 	WritesPerNode int           `default:"1000" help:"Writes a second for each node, outside a spike. Each comes with two reads."`
 	Duration      time.Duration `default:"30s" help:"Length of a phase."`
-	Output        string        `placeholder:"FILE" help:"Append each phase's result, with its timeline, to this file as a line of JSON."`
+	Interval      time.Duration `default:"1s" help:"Length of the intervals in which latencies and the stand-in's counts are recorded."`
+	Output        string        `placeholder:"FILE" help:"Append each interval to this file as a line of JSON, for the report command."`
 }
 
 type loadCommand struct {
 	LoadOptions
-	Range    ShardRange `embed:""`
-	Endpoint []string   `required:"" placeholder:"URL" help:"Nodes of the cluster."`
-	StandIn  string     `placeholder:"URL" help:"The stand-in, whose requests are then reported."`
-	Phases   []string   `arg:"" enum:"${load_phases}" help:"Phases to run: ${enum}."`
+	Range      ShardRange      `embed:""`
+	Connection cli.ClientFlags `embed:""`
+	StandIn    string          `placeholder:"URL" help:"The stand-in, whose requests are then reported."`
+	Phases     []phaseArgument `arg:"" help:"Phases to run, each as NAME or NAME:DURATION. The names are ${load_phases}."`
+}
+
+// phaseArgument has a duration of 0 for that of --duration.
+type phaseArgument struct {
+	name     string
+	duration time.Duration
+}
+
+func (a *phaseArgument) UnmarshalText(text []byte) (err error) {
+	name, duration, hasDuration := strings.Cut(string(text), ":")
+	if a.name = name; !slices.Contains(strings.Split(loadPhases, ","), name) {
+		return fmt.Errorf("the phase is %q, expected one of %s", name, loadPhases)
+	}
+	if hasDuration {
+		a.duration, err = time.ParseDuration(duration)
+	}
+	return err
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
-	r, err := newRunner(&c.LoadOptions, c.Range, c.Endpoint, c.StandIn)
+	connection, err := c.Connection.Options()
+	if err != nil {
+		return err
+	}
+	r, err := newRunner(&c.LoadOptions, c.Range, connection, c.StandIn)
 	if err != nil {
 		return err
 	}
 	defer r.client.Close()
-	for _, name := range c.Phases {
-		if err := r.runPhase(ctx, r.newPhase(name)); err != nil {
-			return err
+	for _, argument := range c.Phases {
+		p := r.newPhase(argument.name)
+		p.duration = cmp.Or(argument.duration, p.duration)
+		if err = r.runPhase(ctx, p); err != nil {
+			break
 		}
 	}
-	return nil
-}
-
-// bucketStats is a part of the stand-in's /_admin/stats.
-type bucketStats struct {
-	Put       int64 `json:"put"`
-	Get       int64 `json:"get"`
-	List      int64 `json:"list"`
-	Delete    int64 `json:"delete"`
-	Throttled int64 `json:"throttled"`
-	BytesOut  int64 `json:"bytes_out"`
-}
-
-// countRequestsSince returns nil without a stand-in.
-func countRequestsSince(ctx context.Context, standInURL string, before *bucketStats) (*bucketStats, error) {
-	if standInURL == "" {
-		return nil, nil
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, standInURL+"/_admin/stats", nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	var s bucketStats
-	err = json.NewDecoder(response.Body).Decode(&s)
-	return &bucketStats{
-		s.Put - before.Put, s.Get - before.Get, s.List - before.List, s.Delete - before.Delete, s.Throttled - before.Throttled, s.BytesOut - before.BytesOut,
-	}, err
-}
-
-func appendJSONLine(path string, value any) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(value), file.Close())
+	return errors.Join(err, r.checkAnswers())
 }
 
 func report(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }
@@ -161,11 +146,12 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	var commands struct {
-		Run   runCommand   `cmd:"" default:"withargs" help:"Build the data set unless it exists, and measure a cluster on this machine."`
-		Build buildCommand `cmd:"" help:"Build a range of the data set's shards in a bucket."`
-		Load  loadCommand  `cmd:"" help:"Send the load of a range of shards to a running cluster."`
+		Run    runCommand    `cmd:"" default:"withargs" help:"Build the data set unless it exists, and measure a cluster on this machine."`
+		Build  buildCommand  `cmd:"" help:"Build a range of the data set's shards in a bucket."`
+		Load   loadCommand   `cmd:"" help:"Send the load of a range of shards to a running cluster."`
+		Report reportCommand `cmd:"" help:"Merge the output of a run's generators into latencies and the bucket's bill."`
 	}
-	command := kong.Parse(&commands, kong.Name("aged"), kong.Vars{"load_phases": loadPhases, "local_phases": localPhases},
+	command := kong.Parse(&commands, kong.Name("aged"), kong.Vars{"load_phases": loadPhases, "local_phases": localPhases, "default_endpoint": "none"},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())
 }

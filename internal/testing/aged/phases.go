@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -31,14 +32,14 @@ type runner struct {
 	standInURL string
 }
 
-func newRunner(options *LoadOptions, shards ShardRange, endpoints []string, standInURL string) (*runner, error) {
-	if options.WritesPerNode < 1 {
-		return nil, fmt.Errorf("--writes-per-node is %d, expected at least 1", options.WritesPerNode)
+func newRunner(options *LoadOptions, shards ShardRange, connection client.Options, standInURL string) (*runner, error) {
+	if options.WritesPerNode < 1 || options.Interval <= 0 {
+		return nil, fmt.Errorf("--writes-per-node is %d and --interval is %v, expected positive values", options.WritesPerNode, options.Interval)
 	}
 	if err := shards.check(options.Size); err != nil {
 		return nil, err
 	}
-	cluster, err := client.New(client.Options{Endpoints: endpoints})
+	cluster, err := client.New(connection)
 	if err != nil {
 		return nil, err
 	}
@@ -63,31 +64,65 @@ func (r *runner) newPhase(name string) *phase {
 	return p
 }
 
+// runPhase prints the phase's figures even if it ends early.
 func (r *runner) runPhase(ctx context.Context, p *phase) error {
-	before, err := countRequestsSince(ctx, r.standInURL, &bucketStats{})
-	if err != nil {
-		return err
-	}
-	results := &recorder{startedAt: time.Now(), movedShards: p.movedShards}
+	var usage bucketUsage
+	r.sampleBucket(ctx, time.Now(), usage.addSample)
+	results := &recorder{phase: p, startedAt: time.Now(), intervalLength: r.options.Interval}
 	phaseContext, endPhase := context.WithCancel(ctx)
-	loadErrs := make(chan error, 1)
-	go func() {
+	var tasks sync.WaitGroup
+	var outputErr error
+	tasks.Go(func() { r.sendLoad(phaseContext, p.traffic, results) })
+	tasks.Go(func() {
 		defer endPhase()
-		loadErrs <- r.sendLoad(phaseContext, p.traffic, results)
-	}()
-	if err = p.act(phaseContext); err == nil {
+		outputErr = r.outputIntervals(phaseContext, results)
+	})
+	err := p.act(phaseContext)
+	if err == nil {
 		err = task.Goroutines{}.Sleep(phaseContext, p.duration)
 	}
 	endPhase()
-	if err := errors.Join(<-loadErrs, err); err != nil {
+	tasks.Wait()
+	err = errors.Join(err, outputErr, r.writeOutput(results.takeFinished(false)))
+	r.sampleBucket(ctx, time.Now(), usage.addSample)
+	results.printSummary()
+	// This assumes that each generator has sent as many reads.
+	usage.printSummary(results.total.Reads.Count * int64(r.shards.PartCount))
+	if err != nil {
 		return fmt.Errorf("%s: %w", p.name, err)
 	}
-	result := results.summarize(p.name)
-	if result.Bucket, err = countRequestsSince(ctx, r.standInURL, before); err != nil {
-		return err
+	return nil
+}
+
+// outputIntervals writes the stand-in's counts and the finished intervals at the start of each interval, until ctx ends.
+func (r *runner) outputIntervals(ctx context.Context, results *recorder) (err error) {
+	for err == nil {
+		start := time.Now().Truncate(r.options.Interval).Add(r.options.Interval)
+		if (task.Goroutines{}).Sleep(ctx, time.Until(start)) != nil {
+			break
+		}
+		lines := results.takeFinished(true)
+		r.sampleBucket(ctx, start, func(sample *interval) { lines = append(lines, sample) })
+		err = r.writeOutput(lines)
 	}
-	if result.print(r.shards.PartCount); r.options.Output == "" {
+	return err
+}
+
+// sampleBucket passes the stand-in's counts to add. A stand-in that does not answer costs only that sample.
+func (r *runner) sampleBucket(ctx context.Context, at time.Time, add func(*interval)) {
+	if r.standInURL == "" {
+		return
+	}
+	if stats, err := fetchBucketStats(context.WithoutCancel(ctx), r.standInURL); err != nil {
+		report("the stand-in's counts are unavailable: %v", err)
+	} else {
+		add(&interval{Time: at, Bucket: stats})
+	}
+}
+
+func (r *runner) writeOutput(lines []*interval) error {
+	if r.options.Output == "" {
 		return nil
 	}
-	return appendJSONLine(r.options.Output, result)
+	return appendIntervals(r.options.Output, lines)
 }

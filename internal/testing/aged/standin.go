@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+)
+
+const statsTimeout = 5 * time.Second
+
+// The prices of S3 Standard.
+const (
+	dollarsPerWrite    = 0.005 / 1000
+	dollarsPerRead     = 0.0004 / 1000
+	dollarsPerGiBMonth = 0.023
+	secondsPerMonth    = 730 * 3600
+)
+
+type bucketStats = bucketserver.Stats
+
+func fetchBucketStats(ctx context.Context, standInURL string) (*bucketStats, error) {
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, standInURL+"/_admin/stats", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	var stats bucketStats
+	return &stats, json.NewDecoder(response.Body).Decode(&stats)
+}
+
+// bucketUsage keeps the first and the last of some samples of the stand-in's counts.
+type bucketUsage struct{ first, last *interval }
+
+func (u *bucketUsage) addSample(sample *interval) {
+	if u.first == nil || sample.Time.Before(u.first.Time) {
+		u.first = sample
+	}
+	if u.last == nil || sample.Time.After(u.last.Time) {
+		u.last = sample
+	}
+}
+
+// bucketRates are means for each second.
+type bucketRates struct{ puts, lists, deletes, gets, throttled, readBytes, storedBytes float64 }
+
+func (r bucketRates) countWriteClass() float64 { return r.puts + r.lists + r.deletes }
+
+// computeRates returns 0 seconds without two samples.
+func (u *bucketUsage) computeRates() (rates bucketRates, seconds float64) {
+	if u.first == u.last {
+		return rates, 0
+	}
+	first, last, seconds := u.first.Bucket, u.last.Bucket, u.last.Time.Sub(u.first.Time).Seconds()
+	getRate := func(count int64) float64 { return float64(count) / seconds }
+	return bucketRates{
+		puts: getRate(last.Put - first.Put), lists: getRate(last.List - first.List), deletes: getRate(last.Delete - first.Delete),
+		gets: getRate(last.Get + last.Head - first.Get - first.Head), throttled: getRate(last.Throttled - first.Throttled),
+		readBytes: getRate(last.BytesOut - first.BytesOut), storedBytes: getRate(last.StoredBytes - first.StoredBytes),
+	}, seconds
+}
+
+// printSummary takes the number of reads that all generators have sent between the samples.
+func (u *bucketUsage) printSummary(readCount int64) {
+	r, seconds := u.computeRates()
+	if seconds == 0 {
+		return
+	}
+	report("  write-class: %.1f requests/s (%.1f PUT, %.1f LIST, %.1f DELETE), $%.0f a month",
+		r.countWriteClass(), r.puts, r.lists, r.deletes, r.countWriteClass()*secondsPerMonth*dollarsPerWrite)
+	report("  GETs: %.0f/s, %.2f for 100 reads, %.0f MB/s, $%.0f a month; %.1f requests/s were throttled",
+		r.gets, 100*r.gets*seconds/float64(readCount), r.readBytes/1e6, r.gets*secondsPerMonth*dollarsPerRead, r.throttled)
+	report("  stored: %.1f GB, growing by %.2f MB/s; a month of that growth costs $%.0f a month to keep",
+		float64(u.last.Bucket.StoredBytes)/1e9, r.storedBytes/1e6, r.storedBytes*secondsPerMonth/(1<<30)*dollarsPerGiBMonth)
+}
