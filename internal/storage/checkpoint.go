@@ -18,6 +18,8 @@ type checkpointState struct {
 	dirtyAt, dueAt time.Duration
 	// dueBytes is the engine's appendedBytes at which that entry must be written, if it is earlier.
 	dueBytes int64
+	// slotOffset is random. See selectCheckpointAge.
+	slotOffset time.Duration
 	// requestedIndex is the highest argument of RequestCheckpoint.
 	requestedIndex uint64
 
@@ -46,11 +48,22 @@ func (e *Engine) RequestCheckpoints() {
 // noteDirty starts the age of the unscheduled entries, if there were none.
 func (s *Shard) noteDirty() {
 	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {
-		// Jitter over the second half separates shards that were opened together.
-		age := e.executor.Jitter(e.config.CheckpointAge)
+		age := s.selectCheckpointAge()
 		state.dirtyAt, state.dueAt = e.executor.Now(), e.executor.Now()+age
 		state.dueBytes = e.appendedBytes + int64(float64(e.config.CheckpointSpanBytes)*age.Seconds()/e.config.CheckpointAge.Seconds())
 	}
+}
+
+// selectCheckpointAge returns the time until the shard's next slot, which recurs every CheckpointAge. Slots
+// separate the shards that were opened together, as jitter would, but at the fewest checkpoints that keep
+// the age. A slot within the first half of the age is skipped, in two equal steps.
+func (s *Shard) selectCheckpointAge() time.Duration {
+	period := s.engine.config.CheckpointAge
+	age := period - (s.engine.executor.Now()+s.checkpoints.slotOffset)%period
+	if age < period/2 {
+		return (age + period) / 2
+	}
+	return age
 }
 
 // limitCheckpointAge counts the age of an inherited write from its commit time, if it has one. A shard

@@ -72,6 +72,7 @@ func (e *Engine) Open(shard record.ShardID, epoch record.Epoch, base record.Chec
 		base: base, timeUs: base.TimeUs, reported: base.Position, onCheckpoint: onCheckpoint,
 	}
 	e.shards = append(e.shards, s)
+	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.history.openTimeUs = e.getTimeUs()
 	s.compactions.refresh.refreshAt = e.executor.Now() + e.config.CheckpointAge
 	if base.Position.IsZero() {
