@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -25,6 +26,8 @@ type commitState struct {
 	// hasClaimed is true once this ownership has written the manifest. From then on, no swap of an
 	// earlier one can succeed.
 	hasClaimed bool
+	// isIsolating makes each job commit alone, to find the one that has made a shared manifest invalid.
+	isIsolating bool
 	// adoptedCount counts the manifests of earlier ownerships that this one has taken.
 	adoptedCount int
 }
@@ -41,7 +44,12 @@ func (s *Shard) enqueueCommit(j *job) {
 
 // enqueueEmptyCommit writes a new version of the manifest, and calls done when that has succeeded or failed.
 func (s *Shard) enqueueEmptyCommit(done func()) {
-	s.enqueueCommit(&job{shard: s, edit: func(*manifest.Manifest) bool { return true }, finish: func(error) { done() }})
+	s.enqueueCommit(&job{shard: s, edit: func(*manifest.Manifest) bool { return true }, finish: func(err error) {
+		if errors.Is(err, manifest.ErrInvalid) {
+			s.noteJobResult(status.JobCollection, err)
+		}
+		done()
+	}})
 }
 
 func (s *Shard) maybeCommit() {
@@ -53,14 +61,15 @@ func (s *Shard) maybeCommit() {
 	previous, next := s.manifest, *s.manifest
 	next.ClusterID, next.Epoch, next.Sequence = e.config.ClusterID, s.epoch, previous.Sequence+1
 	var applied, rejected []*job
-	for _, j := range state.queue {
-		if !j.hasFailed() && j.edit(&next) {
-			applied, j.mayBeCommitted = append(applied, j), true
+	for len(state.queue) > 0 && (len(applied) == 0 || !state.isIsolating) {
+		j := state.queue[0]
+		if state.queue = slices.Delete(state.queue, 0, 1); !j.hasFailed() && j.edit(&next) {
+			applied = append(applied, j)
 		} else {
 			rejected = append(rejected, j)
 		}
 	}
-	state.queue, state.isRunning = nil, len(applied) > 0
+	state.isRunning, state.isIsolating = len(applied) > 0, len(state.queue) > 0
 	if state.isRunning {
 		s.expireHistory(&next)
 		if !next.ComputeTotals().HasUnerasedDeletion {
@@ -79,8 +88,12 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 	e := s.engine
 	client := e.client.WithMaxAttempts(maxBackgroundAttemptCount)
 	e.executor.Spawn(func(ctx context.Context) func() {
+		data, err := next.EncodeValidated(describeChange(jobs, previous))
+		if err != nil {
+			return func() { s.rejectCommit(jobs, err) }
+		}
 		ctx = bucket.WithPriority(ctx, bucket.PriorityCheckpoint)
-		etag, err := client.Swap(ctx, manifest.GetObjectKey(next.Shard), next.Encode(), previous.ETag)
+		etag, err := client.Swap(ctx, manifest.GetObjectKey(next.Shard), data, previous.ETag)
 		replaced := listReplacedTables(jobs, previous, next)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		var current *manifest.Manifest
@@ -90,6 +103,9 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 			}
 		}
 		return func() {
+			for _, j := range jobs {
+				j.mayBeCommitted = true
+			}
 			switch {
 			case isConflict:
 				s.resolveConflict(jobs, previous, current, err)
@@ -106,6 +122,29 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 			s.schedule(e.executor.Now())
 		}
 	})
+}
+
+func describeChange(jobs []*job, previous *manifest.Manifest) manifest.Change {
+	change := manifest.Change{Previous: previous}
+	for _, j := range jobs {
+		if change.Outputs = append(change.Outputs, j.listTables()...); !j.isHeads {
+			change.Inputs = append(change.Inputs, compaction.ListInputTables(j.steps)...)
+		}
+	}
+	return change
+}
+
+// rejectCommit fails the job whose manifest is invalid. Several jobs are first repeated one at a time.
+func (s *Shard) rejectCommit(jobs []*job, err error) {
+	state := &s.commits
+	s.engine.stats.InvalidManifestCount++
+	if len(jobs) == 1 {
+		jobs[0].err = err
+	}
+	state.queue, state.isRunning, state.isIsolating = append(jobs, state.queue...), false, len(jobs) > 1
+	// The delay paces jobs that have no retry time of their own.
+	state.retryAt = s.engine.executor.Now() + failureDelay
+	s.maybeCommit()
 }
 
 func (s *Shard) finishCommit(jobs []*job, next *manifest.Manifest, replaced []table.ID) {

@@ -56,7 +56,7 @@ type estimateInput struct {
 func (s *Shard) noteTablesChanged() {
 	state := &s.compactions
 	state.needsReview, state.maxRequestTimeMs = true, 0
-	state.refresh.isDue = heads.IsDue(s.manifest, int64(s.engine.config.TableBytes))
+	state.refresh.urgency = heads.GetUrgency(s.manifest, int64(s.engine.config.TableBytes))
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
 	state.estimated.RowCount = min(state.estimated.RowCount, s.totals.RowCount)
 	for info := range s.manifest.Tables() {
@@ -74,10 +74,8 @@ func (s *Shard) maybeCompact(now time.Duration) {
 			s.startMerge(merge)
 		}
 	}
-	if s.maybeRefreshHeads(now) {
-		return
-	}
-	if state.needsFullMerge && state.runningCount == 0 {
+	s.maybeRefreshHeads(now)
+	if state.needsFullMerge && state.runningCount == 0 && s.manifest.NextHeads.Index == 0 {
 		state.needsFullMerge, state.hasRefreshed = false, false
 		s.startMerge(manifest.Merge{Start: countRecentRuns(s.manifest), End: len(s.manifest.Runs)})
 	}
@@ -99,10 +97,11 @@ func (s *Shard) isBeingMerged(run manifest.Run) bool {
 func (s *Shard) selectRuns() (start, end int) {
 	m, policy := s.manifest, s.engine.config.CompactionPolicy
 	runBytes := make([]int64, len(m.Runs))
+	refreshStart, refreshEnd := s.findRefreshInput()
 	for index, run := range m.Runs {
 		// An adopted manifest can have a merge that still waits for a superseded job to end.
-		isInMerge := s.isBeingMerged(run) || m.FindMerge(index, index+1) != nil
-		if runBytes[index] = run.SizeBytes(); isInMerge || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
+		isInput := s.isBeingMerged(run) || m.FindMerge(index, index+1) != nil || refreshStart <= index && index < refreshEnd
+		if runBytes[index] = run.SizeBytes(); isInput || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
 			runBytes[index] = compaction.Busy
 		}
 	}
@@ -155,11 +154,10 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 	for _, run := range runs {
 		state.busyRuns = append(state.busyRuns, run[0].ID)
 	}
-	j, commitAt := &job{shard: s}, e.executor.Now()+mergeCommitInterval
+	j := &job{shard: s, shouldCommit: s.newRangeLimit()}
 	j.plan = func(source *reader.Source) ([]*compaction.Step, error) {
 		return compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
 	}
-	j.shouldCommit = func() bool { return e.executor.Now() >= commitAt || s.isErasureDue() }
 	j.edit = func(next *manifest.Manifest) bool {
 		start := next.FindRuns(runs)
 		if start < 0 {
@@ -180,6 +178,13 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 			return slices.ContainsFunc(runs, func(run manifest.Run) bool { return run[0].ID == id })
 		})
 	})
+}
+
+// newRangeLimit returns the shouldCommit of a key range that starts now.
+func (s *Shard) newRangeLimit() func() bool {
+	executor := s.engine.executor
+	commitAt := executor.Now() + mergeCommitInterval
+	return func() bool { return executor.Now() >= commitAt || s.isErasureDue() }
 }
 
 // startCompaction runs a job that reads tables, and calls finish when it has ended.

@@ -35,6 +35,8 @@ type Stats struct {
 	DeletedTableCount                int64
 	// FailureCount counts failed background tasks, and CorruptionCount damaged objects that any task met.
 	FailureCount, CorruptionCount int64
+	// InvalidManifestCount counts the manifests that validation has kept from the bucket. Each is a bug.
+	InvalidManifestCount int64
 	ReadStats
 }
 

@@ -130,9 +130,13 @@ func (s *Shard) noteJobResult(job status.Job, err error) (retryAt time.Duration)
 		state.jobErrors = map[status.Job]error{}
 	}
 	e.stats.FailureCount++
-	if isCorruption(err) {
+	switch {
+	case isCorruption(err):
 		delay = corruptionDelay
-	} else {
+	case errors.Is(err, manifest.ErrInvalid):
+		delay = corruptionDelay
+		e.config.Logger.Error("a storage task failed", "shard", s.id, "operation", job, "error", err)
+	default:
 		e.config.Logger.Warn("a storage task failed", "shard", s.id, "operation", job, "error", err)
 	}
 	state.jobErrors[job] = err

@@ -34,6 +34,8 @@ type fixture struct {
 	newCache func() *cache.Cache
 	// requestLifetime is the distance from the wall clock to the horizon.
 	requestLifetime time.Duration
+	// expectedInvalidCount is the number of invalid manifests that the test provokes.
+	expectedInvalidCount int64
 
 	nodes []*node
 	owner *node
@@ -61,10 +63,13 @@ func newFixture(tb testing.TB, seed uint64, config storage.Config) *fixture {
 	return f
 }
 
-// stop ends all coroutines.
+// stop ends all coroutines, and fails the test if validation has hidden a bug.
 func (f *fixture) stop() {
 	for _, n := range f.nodes {
 		n.isDead = true
+		if count := n.engine.GetStats().InvalidManifestCount; count != f.expectedInvalidCount {
+			f.tb.Errorf("InvalidManifestCount is %d, expected %d; the failures are %v", count, f.expectedInvalidCount, n.engine.ListFailures())
+		}
 	}
 	f.advance(time.Hour)
 }

@@ -37,3 +37,41 @@ func TestNewOwnerListsNewestRecordsFromSmallDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
+	const accountCount, recordCount = 150, 60
+	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10, MergeRangeBytes: 128 << 10, BlockBytes: 2 << 10, CheckpointAge: time.Minute, ErasureDelay: 4 * time.Minute})
+	marker := generateBytes(f.random, 1000)
+	f.write("aaron", newPut("1", marker))
+	for account := range accountCount {
+		f.fill(fmt.Sprint("account-", account), 0, recordCount)
+	}
+	f.checkpoint()
+	f.waitUntil("the heads have begun", func() bool {
+		f.advance(100 * time.Millisecond)
+		return len(f.loadManifest().NextHeads.Run) > 1
+	})
+	f.bucket.maxLatency = 2 * time.Second
+	progress := f.loadManifest().NextHeads
+	f.write("aaron")
+	f.takeOver()
+	f.markDurable()
+	f.advance(4 * time.Minute)
+	if next := f.loadManifest().NextHeads; next.Index != progress.Index || len(next.Run) <= len(progress.Run) || next.Run[1].ID != progress.Run[1].ID {
+		t.Fatalf("NextHeads has %d tables for index %d, expected it to extend the %d for index %d", len(next.Run), next.Index, len(progress.Run), progress.Index)
+	}
+	if f.hasStoredBytes(marker[:100]) {
+		t.Fatal("the bucket still has the deleted account")
+	}
+	f.bucket.maxLatency = 50 * time.Millisecond
+	f.advance(5 * time.Minute)
+	if m, report := f.loadManifest(), f.verify(); m.HeadsIndex == 0 || len(report.Problems) > 0 || report.OrphanCount > 0 {
+		t.Fatalf("HeadsIndex is %d, and the report is %+v", m.HeadsIndex, report)
+	}
+	for account := range accountCount {
+		page, failure := f.read(record.Query{Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account), Collection: []byte("posts"), Limit: 100, Reverse: true})
+		if expectCode(t, failure, record.CodeOK); len(page.Rows) != recordCount {
+			t.Fatalf("account %d lists %d rows, expected %d", account, len(page.Rows), recordCount)
+		}
+	}
+}

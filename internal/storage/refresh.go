@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,69 +13,99 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// refreshState tracks the job that rewrites a shard's heads. It runs beside the merges that have
-// begun, but no new one begins, since that could span the index that the heads are about to reach.
+// refreshState tracks the rewrite of a shard's heads, which commits by key range as a merge does. No merge of
+// its input begins meanwhile, since that could span the index that the heads are about to reach.
 type refreshState struct {
-	// isDue is heads.IsDue of the current manifest.
-	isDue, isRunning bool
-	// refreshAt is the earliest refresh of a shard that is being written.
+	// urgency is that of the current manifest.
+	urgency heads.Urgency
+	// runningIndex is the HeadsIndex that the running job works towards, or 0.
+	runningIndex uint64
+	// refreshAt is the earliest refresh of a shard that is being written, unless it is overdue.
 	refreshAt time.Duration
 	// isFragmented is true after a refresh from a large input, each of whose steps left a small table.
-	// A second one joins those, because every table costs the next owner a GET.
+	// A second one, of the heads alone, joins those, because every table costs the next owner a GET.
 	isFragmented bool
 }
 
-// countRecentRuns returns how many runs are newer than the heads, if there are any. No merge mixes them
-// with older runs, because reads of the heads use only these.
-func countRecentRuns(m *manifest.Manifest) int {
-	count := len(m.Runs)
-	for count > 0 && (m.HeadsIndex == 0 || !slices.ContainsFunc(m.Runs[count-1], func(info *table.Info) bool { return heads.IsRecent(m, info) })) {
+// countRunsAfter returns how many of runs are newer than headsIndex, or 0 if that is 0. No merge mixes
+// them with older runs, because reads of the heads use only these.
+func countRunsAfter(runs []manifest.Run, headsIndex uint64) int {
+	count := len(runs)
+	for count > 0 && (headsIndex == 0 || !slices.ContainsFunc(runs[count-1], func(info *table.Info) bool { return info.MaxIndex > headsIndex })) {
 		count--
 	}
 	return count
 }
 
-// maybeRefreshHeads reports whether a refresh is running. A merge of all runs needs one first.
-func (s *Shard) maybeRefreshHeads(now time.Duration) bool {
-	state := &s.compactions.refresh
-	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(s.manifest) > 0
-	// After an upgrade, nearly every read is cold until the first refresh.
-	isUpgraded := state.isDue && s.manifest.HeadsIndex == 0 && s.manifest.Runs[len(s.manifest.Runs)-1][0].IsVersion1()
-	isNeeded := state.isDue && (now >= state.refreshAt || s.isQuiet(now)) || isUpgraded || state.isFragmented || precedesFullMerge
-	if isNeeded && !state.isRunning && len(s.failures.damagedTables) == 0 {
+func countRecentRuns(m *manifest.Manifest) int { return countRunsAfter(m.Runs, m.HeadsIndex) }
+
+// findRefreshInput returns the interval of runs that an unfinished refresh reads.
+func (s *Shard) findRefreshInput() (start, end int) {
+	m := s.manifest
+	switch index := cmp.Or(m.NextHeads.Index, s.compactions.refresh.runningIndex); {
+	case index == 0:
+		return 0, 0
+	case m.HeadsIndex == 0:
+		return countRunsAfter(m.Runs, index), len(m.Runs)
+	default:
+		return countRunsAfter(m.Runs, index), countRecentRuns(m)
+	}
+}
+
+// maybeRefreshHeads starts a refresh or its next range. A merge of all runs needs one first.
+func (s *Shard) maybeRefreshHeads(now time.Duration) {
+	state, m := &s.compactions.refresh, s.manifest
+	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(m) > 0
+	isDue := state.urgency == heads.Overdue || state.urgency == heads.Due && (now >= state.refreshAt || s.isQuiet(now)) || state.urgency == heads.DueWhenQuiet && s.isQuiet(now)
+	isNeeded := isDue || m.NextHeads.Index > 0 || state.isFragmented || precedesFullMerge
+	if isNeeded && state.runningIndex == 0 && len(s.failures.damagedTables) == 0 {
 		s.startRefresh()
 	}
-	return state.isRunning
 }
 
 func (s *Shard) startRefresh() {
-	e, state, m := s.engine, &s.compactions.refresh, s.manifest
-	runs := m.Runs
-	if m.HeadsIndex > 0 {
-		runs = append(slices.Clip(runs[:countRecentRuns(m)]), m.Heads)
+	e, state, input := s.engine, &s.compactions.refresh, *s.manifest
+	progress := input.NextHeads
+	if progress.Index == 0 && state.isFragmented {
+		progress.Index = input.HeadsIndex
 	}
-	state.isRunning = true
-	j := &job{shard: s, isHeads: true, isUrgent: m.HeadsIndex > 0}
+	progress.Index = cmp.Or(progress.Index, input.Checkpoint.Position.Index)
+	input.Runs = input.Runs[countRunsAfter(input.Runs, progress.Index):]
+	state.runningIndex = progress.Index
+	j := &job{shard: s, isHeads: true, isUrgent: input.HeadsIndex > 0, shouldCommit: s.newRangeLimit()}
 	j.plan = func(source *reader.Source) ([]*compaction.Step, error) {
-		j.refills = reader.CollectRefills(source, m)
-		// Request rows sort before any account.
-		rules := compaction.Rules{Range: compaction.MergeRange{Start: row.Key{Account: []byte{0}}}}
-		return compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
-	}
-	// Only the first refresh reads the whole shard, which may take longer than an erasure can wait.
-	j.shouldCommit = func() bool { return m.HeadsIndex == 0 && s.isErasureDue() }
-	j.edit = func(next *manifest.Manifest) bool {
-		if _, isComplete := j.getProgress(); !isComplete {
-			return false
+		runs, start := input.Runs, progress.NextKey
+		if input.HeadsIndex > 0 {
+			runs = append(slices.Clip(runs[:countRecentRuns(&input)]), input.Heads)
 		}
-		next.Heads, next.HeadsIndex = j.getOutput().Main, m.Checkpoint.Position.Index
+		if input.NextHeads.Index == 0 {
+			// Request rows sort before any account.
+			start = row.Key{Account: []byte{0}}
+		}
+		rules := compaction.Rules{Range: compaction.MergeRange{Start: start, SizeBytes: e.config.MergeRangeBytes}}
+		steps, err := compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
+		if err == nil {
+			j.refills = reader.CollectRefills(source, &input, &row.Range{Start: start, End: steps[len(steps)-1].GetEndKey()})
+		}
+		return steps, err
+	}
+	j.edit = func(next *manifest.Manifest) bool {
+		run := slices.Concat(progress.Run, j.getOutput().Main)
+		if nextKey, isComplete := j.getProgress(); isComplete {
+			next.Heads, next.HeadsIndex, next.NextHeads = run, progress.Index, manifest.NextHeads{}
+		} else {
+			next.NextHeads = manifest.NextHeads{Index: progress.Index, NextKey: nextKey, Run: run}
+		}
 		return true
 	}
 	s.startCompaction(j, func(err error) {
-		if state.isRunning = false; err == nil {
+		if state.runningIndex = 0; err != nil || s.manifest.NextHeads.Index > 0 {
+			return
+		}
+		if state.isFragmented = false; progress.Index > input.HeadsIndex {
 			state.refreshAt, s.compactions.hasRefreshed = e.executor.Now()+e.config.CheckpointAge, s.compactions.needsFullMerge
-			run := j.getOutput().Main
-			state.isFragmented = !state.isFragmented && int64(len(run)) > 2*(run.SizeBytes()/int64(e.config.TableBytes)+1)
+			run := s.manifest.Heads
+			state.isFragmented = int64(len(run)) > 2*(run.SizeBytes()/int64(e.config.TableBytes)+1)
 		}
 	})
 }

@@ -38,8 +38,9 @@ func PlanErasure(source *reader.Source, m *manifest.Manifest) ([]*Step, error) {
 	if err != nil {
 		return nil, err
 	}
+	headTables := slices.Concat(m.Heads, m.NextHeads.Run)
 	for _, step := range steps {
-		step.IsInHeads = slices.ContainsFunc(m.Heads, func(info *table.Info) bool { return info.ID == step.Replaces })
+		step.IsInHeads = slices.ContainsFunc(headTables, func(info *table.Info) bool { return info.ID == step.Replaces })
 	}
 	beforeDeletions := map[string]uint64{}
 	for name, index := range deletions {
@@ -69,7 +70,7 @@ func planTableErasures(source *reader.Source, tables []*table.Info, erasedIndexe
 		}) {
 			return
 		}
-		step := &Step{Replaces: info.ID, input: &input{rules: Rules{deletions: erasedIndexes, KeepsVersions: true}}, bounds: info.GetRange()}
+		step := &Step{Replaces: info.ID, input: &input{rules: Rules{deletions: erasedIndexes, KeepsVersions: true}}, bounds: info.GetRange(), erased: info}
 		// A table with no other account is dropped unread.
 		if !bytes.Equal(info.First.Account, info.Last.Account) {
 			step.InputBytes, step.input.runs = info.SizeBytes(), []manifest.Run{{info}}

@@ -87,6 +87,19 @@ type Step struct {
 	input  *input
 	bounds row.Range
 	spans  []reader.StoredSpan
+	// erased is the table of Replaces.
+	erased *table.Info
+}
+
+// ListInputTables returns the tables that the steps of one plan rewrite, together with the earlier ranges of a merge.
+func ListInputTables(steps []*Step) (tables []*table.Info) {
+	for _, step := range steps {
+		if step.erased == nil {
+			return slices.Concat(step.input.runs...)
+		}
+		tables = append(tables, step.erased)
+	}
+	return tables
 }
 
 // GetEndKey returns the exclusive end of the step's key range.

@@ -15,11 +15,24 @@ import (
 )
 
 const (
-	// A shard below a minShardDivisor-th of a table is cheaper to keep on disk whole.
-	minShardDivisor = 16
+	// Recent tables below a minRecentDivisor-th of a table are cheaper to keep on disk than to replace.
+	minRecentDivisor = 16
 	// The heads are rewritten once the recent tables have a recentDivisor-th of their size. That adds
 	// recentDivisor to the write amplification, and on average half its inverse to the disk space.
 	recentDivisor = 6
+)
+
+// Urgency says when a shard's heads should be written, for the first time or again.
+type Urgency int
+
+// The urgencies.
+const (
+	NotDue Urgency = iota
+	// DueWhenQuiet heads save too little disk space to repeat their PUTs while writes continue.
+	DueWhenQuiet
+	Due
+	// Overdue heads do not wait for the usual interval between two rewrites.
+	Overdue
 )
 
 // IsRecent reports whether a table of m.Runs has rows that the heads do not reflect.
@@ -27,8 +40,8 @@ func IsRecent(m *manifest.Manifest, info *table.Info) bool {
 	return m.HeadsIndex == 0 || info.MaxIndex > m.HeadsIndex
 }
 
-// IsDue reports whether writing the heads of m, for the first time or again, saves enough disk space.
-func IsDue(m *manifest.Manifest, tableBytes int64) bool {
+// GetUrgency judges by the disk space that new heads of m would save.
+func GetUrgency(m *manifest.Manifest, tableBytes int64) Urgency {
 	var recentBytes int64
 	var largest manifest.Run
 	for _, run := range m.Runs {
@@ -41,15 +54,26 @@ func IsDue(m *manifest.Manifest, tableBytes int64) bool {
 			}
 		}
 	}
-	if m.HeadsIndex > 0 {
-		return recentBytes > m.Heads.SizeBytes()/recentDivisor
+	isFirst, isSmall := m.HeadsIndex == 0, recentBytes < tableBytes/minRecentDivisor
+	switch {
+	case recentBytes <= m.Heads.SizeBytes()/recentDivisor || isFirst && (isSmall || isMostlyHeads(largest)):
+		return NotDue
+	case isSmall:
+		return DueWhenQuiet
+	// After an upgrade, nearly every read is cold until the first heads exist.
+	case isFirst && m.Runs[len(m.Runs)-1][0].IsVersion1():
+		return Overdue
 	}
+	return Due
+}
+
+// isMostlyHeads reports whether the heads of run would hold nearly every record, and so only double the stored bytes.
+func isMostlyHeads(run manifest.Run) bool {
 	var rowCount, headRowCount int64
-	for _, info := range largest {
+	for _, info := range run {
 		rowCount, headRowCount = rowCount+info.RowCount, headRowCount+info.HeadRowCount
 	}
-	// Heads that hold nearly every record would only double the stored bytes.
-	return recentBytes >= tableBytes/minShardDivisor && 3*headRowCount < 2*rowCount
+	return 3*headRowCount >= 2*rowCount
 }
 
 // IsFloor reports whether next is a floor row.

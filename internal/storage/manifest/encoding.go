@@ -30,6 +30,10 @@ func (m *Manifest) Encode() []byte {
 	for _, interval := range m.History.Intervals {
 		data = appendRuns(codec.AppendUint64(codec.AppendUint64(data, interval.EndIndex), uint64(interval.EndTimeUs)), interval.Runs)
 	}
+
+	if next := &m.NextHeads; next.Index > 0 {
+		data = appendRun(row.AppendKey(codec.AppendUint64(data, next.Index), &next.NextKey), next.Run)
+	}
 	return format.End(data, 0)
 }
 
@@ -57,6 +61,7 @@ func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
 		m.ClusterID, m.HeadsIndex, m.Heads = d.ReadString(), d.ReadUint64(), readRun(&d, shard, version)
 		m.readMerges(&d, version)
 		m.readHistory(&d, version)
+		m.readNextHeads(&d, version)
 	}
 	if err = d.Finish(); err == nil && m.Shard != shard {
 		err = fmt.Errorf("the manifest belongs to shard %d", m.Shard)
@@ -76,6 +81,17 @@ func (m *Manifest) readMerges(d *codec.Decoder, version uint8) {
 		}
 		m.Merges = append(m.Merges, Merge{int(start), int(end), row.ReadKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)}})
 		previousEnd = end
+	}
+}
+
+// readNextHeads reads the last section, which is present only during a rewrite of the heads.
+func (m *Manifest) readNextHeads(d *codec.Decoder, version uint8) {
+	if d.Len() == 0 {
+		return
+	}
+	m.NextHeads = NextHeads{d.ReadUint64(), row.ReadKey(d), readRun(d, m.Shard, version)}
+	if m.NextHeads.Index < max(m.HeadsIndex, 1) {
+		d.Fail()
 	}
 }
 

@@ -34,6 +34,7 @@ type Manifest struct {
 	// Heads is a copy of each account's newest records as of the log index HeadsIndex, which is 0 for none.
 	Heads      Run
 	HeadsIndex uint64
+	NextHeads  NextHeads
 	// Merges has the unfinished merges, in the order of their runs.
 	Merges  []Merge
 	History History
@@ -75,7 +76,7 @@ func (m *Manifest) Tables() iter.Seq[*table.Info] {
 
 // ListCurrentTables returns all tables but those that only the history has.
 func (m *Manifest) ListCurrentTables() []*table.Info {
-	tables := slices.Collect(m.Tables())
+	tables := append(slices.Collect(m.Tables()), m.NextHeads.Run...)
 	for _, merge := range m.Merges {
 		tables = append(append(tables, merge.Output.Main...), merge.Output.Overflow...)
 	}

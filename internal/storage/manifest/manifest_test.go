@@ -24,8 +24,9 @@ func newExample() *Manifest {
 		Shard: 7, Epoch: 3, Sequence: 9, Checkpoint: record.Checkpoint{Position: record.Position{Epoch: 3, Index: 40}, MaxRequestTimeMs: 11},
 		HorizonMs: 10, ErasedIndex: 5, Runs: []Run{{newInfo(3, "b", "c")}, {newInfo(1, "a", "b"), newInfo(2, "c", "d")}},
 		ClusterID: "cluster", Heads: Run{newInfo(4, "a", "d")}, HeadsIndex: 30,
-		Merges:  []Merge{{0, 2, newInfo(0, "b", "b").First, Output{Run{newInfo(5, "a", "a")}, Run{newInfo(6, "a", "a")}}}},
-		History: History{20, 12, []Interval{{40, 13, []Run{{newInfo(3, "b", "c")}}}}},
+		NextHeads: NextHeads{40, newInfo(0, "b", "b").First, Run{newInfo(7, "a", "a")}},
+		Merges:    []Merge{{0, 2, newInfo(0, "b", "b").First, Output{Run{newInfo(5, "a", "a")}, Run{newInfo(6, "a", "a")}}}},
+		History:   History{20, 12, []Interval{{40, 13, []Run{{newInfo(3, "b", "c")}}}}},
 	}
 }
 

@@ -31,6 +31,15 @@ type Merge struct {
 	Output  Output
 }
 
+// NextHeads is the progress of an unfinished rewrite of the heads, which any later owner continues.
+type NextHeads struct {
+	// Index is the HeadsIndex that they will have, or 0 if there is no such rewrite.
+	Index uint64
+	// Run covers the keys before NextKey.
+	NextKey row.Key
+	Run     Run
+}
+
 // FindRuns returns the index at which m has the adjacent runs, or -1.
 func (m *Manifest) FindRuns(runs []Run) int {
 	index := slices.IndexFunc(m.Runs, runs[0].Equal)
@@ -91,6 +100,7 @@ type Replacements map[table.ID]*table.Info
 // ReplaceTables applies replacements to everything but the history.
 func (m *Manifest) ReplaceTables(replacements Replacements) {
 	m.Heads, m.Merges = m.Heads.replaceTables(replacements), slices.Clone(m.Merges)
+	m.NextHeads.Run = m.NextHeads.Run.replaceTables(replacements)
 	for index := range m.Merges {
 		output := &m.Merges[index].Output
 		*output = Output{output.Main.replaceTables(replacements), output.Overflow.replaceTables(replacements)}

@@ -152,7 +152,7 @@ func (s *shard) refreshHeads() {
 	}
 	// Refills are optional, so the heads must also be right without them.
 	if s.refills = nil; s.index%3 > 0 {
-		s.refills = reader.CollectRefills(source, m)
+		s.refills = reader.CollectRefills(source, m, &row.Everything)
 	}
 	m.Heads, m.HeadsIndex = s.writeRun(row.Merge(inputs, false), true), s.index
 }

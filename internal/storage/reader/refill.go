@@ -18,12 +18,12 @@ const (
 	refillChunkBytes  = 4 << 20
 )
 
-// CollectRefills reads the history of the collections whose heads the recent tables of m leave short.
+// CollectRefills reads the history of the collections within bounds whose heads the recent tables of m leave short.
 // Whatever it cannot read it leaves out, which only costs later lists of that collection a GET.
-func CollectRefills(s *Source, m *manifest.Manifest) heads.Refills {
+func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Refills {
 	view := &View{Manifest: m}
 	var floors []row.Key
-	for _, collection := range listDeletingCollections(s, m) {
+	for _, collection := range listDeletingCollections(s, m, bounds) {
 		if len(floors) == maxRefillCount {
 			break
 		}
@@ -52,9 +52,13 @@ func CollectRefills(s *Source, m *manifest.Manifest) heads.Refills {
 	return refills
 }
 
-// listDeletingCollections returns the collections with a tombstone that the heads of m do not reflect.
-func listDeletingCollections(s *Source, m *manifest.Manifest) (collections []row.Key) {
-	for _, info := range slices.Concat(m.Runs...) {
+// listDeletingCollections returns the collections with a tombstone within bounds that the heads of m do not reflect.
+func listDeletingCollections(s *Source, m *manifest.Manifest, bounds *row.Range) (collections []row.Key) {
+	var tables []*table.Info
+	for _, run := range m.Runs {
+		tables = append(tables, run.FindTables(bounds)...)
+	}
+	for _, info := range tables {
 		if len(m.Heads) == 0 || info.TombstoneBytes == 0 || !heads.IsRecent(m, info) {
 			continue
 		}
@@ -65,7 +69,9 @@ func listDeletingCollections(s *Source, m *manifest.Manifest) (collections []row
 		var last row.Key
 		rows := s.StreamRows(loaded[0], refillChunkBytes)
 		for next, _ := rows.Next(); next != nil; next, _ = rows.Next() {
-			if key := (row.Key{Account: next.Account, Collection: next.Collection}); next.IsTombstone && key.Compare(&last) != 0 && !bytes.Equal(key.Collection, row.MaxName) {
+			key := row.Key{Account: next.Account, Collection: next.Collection}
+			isWithinBounds := next.Compare(&bounds.Start) >= 0 && next.Compare(&bounds.End) < 0
+			if next.IsTombstone && isWithinBounds && key.Compare(&last) != 0 && !bytes.Equal(key.Collection, row.MaxName) {
 				last = key.Clone()
 				collections = append(collections, last)
 			}
