@@ -3,7 +3,7 @@
 //
 // The data set is kept under dist/aged (--data-dir). A run works on hard links to it, and so never
 // changes it. Delete it after a change to the table format or the compaction policy. --output FILE
-// appends each phase as JSON, with the figures of every second.
+// appends each --interval as JSON, and the report command merges such files.
 //
 // # The data set
 //
@@ -26,8 +26,8 @@
 // data set. Latency counts from the scheduled time, and a failed request counts as 20 s.
 //
 // Every value is compared with the expected bytes. A list must hold every record that was acknowledged
-// before it was sent, in order, and none that was refused. The first wrong answer ends the run with
-// exit code 1.
+// before it was sent, in order, and none that was refused. A wrong answer is printed at once, and
+// gives exit code 1.
 //
 //   - cold-start: Always first: from the moment that the nodes, started with empty disks, are ready.
 //   - steady, spike: The load above, and three times that.
@@ -39,6 +39,6 @@
 //
 // GETs are counted at the stand-in, so they include those of merges and cache warming.
 //
-// A load keeps 16 bytes for each of its writes, and must be the only writer of its range. It checks
-// the values of an earlier load's records, but does not require them to exist.
+// A load keeps about 150 bytes for each collection that it has written, and must be the only writer of
+// its range. It checks the values of an earlier load's records, but does not require them to exist.
 package main
