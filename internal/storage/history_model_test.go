@@ -39,9 +39,13 @@ func (f *fixture) getEngineTimeUs() int64 {
 	return f.getWallTimeMs()*1000 + (record.RequestIDLifetime - f.requestLifetime).Microseconds()
 }
 
-// mayHaveExpired reports whether a write after the log index is older than the retention.
+// mayHaveExpired reports whether a write after the log index is older than the retention. A checkpoint
+// that ends with other entries expires with its last write.
 func (r *modelRun) mayHaveExpired(index uint64) bool {
 	limitUs := r.getEngineTimeUs() + time.Millisecond.Microseconds() - r.config.HistoryRetention.Microseconds()
+	for index > 0 && (index == uint64(len(r.log)) || r.log[index].Kind() != record.EntryWrite) {
+		index--
+	}
 	return r.config.HistoryRetention == 0 || slices.ContainsFunc(r.log[index:], func(entry record.Entry) bool {
 		return entry.Kind() == record.EntryWrite && entry.TimeUs() <= limitUs
 	})
@@ -196,11 +200,11 @@ func (r *modelRun) checkPastPage(query *record.Query, index, startIndex int) boo
 	case len(r.log) != entryCount:
 		// A write that was being evaluated has changed the expected result.
 	case failure == nil && !isDeleted:
-		// A page may end before its limit, and the revision of an export may be unknown.
+		// A page may end before its limit.
 		if expected.HasMore = actual.HasMore; actual.HasMore {
 			expected.Rows = expected.Rows[:min(len(expected.Rows), len(actual.Rows))]
 		}
-		if query.Kind == record.QueryExport && actual.Revision.IsZero() && past.revision != current.revision {
+		if query.Kind == record.QueryExport && past.revision != current.revision {
 			expected.Revision = record.Position{}
 		}
 		if actual, expected := describeResult(actual, nil), describeResult(expected, nil); actual != expected {

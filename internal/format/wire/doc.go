@@ -45,7 +45,8 @@
 //
 //	query  = kind u8, account bytes, collection bytes, key bytes, limit varint, reverse bool,
 //	         shard varint, snapshot varint,
-//	         [start bytes, end bytes, keys_only bool, if_not_revision position, at_us varint, timeout_ms varint]
+//	         [start bytes, end bytes, keys_only bool, if_not_revision position, at_us varint,
+//	          cursor_revision position unless at_us is 0, timeout_ms varint]
 //	page   = rows up to the last 21 bytes, account_revision position, snapshot u64, has_more bool
 //	row    = collection bytes, key bytes, revision position, value bytes
 //	routes = map_version u64, list<node_id bytes, address bytes>, controller varint, list<owner varint>
@@ -53,7 +54,7 @@
 //	change_request = is_present bool, since_us varint, issued_us varint, max_count varint, max_bytes varint,
 //	                 wait_ns varint, list<shard_position>
 //	change_reply   = now_us i64, list<shard_position, state u8, [code u8, message bytes], list<change>>
-//	shard_position = shard varint, next_index varint, loss_epoch varint
+//	shard_position = shard varint, next_index varint, loss_epoch varint, opening_epoch varint
 //	change         = position, time_us i64, loss_epoch varint, write as bytes
 //
 // controller and each shard's owner are an index in the nodes plus 1, or 0 for none. A shard's state

@@ -208,30 +208,26 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 	return h, nil
 }
 
-// writePastRecords gives the page the account's revision at the index if the page shows it, and otherwise zero.
+// writePastRecords gives the page a revision only if the account has not changed since the index. The rows
+// do not show an earlier one, because the last write before the index may have left none.
 func (w *pastWriter) writePastRecords(layers []layer) error {
-	var highest record.Position
+	hasExisted := false
 	err := w.openScan(layers)
 	for err == nil && !w.hasMore {
 		var h *keyHistory
 		if h, err = w.readNextKey(); h == nil {
 			break
 		}
-		if highest = record.MaxPosition(highest, h.past.revision); h.last.Index <= w.scan.index {
-			highest = record.MaxPosition(highest, h.last)
-		}
-		if h.past.exists {
+		if hasExisted = hasExisted || !h.past.revision.IsZero(); h.past.exists {
 			err = w.addRecord(&row.Row{Key: h.key, Value: h.past.value, Revision: h.past.revision})
 		}
 	}
 	switch isWhole := !w.hasMore && len(w.Query.Collection) == 0; {
 	case err != nil || w.revision.Index <= w.scan.index:
-	case !isWhole:
-		w.revision = record.Position{}
-	case highest.IsZero():
+	case isWhole && !hasExisted:
 		return errAccountNotFound
 	default:
-		w.revision = highest
+		w.revision = record.Position{}
 	}
 	return err
 }
