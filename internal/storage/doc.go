@@ -1,5 +1,14 @@
-package storage
-
+// Package storage holds the records of the shards that a node owns.
+//
+// A shard's state is its manifest's tables, overlaid with memtables that index the log entries
+// after them. Three kinds of job change the tables, each by writing new ones and then swapping the
+// manifest: a checkpoint writes frozen memtables as a run, a compaction merges adjacent runs, and
+// an erasure rewrites the tables that hold a deleted account.
+//
+// All methods belong to the node's event loop, and none blocks. Tasks see only immutable values:
+// manifests, frozen memtables and detached views. See package task for the rules that keep the
+// engine deterministic in the simulator.
+//
 // # Jobs
 //
 //   - Checkpoint: under memory pressure; at 48 MiB of memtables; when a follower cannot
@@ -83,3 +92,4 @@ package storage
 //   - Reads from the bucket: A third of the pending reads and three quarters of their memory. One is
 //     refused with unavailable after waiting 1 s for the bucket's rate limit, and at once if others
 //     have waited 0.5 s.
+package storage

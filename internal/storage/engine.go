@@ -1,13 +1,3 @@
-// Package storage holds the records of the shards that a node owns.
-//
-// A shard's state is its manifest's tables, overlaid with memtables that index the log entries
-// after them. Three kinds of job change the tables, each by writing new ones and then swapping the
-// manifest: a checkpoint writes frozen memtables as a run, a compaction merges adjacent runs, and
-// an erasure rewrites the tables that hold a deleted account.
-//
-// All methods belong to the node's event loop, and none blocks. Tasks see only immutable values:
-// manifests, frozen memtables and detached views. See package task for the rules that keep the
-// engine deterministic in the simulator.
 package storage
 
 import (

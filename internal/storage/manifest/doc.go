@@ -1,5 +1,6 @@
-package manifest
-
+// Package manifest defines the object that names a shard's tables. Replacing it by
+// compare-and-swap is the only way that a shard's stored state changes.
+//
 // # Stored format
 //
 // The manifest is an envelope (docs/formats.md).
@@ -37,3 +38,4 @@ package manifest
 //
 // A tombstone with nothing left to hide counts as replaced by itself. Replaced rows that do not fit in
 // the table of their key range form an overflow run, which follows the run that they belong to.
+package manifest

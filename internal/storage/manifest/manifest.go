@@ -1,5 +1,3 @@
-// Package manifest defines the object that names a shard's tables. Replacing it by
-// compare-and-swap is the only way that a shard's stored state changes.
 package manifest
 
 import (
