@@ -86,7 +86,7 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 		}
 	}
 	queue.isRunning = true
-	client := e.client.WithMaxAttempts(maxBackgroundAttemptCount)
+	client := e.client.WithMaxAttempts(bucket.JobAttemptCount)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		err := client.Delete(bucket.WithPriority(ctx, bucket.PriorityBackground), keys)
 		return func() {
@@ -148,7 +148,7 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	}
 	state.isNeeded, state.isRunning = false, true
 	e.listingCount++
-	client, m, epoch := e.client.WithMaxAttempts(maxBackgroundAttemptCount), s.manifest, s.epoch
+	client, m, epoch := e.client.WithMaxAttempts(bucket.JobAttemptCount), s.manifest, s.epoch
 	e.executor.Spawn(func(ctx context.Context) func() {
 		objects, err := client.List(bucket.WithPriority(ctx, priority), table.GetKeyPrefix(m.Shard))
 		audit := auditTables(m, objects, epoch)

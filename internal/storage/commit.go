@@ -86,7 +86,7 @@ func (s *Shard) maybeCommit() {
 // it or deleted.
 func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 	e := s.engine
-	client := e.client.WithMaxAttempts(maxBackgroundAttemptCount)
+	client := e.client.WithMaxAttempts(bucket.JobAttemptCount)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		data, err := next.EncodeValidated(describeChange(jobs, previous))
 		if err != nil {

@@ -84,8 +84,6 @@ func (c Config) getMaxPendingCount() int64 {
 const (
 	// maxAttemptCount bounds the attempts of a GET that a client waits for.
 	maxAttemptCount = 4
-	// maxBackgroundAttemptCount bounds the attempts of a background request, which is redone later.
-	maxBackgroundAttemptCount = 8
 	// failureDelay separates a failed background task from its next attempt, and corruptionDelay
 	// does so when only an operator can help.
 	failureDelay    = time.Second

@@ -78,7 +78,7 @@ func (s *Shard) maybeStoreManifestCopy(damage *record.Error) *record.Error {
 		return damage
 	}
 	key := fmt.Sprintf("%s.%d-%d", manifest.GetObjectKey(s.id), m.Epoch, m.Sequence)
-	if client := s.engine.client.WithMaxAttempts(maxBackgroundAttemptCount); state.copyKey != key {
+	if client := s.engine.client.WithMaxAttempts(bucket.JobAttemptCount); state.copyKey != key {
 		state.copyKey = key
 		s.engine.executor.Spawn(func(ctx context.Context) func() {
 			if client.Create(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), key, m.Encode()) == nil {
@@ -189,7 +189,7 @@ func (s *Shard) maybeCheckRepairs(now time.Duration) {
 	}
 	checkedCount, delay := len(state.damagedTables), bucket.RepairCheckInterval
 	tables := slices.DeleteFunc(slices.Collect(s.manifest.AllTables()), func(info *table.Info) bool { return !s.isDamaged(info.ID) })
-	client, checkpoint := e.client.WithMaxAttempts(maxBackgroundAttemptCount), s.manifest.Checkpoint.Position
+	client, checkpoint := e.client.WithMaxAttempts(bucket.JobAttemptCount), s.manifest.Checkpoint.Position
 	state.isChecking = true
 	s.inspect(func(ctx context.Context) (func(), error) {
 		remaining := map[table.ID]bool{}

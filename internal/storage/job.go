@@ -254,7 +254,7 @@ func (j *job) storeTable(output *tableOutput, next func()) {
 		return
 	}
 	j.shard.commits.uncommitted = append(j.shard.commits.uncommitted, uncommittedTable{output.id, j})
-	client := j.shard.engine.client.WithMaxAttempts(maxBackgroundAttemptCount)
+	client := j.shard.engine.client.WithMaxAttempts(bucket.JobAttemptCount)
 	j.run(func(ctx context.Context) error {
 		return client.Create(bucket.WithPriority(ctx, j.getPriority()), output.id.ObjectKey(), output.object)
 	}, func() {

@@ -190,5 +190,5 @@ func (s *Shard) resolveMissingTable(id table.ID, done func(*record.Error)) {
 
 // newBackgroundSource returns the Source of a background task.
 func (e *Engine) newBackgroundSource(ctx context.Context, priority bucket.Priority) *reader.Source {
-	return reader.NewSource(bucket.WithPriority(ctx, priority), e.client.WithMaxAttempts(maxBackgroundAttemptCount), e.config.Cache, nil)
+	return reader.NewSource(bucket.WithPriority(ctx, priority), e.client.WithMaxAttempts(bucket.JobAttemptCount), e.config.Cache, nil)
 }
