@@ -21,7 +21,7 @@ stand-in and `dev`. It does not reproduce the [second review's](second-review.md
 
 | `4fab224` | `eeae529`, at the second review | After this review |
 |---|---|---|
-| 541 | 711 | 707 |
+| 541 | 711 | 708 |
 
 Only repeated values were removed: the attempts of a background job, the default timeout of a read, and the flush latency at which writes are
 refused. These groups still compensate for each other, and each needs a change of mechanism:
