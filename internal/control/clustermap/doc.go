@@ -5,25 +5,27 @@
 //
 // The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
-//		map     = cluster_id bytes, version u64, controller u64, is_in_sync bool,
-//		          list<member>, list<shard>, list<loss>, target*
-//		member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
-//		          build_version bytes, state u8, is_draining bool, is_decommissioned bool, is_collected bool,
-//		          is_quarantined bool*
-//		shard   = durable_epoch varint, list<config>
-//		config  = epoch varint, is_active bool, owner varint, 2 x follower varint, 3 x witness varint,
-//		          3 x learner varint*, next_owner varint*
-//		loss    = shard varint, epoch varint, last_recovered position, unix_time_ms i64, is_acknowledged bool*
-//		target  = list<node>; unless that is empty, shard count x (copyset varint, owner varint)
-//		node    = node_id bytes, rack bytes, feed bytes, 3 x (replica varint, witness varint)
+//	map     = cluster_id bytes, version u64, controller u64, is_in_sync bool,
+//	          list<member>, list<shard>, list<loss>, target*
+//	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
+//	          build_version bytes, state u8, is_draining bool, is_decommissioned bool, is_collected bool,
+//	          is_quarantined bool*
+//	shard   = durable_epoch varint, list<config>
+//	config  = epoch varint, is_active bool, owner varint, 2 x follower varint, 3 x witness varint,
+//	          3 x learner varint*, next_owner varint*
+//	loss    = shard varint, epoch varint, last_recovered position, unix_time_ms i64, is_acknowledged bool*
+//	target  = list<node>; unless that is empty, shard count x (copyset varint, owner varint)
+//	node    = node_id bytes, rack bytes, feed bytes, 3 x (replica varint, witness varint)
 //
-//	  - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
-//	  - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and
-//	    losses by shard, then epoch.
-//	  - A participant of a configuration is its index in the members plus 1, or 0 for an unused slot. A
-//	    configuration uses the in-sync policy exactly when its first witness is set.
-//	  - The target is where shards belong when all nodes are up. Each node has one copyset, whose
-//	    replicas and witnesses are indexes in the nodes plus 1.
-//	  - There are 1 to 65,536 shards. An account's shard is the XXH64 of its name, with seed 0, modulo
-//	    that count.
+// The fields follow these rules:
+//
+//   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
+//   - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and
+//     losses by shard, then epoch.
+//   - A participant of a configuration is its index in the members plus 1, or 0 for an unused slot. A
+//     configuration uses the in-sync policy exactly when its first witness is set.
+//   - The target is where shards belong when all nodes are up. Each node has one copyset, whose
+//     replicas and witnesses are indexes in the nodes plus 1.
+//   - There are 1 to 65,536 shards. An account's shard is the XXH64 of its name, with seed 0, modulo
+//     that count.
 package clustermap

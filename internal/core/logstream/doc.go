@@ -10,25 +10,27 @@
 //
 // # Segment
 //
-//		segment   = incarnation u64, sequence varint, flushed_count varint, list<extent>, floors*, list<shard_run>, lowest*
-//		extent    = shard varint, first_sequence varint, last_sequence varint, end position, durable position
-//		floors    = is_partial bool, list<shard varint, position>
-//		shard_run = shard varint, run
-//		lowest    = pairs of shard varint, index varint, to the end of the payload
-//		run       = previous position, list<entry as bytes>
+//	segment   = incarnation u64, sequence varint, flushed_count varint, list<extent>, floors*, list<shard_run>, lowest*
+//	extent    = shard varint, first_sequence varint, last_sequence varint, end position, durable position
+//	floors    = is_partial bool, list<shard varint, position>
+//	shard_run = shard varint, run
+//	lowest    = pairs of shard varint, index varint, to the end of the payload
+//	run       = previous position, list<entry as bytes>
 //
-//	  - incarnation and sequence must match the key.
-//	  - flushed_count is the length of the gap-free prefix that the writer knew to be stored.
-//	  - Each segment has an extent for every shard with entries in the stream that the writer did not
-//	    know to be checkpointed. end is the highest position written, and durable the highest durable
-//	    point known at that time. A recovery reads the last segment, and then only the extents of its
-//	    shards.
-//	  - A floor is the highest position of a shard that the stream has dropped. A segment has those that
-//	    may not be in the bound yet. is_partial marks a stream that began in version 1.
-//	  - lowest has each shard's lowest log index in the segments that the writer had not deleted. It
-//	    tells whether a stopped process's stream may hold a deleted account. Without any pair, it may.
-//	  - A run's indexes are contiguous from previous, and its epochs never fall. A segment may hold
-//	    uncommitted entries: a shard's log is the chain of runs that ends at the highest position.
+// The fields follow these rules:
+//
+//   - incarnation and sequence must match the key.
+//   - flushed_count is the length of the gap-free prefix that the writer knew to be stored.
+//   - Each segment has an extent for every shard with entries in the stream that the writer did not
+//     know to be checkpointed. end is the highest position written, and durable the highest durable
+//     point known at that time. A recovery reads the last segment, and then only the extents of its
+//     shards.
+//   - A floor is the highest position of a shard that the stream has dropped. A segment has those that
+//     may not be in the bound yet. is_partial marks a stream that began in version 1.
+//   - lowest has each shard's lowest log index in the segments that the writer had not deleted. It
+//     tells whether a stopped process's stream may hold a deleted account. Without any pair, it may.
+//   - A run's indexes are contiguous from previous, and its epochs never fall. A segment may hold
+//     uncommitted entries: a shard's log is the chain of runs that ends at the highest position.
 //
 // # Seal and bound
 //

@@ -5,27 +5,29 @@
 //
 // The manifest is an envelope (docs/formats.md).
 //
-//		manifest = shard u32, epoch u32, sequence u64, checkpoint, horizon_ms i64, erased_index u64, list<run>,
-//		           cluster_id bytes*, heads_index u64*, heads run*, list<merge>*, history*, [rewrite*]
-//		merge    = start varint, end varint, next_key key, output run, overflow run
-//		history  = start_index u64, start_time_us i64, list<end_index u64, end_time_us i64, list<run>>
-//		rewrite  = heads_index u64, next_key key, heads run
-//		run      = list<table>
-//		table    = epoch varint, number varint, data_size varint, metadata_size varint, row_count varint,
-//		           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
-//		           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*, head_row_count varint*
-//		key      = account bytes, collection bytes, name bytes
+//	manifest = shard u32, epoch u32, sequence u64, checkpoint, horizon_ms i64, erased_index u64, list<run>,
+//	           cluster_id bytes*, heads_index u64*, heads run*, list<merge>*, history*, [rewrite*]
+//	merge    = start varint, end varint, next_key key, output run, overflow run
+//	history  = start_index u64, start_time_us i64, list<end_index u64, end_time_us i64, list<run>>
+//	rewrite  = heads_index u64, next_key key, heads run
+//	run      = list<table>
+//	table    = epoch varint, number varint, data_size varint, metadata_size varint, row_count varint,
+//	           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
+//	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*, head_row_count varint*
+//	key      = account bytes, collection bytes, name bytes
 //
-//	  - epoch is the writer's, and no writer replaces a higher one. sequence rises with each version,
-//	    and checkpoint never goes backward.
-//	  - Request rows before horizon_ms may have been dropped. Account deletions through erased_index
-//	    have been erased.
-//	  - The runs are newest first. A run's tables have disjoint, ascending key ranges. root_size is 0
-//	    for a table of version 1.
-//	  - A merge is an unfinished one, of the runs from start up to end. Its two runs cover the keys
-//	    before next_key. A rewrite is the same for unfinished heads, and absent without any.
-//	  - The history has the runs of each checkpoint after start_index that had a write, the oldest
-//	    first.
+// The fields follow these rules:
+//
+//   - epoch is the writer's, and no writer replaces a higher one. sequence rises with each version,
+//     and checkpoint never goes backward.
+//   - Request rows before horizon_ms may have been dropped. Account deletions through erased_index
+//     have been erased.
+//   - The runs are newest first. A run's tables have disjoint, ascending key ranges. root_size is 0
+//     for a table of version 1.
+//   - A merge is an unfinished one, of the runs from start up to end. Its two runs cover the keys
+//     before next_key. A rewrite is the same for unfinished heads, and absent without any.
+//   - The history has the runs of each checkpoint after start_index that had a write, the oldest
+//     first.
 //
 // History adds two kinds of row to those of a table. The numbers in their names are big-endian.
 //

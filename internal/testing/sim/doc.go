@@ -88,26 +88,28 @@
 // A test can drive a cluster itself, with all checks running. internal/testing/sim/regression_test.go
 // has examples.
 //
-//		c := sim.NewCluster(sim.NewSettings(6), nil) // pass os.Stdout for a trace
-//		defer c.Close()
-//		c.RequireReady()
-//		c.Execute(c.NewPut("account", "key", "value"))
-//		c.GetFollowers(0)[0].CrashSilently()
-//		c.GetOwner(0).CrashSilently()
-//		rows := c.Execute(c.NewGet("account", "key")).GetRows()
-//		err := c.Err() // the first violation
+//	c := sim.NewCluster(sim.NewSettings(6), nil) // pass os.Stdout for a trace
+//	defer c.Close()
+//	c.RequireReady()
+//	c.Execute(c.NewPut("account", "key", "value"))
+//	c.GetFollowers(0)[0].CrashSilently()
+//	c.GetOwner(0).CrashSilently()
+//	rows := c.Execute(c.NewGet("account", "key")).GetRows()
+//	err := c.Err() // the first violation
 //
-//	  - Time: RunFor, RunUntil, After, RequireReady, RequireWritable, RequireBalance, WatchMemory.
-//	  - State: GetOwner, GetFollowers, GetWitnesses, GetController, GetConfig, GetMap, GetStatus,
-//	    GetCheckpoint, ListKeys, Coverage.
-//	  - Calls: NewPut, NewGet, NewWrite, NewQuery, FindAccount; Execute (routes and retries), Send (one
-//	    attempt to one process), Wait, NewClient.
-//	  - Processes: Crash, CrashSilently, Pause, Resume, Stop, ResetConnections; Node.Restart,
-//	    Node.RestartElsewhere, Node.ClockOffset.
-//	  - Operator: DeclareDead, Drain, SendAdmin.
-//	  - Objects: GetObject, SetObject, RemoveObject, RestoreObjects, SnapshotBucket.
-//	  - Partitions: Partition, PartitionOneWay, Isolate, then Heal.
-//	  - Single frames and requests: InterceptFrames and InterceptRequests choose Pass, Drop, Hold or
-//	    Duplicate, and for requests also HoldReply, LoseReply, ApplyLate or Hang; then Rule.Release and
-//	    Rule.Remove.
+// The fields follow these rules:
+//
+//   - Time: RunFor, RunUntil, After, RequireReady, RequireWritable, RequireBalance, WatchMemory.
+//   - State: GetOwner, GetFollowers, GetWitnesses, GetController, GetConfig, GetMap, GetStatus,
+//     GetCheckpoint, ListKeys, Coverage.
+//   - Calls: NewPut, NewGet, NewWrite, NewQuery, FindAccount; Execute (routes and retries), Send (one
+//     attempt to one process), Wait, NewClient.
+//   - Processes: Crash, CrashSilently, Pause, Resume, Stop, ResetConnections; Node.Restart,
+//     Node.RestartElsewhere, Node.ClockOffset.
+//   - Operator: DeclareDead, Drain, SendAdmin.
+//   - Objects: GetObject, SetObject, RemoveObject, RestoreObjects, SnapshotBucket.
+//   - Partitions: Partition, PartitionOneWay, Isolate, then Heal.
+//   - Single frames and requests: InterceptFrames and InterceptRequests choose Pass, Drop, Hold or
+//     Duplicate, and for requests also HoldReply, LoseReply, ApplyLate or Hang; then Rule.Release and
+//     Rule.Remove.
 package sim
