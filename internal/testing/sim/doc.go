@@ -97,7 +97,7 @@
 //	rows := c.Execute(c.NewGet("account", "key")).GetRows()
 //	err := c.Err() // the first violation
 //
-// The fields follow these rules:
+// The methods, by purpose:
 //
 //   - Time: RunFor, RunUntil, After, RequireReady, RequireWritable, RequireBalance, WatchMemory.
 //   - State: GetOwner, GetFollowers, GetWitnesses, GetController, GetConfig, GetMap, GetStatus,
