@@ -31,6 +31,15 @@ listing compares ETags.
 An owner could write its manifest again from memory. It does not: whatever removed the object may have removed more. A node does heal its own
 stream, because a checkpoint and a trim do that anyway.
 
+## What still leaves no evidence
+
+The aim was two cases: the end of a dead process's stream, and a whole bucket that is emptied or rolled back while the cluster is stopped. Two more remain.
+
+| Case | What it can cost | Why it stays |
+|---|---|---|
+| The bound of a stream with no other object left | No entry, since all are in checkpoints. A manifest that is also rolled back has one floor less against it | It is the last object of that stream. Only the map could record it, at an update for each process's first trim |
+| A map rolled back to its newest copy, after all nodes died within one PUT of an update | That second's writes, which the cold start's loss reports cover. Its epochs can be issued again, unless a recovery meets them in a stream, which fails it | The copy would have to precede the map's use, which adds a PUT of 50 to 500 ms to every failover. It cannot precede the swap, which may lose |
+
 ## Results
 
 Six nodes with 4,096 shards on a busy machine, on a bucket that `4fab224` wrote; one run each.
