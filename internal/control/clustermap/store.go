@@ -144,7 +144,7 @@ func LoadOrCreate(ctx context.Context, client bucket.Client, self Identity, shar
 	return stored, register(ctx, client, self.Incarnation)
 }
 
-func create(ctx context.Context, client bucket.Client, founder Identity, shardCount int, remains []bucket.ObjectInfo) (_ Stored, err error) {
+func create(ctx context.Context, client bucket.Client, creator Identity, shardCount int, remains []bucket.ObjectInfo) (_ Stored, err error) {
 	// A new cluster over the remains of an old one would answer "not found" for stored records.
 	for _, prefix := range []string{"streams/", "shards/"} {
 		if len(remains) > 0 {
@@ -162,8 +162,8 @@ func create(ctx context.Context, client bucket.Client, founder Identity, shardCo
 		return stored, err
 	}
 	first := &Map{
-		ClusterID: founder.Incarnation.String(), Version: 1, Controller: founder.Incarnation,
-		Members: []Member{{Identity: founder}}, Shards: make([]Shard, shardCount),
+		ClusterID: creator.Incarnation.String(), Version: 1, Controller: creator.Incarnation,
+		Members: []Member{{Identity: creator}}, Shards: make([]Shard, shardCount),
 	}
 	first.IndexMembers()
 	return Swap(ctx, client, first, "")

@@ -16,9 +16,9 @@ func newClient(store bucket.Store) bucket.Client {
 	return bucket.Client{Store: store, Runtime: &tasktest.Executor{}}
 }
 
-func mustLoadOrCreate(t *testing.T, store bucket.Store, founder Incarnation) Stored {
+func mustLoadOrCreate(t *testing.T, store bucket.Store, creator Incarnation) Stored {
 	t.Helper()
-	stored, err := LoadOrCreate(t.Context(), newClient(store), Identity{Incarnation: founder}, 4)
+	stored, err := LoadOrCreate(t.Context(), newClient(store), Identity{Incarnation: creator}, 4)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ func (s *interleavedStore) Put(ctx context.Context, key string, data []byte, exp
 	return s.Store.Put(ctx, key, data, expectedETag)
 }
 
-func TestRacingFoundersJoinOneCluster(t *testing.T) {
+func TestRacingCreatorsJoinOneCluster(t *testing.T) {
 	for requestIndex := range 4 {
 		for _, writtenKey := range []string{"probe/1", "streams/1", "shards/1"} {
 			store := memstore.New()

@@ -95,17 +95,17 @@ func (t *transmitter) getUsualRoundTrip(c *channel) time.Duration {
 	return min(cmp.Or(c.quantile, t.maxHedgeDelay), t.maxHedgeDelay)
 }
 
-// getHedgeTime returns when straggler is late with a request that other has answered. A standing queue
+// getHedgeTime returns when slower is late with a request that other has answered. A standing queue
 // slows both followers, and a hedge would only copy it to the witnesses' links.
-func (t *transmitter) getHedgeTime(straggler, other *channel, askedAt time.Duration) time.Duration {
-	if straggler.lastSample <= outlierFactor*other.lastSample {
-		// The straggler keeps pace with the other follower, so it is late only once its replies stop.
-		askedAt = max(askedAt, straggler.sampledAt)
+func (t *transmitter) getHedgeTime(slower, other *channel, askedAt time.Duration) time.Duration {
+	if slower.lastSample <= outlierFactor*other.lastSample {
+		// The slower follower keeps pace with the other follower, so it is late only once its replies stop.
+		askedAt = max(askedAt, slower.sampledAt)
 	}
 	if other.lastSample > t.getUsualRoundTrip(other) {
 		return askedAt + outlierFactor*other.lastSample
 	}
-	return askedAt + t.getHedgeDelay(straggler)
+	return askedAt + t.getHedgeDelay(slower)
 }
 
 // watch has the next advance check whether o must hedge.
@@ -142,16 +142,16 @@ func (o *owner) maybeHedgeAtOnce() {
 	}
 }
 
-// findStraggler returns the follower that alone delays the next commit or confirmation, or nil, the other
+// findSlowerFollower returns the follower that alone delays the next commit or confirmation, or nil, the other
 // follower, and when both were asked.
-func (o *owner) findStraggler() (straggler, other *channel, askedAt time.Duration) {
+func (o *owner) findSlowerFollower() (slower, other *channel, askedAt time.Duration) {
 	index, w := max(o.commitIndex+1, o.startIndex), o.waiters.peek()
 	for slot, r := range o.recipients[:firstWitnessSlot] {
-		switch straggler = o.recipients[1-slot].channel; {
+		switch slower = o.recipients[1-slot].channel; {
 		case r.matchIndex >= index:
-			return straggler, r.channel, o.log.GetArrival(index)
+			return slower, r.channel, o.log.GetArrival(index)
 		case w != nil && w.round > o.confirmedRound && r.channel.confirmedRound >= w.round:
-			return straggler, r.channel, w.createdAt
+			return slower, r.channel, w.createdAt
 		}
 	}
 	return nil, nil, 0
@@ -167,18 +167,18 @@ func (o *owner) maybeHedge(limit time.Duration) (_ time.Duration, isPending bool
 		o.advanceConfirmation()
 	}
 	t, now := &o.host.transmitter, o.getNow()
-	straggler, other, askedAt := o.findStraggler()
-	if straggler == nil {
+	slower, other, askedAt := o.findSlowerFollower()
+	if slower == nil {
 		if o.hasOneLateFollower() {
 			o.hedge(0, limit)
 		}
 		return limit, false
 	}
-	if !straggler.isKnownLate() {
-		if lateAt := t.getHedgeTime(straggler, other, askedAt); lateAt > now {
+	if !slower.isKnownLate() {
+		if lateAt := t.getHedgeTime(slower, other, askedAt); lateAt > now {
 			return min(limit, lateAt), true
 		}
-		straggler.isLate = true
+		slower.isLate = true
 	}
 	return o.hedge(now-askedAt, limit), true
 }

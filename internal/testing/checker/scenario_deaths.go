@@ -21,26 +21,26 @@ const (
 // deathTrial follows the shards through the simultaneous loss of several nodes.
 type deathTrial struct {
 	*harness
-	name      string
-	victims   []string
-	before    placement
-	faultTime time.Time
-	// waiting holds the shards that the design allows to wait for a victim.
+	name        string
+	failedNodes []string
+	before      placement
+	faultTime   time.Time
+	// waiting holds the shards that the design allows to wait for a failed node.
 	waiting       []int
 	endExemptions []func()
 	closeWindow   func() *window
 }
 
-// beginDeathTrial calls inject, which must make the victims silent.
-func (h *harness) beginDeathTrial(name string, victims []int, inject func() time.Time) *deathTrial {
-	t := &deathTrial{harness: h, name: name, victims: h.getNodeIDs(victims), before: h.getShards(), waiting: []int{}}
+// beginDeathTrial calls inject, which must make the failed nodes silent.
+func (h *harness) beginDeathTrial(name string, failedNodes []int, inject func() time.Time) *deathTrial {
+	t := &deathTrial{harness: h, name: name, failedNodes: h.getNodeIDs(failedNodes), before: h.getShards(), waiting: []int{}}
 	t.closeWindow = h.traffic.openWindow(nil)
 	t.faultTime = inject()
 	return t
 }
 
-func (h *harness) silenceNodes(name string, victims []int) *deathTrial {
-	return h.beginDeathTrial(name, victims, func() time.Time { return h.signalNodes(syscall.SIGSTOP, victims...) })
+func (h *harness) silenceNodes(name string, failedNodes []int) *deathTrial {
+	return h.beginDeathTrial(name, failedNodes, func() time.Time { return h.signalNodes(syscall.SIGSTOP, failedNodes...) })
 }
 
 // explainWait returns why shard may wait for the silent nodes, or "" if it must recover.
@@ -54,10 +54,10 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 	now := t.getShards()
 	late, reasonCounts := []int{}, map[string]int{}
 	for _, shard := range unwritable {
-		reason := explainWait(t.before[shard], t.victims)
+		reason := explainWait(t.before[shard], t.failedNodes)
 		if reason == "" {
 			late = append(late, shard)
-			t.addViolation(Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.victims, t.before[shard], now[shard])
+			t.addViolation(Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.failedNodes, t.before[shard], now[shard])
 			continue
 		}
 		t.waiting = append(t.waiting, shard)
@@ -80,25 +80,25 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 // checkTakeoverOfAllShards is checkTakeover for faults after which no shard may wait.
 func (t *deathTrial) checkTakeoverOfAllShards(limit time.Duration) {
 	if t.checkTakeover(limit); len(t.waiting) > 0 {
-		t.addViolation(Safety, "%s: %d shards wait for %v, such as %+v", t.name, len(t.waiting), t.victims, t.before[t.waiting[0]])
+		t.addViolation(Safety, "%s: %d shards wait for %v, such as %+v", t.name, len(t.waiting), t.failedNodes, t.before[t.waiting[0]])
 	}
 }
 
-// checkWaitingStatus requires that the waiting shards name the victims that they wait for.
+// checkWaitingStatus requires that the waiting shards name the failed nodes that they wait for.
 func (t *deathTrial) checkWaitingStatus() {
 	t.waitUntil("see for whom shards wait", func(ctx context.Context) error {
 		shards, err := t.client.GetShards(ctx)
 		for _, shard := range shards {
-			isNamed := shard.State == status.ShardWaiting && len(shard.WaitingFor) > 0 && len(removeIDs(shard.WaitingFor, t.victims)) == 0
+			isNamed := shard.State == status.ShardWaiting && len(shard.WaitingFor) > 0 && len(removeIDs(shard.WaitingFor, t.failedNodes)) == 0
 			if _, isWaiting := slices.BinarySearch(t.waiting, shard.Shard); isWaiting && !isNamed && shard.State != status.ShardServing {
-				return fmt.Errorf("the status of a shard that waits for some of %v is %+v", t.victims, shard)
+				return fmt.Errorf("the status of a shard that waits for some of %v is %+v", t.failedNodes, shard)
 			}
 		}
 		return err
 	})
 }
 
-// resolve calls release, which must bring the victims back or prove them dead, and requires that
+// resolve calls release, which must bring the failed nodes back or prove them dead, and requires that
 // the waiting shards resume. They may lose the writes of the last lossWindow before the fault, if
 // they report it. No other shard may lose anything.
 func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
@@ -115,12 +115,12 @@ func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
 	}
 }
 
-// runDeathTrial silences the victims, checks the takeover, and only then replaces their processes.
-func (h *harness) runDeathTrial(name string, victims []int, limit time.Duration) {
-	t := h.silenceNodes(name, victims)
+// runDeathTrial silences the failed nodes, checks the takeover, and only then replaces their processes.
+func (h *harness) runDeathTrial(name string, failedNodes []int, limit time.Duration) {
+	t := h.silenceNodes(name, failedNodes)
 	t.checkTakeover(limit)
 	h.sleep(time.Second)
-	t.resolve(flushDeadline, func() { h.restartNodes(victims...) })
+	t.resolve(flushDeadline, func() { h.restartNodes(failedNodes...) })
 }
 
 // repeatTrials stops early only if the scenario is aborted.
@@ -135,31 +135,31 @@ func playCorrelatedLoss(h *harness) {
 	shards := h.waitUntilSettled()
 	feed := h.cluster.Nodes[h.random.IntN(h.config.NodeCount)].Feed
 	var racks []string
-	var victims []int
+	var failedNodes []int
 	for index, node := range h.cluster.Nodes {
 		if node.Feed == feed && len(racks) < 2 && !slices.Contains(racks, node.Rack) {
 			racks = append(racks, node.Rack)
 		}
 		if slices.Contains(racks, node.Rack) {
-			victims = append(victims, index)
+			failedNodes = append(failedNodes, index)
 		}
 	}
 	if len(racks) < 2 {
 		h.abortOnError("choose two racks", fmt.Errorf("feed %s has only the racks %v", feed, racks))
 	}
-	h.focusOn(shards.selectOwnedBy(h.getNodeIDs(victims)))
-	t := h.silenceNodes(fmt.Sprintf("racks %v of feed %s", racks, feed), victims)
+	h.focusOn(shards.selectOwnedBy(h.getNodeIDs(failedNodes)))
+	t := h.silenceNodes(fmt.Sprintf("racks %v of feed %s", racks, feed), failedNodes)
 	t.checkTakeoverOfAllShards(failoverDeadline)
 	h.sleep(flushDeadline)
-	t.resolve(0, func() { h.restartNodes(victims...) })
+	t.resolve(0, func() { h.restartNodes(failedNodes...) })
 	h.waitUntilReady()
 }
 
-// chooseVictims adds random nodes to chosen until there are five, or fewer in a small cluster.
-func (h *harness) chooseVictims(chosen []int, spared ...int) []int {
-	victimCount := min(max(h.config.NodeCount-minNodeCount-1, 2), 5)
+// chooseFailedNodes adds random nodes to chosen until there are five, or fewer in a small cluster.
+func (h *harness) chooseFailedNodes(chosen []int, spared ...int) []int {
+	failureCount := min(max(h.config.NodeCount-minNodeCount-1, 2), 5)
 	for _, node := range h.random.Perm(h.config.NodeCount) {
-		if len(chosen) < victimCount && !slices.Contains(chosen, node) && !slices.Contains(spared, node) {
+		if len(chosen) < failureCount && !slices.Contains(chosen, node) && !slices.Contains(spared, node) {
 			chosen = append(chosen, node)
 		}
 	}
@@ -172,27 +172,27 @@ func playRecoveryStorm(h *harness) {
 	h.waitUntilRepaired(h.signalNodes(syscall.SIGSTOP, oldOwner), []int{oldOwner}, nil)
 	h.impairBucket("300 writes and 500 reads a second", setLowLimits)
 	h.sleep(time.Second)
-	victims := h.chooseVictims(h.findNodes(h.getStatus().Controller), oldOwner)
-	t := h.silenceNodes("storm", victims)
+	failedNodes := h.chooseFailedNodes(h.findNodes(h.getStatus().Controller), oldOwner)
+	t := h.silenceNodes("storm", failedNodes)
 	h.sleep(500 * time.Millisecond)
 	h.signalNodes(syscall.SIGCONT, oldOwner)
 	t.checkTakeover(takeoverDeadline)
-	h.checkBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, victims, t.waiting), repairDeadline)
+	h.checkBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, failedNodes, t.waiting), repairDeadline)
 	t.resolve(flushDeadline, func() {
-		returning, declared := victims[:len(victims)/2], victims[len(victims)/2:]
+		returning, declared := failedNodes[:len(failedNodes)/2], failedNodes[len(failedNodes)/2:]
 		h.signalNodes(syscall.SIGKILL, declared...)
 		h.restartNodes(returning...)
 		h.declareDead(declared...)
 	})
 	h.healLinksAndBucket()
-	h.restartNodes(victims[len(victims)/2:]...)
+	h.restartNodes(failedNodes[len(failedNodes)/2:]...)
 	h.waitUntilReady()
 }
 
 // waitUntilRepaired returns the time from faultTime until all but the waiting shards have three
-// current replicas outside the victims.
-func (h *harness) waitUntilRepaired(faultTime time.Time, victims, waiting []int) time.Duration {
-	ids := h.getNodeIDs(victims)
+// current replicas outside the failed nodes.
+func (h *harness) waitUntilRepaired(faultTime time.Time, failedNodes, waiting []int) time.Duration {
+	ids := h.getNodeIDs(failedNodes)
 	h.waitUntil("restore three replicas", func(ctx context.Context) error {
 		shards, err := h.client.GetShards(ctx)
 		if err != nil {
@@ -239,8 +239,8 @@ func playPairDeath(h *harness) {
 
 func playFiveDeaths(h *harness) {
 	h.repeatTrials(func(name string, _ int) {
-		shards, victims := h.waitUntilSettled(), h.chooseVictims(nil)
-		h.focusOn(shards.selectOwnedBy(h.getNodeIDs(victims)))
-		h.runDeathTrial(name, victims, takeoverDeadline)
+		shards, failedNodes := h.waitUntilSettled(), h.chooseFailedNodes(nil)
+		h.focusOn(shards.selectOwnedBy(h.getNodeIDs(failedNodes)))
+		h.runDeathTrial(name, failedNodes, takeoverDeadline)
 	})
 }

@@ -100,13 +100,13 @@ func playCacheFaults(h *harness) {
 // playFalseDeath first declares one paused owner dead, which may lose nothing. It then declares
 // all three replicas of a shard dead, which may lose what was not yet flushed.
 func playFalseDeath(h *harness) {
-	for _, victimCount := range []int{1, 3} {
+	for _, failureCount := range []int{1, 3} {
 		_, replicas := h.chooseShard()
-		victims := replicas[:victimCount]
-		t := h.silenceNodes(fmt.Sprintf("%d paused", victimCount), victims)
+		failedNodes := replicas[:failureCount]
+		t := h.silenceNodes(fmt.Sprintf("%d paused", failureCount), failedNodes)
 		t.checkTakeover(takeoverDeadline)
-		t.resolve(flushDeadline, func() { h.declareDeadWrongly(4*time.Second, t.waiting, victims...) })
-		h.restartNodes(victims...)
+		t.resolve(flushDeadline, func() { h.declareDeadWrongly(4*time.Second, t.waiting, failedNodes...) })
+		h.restartNodes(failedNodes...)
 	}
 	h.waitUntilReady()
 }

@@ -25,13 +25,13 @@ var deathIntervals = []time.Duration{2 * time.Second, 20 * time.Second, 5 * time
 func playLaggingSurvivor(h *harness) {
 	h.repeatOnTargets(nil, func(t *target) {
 		cause := []string{"slowed", "newly added", "paused"}[t.trialIndex%3]
-		victims := t.selectNodes(roleOwner, rolePartner)
-		restarted := victims
+		failedNodes := t.selectNodes(roleOwner, rolePartner)
+		restarted := failedNodes
 		if cause == "newly added" {
-			restarted = append(t.selectNodes(roleSurvivor), victims...)
+			restarted = append(t.selectNodes(roleSurvivor), failedNodes...)
 			t.replaceSurvivor()
 		}
-		trial := h.beginDeathTrial(t.name+", "+cause, victims, func() time.Time { return t.killPairAheadOfSurvivor(cause == "slowed", cause == "paused") })
+		trial := h.beginDeathTrial(t.name+", "+cause, failedNodes, func() time.Time { return t.killPairAheadOfSurvivor(cause == "slowed", cause == "paused") })
 		trial.checkTakeoverOfAllShards(takeoverDeadline)
 		t.requireRead()
 		trial.resolve(0, func() {
@@ -121,10 +121,10 @@ func playSuccessiveDeaths(h *harness) {
 		shard, replicas := h.chooseShard()
 		interval := deathIntervals[index/2%len(deathIntervals)]
 		name = fmt.Sprintf("%s, deaths %v apart", name, interval)
-		var victims []int
+		var failedNodes []int
 		var probes sync.WaitGroup
 		kill := func(description string, nodes ...int) {
-			victims = append(victims, nodes...)
+			failedNodes = append(failedNodes, nodes...)
 			faultTime := h.signalNodes(syscall.SIGSTOP, nodes...)
 			probes.Go(func() {
 				h.checkBound(name+": writable after "+description, h.waitUntilWritable(faultTime, nil), failoverDeadline)
@@ -141,6 +141,6 @@ func playSuccessiveDeaths(h *harness) {
 			kill(fmt.Sprint("death ", number+1), replica)
 		}
 		probes.Wait()
-		h.restartNodes(victims...)
+		h.restartNodes(failedNodes...)
 	})
 }

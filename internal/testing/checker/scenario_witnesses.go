@@ -198,16 +198,16 @@ var (
 
 func (s hedgeSequence) play(h *harness) {
 	h.repeatOnTargets(s.nonControllers, func(t *target) {
-		victims := t.selectNodes(append([]role{roleOwner, rolePartner}, s.pausedWitnesses...)...)
+		failedNodes := t.selectNodes(append([]role{roleOwner, rolePartner}, s.pausedWitnesses...)...)
 		if s.prepare != nil {
 			s.prepare(t)
 		}
 		var acknowledgements []bool
-		trial := h.beginDeathTrial(t.name, victims, func() time.Time {
+		trial := h.beginDeathTrial(t.name, failedNodes, func() time.Time {
 			for _, step := range s.steps {
 				acknowledgements = append(acknowledgements, t.playStep(step))
 			}
-			return h.signalNodes(syscall.SIGSTOP, victims...)
+			return h.signalNodes(syscall.SIGSTOP, failedNodes...)
 		})
 		trial.checkTakeover(takeoverDeadline)
 		h.signalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)

@@ -73,11 +73,11 @@ func TestStreamIsExactAcrossFailoverCheckpointsAndColdStart(t *testing.T) {
 	f.runCommand("", "put", "--if-absent", "user0", "c", "0", "refused").expectFailure("condition_failed")
 	resume()
 	writeRound(1)
-	victim := f.getPlacement("user0").Owner
-	f.signalNode(victim, syscall.SIGKILL)
+	failedNode := f.getPlacement("user0").Owner
+	f.signalNode(failedNode, syscall.SIGKILL)
 	writeRound(2)
 	resume()
-	requireSuccess(t, f.Restart(f.FindNode(victim)))
+	requireSuccess(t, f.Restart(f.FindNode(failedNode)))
 	f.waitUntilReady()
 	writeRound(3)
 	f.restartAllNodes()
