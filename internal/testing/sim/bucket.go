@@ -41,7 +41,8 @@ type BucketRequest struct {
 	// Data is the body of a PUT.
 	Data []byte
 
-	sentAt time.Duration
+	sentAt   time.Duration
+	hasReply bool
 }
 
 type storedObject struct {
@@ -70,11 +71,16 @@ func newObjectStore() objectStore {
 
 func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
 	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
-	if !isPoll || now-s.lastPollAt <= time.Second {
+	lastPollAt := &s.lastPollAt
+	if p := request.Process; p.cluster.Settings.DeclareDeadAfter > 0 {
+		// Every process polls, to learn that it is down before it is declared dead.
+		lastPollAt = &p.lastPollAt
+	}
+	if !isPoll || now-*lastPollAt <= time.Second {
 		s.lastRequestAt = now
 	}
 	if isPoll {
-		s.lastPollAt = now
+		*lastPollAt = now
 	}
 }
 
@@ -155,6 +161,7 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 		defer p.endDisturbance()
 	}
 	c.tasks.suspend()
+	request.hasReply = true
 	return result, err
 }
 

@@ -94,7 +94,8 @@ func (call *Call) GetRows() []record.Row {
 
 func (call *Call) String() string {
 	if query := &call.query; call.frameType == wire.FrameQuery {
-		return fmt.Sprintf("query s%d kind %d %s/%s/%s limit %d reverse %t", call.shard, query.Kind, query.Account, query.Collection, query.Key, query.Limit, query.Reverse)
+		return fmt.Sprintf("query s%d kind %d %s/%s/%s limit %d reverse %t at %d snapshot %d",
+			call.shard, query.Kind, query.Account, query.Collection, query.Key, query.Limit, query.Reverse, query.AtUs, query.Snapshot)
 	}
 	return fmt.Sprintf("write s%d %s %x", call.shard, call.write.Account, call.write.ID)
 }
@@ -136,7 +137,7 @@ type attempt struct {
 }
 
 func (a *attempt) isChecked() bool {
-	return a.call.frameType == wire.FrameWrite || a.call.frameType == wire.FrameQuery
+	return a.call.frameType == wire.FrameWrite || a.call.frameType == wire.FrameQuery && a.call.query.Kind != record.QueryErasure
 }
 
 func (a *attempt) send(delay time.Duration) {

@@ -102,7 +102,7 @@ func (c *consumer) recordFailure(p *Process, failure *record.Error) {
 		return
 	}
 	c.lastFailure = failure
-	if code := failure.Code; code == record.CodeCursorExpired && c.Settings.Storage.HistoryRetention < time.Hour {
+	if code := failure.Code; code == record.CodeCursorExpired && c.mayExpireHistory() {
 		c.hasExpired = true
 	} else if code == record.CodeCursorExpired || code == record.CodeInvalidArgument || code == record.CodeDataCorrupt && !c.mayReportCorruption() {
 		c.failf("changes", "%v replied %v", p, failure)

@@ -59,6 +59,8 @@ const (
 	PathCopiedBucket
 	PathChange
 	PathLossChange
+	PathPastExport
+	PathPendingErasure
 	PathCount
 )
 
@@ -109,6 +111,8 @@ var pathNames = [PathCount]string{
 	PathCopiedBucket:           "nodes start on a copy of the bucket",
 	PathChange:                 "checked change",
 	PathLossChange:             "loss report in the change stream",
+	PathPastExport:             "export of a past state in several pages",
+	PathPendingErasure:         "bucket still has values of a deleted account",
 }
 
 func (p Path) String() string { return pathNames[p] }

@@ -13,7 +13,8 @@
 // former owner. Consumers of the change stream keep any prefix of a reply, pause, and resume from
 // their cursor.
 //
-// Every seed has the first two phases and the last. It draws the others.
+// Every seed has the first two phases and the last. It draws the others. Seeds from FirstBiasedSeed on
+// favour the rare phases and the most demanding settings.
 //
 //   - Faults: 4 to 24 s of the faults below, aimed at a shard's participants, the controller or a
 //     feed, at random times or at a step such as a log query, a hedge or a seal. What must hold: If
@@ -28,6 +29,8 @@
 //   - Isolated minority: It reaches only the bucket. What must hold: P5 on every shard.
 //   - Restarts: A rolling restart, rolling kills or a crash loop. What must hold: P5 from each step,
 //     no loss, and then no node owns over 1.3 times its share, rounded up.
+//   - Erasure: An account is deleted, and sometimes a replica of its shard ends. What must hold: The
+//     values of all deleted accounts leave the tables, and then the log, within their delays.
 //   - Quiet: No load. What must hold: Old segments, configurations and members go, and only the
 //     controller's poll of the map remains.
 //   - Copied bucket: Three nodes start on a copy. What must hold: They get no link to the cluster, and
@@ -80,6 +83,8 @@
 //   - Changes: Each change is a committed, flushed, whole entry that follows the consumer's last one.
 //     A write is skipped only for a committed deletion of its account, and is never emitted after that
 //     was acknowledged. Times never fall, and loss reports appear once.
+//   - Past states: Each page of an export at a past time, and of the differences that a rollback
+//     reads, matches the model.
 //   - Memory: The log entries that are reachable from a process's core fit the sum of its limits.
 //   - Other: No panic, livelock, malformed frame, second reply or unrequested exit.
 //

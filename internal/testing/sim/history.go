@@ -25,6 +25,9 @@ type checker struct {
 	streams       map[clustermap.Incarnation]*streamHistory
 	writes        map[record.RequestID]*writeHistory
 
+	// orphans has the result of isOrphan for each stored key.
+	orphans map[string]bool
+
 	frameScratch Frame
 }
 
@@ -67,6 +70,7 @@ type logEntry struct {
 	record.Entry
 	previous record.Position
 	write    *writeHistory
+	seenAt   time.Duration
 	// witnesses and holders are the witnesses and replicas that the owner knew to hold the entry when
 	// it was first relied on.
 	witnesses   []*Process
@@ -83,6 +87,7 @@ func newChecker(c *Cluster) checker {
 	k := checker{
 		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
 		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
+		orphans: map[string]bool{},
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{
@@ -178,7 +183,7 @@ func (k *checker) observeRun(s *shardHistory, run record.Run) {
 	for _, entry := range run.Entries {
 		position := entry.Position()
 		if known := s.entries[position]; known == nil {
-			k.addEntry(s, &logEntry{Entry: bytes.Clone(entry), previous: previous})
+			k.addEntry(s, &logEntry{Entry: bytes.Clone(entry), previous: previous, seenAt: k.now})
 		} else if known.previous != previous || !bytes.Equal(known.Entry, entry) {
 			k.failf("P2", "shard %d has two different entries at %v", s.id, tracePosition(position))
 		}

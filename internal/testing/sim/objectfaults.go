@@ -59,7 +59,7 @@ func classifyObject(key string, data []byte) string {
 // maybeDamageObject removes or replaces one object while the nodes run or are stopped, and restores it
 // later. Meanwhile no result may be wrong and no needed object deleted, as always.
 func (r *run) maybeDamageObject() {
-	if !r.drawChance(0.12) || !r.pollUntil(settleTimeout, r.isSettled) {
+	if !r.drawPhase(0.12) || !r.pollUntil(settleTimeout, r.isSettled) {
 		return
 	}
 	isStopped := r.drawChance(0.4)
@@ -191,7 +191,7 @@ func (r *run) checkService() error {
 // maybeEmptyBucket removes every object under running nodes, which must then refuse writes.
 func (r *run) maybeEmptyBucket() {
 	// A process that starts on the empty bucket finds no evidence of the cluster, which the guarantees state.
-	if !r.drawChance(0.01) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+	if !r.drawPhase(0.01) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
 	r.Coverage[PathEmptiedBucket]++
@@ -213,7 +213,7 @@ func (r *run) maybeEmptyBucket() {
 // maybeCopyBucket starts nodes on a copy of the bucket, with new IDs or those of members. They reach the
 // cluster, but must get no link to it and must exit.
 func (r *run) maybeCopyBucket() {
-	if !r.drawChance(0.02) || !r.pollUntil(settleTimeout, r.isSettled) {
+	if !r.drawPhase(0.02) || !r.pollUntil(settleTimeout, r.isSettled) {
 		return
 	}
 	r.Coverage[PathCopiedBucket]++

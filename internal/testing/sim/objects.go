@@ -66,6 +66,7 @@ func (k *checker) observeStored(request *BucketRequest) {
 	} else if strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix) {
 		k.newestCopyKey = max(k.newestCopyKey, request.Key)
 	}
+	k.orphans[request.Key] = k.isOrphan(request)
 	k.Coverage.countIf(PathStoredAnswer, isAnswersKey(request.Key))
 	if err != nil {
 		k.failf("P4", "%v stored %s, which is malformed: %v", request.Process, request.Key, err)

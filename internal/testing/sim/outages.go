@@ -70,7 +70,7 @@ func (r *run) drawDistinctVictims(maxCount int) (victims []*Process) {
 // maybeSilenceNodes kills nodes silently, sometimes while a surviving follower lags. Only the shards
 // that the guarantees name may wait.
 func (r *run) maybeSilenceNodes() {
-	if !r.drawChance(0.4) {
+	if !r.drawPhase(0.4) {
 		return
 	}
 	r.RunFor(r.drawDuration(0, time.Second))
@@ -134,7 +134,7 @@ func (r *run) delaySurvivors(victims []*Process) {
 
 // maybeIsolateMinority cuts nodes off from their peers but not from the bucket, so no shard may wait.
 func (r *run) maybeIsolateMinority() {
-	if !r.drawChance(0.1) || !r.pollUntil(settleTimeout, r.isSettled) {
+	if !r.drawPhase(0.1) || !r.pollUntil(settleTimeout, r.isSettled) {
 		return
 	}
 	r.Coverage[PathIsolatedMinority]++
@@ -145,7 +145,7 @@ func (r *run) maybeIsolateMinority() {
 
 // maybeCutOffOwner demands P5 while one owner runs on with a fault that does not end.
 func (r *run) maybeCutOffOwner() {
-	if !r.drawChance(0.15) || !r.pollUntil(settleTimeout, r.isSettled) {
+	if !r.drawPhase(0.15) || !r.pollUntil(settleTimeout, r.isSettled) {
 		return
 	}
 	r.Coverage[PathCutOffOwner]++

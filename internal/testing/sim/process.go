@@ -69,6 +69,8 @@ type Process struct {
 	// when the last one ended. They exempt the process from the flush deadline.
 	disturbanceCount int
 	lastDisturbedAt  time.Duration
+	// lastPollAt is when the process last read the map.
+	lastPollAt time.Duration
 
 	// timerAt is when Advance is due. isBatching postpones it, so that events form batches.
 	timerAt    time.Duration
@@ -238,6 +240,7 @@ func (p *Process) end(isSilent bool) {
 	}
 	c := p.cluster
 	c.tracef("%v ends, silently %t", p, isSilent)
+	p.checkManifestValidations()
 	p.isEnded, p.isSilent, p.isPaused, p.deferred = true, isSilent, false, nil
 	c.tasks.stopTasksOf(p)
 	for _, s := range p.sockets {
@@ -289,4 +292,11 @@ func (p *Process) Stop() {
 			p.Core.BeginStop()
 		}
 	})
+}
+
+// checkManifestValidations fails if the process built an invalid manifest, which it then did not store.
+func (p *Process) checkManifestValidations() {
+	if p.Core != nil && p.Core.GetSnapshot().Storage.InvalidManifestCount > 0 {
+		p.cluster.failf("P4", "%v built a manifest that failed its validation", p)
+	}
 }

@@ -65,7 +65,7 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 	}
 	k.coverReply(code)
 	switch {
-	case code == record.CodeDataCorrupt && !k.mayReportCorruption():
+	case code == record.CodeDataCorrupt && !k.mayReportCorruption(), code == record.CodeCursorExpired && !k.mayExpireHistory():
 		k.failf("P4", "%v replied %v", p, reply.Failure)
 	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)
@@ -147,7 +147,7 @@ func (k *checker) findQueryResult(s *shardHistory, call *Call, committed, end re
 	isFound := false
 	for position := end; k.violation == nil; {
 		version := s.findVersion(call.query.Account, position)
-		if version.matchesReply(&call.query, reply) {
+		if s.matchesReply(version, &call.query, reply) {
 			revealed, isFound = version.position, true
 		}
 		if !version.position.IsAfter(committed) {

@@ -20,7 +20,7 @@ func (r *run) maybeRestartNodes() {
 	if r.Settings.ShardCount > len(r.Nodes) {
 		probability = 0.3
 	}
-	if !r.drawChance(probability) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+	if !r.drawPhase(probability) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
 	lossCount := r.Coverage[PathPermittedLoss]

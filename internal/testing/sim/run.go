@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ var phases = []struct {
 	{"cut-off owner", (*run).maybeCutOffOwner},
 	{"isolated minority", (*run).maybeIsolateMinority},
 	{"restarts", (*run).maybeRestartNodes},
+	{"erasure", (*run).maybeRequireErasure},
 	{"quiet", (*run).maybeQuiesce},
 	{"copied bucket", (*run).maybeCopyBucket},
 	{"emptied bucket", (*run).maybeEmptyBucket},
@@ -73,6 +75,14 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	return Result{Err: err, TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
 }
 
+// drawPhase decides whether an optional phase runs. A biased seed favours the rare ones.
+func (r *run) drawPhase(probability float64) bool {
+	if r.Settings.Seed >= FirstBiasedSeed {
+		probability = math.Sqrt(probability)
+	}
+	return r.drawChance(probability)
+}
+
 func (r *run) injectFaults() {
 	if r.drawChance(0.9) {
 		r.RequireWritable()
@@ -80,7 +90,7 @@ func (r *run) injectFaults() {
 	i := startInjector(r.Cluster)
 	r.onExit = i.scheduleReplacement
 	r.RunFor(r.drawDuration(4*time.Second, 24*time.Second))
-	if r.drawChance(0.3) {
+	if r.drawPhase(0.3) {
 		r.killWhenReady(i)
 	}
 	i.repairAll()
@@ -129,7 +139,7 @@ func (r *run) replace(p *Process) {
 
 // maybeQuiesce demands that an idle cluster collects its garbage and then leaves the bucket alone.
 func (r *run) maybeQuiesce() {
-	if !r.drawChance(0.1) {
+	if !r.drawPhase(0.1) {
 		return
 	}
 	r.load.isPaused = true
@@ -176,6 +186,9 @@ func (r *run) coldStart() {
 	lossCount := r.Coverage[PathPermittedLoss]
 	r.startAllNodes()
 	r.load.audit()
+	for _, n := range r.Nodes {
+		n.Process.checkManifestValidations()
+	}
 	if r.Coverage[PathPermittedLoss] > lossCount {
 		r.failf("P1", "the cold start lost committed entries")
 	}

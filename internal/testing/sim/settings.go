@@ -8,6 +8,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
+// FirstBiasedSeed and all higher seeds draw the rare settings and phases, under which most failures occur, far more often.
+const FirstBiasedSeed = 1_000_000_000
+
 // Settings describes a cluster and its healthy environment.
 type Settings struct {
 	Seed                                        uint64
@@ -82,13 +85,28 @@ func drawSettings(seed uint64) Settings {
 	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
 	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
-	if s.hasHeavyLoad = seed%50 == 0; s.hasHeavyLoad {
+	if s.hasHeavyLoad = seed%50 == 0; seed >= FirstBiasedSeed {
+		s.applyBias(random)
+	}
+	if s.hasHeavyLoad {
 		// The logs soon exceed these limits together, which the check of memory needs.
 		s.Limits.BufferBytes, s.Limits.FollowerLogBytes, s.Storage.MemtableLimitBytes, s.Storage.CheckpointAge = 10_000, 20_000, 30_000, 20*time.Second
 	}
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	return s
+}
+
+// applyBias replaces settings by their most demanding values.
+func (s *Settings) applyBias(random *rand.Rand) {
+	s.NodeCount = drawOne(random, s.NodeCount, s.NodeCount, max(s.RackCount, s.InitialNodeCount, 3))
+	s.ShardCount = drawOne(random, s.ShardCount, s.ShardCount, s.ShardCount, s.ShardCount, 4, 16)
+	s.DeclareDeadAfter = drawMilliseconds(random, 0, 0, 0, 0, 500, 500, 2000)
+	s.BucketLatency = drawOne(random, s.BucketLatency, 500*time.Millisecond)
+	s.DelaySpikeRatio = drawOne(random, s.DelaySpikeRatio, s.DelaySpikeRatio, 0.05)
+	s.Limits.BufferBytes, s.Limits.FollowerLogBytes = drawOne(random, s.Limits.BufferBytes, 3000), drawOne(random, s.Limits.FollowerLogBytes, 500)
+	s.Limits.SegmentBytes, s.Storage.CheckpointAge = drawOne(random, s.Limits.SegmentBytes, 1000), drawOne(random, s.Storage.CheckpointAge, 20*time.Second)
+	s.hasHeavyLoad = random.IntN(10) == 0
 }
 
 // getRestoreDeadline bounds a recovery that may have to read sealed streams. With a window of a few

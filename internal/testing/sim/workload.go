@@ -28,6 +28,9 @@ type workload struct {
 	revisions map[[3]string]record.Position
 	// pastWrites are candidates for a late copy.
 	pastWrites []*Call
+	// markedIDs is indexed by the number of a marker, and markersByETag caches listMarkers.
+	markedIDs     []record.RequestID
+	markersByETag map[string][]int
 
 	meanInterval time.Duration
 	// maxRequestAge backdates request IDs, so that some expire while their copies are in flight.
@@ -40,7 +43,7 @@ type workload struct {
 func startWorkload(c *Cluster) *workload {
 	w := &workload{
 		Cluster: c, clients: []*Client{c.NewClient(nil), c.NewClient(drawOne(c.random, c.Nodes...))}, revisions: map[[3]string]record.Position{},
-		meanInterval:  drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
+		markersByETag: map[string][]int{}, meanInterval: drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
 	if c.Settings.hasHeavyLoad {
@@ -74,8 +77,13 @@ func (w *workload) startCalls() {
 		case choice <= 3 || w.pendingCount >= maxPendingCallCount && choice <= 8:
 			call := w.drawCall()
 			w.Send(w.drawOwner(call.shard), call)
-		case w.pendingCount < maxPendingCallCount:
-			w.startCall(w.drawCall())
+		case w.pendingCount >= maxPendingCallCount:
+		case choice == 4 && w.drawChance(0.5):
+			w.startPastExport(w.drawPastQuery(record.QueryExport))
+		case choice == 5 && w.drawChance(0.4):
+			w.startCall(w.NewQuery(w.drawPastQuery(record.QueryDifference)), func() {})
+		default:
+			w.startCall(w.drawCall(), func() {})
 		}
 	}
 }
@@ -104,19 +112,23 @@ func (w *workload) drawCall() *Call {
 	return call
 }
 
-func (w *workload) startCall(call *Call) {
+func (w *workload) startCall(call *Call, onDone func()) {
 	w.pendingCount++
 	call.onDone = func() {
-		if w.pendingCount--; !call.IsOK() || call.write.Account == nil {
-			return
+		if w.pendingCount--; call.IsOK() && call.write.Account != nil {
+			w.recordAcknowledgement(call)
 		}
-		account := string(call.write.Account)
-		w.revisions[[3]string{account}] = call.GetRevision()
-		for _, operation := range call.write.Operations() {
-			w.revisions[[3]string{account, string(operation.Collection), string(operation.Key)}] = call.GetRevision()
-		}
+		onDone()
 	}
 	drawOne(w.random, w.clients...).Start(call, drawOne(w.random, 0, time.Second, 5*time.Second))
+}
+
+func (w *workload) recordAcknowledgement(call *Call) {
+	account := string(call.write.Account)
+	w.revisions[[3]string{account}] = call.GetRevision()
+	for _, operation := range call.write.Operations() {
+		w.revisions[[3]string{account, string(operation.Collection), string(operation.Key)}] = call.GetRevision()
+	}
 }
 
 func (w *workload) drawQuery(account []byte) *Call {
@@ -147,8 +159,9 @@ func (w *workload) drawWrite(account []byte) *Call {
 		return w.NewWrite(header)
 	}
 	var operations []record.Operation
+	marker := w.newMarker(header.ID)
 	for range drawOne(w.random, 1, 1, 2, 4) {
-		operation := w.drawOperation(account)
+		operation := w.drawOperation(account, marker)
 		if !slices.ContainsFunc(operations, func(other record.Operation) bool {
 			return slices.Equal(other.Collection, operation.Collection) && slices.Equal(other.Key, operation.Key)
 		}) {
@@ -158,10 +171,10 @@ func (w *workload) drawWrite(account []byte) *Call {
 	return w.NewWrite(header, operations...)
 }
 
-func (w *workload) drawOperation(account []byte) record.Operation {
+func (w *workload) drawOperation(account []byte, marker string) record.Operation {
 	operation := record.Operation{Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, w.keyNames...), Delete: w.drawChance(0.2)}
 	if !operation.Delete {
-		operation.Value = fmt.Appendf(nil, "%*x", w.random.IntN(w.maxValueBytes+1), w.random.Uint32())
+		operation.Value = fmt.Appendf(nil, "%*x%s", w.random.IntN(w.maxValueBytes+1), w.random.IntN(1<<12), marker)
 	}
 	switch w.random.IntN(12) {
 	case 0:

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// Each value of the workload ends in a marker that names its write. The checks of erasure search the
+// bytes of every object for markers, so they depend on no index, manifest or format of the nodes.
+
+const (
+	markerPrefix     = "<w"
+	markerDigitCount = 6
+	zstdMagic        = "\x28\xb5\x2f\xfd"
+	// erasureRequestCount bounds the sequential bucket requests of an erasure. A seed's delays of a few
+	// seconds do not cover their time, as the real delays do.
+	erasureRequestCount = 40
+)
+
+// The constructor fails only on invalid options.
+var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<24))
+
+// newMarker returns the marker of the write with the given ID.
+func (w *workload) newMarker(id record.RequestID) string {
+	w.markedIDs = append(w.markedIDs, id)
+	return fmt.Sprintf("%s%0*d", markerPrefix, markerDigitCount, len(w.markedIDs)-1)
+}
+
+// appendMarkers appends the numbers of the markers in data.
+func appendMarkers(numbers []int, data []byte) []int {
+	for _, rest := range bytes.Split(data, []byte(markerPrefix))[1:] {
+		if number, err := strconv.Atoi(string(rest[:min(len(rest), markerDigitCount)])); err == nil && len(rest) >= markerDigitCount {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// listMarkers returns the numbers of the markers in an object. A zstd frame counts as its content,
+// because its literals can join parts of different markers.
+func listMarkers(data []byte) (numbers []int) {
+	for {
+		start := bytes.Index(data, []byte(zstdMagic))
+		if start < 0 {
+			return appendMarkers(numbers, data)
+		}
+		end := start + measureFrame(data[start:])
+		content, _ := decompressor.DecodeAll(data[start:end], nil) // Bytes that only resemble a frame have no content.
+		numbers, data = appendMarkers(appendMarkers(numbers, data[:start]), content), data[end:]
+	}
+}
+
+// measureFrame returns the size of the zstd frame that starts data. A seed's frames have one block.
+func measureFrame(data []byte) int {
+	const blockHeaderBytes, checksumBytes = 3, 4
+	var header zstd.Header
+	if header.Decode(data) != nil {
+		return len(zstdMagic)
+	}
+	sizeBytes := header.HeaderSize + blockHeaderBytes + header.FirstBlock.CompressedSize
+	if header.HasCheckSum {
+		sizeBytes += checksumBytes
+	}
+	return min(sizeBytes, len(data))
+}
+
+// isErasedBy reports whether write belongs to the account of deletion, and entered a log only before it.
+func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
+	return bytes.Equal(write.Account, deletion.write.Account) && !slices.ContainsFunc(write.entries, func(entry *logEntry) bool {
+		return entry.Position().IsAfter(deletion.Position()) || entry.seenAt > deletion.seenAt
+	})
+}
+
+// findUnerased returns an error that names an object with a value that one of deletions must erase, or
+// nil. It searches the objects whose key starts with prefix, except for orphans.
+func (w *workload) findUnerased(deletions []*logEntry, prefix string) error {
+	for _, key := range w.ListKeys(prefix) {
+		object := w.bucket.objects[key]
+		if w.checker.orphans[key] {
+			continue
+		}
+		numbers, isKnown := w.markersByETag[object.etag]
+		if !isKnown {
+			numbers = listMarkers(object.data)
+			w.markersByETag[object.etag] = numbers
+		}
+		for _, number := range numbers {
+			write := w.checker.writes[w.markedIDs[number]]
+			if index := slices.IndexFunc(deletions, write.isErasedBy); index >= 0 {
+				return fmt.Errorf("%s has a value of write %x, whose account %s was deleted by entry %v of shard %d at %v",
+					key, write.ID, write.Account, tracePosition(deletions[index].Position()), w.selectShard(write.Account), deletions[index].seenAt)
+			}
+		}
+	}
+	return nil
+}
+
+// listLastDeletions returns the last committed deletion of each account.
+func (w *workload) listLastDeletions() (deletions []*logEntry) {
+	for _, account := range w.accounts {
+		s := w.checker.shards[w.selectShard(account)]
+		for _, deletion := range slices.Backward(s.accountDeletions) {
+			if bytes.Equal(deletion.write.Account, account) && s.contains(s.committed, deletion.Position()) && !deletion.isLossPermitted {
+				deletions = append(deletions, deletion)
+				break
+			}
+		}
+	}
+	return deletions
+}
+
+// isOrphan reports whether a PUT that applies now creates an object that only a later listing finds, which
+// the guarantees exempt: a table of a replaced owner, or a segment whose sender has stopped waiting.
+func (k *checker) isOrphan(request *BucketRequest) bool {
+	if id, isTable := table.ParseObjectKey(request.Key); isTable {
+		return k.shards[id.Shard].startedEpoch > id.Epoch
+	}
+	id, sequence, isSlot := parseSlotKey(request.Key)
+	return isSlot && (request.hasReply || request.Process.isEnded) && (k.getStream(id).isSealed || sequence < k.getStream(id).deletedCount)
+}
+
+// maybeRequireErasure deletes an account, and sometimes ends a replica of its shard meanwhile. The values
+// of that account, and of all that were deleted under the earlier faults, must leave the bucket in time.
+func (r *run) maybeRequireErasure() {
+	if !r.drawPhase(0.1) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+		return
+	}
+	call := r.Execute(r.NewWrite(record.WriteHeader{Account: drawOne(r.random, r.load.accounts...), DeleteAccount: true}))
+	deletions, startedAt, config := r.load.listLastDeletions(), r.now, &r.Settings.Storage
+	allowance := erasureRequestCount*r.Settings.BucketLatency + logstream.FlushDeadline
+	r.load.isPaused = r.drawChance(0.3)
+	if r.drawChance(0.5) {
+		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
+		victim := drawOne(r.random, append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
+		drawOne(r.random, victim.Stop, func() { victim.Node.Restart() }, func() { r.silence(PathSilentNode, victim) })()
+		allowance += FailoverDeadline
+	}
+	requireErasure := func(prefix string, timeout time.Duration) {
+		var err error
+		if r.pollUntil(max(startedAt+timeout-r.now, 1), func() bool {
+			err = r.load.findUnerased(deletions, prefix)
+			r.Coverage.countIf(PathPendingErasure, err != nil)
+			return err == nil
+		}); err != nil {
+			r.failf("erasure", "after %v, %v", timeout, err)
+		}
+	}
+	requireErasure("shards/", config.ErasureDelay+allowance)
+	requireErasure("", max(config.ErasureDelay, 2*config.CheckpointAge+r.Settings.TrimInterval)+allowance)
+	r.load.isPaused = false
+	r.endSilence()
+	r.RequireReady()
+}

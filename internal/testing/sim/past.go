@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// accountPast is the model of an account at a past time, and of what has happened to it since.
+type accountPast struct {
+	accountVersion
+	// changed is sorted, and has the last put or delete of each key that was written since.
+	changed []record.Row
+}
+
+// findPast returns the past of current that query selects. An account has none before its last deletion.
+func (s *shardHistory) findPast(current accountVersion, query *record.Query) (past accountPast) {
+	for version := current; version.exists; {
+		entry := s.entries[version.position]
+		if query.Snapshot == 0 && entry.TimeUs() <= query.AtUs || version.position.Index < query.Snapshot {
+			past.accountVersion = version
+			break
+		}
+		for _, operation := range entry.write.Operations() {
+			if index, isFound := searchRows(past.changed, operation.Collection, operation.Key); !isFound {
+				past.changed = slices.Insert(past.changed, index, record.Row{Collection: operation.Collection, Key: operation.Key, Revision: version.position})
+			}
+		}
+		version = s.findVersion(query.Account, entry.previous)
+	}
+	return past
+}
+
+// matchesReply reports whether an owner may give reply while the account's version is current.
+func (s *shardHistory) matchesReply(current accountVersion, query *record.Query, reply *wire.Reply) bool {
+	if query.AtUs == 0 {
+		return current.matchesReply(query, reply)
+	}
+	past := s.findPast(current, query)
+	if reply.Failure != nil {
+		return reply.Failure.Code == record.CodeNotFound && (!current.exists || query.Kind == record.QueryExport && len(past.rows) == 0)
+	}
+	page, err := record.ParsePage(reply.Body, nil)
+	if query.Kind == record.QueryDifference {
+		return err == nil && current.exists && page.Revision == current.position && isPageOf(&page, query, past.listDifferences(current))
+	}
+	nextPast := s.findPast(current, &record.Query{Account: query.Account, Snapshot: page.Snapshot})
+	return err == nil && past.exists && (page.Revision.IsZero() || page.Revision == past.position) && isPageOf(&page, query, past.rows) &&
+		(!page.HasMore || nextPast.position == past.position)
+}
+
+// isPageOf reports whether page has the first of the rows that follow the cursor of query.
+func isPageOf(page *record.Page, query *record.Query, rows []record.Row) bool {
+	start, isFound := searchRows(rows, query.Collection, query.Key)
+	if isFound {
+		start++
+	}
+	end := start + len(page.Rows)
+	return end <= len(rows) && len(page.Rows) <= query.Limit && slices.EqualFunc(page.Rows, rows[start:end], areRowsEqual) &&
+		(page.HasMore && end > start || !page.HasMore && end == len(rows))
+}
+
+func findValue(rows []record.Row, collection, key []byte) (value []byte, exists bool) {
+	if index, isFound := searchRows(rows, collection, key); isFound {
+		return rows[index].Value, true
+	}
+	return nil, false
+}
+
+// listDifferences returns the rows of a QueryDifference.
+func (p *accountPast) listDifferences(current accountVersion) (rows []record.Row) {
+	for _, row := range p.changed {
+		pastValue, existedThen := findValue(p.rows, row.Collection, row.Key)
+		if value, existsNow := findValue(current.rows, row.Collection, row.Key); existsNow != existedThen || !bytes.Equal(value, pastValue) {
+			row.Value = record.AppendDifference(nil, record.Difference{ExistedThen: existedThen, ExistsNow: existsNow, PastValue: pastValue})
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// mayExpireHistory reports whether the retention is shorter than a run and its clock faults.
+func (c *Cluster) mayExpireHistory() bool { return c.Settings.Storage.HistoryRetention < time.Hour }
+
+// drawPastTime returns the commit time of one of the shard's writes, or a microsecond beside it.
+func (w *workload) drawPastTime(shard record.ShardID) int64 {
+	s := w.checker.shards[shard]
+	skipCount := w.random.Uint64N(s.committed.Index+1) >> w.random.IntN(4)
+	for entry := s.entries[s.committed]; entry != nil; entry = s.entries[entry.previous] {
+		if entry.Position().Index+skipCount <= s.committed.Index && entry.Kind() == record.EntryWrite {
+			return entry.TimeUs() + drawOne[int64](w.random, -1, 0, 0, 1)
+		}
+	}
+	return originMs*1000 + w.now.Microseconds()
+}
+
+// startPastExport reads all pages of a past state. Its pauses let faults and merges come between them.
+func (w *workload) startPastExport(query record.Query) {
+	call := w.NewQuery(query)
+	w.startCall(call, func() {
+		if page, _ := record.ParsePage(call.Body, nil); call.IsOK() && page.HasMore {
+			last := page.Rows[len(page.Rows)-1]
+			query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
+			w.Coverage[PathPastExport]++
+			w.scheduleStep(func() { w.startPastExport(query) })
+		}
+	})
+}
+
+// scheduleStep continues a sequence of calls, unless the load is paused by then.
+func (w *workload) scheduleStep(step func()) {
+	w.After(w.drawSkewedDuration(time.Second), func() {
+		if !w.isPaused {
+			step()
+		}
+	})
+}
+
+func (w *workload) drawPastQuery(kind record.QueryKind) record.Query {
+	account := drawOne(w.random, w.accounts...)
+	return record.Query{Kind: kind, Account: account, AtUs: w.drawPastTime(w.selectShard(account)), Limit: drawOne(w.random, 1+len(w.keyNames)/3, record.MaxOperationCount)}
+}
