@@ -35,11 +35,16 @@ type backfiller struct {
 	*environment
 	memory    *logMemory
 	transfers []*transfer
-	// waiting lists the shards that had a gap at the last tick, in order of priority.
-	waiting []*shard
+	// waiting lists the shards that had a gap in the last sweep, in order of priority.
+	waiting    []*shard
+	candidates backfillCandidates
 	// nextRequestAt paces all transfers together.
 	nextRequestAt time.Duration
 }
+
+// backfillCandidates has the shards with a gap that a sweep has visited, in order of priority: first those
+// whose owner's death would cost a download of streams, and then those that this process is to own.
+type backfillCandidates struct{ exposed, incoming, followed, learned []*shard }
 
 func (b *backfiller) needsTransfer(s *shard) bool {
 	return s.isFollowing && s.hasGap() && b.memory.canBackfill(s) && !b.isStopped
@@ -52,32 +57,33 @@ func (b *backfiller) hasCompleteFollower(s *shard) bool {
 	})
 }
 
-// tick puts first the shards whose owner's death would cost a download of streams, and then those that
-// this process is to own.
-func (b *backfiller) tick() {
-	var exposed, incoming, followed, learned []*shard
-	for _, s := range b.held {
+func (b *backfiller) visitShards(shards []*shard) {
+	c := &b.candidates
+	for _, s := range shards {
 		switch {
 		case !b.needsTransfer(s):
 			b.endTransfer(s)
 		case s.config.HasReplica(b.Self) && !b.hasCompleteFollower(s):
-			exposed = append(exposed, s)
+			c.exposed = append(c.exposed, s)
 		case s.config.NextOwner == b.Self:
-			incoming = append(incoming, s)
+			c.incoming = append(c.incoming, s)
 		case s.config.HasReplica(b.Self):
-			followed = append(followed, s)
+			c.followed = append(c.followed, s)
 		default:
-			learned = append(learned, s)
+			c.learned = append(c.learned, s)
 		}
 	}
+}
+
+func (b *backfiller) endSweep() {
 	// All transfers share one rate, so the others wait. Those of a learner have three replicas elsewhere.
-	switch {
-	case len(exposed) > 0:
-		b.waiting = slices.Concat(exposed, incoming)
-	case len(incoming) > 0:
-		b.waiting = slices.Concat(incoming, followed)
+	switch c := &b.candidates; {
+	case len(c.exposed) > 0:
+		b.waiting = slices.Concat(c.exposed, c.incoming)
+	case len(c.incoming) > 0:
+		b.waiting = slices.Concat(c.incoming, c.followed)
 	default:
-		b.waiting = slices.Concat(followed, learned)
+		b.waiting = slices.Concat(c.followed, c.learned)
 	}
 	b.beginTransfers()
 }

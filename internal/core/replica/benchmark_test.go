@@ -23,5 +23,6 @@ func BenchmarkTick(b *testing.B) {
 		}
 		b.StartTimer()
 		f.host.Tick(testTimeMs)
+		f.host.finishSweep()
 	}
 }

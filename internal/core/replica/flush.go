@@ -18,11 +18,15 @@ const memoryProbeInterval = 2 * time.Second
 // Otherwise a slow bucket would cause a PUT for each of its owners.
 const followerLookahead = 400 * time.Millisecond
 
+// durableBatchCount bounds the owners that announce a flush in one iteration of the event loop. A tick
+// takes all that are left.
+const durableBatchCount = 16
+
 // flusher decides which entries enter the process's stream, and when.
 type flusher struct {
 	*environment
 	// unflushedBytes counts the entries of owned shards beyond their durable points. unflushedAge is
-	// the age of the oldest of them, or of the oldest PUT in flight, at the last tick.
+	// the age of the oldest of them, or of the oldest PUT in flight, in the last sweep.
 	unflushedBytes int64
 	unflushedAge   time.Duration
 	// unsubmittedBytes counts what owners have appended since the last segment.
@@ -32,7 +36,14 @@ type flusher struct {
 	lastSubmittedAt time.Duration
 	// lookahead is followerLookahead while a follower's flush is due, and otherwise 0.
 	lookahead time.Duration
+	ages      flushAges
+	// flushed lists the owners whose durable point a segment may have moved.
+	flushed queue[*owner]
 }
+
+// flushAges has the ages of the oldest entries of the owned shards that a sweep has visited, and the
+// lookahead that the others need.
+type flushAges struct{ unsubmitted, unflushed, lookahead time.Duration }
 
 func (f *flusher) flushSoon() {
 	if f.promptFlushAt == 0 {
@@ -62,23 +73,25 @@ func (f *flusher) isBucketSlow() bool {
 	return f.unflushedAge > logstream.MaxUnflushedAge || f.Stream.IsTooSlow()
 }
 
-func (f *flusher) tick() {
-	now := f.Executor.Now()
-	var ownedAge time.Duration
-	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
-	f.unflushedAge, f.lookahead = f.Stream.GetPendingAge(), 0
-	for _, s := range f.held {
+func (f *flusher) visitShards(shards []*shard) {
+	for _, s := range shards {
 		if s.owner != nil {
-			ownedAge = max(ownedAge, f.getUnsubmittedAge(s))
+			f.ages.unsubmitted = max(f.ages.unsubmitted, f.getUnsubmittedAge(s))
 			if index := max(s.owner.flushedIndex, s.durable.Index); index < s.log.End().Index {
-				f.unflushedAge = max(f.unflushedAge, now-s.log.GetArrival(index+1))
+				f.ages.unflushed = max(f.ages.unflushed, f.Executor.Now()-s.log.GetArrival(index+1))
 			}
 		} else if s.hasUnsubmitted() && f.mustFlushAsFollower(s, 0) {
-			f.lookahead = followerLookahead
+			f.ages.lookahead = followerLookahead
 		}
 	}
-	switch {
-	case ownedAge >= f.Stream.GetOwnerDelay(),
+}
+
+// endSweep submits a segment if one is due.
+func (f *flusher) endSweep() {
+	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
+	f.unflushedAge, f.lookahead = max(f.ages.unflushed, f.Stream.GetPendingAge()), f.ages.lookahead
+	switch now := f.Executor.Now(); {
+	case f.ages.unsubmitted >= f.Stream.GetOwnerDelay(),
 		f.promptFlushAt != 0 && now >= f.promptFlushAt,
 		f.lookahead > 0 && now-f.lastSubmittedAt >= promptFlushDelay:
 		f.submitSegment(f.lookahead, nil)
@@ -123,7 +136,11 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		index uint64
 	}
 	var owners []flushedOwner
-	for _, s := range f.held {
+	shards := f.owned
+	if lookahead > 0 {
+		shards = f.held
+	}
+	for _, s := range shards {
 		if !s.hasUnsubmitted() || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
 			continue
 		}
@@ -136,7 +153,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 			owners = append(owners, flushedOwner{s.owner, s.submittedIndex})
 		}
 	}
-	f.unsubmittedBytes, f.promptFlushAt = 0, 0
+	f.unsubmittedBytes, f.ages.unsubmitted, f.promptFlushAt = 0, 0, 0
 	if len(batch.Runs) == 0 && onFlushed == nil {
 		return false
 	}
@@ -146,15 +163,25 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	f.lastSubmittedAt = f.Executor.Now()
 	batch.OnFlushed = func() {
 		for _, flushed := range owners {
-			if !flushed.isEnded {
-				flushed.flushedIndex = flushed.index
-				flushed.advanceDurable()
-			}
+			flushed.flushedIndex = flushed.index
+			f.flushed.push(flushed.owner)
 		}
+		f.advanceDurable(durableBatchCount)
 		if onFlushed != nil {
 			onFlushed()
 		}
 	}
 	f.Stream.Submit(batch)
 	return true
+}
+
+// advanceDurable moves and announces the durable points of up to maxCount owners, and reports whether any is left.
+func (f *flusher) advanceDurable(maxCount int) (hasMore bool) {
+	for count := 0; count < maxCount && f.flushed.peek() != nil; count++ {
+		o := *f.flushed.peek()
+		if f.flushed.pop(); !o.isEnded {
+			o.advanceDurable()
+		}
+	}
+	return f.flushed.peek() != nil
 }

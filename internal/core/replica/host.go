@@ -8,6 +8,7 @@ package replica
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -80,9 +81,10 @@ type environment struct {
 	Stats Stats
 
 	current *clustermap.Map
-	// held lists the shards of which this process holds anything.
-	held      []*shard
-	isStopped bool
+	// held lists the shards of which this process holds anything, and owned those whose configuration
+	// names it as the owner.
+	held, owned []*shard
+	isStopped   bool
 }
 
 // Host runs the protocol for all shards of one process. It gives each shard its role, and passes
@@ -99,6 +101,7 @@ type Host struct {
 	memory       logMemory
 	backfiller   backfiller
 	indexer      indexer
+	sweep        sweep
 	recoveries   *recovery.Manager
 	answerWriter *recovery.AnswerWriter
 
@@ -128,8 +131,11 @@ func NewHost(config Config, shardCount int) *Host {
 // AdoptMap moves every shard to its configuration in current. From here on the process takes no
 // part in older epochs.
 func (h *Host) AdoptMap(current *clustermap.Map) {
-	h.current, h.held, h.needsReport = current, h.held[:0], true
+	h.current, h.held, h.owned, h.needsReport = current, h.held[:0], h.owned[:0], true
 	h.recoveries.SetMap(current)
+	if h.sweep.isRunning {
+		h.beginSweep()
+	}
 	for id := range record.ShardID(len(current.Shards)) {
 		entry := &current.Shards[id]
 		h.Stream.Release(id, entry.CheckpointedThrough())
@@ -141,7 +147,9 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 		if s == nil {
 			continue
 		}
-		h.adoptShard(s, entry)
+		if h.adoptShard(s, entry); s.config.Owner() == h.Self {
+			h.owned = append(h.owned, s)
+		}
 		if hasRole || !s.log.End().IsZero() || len(s.witnessRuns) > 0 {
 			h.held = append(h.held, s)
 		} else {
@@ -211,17 +219,12 @@ func (h *Host) HandleConnected(link *peer.Link) {
 // Tick runs the timers that need no better resolution than the node's tick.
 func (h *Host) Tick(clusterTimeMs int64) {
 	h.clusterTimeMs = clusterTimeMs
-	h.memory.enforceLimit(h.recoveries.CountLoadedBytes())
+	h.finishSweep()
+	h.flusher.advanceDurable(math.MaxInt)
 	h.recoveries.Tick()
 	h.transmitter.tick()
-	for _, s := range h.held {
-		if s.owner != nil {
-			s.owner.tick()
-		}
-		h.expireParked(s)
-	}
-	h.backfiller.tick()
-	h.flusher.tick()
+	h.beginSweep()
+	h.advanceSweep(sweepBatchCount)
 	if !h.isStopped {
 		h.answerWriter.Tick()
 	}
@@ -232,7 +235,11 @@ func (h *Host) Tick(clusterTimeMs int64) {
 // must be called again, if that is before limit.
 func (h *Host) Advance(limit time.Duration) time.Duration {
 	if h.memory.isStale() {
-		h.memory.enforceLimit(h.recoveries.CountLoadedBytes())
+		h.beginSweep()
+		h.finishSweep()
+	}
+	if isSweeping := h.advanceSweep(sweepBatchCount); h.flusher.advanceDurable(durableBatchCount) || isSweeping {
+		limit = h.Executor.Now()
 	}
 	h.recoveries.Advance()
 	if h.indexer.applyBatch(h.Executor.Now()) {

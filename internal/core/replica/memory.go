@@ -22,15 +22,23 @@ type logMemory struct {
 	witnessBytes int64
 	// unindexedBytes of recovered logs have yet to enter a memtable.
 	unindexedBytes int64
-	// unmeasuredBytes have arrived from owners since enforceLimit last ran.
+	// unmeasuredBytes have arrived from owners since the last complete sweep began.
 	unmeasuredBytes int64
+	sizes           logSizes
 
-	// The remaining fields are as of that run. pinnedBytes cannot be evicted. unpinnedBytes is what
+	// The remaining fields are as of that sweep. pinnedBytes cannot be evicted. unpinnedBytes is what
 	// they and the recoveries leave of the limit, and freeBytes what all leave.
 	pinnedBytes, unpinnedBytes, freeBytes int64
 	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
 	hasRoomToOwn         bool
 	isFollowerBufferFull bool
+}
+
+// logSizes sums the shards that a sweep has visited.
+type logSizes struct {
+	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes int64
+	// arrivedBytes is the part of unmeasuredBytes that preceded the sweep.
+	arrivedBytes int64
 }
 
 func (m *logMemory) hasHeapRoom(sizeBytes int) bool {
@@ -69,29 +77,36 @@ func (m *logMemory) isStale() bool {
 	return m.unmeasuredBytes > m.Limits.FollowerLogBytes/unmeasuredDivisor
 }
 
-// enforceLimit measures the logs, and drops durable entries until they fit beside recoveringBytes.
-func (m *logMemory) enforceLimit(recoveringBytes int64) {
-	var cachedBytes, incomingBytes, unflushedBytes int64
-	m.witnessBytes, m.pinnedBytes, m.unmeasuredBytes = 0, 0, 0
-	for _, s := range m.held {
+func (m *logMemory) beginSweep() { m.sizes = logSizes{arrivedBytes: m.unmeasuredBytes} }
+
+func (m *logMemory) visitShards(shards []*shard) {
+	sizes := &m.sizes
+	for _, s := range shards {
 		for _, run := range s.witnessRuns {
-			m.witnessBytes += run.SizeBytes()
+			sizes.witnessBytes += run.SizeBytes()
 		}
 		if s.owner != nil {
 			continue
 		}
-		sizeBytes := s.countCachedBytes()
-		m.pinnedBytes, unflushedBytes = m.pinnedBytes+s.log.SizeBytes()-sizeBytes, unflushedBytes+s.log.CountBytesAfter(s.durable.Index)
+		cachedBytes := s.countCachedBytes()
+		sizes.pinnedBytes += s.log.SizeBytes() - cachedBytes
+		sizes.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
 		if s.transfer != nil {
-			sizeBytes += s.transfer.sizeBytes
+			cachedBytes += s.transfer.sizeBytes
 		}
-		if cachedBytes += sizeBytes; s.config.NextOwner == m.Self {
-			incomingBytes += sizeBytes
+		if sizes.cachedBytes += cachedBytes; s.config.NextOwner == m.Self {
+			sizes.incomingBytes += cachedBytes
 		}
 	}
-	m.pinnedBytes += m.witnessBytes
+}
+
+// enforceLimit adopts the sizes of all held shards, and drops durable entries until they fit beside recoveringBytes.
+func (m *logMemory) enforceLimit(recoveringBytes int64) {
+	cachedBytes, incomingBytes := m.sizes.cachedBytes, m.sizes.incomingBytes
+	m.witnessBytes, m.pinnedBytes = m.sizes.witnessBytes, m.sizes.pinnedBytes+m.sizes.witnessBytes
+	m.unmeasuredBytes -= m.sizes.arrivedBytes
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
-	m.isFollowerBufferFull, m.hasRoomToOwn = unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
+	m.isFollowerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
 	m.unpinnedBytes = limitBytes - m.pinnedBytes - recoveringBytes
 	if !m.hasHeapRoom(0) {
 		// These entries are the only large part of the heap that can be freed without the bucket.

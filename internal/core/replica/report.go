@@ -20,7 +20,7 @@ func (h *Host) TakeReportRequest() bool {
 // ListShardReports describes the owned shards that need the controller's attention.
 func (h *Host) ListShardReports() []nodereport.Shard {
 	var reports []nodereport.Shard
-	for _, s := range h.held {
+	for _, s := range h.owned {
 		report := nodereport.Shard{Shard: s.id, Epoch: s.config.Epoch}
 		if s.recovery != nil {
 			s.recovery.Describe(&report)
@@ -88,7 +88,7 @@ func (r *recipient) countGapBytes() int64 {
 
 // ListFailures returns the recoveries whose last attempt failed.
 func (h *Host) ListFailures() (failures []status.Failure) {
-	for _, s := range h.held {
+	for _, s := range h.owned {
 		if s.recovery != nil && s.recovery.GetFailure() != nil {
 			failures = append(failures, status.NewFailure(status.JobRecovery, int(s.id), s.recovery.GetFailure(), true))
 		}
@@ -98,7 +98,7 @@ func (h *Host) ListFailures() (failures []status.Failure) {
 
 // TakeRequestCounts returns pairs of a shard ID and its requests since the last call.
 func (h *Host) TakeRequestCounts() (counts [][2]uint32) {
-	for _, s := range h.held {
+	for _, s := range h.owned {
 		if s.owner != nil && s.owner.requestCount > 0 {
 			counts = append(counts, [2]uint32{uint32(s.id), s.owner.requestCount})
 			s.owner.requestCount = 0
@@ -109,7 +109,7 @@ func (h *Host) TakeRequestCounts() (counts [][2]uint32) {
 
 // CountShards returns how many shards this process owns, and how many of those recover or wait.
 func (h *Host) CountShards() (ownedCount, recoveringCount, waitingCount int) {
-	for _, s := range h.held {
+	for _, s := range h.owned {
 		switch {
 		case s.owner != nil:
 		case s.recovery == nil:
@@ -133,7 +133,7 @@ func (h *Host) GetUnflushed() (sizeBytes int64, age time.Duration) {
 // GetTop returns the accounts and the shards that are among this node's first count by any rate.
 func (h *Host) GetTop(count int) status.Top {
 	var shards []status.ShardLoad
-	for _, s := range h.held {
+	for _, s := range h.owned {
 		if s.owner != nil {
 			shards = append(shards, status.ShardLoad{Shard: int(s.id), Rates: s.owner.load.GetRates(h.Executor.Now())})
 		}
