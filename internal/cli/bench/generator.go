@@ -45,6 +45,7 @@ type generator struct {
 	// mutex guards the rest, since the target's own goroutines complete some requests.
 	mutex        sync.Mutex
 	measurements *Measurements
+	causes       causeCache
 	receipts     receiptStore
 	recentCount  int
 	recent       [recentReceiptCount]Receipt
@@ -64,7 +65,7 @@ func newGenerator(r *runner, target target, index, generatorCount int) *generato
 	g := &generator{
 		runner: r, target: target, id: rand.Uint32(), random: rand.New(rand.NewPCG(r.seed, uint64(index))),
 		maxInFlight:  max(1, r.config.InFlightBytes/int64(generatorCount*(r.config.ValueBytes+requestOverheadBytes))),
-		measurements: NewMeasurements(), receipts: newReceiptStore(r.config, generatorCount),
+		measurements: NewMeasurements(), causes: causeCache{}, receipts: newReceiptStore(r.config, generatorCount),
 	}
 	g.schedule = newSchedule(r.config, g.random, generatorCount)
 	g.operations[0] = client.Operation{Collection: getCollection(r.shape.HasFixedKeys), Value: make([]byte, r.config.ValueBytes)}
@@ -205,6 +206,9 @@ func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency
 	default:
 		m.Unknown++
 	}
+	if isFailed {
+		m.FailureCounts[g.causes.getCause("write", outcome.Err)]++
+	}
 	m.MaxOutage = max(m.MaxOutage, latency)
 	m.Writes.Record(latency, isFailed)
 	if g.isOrdinary(receipt.AccountIndex) {
@@ -250,6 +254,9 @@ func (g *generator) completeRead(q *request, mismatch *Mismatch, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	m := g.measurements
+	if err != nil {
+		m.FailureCounts[g.causes.getCause("read", err)]++
+	}
 	m.Reads.Record(latency, err != nil)
 	if g.isOrdinary(q.AccountIndex) {
 		getHistogram(m.Groups, groupOrdinaryReads, reportDigits).Record(latency, err != nil)

@@ -21,6 +21,8 @@ type Histogram struct {
 	microseconds    *hdrhistogram.Histogram
 	maxMicroseconds int64
 	failureCount    int64
+	// maxFailedMicroseconds is the longest wait for a failure.
+	maxFailedMicroseconds int64
 }
 
 // NewHistogram returns an empty histogram with the precision of a report.
@@ -32,11 +34,11 @@ func newHistogram(digitCount int) *Histogram {
 
 // Record counts one request.
 func (h *Histogram) Record(latency time.Duration, isFailed bool) {
+	microseconds := min(max(latency.Microseconds(), 0), maxLatencyMicroseconds)
 	if isFailed {
-		h.failureCount++
+		h.failureCount, h.maxFailedMicroseconds = h.failureCount+1, max(h.maxFailedMicroseconds, microseconds)
 		return
 	}
-	microseconds := min(max(latency.Microseconds(), 0), maxLatencyMicroseconds)
 	h.maxMicroseconds = max(h.maxMicroseconds, microseconds)
 	_ = h.microseconds.RecordValue(microseconds) // It fails only outside the range.
 }
@@ -44,6 +46,7 @@ func (h *Histogram) Record(latency time.Duration, isFailed bool) {
 func (h *Histogram) merge(other *Histogram) {
 	h.microseconds.Merge(other.microseconds)
 	h.maxMicroseconds = max(h.maxMicroseconds, other.maxMicroseconds)
+	h.maxFailedMicroseconds = max(h.maxFailedMicroseconds, other.maxFailedMicroseconds)
 	h.failureCount += other.failureCount
 }
 
@@ -67,21 +70,22 @@ func (h *Histogram) Summarize() Latency {
 	return Latency{
 		Count: h.countSuccesses() + h.failureCount, FailedCount: h.failureCount,
 		P50: h.getQuantile(0.5), P99: h.getQuantile(0.99), P999: h.getQuantile(0.999), P9999: h.getQuantile(0.9999),
-		Max: h.getQuantile(1),
+		Max: h.getQuantile(1), LongestWait: Milliseconds(max(h.maxMicroseconds, h.maxFailedMicroseconds)) / 1000,
 	}
 }
 
 type encodedHistogram struct {
-	DigitCount      int   `json:"digits"`
-	MaxMicroseconds int64 `json:"max_us"`
-	FailureCount    int64 `json:"failures"`
+	DigitCount            int   `json:"digits"`
+	MaxMicroseconds       int64 `json:"max_us"`
+	FailureCount          int64 `json:"failures"`
+	MaxFailedMicroseconds int64 `json:"max_failed_us,omitempty"`
 	// Buckets holds pairs of a latency in microseconds and its count.
 	Buckets [][2]int64 `json:"buckets"`
 }
 
 // MarshalJSON encodes the buckets that are not empty.
 func (h *Histogram) MarshalJSON() ([]byte, error) {
-	encoded := encodedHistogram{int(h.microseconds.SignificantFigures()), h.maxMicroseconds, h.failureCount, nil}
+	encoded := encodedHistogram{int(h.microseconds.SignificantFigures()), h.maxMicroseconds, h.failureCount, h.maxFailedMicroseconds, nil}
 	for _, bar := range h.microseconds.Distribution() {
 		if bar.Count > 0 {
 			encoded.Buckets = append(encoded.Buckets, [2]int64{bar.From, bar.Count})
@@ -101,7 +105,7 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*h = *newHistogram(encoded.DigitCount)
-	h.maxMicroseconds, h.failureCount = encoded.MaxMicroseconds, encoded.FailureCount
+	h.maxMicroseconds, h.failureCount, h.maxFailedMicroseconds = encoded.MaxMicroseconds, encoded.FailureCount, encoded.MaxFailedMicroseconds
 	for _, bucket := range encoded.Buckets {
 		if bucket[0] < 0 || bucket[1] < 0 || bucket[1] > maxCount || h.microseconds.RecordValues(bucket[0], bucket[1]) != nil {
 			return fmt.Errorf("histogram bucket %v is out of range", bucket)
@@ -131,8 +135,14 @@ type Latency struct {
 	Max   Milliseconds `json:"max"`
 	// FailedCount is a part of Count.
 	FailedCount int64 `json:"failed,omitempty"`
+	// LongestWait is Max, except that a failed request counts with the time until it failed.
+	LongestWait Milliseconds `json:"longest_wait"`
 }
 
 func (l Latency) String() string {
-	return fmt.Sprintf("p50 %.2f  p99 %.2f  p99.9 %.2f  p99.99 %.2f  max %.2f ms", l.P50, l.P99, l.P999, l.P9999, l.Max)
+	text := fmt.Sprintf("p50 %.2f  p99 %.2f  p99.9 %.2f  p99.99 %.2f  max %.2f ms", l.P50, l.P99, l.P999, l.P9999, l.Max)
+	if l.FailedCount > 0 {
+		text += fmt.Sprintf("; longest wait %.2f ms", l.LongestWait)
+	}
+	return text
 }

@@ -82,19 +82,21 @@ type Measurements struct {
 	Timeline   map[int64]*Histogram `json:"timeline"`
 	Cluster    *ClusterUsage        `json:"cluster"`
 	Mismatches []string             `json:"mismatches"`
+	// FailureCounts divides the failed writes and reads by cause.
+	FailureCounts map[string]int64 `json:"failures_by_cause"`
 }
 
 // NewMeasurements returns empty measurements.
 func NewMeasurements() *Measurements {
 	return &Measurements{
 		Version: measurementsVersion, Writes: NewHistogram(), Reads: NewHistogram(), SendDelay: NewHistogram(),
-		Groups: map[string]*Histogram{}, Timeline: map[int64]*Histogram{},
+		Groups: map[string]*Histogram{}, Timeline: map[int64]*Histogram{}, FailureCounts: map[string]int64{},
 	}
 }
 
 // ReadMeasurements decodes the JSON form of Measurements.
 func ReadMeasurements(r io.Reader) (*Measurements, error) {
-	var m Measurements
+	m := Measurements{FailureCounts: map[string]int64{}}
 	if err := json.NewDecoder(r).Decode(&m); err != nil {
 		return nil, err
 	}
@@ -122,6 +124,9 @@ func (m *Measurements) Merge(other *Measurements) {
 	}
 	for interval, histogram := range other.Timeline {
 		getHistogram(m.Timeline, interval, timelineDigits).merge(histogram)
+	}
+	for cause, count := range other.FailureCounts {
+		m.FailureCounts[cause] += count
 	}
 	// Every process observes the whole cluster, so one observation suffices.
 	m.Cluster = cmp.Or(m.Cluster, other.Cluster)

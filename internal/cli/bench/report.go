@@ -28,7 +28,8 @@ type Report struct {
 	GeneratorCPUMicrosecondsPerWrite float64 `json:"generator_cpu_us_per_write"`
 	// ClusterUsage is nil if the cluster's status was not available at both ends of the run.
 	*ClusterUsage
-	Mismatches []string `json:"wrong_examples,omitempty"`
+	Mismatches    []string         `json:"wrong_examples,omitempty"`
+	FailureCounts map[string]int64 `json:"failures_by_cause,omitempty"`
 
 	Measurements *Measurements `json:"-"`
 	Ledger       *Ledger       `json:"-"`
@@ -90,7 +91,7 @@ func (m *Measurements) Summarize() Report {
 
 		GeneratorCPUMicrosecondsPerWrite: roundToHundredths(m.GeneratorCPU.Seconds() * 1e6 / float64(max(1, m.Acknowledged))),
 
-		ClusterUsage: m.Cluster, Mismatches: m.Mismatches, Measurements: m,
+		ClusterUsage: m.Cluster, Mismatches: m.Mismatches, FailureCounts: m.FailureCounts, Measurements: m,
 	}
 	for group, histogram := range m.Groups {
 		report.WriteGroups[group] = histogram.Summarize()
@@ -134,6 +135,9 @@ func (r Report) String() string {
 	addLine("generator", "%.1f µs of CPU a write", r.GeneratorCPUMicrosecondsPerWrite)
 	if r.Unsent > 0 {
 		addLine("unsent", "%d requests exceeded the in-flight limit and count as failed", r.Unsent)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.FailureCounts)) {
+		addLine("failed", "%d × %s", r.FailureCounts[cause], cause)
 	}
 	addLine("longest outage", "%.1f ms", r.MaxOutage)
 	if r.ClusterUsage != nil {

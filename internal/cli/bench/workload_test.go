@@ -134,7 +134,7 @@ func TestQuantilesCountFailuresAsInfinite(t *testing.T) {
 		histogram.Record(time.Duration(index+1)*time.Microsecond, index >= 995)
 	}
 	infinity := Milliseconds(math.Inf(1))
-	if actual, expected := histogram.Summarize(), (Latency{1000, 0.5, 0.99, infinity, infinity, infinity, 5}); actual != expected {
+	if actual, expected := histogram.Summarize(), (Latency{1000, 0.5, 0.99, infinity, infinity, infinity, 5, 1}); actual != expected {
 		t.Errorf("latency is %v, expected %v", actual, expected)
 	}
 }
