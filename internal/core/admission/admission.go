@@ -1,9 +1,9 @@
-// Package admission decides which requests a node takes on. Refusal is the only backpressure.
+// Package admission decides which requests a node takes on, by the recent usage of their account.
 //
-// There is one rule. Each resource sets a share, which shrinks as the resource runs out, and an
-// account is refused while its recent usage exceeds a share. The heaviest accounts are therefore refused
-// first, and only as far as needed. The buffer and the memtables set their shares by free bytes, and
-// links and processors by queueing delay. See journal/admission.md.
+// The buffer and the memtables each set a share, which shrinks with their free bytes, and an account is
+// refused while its usage exceeds a share. Links and processors have no count of free bytes, so heavy
+// accounts wait for their shard's Window instead. Either way the heaviest accounts are slowed first, and
+// only as far as needed. See journal/admission.md.
 package admission
 
 import (
@@ -18,9 +18,9 @@ const (
 	// MaxCommitDelay is the age of an uncommitted entry beyond which its shard refuses all writes. They
 	// would otherwise queue for as long as the buffer lasts, and all time out.
 	MaxCommitDelay = time.Second
-	// maxReadBurstBytes bounds the results of one round trip for a shard's heavy accounts. Queries are so
-	// small that one read from a socket could otherwise occupy the event loop before any delay is measured.
-	maxReadBurstBytes = 2 << 20
+	// An account is heavy while its cost exceeds heavyCostPerSecond. No other waits for a Window.
+	heavyCostPerSecond = 4 << 20
+	heavyCost          = heavyCostPerSecond * float32(costPeriod) / float32(time.Second)
 	// An account's share of a resource's reserve is 1/reserveShareDivisor of what is left of it.
 	reserveShareDivisor = 16
 	// inheritancePeriod is long enough to checkpoint an inherited log on a slow bucket. That takes a
@@ -28,9 +28,11 @@ const (
 	inheritancePeriod = 30 * time.Second
 )
 
+// ErrCongested refuses a request of a heavy account that would wait too long.
+var ErrCongested = record.Errorf(record.CodeUnavailable, "the account has used its share of a congested node's links and processors")
+
 var (
 	errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", MaxCommitDelay)
-	errCongested  = record.Errorf(record.CodeUnavailable, "the account has used its share of a congested node's links and processors")
 	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
 	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
 	errOverShare  = record.Errorf(record.CodeBufferFull, "the account has used its share of the node's unflushed buffer or memory")
@@ -50,22 +52,21 @@ type Load struct {
 // Controller holds the usage of a node's busiest accounts. The zero value is ready for use.
 type Controller struct {
 	accounts accountTable
-	total    usage
 	// inheritedBytes of logs became memtables in takeovers, the last at inheritedAt.
 	inheritedBytes int64
 	inheritedAt    time.Duration
 }
 
-// Shard is the usage and the queue of one shard. The zero value is ready for use.
+// Shard is the usage and the window of one shard. The zero value is ready for use.
 type Shard struct {
-	Queue
+	Window
 	usage usage
 }
 
-// Tick must be called about every 50 ms.
-func (s *Shard) Tick(now time.Duration) {
+// Tick must be called about every 50 ms. hasWaitingRequests says whether any wait for the Window.
+func (s *Shard) Tick(now time.Duration, hasWaitingRequests bool) {
 	s.usage.decay(now)
-	s.endWindow(now)
+	s.tick(now, hasWaitingRequests)
 }
 
 // GetRates returns the shard's recent traffic.
@@ -80,14 +81,12 @@ type Request struct {
 
 // BeginRequest returns a Request that is valid until the next call.
 func (c *Controller) BeginRequest(shard *Shard, account []byte, accountHash uint64, now time.Duration) Request {
-	c.total.decay(now)
 	return Request{c, shard, c.accounts.findUsage(account, accountHash, now)}
 }
 
 func (r Request) charge(used usage) {
 	r.account.add(&used)
 	r.shard.usage.add(&used)
-	r.controller.total.add(&used)
 }
 
 func (r Request) refuse(failure *record.Error) *record.Error {
@@ -95,7 +94,24 @@ func (r Request) refuse(failure *record.Error) *record.Error {
 	return failure
 }
 
-func (r Request) causesQueue() bool { return !r.shard.admit(r.account.cost, r.controller.total.cost) }
+// IsHeavy reports whether the request needs room in its shard's Window.
+func (r Request) IsHeavy() bool { return r.account.cost > heavyCost }
+
+// KeepHeavy is for a request that waits. Later ones of its account would pass it once the usage had decayed.
+func (r Request) KeepHeavy() { r.account.cost = max(r.account.cost, 2*heavyCost) }
+
+// RefuseAsCongested counts a refusal, and returns ErrCongested.
+func (r Request) RefuseAsCongested() *record.Error { return r.refuse(ErrCongested) }
+
+// Start adds a request that begins to wait for followers to its shard's Window, if its account is heavy.
+// Unless the result is 0, the caller must pass it to Window.Complete.
+func (r Request) Start(writeBytes, replyBytes int) (cost int) {
+	if r.IsHeavy() {
+		cost = requestCostBytes + writeCopyCount*writeBytes + replyBytes
+		r.shard.start(cost)
+	}
+	return cost
+}
 
 // getShareBytes lets an account use as much as is free, but only a small part of the reserve. Heavy
 // accounts thus leave the reserve to the others, also while nothing drains for seconds.
@@ -123,22 +139,13 @@ func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
 		return r.refuse(errMemoryFull)
 	case int64(r.account.writtenBytes) > min(getShareBytes(load.FreeBufferBytes, load.BufferBytes/4), getShareBytes(freeMemoryBytes, reserveBytes)):
 		return r.refuse(errOverShare)
-	case r.causesQueue():
-		return r.refuse(errCongested)
 	}
 	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes), cost: float32(requestCostBytes + writeCopyCount*sizeBytes)})
 	return nil
 }
 
-// AdmitRead charges the account for a read, or returns why it is refused. waitingBytes is the size of
-// the shard's results that wait for their confirmation.
-func (r Request) AdmitRead(waitingBytes int) *record.Error {
-	if r.causesQueue() || waitingBytes > maxReadBurstBytes && r.account.cost > minShare {
-		return r.refuse(errCongested)
-	}
-	r.charge(usage{readCount: 1, cost: requestCostBytes})
-	return nil
-}
+// ChargeRead charges the account for a read.
+func (r Request) ChargeRead() { r.charge(usage{readCount: 1, cost: requestCostBytes}) }
 
 // ChargeReply charges the account for the result of a read.
 func (r Request) ChargeReply(sizeBytes int) {

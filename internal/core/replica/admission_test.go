@@ -81,38 +81,42 @@ func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
 	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-2)...)
 }
 
-func TestCongestedShardRefusesOnlyHeavyAccount(t *testing.T) {
-	const valueBytes, commitDelay = 512 << 10, 110 * time.Millisecond
+func TestCongestedShardDelaysAndRefusesOnlyHeavyAccount(t *testing.T) {
+	const valueBytes, startedCount, parkedCount = 512 << 10, 2, 5
 	f := newFixture(t, processes{1, 2, 3}, processes{})
 	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1000*valueBytes, 1000*valueBytes
-	for step := 0; !slices.Contains(f.takeReplies(), record.CodeUnavailable); step++ {
-		if step == 10 {
-			t.Fatal("the heavy account is not refused behind a standing queue")
-		}
-		for _, account := range []string{"heavy", "heavy", "heavy", "light"} {
-			f.sendWrite(f.encodeWrite(account, map[string]int{"heavy": valueBytes}[account]))
-		}
-		f.executor.Time += time.Duration(min(step, 1)) * commitDelay
-		f.acknowledge(2)
-		f.advance(time.Millisecond)
-	}
-	for f.client.Backlog() == 0 {
+	for range startedCount + parkedCount {
 		f.sendWrite(f.encodeWrite("heavy", valueBytes))
+		f.advance(maxPacingDelay/parkedCount + time.Millisecond)
 	}
-	f.expectReplies(record.CodeUnavailable)
-	f.acknowledge(2)
-	f.takeReplies()
+	f.expectLogEnd(at(1, startedCount))
+	f.sendWrite(f.encodeWrite("heavy", 1))
 	f.sendRead("heavy")
 	f.sendWrite(f.encodeWrite("light", 1))
-	f.acknowledge(2)
-	f.expectReplies(record.CodeUnavailable, record.CodeOK)
+	f.expectReplies(record.CodeUnavailable, record.CodeUnavailable)
+	f.expectLogEnd(at(1, startedCount+1))
 	if top := f.host.GetTop(1); top.Accounts[0].Account != "heavy" || top.Accounts[0].RefusalsPerSecond == 0 || top.Shards[0].RefusalsPerSecond == 0 {
 		t.Errorf("got %+v, expected the refusals of the heavy account", top)
 	}
-	f.advance(time.Second)
-	f.sendWrite(f.encodeWrite("heavy", 1))
+	for range parkedCount + 1 {
+		f.acknowledge(2)
+	}
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeOK}, startedCount+1+parkedCount)...)
+}
+
+func TestPacedRequestIsRefusedAfterParkTimeout(t *testing.T) {
+	const valueBytes = 1 << 20
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1000*valueBytes, 1000*valueBytes
+	f.sendWrite(f.encodeWrite("heavy", valueBytes))
+	f.sendWrite(f.encodeWrite("heavy", valueBytes))
+	f.advance(parkTimeout + time.Millisecond)
 	f.acknowledge(2)
-	f.expectReplies(record.CodeOK)
+	f.expectReplies(record.CodeUnavailable, record.CodeOK)
+	f.expectLogEnd(at(1, 1))
+	if f.host.responder.heldBytes != 0 {
+		t.Errorf("%d bytes are still held", f.host.responder.heldBytes)
+	}
 }
 
 func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
@@ -123,13 +127,21 @@ func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
 	f.acknowledge(2)
 	f.takeReplies()
 	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("flood"), Collection: []byte("c"), Key: []byte("k")})
-	for range 2 {
-		for range queryCount {
-			f.host.HandleRequest(Call{Client: &f.client}, query)
-		}
-		f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-4)...)
-		f.sendRead("other")
+	for range queryCount {
+		f.host.HandleRequest(Call{Client: &f.client}, query)
+	}
+	f.sendRead("other")
+	f.confirm(2)
+	replies := f.takeReplies()
+	if index := slices.Index(replies, record.CodeNotFound); index < 0 || index > 7 {
+		t.Errorf("the first replies are %v, expected the other account's behind at most 7 pages", replies)
+	}
+	for len(replies) <= queryCount {
 		f.confirm(2)
-		f.expectReplies(record.CodeOK, record.CodeOK, record.CodeOK, record.CodeOK, record.CodeNotFound)
+		next := f.takeReplies()
+		if len(next) == 0 || slices.Max(next) != record.CodeOK {
+			t.Fatalf("got %v after %d replies, expected further pages", next, len(replies))
+		}
+		replies = append(replies, next...)
 	}
 }

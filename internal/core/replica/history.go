@@ -56,9 +56,8 @@ func (h *Host) maybeReadPast(o *owner, call Call, query *record.Query) bool {
 	}
 	account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
 	o.store.ReadPast(query, storage.Caller{Connection: call.Client, CallID: call.ID}, func(page []byte, failure *record.Error) {
-		o.beginRequest(account, record.HashAccount(account)).ChargeReply(len(page))
 		wait := h.Executor.Now() - startedAt
-		h.confirmRead(o, call.addWait(wait, wait), page, failure)
+		h.confirmRead(o, call.addWait(wait, wait), o.beginRequest(account, record.HashAccount(account)), page, failure)
 	})
 	return true
 }

@@ -39,8 +39,6 @@ type owner struct {
 	// awaitedRound is the last confirmation round that a reply waits for.
 	awaitedRound, confirmedRound uint64
 	waiters                      queue[waiter]
-	// waitingBytes sums the pages of waiters.
-	waitingBytes int
 
 	// isDirty and isWatched say that the transmitter lists this owner.
 	isDirty, isWatched bool
@@ -137,7 +135,7 @@ func (o *owner) end() {
 }
 
 func (o *owner) tick() {
-	o.load.Tick(o.getNow())
+	o.load.Tick(o.getNow(), len(o.parked) > 0)
 	o.probeRecipients()
 	for w := o.waiters.peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.peek() {
 		o.host.responder.abandon(o, w)
@@ -203,14 +201,15 @@ func (o *owner) advanceCommit() {
 }
 
 func (o *owner) popWaiter() {
-	o.waitingBytes -= len(o.waiters.peek().page)
+	if w := o.waiters.peek(); w.windowCost > 0 {
+		o.load.Complete(w.windowCost, o.getNow()-w.createdAt)
+	}
 	o.waiters.pop()
 }
 
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.peek() {
-		o.load.RecordDelay(o.host.responder.getQueueingDelay(w))
 		o.host.responder.complete(w)
 		o.popWaiter()
 	}

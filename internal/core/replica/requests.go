@@ -36,7 +36,7 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 	if err != nil {
 		h.responder.fail(call, record.ConvertError(err))
 	} else if o := h.findOwner(call, query.Shard, payload); o != nil {
-		h.handleQuery(o, call, &query)
+		h.handleQuery(o, call, &query, payload)
 	}
 }
 
@@ -69,6 +69,10 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		h.responder.fail(call, failure)
 		return
 	}
+	request := o.beginRequest(write.Account, accountHash)
+	if h.maybePace(o, &call, request, write.Encoded) {
+		return
+	}
 	switch verdict := o.store.Evaluate(write, lookup); verdict.Kind {
 	case storage.VerdictRefused:
 		h.responder.fail(call, verdict.Failure)
@@ -81,11 +85,11 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		}
 		o.waiters.push(reply)
 	case storage.VerdictAccept, storage.VerdictConditionFailed:
-		if failure := h.admitWrite(o, write, accountHash); failure != nil {
+		if failure := h.admitWrite(o, write, request); failure != nil {
 			h.responder.fail(call, failure)
 			return
 		}
-		reply := waiter{Call: call, createdAt: h.Executor.Now()}
+		reply := waiter{Call: call, createdAt: h.Executor.Now(), windowCost: request.Start(len(write.Encoded), 0)}
 		if verdict.Kind == storage.VerdictAccept {
 			reply.revision = o.appendWrite(write)
 		} else {
@@ -101,11 +105,10 @@ func (o *owner) beginRequest(account []byte, accountHash uint64) admission.Reque
 	return o.host.admission.BeginRequest(&o.load, account, accountHash, o.getNow())
 }
 
-func (h *Host) admitWrite(o *owner, write *record.Write, accountHash uint64) *record.Error {
+func (h *Host) admitWrite(o *owner, write *record.Write, request admission.Request) *record.Error {
 	if failure := cmp.Or(h.writeRefusal, o.store.CheckWritable()); failure != nil {
 		return failure
 	}
-	request := o.beginRequest(write.Account, accountHash)
 	// An account needs a margin that grows with what it has just written, so that the heaviest stop first.
 	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + min(heapMarginFactor*request.GetWrittenBytes(), int(h.Limits.BufferBytes/maxHeapMarginDivisor)))
 	return request.AdmitWrite(len(write.Encoded), &admission.Load{
@@ -135,7 +138,7 @@ func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
 	})
 }
 
-func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
+func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []byte) {
 	o.requestCount++
 	// Refusing only after the read would copy a page for each of thousands of pipelined queries.
 	if !h.responder.checkRoom(call) {
@@ -143,10 +146,10 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 	}
 	accountHash := record.HashAccount(query.Account)
 	request := o.beginRequest(query.Account, accountHash)
-	if failure := request.AdmitRead(o.waitingBytes); failure != nil {
-		h.responder.fail(call, failure)
+	if h.maybePace(o, &call, request, payload) {
 		return
 	}
+	request.ChargeRead()
 	if h.maybeReadPast(o, call, query) {
 		return
 	}
@@ -155,20 +158,19 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query) {
 		account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
 		pending.Caller = storage.Caller{Connection: call.Client, CallID: call.ID}
 		pending.Start(func(page []byte, failure *record.Error) {
-			o.beginRequest(account, accountHash).ChargeReply(len(page))
-			h.confirmRead(o, call.addWait(h.Executor.Now()-startedAt, pending.GetBucketWait()), page, failure)
+			h.confirmRead(o, call.addWait(h.Executor.Now()-startedAt, pending.GetBucketWait()), o.beginRequest(account, accountHash), page, failure)
 		})
 		return
 	}
-	request.ChargeReply(len(page))
 	if cap(page) > cap(h.pageBuffer) && cap(page) <= maxReusedPageBytes {
 		h.pageBuffer = page
 	}
-	h.confirmRead(o, call, bytes.Clone(page), failure)
+	h.confirmRead(o, call, request, bytes.Clone(page), failure)
 }
 
 // confirmRead holds a result that was read from the uncommitted end of the log.
-func (h *Host) confirmRead(o *owner, call Call, page []byte, failure *record.Error) {
+func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page []byte, failure *record.Error) {
+	request.ChargeReply(len(page))
 	reply := waiter{Call: call, page: page, failure: failure, createdAt: h.Executor.Now()}
 	switch {
 	case o.isEnded:
@@ -176,8 +178,7 @@ func (h *Host) confirmRead(o *owner, call Call, page []byte, failure *record.Err
 	case failure != nil && failure.Code != record.CodeNotFound:
 		h.responder.fail(call, failure)
 	case h.responder.reserve(call, len(page)):
-		reply.index, reply.round = o.log.End().Index, o.requestConfirmation()
+		reply.index, reply.round, reply.windowCost = o.log.End().Index, o.requestConfirmation(), request.Start(0, len(page))
 		o.waiters.push(reply)
-		o.waitingBytes += len(page)
 	}
 }

@@ -13,8 +13,6 @@ const (
 	// A page over largePageBytes is refused to a client that is behind, whose connection would
 	// otherwise exceed its memory and be closed with all its calls.
 	largePageBytes = 64 << 10
-	// clientBytesPerSecond converts the backlog of a client's connection to a delay.
-	clientBytesPerSecond = 100 << 20
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
 )
@@ -26,7 +24,9 @@ type Call struct {
 	// IsWrite distinguishes a FrameWrite from a FrameQuery.
 	IsWrite bool
 
-	timing wire.Timing
+	// isPaced is set once the request has passed its shard's window, or is parked for it.
+	isPaced bool
+	timing  wire.Timing
 }
 
 // addWait returns c after a wait of elapsed, of which bucketWait was for the bucket.
@@ -42,6 +42,8 @@ type waiter struct {
 	Call
 	index, round uint64
 	createdAt    time.Duration
+	// windowCost is its part of the shard's admission.Window.
+	windowCost int
 
 	revision record.Position
 	page     []byte
@@ -52,11 +54,22 @@ type waiter struct {
 type responder struct {
 	*environment
 	heldBytes int64
+	// newPageBytes sums the pages that were added to connections in the iteration at newPagesAt.
+	newPageBytes int
+	newPagesAt   time.Duration
 }
 
-// getQueueingDelay returns how long w has waited for the followers, and will wait behind other replies.
-func (r *responder) getQueueingDelay(w *waiter) time.Duration {
-	return r.Executor.Now() - w.createdAt + time.Duration(w.Client.Backlog())*time.Second/clientBytesPerSecond
+// isBehind reports whether client has over maxUnsentReplyBytes left from earlier iterations.
+func (r *responder) isBehind(client wire.Sender) bool {
+	r.addNewPage(0)
+	return client.Backlog()-r.newPageBytes > maxUnsentReplyBytes
+}
+
+func (r *responder) addNewPage(sizeBytes int) {
+	if now := r.Executor.Now(); now != r.newPagesAt {
+		r.newPageBytes, r.newPagesAt = 0, now
+	}
+	r.newPageBytes += sizeBytes
 }
 
 func (r *responder) complete(w *waiter) {
@@ -64,6 +77,7 @@ func (r *responder) complete(w *waiter) {
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)
 	} else {
 		r.release(len(w.page))
+		r.addNewPage(len(w.page))
 	}
 	if w.failure != nil {
 		r.fail(w.Call, w.failure)
