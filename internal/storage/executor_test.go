@@ -21,6 +21,8 @@ type scheduler struct {
 	now    time.Duration
 	// events is sorted by time.
 	events []event
+	// idle coroutines are reused, because the race detector never frees the state of one that has ended.
+	idle []*coroutine
 }
 
 type event struct {
@@ -52,8 +54,28 @@ type process struct {
 }
 
 type coroutine struct {
+	body    func()
+	next    func() (struct{}, bool)
+	stop    func()
 	resume  func()
 	suspend func(struct{}) bool
+}
+
+func (s *scheduler) acquireCoroutine() *coroutine {
+	if last := len(s.idle) - 1; last >= 0 {
+		c := s.idle[last]
+		s.idle = s.idle[:last]
+		return c
+	}
+	c := new(coroutine)
+	c.next, c.stop = iter.Pull(func(suspend func(struct{}) bool) {
+		c.suspend = suspend
+		for isResumed := true; isResumed; isResumed = suspend(struct{}{}) {
+			c.body()
+			s.idle = append(s.idle, c)
+		}
+	})
+	return c
 }
 
 func (p *process) Now() time.Duration { return p.now }
@@ -73,14 +95,11 @@ func (p *process) runWhenResumed(delay time.Duration, run func()) {
 }
 
 func (p *process) startCoroutine(body func()) {
-	c := new(coroutine)
-	next, _ := iter.Pull(func(suspend func(struct{}) bool) {
-		c.suspend = suspend
-		body()
-	})
+	c := p.acquireCoroutine()
+	c.body = body
 	c.resume = func() {
 		p.current = c
-		next()
+		c.next()
 	}
 	p.runWhenResumed(0, c.resume)
 }

@@ -72,6 +72,9 @@ func (f *fixture) stop() {
 		}
 	}
 	f.advance(time.Hour)
+	for _, c := range f.idle {
+		c.stop()
+	}
 }
 
 func (f *fixture) getWallTimeMs() int64 { return startTimeMs + f.now.Milliseconds() }
