@@ -76,7 +76,13 @@ func (s *Shard) startErasure() {
 	e, state, m := s.engine, &s.compactions.erasure, s.manifest
 	state.isRunning = true
 	j := &job{shard: s, isUrgent: true}
-	j.plan = func(source *reader.Source) ([]*compaction.Step, error) { return compaction.PlanErasure(source, m) }
+	var deletions map[string]uint64
+	j.plan = func(source *reader.Source) (_ []*compaction.Step, err error) {
+		if deletions, err = compaction.FindDeletions(source, m); err != nil {
+			return nil, err
+		}
+		return compaction.PlanErasure(source, m, deletions)
+	}
 	j.edit = func(next *manifest.Manifest) bool {
 		current, retained := manifest.Replacements{}, manifest.Replacements{}
 		for index, step := range j.steps {
@@ -88,6 +94,7 @@ func (s *Shard) startErasure() {
 		}
 		next.ReplaceTables(current)
 		next.History.ReplaceTables(retained)
+		next.EraseProgressKeys(deletions)
 		next.ErasedIndex = max(next.ErasedIndex, m.Checkpoint.Position.Index)
 		return true
 	}

@@ -26,14 +26,10 @@ func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint
 	return deletions, err
 }
 
-// PlanErasure returns a step for each table of m that has bytes of a deleted account. They remove the
+// PlanErasure returns a step for each table of m that has bytes of an account in deletions. They remove the
 // account's name too, since its deletion has nothing to hide once they are applied. Only the history
 // keeps the deletion, so a table that it shares with a run can have two steps.
-func PlanErasure(source *reader.Source, m *manifest.Manifest) ([]*Step, error) {
-	deletions, err := FindDeletions(source, m)
-	if err != nil {
-		return nil, err
-	}
+func PlanErasure(source *reader.Source, m *manifest.Manifest, deletions map[string]uint64) ([]*Step, error) {
 	steps, err := planTableErasures(source, m.ListCurrentTables(), deletions)
 	if err != nil {
 		return nil, err

@@ -110,6 +110,29 @@ func (m *Manifest) ReplaceTables(replacements Replacements) {
 	}
 }
 
+// EraseProgressKeys removes the record names of the accounts in deletions from each NextKey. Their tables
+// must be replaced already. A rewrite goes back to the start of such an account, which repeats no work. It
+// is discarded only if its output still has the account, which was then written again within its input.
+func (m *Manifest) EraseProgressKeys(deletions map[string]uint64) {
+	rewind := func(nextKey *row.Key, output Run) (isValid bool) {
+		if deletions[string(nextKey.Account)] == 0 {
+			return true
+		}
+		*nextKey = row.Key{Account: nextKey.Account}
+		return len(output) == 0 || output[len(output)-1].Last.Compare(nextKey) < 0
+	}
+	var merges []Merge
+	for _, merge := range m.Merges {
+		if rewind(&merge.NextKey, merge.Output.Main) {
+			merges = append(merges, merge)
+		}
+	}
+	m.Merges = merges
+	if !rewind(&m.NextHeads.NextKey, m.NextHeads.Run) {
+		m.NextHeads = NextHeads{}
+	}
+}
+
 func replaceTables(runs []Run, replacements Replacements) (result []Run) {
 	for _, run := range runs {
 		result = append(result, run.replaceTables(replacements))
