@@ -1,15 +1,20 @@
 package core
 
-import "github.com/wuhollow/qshard/internal/format/record"
+import (
+	"slices"
 
-// warmIncomingShards prepares the cache for the shards that planned moves will give this process,
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// warmIncomingShards prepares the cache and the memtables of the shards that planned moves will give this process,
 // and returns those that are ready.
 func (c *Core) warmIncomingShards() (warm []record.ShardID) {
 	if member := c.current.FindMember(c.self); member != nil && !member.IsAvailable() {
-		return nil
+		return c.host.PrepareTakeovers(nil)
 	}
+	prepared := c.host.PrepareTakeovers(c.succession.incoming)
 	for _, shard := range c.succession.incoming {
-		if c.engine.WarmShard(shard, c.host.GetCheckpoint(shard)) {
+		if _, isPrepared := slices.BinarySearch(prepared, shard); c.engine.WarmShard(shard, c.host.GetCheckpoint(shard)) && isPrepared {
 			warm = append(warm, shard)
 		}
 	}

@@ -66,26 +66,42 @@ type Shard struct {
 // background. onCheckpoint reports each higher checkpoint that is in the bucket and within the
 // applied entries. It runs in Tick or in a task's completion, never in a method of Shard.
 func (e *Engine) Open(shard record.ShardID, epoch record.Epoch, base record.Checkpoint, onCheckpoint func(record.Checkpoint)) *Shard {
+	s := e.newShard(shard, base)
+	s.open(epoch, onCheckpoint)
+	return s
+}
+
+// newShard returns a shard that accepts Apply, and starts no task until it is opened.
+func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 	e.openCount++
 	s := &Shard{
-		engine: e, id: shard, epoch: epoch, applied: base.Position, durable: base.Position, scope: dedupe.Scope(e.openCount),
-		base: base, timeUs: base.TimeUs, reported: base.Position, onCheckpoint: onCheckpoint,
+		engine: e, id: shard, applied: base.Position, durable: base.Position, scope: dedupe.Scope(e.openCount),
+		base: base, timeUs: base.TimeUs, reported: base.Position,
 	}
-	e.shards = append(e.shards, s)
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.history.openTimeUs = e.getTimeUs()
+	return s
+}
+
+func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
+	e, base := s.engine, s.base
+	s.epoch, s.onCheckpoint = epoch, onCheckpoint
+	e.shards = append(e.shards, s)
 	s.compactions.refresh.refreshAt = e.executor.Now() + e.config.CheckpointAge
 	if base.Position.IsZero() {
 		// The memtables will hold the whole log, so reads need no stored manifest.
-		s.manifest = &manifest.Manifest{Shard: shard}
+		s.manifest = &manifest.Manifest{Shard: s.id}
 	}
 	if epoch > 1 || !base.Position.IsZero() {
 		s.collection.hasPredecessor, s.loads.isNeeded = true, true
-		s.compactions.mergeAt = e.executor.Now() + e.config.CheckpointAge/takeoverDelayDivisor
+		s.delayMerges()
 		s.requireCollection(e.executor.Now())
 		s.maybeLoadManifest()
 	}
-	return s
+}
+
+func (s *Shard) delayMerges() {
+	s.compactions.mergeAt = s.engine.executor.Now() + s.engine.config.CheckpointAge/takeoverDelayDivisor
 }
 
 // SetEpoch continues the ownership in a higher epoch.

@@ -17,6 +17,7 @@ const (
 type indexer struct {
 	owners      []*owner
 	lastBatchAt time.Duration
+	standbys    standbySet
 }
 
 func (o *owner) countUnindexed() uint64 { return o.log.End().Index - o.appliedIndex }
@@ -35,10 +36,13 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 	x.owners = slices.Insert(x.owners, index, o)
 }
 
-// applyBatch applies one batch, and reports whether entries remain.
+// applyBatch applies one batch, and reports whether entries remain. Owners precede standbys.
 func (x *indexer) applyBatch(now time.Duration) bool {
 	budget := uint64(min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
-	for x.lastBatchAt = now; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
+	if x.lastBatchAt = now; len(x.owners) == 0 {
+		return x.standbys.applyBatch(now, budget/standbyBatchDivisor)
+	}
+	for ; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
 		o := x.owners[0]
 		if o.isEnded {
 			continue

@@ -68,14 +68,14 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	s.checkpoint, s.isEvicted = recovered.Checkpoint, false
 	h.Stream.Release(s.id, s.checkpoint.Position)
 
-	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, appliedIndex: s.log.Base().Index, flushedIndex: s.durable.Index}
+	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}
 	if s.config.Epoch > 1 {
 		o.recoveryStartedAt = s.recovery.StartedAt
 	}
 	s.owner, s.recovery = o, nil
-	o.store = h.Engine.Open(s.id, s.config.Epoch, s.checkpoint, o.handleCheckpoint)
+	h.indexer.standbys.openStore(o)
 	h.flusher.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
-	h.memory.unindexedBytes += s.log.SizeBytes()
+	h.memory.unindexedBytes += s.log.CountBytesAfter(o.appliedIndex)
 	h.admission.AddInherited(s.log.SizeBytes(), now)
 	h.indexer.enqueue(o, now)
 	o.startEpoch()

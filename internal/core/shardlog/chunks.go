@@ -24,6 +24,8 @@ type chunk struct {
 	lastIndex uint64
 }
 
+func (c *chunk) countFreeBytes() int { return cap(c.data) - len(c.data) }
+
 // ChunkPool holds the free chunks of all logs.
 type ChunkPool struct {
 	free     [][]byte
@@ -48,7 +50,7 @@ func (l *Log) CopyEntry(entry record.Entry, pool *ChunkPool) record.Entry {
 	if len(entry) > maxChunkedEntryBytes || len(l.chunks) == 0 && l.CountBytesAfter(0) < minChunkedLogBytes {
 		return bytes.Clone(entry)
 	}
-	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1].data)+len(entry) > chunkBytes {
+	if len(l.chunks) == 0 || l.chunks[len(l.chunks)-1].countFreeBytes() < len(entry) {
 		l.chunks = append(l.chunks, chunk{data: pool.take()})
 	}
 	last := &l.chunks[len(l.chunks)-1]
@@ -58,14 +60,19 @@ func (l *Log) CopyEntry(entry record.Entry, pool *ChunkPool) record.Entry {
 }
 
 // ShareEntries must precede any use of the entries that outlives the call. It leaves their chunks
-// to the garbage collector.
-func (l *Log) ShareEntries() { l.chunks = nil }
+// to the garbage collector. The unused end of the last one takes further entries, and is never reused.
+func (l *Log) ShareEntries() {
+	if count := len(l.chunks); count > 0 {
+		l.chunks = slices.Delete(l.chunks, 0, count-1)
+		l.chunks[0].data = l.chunks[0].data[len(l.chunks[0].data):]
+	}
+}
 
 // ReleaseChunks returns the chunks that hold only trimmed entries to pool.
 func (l *Log) ReleaseChunks(pool *ChunkPool) {
 	count := 0
 	for ; count < len(l.chunks) && l.chunks[count].lastIndex <= l.base.Index; count++ {
-		if len(pool.free) < pool.maxCount {
+		if len(pool.free) < pool.maxCount && cap(l.chunks[count].data) == chunkBytes {
 			pool.free = append(pool.free, l.chunks[count].data[:0])
 		}
 	}
