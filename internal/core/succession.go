@@ -148,7 +148,8 @@ func (c *Core) isPredecessor(member *clustermap.Member) bool {
 }
 
 // maybePollMap reads the map from the bucket on the controller, and on any other node while peers
-// may be unable to deliver it.
+// may be unable to deliver it. A node that can be declared dead for silence never relies on a peer to
+// learn that it is down.
 func (c *Core) maybePollMap() {
 	s, now := &c.succession, c.config.Executor.Now()
 	if s.isPolling || now < s.nextPollAt {
@@ -157,7 +158,7 @@ func (c *Core) maybePollMap() {
 	interval := pollInterval
 	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
-		if s.target != c.self {
+		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
 			// Otherwise the controller's death would make every node read the map at the same moment.
 			s.nextPollAt = now + c.config.Executor.Jitter(pollInterval)
 			return

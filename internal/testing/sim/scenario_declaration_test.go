@@ -69,3 +69,15 @@ func TestScenarioMinorityDeclaresNobodyDead(t *testing.T) {
 		s.requireNoDeclaration()
 	})
 }
+
+// The former controller keeps its link to the process, but cannot give it the map that shows both as down.
+func TestScenarioSupporterOfStaleControllerIsNotDeclaredDead(t *testing.T) {
+	runScenario(t, newDeclarationSettings(), func(s *scenario) {
+		stale := s.GetController()
+		supporter := s.listOtherNodes([]*Node{stale.Node})[0].Process
+		s.matchRequests(Hang, func(request *BucketRequest) bool { return request.Process == stale })
+		s.isolate(stale, supporter)
+		s.RunFor(declarationPeriod)
+		s.require(s.checker.isDead(stale) && !s.checker.isDead(supporter), "only the process without a bucket to be declared dead")
+	})
+}
