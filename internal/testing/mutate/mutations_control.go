@@ -7,6 +7,7 @@ var controllerMutations = []mutation{
 	replace("declaration_ignores_renewals", "control/membership/tracker.go", " && d.GetBucketSilence(id) >= d.declareDeadAfter", ""),
 	replace("minority_declares_dead", "control/membership/tracker.go", " && d.hasHalfOfNodes()", ""),
 	replace("declaration_without_map_poll", "core/succession.go", " && c.config.DeclareDeadAfter == 0", ""),
+	replace("standby_keeps_replaced_entries", "core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
 	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
 	replace("drop_configuration_early", updateFile, "min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
 	replace("activate_after_later_epoch", "control/nodereport/report.go", "config.Epoch == report.Epoch && config.Owner() == received.Sender", "config.Epoch >= report.Epoch"),
