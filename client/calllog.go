@@ -72,7 +72,8 @@ type slot struct {
 	// retained is nil for the first attempt of an asynchronous call, which the slot describes fully.
 	retained             *call
 	frameStart, frameEnd int32
-	isPending            bool
+	// isTracked says that the call counts in the trackedBytes of its share.
+	isPending, isTracked bool
 }
 
 var chunkPool = sync.Pool{New: func() any { return &chunk{frames: make([]byte, 0, chunkBytes)} }}
@@ -84,7 +85,7 @@ func (log *callLog) append(k *call) {
 	}
 	c := log.tail
 	callID := c.number<<slotIndexBits | uint64(len(c.slots))
-	if k.recorder != nil {
+	if k.recorder != nil || !k.isPinned && log.windows[k.getWindowIndex()].needsTiming() {
 		callID |= wire.TimedCallFlag
 	}
 	if !k.isOneWay {
@@ -205,7 +206,7 @@ func (log *callLog) answer(a *answeredCall) {
 		return
 	}
 	s := &c.slots[index]
-	if log.windows[s.getWindowIndex()].recordAnswer(s); s.retained == nil && a.Failure == nil {
+	if log.windows[s.getWindowIndex()].recordAnswer(s, a); s.retained == nil && a.Failure == nil {
 		a.request = s.request
 	} else {
 		a.call = c.restore(index)

@@ -26,15 +26,18 @@ type link struct {
 	httpURL atomic.Pointer[string]
 	budget  retryBudget
 	polled  polledSlot
+	// getNow is the clock of deferred calls, which tests replace.
+	getNow func() time.Time
 	// These are prepared, so that a refusal costs less than a call.
 	errOverloaded, errMemoryFull *Error
 
 	mutex sync.Mutex
 	calls callLog
-	// deferred has, for each window, the calls that it did not admit, the oldest first. New calls pass them.
-	deferred      [2][]*call
+	// deferred has, for each window, the calls that it did not admit, the oldest first.
+	deferred      [2][]deferredCall
 	deferredBytes int
-	backlog       backlog
+	// backlogTime is when a call last arrived that had waited for a failover or a silent node.
+	backlogTime time.Time
 	// isDelayed is set while the sender waits for a larger batch.
 	isDelayed     bool
 	lastBatchTime time.Time
@@ -54,8 +57,13 @@ type link struct {
 	isClosed    bool
 }
 
+type deferredCall struct {
+	*call
+	deferralTime time.Time
+}
+
 func (c *Client) newLink(endpoint string) *link {
-	l := &link{client: c, endpoint: endpoint, sendSignal: newSignal(), earliestDeadline: noDeadline}
+	l := &link{client: c, endpoint: endpoint, sendSignal: newSignal(), earliestDeadline: noDeadline, getNow: time.Now}
 	l.errOverloaded = record.Errorf(record.CodeBufferFull, "calls arrive faster than %s answers them", endpoint)
 	l.errMemoryFull = record.Errorf(record.CodeBufferFull, "calls pending on %s exceed MaxPendingBytes (%d)", endpoint, c.options.MaxPendingBytes)
 	l.calls.chunks = map[uint64]*chunk{}
@@ -73,7 +81,7 @@ func (c *Client) startLink(endpoint string) *link {
 func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	l.mutex.Lock()
 	if k.isBacklog {
-		l.backlog.add(time.Now(), k.getMemoryBytes())
+		l.backlogTime, k.isBacklog = l.getNow(), false
 	}
 	switch {
 	case !k.isPinned && routedWith != l.client.routes.Load():
@@ -105,25 +113,32 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 
 // maybeDefer takes over a call that its window has not admitted, or returns why it fails. It requires the mutex.
 func (l *link) maybeDefer(k *call) *Error {
+	queue, now := &l.deferred[k.getWindowIndex()], l.getNow()
+	isWaitShort := l.isDrainingBacklog(now) && (len(*queue) == 0 || now.Sub((*queue)[0].deferralTime) < maxBacklogDelay)
 	switch options := &l.client.options; {
-	case options.FailFastWhenFull && !k.isAmbiguous && l.deferredBytes >= backlogFactor*l.backlog.getBytes(time.Now()):
+	case options.FailFastWhenFull && !k.isAmbiguous && !isWaitShort:
 		return l.errOverloaded
 	case l.deferredBytes >= options.MaxPendingBytes && k.isAsynchronous():
 		return l.errMemoryFull
 	}
 	l.watchDeadline(k.deadline)
-	queue := &l.deferred[k.getWindowIndex()]
-	*queue, l.deferredBytes = append(*queue, k), l.deferredBytes+k.getMemoryBytes()
+	*queue, l.deferredBytes = append(*queue, deferredCall{k, now}), l.deferredBytes+k.getMemoryBytes()
 	return nil
+}
+
+func (l *link) isDrainingBacklog(now time.Time) bool {
+	return now.Sub(l.backlogTime) < backlogDrainTime
 }
 
 // resumeDeferred must follow each removal of calls, so that calls are deferred only behind pending ones.
 // It requires the mutex.
 func (l *link) resumeDeferred() {
 	for index, queue := range l.deferred {
-		for ; len(queue) > 0 && l.calls.windows[index].admitDeferred(); queue[0], queue = nil, queue[1:] {
+		// With FailFastWhenFull, no calls but those of a backlog are deferred.
+		hasPriority := len(queue) > 0 && (l.client.options.FailFastWhenFull || l.isDrainingBacklog(l.getNow()))
+		for ; len(queue) > 0 && l.calls.windows[index].admitDeferred(&queue[0].request, hasPriority); queue[0], queue = (deferredCall{}), queue[1:] {
 			l.deferredBytes -= queue[0].getMemoryBytes()
-			l.hold(queue[0])
+			l.hold(queue[0].call)
 			l.sendSignal.notify()
 		}
 		if l.deferred[index] = queue; len(queue) == 0 {
@@ -162,11 +177,11 @@ func (l *link) extract(matches func(r *request, isSent bool) bool) []*call {
 	}
 	extracted, canceledIDs := l.calls.extract(isExtracted)
 	for index, queue := range l.deferred {
-		l.deferred[index] = slices.DeleteFunc(queue, func(k *call) bool {
+		l.deferred[index] = slices.DeleteFunc(queue, func(k deferredCall) bool {
 			if !isExtracted(&k.request, false) {
 				return false
 			}
-			extracted, l.deferredBytes = append(extracted, k), l.deferredBytes-k.getMemoryBytes()
+			extracted, l.deferredBytes = append(extracted, k.call), l.deferredBytes-k.getMemoryBytes()
 			return true
 		})
 	}

@@ -57,7 +57,7 @@ func (l *link) inspect(now time.Time) bool {
 	}
 	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.owedCount > 0, !now.Before(l.earliestDeadline)
 	if silence > probeDelay {
-		l.backlog = backlog{now, l.calls.memoryBytes}
+		l.backlogTime = now
 	}
 	for index := range l.calls.windows {
 		l.calls.windows[index].update(now, silence > unresponsiveDelay)

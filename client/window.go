@@ -1,22 +1,27 @@
 package client
 
 import (
-	"slices"
+	"math/rand/v2"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // See journal/client-overload.md for the measurements behind these.
 const (
-	// A window admits what its node answers in windowInterval, but at least minWindowBytes and minWindowCount.
+	// A window admits what its node answers in windowInterval plus twice the time for which it holds a
+	// call, but at least minWindowBytes and minWindowCount.
 	windowInterval = 100 * time.Millisecond
 	minWindowBytes = 1 << 20
 	minWindowCount = 16
 	// congestionDelay lets a burst through, and is long enough to tell a slow node from a silent one.
 	congestionDelay = unresponsiveDelay + windowInterval
-	// The backlog of a failover is finite, so for backlogDrainTime it makes other calls wait but not fail,
-	// up to backlogFactor times its size.
-	backlogFactor    = 4
+	// One in timingSampleInterval calls of a full window asks its node for that time.
+	timingSampleInterval = 8
+	// The backlog of a failover is finite. For backlogDrainTime after its last call, deferred calls go
+	// first, and new ones fail only if the oldest has waited for maxBacklogDelay.
 	backlogDrainTime = 5 * time.Second
+	maxBacklogDelay  = 2 * time.Second
 	// callOverheadBytes is the size that costs a node as much as a call's fixed work.
 	callOverheadBytes      = 1 << 10
 	shareCount             = 64
@@ -28,8 +33,8 @@ const (
 // costs a good part of a write. The link's mutex guards it.
 type window struct {
 	pendingCount, pendingBytes int
-	// shareBytes divides pendingBytes by the hash of the account.
-	shareBytes [shareCount]int
+	// shares divides pendingBytes by the hash of the account.
+	shares [shareCount]share
 	// largestShareBytes decays, to outlast the calls that were queued behind that share.
 	largestShareBytes int
 	// deferredCredit counts the answers since calls were deferred that have not yet admitted one.
@@ -38,38 +43,76 @@ type window struct {
 	// answeredBytes counts from intervalStart. limitBytes follows from the previous interval.
 	answeredBytes, limitBytes int
 	intervalStart             time.Time
+	// heldTime sums what timedCount calls of this interval have waited for followers and the bucket.
+	heldTime   time.Duration
+	timedCount int
 	// The window has been full in every interval from fullSince, which is zero if it was not in the last one.
 	fullSince            time.Time
 	wasFull, isCongested bool
 }
 
+// share counts one of its accounts apart, so that a flooding account cannot get the others refused. That
+// is the first to arrive while none is counted apart, and a flooding one then always has calls pending.
+type share struct {
+	totalBytes, trackedBytes int
+	trackedHash              uint64
+}
+
+// estimateBytes returns an upper bound of an account's pending bytes.
+func (s *share) estimateBytes(accountHash uint64) int {
+	if accountHash == s.trackedHash {
+		return s.totalBytes
+	}
+	return s.totalBytes - s.trackedBytes
+}
+
 // The low bits of the hash select the shard, and so vary little on one node.
-func (w *window) getShare(r *request) *int { return &w.shareBytes[r.shardHash>>32%shareCount] }
+func (w *window) getShare(r *request) *share { return &w.shares[r.shardHash>>32%shareCount] }
 
 // account adds a call for a sign of 1, and removes it for -1.
 func (w *window) account(s *slot, sign int) {
-	sizeBytes := sign * s.getWindowBytes()
-	w.pendingCount, w.pendingBytes = w.pendingCount+sign, w.pendingBytes+sizeBytes
-	*w.getShare(&s.request) += sizeBytes
+	share, sizeBytes := w.getShare(&s.request), sign*s.getWindowBytes()
+	w.pendingCount, w.pendingBytes, share.totalBytes = w.pendingCount+sign, w.pendingBytes+sizeBytes, share.totalBytes+sizeBytes
+	if sign > 0 && (share.trackedBytes == 0 || share.trackedHash == s.shardHash) {
+		s.isTracked, share.trackedHash = true, s.shardHash
+	}
+	if s.isTracked {
+		share.trackedBytes += sizeBytes
+	}
 }
 
-// admit lets an account use only as much as is still free, so a flooding one stops at half of the window.
+func (w *window) getLimitBytes() int { return max(w.limitBytes, minWindowBytes) }
+
+// hasRoom lets an account use only as much as is still free, so a flooding one stops at half of the window.
 // One with a fraction of the largest share is always admitted, since the first burst can exceed the window.
+func (w *window) hasRoom(r *request) bool {
+	return w.pendingCount < minWindowCount || w.getShare(r).estimateBytes(r.shardHash) < max(w.getLimitBytes()-w.pendingBytes, w.largestShareBytes/4)
+}
+
 func (w *window) admit(r *request) bool {
-	limitBytes := max(w.limitBytes, minWindowBytes)
-	hasRoom := w.pendingCount < minWindowCount || *w.getShare(r) < max(limitBytes-w.pendingBytes, w.largestShareBytes/4)
+	hasRoom := w.hasRoom(r)
 	w.wasFull = w.wasFull || !hasRoom
 	return hasRoom || !w.isCongested
 }
 
-func (w *window) recordAnswer(s *slot) {
+// needsTiming reports whether the next call should ask for its timing.
+func (w *window) needsTiming() bool {
+	return (w.wasFull || !w.fullSince.IsZero()) && rand.N(timingSampleInterval) == 0
+}
+
+func (w *window) recordAnswer(s *slot, answer *answeredCall) {
 	w.answeredBytes += s.getWindowBytes()
 	w.deferredCredit++
+	if answer.CallID&wire.TimedCallFlag != 0 {
+		w.heldTime, w.timedCount = w.heldTime+answer.timing.Replicating+answer.timing.Bucket, w.timedCount+1
+	}
 }
 
 // admitDeferred admits a deferred call if it cannot delay the new ones, or else to keep it from starving.
-func (w *window) admitDeferred() bool {
-	isAdmitted := w.pendingCount < minWindowCount/2 || w.pendingBytes < minWindowBytes/2 || w.deferredCredit >= answersPerDeferredCall
+// With hasPriority, it takes any room before a new call can.
+func (w *window) admitDeferred(r *request, hasPriority bool) bool {
+	isAdmitted := w.pendingCount < minWindowCount/2 || w.pendingBytes < minWindowBytes/2 || w.deferredCredit >= answersPerDeferredCall ||
+		hasPriority && w.hasRoom(r)
 	if isAdmitted {
 		w.deferredCredit = max(w.deferredCredit-answersPerDeferredCall, 0)
 	}
@@ -89,22 +132,12 @@ func (w *window) update(now time.Time, isSilent bool) {
 		w.fullSince = now
 	}
 	w.isCongested = !w.fullSince.IsZero() && now.Sub(w.fullSince) >= congestionDelay-windowInterval
-	w.limitBytes = int(float64(w.answeredBytes) * float64(windowInterval) / float64(elapsed))
-	w.largestShareBytes = max(slices.Max(w.shareBytes[:]), w.largestShareBytes*3/4)
-	w.answeredBytes, w.intervalStart, w.wasFull = 0, now, false
-}
-
-// backlog measures the calls that have recently reached a link after waiting for a failover or a silent node.
-type backlog struct {
-	lastArrival time.Time
-	sizeBytes   int
-}
-
-func (b *backlog) getBytes(now time.Time) int {
-	if now.Sub(b.lastArrival) > backlogDrainTime {
-		return 0
+	// A call that waits for followers or the bucket delays no other, and fewer calls would not speed it up.
+	heldTime := min(w.heldTime/time.Duration(max(w.timedCount, 1)), unresponsiveDelay)
+	w.limitBytes = int(float64(w.answeredBytes) * float64(windowInterval+2*heldTime) / float64(elapsed))
+	w.largestShareBytes = w.largestShareBytes * 3 / 4
+	for _, share := range w.shares {
+		w.largestShareBytes = max(w.largestShareBytes, share.totalBytes)
 	}
-	return b.sizeBytes
+	w.answeredBytes, w.heldTime, w.timedCount, w.intervalStart, w.wasFull = 0, 0, 0, now, false
 }
-
-func (b *backlog) add(now time.Time, sizeBytes int) { *b = backlog{now, b.getBytes(now) + sizeBytes} }

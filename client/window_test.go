@@ -13,15 +13,24 @@ import (
 type modelNode struct {
 	link      *link
 	tick      int
-	queuedIDs []uint64
+	queued    []queuedCall
 	isBacklog bool
+	// commitTickCount is how long the node holds each call.
+	commitTickCount int
+}
+
+type queuedCall struct {
+	id          uint64
+	arrivalTick int
 }
 
 const answersPerTick = 200
 
 func newModelNode(options Options) *modelNode {
 	options.MaxPendingBytes = DefaultMaxPendingBytes
-	return &modelNode{link: (&Client{options: options}).newLink("model")}
+	n := &modelNode{link: (&Client{options: options}).newLink("model")}
+	n.link.getNow = func() time.Time { return time.Unix(1, 0).Add(time.Duration(n.tick) * monitorInterval) }
+	return n
 }
 
 // outcomes counts the results of some calls.
@@ -48,18 +57,20 @@ func (n *modelNode) advance(answerCount int) {
 	for source, batch := calls.takeBatch(); source != nil; source, batch = calls.takeBatch() {
 		for ; len(batch) > 0; batch = batch[requestHeaderBytes:] {
 			reply, _ := wire.ParseReply(batch[wire.HeaderBytes:requestHeaderBytes])
-			n.queuedIDs = append(n.queuedIDs, reply.CallID)
+			n.queued = append(n.queued, queuedCall{reply.CallID, n.tick})
 		}
 		calls.unreference(source)
 	}
-	answers := make([]answeredCall, min(answerCount, len(n.queuedIDs)))
-	for index := range answers {
-		answers[index].Reply = wire.Reply{CallID: n.queuedIDs[index], Body: make([]byte, record.PositionBytes)}
+	var answers []answeredCall
+	for ; len(answers) < answerCount && len(n.queued) > 0 && n.queued[0].arrivalTick+n.commitTickCount <= n.tick; n.queued = n.queued[1:] {
+		answers = append(answers, answeredCall{
+			Reply:  wire.Reply{CallID: n.queued[0].id, Body: make([]byte, record.PositionBytes)},
+			timing: Timing{Replicating: time.Duration(n.commitTickCount) * monitorInterval},
+		})
 	}
-	n.queuedIDs = n.queuedIDs[len(answers):]
 	n.link.deliver(answers)
 	n.tick++
-	calls.windows[1].update(time.Unix(1, 0).Add(time.Duration(n.tick)*monitorInterval), answerCount == 0)
+	calls.windows[1].update(n.link.getNow(), answerCount == 0)
 }
 
 func spreadAccounts(index int) uint64 { return uint64(1 + index%(shareCount-1)) }
@@ -95,6 +106,8 @@ func TestOverloadRefusesOnlyItsCause(t *testing.T) {
 		}
 		node.sendWrites(3*answersPerTick, func(int) uint64 { return 0 }, &hot)
 		node.sendWrites(answersPerTick/4, spreadAccounts, &others)
+		// This account has the hot one's share.
+		node.sendWrites(1, func(int) uint64 { return shareCount }, &others)
 		node.advance(answersPerTick)
 	}
 	if hot.refusalCount == 0 || others.refusalCount > 0 || others.maxDelayTicks > 10 {
@@ -126,5 +139,33 @@ func TestBacklogOfFailoverCausesNoRefusal(t *testing.T) {
 	}
 	if results.successCount != 250*answersPerTick {
 		t.Errorf("the calls gave %+v, expected only successes", results)
+	}
+}
+
+func TestSlowCommitsDoNotLimitHotAccount(t *testing.T) {
+	node := newModelNode(Options{FailFastWhenFull: true})
+	node.commitTickCount = 12
+	var results outcomes
+	for range 500 {
+		node.sendWrites(answersPerTick/2, func(int) uint64 { return 0 }, &results)
+		node.advance(answersPerTick)
+	}
+	if results.refusalCount > 0 || results.maxDelayTicks != node.commitTickCount {
+		t.Errorf("half of the node's capacity gave %+v", results)
+	}
+}
+
+func TestBacklogDrainsWhileOverloadLasts(t *testing.T) {
+	node := newModelNode(Options{FailFastWhenFull: true})
+	var backlog, later outcomes
+	for tick := range 1500 {
+		if node.isBacklog = tick == 100; node.isBacklog {
+			node.sendWrites(200*answersPerTick, spreadAccounts, &backlog)
+		}
+		node.sendWrites(2*answersPerTick, spreadAccounts, &later)
+		node.advance(answersPerTick)
+	}
+	if backlog.successCount != 200*answersPerTick || backlog.maxDelayTicks > 250 || later.maxDelayTicks > 450 || node.link.deferredBytes > 0 {
+		t.Errorf("the backlog gave %+v and the later calls %+v, and %d bytes are still deferred", backlog, later, node.link.deferredBytes)
 	}
 }
