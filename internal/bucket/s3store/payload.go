@@ -17,6 +17,7 @@ type payloadKey struct{}
 // the response has arrived or the request was cancelled.
 type payload struct {
 	progress *progress
+	upload   upload
 
 	mutex     sync.Mutex
 	data      []byte
@@ -40,17 +41,19 @@ type payloadReader struct {
 
 func (r *payloadReader) countUnread() int { return len(r.data) - r.offset }
 
-// lend passes the unread data to consume, which must not block.
+// lend passes unread data to consume, which must not block.
 func (r *payloadReader) lend(consume func(unread []byte) (int, error)) (int, error) {
+	maxBytes := r.upload.waitForTurn(r.countUnread())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isRevoked {
 		return 0, http.ErrBodyReadAfterClose
 	}
-	count, err := consume(r.data[r.offset:])
+	count, err := consume(r.data[r.offset:][:maxBytes])
 	if count > 0 {
 		r.offset += count
 		r.progress.advance()
+		r.upload.recordProgress()
 	}
 	return count, err
 }

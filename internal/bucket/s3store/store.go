@@ -42,6 +42,7 @@ type Store struct {
 	url, bucketName, prefix string
 	// writeLane also carries LIST and DELETE.
 	readLane, writeLane *lane
+	uplink              uplink
 	counters            counters
 }
 
@@ -148,7 +149,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
 	send := func(ctx context.Context, progress *progress) (string, error) {
 		growStack()
-		body := &payload{data: data, progress: progress}
+		body := &payload{data: data, progress: progress, upload: upload{uplink: &s.uplink, priority: bucket.GetPriority(ctx)}}
 		defer body.revoke()
 		input := &s3.PutObjectInput{Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(), ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum}
 		if expectedETag == "" {
