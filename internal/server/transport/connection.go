@@ -39,6 +39,7 @@ type Connection struct {
 	// output[writtenBytes:] is unwritten.
 	output       []byte
 	writtenBytes int
+	postponed    postponedReplies
 	// progressAt is when output was last written or a frame was last completed or begun.
 	progressAt time.Duration
 	events     uint32
@@ -80,21 +81,23 @@ func (c *Connection) Commit(buffer []byte) {
 	if c.isClosed {
 		return
 	}
-	c.output = buffer
+	c.output = c.maybePostpone(buffer)
 	if !c.isCongested {
 		c.markDirty()
 	}
 }
 
 // Backlog implements wire.Sender.
-func (c *Connection) Backlog() int { return len(c.output) - c.writtenBytes + c.socket.countUnwritten() }
+func (c *Connection) Backlog() int {
+	return len(c.output) - c.writtenBytes + c.postponed.sizeBytes + c.socket.countUnwritten()
+}
 
 // Close discards unwritten output and closes the socket.
 func (c *Connection) Close() {
 	if c.isClosed {
 		return
 	}
-	c.isClosed, c.partial, c.output, c.writtenBytes = true, nil, nil, 0
+	c.isClosed, c.partial, c.output, c.writtenBytes, c.postponed = true, nil, nil, 0, postponedReplies{}
 	delete(c.loop.connections, int32(c.socket.fd))
 	// Closing alone leaves the registration in place while a duplicate of the descriptor exists.
 	_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, c.socket.fd, nil)
@@ -179,7 +182,7 @@ func (c *Connection) write() {
 		if c.output != nil && cap(c.output) <= maxFreeBufferBytes && len(c.loop.freeBuffers) < maxFreeBufferCount {
 			c.loop.freeBuffers = append(c.loop.freeBuffers, c.output[:0])
 		}
-		c.output, c.writtenBytes = nil, 0
+		c.output, c.writtenBytes = c.postponed.popBatch(), 0
 	case len(unwritten) <= c.writtenBytes:
 		c.output, c.writtenBytes = append(c.output[:0], unwritten...), 0
 	}

@@ -26,6 +26,16 @@ func generateFrames(payloadSizes ...int) (frames []byte) {
 	return frames
 }
 
+// partitionFrames separates the small frames from the large ones, which they may pass.
+func partitionFrames(frames []byte) (parts [2]string) {
+	for len(frames) > 0 {
+		frameBytes := min(wire.HeaderBytes+int(binary.LittleEndian.Uint32(frames)), len(frames))
+		parts[min(frameBytes/largeReplyBytes, 1)] += string(frames[:frameBytes])
+		frames = frames[frameBytes:]
+	}
+	return parts
+}
+
 func TestFramesSurviveEverySplit(t *testing.T) {
 	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
 		// The echo of the first frame proves that the loop has read the part before the split.
@@ -57,7 +67,10 @@ func TestFramesOfAllSizesEchoAndFreeTheirBuffers(t *testing.T) {
 			}
 			written <- err
 		}()
-		f.expectBytes(s, frames)
+		echoed := make([]byte, len(frames))
+		if _, err := io.ReadFull(s.remote, echoed); err != nil || partitionFrames(echoed) != partitionFrames(frames) {
+			f.Fatalf("reading %d bytes gave other frames, or error %v", len(frames), err)
+		}
 		f.check(<-written)
 		f.waitUntil("the large input buffer is freed", func() bool { return s.connection.partial == nil })
 		f.waitUntil("the large output buffer is freed", func() bool { return s.connection.output == nil })

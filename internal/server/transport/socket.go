@@ -78,6 +78,8 @@ func (s *Socket) Detach() error {
 	}
 	var duplicateErr error
 	err = raw.Control(func(fd uintptr) { s.fd, duplicateErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	// The kernel would queue megabytes, which nothing could pass. Without the option that costs only latency.
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	if s.cipher != nil {
 		s.cipher.isDetached = true
 	}

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+func TestSmallReplyPassesLargeOnesOnlyForClients(t *testing.T) {
+	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
+		const pageCount, pageBytes = 100, 20 << 10
+		first, pages, small := generateFrames(2<<20), generateFrames(slices.Repeat([]int{pageBytes}, pageCount)...), generateFrames(16)
+		for isClient, expected := range map[bool][]byte{true: slices.Concat(first, small, pages), false: slices.Concat(first, pages, small)} {
+			s := f.connect(isClient, nil, echoFrame)
+			f.loop.Call(func() { s.send(first[wire.HeaderBytes:]) })
+			f.waitUntil("the connection is congested", func() bool { return s.connection.isCongested })
+			f.loop.Call(func() {
+				for page := range slices.Chunk(pages, wire.HeaderBytes+pageBytes) {
+					s.send(page[wire.HeaderBytes:])
+				}
+				s.send(small[wire.HeaderBytes:])
+			})
+			f.expectBytes(s, expected)
+			f.waitUntil("the backlog is empty", func() bool { return s.connection.Backlog() == 0 })
+		}
+	})
+}
