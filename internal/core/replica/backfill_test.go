@@ -112,3 +112,23 @@ func TestRemovedLearnerDropsItsLog(t *testing.T) {
 		t.Error("the former learner still holds the shard")
 	}
 }
+
+func TestLearnerFlushesOnlyEntriesOfEarlierEpochs(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	expectFlushedIndex := func(expected uint64) {
+		t.Helper()
+		f.advance(f.host.Stream.GetFollowerDelay())
+		if f.executor.RunTasks(); !f.host.IsFlushed() || f.host.shards[0].submittedIndex != expected {
+			t.Fatalf("flushed through index %d, expected %d", f.host.shards[0].submittedIndex, expected)
+		}
+	}
+	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.beginEpoch(processes{2, 3, 4}, processes{})
+	f.setLearners(processes{1})
+	f.receiveAppend(2, newRun(at(1, 1), 2, 2), at(0, 0))
+	if expectFlushedIndex(1); f.host.shards[0].newStoredAnswer().End != at(1, 1) {
+		t.Error("the stored answer ends in entries that are not flushed")
+	}
+	f.beginEpoch(processes{2, 1, 3}, processes{})
+	expectFlushedIndex(3)
+}

@@ -30,4 +30,5 @@ package replica
 // older entries from the owner, back to the checkpoint, at up to 64 MiB/s for each node and only while
 // the link has no backlog. Shards whose other follower is new too come first. If it has no memory for
 // them, the owner checkpoints the shard instead. A learner gets the log in the same way before a
-// planned move, but counts for nothing until an epoch names it as a replica.
+// planned move, but counts for nothing until an epoch names it as a replica. The next owner also
+// indexes its copy, and the move waits for that unless its memory is short.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -51,7 +52,18 @@ func (f *flusher) flushSoon() {
 	}
 }
 
-func (s *shard) hasUnsubmitted() bool { return s.submittedIndex < s.log.End().Index }
+// getFlushEndIndex returns the last index that this process may have to flush. A learner leaves out the
+// current epoch, where no commit counts on it. If its move is cancelled, it hears of no checkpoint of
+// that epoch, and could never trim its stream past those entries.
+func (s *shard) getFlushEndIndex() uint64 {
+	if s.isReplica {
+		return s.log.End().Index
+	}
+	entries := s.log.GetRun(s.submittedIndex, s.log.End().Index).Entries
+	return s.submittedIndex + uint64(sort.Search(len(entries), func(offset int) bool { return entries[offset].Position().Epoch == s.config.Epoch }))
+}
+
+func (s *shard) hasUnsubmitted() bool { return s.submittedIndex < s.getFlushEndIndex() }
 
 // getUnsubmittedAge returns the age of the oldest entry that no segment of this process holds, or 0.
 func (f *flusher) getUnsubmittedAge(s *shard) time.Duration {
@@ -144,11 +156,12 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		if !s.hasUnsubmitted() || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
 			continue
 		}
+		endIndex := s.getFlushEndIndex()
 		s.log.ShareEntries()
-		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.GetRun(s.submittedIndex, s.log.End().Index)})
+		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.GetRun(s.submittedIndex, endIndex)})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
-		batch.SizeBytes += s.log.CountBytesAfter(s.submittedIndex)
-		s.submittedIndex = s.log.End().Index
+		batch.SizeBytes += s.log.CountBytes(s.submittedIndex, endIndex)
+		s.submittedIndex = endIndex
 		if s.owner != nil {
 			owners = append(owners, flushedOwner{s.owner, s.submittedIndex})
 		}

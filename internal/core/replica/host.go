@@ -160,7 +160,7 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 
 func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 	isNewEpoch := entry.Current().Epoch != s.config.Epoch
-	s.config = *entry.Current()
+	s.config, s.isReplica = *entry.Current(), entry.Current().HasReplica(h.Self)
 	isOwner := s.config.Owner() == h.Self && !h.isStopped
 	if isNewEpoch || !s.receivesAppends(h.Self) {
 		h.backfiller.endTransfer(s)

@@ -23,6 +23,8 @@ type shard struct {
 	// submittedIndex is the last index that needs no flush by this process: it is durable, or in
 	// one of this process's segments.
 	submittedIndex uint64
+	// isReplica says that config names this process as the owner or a follower.
+	isReplica bool
 
 	// isFollowing says that the log has accepted an append of the current epoch. isEvicted says that
 	// durable entries were dropped for lack of memory, and that no checkpoint has covered them yet.
@@ -102,6 +104,7 @@ func (s *shard) FindRun(last record.Position, afterIndex uint64, maxBytes int64)
 
 func (s *shard) newStoredAnswer() recovery.StoredAnswer {
 	stored := recovery.StoredAnswer{LogAnswer: s.DescribeLog()}
+	stored.End = s.log.GetPosition(s.getFlushEndIndex())
 	for _, run := range s.witnessRuns {
 		stored.Runs = append(stored.Runs, run.GetRun(run.Base().Index, run.End().Index))
 	}
