@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ type Verifier struct {
 	// Shard, unless nil, is the only shard to check.
 	Shard *record.ShardID
 	// With a Map, manifests get the checks of a recovery. ReadEvidence must then return the floor and log
-	// end of each shard of the map, from the streams. It is called between the listing and the manifests.
+	// end of each shard of the map, from the streams. It is called after the listing.
 	Map          *clustermap.Map
 	ReadEvidence func(context.Context) ([]Evidence, error)
 	// CheckedBytes of TotalBytes of tables have been read. Any goroutine may load them.
@@ -57,9 +58,11 @@ func Verify(ctx context.Context, client bucket.Client) (Report, error) {
 }
 
 type shardCheck struct {
-	evidence Evidence
-	objects  []bucket.ObjectInfo
-	manifest *manifest.Manifest
+	// evidence has only the shard until hasEvidence.
+	evidence    Evidence
+	hasEvidence bool
+	objects     []bucket.ObjectInfo
+	manifest    *manifest.Manifest
 	// manifestProblem ends the shard's check.
 	manifestProblem error
 	tables          map[table.ID]*tableCheck
@@ -76,11 +79,57 @@ type tableCheck struct {
 
 // Run performs the check. An error means that the bucket could not be read.
 func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
-	shards, err := v.listShards(ctx)
+	objects, err := v.listObjects(ctx)
+	if err != nil {
+		return report, err
+	}
+	shards := groupByShard(objects)
+	var evidence []Evidence
+	err = v.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			err = v.checkShards(ctx, shards.listSorted())
+		} else if v.Map != nil {
+			// The streams take many sequential requests, which must not queue behind those for tables.
+			evidence, err = v.ReadEvidence(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+		}
+		return err
+	})
+	if err == nil && v.Map != nil {
+		err = v.applyEvidence(ctx, shards, evidence)
+	}
+	if err != nil {
+		return report, err
+	}
+	for _, shard := range shards.listSorted() {
+		report.addShard(shard)
+	}
+	return report, nil
+}
+
+// applyEvidence checks a shard again if its manifest contradicts the evidence, which may only be newer.
+func (v *Verifier) applyEvidence(ctx context.Context, shards shardChecks, evidence []Evidence) error {
+	for _, known := range evidence {
+		needsManifest := checkFloor(&manifest.Manifest{}, known.Floor.Position) != nil
+		if needsManifest && (v.Shard == nil || *v.Shard == known.Shard) || shards[known.Shard] != nil {
+			shards.getOrCreate(known.Shard).evidence = known
+		}
+	}
+	doubtful := shards.listSorted()
+	err := v.Client.Runtime.RunParallel(ctx, len(doubtful), verifyParallelism, func(ctx context.Context, index int) error {
+		shard := doubtful[index]
+		if shard.hasEvidence = true; shard.manifest != nil && v.checkEvidence(ctx, shard) == nil {
+			doubtful[index] = nil
+		}
+		return nil
+	})
+	return cmp.Or(err, v.checkShards(ctx, slices.DeleteFunc(doubtful, func(shard *shardCheck) bool { return shard == nil })))
+}
+
+func (v *Verifier) checkShards(ctx context.Context, shards []*shardCheck) (err error) {
 	// After a 404 the manifest is read again: only a table that it still names is lost.
 	for round, pending := 0, slices.Clone(shards); len(pending) > 0 && err == nil; round++ {
 		if round == maxManifestVersionCount {
-			return report, fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", pending[0].evidence.Shard, round)
+			return fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", pending[0].evidence.Shard, round)
 		}
 		err = v.Client.Runtime.RunParallel(ctx, len(pending), verifyParallelism, func(ctx context.Context, index int) error {
 			return v.checkManifest(ctx, pending[index])
@@ -92,10 +141,7 @@ func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
 			return !slices.ContainsFunc(shard.unchecked, func(check *tableCheck) bool { return check.isMissing })
 		})
 	}
-	for index := 0; index < len(shards) && err == nil; index++ {
-		report.addShard(shards[index])
-	}
-	return report, err
+	return err
 }
 
 // listObjects divides the keys by their first digits, because the pages of one listing are sequential.
@@ -115,43 +161,44 @@ func (v *Verifier) listObjects(ctx context.Context) ([]bucket.ObjectInfo, error)
 	return slices.Concat(parts...), err
 }
 
-// listShards returns, in order, the shards that have an object or should have a manifest.
-func (v *Verifier) listShards(ctx context.Context) (shards []*shardCheck, err error) {
-	objects, err := v.listObjects(ctx)
-	byShard := map[record.ShardID][]bucket.ObjectInfo{}
+type shardChecks map[record.ShardID]*shardCheck
+
+func groupByShard(objects []bucket.ObjectInfo) shardChecks {
+	shards := shardChecks{}
 	for _, object := range objects {
-		if id, isTable := table.ParseObjectKey(object.Key); isTable {
-			byShard[id.Shard] = append(byShard[id.Shard], object)
-		} else if shard, isManifest := manifest.ParseObjectKey(object.Key); isManifest {
-			byShard[shard] = append(byShard[shard], object)
+		id, isKnown := table.ParseObjectKey(object.Key)
+		if !isKnown {
+			id.Shard, isKnown = manifest.ParseObjectKey(object.Key)
+		}
+		if isKnown {
+			shard := shards.getOrCreate(id.Shard)
+			shard.objects = append(shard.objects, object)
 		}
 	}
-	var evidence []Evidence
-	if err == nil && v.Map != nil {
-		evidence, err = v.ReadEvidence(ctx)
+	return shards
+}
+
+func (c shardChecks) getOrCreate(id record.ShardID) *shardCheck {
+	if c[id] == nil {
+		c[id] = &shardCheck{evidence: Evidence{Shard: id}, tables: map[table.ID]*tableCheck{}}
 	}
-	for _, known := range evidence {
-		needsManifest := checkFloor(&manifest.Manifest{}, known.Floor.Position) != nil
-		if needsManifest && byShard[known.Shard] == nil && (v.Shard == nil || *v.Shard == known.Shard) {
-			byShard[known.Shard] = nil
-		}
-	}
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		check := &shardCheck{evidence: Evidence{Shard: shard}, objects: byShard[shard], tables: map[table.ID]*tableCheck{}}
-		if int(shard) < len(evidence) {
-			check.evidence = evidence[shard]
-		}
-		shards = append(shards, check)
-	}
-	return shards, err
+	return c[id]
+}
+
+func (c shardChecks) listSorted() []*shardCheck {
+	return slices.SortedFunc(maps.Values(c), func(a, b *shardCheck) int { return cmp.Compare(a.evidence.Shard, b.evidence.Shard) })
+}
+
+func (v *Verifier) checkEvidence(ctx context.Context, shard *shardCheck) error {
+	return checkEvidence(ctx, v.Client, shard.manifest, v.Map.ClusterID, shard.evidence, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
 }
 
 func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
 	m, err := manifest.Load(ctx, v.Client, shard.evidence.Shard)
-	if err == nil && v.Map != nil {
-		err = checkEvidence(ctx, v.Client, m, v.Map.ClusterID, shard.evidence, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
+	if shard.manifest, shard.manifestProblem, shard.unchecked = m, nil, nil; err == nil && shard.hasEvidence {
+		err = v.checkEvidence(ctx, shard)
 	}
-	if shard.manifest, shard.unchecked = m, nil; isCorruption(err) {
+	if record.IsCorruption(err) {
 		shard.manifestProblem = err
 		return nil
 	} else if err != nil {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -55,6 +56,7 @@ func verifyTable(ctx context.Context, client bucket.Client, info *table.Info, ch
 	}
 	metadata, rowCount := loaded[0], int64(0)
 	var previous row.Key
+	var account row.Row
 	for rows := source.StreamRows(metadata, verifyChunkBytes); ; {
 		next, err := rows.Next()
 		if err != nil {
@@ -63,7 +65,7 @@ func verifyTable(ctx context.Context, client bucket.Client, info *table.Info, ch
 		if next == nil {
 			break
 		}
-		if problem := describeRowProblem(metadata, next, &previous, checkpoint); problem != "" {
+		if problem := describeRowProblem(metadata, next, &previous, &account, checkpoint); problem != "" {
 			return record.NewCorruptionError(info.ID.ObjectKey(), fmt.Errorf("the row with revision %s %s", next.Revision, problem))
 		}
 		if previous.Set(&next.Key); !next.IsRequest() {
@@ -76,8 +78,8 @@ func verifyTable(ctx context.Context, client bucket.Client, info *table.Info, ch
 	return nil
 }
 
-func describeRowProblem(metadata *table.Metadata, next *row.Row, previous *row.Key, checkpoint record.Position) string {
-	var account row.Row
+// describeRowProblem keeps the directory's row of the current account in account.
+func describeRowProblem(metadata *table.Metadata, next *row.Row, previous *row.Key, account *row.Row, checkpoint record.Position) string {
 	switch {
 	case next.Compare(previous) <= 0:
 		return "is out of order"
@@ -89,7 +91,7 @@ func describeRowProblem(metadata *table.Metadata, next *row.Row, previous *row.K
 		return "is missing from the filter"
 	case next.IsRequest():
 		return ""
-	case !metadata.FindAccount(next.Account, &account):
+	case !bytes.Equal(next.Account, previous.Account) && !metadata.FindAccount(next.Account, account):
 		return "has no account in the directory"
 	case next.Revision.IsAfter(account.Revision) || next.Revision.Index < account.DeletionIndex:
 		return "contradicts its account's revision or deletion"
