@@ -47,7 +47,7 @@ var steps = map[string]func(*rig, context.Context) error{
 	"dormant": (*rig).measureDormantWrites, "reads": (*rig).measureReads, "takeover-reads": (*rig).measureTakeoverReads,
 	"failover": (*rig).measureFailover, "failover-reads": (*rig).measureFailoverReads, "restart": (*rig).measureRestart, "crash": (*rig).measureCrash,
 	"churn": (*rig).measureChurn, "erase": (*rig).measureErasure, "large-account": (*rig).measureLargeAccount,
-	"overload":        (*rig).measureOverload,
+	"overload": (*rig).measureOverload, "merge-faults": (*rig).measureMergeFaults,
 	"fill-collection": (*rig).fillCollection, "delete-collection": (*rig).deleteCollection, "list-collection": (*rig).measureCollectionLists,
 }
 

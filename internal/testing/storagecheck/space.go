@@ -69,9 +69,7 @@ func (r *rig) measureErasure(ctx context.Context) error {
 	if err := errors.Join(writeMarkers(), r.settle(ctx), writeMarkers(), sleep(ctx, 5*time.Second)); err != nil {
 		return err
 	}
-	store, err := s3store.Open(ctx, s3store.Config{
-		URL: devcluster.DefaultBucketURL, Endpoint: r.cluster.Bucket.URL, AccessKeyID: "storage-check", SecretAccessKey: "storage-check",
-	})
+	store, err := r.openBucket(ctx)
 	if err != nil {
 		return err
 	}
@@ -89,6 +87,12 @@ func (r *rig) measureErasure(ctx context.Context) error {
 		report("%d objects hold the marker %.0f s after the deletion", count, time.Since(deletedAt).Seconds())
 	}
 	return err
+}
+
+func (r *rig) openBucket(ctx context.Context) (*s3store.Store, error) {
+	return s3store.Open(ctx, s3store.Config{
+		URL: devcluster.DefaultBucketURL, Endpoint: r.cluster.Bucket.URL, AccessKeyID: "storage-check", SecretAccessKey: "storage-check",
+	})
 }
 
 // countObjectsWith also counts an object that is replaced during the search, since its successor is not listed.
