@@ -111,7 +111,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
 	c.peers = peer.NewTable(peer.Config{Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
-		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval,
+		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.CheckpointSpanBytes = streamWindowCount * config.Limits.StreamReadBytes
@@ -124,6 +124,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.history = c.newHistory()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
+		TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
 	}, executor, initial)
 	c.adoptMap(initial)

@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
 )
 
 // Up to maxErasureCheckCount erasure queries read the bucket at once, each erasureCheckParallelism streams at a time.
@@ -32,6 +33,22 @@ func (c *Core) newHistory() history {
 		FindSource: c.host.FindChangeSource, GetMap: c.GetMap, GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		Retention: c.engine.GetHistoryRetention(),
 	})}
+}
+
+// getExpiry serves the trims of this process's stream and, as the controller, those of absent members.
+func (c *Core) getExpiry() logstream.Expiry {
+	current := c.current.Map
+	return logstream.Expiry{
+		NowMs: c.peers.GetClusterTimeMs(), CheckpointAge: c.engine.GetCheckpointAge(),
+		ReadCheckpoint: func(ctx context.Context, shard record.ShardID) (record.Position, error) {
+			evidence := storage.Evidence{Shard: shard}
+			if int(shard) < len(current.Shards) {
+				evidence.Epoch = current.Shards[shard].Current().Epoch
+			}
+			checkpoint, err := c.engine.ReadCheckpoint(ctx, evidence)
+			return checkpoint.Position, err
+		},
+	}
 }
 
 func isErasureQuery(frameType wire.FrameType, body []byte) bool {

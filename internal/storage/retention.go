@@ -33,6 +33,9 @@ func (s *Shard) noteUntimedWrites() { s.history.minStartTimeUs = s.history.openT
 // GetHistoryRetention returns Config.HistoryRetention.
 func (e *Engine) GetHistoryRetention() time.Duration { return e.config.HistoryRetention }
 
+// GetCheckpointAge returns Config.CheckpointAge, or its default.
+func (e *Engine) GetCheckpointAge() time.Duration { return e.config.CheckpointAge }
+
 // getHistoryStartTimeUs returns a time after which every write is retained. It needs the manifest.
 func (s *Shard) getHistoryStartTimeUs() int64 {
 	return max(s.manifest.History.StartTimeUs, s.history.minStartTimeUs)

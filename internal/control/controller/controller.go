@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/task"
@@ -37,6 +38,9 @@ type Config struct {
 	// availability on the shards that wait, because the node may only be paused. Turn it on only
 	// where silence proves death. See journal/automatic-declaration.md.
 	DeclareDeadAfter time.Duration
+	// TrimInterval and GetExpiry apply to the log streams of absent members. See logstream.WriterConfig.
+	TrimInterval time.Duration
+	GetExpiry    func() logstream.Expiry
 
 	Bucket        bucket.Client
 	Peers         *peer.Table
@@ -50,12 +54,13 @@ type Config struct {
 type Controller struct {
 	config          Config
 	executor        task.Executor
+	startedAt       time.Duration
 	current         clustermap.Stored
 	reports         nodereport.Set
 	members         *membership.Tracker
 	target          targetTracker
 	streams         map[clustermap.Incarnation]*streamCheck
-	streamReadCount int
+	streamTrimCount int
 	liveness        liveness
 	// loads has each shard's average requests a second.
 	loads []float64
@@ -77,7 +82,7 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 		config.DeclareDeadAfter = max(config.DeclareDeadAfter, MinDeclareDeadAfter)
 	}
 	return &Controller{
-		config: config, executor: executor, current: current, members: membership.NewTracker(config.Self, config.DeclareDeadAfter),
+		config: config, executor: executor, startedAt: executor.Now(), current: current, members: membership.NewTracker(config.Self, config.DeclareDeadAfter),
 		target:  targetTracker{initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(), departureTimes: map[string]time.Duration{}},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
 		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},

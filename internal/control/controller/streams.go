@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,16 +20,32 @@ import (
 const (
 	// streamCheckInterval separates the checks of one absent member's stream.
 	streamCheckInterval = 4 * time.Second
-	// maxStreamReadCount bounds the checks that run at once and download a segment.
-	maxStreamReadCount = 4
+	// maxStreamTrimCount bounds the trims that run at once.
+	maxStreamTrimCount = 4
 )
 
 // streamCheck is the state of the log stream of a member that is not up.
 type streamCheck struct {
 	membership.StreamState
-	isRunning   bool
-	nextCheckAt time.Duration
-	err         error
+	// noticedAt is when this controller first saw the member absent.
+	noticedAt time.Duration
+	// isReferenced is Map.IsReferenced at mapVersion, which scans all shards.
+	isReferenced bool
+	mapVersion   uint64
+	// A trim can take long, and must not delay the discovery of a seal.
+	sealing, trimming streamJob
+}
+
+// streamJob is a recurring task on one stream.
+type streamJob struct {
+	isRunning bool
+	// endedAt is 0 before the first run.
+	endedAt time.Duration
+	err     error
+}
+
+func (j *streamJob) isDue(now, interval time.Duration) bool {
+	return !j.isRunning && (j.endedAt == 0 || now-j.endedAt >= interval)
 }
 
 func (c *Controller) getStreamState(member clustermap.Incarnation) membership.StreamState {
@@ -46,59 +63,80 @@ func (c *Controller) forgetStreams() {
 	})
 }
 
-// checkStreams deletes the streams of absent members that no shard needs, and looks for the clean
-// seal of a member that stopped without the controller hearing.
+// checkStreams seals and trims the streams of absent members.
 func (c *Controller) checkStreams() {
-	now, current := c.executor.Now(), c.current.Map
-	for index := range current.Members {
-		member := &current.Members[index]
+	now := c.executor.Now()
+	for index := range c.current.Members {
+		member := &c.current.Members[index]
 		if member.State == clustermap.Up || member.IsCollected {
 			continue
 		}
-		id, isDead := member.Incarnation, member.State == clustermap.Dead
-		if c.streams[id] == nil {
-			c.streams[id] = &streamCheck{nextCheckAt: now + streamCheckInterval/2}
+		if c.streams[member.Incarnation] == nil {
+			c.streams[member.Incarnation] = &streamCheck{noticedAt: now}
 		}
-		check := c.streams[id]
-		if check.IsCollected && (check.IsSealed || !isDead) || check.isRunning || now < check.nextCheckAt || c.streamReadCount >= maxStreamReadCount {
-			continue
-		}
-		check.nextCheckAt = now + streamCheckInterval
-		switch {
-		case !current.IsReferenced(member.Incarnation):
-			c.startStreamCheck(id, 1, func(ctx context.Context, stream logstream.Stream) (membership.StreamState, error) {
-				isCollected, err := stream.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current)
-				return membership.StreamState{IsSealed: isCollected && isDead, IsCollected: isCollected}, err
-			})
-		case check.IsSealed || !current.IsNeeded(id):
-			check.err = nil
-		case isDead:
-			// A process that was wrongly declared dead stops at the seal, even if no shard can recover yet.
-			c.startStreamCheck(id, 1, func(ctx context.Context, stream logstream.Stream) (membership.StreamState, error) {
-				contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground), &logstream.Request{ShouldSeal: true})
-				return membership.StreamState{IsSealed: contents.IsSealed}, err
-			})
-		default:
-			c.startStreamCheck(id, 0, func(ctx context.Context, stream logstream.Stream) (membership.StreamState, error) {
-				isSealed, err := stream.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
-				return membership.StreamState{IsSealed: isSealed}, err
-			})
+		if check := c.streams[member.Incarnation]; now-check.noticedAt >= streamCheckInterval/2 {
+			c.maybeCheckSeal(member, check)
+			c.maybeTrimStream(member, check)
 		}
 	}
 }
 
-type streamInspection func(context.Context, logstream.Stream) (membership.StreamState, error)
+// maybeCheckSeal looks for the clean seal of a member that stopped without the controller hearing. It seals
+// the stream of a dead one, so that a false declaration stops the process even if no shard can recover yet.
+func (c *Controller) maybeCheckSeal(member *clustermap.Member, check *streamCheck) {
+	now := c.executor.Now()
+	if !check.sealing.isDue(now, streamCheckInterval) {
+		return
+	}
+	if check.IsSealed || !c.current.IsNeeded(member.Incarnation) {
+		check.sealing = streamJob{endedAt: now}
+		return
+	}
+	c.startStreamJob(member.Incarnation, &check.sealing, func(ctx context.Context, stream logstream.Stream) (bool, error) {
+		if member.State != clustermap.Dead {
+			return stream.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+		}
+		contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground), &logstream.Request{ShouldSeal: true})
+		return contents.IsSealed, err
+	}, func(isSealed bool) { check.IsSealed = check.IsSealed || isSealed })
+}
 
-// startStreamCheck runs inspect, which downloads readCount segments, in a task.
-func (c *Controller) startStreamCheck(member clustermap.Incarnation, readCount int, inspect streamInspection) {
-	check := c.streams[member]
-	check.isRunning, c.streamReadCount = true, c.streamReadCount+readCount
+// maybeTrimStream trims about as often as the member itself did, and sooner once no shard refers to the member.
+func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamCheck) {
+	now, current, isDead := c.executor.Now(), c.current.Map, member.State == clustermap.Dead
+	if check.IsCollected && (check.IsSealed || !isDead) || !check.trimming.isDue(now, streamCheckInterval) || c.streamTrimCount >= maxStreamTrimCount {
+		return
+	}
+	if check.mapVersion != current.Version {
+		check.mapVersion, check.isReferenced = current.Version, current.IsReferenced(member.Incarnation)
+	}
+	isReferenced := check.isReferenced
+	if isReferenced && check.trimming.err == nil && !check.trimming.isDue(now, c.config.TrimInterval/2) {
+		return
+	}
+	// After a long stop of the cluster all segments have expired, but their shards are about to be checkpointed.
+	expiry := c.config.GetExpiry()
+	if now-c.startedAt < expiry.GetMargin() {
+		expiry = logstream.Expiry{}
+	}
+	c.streamTrimCount++
+	c.startStreamJob(member.Incarnation, &check.trimming, func(ctx context.Context, stream logstream.Stream) (bool, error) {
+		return stream.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current, expiry)
+	}, func(isCollected bool) {
+		if c.streamTrimCount--; isCollected && !isReferenced {
+			check.StreamState = membership.StreamState{IsSealed: isDead, IsCollected: true}
+		}
+	})
+}
+
+// startStreamJob runs work in a task, and then onEnd with its result, which is false after an error.
+func (c *Controller) startStreamJob(member clustermap.Incarnation, job *streamJob, work func(context.Context, logstream.Stream) (bool, error), onEnd func(bool)) {
+	job.isRunning = true
 	c.executor.Spawn(func(ctx context.Context) func() {
-		state, err := inspect(ctx, logstream.Stream{Client: c.config.Bucket.WithMaxAttempts(maxAttemptCount), ID: member})
+		result, err := work(ctx, logstream.Stream{Client: c.config.Bucket.WithMaxAttempts(maxAttemptCount), ID: member})
 		return func() {
-			c.streamReadCount -= readCount
-			*check = streamCheck{StreamState: state, nextCheckAt: c.executor.Now() + streamCheckInterval, err: err}
-			if err != nil {
+			*job = streamJob{endedAt: c.executor.Now(), err: err}
+			if onEnd(result && err == nil); err != nil {
 				c.config.Logger.Warn("checking a log stream failed", "stream", member, "error", err)
 			}
 		}
@@ -107,7 +145,7 @@ func (c *Controller) startStreamCheck(member clustermap.Incarnation, readCount i
 
 func (c *Controller) listStreamFailures() (failures []status.Failure) {
 	for _, id := range slices.Sorted(maps.Keys(c.streams)) {
-		if err := c.streams[id].err; err != nil {
+		if err := cmp.Or(c.streams[id].sealing.err, c.streams[id].trimming.err); err != nil {
 			failure := status.Failure{Job: status.JobCollection, Shard: status.NoShard, Message: fmt.Sprintf("checking the log stream %v failed: %v", id, err)}
 			if damage, ok := errors.AsType[*record.Error](err); ok {
 				failure.Object = damage.ObjectKey

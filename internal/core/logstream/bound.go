@@ -15,8 +15,6 @@ import (
 
 var boundFormat = codec.Format{Magic: "QBND", Version: 2}
 
-func getBoundKey(stream clustermap.Incarnation) string { return KeyPrefix + stream.String() + "/bound" }
-
 // Floors has, for some shards, the highest position that a stream has dropped because a checkpoint
 // covered it. See record.Floor.
 type Floors struct {
@@ -66,15 +64,34 @@ func readFloors(d *codec.Decoder, version uint8) Floors {
 	return floors
 }
 
-// lowerBound says that the segments below sequence may be deleted, and which checkpoints replace them.
+// lowerBound says that the segments below sequence may be deleted, and which checkpoints and remnants replace them.
 type lowerBound struct {
 	sequence Sequence
 	floors   Floors
+	// remnants is sorted, and has none that floors covers.
+	remnants []remnant
+}
+
+// merge makes b replace all that other does. It is commutative, so trims need no coordination.
+func (b *lowerBound) merge(other lowerBound) {
+	b.sequence = max(b.sequence, other.sequence)
+	b.floors.merge(other.floors)
+	remnants := slices.DeleteFunc(slices.Concat(b.remnants, other.remnants), b.covers)
+	slices.SortFunc(remnants, compareRemnants)
+	b.remnants = slices.CompactFunc(remnants, func(first, second remnant) bool { return compareRemnants(first, second) == 0 })
+}
+
+func (b *lowerBound) isEqual(other *lowerBound) bool {
+	return b.sequence == other.sequence && maps.Equal(b.floors.Positions, other.floors.Positions) && slices.CompareFunc(b.remnants, other.remnants, compareRemnants) == 0
+}
+
+func (b *lowerBound) covers(kept remnant) bool {
+	return !kept.end.IsAfter(b.floors.Positions[kept.shard])
 }
 
 func (s Stream) encodeBound(bound lowerBound) []byte {
 	data := codec.AppendUint64(codec.AppendUint64(boundFormat.Begin(nil), uint64(bound.sequence)), uint64(s.ID))
-	return boundFormat.End(appendFloors(data, bound.floors), 0)
+	return boundFormat.End(appendRemnants(appendFloors(data, bound.floors), bound.remnants), 0)
 }
 
 func (s Stream) decodeBound(data []byte) (lowerBound, error) {
@@ -84,10 +101,14 @@ func (s Stream) decodeBound(data []byte) (lowerBound, error) {
 	}
 	d := codec.NewDecoder(payload)
 	sequence, streamErr, floors := Sequence(d.ReadUint64()), s.readStreamID(&d, version), readFloors(&d, version)
+	bound := lowerBound{sequence: sequence, floors: floors}
+	if version > 1 {
+		bound.remnants = readRemnants(&d)
+	}
 	if err := d.Finish(); err != nil {
 		return lowerBound{}, err
 	}
-	return lowerBound{sequence, floors}, streamErr
+	return bound, streamErr
 }
 
 // readStreamID checks the incarnation in a bound or seal. Format version 1 has none.
@@ -117,18 +138,19 @@ func (s Stream) readBound(ctx context.Context) (bound lowerBound, etag string, e
 	return bound, object.ETag, nil
 }
 
-// raiseBound stores a lower bound of at least bound. It must precede every deletion, because a
-// reader relies on it to tell a deleted segment from a free slot.
-func (s Stream) raiseBound(ctx context.Context, bound lowerBound) error {
+// raiseBound merges bound into the stored one, and returns the result. It must precede every
+// deletion, because a reader relies on it to tell a deleted object from a free slot or a lost one.
+func (s Stream) raiseBound(ctx context.Context, bound lowerBound) (lowerBound, error) {
 	for {
 		current, etag, err := s.readBound(ctx)
-		if err != nil || current.sequence >= bound.sequence {
-			return err
+		var next lowerBound
+		next.merge(current)
+		if next.merge(bound); err != nil || next.isEqual(&current) {
+			return next, err
 		}
-		current.floors.merge(bound.floors)
-		_, err = s.Client.Swap(ctx, getBoundKey(s.ID), s.encodeBound(lowerBound{bound.sequence, current.floors}), etag)
+		_, err = s.Client.Swap(ctx, getBoundKey(s.ID), s.encodeBound(next), etag)
 		if _, isConflict := errors.AsType[*bucket.ConflictError](err); !isConflict {
-			return err
+			return next, err
 		}
 	}
 }

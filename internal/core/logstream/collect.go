@@ -1,48 +1,68 @@
 package logstream
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
-// trim deletes the listed segments below bound, all of which must be checkpointed, and with isSealed
-// those beyond it too. A listing has the ones that a late PUT created again. Seals stay.
-func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isSealed bool) error {
-	if err := s.raiseBound(ctx, bound); err != nil {
-		return err
+// trim stores bound, and deletes the listed objects that it replaces or for which isUnused, unless nil,
+// returns true. A listing has the ones that a late PUT created again. Seals stay. The result is bound
+// with the stored floors and remnants.
+func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isUnused func(key string) bool) (lowerBound, error) {
+	bound.merge(lowerBound{remnants: listRemnants(objects)})
+	stored, err := s.raiseBound(ctx, bound)
+	if err != nil {
+		return bound, err
 	}
 	var keys []string
 	for _, object := range objects {
 		_, sequence, isSlot := ParseSlotKey(object.Key)
-		if isSlot && (sequence < bound.sequence || isSealed) && !IsSeal(int(object.SizeBytes)) || isSealed && object.Key == GetAnswersKey(s.ID) {
+		if isSlot && IsSeal(int(object.SizeBytes)) {
+			continue
+		}
+		if kept, isRemnant := parseRemnantKey(object.Key); isRemnant && stored.covers(kept) || isSlot && sequence < bound.sequence || isUnused != nil && isUnused(object.Key) {
 			keys = append(keys, object.Key)
 		}
 	}
-	return s.Client.Delete(ctx, keys)
+	stored.sequence = bound.sequence
+	return stored, s.Client.Delete(ctx, keys)
 }
 
-// Collect deletes the segments of a process that cannot do so itself, if m shows that checkpoints
-// cover all of them. It seals the stream if m says that the process is dead. Any version of the
-// map is safe here, because what a version proves stays true.
-func (s Stream) Collect(ctx context.Context, m *clustermap.Map) (isCollected bool, err error) {
-	found, extents, err := s.open(ctx, m.GetState(s.ID) == clustermap.Dead)
+// Collect trims the stream of a process that cannot do so itself: as far as m shows checkpoints, and
+// as far as its segments have expired. It reports whether no entry is left. It seals the stream if m says
+// that the process is dead. Any version of the map is safe here, because what a version proves stays true.
+func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (isCollected bool, err error) {
+	found, err := s.open(ctx, m.GetState(s.ID) == clustermap.Dead)
 	if err != nil {
 		return false, err
 	}
-	if slices.ContainsFunc(extents, func(extent Extent) bool {
-		return int(extent.Shard) >= len(m.Shards) || extent.End.IsAfter(m.Shards[extent.Shard].CheckpointedThrough())
-	}) {
-		return false, nil
+	bound := found.selectBound(m)
+	expiryErr := s.expireByTime(ctx, &found, &bound, expiry)
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err != nil {
+		return false, err
 	}
-	for _, extent := range extents {
-		found.floors.raise(extent.Shard, extent.End)
+	bound, err = s.trim(ctx, objects, bound, func(key string) bool {
+		_, sequence, isSlot := ParseSlotKey(key)
+		return found.isSealed && (isSlot && sequence > found.end || key == GetAnswersKey(s.ID) && !m.IsNeeded(s.ID))
+	})
+	return err == nil && bound.sequence == found.end && len(bound.remnants) == 0, cmp.Or(err, expiryErr)
+}
+
+// selectBound returns the highest bound that the checkpoints in m permit.
+func (l *layout) selectBound(m *clustermap.Map) lowerBound {
+	bound := lowerBound{sequence: l.end}
+	for _, extent := range l.extents {
+		switch {
+		case int(extent.Shard) < len(m.Shards) && !extent.End.IsAfter(m.Shards[extent.Shard].CheckpointedThrough()):
+			bound.floors.raise(extent.Shard, extent.End)
+		case max(extent.First, l.bound.sequence) <= extent.Last && extent.End.IsAfter(l.bound.floors.Positions[extent.Shard]):
+			bound.sequence = min(bound.sequence, extent.First)
+		}
 	}
-	objects, err := s.Client.List(ctx, KeyPrefix+s.ID.String()+"/")
-	if err == nil {
-		err = s.trim(ctx, objects, lowerBound{found.end, found.floors}, found.isSealed)
-	}
-	return err == nil, err
+	bound.merge(l.bound)
+	return bound
 }

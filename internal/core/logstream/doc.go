@@ -6,36 +6,41 @@
 // stream for good, and a lower bound records which segments may have been deleted. Whatever drops
 // entries, from the extents or from the bucket, records their floor.
 //
-// Each object is an envelope; docs/formats.md defines it and the notation.
+// A header, seal, bound or remnant is an envelope; docs/formats.md defines it and the notation.
 //
 // # Segment
 //
-//	segment   = incarnation u64, sequence varint, flushed_count varint, list<extent>, floors*, list<shard_run>, lowest*
-//	extent    = shard varint, first_sequence varint, last_sequence varint, end position, durable position
-//	floors    = is_partial bool, list<shard varint, position>
-//	shard_run = shard varint, run
-//	lowest    = pairs of shard varint, index varint, to the end of the payload
-//	run       = previous position, list<entry as bytes>
+//	segment    = header, stored_run for each row of the last directory
+//	header     = header_size u32, incarnation u64, sequence varint, flushed_count varint, list<extent>,
+//	             floors, list<lowest>, list<directory>
+//	extent     = shard varint, first_sequence varint, last_sequence varint, end position, durable position
+//	floors     = is_partial bool, list<shard varint, position>
+//	lowest     = shard varint, index varint
+//	directory  = unix_time_ms varint, list<shard varint, previous_index varint, entry_count varint, size varint>
+//	stored_run = run, checksum u32
+//	run        = previous position, list<entry as bytes>
 //
-// The fields follow these rules:
+// Version 1 is one envelope, with the fields from incarnation to the extents, and then list<shard varint, run>.
 //
 //   - incarnation and sequence must match the key.
 //   - flushed_count is the length of the gap-free prefix that the writer knew to be stored.
 //   - Each segment has an extent for every shard with entries in the stream that the writer did not
 //     know to be checkpointed. end is the highest position written, and durable the highest durable
-//     point known at that time. A recovery reads the last segment, and then only the extents of its
-//     shards.
+//     point known at that time. A recovery reads the last header, one more for each group of
+//     segments in the extents of its shards, and then only the runs that it lacks.
+//   - The directories are those of consecutive segments of one group, and end with this one's.
+//   - header_size includes the envelope. A run's checksum is that of computeRunChecksum.
 //   - A floor is the highest position of a shard that the stream has dropped. A segment has those that
 //     may not be in the bound yet. is_partial marks a stream that began in version 1.
 //   - lowest has each shard's lowest log index in the segments that the writer had not deleted. It
-//     tells whether a stopped process's stream may hold a deleted account. Without any pair, it may.
+//     tells whether a stopped process's stream may hold a deleted account. Without any element, it may.
 //   - A run's indexes are contiguous from previous, and its epochs never fall. A segment may hold
 //     uncommitted entries: a shard's log is the chain of runs that ends at the highest position.
 //
 // # Seal and bound
 //
 //	seal  = is_clean bool, incarnation u64*            18 bytes with the envelope: less than any segment
-//	bound = sequence u64, incarnation u64*, floors*    an absent object means 0
+//	bound = sequence u64, incarnation u64*, floors*, list<reference>*    an absent object means 0
 //
 // A stream is the gap-free sequence of segments from the bound on. A seal in the first free slot ends
 // it. A clean seal says that the process flushed all that it held. The bound only rises, and is stored
@@ -44,4 +49,14 @@
 // A free slot at or above the bound is a lost object, and gives data_corrupt, if a seal follows it or
 // the flushed_count of the last stored segment covers it. Any other loss at the end of a stream looks
 // like the end of the stream.
+//
+// # Remnant
+//
+//	remnant   = list<run>
+//	reference = shard varint, first_index varint, end position, xxh64 u64, size u32
+//
+// A segment expires shortly after its shards' checkpoints are due. The runs of a shard that has none by
+// then are copied to a remnant, before the bound rises and names it. So a shard that waits or is
+// quarantined keeps no other shard's deleted account in the bucket. A remnant is deleted once the
+// bound's floor covers its end.
 package logstream

@@ -7,26 +7,43 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It goes by the last
-// segment, so it also counts entries that were deleted after that was written.
+// MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.
 func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, throughIndex uint64) (bool, error) {
-	objects, err := s.Client.List(ctx, getSlotPrefix(s.ID))
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err != nil || holdsRemnant(listRemnants(objects), shard, throughIndex) {
+		return true, err
+	}
 	var sequences []Sequence
 	for _, object := range objects {
 		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && !IsSeal(int(object.SizeBytes)) {
 			sequences = append(sequences, sequence)
 		}
 	}
-	if err != nil || len(sequences) == 0 {
-		return err != nil, err
+	if len(sequences) == 0 {
+		return false, nil
 	}
 	// A late PUT can create a segment again that the writer has deleted and no longer counts.
 	if bound, _, err := s.readBound(ctx); err != nil || sequences[0] < bound.sequence {
 		return true, err
 	}
-	last, err := s.readSegment(ctx, sequences[len(sequences)-1])
+	last, err := s.readHeader(ctx, sequences[len(sequences)-1])
 	if err != nil || len(last.LowestIndexes) == 0 {
 		return true, err
 	}
-	return slices.ContainsFunc(last.LowestIndexes, func(lowest LowestIndex) bool { return lowest.Shard == shard && lowest.Index <= throughIndex }), nil
+	if !slices.ContainsFunc(last.LowestIndexes, func(lowest LowestIndex) bool { return lowest.Shard == shard && lowest.Index <= throughIndex }) {
+		return false, nil
+	}
+	// The entries may have been deleted since. If not, the oldest segments usually have one.
+	directories := directoryIndex{}
+	directories.addHeader(last.Sequence, last.directories)
+	mayHold := func(sequence Sequence) bool {
+		listed := directories[sequence]
+		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.runs, func(info runInfo) bool { return info.shard == shard && info.previousIndex < throughIndex })
+	}
+	for _, searched := range [][]Sequence{sequences[:min(len(sequences), groupSegmentCount)], sequences} {
+		if err := s.loadDirectories(ctx, directories, searched, newBackgroundRequest()); err != nil || slices.ContainsFunc(searched, mayHold) {
+			return true, err
+		}
+	}
+	return false, nil
 }

@@ -28,6 +28,7 @@ func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
 	// Shard 1 keeps the segment with the checkpointed index 2 of shard 0.
 	f.release(0, 2)
 	f.executor.RunTasks()
+	f.expectMayHoldEntries(0, 1, false)
 	f.flush(1)
 	f.expectMayHoldEntries(0, 1, false)
 	f.expectMayHoldEntries(0, 2, true)

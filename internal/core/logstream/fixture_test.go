@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
@@ -23,7 +25,8 @@ const (
 // hookedStore calls beforeRequest, if set, so that a test can run the writer between two requests.
 type hookedStore struct {
 	bucket.Store
-	beforeRequest func(method, key string)
+	beforeRequest       func(method, key string)
+	getCount, readBytes atomic.Int64
 }
 
 func (s *hookedStore) callHook(method, key string) {
@@ -34,7 +37,10 @@ func (s *hookedStore) callHook(method, key string) {
 
 func (s *hookedStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
 	s.callHook("GET", key)
-	return s.Store.Get(ctx, key, byteRange)
+	object, err := s.Store.Get(ctx, key, byteRange)
+	s.getCount.Add(1)
+	s.readBytes.Add(int64(len(object.Data)))
+	return object, err
 }
 
 func (s *hookedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
@@ -50,12 +56,14 @@ func (s *hookedStore) List(ctx context.Context, prefix string) ([]bucket.ObjectI
 // fixture is a Writer, and another process's view of its stream.
 type fixture struct {
 	*testing.T
-	store       *memstore.Store
-	executor    tasktest.Executor
-	writer      *Writer
-	readerStore hookedStore
-	reader      Stream
-	fatalErr    error
+	store         *memstore.Store
+	executor      tasktest.Executor
+	writer        *Writer
+	readerStore   hookedStore
+	reader        Stream
+	fatalErr      error
+	checkpointAge time.Duration
+	bodyBytes     int
 	// Each shard has one entry in each of its segments. The arrays hold log indexes.
 	submitted, flushed, released [testShardCount]uint64
 }
@@ -65,23 +73,63 @@ func newFixture(t *testing.T) *fixture {
 	f.readerStore.Store = f.store
 	f.reader = Stream{bucket.Client{Store: &f.readerStore, Runtime: &f.executor}, testStreamID}
 	f.writer = NewWriter(WriterConfig{
-		Stream: Stream{bucket.Client{Store: f.store, Runtime: &f.executor}, testStreamID}, ShardCount: testShardCount,
+		Stream: Stream{bucket.Client{Store: f.store, Runtime: &f.executor}, testStreamID}, ShardCount: testShardCount, GetExpiry: f.getExpiry,
 		OnFatal: func(err error) { f.fatalErr = err }, Logger: slog.New(slog.DiscardHandler),
 	}, &f.executor)
 	return f
 }
 
+// getExpiry has manifests whose checkpoints are the released indexes.
+func (f *fixture) getExpiry() Expiry {
+	return Expiry{NowMs: f.executor.Time.Milliseconds() + 1, CheckpointAge: f.checkpointAge, ReadCheckpoint: func(_ context.Context, shard record.ShardID) (record.Position, error) {
+		return newPosition(f.released[shard]), nil
+	}}
+}
+
 func newPosition(index uint64) record.Position { return record.Position{Epoch: 1, Index: index} }
 
-// submit spawns the PUT of a segment with the next entry of shard.
-func (f *fixture) submit(shard record.ShardID) {
-	f.submitted[shard]++
-	index := f.submitted[shard]
-	run := record.Run{Previous: newPosition(index - 1), Entries: []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, nil)}}
-	f.writer.Submit(Batch{
-		Runs: []ShardRun{{shard, run}}, DurablePoints: []record.Position{newPosition(f.flushed[shard])},
-		OnFlushed: func() { f.flushed[shard] = index },
-	})
+// submit spawns the PUT of a segment with the next entry of each of shards.
+func (f *fixture) submit(shards ...record.ShardID) {
+	var batch Batch
+	for _, shard := range shards {
+		f.submitted[shard]++
+		index := f.submitted[shard]
+		run := record.Run{Previous: newPosition(index - 1), Entries: []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, make([]byte, f.bodyBytes))}}
+		batch.Runs, batch.DurablePoints = append(batch.Runs, ShardRun{shard, run}), append(batch.DurablePoints, newPosition(f.flushed[shard]))
+	}
+	submitted := f.submitted
+	batch.OnFlushed = func() { f.flushed = submitted }
+	f.writer.Submit(batch)
+}
+
+// flushAllShards stores segmentCount segments, each with an entry of every shard.
+func (f *fixture) flushAllShards(segmentCount int) {
+	for range segmentCount {
+		f.submit(0, 1, 2)
+		f.executor.RunTasks()
+	}
+}
+
+var version1Format = codec.Format{Magic: segmentFormat.Magic, Version: 1}
+
+// convertToVersion1 replaces each segment by its form in format version 1.
+func (f *fixture) convertToVersion1() {
+	for sequence := range f.writer.flushedCount {
+		f.damage(getSlotKey(testStreamID, sequence), func(data []byte) []byte {
+			segment, _ := DecodeSegment(data)
+			payload := codec.AppendUvarint(codec.AppendUint64(nil, testStreamID), uint64(sequence))
+			payload = codec.AppendUvarint(codec.AppendUvarint(payload, uint64(segment.FlushedCount)), uint64(len(segment.Extents)))
+			for _, extent := range segment.Extents {
+				payload = codec.AppendUvarint(codec.AppendUvarint(payload, uint64(extent.Shard)), uint64(extent.First))
+				payload = record.AppendPosition(record.AppendPosition(codec.AppendUvarint(payload, uint64(extent.Last)), extent.End), extent.Durable)
+			}
+			payload = codec.AppendUvarint(payload, uint64(len(segment.Runs)))
+			for _, run := range segment.Runs {
+				payload = record.AppendRun(codec.AppendUvarint(payload, uint64(run.Shard)), run.Run)
+			}
+			return wrapPayload(version1Format, payload)
+		})
+	}
 }
 
 // flush stores one segment for each of shards.
@@ -96,7 +144,12 @@ func (f *fixture) flush(shards ...record.ShardID) {
 func (f *fixture) release(shard record.ShardID, index uint64) {
 	f.released[shard] = index
 	f.writer.Release(shard, newPosition(index))
-	f.executor.Time += time.Second
+	f.advance(time.Second)
+}
+
+// advance spawns any trim that is due after duration.
+func (f *fixture) advance(duration time.Duration) {
+	f.executor.Time += duration
 	f.writer.Tick()
 }
 
@@ -137,7 +190,7 @@ func (f *fixture) expectIndexes(contents Contents, shard record.ShardID, expecte
 func (f *fixture) expectSlots(expected ...Sequence) {
 	f.Helper()
 	var actual []Sequence
-	objects, _ := f.store.List(f.Context(), getSlotPrefix(testStreamID))
+	objects, _ := f.store.List(f.Context(), getStreamPrefix(testStreamID)+"log/")
 	for _, object := range objects {
 		_, sequence, _ := ParseSlotKey(object.Key)
 		actual = append(actual, sequence)

@@ -24,8 +24,11 @@ const (
 type maintenance struct {
 	// bound is the highest lower bound that is known to be stored.
 	bound Sequence
-	// segments has the flushed ones from bound on.
-	segments []bucket.ObjectInfo
+	// segments and submitTimes describe the flushed segments from bound on.
+	segments    []bucket.ObjectInfo
+	submitTimes []time.Duration
+	// remnants are those that the last trim left.
+	remnants []remnant
 
 	isRunning               bool
 	nextTrimAt, nextAuditAt time.Duration
@@ -35,16 +38,16 @@ type maintenance struct {
 	damage *record.Error
 }
 
-// Tick deletes the prefix of the stream whose runs are all released, and audits the rest.
+// Tick deletes the prefix of the stream that is released or expired, and audits the rest.
 func (w *Writer) Tick() {
 	m, now := &w.maintenance, w.executor.Now()
 	switch {
 	case m.isRunning:
-	case m.bound == w.flushedCount && m.damage == nil:
+	case m.bound == w.flushedCount && m.damage == nil && len(m.remnants) == 0:
 		m.nextAuditAt = now + bucket.AuditInterval
 	case now >= m.nextTrimAt || m.bytesSinceTrim >= earlyTrimBytes:
 		m.nextTrimAt, m.bytesSinceTrim = now+w.executor.Jitter(w.config.TrimInterval), 0
-		if bound := w.selectBound(); bound.sequence > m.bound || m.damage != nil {
+		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.damage != nil || len(m.remnants) > 0 {
 			w.startMaintenance(&bound)
 		}
 	case now >= m.nextAuditAt:
@@ -55,12 +58,23 @@ func (w *Writer) Tick() {
 func (w *Writer) selectBound() lowerBound {
 	bound := lowerBound{sequence: w.flushedCount}
 	for shard := range w.histories {
-		if runs := w.histories[shard].runs; len(runs) > 0 {
-			bound.sequence = min(bound.sequence, runs[0].sequence)
+		// The runs below the stored bound are in remnants.
+		runs := w.histories[shard].runs
+		if index := slices.IndexFunc(runs, func(run writtenRun) bool { return run.sequence >= w.maintenance.bound }); index >= 0 {
+			bound.sequence = min(bound.sequence, runs[index].sequence)
 		}
 		bound.floors.raise(record.ShardID(shard), w.histories[shard].floor)
 	}
 	return bound
+}
+
+// findUnexpired returns the first segment that has not expired.
+func (w *Writer) findUnexpired() Sequence {
+	m, expiry, expiredCount := &w.maintenance, w.config.GetExpiry(), 0
+	for expiredCount < len(m.submitTimes) && expiry.isExpired(w.executor.Now()-m.submitTimes[expiredCount]) {
+		expiredCount++
+	}
+	return m.bound + Sequence(expiredCount)
 }
 
 // startMaintenance audits the stream and, unless bound is nil, trims it. New damage postpones the
@@ -69,33 +83,45 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), w.config.Stream.ID}
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
+	unexpired, expiry, remnants := w.findUnexpired(), w.config.GetExpiry(), m.remnants
 	w.executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
-		objects, err := stream.audit(ctx, knownBound, segments)
+		objects, err := stream.audit(ctx, knownBound, segments, remnants)
 		damage, isDamaged := errors.AsType[*record.Error](err)
 		isAudited := err == nil || isDamaged
 		if isDamaged && !wasDamaged {
 			bound = nil
 		}
+		var expiryErr error
 		if isAudited && bound != nil {
-			err = stream.trim(ctx, objects, *bound, false)
+			if unexpired > bound.sequence || len(remnants) > 0 {
+				expiryErr = stream.openAndExpire(ctx, bound, unexpired, expiry)
+			}
+			*bound, err = stream.trim(ctx, objects, *bound, nil)
 		}
 		return func() {
 			m.isRunning, m.nextAuditAt = false, w.executor.Now()+bucket.AuditInterval
 			if isAudited {
 				w.setDamage(damage)
 			}
-			if bound != nil {
-				w.finishTrim(*bound, err)
+			if bound == nil {
+				return
+			}
+			if err == nil {
+				w.finishTrim(*bound)
+			}
+			if m.trimErr = cmp.Or(err, expiryErr); m.trimErr != nil {
+				w.config.Logger.Warn("deleting log segments failed", "error", m.trimErr)
 			}
 		}
 	})
 }
 
-// audit lists the stream's slots. It returns a *record.Error, with the listing, unless the stored
-// bound is at least knownBound and those of segments above it are unchanged. segments begins at knownBound.
-func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo) ([]bucket.ObjectInfo, error) {
-	objects, err := s.Client.List(ctx, getSlotPrefix(s.ID))
+// audit lists the stream's objects. It returns a *record.Error, with the listing, unless the stored
+// bound is at least knownBound, and those of segments and remnants that it does not replace are
+// unchanged. segments begins at knownBound.
+func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo, remnants []remnant) ([]bucket.ObjectInfo, error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +137,11 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucke
 			return objects, record.NewCorruptionError(segment.Key, err)
 		}
 	}
+	for _, kept := range remnants {
+		if err := checkListed(objects, bucket.ObjectInfo{Key: kept.getKey(s.ID), SizeBytes: kept.sizeBytes}); err != nil && !stored.covers(kept) {
+			return objects, record.NewCorruptionError(kept.getKey(s.ID), err)
+		}
+	}
 	return objects, nil
 }
 
@@ -120,7 +151,7 @@ func checkListed(objects []bucket.ObjectInfo, expected bucket.ObjectInfo) error 
 	if !isListed {
 		return bucket.ErrNotFound
 	}
-	if actual := objects[index]; actual.SizeBytes != expected.SizeBytes || cmp.Or(actual.ETag, expected.ETag) != expected.ETag {
+	if actual := objects[index]; actual.SizeBytes != expected.SizeBytes || cmp.Or(actual.ETag, expected.ETag) != cmp.Or(expected.ETag, actual.ETag) {
 		return fmt.Errorf("it has %d bytes and the ETag %s, expected %d and %s", actual.SizeBytes, actual.ETag, expected.SizeBytes, expected.ETag)
 	}
 	return nil
@@ -141,17 +172,16 @@ func (w *Writer) setDamage(damage *record.Error) {
 	m.damage = damage
 }
 
-func (w *Writer) finishTrim(bound lowerBound, err error) {
-	m := &w.maintenance
-	if m.trimErr = err; err != nil {
-		w.config.Logger.Warn("deleting log segments failed", "error", err)
-		return
-	}
-	m.bound, m.segments = bound.sequence, m.segments[bound.sequence-m.bound:]
-	for shard, position := range bound.floors.Positions {
-		history := &w.histories[shard]
-		history.storedFloor = position
-		history.forgetRuns(bound.sequence)
+func (w *Writer) finishTrim(bound lowerBound) {
+	m, deletedCount := &w.maintenance, bound.sequence-w.maintenance.bound
+	m.bound, m.remnants, m.segments, m.submitTimes = bound.sequence, bound.remnants, m.segments[deletedCount:], m.submitTimes[deletedCount:]
+	for shard := range record.ShardID(len(w.histories)) {
+		if position, hasFloor := bound.floors.Positions[shard]; hasFloor {
+			// A floor from a manifest can exceed the checkpoint that this process knew.
+			w.Release(shard, position)
+			w.histories[shard].storedFloor = position
+			w.histories[shard].forgetRuns(bound.sequence)
+		}
 	}
 }
 

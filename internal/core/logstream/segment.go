@@ -2,9 +2,9 @@ package logstream
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
-	"strconv"
-	"strings"
+	"math/bits"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -12,50 +12,13 @@ import (
 	"github.com/wuhollow/qshard/internal/prefetch"
 )
 
-// KeyPrefix is the prefix of all streams.
-const KeyPrefix = "streams/"
+var segmentFormat = codec.Format{Magic: "QSEG", Version: 2}
 
-var (
-	segmentFormat = codec.Format{Magic: "QSEG", Version: 2}
-	sealFormat    = codec.Format{Magic: "QSEL", Version: 2}
-)
-
-// A seal is smaller than any segment, so a listing tells the two apart.
 const (
-	version1SealBytes = codec.EnvelopeOverheadBytes + 1
-	sealBytes         = version1SealBytes + 8
+	versionOffset, headerSizeOffset = 4, 5
+	// runOverheadBytes is the size of a stored run's previous position and checksum.
+	runOverheadBytes = 12 + 4
 )
-
-// Sequence numbers the slots of a stream from 0.
-type Sequence uint64
-
-func getSlotPrefix(stream clustermap.Incarnation) string {
-	return KeyPrefix + stream.String() + "/log/"
-}
-
-func getSlotKey(stream clustermap.Incarnation, sequence Sequence) string {
-	return fmt.Sprintf("%s%012d", getSlotPrefix(stream), sequence)
-}
-
-// GetAnswersKey returns the key of a process's answers to recoveries, which are deleted with its segments.
-func GetAnswersKey(stream clustermap.Incarnation) string {
-	return KeyPrefix + stream.String() + "/answers"
-}
-
-// ParseSlotKey returns the stream and sequence of a segment or seal, and false for any other key.
-func ParseSlotKey(key string) (stream clustermap.Incarnation, sequence Sequence, ok bool) {
-	stream, name, isInStream := parseKey(key)
-	sequenceText, isSlot := strings.CutPrefix(name, "log/")
-	value, err := strconv.ParseUint(sequenceText, 10, 64)
-	return stream, Sequence(value), isInStream && isSlot && err == nil
-}
-
-// parseKey splits the key of any object of a stream.
-func parseKey(key string) (stream clustermap.Incarnation, name string, ok bool) {
-	streamText, name, _ := strings.Cut(strings.TrimPrefix(key, KeyPrefix), "/")
-	value, err := strconv.ParseUint(streamText, 16, 64)
-	return clustermap.Incarnation(value), name, err == nil
-}
 
 // ShardRun is a run of one shard's log.
 type ShardRun struct {
@@ -73,7 +36,16 @@ type Extent struct {
 	End, Durable record.Position
 }
 
-// Segment is the content of one slot.
+func (e *Extent) contains(sequence Sequence) bool { return e.First <= sequence && sequence <= e.Last }
+
+// LowestIndex is the lowest log index that a stream holds of a shard, checkpointed or not.
+type LowestIndex struct {
+	Shard record.ShardID
+	Index uint64
+}
+
+// Segment is the content of one slot. It is stored as a header with all but Runs, followed by the
+// runs. Each part has its own checksum, so a ranged GET can read it alone.
 type Segment struct {
 	Stream   clustermap.Incarnation
 	Sequence Sequence
@@ -83,39 +55,48 @@ type Segment struct {
 	Extents      []Extent
 	// Floors has those that the writer did not know to be in the stored bound.
 	Floors Floors
-	Runs   []ShardRun
 	// LowestIndexes covers the runs of this segment, and of the earlier ones that the writer had not
 	// deleted. It is optional: empty means unknown.
 	LowestIndexes []LowestIndex
-}
-
-// LowestIndex is the lowest log index that a stream holds of a shard, checkpointed or not.
-type LowestIndex struct {
-	Shard record.ShardID
-	Index uint64
+	// directories describes consecutive segments that end with this one. Format version 1 has none.
+	directories []directory
+	Runs        []ShardRun
 }
 
 // AppendSegment appends the stored form of segment.
 func AppendSegment(dst []byte, segment *Segment) []byte {
-	start := len(dst)
-	dst = codec.AppendUint64(segmentFormat.Begin(dst), uint64(segment.Stream))
-	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(segment.Sequence)), uint64(segment.FlushedCount))
-	dst = codec.AppendUvarint(dst, uint64(len(segment.Extents)))
-	for _, extent := range segment.Extents {
-		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(extent.Shard)), uint64(extent.First))
-		dst = codec.AppendUvarint(dst, uint64(extent.Last))
-		dst = record.AppendPosition(record.AppendPosition(dst, extent.End), extent.Durable)
-	}
-	dst = codec.AppendUvarint(appendFloors(dst, segment.Floors), uint64(len(segment.Runs)))
+	dst = segment.appendHeader(dst)
 	for index, run := range segment.Runs {
 		if index+1 < len(segment.Runs) {
 			prefetchRun(&segment.Runs[index+1])
 		}
-		dst = record.AppendRun(codec.AppendUvarint(dst, uint64(run.Shard)), run.Run)
+		start := len(dst)
+		dst = record.AppendRun(dst, run.Run)
+		dst = codec.AppendUint32(dst, computeRunChecksum(dst[start:], segment.Stream, segment.Sequence, run.Shard))
 	}
-	for _, lowest := range segment.LowestIndexes {
+	return dst
+}
+
+func (s *Segment) appendHeader(dst []byte) []byte {
+	start := len(dst)
+	dst = codec.AppendUint64(codec.AppendUint32(segmentFormat.Begin(dst), 0), uint64(s.Stream))
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(s.Sequence)), uint64(s.FlushedCount))
+	dst = codec.AppendUvarint(dst, uint64(len(s.Extents)))
+	for _, extent := range s.Extents {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(extent.Shard)), uint64(extent.First))
+		dst = codec.AppendUvarint(dst, uint64(extent.Last))
+		dst = record.AppendPosition(record.AppendPosition(dst, extent.End), extent.Durable)
+	}
+	dst = codec.AppendUvarint(appendFloors(dst, s.Floors), uint64(len(s.LowestIndexes)))
+	for _, lowest := range s.LowestIndexes {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(lowest.Shard)), lowest.Index)
 	}
+	directories := s.directories
+	if len(directories) == 0 {
+		directories = []directory{newDirectory(s.Runs, 0)}
+	}
+	dst = appendDirectories(dst, directories)
+	binary.LittleEndian.PutUint32(dst[start+headerSizeOffset:], uint32(len(dst)-start+4))
 	return segmentFormat.End(dst, start)
 }
 
@@ -128,14 +109,56 @@ func prefetchRun(run *ShardRun) {
 	}
 }
 
-// DecodeSegment is the inverse of AppendSegment. The entries alias data.
-func DecodeSegment(data []byte) (*Segment, error) {
-	payload, version, err := segmentFormat.OpenAnyVersion(data)
+func countUvarintBytes(value int) int { return (bits.Len(uint(value)|1) + 6) / 7 }
+
+// countRunBytes returns the size of run in a segment.
+func countRunBytes(run record.Run) int64 {
+	sizeBytes := runOverheadBytes + countUvarintBytes(len(run.Entries))
+	for _, entry := range run.Entries {
+		sizeBytes += countUvarintBytes(len(entry)) + len(entry)
+	}
+	return int64(sizeBytes)
+}
+
+// computeRunChecksum includes where the run belongs, because a ranged GET does not see the header.
+func computeRunChecksum(encoded []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) uint32 {
+	const multiplier = 0x9e3779b97f4a7c15
+	identity := ((uint64(stream)*multiplier+uint64(sequence))*multiplier + uint64(shard)) * multiplier
+	return codec.Checksum(encoded) ^ uint32(identity>>32)
+}
+
+// decodeRun decodes a stored run of shard. The entries alias data.
+func decodeRun(data []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) (ShardRun, error) {
+	end := len(data) - 4
+	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != computeRunChecksum(data[:end], stream, sequence, shard) {
+		return ShardRun{Shard: shard}, fmt.Errorf("%w: the run of shard %d has a wrong checksum", codec.ErrMalformed, shard)
+	}
+	d := codec.NewDecoder(data[:end])
+	run := record.ReadRun(&d, nil)
+	return ShardRun{shard, run}, d.Finish()
+}
+
+// getHeaderBytes returns the size of the header of a segment that begins with prefix. It returns 0 if
+// the segment has no separate header, as in format version 1.
+func getHeaderBytes(prefix []byte) int {
+	if len(prefix) < headerSizeOffset+4 || prefix[versionOffset] == 1 {
+		return 0
+	}
+	return int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:]))
+}
+
+// decodeHeader decodes the envelope that data begins with, and returns the rest. Only format version 1 has Runs there.
+func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
+	headerBytes := min(cmp.Or(getHeaderBytes(data), len(data)), len(data))
+	payload, version, err := segmentFormat.OpenAnyVersion(data[:headerBytes])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	d := codec.NewDecoder(payload)
-	segment := &Segment{Stream: clustermap.Incarnation(d.ReadUint64()), Sequence: Sequence(d.ReadUvarint()), FlushedCount: Sequence(d.ReadUvarint())}
+	if version > 1 {
+		d.ReadUint32()
+	}
+	segment = &Segment{Stream: clustermap.Incarnation(d.ReadUint64()), Sequence: Sequence(d.ReadUvarint()), FlushedCount: Sequence(d.ReadUvarint())}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		extent := Extent{
 			Shard: record.ShardID(d.ReadUvarint()), First: Sequence(d.ReadUvarint()), Last: Sequence(d.ReadUvarint()),
@@ -148,29 +171,31 @@ func DecodeSegment(data []byte) (*Segment, error) {
 	}
 	segment.Floors = readFloors(&d, version)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		segment.Runs = append(segment.Runs, ShardRun{record.ShardID(d.ReadUvarint()), record.ReadRun(&d, nil)})
+		if shard := record.ShardID(d.ReadUvarint()); version == 1 {
+			segment.Runs = append(segment.Runs, ShardRun{shard, record.ReadRun(&d, nil)})
+		} else {
+			segment.LowestIndexes = append(segment.LowestIndexes, LowestIndex{shard, d.ReadUvarint()})
+		}
 	}
-	for version > 1 && d.Len() > 0 && !d.Failed() {
-		segment.LowestIndexes = append(segment.LowestIndexes, LowestIndex{record.ShardID(d.ReadUvarint()), d.ReadUvarint()})
+	if version > 1 {
+		segment.directories = readDirectories(&d, segment.Sequence)
+	}
+	return segment, data[headerBytes:], d.Finish()
+}
+
+// DecodeSegment is the inverse of AppendSegment. The entries alias data.
+func DecodeSegment(data []byte) (*Segment, error) {
+	segment, rest, err := decodeHeader(data)
+	if err != nil || len(segment.directories) == 0 {
+		return segment, err
+	}
+	d := codec.NewDecoder(rest)
+	for _, info := range segment.directories[len(segment.directories)-1].runs {
+		run, err := decodeRun(d.ReadFixed(int(info.sizeBytes)), segment.Stream, segment.Sequence, info.shard)
+		if err != nil {
+			return nil, err
+		}
+		segment.Runs = append(segment.Runs, run)
 	}
 	return segment, d.Finish()
-}
-
-// encodeSeal returns a seal. A clean seal is written by the stream's own process, after it has
-// stopped accepting entries and flushed all that it held.
-func (s Stream) encodeSeal(isClean bool) []byte {
-	return sealFormat.End(codec.AppendUint64(codec.AppendBool(sealFormat.Begin(nil), isClean), uint64(s.ID)), 0)
-}
-
-// IsSeal reports whether a slot of the given size holds a seal rather than a segment.
-func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes || sizeBytes == version1SealBytes }
-
-func (s Stream) decodeSeal(data []byte) (isClean bool, err error) {
-	payload, version, err := sealFormat.OpenAnyVersion(data)
-	if err != nil {
-		return false, err
-	}
-	d := codec.NewDecoder(payload)
-	isClean, streamErr := d.ReadBool(), s.readStreamID(&d, version)
-	return isClean, cmp.Or(d.Finish(), streamErr)
 }

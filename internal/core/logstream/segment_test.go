@@ -24,8 +24,19 @@ func wrapPayload(format codec.Format, payload []byte) []byte {
 
 func TestSegmentRoundTrips(t *testing.T) {
 	encoded := AppendSegment([]byte("prefix"), exampleSegment)[len("prefix"):]
-	if actual, err := DecodeSegment(encoded); err != nil || !reflect.DeepEqual(actual, exampleSegment) {
-		t.Errorf("got %+v, %v; expected %+v", actual, err, exampleSegment)
+	expected := *exampleSegment
+	expected.directories = []directory{newDirectory(expected.Runs, 0)}
+	if actual, err := DecodeSegment(encoded); err != nil || !reflect.DeepEqual(actual, &expected) {
+		t.Errorf("got %+v, %v; expected %+v", actual, err, expected)
+	}
+	for index := range encoded {
+		damaged := bytes.Clone(encoded)
+		damaged[index] ^= 1
+		for _, data := range [][]byte{damaged, encoded[:index]} {
+			if _, err := DecodeSegment(data); err == nil {
+				t.Errorf("a segment of %d bytes with damage at offset %d was accepted", len(data), index)
+			}
+		}
 	}
 }
 
@@ -39,7 +50,7 @@ func TestParseSlotKey(t *testing.T) {
 	if stream, sequence, ok := ParseSlotKey("streams/0000000000000abc/log/000000000012"); !ok || stream != testStreamID || sequence != 12 {
 		t.Errorf("got %v, %d, %v", stream, sequence, ok)
 	}
-	for _, key := range []string{"", "map", getBoundKey(testStreamID), getSlotPrefix(testStreamID), "streams/x/log/1"} {
+	for _, key := range []string{"", "map", getBoundKey(testStreamID), getStreamPrefix(testStreamID) + "log/", "streams/x/log/1"} {
 		if _, _, ok := ParseSlotKey(key); ok {
 			t.Errorf("%q was accepted", key)
 		}
@@ -48,11 +59,13 @@ func TestParseSlotKey(t *testing.T) {
 
 func FuzzDecodeSegment(f *testing.F) {
 	for _, segment := range []*Segment{{}, exampleSegment} {
-		payload, _ := segmentFormat.Open(AppendSegment(nil, segment))
-		f.Add(payload)
+		header := segment.appendHeader(nil)
+		payload, _ := segmentFormat.Open(header)
+		f.Add(payload, AppendSegment(nil, segment)[len(header):])
 	}
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		first, err := DecodeSegment(wrapPayload(segmentFormat, payload))
+	f.Fuzz(func(t *testing.T, payload, runs []byte) {
+		_, _ = DecodeSegment(wrapPayload(version1Format, payload))
+		first, err := DecodeSegment(append(wrapPayload(segmentFormat, payload), runs...))
 		if err != nil {
 			return
 		}
@@ -71,7 +84,7 @@ func FuzzReadStream(f *testing.F) {
 		{getSlotKey(testStreamID, 1), segmentFormat}, {getSlotKey(testStreamID, 2), segmentFormat},
 		{getSlotKey(testStreamID, 3), sealFormat}, {getBoundKey(testStreamID), boundFormat},
 	}
-	segment, _ := segmentFormat.Open(AppendSegment(nil, &Segment{Stream: testStreamID, Sequence: 2, Extents: []Extent{{Last: 2}}, Runs: []ShardRun{{}}}))
+	segment, _ := segmentFormat.Open((&Segment{Stream: testStreamID, Sequence: 2, Extents: []Extent{{Last: 2, End: newPosition(2)}}, Runs: []ShardRun{{}}}).appendHeader(nil))
 	for index, payload := range [][]byte{segment, segment, {1}, codec.AppendUint64(nil, 2)} {
 		f.Add(uint8(index), payload)
 	}

@@ -1,9 +1,11 @@
 package logstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -16,32 +18,42 @@ type Stream struct {
 	ID     clustermap.Incarnation
 }
 
-// errCollected reports that a segment was deleted while it was being read. Every entry in it is
-// then in a checkpoint, which is why a recovery reads the manifest after the streams.
-var errCollected = errors.New("segment is below the stream's lower bound")
+// headerReadBytes holds the header of a node that writes to 300 shards in every segment.
+const headerReadBytes = 64 << 10
 
-// layout is the gap-free prefix of a stream: segments in [bound, end).
+// errCollected reports that an object was deleted while it was being read. Every entry in it is then
+// in a remnant or a checkpoint, which is why a recovery reads the manifest after the streams.
+var errCollected = errors.New("object is below the stream's lower bound")
+
+// layout is the gap-free prefix of a stream: segments in [bound.sequence, end).
 type layout struct {
-	bound, end Sequence
+	bound lowerBound
+	end   Sequence
 	// isSealed says that slot end holds a seal.
 	isSealed, isClean bool
 	// segmentBytes has the size of each segment.
 	segmentBytes []int64
-	floors       Floors
+	// extents and directories are those of the last segment.
+	extents     []Extent
+	directories []directory
 }
 
 func (l *layout) addSegment(sizeBytes int64) {
 	l.end, l.segmentBytes = l.end+1, append(l.segmentBytes, sizeBytes)
 }
 
-// readSlot returns a slot that is known to have been written.
-func (s Stream) readSlot(ctx context.Context, sequence Sequence) ([]byte, error) {
+func (l *layout) getSegmentBytes(sequence Sequence) int64 {
+	return l.segmentBytes[sequence-l.bound.sequence]
+}
+
+// readSlot returns byteRange of a slot that is known to have been written.
+func (s Stream) readSlot(ctx context.Context, sequence Sequence, byteRange bucket.Range) ([]byte, error) {
 	key := getSlotKey(s.ID, sequence)
-	object, err := s.Client.Get(ctx, key, bucket.Range{})
+	object, err := s.Client.Get(ctx, key, byteRange)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return nil, err
 	}
-	if err == nil && !IsSeal(len(object.Data)) {
+	if err == nil && len(object.Data) > sealBytes {
 		return object.Data, nil
 	}
 	bound, _, boundErr := s.readBound(ctx)
@@ -59,16 +71,26 @@ func (s Stream) readSlot(ctx context.Context, sequence Sequence) ([]byte, error)
 	return object.Data, nil
 }
 
-func (s Stream) readSegment(ctx context.Context, sequence Sequence) (*Segment, error) {
-	data, err := s.readSlot(ctx, sequence)
+// readHeader returns a segment that is known to have been written, without its runs.
+func (s Stream) readHeader(ctx context.Context, sequence Sequence) (*Segment, error) {
+	data, err := s.readSlot(ctx, sequence, bucket.Range{Length: headerReadBytes})
+	if headerBytes := getHeaderBytes(data); len(data) == headerReadBytes && (headerBytes == 0 || headerBytes > len(data)) {
+		data, err = s.readSlot(ctx, sequence, bucket.Range{Length: int64(headerBytes)})
+	}
 	if err != nil {
 		return nil, err
 	}
-	return s.decodeSlot(sequence, data)
+	segment, _, err := decodeHeader(data)
+	return s.checkDecoded(sequence, segment, err)
 }
 
 func (s Stream) decodeSlot(sequence Sequence, data []byte) (*Segment, error) {
 	segment, err := DecodeSegment(data)
+	return s.checkDecoded(sequence, segment, err)
+}
+
+// checkDecoded returns a *record.Error if decoding has failed with err, or segment belongs to another slot.
+func (s Stream) checkDecoded(sequence Sequence, segment *Segment, err error) (*Segment, error) {
 	if err == nil && (segment.Stream != s.ID || segment.Sequence != sequence) {
 		err = errors.New("it holds the segment " + getSlotKey(segment.Stream, segment.Sequence))
 	}
@@ -79,9 +101,9 @@ func (s Stream) decodeSlot(sequence Sequence, data []byte) (*Segment, error) {
 }
 
 // findLayout lists the stream. The prefix that it returns holds at least everything that the
-// writer had counted as flushed before the call.
+// writer had counted as flushed before the call. Its seal may be void; see readSeal.
 func (s Stream) findLayout(ctx context.Context) (layout, error) {
-	objects, err := s.Client.List(ctx, getSlotPrefix(s.ID))
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
 	if err != nil {
 		return layout{}, err
 	}
@@ -90,12 +112,14 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 	if err != nil {
 		return layout{}, err
 	}
-	found := layout{bound: bound.sequence, end: bound.sequence, floors: bound.floors}
+	// The listed remnants count too, so that the loss of the bound cannot hide them.
+	bound.merge(lowerBound{remnants: listRemnants(objects)})
+	found := layout{bound: bound, end: bound.sequence}
 	var lastListed, lastSeal Sequence
 	for _, object := range objects {
 		_, sequence, ok := ParseSlotKey(object.Key)
 		switch {
-		case !ok || sequence < found.bound:
+		case !ok || sequence < bound.sequence:
 		case IsSeal(int(object.SizeBytes)):
 			found.isSealed, lastSeal = found.isSealed || sequence == found.end, sequence
 		case sequence == found.end:
@@ -105,11 +129,11 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 		}
 	}
 	if found.isSealed {
-		return found, s.readSeal(ctx, &found)
+		return found, nil
 	}
 	if lastSeal > found.end {
 		// A seal takes the first free slot, so the gap before it was written and must still exist.
-		_, err := s.readSlot(ctx, found.end)
+		_, err := s.readSlot(ctx, found.end, bucket.Range{Length: headerReadBytes})
 		return found, err
 	}
 	if lastListed > found.end {
@@ -120,7 +144,7 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 
 // readSeal confirms that the seal at found.end is not void, and reads whether it is clean.
 func (s Stream) readSeal(ctx context.Context, found *layout) error {
-	data, err := s.readSlot(ctx, found.end)
+	data, err := s.readSlot(ctx, found.end, bucket.Range{})
 	if err != nil {
 		return err
 	}
@@ -134,15 +158,12 @@ func (s Stream) readSeal(ctx context.Context, found *layout) error {
 // checkGap fails if a later segment proves that the slot gap was written and is now lost.
 // Sealing there would silently discard flushed entries.
 func (s Stream) checkGap(ctx context.Context, gap, later Sequence) error {
-	object, err := s.Client.Get(ctx, getSlotKey(s.ID, later), bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		return errCollected
+	segment, err := s.readHeader(ctx, later)
+	if record.IsCorruption(err) {
+		return nil
 	}
-	if err != nil {
-		return err
-	}
-	if segment, decodeErr := DecodeSegment(object.Data); decodeErr == nil && segment.FlushedCount > gap {
-		_, err = s.readSlot(ctx, gap)
+	if err == nil && segment.FlushedCount > gap {
+		_, err = s.readSlot(ctx, gap, bucket.Range{Length: headerReadBytes})
 	}
 	return err
 }
@@ -166,28 +187,56 @@ func (s Stream) seal(ctx context.Context, found *layout) error {
 }
 
 // open finds the stream's prefix, sealing it first if shouldSeal, and reads its extents.
-func (s Stream) open(ctx context.Context, shouldSeal bool) (layout, []Extent, error) {
+func (s Stream) open(ctx context.Context, shouldSeal bool) (layout, error) {
 	for {
 		found, err := s.findLayout(ctx)
-		if err == nil && shouldSeal {
-			err = s.seal(ctx, &found)
+		if err == nil {
+			err = s.readEnd(ctx, &found, shouldSeal)
 		}
-		last := &Segment{}
-		if err == nil && found.end > found.bound {
-			last, err = s.readSegment(ctx, found.end-1)
-		}
-		switch {
-		case err == nil:
-			found.floors.merge(last.Floors)
-			return found, last.Extents, nil
-		case !errors.Is(err, errCollected):
-			return layout{}, nil, err
+		if !errors.Is(err, errCollected) {
+			return found, err
 		}
 	}
+}
+
+// readEnd completes found with its seal and its last header. It requests both at once, because a
+// failover waits for them and the end seldom moves.
+func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) error {
+	last, listedEnd := &Segment{}, found.end
+	var sealErr, headerErr error
+	err := s.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) error {
+		switch {
+		case index == 0 && found.isSealed:
+			sealErr = s.readSeal(ctx, found)
+		case index == 0 && shouldSeal:
+			sealErr = s.seal(ctx, found)
+		case index == 1 && listedEnd > found.bound.sequence:
+			last, headerErr = s.readHeader(ctx, listedEnd-1)
+		}
+		return nil
+	})
+	if sealErr == nil && found.end > listedEnd {
+		last, headerErr = s.readHeader(ctx, found.end-1)
+	}
+	if err := cmp.Or(err, sealErr, headerErr); err != nil {
+		return err
+	}
+	found.bound.merge(lowerBound{floors: last.Floors})
+	found.extents, found.directories = last.Extents, last.directories
+	// A shard that has only remnants gets an extent without segments, from the one with the highest end.
+	for _, kept := range slices.Backward(found.bound.remnants) {
+		if !slices.ContainsFunc(found.extents, func(extent Extent) bool { return extent.Shard == kept.shard }) {
+			found.extents = append(found.extents, Extent{Shard: kept.shard, First: 1, End: kept.end})
+		}
+	}
+	return nil
 }
 
 // HasSeal reports whether the stream is sealed, which proves that its process can flush no more.
 func (s Stream) HasSeal(ctx context.Context) (bool, error) {
 	found, err := s.findLayout(ctx)
+	if err == nil && found.isSealed {
+		err = s.readSeal(ctx, &found)
+	}
 	return err == nil && found.isSealed, err
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -84,16 +85,21 @@ func TestSealBelowBoundIsVoid(t *testing.T) {
 	f.expectIndexes(f.mustRead(true), 0, 4)
 }
 
-// The writer submits, stores out of order and trims between any two requests of the reader.
+// The writer submits, stores out of order, trims and expires segments between any two requests of the reader.
 func TestReadReturnsEveryFlushedEntryUnderRaces(t *testing.T) {
 	for seed := range uint64(1000) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		remainingStepCount := 300
+		if seed%4 >= 2 {
+			f.checkpointAge = time.Second
+		}
 		runWriter := func(_, _ string) {
 			for count := random.IntN(12); count > 0 && remainingStepCount > 0; count, remainingStepCount = count-1, remainingStepCount-1 {
 				switch shard := record.ShardID(random.IntN(testShardCount)); {
 				case f.executor.CountTasks() > 0 && random.IntN(2) == 0:
 					f.executor.RunTask(random.IntN(f.executor.CountTasks()))
+				case random.IntN(8) == 0:
+					f.advance(time.Minute)
 				case random.IntN(2) == 0:
 					f.release(shard, f.flushed[shard])
 				case f.writer.CanSubmit():
@@ -128,7 +134,8 @@ func TestReadReturnsEveryFlushedEntryUnderRaces(t *testing.T) {
 func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 	changes := map[string]func([]byte) []byte{
 		"lost":                   func([]byte) []byte { return nil },
-		"flipped bit":            func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+		"flipped bit":            func(data []byte) []byte { data[len(data)-5] ^= 1; return data },
+		"truncated":              func(data []byte) []byte { return data[:len(data)-1] },
 		"truncated to seal size": func(data []byte) []byte { return data[:sealBytes] },
 		"other slot's segment":   func([]byte) []byte { return AppendSegment(nil, &Segment{Stream: testStreamID, Sequence: 9}) },
 	}
@@ -143,8 +150,8 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 				}
 				f.damage(key, change)
 				contents, err := f.read(true)
-				// A segment that is missing, last, or of a seal's size hides the stream's end and fails the read.
-				if name != "lost" && name != "truncated to seal size" && sequence < 2 {
+				// A segment that is missing, of a seal's size, or last and without its header hides the stream's end and fails the read.
+				if name == "flipped bit" || name == "truncated" || name == "other slot's segment" && sequence < 2 {
 					if err != nil || contents.Logs[0].End != newPosition(3) || contents.Logs[0].Damage == nil {
 						t.Fatalf("Read = %+v, %v; expected a damaged log that ends at index 3", contents.Logs[0], err)
 					}
@@ -166,7 +173,7 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 func TestDamagedSegmentSparesOtherShards(t *testing.T) {
 	f, key := newFixture(t), getSlotKey(testStreamID, 1)
 	f.flush(0, 1, 2, 1)
-	f.damage(key, func(data []byte) []byte { return data[1:] })
+	f.damage(key, func(data []byte) []byte { return data[:len(data)-1] })
 	contents := f.mustRead(true)
 	f.expectIndexes(contents, 0, 1)
 	f.expectIndexes(contents, 1, 2)
@@ -232,9 +239,9 @@ func TestCollect(t *testing.T) {
 		expectedSlots []Sequence
 		isFenced      bool
 	}{
-		"down and needed":       {clustermap.Down, 1, []Sequence{0, 1, 3}, false},
+		"down and needed":       {clustermap.Down, 1, []Sequence{1, 3}, false},
 		"down and checkpointed": {clustermap.Down, 2, []Sequence{3}, false},
-		"dead and needed":       {clustermap.Dead, 1, []Sequence{0, 1, 2, 3}, true},
+		"dead and needed":       {clustermap.Dead, 1, []Sequence{1, 2}, true},
 		"dead and checkpointed": {clustermap.Dead, 2, []Sequence{2}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -248,7 +255,7 @@ func TestCollect(t *testing.T) {
 				Shards:  []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 2}}}, {Configs: []clustermap.Config{{Epoch: test.oldestEpoch}}}},
 			}
 			m.IndexMembers()
-			if isCollected, err := f.reader.Collect(t.Context(), m); err != nil || isCollected != (test.oldestEpoch == 2) {
+			if isCollected, err := f.reader.Collect(t.Context(), m, Expiry{}); err != nil || isCollected != (test.oldestEpoch == 2) {
 				t.Errorf("Collect = %v, %v", isCollected, err)
 			}
 			f.expectSlots(test.expectedSlots...)
@@ -256,34 +263,5 @@ func TestCollect(t *testing.T) {
 				t.Errorf("the writer has error %v, expected isFenced %v", f.fatalErr, test.isFenced)
 			}
 		})
-	}
-}
-
-func TestReadDownloadsEachSegmentOnceAndStopsAtHeldIndexes(t *testing.T) {
-	const roundCount, heldIndex = 300, 290
-	f := newFixture(t)
-	for range roundCount {
-		f.flush(0, 1)
-	}
-	f.flush(2)
-	for _, heldIndexes := range []map[record.ShardID]uint64{{0: heldIndex, 1: heldIndex}, {0: 1, 1: 200}, {1: 1}} {
-		getCounts := map[string]int{}
-		f.readerStore.beforeRequest = func(_, key string) {
-			if getCounts[key]++; getCounts[key] > 1 {
-				t.Fatalf("%s was read twice with held indexes %v", key, heldIndexes)
-			}
-		}
-		contents, err := f.reader.Read(t.Context(), &Request{Shards: []record.ShardID{0, 1}, HeldIndexes: heldIndexes, Window: &Window{}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		for shard, log := range contents.Logs {
-			if first := log.Runs[0].Previous.Index; first > heldIndexes[shard] || first+1 < heldIndexes[shard] || uint64(len(log.Runs)) != roundCount-first {
-				t.Errorf("shard %d has %d runs after index %d, expected all after %d", shard, len(log.Runs), first, heldIndexes[shard])
-			}
-		}
-		if heldIndexes[0] == heldIndex && len(getCounts) > roundCount/2 {
-			t.Errorf("%d requests were made for the last %d entries", len(getCounts), roundCount-heldIndex)
-		}
 	}
 }

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// Verify opens up to verifyStreamCount streams at once, and downloads up to verifyBufferBytes.
+	// Verify opens up to verifyStreamCount streams at once, and downloads up to verifyObjectCount
+	// objects of each and verifyBufferBytes of all.
 	verifyStreamCount = 64
+	verifyObjectCount = 64
 	verifyBufferBytes = 256 << 20
 )
 
@@ -32,7 +34,7 @@ type Summary struct {
 	Floors  Floors
 }
 
-// Verify reads the flushed segments of every stream, or those that onlyShard needs unless it is nil.
+// Verify reads the flushed segments and the remnants of every stream, or those that onlyShard needs unless it is nil.
 // It changes nothing. An error means that the bucket could not be read.
 func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID) (Report, error) {
 	objects, err := client.List(ctx, KeyPrefix)
@@ -63,25 +65,29 @@ func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID
 	return report, err
 }
 
-// verify returns the result of reading each segment, or that of opening the stream if that fails.
+// verify returns the result of reading each object, or that of opening the stream if that fails.
 func (s Stream) verify(ctx context.Context, onlyShard *record.ShardID, window *Window) (Summary, []error) {
-	found, extents, err := s.open(ctx, false)
+	found, err := s.open(ctx, false)
 	if err != nil {
 		return Summary{}, []error{err}
 	}
-	// open has read the last segment.
-	results, runtime := make([]error, max(len(found.segmentBytes)-1, 0)), s.Client.Runtime
-	err = runtime.RunParallel(ctx, len(results), maxParallelReads, func(ctx context.Context, index int) error {
-		sequence := found.bound + Sequence(index)
-		if onlyShard != nil && !slices.ContainsFunc(extents, func(extent Extent) bool {
-			return extent.Shard == *onlyShard && extent.First <= sequence && sequence <= extent.Last
-		}) {
-			return nil
+	var parts []part
+	for sequence := found.bound.sequence; sequence < found.end; sequence++ {
+		if onlyShard == nil || slices.ContainsFunc(found.extents, func(extent Extent) bool { return extent.Shard == *onlyShard && extent.contains(sequence) }) {
+			parts = append(parts, part{sequence: sequence, sizeBytes: found.getSegmentBytes(sequence)})
 		}
-		return window.run(ctx, runtime, found.segmentBytes[index], func() bool { return false }, func() error {
-			_, results[index] = s.readSegment(ctx, sequence)
-			return nil
+	}
+	for _, kept := range found.bound.remnants {
+		if onlyShard == nil || kept.shard == *onlyShard {
+			parts = append(parts, part{remnant: &kept, sizeBytes: kept.sizeBytes})
+		}
+	}
+	results, request := make([]error, len(parts)), &Request{Window: window}
+	err = s.Client.Runtime.RunParallel(ctx, len(parts), verifyObjectCount, func(ctx context.Context, index int) error {
+		results[index] = s.runWindowed(ctx, request, parts[index].sizeBytes, func(ctx context.Context, windowed Stream) error {
+			return windowed.readPart(ctx, &parts[index], func(ShardRun, error) {})
 		})
+		return ctx.Err()
 	})
-	return Summary{s.ID, extents, found.floors}, append(results, err)
+	return Summary{s.ID, found.extents, found.bound.floors}, append(results, err)
 }

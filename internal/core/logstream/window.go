@@ -12,10 +12,14 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-// windowPollInterval is short beside a GET. A task may wait only by sleeping.
-const windowPollInterval = 20 * time.Millisecond
+const (
+	// windowPollInterval is short beside a GET. A task may wait only by sleeping.
+	windowPollInterval = 20 * time.Millisecond
+	// A window has room for at least minParallelReads ranged GETs, and one read makes up to maxParallelReads.
+	minParallelReads, maxParallelReads = 16, 128
+)
 
-// Window bounds the bytes of the segments that all reads of a node download at once. Without it they
+// Window bounds the bytes that all reads of a node download at once. Without it they
 // take the node's whole network and CPU, its peers suspect it, and its successors download in turn.
 // See journal/overload.md.
 type Window struct {
@@ -24,6 +28,12 @@ type Window struct {
 	mutex sync.Mutex
 	queue limiter.Queue
 }
+
+// getMaxRangeBytes returns the size up to which runs share a GET.
+func (w *Window) getMaxRangeBytes() int64 { return w.LimitBytes / minParallelReads }
+
+// getMaxGapBytes returns the size of the unneeded data that delays a read as much as another GET does.
+func (w *Window) getMaxGapBytes() int64 { return w.LimitBytes / maxParallelReads }
 
 // run calls download once sizeBytes fit, unless isCancelled returns true first.
 func (w *Window) run(ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error) error {
@@ -79,4 +89,12 @@ func (s windowedStore) Get(ctx context.Context, key string, byteRange bucket.Ran
 		s.cancel()
 	}
 	return object, err
+}
+
+// runWindowed calls read with a Stream whose GETs each take sizeBytes of the window of request.
+func (s Stream) runWindowed(ctx context.Context, request *Request, sizeBytes int64, read func(context.Context, Stream) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.Client.Store = windowedStore{s.Client.Store, s.Client.Runtime, request, sizeBytes, cancel}
+	return read(ctx, s)
 }

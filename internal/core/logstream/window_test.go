@@ -15,21 +15,26 @@ import (
 )
 
 func TestConcurrentReadsShareWindow(t *testing.T) {
-	const segmentCount, readCount, windowSegmentCount = 20, 3, 2
+	t.Run("whole segments", func(t *testing.T) { checkSharedWindow(t, true, 2) })
+	t.Run("runs", func(t *testing.T) { checkSharedWindow(t, false, minParallelReads) })
+}
+
+// checkSharedWindow runs several reads through a window of two segments.
+func checkSharedWindow(t *testing.T, isVersion1 bool, maxGetCount int32) {
+	const segmentCount, readCount = 20, 3
 	f := newFixture(t)
+	f.bodyBytes = 1000
 	f.flush(make([]record.ShardID, segmentCount)...)
-	f.flush(1)
-	objects, err := f.store.List(t.Context(), KeyPrefix)
-	if err != nil {
-		t.Fatal(err)
+	if f.flush(1); isVersion1 {
+		f.convertToVersion1()
 	}
-	window := &Window{LimitBytes: windowSegmentCount * objects[0].SizeBytes}
+	window := &Window{LimitBytes: 2400}
 	var runningCount atomic.Int32
 	f.readerStore.beforeRequest = func(method, key string) {
-		// Every read also fetches the last segment, for its extents.
+		// Every read also fetches the last header, for its extents.
 		if _, sequence, isSlot := ParseSlotKey(key); method == "GET" && isSlot && sequence < segmentCount {
-			if count := runningCount.Add(1); count > windowSegmentCount {
-				t.Errorf("%d segments are downloaded at once, expected at most %d", count, windowSegmentCount)
+			if count := runningCount.Add(1); count > maxGetCount {
+				t.Errorf("%d GETs run at once, expected at most %d", count, maxGetCount)
 			}
 			time.Sleep(time.Millisecond)
 			runningCount.Add(-1)

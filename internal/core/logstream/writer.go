@@ -18,7 +18,7 @@ import (
 const (
 	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
 	maxPendingSegments = 16
-	// extentBytes estimates the encoding of an extent, or of a run without its entries.
+	// extentBytes estimates the encoding of an extent, of a run without its entries, or of two directory rows.
 	extentBytes = 40
 )
 
@@ -31,6 +31,8 @@ type WriterConfig struct {
 	Stream       Stream
 	ShardCount   int
 	TrimInterval time.Duration
+	// GetExpiry may be nil, and segments then never expire.
+	GetExpiry func() Expiry
 	// OnFatal is called when the stream can no longer be written.
 	OnFatal func(error)
 	// OnDamage, unless nil, is called when an object of the stream is found missing or damaged. The
@@ -103,11 +105,16 @@ type Writer struct {
 	pending      []*pendingSegment
 	flushedCount Sequence
 	histories    []shardHistory
-	maintenance  maintenance
+	// directories describes the submitted segments of the current group.
+	directories []directory
+	maintenance maintenance
 }
 
 // NewWriter returns the Writer of an empty stream.
 func NewWriter(config WriterConfig, executor task.Executor) *Writer {
+	if config.GetExpiry == nil {
+		config.GetExpiry = func() Expiry { return Expiry{} }
+	}
 	return &Writer{config: config, executor: executor, histories: make([]shardHistory, config.ShardCount)}
 }
 
@@ -131,6 +138,11 @@ func (w *Writer) Submit(batch Batch) {
 	segment := &Segment{
 		Stream: w.config.Stream.ID, Sequence: w.flushedCount + Sequence(len(w.pending)), FlushedCount: w.flushedCount, Runs: batch.Runs,
 	}
+	if segment.Sequence%groupSegmentCount == 0 {
+		w.directories = nil
+	}
+	w.directories = append(w.directories, newDirectory(batch.Runs, w.config.GetExpiry().NowMs))
+	segment.directories = w.directories
 	for index, run := range batch.Runs {
 		history := &w.histories[run.Shard]
 		history.runs = append(history.runs, writtenRun{segment.Sequence, run.Previous.Index + 1, run.End()})
@@ -140,7 +152,7 @@ func (w *Writer) Submit(batch Batch) {
 	}
 	for shard := range w.histories {
 		history := &w.histories[shard]
-		if history.floor != history.storedFloor {
+		if history.floor.IsAfter(history.storedFloor) {
 			segment.Floors.raise(record.ShardID(shard), history.floor)
 		}
 		if history.lowestIndex != 0 {
@@ -156,6 +168,9 @@ func (w *Writer) Submit(batch Batch) {
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
 		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Runs) + len(segment.LowestIndexes)
+		for _, listed := range segment.directories {
+			elementCount += len(listed.runs)/2 + 1
+		}
 		buffer := bufferpool.Get(int(batch.SizeBytes) + elementCount*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
 		object, err := w.createSlot(ctx, segment.Sequence, buffer)
@@ -189,6 +204,7 @@ func (w *Writer) completePut(segment *pendingSegment, object bucket.ObjectInfo, 
 		w.pending = slices.Delete(w.pending, 0, 1)
 		w.flushedCount++
 		w.maintenance.segments = append(w.maintenance.segments, flushed.object)
+		w.maintenance.submitTimes = append(w.maintenance.submitTimes, flushed.submittedAt)
 		flushed.onFlushed()
 	}
 }
@@ -211,8 +227,8 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 	}
 }
 
-// HoldsEntries reports whether a segment that is not deleted yet has an entry of shard through throughIndex.
+// HoldsEntries reports whether an object that is not deleted yet has an entry of shard through throughIndex.
 func (w *Writer) HoldsEntries(shard record.ShardID, throughIndex uint64) bool {
 	lowestIndex := w.histories[shard].lowestIndex
-	return lowestIndex != 0 && lowestIndex <= throughIndex
+	return lowestIndex != 0 && lowestIndex <= throughIndex || holdsRemnant(w.maintenance.remnants, shard, throughIndex)
 }

@@ -37,8 +37,6 @@ type assembly struct {
 	// streams lists the requested streams, of which pendingStreamCount are not read yet.
 	streams            []clustermap.Incarnation
 	pendingStreamCount int
-	// hasReadTails says that the reads skipped what this process seemed to hold.
-	hasReadTails bool
 	// runs are the entries found in streams. damage names a segment that may have held more.
 	runs   []record.Run
 	damage *record.Error
@@ -103,11 +101,10 @@ func (r *Recovery) extendChain() bool {
 		slices.ContainsFunc(r.answers, func(source answer) bool { return slices.ContainsFunc(source.runs, chain.MaybePrepend) })
 }
 
-// handleMissingEntry starts again if the streams were read only in part, and otherwise fails.
+// handleMissingEntry starts again if the streams may have grown since they were read, and otherwise fails.
 func (r *Recovery) handleMissingEntry() {
 	a := r.assembly
-	if a.hasReadTails || a.isInherited {
-		r.readsWholeStreams = r.readsWholeStreams || !a.isInherited
+	if a.isInherited {
 		r.restart()
 		return
 	}
@@ -229,7 +226,7 @@ func (r *Recovery) areStreamsRead() bool {
 }
 
 // hasOwnerFlushed reports whether the missing entry is durable or ends the stream of config's owner.
-// A follower's stream then adds nothing, and two flushes far apart make all of it one extent.
+// A follower's stream then adds nothing.
 func (r *Recovery) hasOwnerFlushed(config clustermap.Config) bool {
 	missing, stream := r.assembly.chain.Missing(), r.findDeadStream(config.Owner())
 	return missing.Index <= r.durable.Index || stream != nil && stream.end == missing
@@ -250,14 +247,12 @@ func (r *Recovery) requestEntries(process clustermap.Incarnation) {
 	}
 	a.streams, a.pendingStreamCount = append(a.streams, process), a.pendingStreamCount+1
 	reader := streamReader{
-		recovery: r, memory: a.memory, onRead: r.addEntries,
+		recovery: r, memory: a.memory, heldIndex: r.checkpoint.Position.Index, onRead: r.addEntries,
 		// The read outlasts phaseAssembling, because a later epoch may inherit pendingStreamCount.
 		isCurrent: func() bool { return r.assembly == a },
 	}
-	// What this process holds is minutes of the stream. With a gap it needs all, so tails would only add rounds.
-	if own := r.getOwnAnswer(); !r.readsWholeStreams && own.Base.Index <= r.checkpoint.Position.Index {
-		reader.heldIndex = max(r.checkpoint.Position.Index, own.Durable.Index)
-		a.hasReadTails = a.hasReadTails || reader.heldIndex > 0
+	if own := r.getOwnAnswer(); own.Base.Index <= reader.heldIndex {
+		reader.heldIndex = max(reader.heldIndex, own.Durable.Index)
 	}
 	r.manager.requestStream(process, reader)
 }

@@ -47,9 +47,8 @@ type Recovery struct {
 	failure *record.Error
 	// neededBytes is the memory for which phaseQueued waits.
 	neededBytes int64
-	// readsWholeStreams is set once the ends of the streams have lacked an entry, and hasDroppedSource
-	// once a source has failed. Each permits one new attempt without retryDelay.
-	readsWholeStreams, hasDroppedSource bool
+	// hasDroppedSource is set once a source has failed, which permits one new attempt without retryDelay.
+	hasDroppedSource bool
 	// A task's result is dropped if the attempt that started it has been replaced.
 	*attempt
 }

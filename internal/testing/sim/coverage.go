@@ -40,6 +40,7 @@ const (
 	PathCompaction
 	PathTableDeletion
 	PathSegmentDeletion
+	PathRemnant
 	PathSilentNode
 	PathSilentPair
 	PathCutOffOwner
@@ -92,6 +93,7 @@ var pathNames = [PathCount]string{
 	PathCompaction:             "compaction request",
 	PathTableDeletion:          "table deletion",
 	PathSegmentDeletion:        "segment deletion",
+	PathRemnant:                "remnant of an expired segment",
 	PathSilentNode:             "one node stays silent",
 	PathSilentPair:             "two nodes stay silent",
 	PathCutOffOwner:            "an owner stays cut off",

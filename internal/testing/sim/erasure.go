@@ -155,7 +155,7 @@ func (r *run) maybeRequireErasure() {
 		}
 	}
 	requireErasure("shards/", config.ErasureDelay+allowance)
-	requireErasure("", max(config.ErasureDelay, 2*config.CheckpointAge+r.Settings.TrimInterval)+allowance)
+	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+r.Settings.TrimInterval)+allowance)
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()

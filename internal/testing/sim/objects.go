@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ type streamHistory struct {
 	isSealed, isClean bool
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
+	// remnants has the runs of each remnant that is stored, by key.
+	remnants map[string][]logstream.ShardRun
 }
 
 // isUncollected reports whether a slot of the prefix has never been deleted.
@@ -29,7 +32,7 @@ func (s *streamHistory) isUncollected(sequence logstream.Sequence) bool {
 
 func (k *checker) getStream(id clustermap.Incarnation) *streamHistory {
 	if k.streams[id] == nil {
-		k.streams[id] = &streamHistory{segments: map[logstream.Sequence]*logstream.Segment{}}
+		k.streams[id] = &streamHistory{segments: map[logstream.Sequence]*logstream.Segment{}, remnants: map[string][]logstream.ShardRun{}}
 	}
 	return k.streams[id]
 }
@@ -59,6 +62,8 @@ func (k *checker) observeStored(request *BucketRequest) {
 	var err error
 	if stream, sequence, isSlot := parseSlotKey(request.Key); isSlot {
 		err = k.observeSlot(request, stream, sequence)
+	} else if stream, shard, isRemnant := logstream.ParseRemnantKey(request.Key); isRemnant {
+		err = k.observeRemnant(request, k.getStream(stream), shard)
 	} else if request.Key == clustermap.Key {
 		err = k.observeMap(request.Data)
 	} else if strings.HasSuffix(request.Key, "/manifest") {
@@ -95,6 +100,25 @@ func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation,
 		}
 	}
 	return nil
+}
+
+func (k *checker) observeRemnant(request *BucketRequest, stream *streamHistory, shard record.ShardID) error {
+	runs, err := logstream.DecodeRemnant(request.Data)
+	for _, run := range runs {
+		stream.remnants[request.Key] = append(stream.remnants[request.Key], logstream.ShardRun{Shard: shard, Run: run})
+	}
+	k.Coverage[PathRemnant]++
+	return err
+}
+
+// hasCopy reports whether a stored remnant has run.
+func (s *streamHistory) hasCopy(run logstream.ShardRun) bool {
+	for _, runs := range s.remnants {
+		if slices.ContainsFunc(runs, func(other logstream.ShardRun) bool { return reflect.DeepEqual(other, run) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *checker) observeFlushed(epoch *epochHistory, index uint64, stream clustermap.Incarnation) {
@@ -245,6 +269,9 @@ func (k *checker) observeDeletion(p *Process, key string) {
 	}
 	if id, sequence, isSlot := parseSlotKey(key); isSlot {
 		k.checkSlotDeletion(p, key, k.getStream(id), sequence)
+	} else if id, _, isRemnant := logstream.ParseRemnantKey(key); isRemnant {
+		k.checkCheckpointed(p, key, k.getStream(id).remnants[key])
+		delete(k.getStream(id).remnants, key)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
 	} else if !strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey {
@@ -261,7 +288,12 @@ func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistor
 	if sequence >= stream.flushedCount {
 		return
 	}
-	for _, run := range stream.segments[sequence].Runs {
+	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Runs), stream.hasCopy))
+}
+
+// checkCheckpointed checks that the tables have the runs that p has deleted with key.
+func (k *checker) checkCheckpointed(p *Process, key string, runs []logstream.ShardRun) {
+	for _, run := range runs {
 		if checkpointed := k.shards[run.Shard].manifest.Checkpoint.Position; run.End().IsAfter(checkpointed) {
 			k.failf("P4", "%v deleted %s, which holds shard %d through %v, but the checkpoint ends at %v",
 				p, key, run.Shard, tracePosition(run.End()), tracePosition(checkpointed))

@@ -76,7 +76,7 @@ func TestScenarioSealLandsOnCollectedSlot(t *testing.T) {
 
 // The stream is collected between a recovery's look at it and the seal, and holds more after that.
 func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
-	for method, keyPrefix := range map[Method]string{MethodList: "log/", MethodGet: "bound"} {
+	for method, keyPrefix := range map[Method]string{MethodList: "", MethodGet: "bound"} {
 		t.Run(string(method), func(t *testing.T) {
 			runScenario(t, newCheckpointSettings(), func(s *scenario) {
 				reply := s.holdStreamRecovery(HoldReply, method, keyPrefix)
@@ -245,7 +245,8 @@ func TestScenarioOwnerIsKilledDuringFlushAndCheckpoint(t *testing.T) {
 		s.owner.Crash()
 		s.requireAcknowledgedValues()
 		s.RunFor(2 * FailoverDeadline)
-		s.require(s.countSegments(s.owner) == 1, "the segment to stay while no checkpoint covers it")
+		remnantCount := len(s.ListKeys(getStreamPrefix(s.owner) + "remnants/"))
+		s.require(s.countSegments(s.owner) == 0 && remnantCount == 1, "the expired segment's run to stay while no checkpoint covers it")
 	})
 }
 

@@ -201,20 +201,10 @@ func (c *Cluster) listShards() []record.ShardID {
 func (c *Cluster) requireWritable(shards []record.ShardID, timeout time.Duration) time.Duration {
 	startedAt, pendingCount := c.now, len(shards)
 	for _, shard := range shards {
-		shardTimeout := timeout
-		if c.hasLostAllReplicas(shard) {
-			shardTimeout = max(timeout, c.Settings.getRestoreDeadline())
-		}
-		c.startProbe(shard, shardTimeout, func() { pendingCount-- })
+		c.startProbe(shard, timeout, func() { pendingCount-- })
 	}
 	c.RunUntil(timeout+coldStartDeadline, func() bool { return pendingCount == 0 })
 	return c.now - startedAt
-}
-
-func (c *Cluster) hasLostAllReplicas(shard record.ShardID) bool {
-	return slices.ContainsFunc(c.GetMap().Shards[shard].Unsuperseded(), func(config clustermap.Config) bool {
-		return !slices.ContainsFunc(c.findProcesses(config.Replicas[:]), func(p *Process) bool { return !p.isEnded && !p.isStopRequested && !c.checker.isDead(p) })
-	})
 }
 
 // newProbe uses an account that the workload does not, because P3 lets a shard refuse a flooding account.

@@ -108,12 +108,3 @@ func (s *Settings) applyBias(random *rand.Rand) {
 	s.Limits.SegmentBytes, s.Storage.CheckpointAge = drawOne(random, s.Limits.SegmentBytes, 1000), drawOne(random, s.Storage.CheckpointAge, 20*time.Second)
 	s.hasHeavyLoad = random.IntN(10) == 0
 }
-
-// getRestoreDeadline bounds a recovery that may have to read sealed streams. With a window of a few
-// segments on a slow bucket, its GETs run almost one at a time, so only a cold start's bound applies.
-func (s *Settings) getRestoreDeadline() time.Duration {
-	if s.BucketLatency > 100*time.Millisecond && s.Limits.StreamReadBytes < 20_000 {
-		return coldStartDeadline
-	}
-	return FailoverDeadline
-}

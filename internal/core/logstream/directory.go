@@ -1,0 +1,141 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// groupSegmentCount consecutive segments form a group. Each repeats the directories of the earlier
+// ones in its group, so one GET locates the runs of all. See journal/segment-directories.md.
+const groupSegmentCount = 16
+
+// runInfo describes a stored run.
+type runInfo struct {
+	shard                     record.ShardID
+	previousIndex, entryCount uint64
+	sizeBytes                 int64
+}
+
+// directory lists the runs of a segment in their stored order. The last one ends the object.
+type directory struct {
+	// timeMs is the Unix time of the flush, or 0 if unknown.
+	timeMs int64
+	runs   []runInfo
+	// isCollected stands for the directory of a segment that a trim has overtaken.
+	isCollected bool
+}
+
+func newDirectory(runs []ShardRun, timeMs int64) directory {
+	infos := make([]runInfo, len(runs))
+	for index, run := range runs {
+		infos[index] = runInfo{run.Shard, run.Previous.Index, uint64(len(run.Entries)), countRunBytes(run.Run)}
+	}
+	return directory{timeMs: timeMs, runs: infos}
+}
+
+func (d *directory) countBytes() (sizeBytes int64) {
+	for _, info := range d.runs {
+		sizeBytes += info.sizeBytes
+	}
+	return sizeBytes
+}
+
+func appendDirectories(dst []byte, directories []directory) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(directories)))
+	for _, listed := range directories {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(listed.timeMs)), uint64(len(listed.runs)))
+		for _, info := range listed.runs {
+			dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.shard)), info.previousIndex)
+			dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.entryCount), uint64(info.sizeBytes))
+		}
+	}
+	return dst
+}
+
+// readDirectories decodes those in the header of the segment with the given sequence.
+func readDirectories(d *codec.Decoder, sequence Sequence) []directory {
+	count := d.ReadCount()
+	if count == 0 || count > int(sequence%groupSegmentCount)+1 {
+		d.Fail()
+		return nil
+	}
+	directories := make([]directory, count)
+	for index := range directories {
+		listed := &directories[index]
+		listed.timeMs, listed.runs = int64(d.ReadUvarint()), make([]runInfo, d.ReadCount())
+		for runIndex := range listed.runs {
+			shard, previousIndex, entryCount, sizeBytes := record.ShardID(d.ReadUvarint()), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+			if sizeBytes <= runOverheadBytes || sizeBytes > math.MaxUint32 || entryCount > sizeBytes {
+				d.Fail()
+			}
+			listed.runs[runIndex] = runInfo{shard, previousIndex, entryCount, int64(sizeBytes)}
+		}
+	}
+	return directories
+}
+
+// directoryIndex has the directories that are known. A segment without one must be read whole.
+type directoryIndex map[Sequence]*directory
+
+// addHeader adds the directories from the header of the segment last.
+func (x directoryIndex) addHeader(last Sequence, directories []directory) {
+	for index := range directories {
+		x[last-Sequence(len(directories)-1-index)] = &directories[index]
+	}
+}
+
+// indexDirectories returns those of the last header, or nil if the stream has none.
+func (l *layout) indexDirectories() directoryIndex {
+	if len(l.directories) == 0 {
+		return nil
+	}
+	index := directoryIndex{}
+	index.addHeader(l.end-1, l.directories)
+	return index
+}
+
+func listSequences(first, end Sequence) (sequences []Sequence) {
+	for sequence := first; sequence < end; sequence++ {
+		sequences = append(sequences, sequence)
+	}
+	return sequences
+}
+
+// loadDirectories adds those of the ascending sequences to index, unless that is nil. It skips a
+// header that is damaged.
+func (s Stream) loadDirectories(ctx context.Context, index directoryIndex, sequences []Sequence, request *Request) error {
+	if index == nil {
+		return nil
+	}
+	var groupEnds []Sequence
+	for _, sequence := range slices.Backward(sequences) {
+		if index[sequence] == nil {
+			groupEnds = append(groupEnds, sequence)
+		}
+	}
+	groupEnds = slices.CompactFunc(groupEnds, func(a, b Sequence) bool { return a/groupSegmentCount == b/groupSegmentCount })
+	groups, sizeBytes := make([][]directory, len(groupEnds)), min(headerReadBytes, request.Window.getMaxRangeBytes())
+	err := s.Client.Runtime.RunParallel(ctx, len(groups), maxParallelReads, func(ctx context.Context, group int) error {
+		return s.runWindowed(ctx, request, sizeBytes, func(ctx context.Context, windowed Stream) error {
+			header, err := windowed.readHeader(ctx, groupEnds[group])
+			switch {
+			case err == nil:
+				groups[group] = header.directories
+			case errors.Is(err, errCollected):
+				groups[group] = slices.Repeat([]directory{{isCollected: true}}, int(groupEnds[group]%groupSegmentCount)+1)
+			case !record.IsCorruption(err):
+				return err
+			}
+			return nil
+		})
+	})
+	for group, directories := range groups {
+		index.addHeader(groupEnds[group], directories)
+	}
+	return err
+}

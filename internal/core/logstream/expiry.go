@@ -1,0 +1,142 @@
+package logstream
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// An expiry copies the runs of up to expiryShardCount shards at once, through a window of backgroundWindowBytes.
+const (
+	expiryShardCount      = 4
+	backgroundWindowBytes = 4 << 20
+)
+
+// Expiry bounds the life of segments, and so the time until a deleted account has left the log,
+// whatever becomes of the other shards in them.
+type Expiry struct {
+	// NowMs is the Unix time.
+	NowMs int64
+	// CheckpointAge is the age at which an entry's checkpoint is due. A segment expires one margin later:
+	// it is deleted, and its runs that are not checkpointed are copied to remnants. With 0, none expires.
+	CheckpointAge time.Duration
+	// ReadCheckpoint returns the checkpoint in a shard's manifest. It is task code.
+	ReadCheckpoint func(context.Context, record.ShardID) (record.Position, error)
+}
+
+// GetMargin returns how long a checkpoint that is due may take. It exceeds a new owner's delay, so
+// that a takeover causes no copies.
+func (e Expiry) GetMargin() time.Duration { return e.CheckpointAge/8 + FlushDeadline }
+
+func (e Expiry) isExpired(age time.Duration) bool {
+	return e.CheckpointAge > 0 && age >= e.CheckpointAge+e.GetMargin()
+}
+
+func newBackgroundRequest() *Request {
+	return &Request{Window: &Window{LimitBytes: backgroundWindowBytes}}
+}
+
+// findUnexpired returns a segment of found, from first on, before which all have expired. It loads
+// directories one group at a time, because usually the first segment is recent.
+func (s Stream) findUnexpired(ctx context.Context, found *layout, directories directoryIndex, first Sequence, expiry Expiry) (Sequence, error) {
+	for start := first - first%groupSegmentCount; start < found.end; start += groupSegmentCount {
+		group := listSequences(max(start, first), min(start+groupSegmentCount, found.end))
+		if err := s.loadDirectories(ctx, directories, group, newBackgroundRequest()); err != nil {
+			return 0, err
+		}
+		for _, sequence := range group {
+			switch listed := directories[sequence]; {
+			case listed == nil:
+			case listed.timeMs == 0 || !expiry.isExpired(time.Duration(expiry.NowMs-listed.timeMs)*time.Millisecond):
+				return first, nil
+			default:
+				first = sequence + 1
+			}
+		}
+	}
+	return first, nil
+}
+
+// expireByTime is expireSegments for a stream whose ages only its directories tell.
+func (s Stream) expireByTime(ctx context.Context, found *layout, bound *lowerBound, expiry Expiry) error {
+	if expiry.CheckpointAge == 0 {
+		return nil
+	}
+	directories := found.indexDirectories()
+	unexpired, err := s.findUnexpired(ctx, found, directories, bound.sequence, expiry)
+	if err != nil {
+		return err
+	}
+	return s.expireSegments(ctx, found, directories, bound, unexpired, expiry)
+}
+
+// openAndExpire is expireSegments for the stream's writer.
+func (s Stream) openAndExpire(ctx context.Context, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
+	found, err := s.open(ctx, false)
+	if err != nil {
+		return err
+	}
+	return s.expireSegments(ctx, &found, found.indexDirectories(), bound, min(unexpired, found.end), expiry)
+}
+
+// expireSegments raises bound to unexpired. It reads the manifest of each shard that is in the way or
+// has a remnant, since the caller may have missed a checkpoint, and copies the runs after that. After
+// an error, bound is unchanged.
+func (s Stream) expireSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
+	next, request := lowerBound{sequence: unexpired}, newBackgroundRequest()
+	next.merge(lowerBound{floors: found.bound.floors, remnants: found.bound.remnants})
+	next.merge(*bound)
+	first := max(bound.sequence, found.bound.sequence)
+	if err := s.loadDirectories(ctx, directories, listSequences(first, unexpired), request); err != nil {
+		return err
+	}
+	overdue := slices.DeleteFunc(slices.Clone(found.extents), func(extent Extent) bool {
+		hasExpiredRuns := max(extent.First, first) < min(extent.Last+1, unexpired) && extent.End.IsAfter(next.floors.Positions[extent.Shard])
+		return !hasExpiredRuns && !slices.ContainsFunc(next.remnants, func(kept remnant) bool { return kept.shard == extent.Shard })
+	})
+	expired := layout{bound: lowerBound{sequence: found.bound.sequence}, end: unexpired, segmentBytes: found.segmentBytes, extents: overdue}
+	results := make([]lowerBound, len(overdue))
+	if err := s.Client.Runtime.RunParallel(ctx, len(overdue), expiryShardCount, func(ctx context.Context, index int) error {
+		shard := overdue[index].Shard
+		// A manifest that cannot be believed proves no checkpoint.
+		checkpoint, err := expiry.ReadCheckpoint(ctx, shard)
+		if err != nil && !record.IsCorruption(err) {
+			return err
+		}
+		// A floor can end an abandoned branch of the log, so only the checkpoint's index excludes runs.
+		floor := record.MaxPosition(checkpoint, next.floors.Positions[shard])
+		results[index].floors.raise(shard, floor)
+		results[index].remnants, err = s.copyRuns(ctx, &expired, maps.Clone(directories), floor, &Request{
+			Shards: []record.ShardID{shard}, HeldIndexes: map[record.ShardID]uint64{shard: checkpoint.Index}, Window: request.Window,
+		})
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, result := range results {
+		next.merge(result)
+	}
+	*bound = next
+	return nil
+}
+
+// copyRuns stores the runs of the one shard of request that end after floor, if there are any.
+func (s Stream) copyRuns(ctx context.Context, expired *layout, directories directoryIndex, floor record.Position, request *Request) ([]remnant, error) {
+	logs, err := s.downloadLogs(ctx, expired, directories, request)
+	if err != nil {
+		return nil, err
+	}
+	log := logs[request.Shards[0]]
+	if log.Damage != nil {
+		return nil, log.Damage
+	}
+	runs := slices.DeleteFunc(log.Runs, func(run record.Run) bool { return !run.End().IsAfter(floor) })
+	if len(runs) == 0 {
+		return nil, nil
+	}
+	kept, err := s.writeRemnant(ctx, request.Shards[0], runs)
+	return []remnant{kept}, err
+}

@@ -1,0 +1,165 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// newExpiringFixture has two segments with all shards, of which only shard 1 is checkpointed. The
+// writer has not heard of that.
+func newExpiringFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.checkpointAge = time.Minute
+	f.flushAllShards(2)
+	f.released[1] = 2
+	return f
+}
+
+func (f *fixture) trimAsWriter(delay time.Duration) {
+	f.advance(delay)
+	f.executor.RunTasks()
+}
+
+// collect uses a map in which the process is down, and which shows no checkpoint.
+func (f *fixture) collect(expiry Expiry) (isCollected bool, err error) {
+	m := &clustermap.Map{Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: testStreamID}, State: clustermap.Down}}, Shards: make([]clustermap.Shard, testShardCount)}
+	m.IndexMembers()
+	return f.reader.Collect(f.Context(), m, expiry)
+}
+
+func (f *fixture) trimAsController(delay time.Duration) {
+	f.Helper()
+	f.executor.Time += delay
+	if isCollected, err := f.collect(f.getExpiry()); err != nil || isCollected != (f.released == f.flushed) {
+		f.Fatalf("Collect = %v, %v with checkpoints at %v of %v", isCollected, err, f.released, f.flushed)
+	}
+}
+
+func (f *fixture) listRemnantKeys() (keys []string) {
+	objects, _ := f.store.List(f.Context(), getStreamPrefix(testStreamID)+remnantPrefix)
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
+	for name, trim := range map[string]func(*fixture, time.Duration){"writer": (*fixture).trimAsWriter, "controller": (*fixture).trimAsController} {
+		t.Run(name, func(t *testing.T) {
+			f := newExpiringFixture(t)
+			expectHeld := func(shard record.ShardID, expected bool) {
+				t.Helper()
+				if f.expectMayHoldEntries(shard, 2, expected); name == "writer" && f.writer.HoldsEntries(shard, 2) != expected {
+					t.Errorf("expected HoldsEntries(%d, 2) = %v", shard, expected)
+				}
+			}
+			trim(f, time.Minute)
+			f.flushAllShards(1)
+			f.expectSlots(0, 1, 2)
+			expectHeld(1, true)
+
+			trim(f, 15*time.Second)
+			f.expectSlots(2)
+			expectHeld(0, true)
+			expectHeld(1, false)
+			contents := f.mustRead(false)
+			f.expectIndexes(contents, 0, 1, 2, 3)
+			if f.expectIndexes(contents, 1, 3); contents.GetFloor(1).Position != newPosition(2) {
+				t.Errorf("the floor of shard 1 is %v, expected index 2", contents.GetFloor(1))
+			}
+
+			f.released[0] = 3
+			trim(f, time.Minute)
+			f.expectSlots()
+			expectHeld(0, false)
+			contents = f.mustRead(false)
+			if f.expectIndexes(contents, 2, 1, 2, 3); contents.Logs[2].End != newPosition(3) {
+				t.Errorf("shard 2 ends at %v, expected index 3", contents.Logs[2].End)
+			}
+
+			f.released = f.flushed
+			if trim(f, time.Second); len(f.listRemnantKeys()) > 0 {
+				t.Errorf("the remnants %v outlive their checkpoints", f.listRemnantKeys())
+			}
+		})
+	}
+}
+
+func TestRemnantsOutliveBound(t *testing.T) {
+	f := newExpiringFixture(t)
+	f.trimAsWriter(time.Hour)
+	f.damage(getBoundKey(testStreamID), func([]byte) []byte { return nil })
+	f.expectIndexes(f.mustRead(true), 0, 1, 2)
+}
+
+func TestDamagedRemnantIsReported(t *testing.T) {
+	for name, change := range map[string]func([]byte) []byte{
+		"lost":      func([]byte) []byte { return nil },
+		"truncated": func(data []byte) []byte { return data[:len(data)-1] },
+		"foreign":   func([]byte) []byte { return wrapPayload(remnantFormat, []byte{0}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newExpiringFixture(t)
+			f.trimAsWriter(time.Hour)
+			key := f.listRemnantKeys()[0]
+			f.damage(key, change)
+			contents := f.mustRead(false)
+			f.expectCorruption(contents.Logs[0].Damage, key)
+			f.expectIndexes(contents, 2, 1, 2)
+			report, err := Verify(t.Context(), f.reader.Client, nil)
+			f.expectCorruption(errors.Join(append(report.Problems, err)...), key)
+			if f.trimAsWriter(time.Second); len(f.writer.ListFailures()) != 1 || f.writer.ListFailures()[0].Object != key {
+				t.Errorf("the writer has the failures %+v, expected one that names %s", f.writer.ListFailures(), key)
+			}
+		})
+	}
+}
+
+func TestSegmentWithDamagedRunDoesNotExpire(t *testing.T) {
+	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 0)
+	f.damage(key, func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
+	f.executor.Time += time.Hour
+	_, err := f.collect(f.getExpiry())
+	f.expectCorruption(err, key)
+	f.expectSlots(0, 1)
+}
+
+// The floor of an abandoned branch has a higher index than the entries that replace it.
+func TestExpiryWithoutManifestKeepsRunsAfterFloor(t *testing.T) {
+	f := newExpiringFixture(t)
+	f.flush(0)
+	start := record.Position{Epoch: 2, Index: 2}
+	for _, previous := range []record.Position{newPosition(1), start} {
+		entry := record.NewEntry(record.Position{Epoch: 2, Index: previous.Index + 1}, record.EntryStart, nil)
+		f.writer.Submit(Batch{Runs: []ShardRun{{0, record.Run{Previous: previous, Entries: []record.Entry{entry}}}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+		f.writer.Release(0, record.Position{Epoch: 2})
+	}
+	f.executor.RunTasks()
+	f.executor.Time += time.Hour
+	expiry := f.getExpiry()
+	expiry.ReadCheckpoint = func(context.Context, record.ShardID) (record.Position, error) {
+		return record.Position{}, record.NewCorruptionError("manifest", errors.New("injected damage"))
+	}
+	if _, err := f.collect(expiry); err != nil {
+		t.Fatal(err)
+	}
+	f.expectSlots()
+	f.expectIndexes(f.mustRead(false), 0, 2, 3)
+}
+
+func TestReadSkipsGroupsThatExpireMeanwhile(t *testing.T) {
+	f := newExpiringFixture(t)
+	f.flushAllShards(3*groupSegmentCount - 1)
+	sealed := f.mustRead(true).Sealed
+	f.trimAsController(time.Hour)
+	f.readerStore.getCount.Store(0)
+	log := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}}).Logs[0]
+	if getCount := f.readerStore.getCount.Load(); uint64(len(log.Runs)) != f.flushed[0] || getCount >= groupSegmentCount {
+		t.Errorf("got %d runs in %d GETs, expected %d in fewer than %d", len(log.Runs), getCount, f.flushed[0], groupSegmentCount)
+	}
+}
