@@ -32,9 +32,9 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// streamWindowCount rounds of GETs download the part of a stream that is in no table. After three
-	// deaths one node may need three streams, which must fit in the failover deadline. See journal/stream-span.md.
-	streamWindowCount = 6
+	// logWindowCount rounds of GETs download the logs of all of a node's shards, which must fit in the
+	// failover deadline. See journal/segment-directories.md.
+	logWindowCount = 16
 )
 
 // ErrDeclaredDead ends a process that the cluster no longer counts as alive.
@@ -114,7 +114,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
-	config.Storage.CheckpointSpanBytes = streamWindowCount * config.Limits.StreamReadBytes
+	config.Storage.MaxLogBytes = logWindowCount * config.Limits.StreamReadBytes
 	config.Storage.ClusterID = initial.ClusterID
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{

@@ -16,8 +16,6 @@ import (
 type checkpointState struct {
 	// dirtyAt is when the oldest entry after target was applied, and dueAt when it must be written.
 	dirtyAt, dueAt time.Duration
-	// dueBytes is the engine's appendedBytes at which that entry must be written, if it is earlier.
-	dueBytes int64
 	// slotOffset is random. See selectCheckpointAge.
 	slotOffset time.Duration
 	// requestedIndex is the highest argument of RequestCheckpoint.
@@ -50,7 +48,6 @@ func (s *Shard) noteDirty() {
 	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {
 		age := s.selectCheckpointAge()
 		state.dirtyAt, state.dueAt = e.executor.Now(), e.executor.Now()+age
-		state.dueBytes = e.appendedBytes + int64(float64(e.config.CheckpointSpanBytes)*age.Seconds()/e.config.CheckpointAge.Seconds())
 	}
 }
 
@@ -103,7 +100,7 @@ func (s *Shard) maybeScheduleCheckpoint(now time.Duration) {
 	switch {
 	case s.memtableBytes-state.scheduledBytes >= maxShardLogBytes:
 		s.scheduleUrgentCheckpoint(now)
-	case isRequested || now >= state.dueAt || s.engine.appendedBytes >= state.dueBytes || s.engine.isIdle(now):
+	case isRequested || now >= state.dueAt || s.engine.isIdle(now):
 		s.scheduleCheckpoint(now)
 	}
 }

@@ -19,9 +19,9 @@ type Config struct {
 	MemtableLimitBytes int64
 	// CheckpointAge is the longest that an entry stays outside the tables. The default is 10 minutes.
 	CheckpointAge time.Duration
-	// CheckpointSpanBytes is the most that all shards append while an entry stays outside the tables.
-	// A recovery from the node's log stream downloads that much. The default is 4 GiB.
-	CheckpointSpanBytes int64
+	// MaxLogBytes is the size of all memtables above which checkpoints start although memory is free.
+	// It bounds what a recovery from the node's log stream downloads. The default is MemtableLimitBytes.
+	MaxLogBytes int64
 	// ErasureDelay is the longest that a table holds bytes of a deleted account, provided that the
 	// bucket is available. The default is 30 minutes.
 	ErasureDelay time.Duration
@@ -57,7 +57,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.MemtableLimitBytes = cmp.Or(c.MemtableLimitBytes, 256<<20)
 	c.CheckpointAge = cmp.Or(c.CheckpointAge, 10*time.Minute)
-	c.CheckpointSpanBytes = cmp.Or(c.CheckpointSpanBytes, 4<<30)
+	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, c.MemtableLimitBytes)
 	c.ErasureDelay = cmp.Or(c.ErasureDelay, 30*time.Minute)
 	c.IdleDelay = cmp.Or(c.IdleDelay, 30*time.Second)
 	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), c.getErasurePhase()/2)

@@ -50,9 +50,7 @@ type Engine struct {
 	memtableBytes int64
 	// quarantinedBytes of memtableBytes do not count against the limit. See getUsedBytes.
 	quarantinedBytes int64
-	// appendedBytes counts the writes that this node has added to its shards' logs.
-	appendedBytes int64
-	pressure      pressure
+	pressure         pressure
 
 	readState
 	// intervals and the shards' tails, which have tailBytes, serve ReadChanges.

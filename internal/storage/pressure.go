@@ -50,7 +50,8 @@ func (p *pressure) getReserveBytes(limitBytes int64) int64 {
 	return min(max(int64(2*p.bytesPerSecond*p.checkpointDuration.Seconds()), limitBytes/8), limitBytes/4*3)
 }
 
-// relievePressure schedules checkpoints until the memory that none will free leaves the reserve.
+// relievePressure schedules checkpoints until the memory that none will free leaves the reserve, and
+// is within MaxLogBytes.
 //
 // It prefers the highest bytes x age. A shard that writes at rate r is then checkpointed at a
 // frequency proportional to the square root of r, which minimises the PUTs for a given memory.
@@ -58,7 +59,8 @@ func (e *Engine) relievePressure(now time.Duration) {
 	limitBytes := e.config.MemtableLimitBytes
 	excessBytes := e.getUsedBytes() - (limitBytes - e.pressure.getReserveBytes(limitBytes))
 	// When request IDs fill the memory, ever smaller checkpoints would cost PUTs and free nothing.
-	excessBytes = min(excessBytes, e.memtableBytes-e.countQuarantinedBytes()-limitBytes/16)
+	logBytes := e.memtableBytes - e.countQuarantinedBytes()
+	excessBytes = max(min(excessBytes, logBytes-limitBytes/16), logBytes-e.config.MaxLogBytes)
 	if excessBytes <= 0 {
 		return
 	}

@@ -319,22 +319,24 @@ func TestNewOwnerWaitsBeforeItMerges(t *testing.T) {
 	}
 }
 
-func TestQuietShardIsCheckpointedWhenOthersLengthenStream(t *testing.T) {
-	const spanBytes = 1 << 20
-	f := newFixture(t, 1, storage.Config{CheckpointSpanBytes: spanBytes, CheckpointAge: time.Hour, IdleDelay: time.Hour})
+func TestMaxLogBytesCheckpointsOnlyLargeShard(t *testing.T) {
+	const maxLogBytes = 1 << 20
+	f := newFixture(t, 1, storage.Config{MaxLogBytes: maxLogBytes, CheckpointAge: 100 * time.Hour, IdleDelay: time.Hour})
 	f.fill("alice", 0, 1)
 	f.markDurable()
-	busy, index := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(record.Checkpoint) {}), uint64(0)
-	appendToBusy := func(sizeBytes int) {
-		index++
-		busy.AppendWrite(record.Position{Epoch: 1, Index: index}, f.newWrite("bob", newPut("k", make([]byte, sizeBytes))))
+	var end, checkpointed record.Position
+	large := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(checkpoint record.Checkpoint) { checkpointed = checkpoint.Position })
+	appendToLarge := func(sizeBytes int) {
+		end = record.Position{Epoch: 1, Index: end.Index + 1}
+		large.AppendWrite(end, f.newWrite("bob", newPut("k", make([]byte, sizeBytes))))
+		large.SetDurable(end)
 		f.advance(10 * time.Second)
 	}
-	if appendToBusy(spanBytes / 3); len(f.listTables()) != 0 {
-		t.Error("a table was written after a third of the span")
+	if appendToLarge(maxLogBytes * 2 / 3); !checkpointed.IsZero() {
+		t.Error("a checkpoint was written within MaxLogBytes")
 	}
-	if appendToBusy(spanBytes * 2 / 3); len(f.listTables()) != 1 {
-		t.Errorf("%d tables were written after the whole span, expected that of the quiet shard", len(f.listTables()))
+	if appendToLarge(maxLogBytes * 2 / 3); checkpointed != end || len(f.listTables()) != 1 {
+		t.Errorf("the large shard is checkpointed through %v, and there are %d tables; expected %v and 1", checkpointed, len(f.listTables()), end)
 	}
 }
 

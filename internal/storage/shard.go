@@ -144,7 +144,6 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 	request := dedupe.DescribeWrite(position, write, record.HashAccount(write.Account))
 	s.timeUs = max(s.timeUs, s.engine.getTimeUs())
 	entry := record.NewWriteEntry(buffer, position, s.timeUs, write.Encoded)
-	s.engine.appendedBytes += int64(len(entry))
 	s.addWrite(entry, position, &request, write)
 	return entry
 }
