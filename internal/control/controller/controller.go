@@ -61,6 +61,7 @@ type Controller struct {
 	target          targetTracker
 	streams         map[clustermap.Incarnation]*streamCheck
 	streamTrimCount int
+	sweep           streamJob
 	liveness        liveness
 	// loads has each shard's average requests a second.
 	loads []float64

@@ -22,6 +22,8 @@ const (
 	streamCheckInterval = 4 * time.Second
 	// maxStreamTrimCount bounds the trims that run at once.
 	maxStreamTrimCount = 4
+	// sweepInterval separates the listings of all streams, which take a request for 1,000 segments.
+	sweepInterval = 10 * time.Minute
 )
 
 // streamCheck is the state of the log stream of a member that is not up.
@@ -63,9 +65,14 @@ func (c *Controller) forgetStreams() {
 	})
 }
 
-// checkStreams seals and trims the streams of absent members.
+// checkStreams seals and trims the streams of absent members, and sweeps all.
 func (c *Controller) checkStreams() {
 	now := c.executor.Now()
+	if now-c.startedAt >= sweepInterval && c.sweep.isDue(now, sweepInterval) {
+		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
+			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client)
+		}, func(bool) {})
+	}
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		if member.State == clustermap.Up || member.IsCollected {
@@ -92,7 +99,8 @@ func (c *Controller) maybeCheckSeal(member *clustermap.Member, check *streamChec
 		check.sealing = streamJob{endedAt: now}
 		return
 	}
-	c.startStreamJob(member.Incarnation, &check.sealing, func(ctx context.Context, stream logstream.Stream) (bool, error) {
+	c.startStreamJob(&check.sealing, func(ctx context.Context, client bucket.Client) (bool, error) {
+		stream := logstream.Stream{Client: client, ID: member.Incarnation}
 		if member.State != clustermap.Dead {
 			return stream.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
 		}
@@ -120,8 +128,8 @@ func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamChe
 		expiry = logstream.Expiry{}
 	}
 	c.streamTrimCount++
-	c.startStreamJob(member.Incarnation, &check.trimming, func(ctx context.Context, stream logstream.Stream) (bool, error) {
-		return stream.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current, expiry)
+	c.startStreamJob(&check.trimming, func(ctx context.Context, client bucket.Client) (bool, error) {
+		return logstream.Stream{Client: client, ID: member.Incarnation}.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current, expiry)
 	}, func(isCollected bool) {
 		if c.streamTrimCount--; isCollected && !isReferenced {
 			check.StreamState = membership.StreamState{IsSealed: isDead, IsCollected: true}
@@ -130,14 +138,14 @@ func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamChe
 }
 
 // startStreamJob runs work in a task, and then onEnd with its result, which is false after an error.
-func (c *Controller) startStreamJob(member clustermap.Incarnation, job *streamJob, work func(context.Context, logstream.Stream) (bool, error), onEnd func(bool)) {
+func (c *Controller) startStreamJob(job *streamJob, work func(context.Context, bucket.Client) (bool, error), onEnd func(bool)) {
 	job.isRunning = true
 	c.executor.Spawn(func(ctx context.Context) func() {
-		result, err := work(ctx, logstream.Stream{Client: c.config.Bucket.WithMaxAttempts(maxAttemptCount), ID: member})
+		result, err := work(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount))
 		return func() {
 			*job = streamJob{endedAt: c.executor.Now(), err: err}
 			if onEnd(result && err == nil); err != nil {
-				c.config.Logger.Warn("checking a log stream failed", "stream", member, "error", err)
+				c.config.Logger.Warn("checking a log stream failed", "error", err)
 			}
 		}
 	})

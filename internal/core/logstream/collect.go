@@ -9,33 +9,37 @@ import (
 )
 
 // trim stores bound, and deletes the listed objects that it replaces or for which isUnused, unless nil,
-// returns true. A listing has the ones that a late PUT created again. Seals stay. The result is bound
-// with the stored floors and remnants.
+// returns true. The result is bound with the stored floors and remnants.
 func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isUnused func(key string) bool) (lowerBound, error) {
 	bound.merge(lowerBound{remnants: listRemnants(objects)})
 	stored, err := s.raiseBound(ctx, bound)
 	if err != nil {
 		return bound, err
 	}
-	var keys []string
+	stored.sequence = bound.sequence
+	return stored, s.Client.Delete(ctx, stored.listGarbage(objects, isUnused))
+}
+
+// listGarbage returns the keys of the objects that trim deletes. Seals stay.
+func (b *lowerBound) listGarbage(objects []bucket.ObjectInfo, isUnused func(key string) bool) (keys []string) {
 	for _, object := range objects {
 		_, sequence, isSlot := ParseSlotKey(object.Key)
 		if isSlot && IsSeal(int(object.SizeBytes)) {
 			continue
 		}
-		if kept, isRemnant := parseRemnantKey(object.Key); isRemnant && stored.covers(kept) || isSlot && sequence < bound.sequence || isUnused != nil && isUnused(object.Key) {
+		if kept, isRemnant := parseRemnantKey(object.Key); isRemnant && b.covers(kept) || isSlot && sequence < b.sequence || isUnused != nil && isUnused(object.Key) {
 			keys = append(keys, object.Key)
 		}
 	}
-	stored.sequence = bound.sequence
-	return stored, s.Client.Delete(ctx, keys)
+	return keys
 }
 
 // Collect trims the stream of a process that cannot do so itself: as far as m shows checkpoints, and
 // as far as its segments have expired. It reports whether no entry is left. It seals the stream if m says
 // that the process is dead. Any version of the map is safe here, because what a version proves stays true.
 func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (isCollected bool, err error) {
-	found, err := s.open(ctx, m.GetState(s.ID) == clustermap.Dead)
+	isDead := m.GetState(s.ID) == clustermap.Dead
+	found, err := s.open(ctx, isDead)
 	if err != nil {
 		return false, err
 	}
@@ -46,10 +50,14 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 		return false, err
 	}
 	bound, err = s.trim(ctx, objects, bound, func(key string) bool {
-		_, sequence, isSlot := ParseSlotKey(key)
-		return found.isSealed && (isSlot && sequence > found.end || key == GetAnswersKey(s.ID) && !m.IsNeeded(s.ID))
+		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && isDead && !m.IsNeeded(s.ID)
 	})
 	return err == nil && bound.sequence == found.end && len(bound.remnants) == 0, cmp.Or(err, expiryErr)
+}
+
+func (l *layout) isBeyondSeal(key string) bool {
+	_, sequence, isSlot := ParseSlotKey(key)
+	return l.isSealed && isSlot && sequence > l.end
 }
 
 // selectBound returns the highest bound that the checkpoints in m permit.

@@ -54,3 +54,29 @@ func TestSegmentWithoutLowestIndexesMayHoldAnyEntry(t *testing.T) {
 	f.damage(getSlotKey(testStreamID, 0), func([]byte) []byte { return AppendSegment(nil, &Segment{Stream: testStreamID}) })
 	f.expectMayHoldEntries(2, 1, true)
 }
+
+func TestSweepDeletesOnlyLateSegments(t *testing.T) {
+	f := newFixture(t)
+	createLateAndSweep := func(sequences ...Sequence) {
+		t.Helper()
+		for _, sequence := range sequences {
+			if err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, sequence), AppendSegment(nil, &Segment{})); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := Sweep(t.Context(), f.reader.Client); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.flush(0, 1)
+	f.release(0, 1)
+	f.executor.RunTasks()
+	// Slot 3 becomes part of the stream if the writer fills slot 2.
+	createLateAndSweep(0, 3)
+	f.expectSlots(1, 3)
+
+	f.release(1, 1)
+	f.sealCleanly()
+	createLateAndSweep(1)
+	f.expectSlots(2)
+}

@@ -37,21 +37,17 @@ type Summary struct {
 // Verify reads the flushed segments and the remnants of every stream, or those that onlyShard needs unless it is nil.
 // It changes nothing. An error means that the bucket could not be read.
 func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID) (Report, error) {
-	objects, err := client.List(ctx, KeyPrefix)
+	streams, err := listStreams(ctx, client)
 	if err != nil {
 		return Report{}, err
 	}
-	var streams []clustermap.Incarnation
-	for _, object := range objects {
-		if stream, _, ok := parseKey(object.Key); ok {
-			streams = append(streams, stream)
-		}
+	report := Report{Streams: make([]Summary, len(streams))}
+	for _, stream := range streams {
+		report.ObjectCount += len(stream.objects)
 	}
-	streams = slices.Compact(streams)
-	report := Report{ObjectCount: len(objects), Streams: make([]Summary, len(streams))}
 	results, window := make([][]error, len(streams)), &Window{LimitBytes: verifyBufferBytes}
 	err = client.Runtime.RunParallel(ctx, len(streams), verifyStreamCount, func(ctx context.Context, index int) error {
-		report.Streams[index], results[index] = Stream{client, streams[index]}.verify(ctx, onlyShard, window)
+		report.Streams[index], results[index] = streams[index].verify(ctx, onlyShard, window)
 		return nil
 	})
 	for _, result := range slices.Concat(results...) {

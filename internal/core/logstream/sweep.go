@@ -1,0 +1,64 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// listedStream is the part of a listing that belongs to one stream.
+type listedStream struct {
+	Stream
+	objects []bucket.ObjectInfo
+}
+
+func listStreams(ctx context.Context, client bucket.Client) (streams []listedStream, err error) {
+	objects, err := client.List(ctx, KeyPrefix)
+	var lastID clustermap.Incarnation
+	for _, object := range objects {
+		id, _, isInStream := parseKey(object.Key)
+		if !isInStream {
+			continue
+		}
+		if len(streams) == 0 || id != lastID {
+			streams, lastID = append(streams, listedStream{Stream: Stream{client, id}}), id
+		}
+		last := &streams[len(streams)-1]
+		last.objects = append(last.objects, object)
+	}
+	return streams, err
+}
+
+// Sweep deletes, from all streams, what late PUTs have stored after the last trim: for example those of
+// a paused process whose stream was collected meanwhile. It changes no bound and seals nothing.
+func Sweep(ctx context.Context, client bucket.Client) error {
+	streams, err := listStreams(ctx, client)
+	for _, stream := range streams {
+		err = errors.Join(err, stream.sweep(ctx))
+	}
+	return err
+}
+
+func (s *listedStream) sweep(ctx context.Context) error {
+	boundKey := getBoundKey(s.ID)
+	if !slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key != boundKey && !IsSeal(int(object.SizeBytes)) }) {
+		return nil
+	}
+	bound, _, err := s.readBound(ctx)
+	if err != nil {
+		return err
+	}
+	// Nothing is ever read beyond a seal that is not void.
+	found := layout{end: bound.sequence}
+	if slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool {
+		return IsSeal(int(object.SizeBytes)) && object.Key == getSlotKey(s.ID, found.end)
+	}) {
+		if err := s.readSeal(ctx, &found); err != nil {
+			return err
+		}
+	}
+	return s.Client.Delete(ctx, bound.listGarbage(s.objects, found.isBeyondSeal))
+}
