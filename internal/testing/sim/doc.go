@@ -45,9 +45,7 @@
 //     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
 //     stream are read from the bucket alone.
 //
-// P5 means that each shard acknowledges a new write within 15 s. A shard whose replicas all ended
-// together gets 30 s if the seed has both a 500 ms bucket and a download window under 20 KB, which is
-// far below a real node's.
+// P5 means that each shard acknowledges a new write within 15 s.
 //
 // # Faults
 //
