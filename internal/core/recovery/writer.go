@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -20,6 +21,8 @@ type AnswerWriter struct {
 	etag           string
 	checkedMap     *clustermap.Map
 	isBusy         bool
+	// retryAt, unless 0, is when to repeat a deletion that has failed.
+	retryAt time.Duration
 }
 
 // NewAnswerWriter returns the AnswerWriter of m's process. flush reports whether it has started to
@@ -33,6 +36,9 @@ func (m *Manager) NewAnswerWriter(flush func(shards []record.ShardID, onFlushed 
 func (w *AnswerWriter) Tick() {
 	current, self := w.manager.current, w.manager.config.Self
 	isDown := current.GetState(self) == clustermap.Down
+	if w.retryAt != 0 && w.manager.config.Executor.Now() >= w.retryAt {
+		w.retryAt, w.checkedMap = 0, nil
+	}
 	if w.isBusy || w.checkedMap == current || !isDown && w.etag == "" {
 		return
 	}
@@ -52,13 +58,12 @@ func (w *AnswerWriter) Tick() {
 			return
 		}
 	case !isNeeded && w.etag != "":
-		w.isBusy = true
-		w.store(nil)
+		w.deleteAnswers()
 	}
 	w.checkedMap = current
 }
 
-// store replaces the object with answers, or deletes it if there are none.
+// store replaces the object with answers.
 func (w *AnswerWriter) store(answers []StoredAnswer) {
 	config, etag := &w.manager.config, w.etag
 	config.Executor.Spawn(func(ctx context.Context) func() {
@@ -78,15 +83,27 @@ func (w *AnswerWriter) store(answers []StoredAnswer) {
 	})
 }
 
+// deleteAnswers bounds its attempts, because a bucket that denies deletes must not block later answers.
+func (w *AnswerWriter) deleteAnswers() {
+	config := &w.manager.config
+	w.isBusy = true
+	clear(w.answeredEpochs)
+	config.Executor.Spawn(func(ctx context.Context) func() {
+		keys := []string{logstream.GetAnswersKey(config.Self)}
+		err := config.Bucket.WithMaxAttempts(bucket.JobAttemptCount).Delete(bucket.WithPriority(ctx, bucket.PriorityRecovery), keys)
+		return func() {
+			if w.isBusy = false; err != nil {
+				config.Logger.Warn("deleting stored answers failed", "error", err)
+				w.retryAt = config.Executor.Now() + bucket.RepairCheckInterval
+				return
+			}
+			w.etag = ""
+		}
+	})
+}
+
 func replaceAnswers(ctx context.Context, config *Config, answers []StoredAnswer, etag string) (string, error) {
 	key := logstream.GetAnswersKey(config.Self)
-	if len(answers) == 0 {
-		// A bucket that denies deletes must not block later answers. The stream's collection deletes what is left.
-		if err := config.Bucket.WithMaxAttempts(bucket.JobAttemptCount).Delete(ctx, []string{key}); err != nil {
-			config.Logger.Warn("deleting stored answers failed", "error", err)
-		}
-		return "", nil
-	}
 	for data := EncodeAnswers(config.Self, answers); ; {
 		next, err := config.Bucket.Swap(ctx, key, data, etag)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)

@@ -73,3 +73,14 @@ func TestScenarioStoredAnswerOutlivesFailedRecovery(t *testing.T) {
 		s.requireNoLoss()
 	})
 }
+
+func TestScenarioFailedDeletionOfAnswersIsRetried(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		deletions := s.matchRequests(Drop, func(request *BucketRequest) bool { return request.Method == MethodDelete })
+		s.isolateAndAwaitAnswers(s.owner, s.first, s.second)
+		s.RunFor(2 * FailoverDeadline)
+		s.require(s.hasStoredAnswers(s.first), "the answers to stay while deletions fail")
+		deletions.Remove()
+		s.waitUntil("the deletion of the answers", func() bool { return !s.hasStoredAnswers(s.first) })
+	})
+}
