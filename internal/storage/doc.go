@@ -12,8 +12,8 @@
 // # Jobs
 //
 //   - Checkpoint: under memory pressure; at 48 MiB of memtables; when a follower cannot
-//     fill its gap; at half to all of --checkpoint-age, or of the node's stream span, whichever comes
-//     first; after 30 s without a write on the node.
+//     fill its gap; at half to all of --checkpoint-age; when all memtables together exceed
+//     Config.MaxLogBytes; after 30 s without a write on the node.
 //   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. Runs
 //     before and after the heads are merged apart.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.

@@ -14,10 +14,10 @@
 //   - Failed: has met a missing, damaged or outdated object, and tries again every 2 s. Requests: are
 //     refused with the cause.
 //
-// Recoveries share the memory that memtables, followers' unflushed entries and the segments in flight
-// leave. A log's size is known only once it has been read, so a recovery that runs out drops what it
-// has, and queues for the size that it measured. After --memory-limit is lowered, a stream may
-// therefore be downloaded several times. A single shard's log is always loaded whole, even if it alone
+// Recoveries share the memory that memtables, followers' unflushed entries and the downloads in flight
+// leave. One that runs out drops what it has, and queues for the size that it measured. A stream's
+// directories give that size before the download; a stream of format version 1 may be downloaded
+// several times after --memory-limit is lowered. A single shard's log is always loaded whole, even if it alone
 // exceeds that memory. Checkpoints keep it to about 48 MiB. A follower accepts the unflushed entries
 // that a new owner has inherited even beyond its own buffer, because nothing can drain before the new
 // epoch commits.

@@ -25,7 +25,7 @@ type Config struct {
 	Peers  *peer.Table
 	// ReadCheckpoint is storage.Engine.ReadCheckpoint.
 	ReadCheckpoint func(context.Context, storage.Evidence) (record.Checkpoint, error)
-	// StreamReadBytes bounds the segments that recoveries download at once.
+	// StreamReadBytes bounds what recoveries download from streams at once.
 	StreamReadBytes int64
 	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will
 	// rise once the logs that were already recovered are checkpointed.

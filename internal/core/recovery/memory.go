@@ -2,8 +2,8 @@ package recovery
 
 import "sync"
 
-// memoryPool bounds the entries that recoveries load. The size of a log is unknown until it has been
-// read, so a recovery first takes memory entry by entry. If the pool runs out, the recovery drops
+// memoryPool bounds the entries that recoveries load. No single source knows the size of a log,
+// so a recovery first takes memory for each fetch and stream. If the pool runs out, the recovery drops
 // what it has, and waits until it can reserve the size that it has now measured.
 //
 // The tasks that read streams take memory too, so mutex guards the pool and all its claims.
