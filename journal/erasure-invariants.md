@@ -25,5 +25,30 @@ With a restart every 15 s, 32 of 32 deletions were still pending after 102 s at 
 ## Moves postponed erasure from the log
 
 On 60 machines under faults, with a `--checkpoint-age` of 90 s, erasure took up to 382 s. Each new owner restarted the checkpoint's age, and
-one old entry of any shard keeps a segment. The age now counts from the commit time. A dead process's stream is still collected only as a whole,
-which can add one more `--checkpoint-age`.
+one old entry of any shard keeps a segment. The age now counts from the commit time.
+
+## One shard kept the others' bytes
+
+Erasure still took 296 s. A stopped process's stream was deleted only once its newest entry was checkpointed, which doubles the time of its oldest. And a shard that waits, or
+has lost its manifest, kept every later segment of the stream without a bound.
+
+| Option | Verdict |
+|---|---|
+| Checkpoint every shard soon after one of its replicas stops | about 400 PUTs for each restart, just when the cluster is busy; no help for a shard that waits |
+| Trim a stopped stream by prefix, as far as the map shows checkpoints | built, but not enough. The map has only epochs, and the last segment misses the checkpoints of the last second, which are those of the oldest entries |
+| Owners report their checkpoints to the controller | closes that gap, but is no help for a shard that waits |
+| Overwrite segments without their checkpointed runs | a PUT for each segment, and P4 relies on their never changing |
+| Segments expire. The trim reads the manifests of the shards in its way, and copies what those lack to an object for each shard | chosen: one rule for moves, stops, damage and missed checkpoints, and no request while checkpoints are on time |
+
+A cut-off writer and the controller can trim one stream at once. Their bounds merge: the higher sequence, the higher floors, and all remnants that no floor covers.
+A remnant's key has its digest and its end, so two trims cannot conflict, and a listing suffices to delete one that no bound names.
+
+Three traps, all found by reading:
+
+- A floor can end an abandoned branch of the log, with a higher index than the entries that replace it. The first draft skipped runs by the floor's index, and would have lost them while the manifest was damaged.
+- After a long stop of the cluster every segment has expired, and the controller would copy all logs beside their recoveries. It waits one margin after its own start.
+- A lost bound used to cost only floors. It could now hide entries, so readers also take the remnants from the listing.
+
+The simulator's erasure check found two more leaks: a PUT that lands after its stream's last trim, and stored answers whose deletion had failed. The controller now sweeps all streams every 10 minutes, and the deletion is retried.
+
+Segments of format version 1 and those of a restore have no time, and do not expire. A damaged segment is not passed either, since putting it back must still repair its shards.

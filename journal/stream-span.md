@@ -1,5 +1,7 @@
 # The stream span
 
+[Directories in segments](segment-directories.md) have since replaced the span.
+
 Backfill was meant to make the span unnecessary: a new follower fetches the whole log, so no successor downloads a stream. It did not. At their steady length, the
 logs did not fit in the followers' free memory ([recovery](recovery.md)), and when three replicas died 2 s apart, the last death once took 17.3 s.
 

@@ -1,0 +1,52 @@
+# Directories in segments
+
+## Problem
+
+A recovery that needed a dead process's stream downloaded whole segments through a window of bytes. Where a segment was as large as the window, the GETs
+were serial. In seed 94983 one node needed 5 of 16 shards from three streams and made 50 GETs in a row, at 0.28 s each. After 13 s the shard moved,
+and its next owner started again. The simulator's bound for such seeds had been raised from 15 to 30 s.
+
+Of the five seeds on record, only that one still failed on the commit that recorded them. So we ran the 1 in 18 of seeds 1 to 100,000 that have a 500 ms bucket and a window of at most
+3,000 bytes, and timed each recovery of a shard whose replicas had all ended.
+
+## Design
+
+A first guess was that ranged GETs alone would do. The arithmetic says otherwise. At 1,000 writes/s a node's segment has about 1 MB, and a window of 64 MiB with 128 GETs makes a request cost as much as
+512 KiB. A cold start of 60 nodes reads 36,000 segments, which is 6.5 s of the bucket's 5,500 GETs a second. So the index must cost almost no request.
+
+| Where the index is | Extra GETs for 600 segments | Extra bytes in a segment of 68 runs |
+|---|---|---|
+| Each segment has its own | 600 | 0.6 KB |
+| Each segment has the whole stream's | 0 | 360 KB |
+| Each has those of its group of 16 so far. Chosen | 37, in one round | 5 KB on average |
+
+- Each run has its own checksum, mixed with its stream, sequence and shard, since a range of a foreign object would otherwise pass.
+- Runs share a GET across gaps of up to 1/128 of the window, and up to 1/16 of it in all.
+- The sizes are known first, so a recovery reserves its memory before the download, and a shard that does not fit is not downloaded.
+- A run larger than 1/16 of the window counts as 1/16, because its memory is reserved. So 16 GETs always run at once.
+- The rounds of 8, 64 and 512 segments for a log's tail are gone, and with them the second attempt that read whole streams.
+- The last header is read while the seal is written or checked.
+
+## Results
+
+| Code | Restores | p50, p99, p99.9 | Longest |
+|---|---|---|---|
+| Whole segments, with a span of 6 windows | 7,681 | 5.4, 8.6, 12.1 s | three over 15 s |
+| Directories, with the span | 7,560 | 5.3, 7.5, 8.9 s | 11.3 s |
+| Also: a collected group is skipped, and the logs are limited to 16 windows instead | 7,547 | 5.3, 7.5, 8.9 s | 10.1 s |
+| No limit at all; the first half of the seeds | 3,606 | 5.3, 7.4, 8.3 s | 9.0 s |
+
+The parts of the second row were not timed apart. Its 11.3 s was a mistake of ours: a group whose header had just [expired](erasure-invariants.md) had no directories, so its
+segments were asked for whole, one at a time.
+
+## The span goes, and a limit on the logs stays
+
+The [stream span](stream-span.md) checkpointed every shard once its node had written 6 windows, because a quiet shard's recovery paid for its neighbours' bytes. It no longer does, so the span
+is deleted, with the 7 to 16 PUTs a second that it was calculated to cost.
+
+The simulator needs no limit, but it has no bandwidth. A real node downloads about a window in 0.3 s, and with 4 processors and 11.8 GiB its memtables can hold 38 windows, which is 11 s. So memory pressure
+also starts at 16 windows. That is 1 GiB on such a node, whose logs average 0.3 GB at 60,000 writes/s on 60 nodes, and 1 GB if the spike lasts ten minutes.
+
+## Not built
+
+Ordering a segment's runs by replica set would make one successor's runs adjacent. It gains nothing when substitutes are spread.
