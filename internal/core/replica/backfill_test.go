@@ -132,3 +132,18 @@ func TestLearnerFlushesOnlyEntriesOfEarlierEpochs(t *testing.T) {
 	f.beginEpoch(processes{2, 1, 3}, processes{})
 	expectFlushedIndex(3)
 }
+
+func TestEmptyLearnerStartsAtDurablePoint(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.acknowledge(2)
+	f.advance(f.host.Stream.GetOwnerDelay())
+	f.executor.RunTasks()
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.setLearners(processes{4})
+	probe := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil)
+	f.receive(4, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: probe.Round})
+	if run := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil).Run; run.Previous != at(1, 1) || run.End() != at(1, 2) {
+		t.Errorf("the learner got the entries in (%v, %v], expected only the unflushed one", run.Previous, run.End())
+	}
+}

@@ -120,7 +120,9 @@ func countWireBytes(log *shardlog.Log, run record.Run) uint64 {
 func (r *recipient) sendAppend() {
 	o := r.owner
 	r.sentIndex = max(r.sentIndex, o.checkpoint.Position.Index)
-	if r.sentIndex < o.durable.Index && o.log.CountBytes(r.sentIndex, o.durable.Index) > max(o.host.Limits.MaxResendBytes, o.host.Limits.BackfillBytes) {
+	// Hundreds of learners start at once, so even their short logs would fill the links. Backfill is paced.
+	isEmptyLearner := r.slot >= firstLearnerSlot && r.sentIndex == o.checkpoint.Position.Index
+	if r.sentIndex < o.durable.Index && (isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > max(o.host.Limits.MaxResendBytes, o.host.Limits.BackfillBytes)) {
 		r.sentIndex = o.durable.Index
 	}
 	message := protocol.Append{Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint, Run: r.takeRun(&o.host.Stats.AppendBytes)}
