@@ -147,3 +147,16 @@ func TestEmptyLearnerStartsAtDurablePoint(t *testing.T) {
 		t.Errorf("the learner got the entries in (%v, %v], expected only the unflushed one", run.Previous, run.End())
 	}
 }
+
+func TestStoppedLearnerStaysFlushedInNextEpoch(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.setLearners(processes{1})
+	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.host.Stop()
+	f.advance(promptFlushDelay)
+	f.executor.RunTasks()
+	wasFlushed := f.host.IsFlushed()
+	if f.beginEpoch(processes{2, 1, 3}, processes{}); !wasFlushed || !f.host.IsFlushed() {
+		t.Errorf("IsFlushed went from %v to %v, expected true throughout", wasFlushed, f.host.IsFlushed())
+	}
+}

@@ -63,11 +63,20 @@ func (s *shard) getFlushEndIndex() uint64 {
 	return s.submittedIndex + uint64(sort.Search(len(entries), func(offset int) bool { return entries[offset].Position().Epoch == s.config.Epoch }))
 }
 
-func (s *shard) hasUnsubmitted() bool { return s.submittedIndex < s.getFlushEndIndex() }
+// getEndIndex covers the whole log once the process stops, since a new epoch could make the rest due after
+// the seal. The controller trims a sealed stream.
+func (f *flusher) getEndIndex(s *shard) uint64 {
+	if f.isStopped {
+		return s.log.End().Index
+	}
+	return s.getFlushEndIndex()
+}
+
+func (f *flusher) hasUnsubmitted(s *shard) bool { return s.submittedIndex < f.getEndIndex(s) }
 
 // getUnsubmittedAge returns the age of the oldest entry that no segment of this process holds, or 0.
 func (f *flusher) getUnsubmittedAge(s *shard) time.Duration {
-	if !s.hasUnsubmitted() {
+	if !f.hasUnsubmitted(s) {
 		return 0
 	}
 	return f.Executor.Now() - s.log.GetArrival(s.submittedIndex+1)
@@ -92,7 +101,7 @@ func (f *flusher) visitShards(shards []*shard) {
 			if index := max(s.owner.flushedIndex, s.durable.Index); index < s.log.End().Index {
 				f.ages.unflushed = max(f.ages.unflushed, f.Executor.Now()-s.log.GetArrival(index+1))
 			}
-		} else if s.hasUnsubmitted() && f.mustFlushAsFollower(s, 0) {
+		} else if f.hasUnsubmitted(s) && f.mustFlushAsFollower(s, 0) {
 			f.ages.lookahead = followerLookahead
 		}
 	}
@@ -131,7 +140,7 @@ func (f *flusher) flushAll(onFlushed func()) bool {
 }
 
 func (f *flusher) isFlushed() bool {
-	return f.Stream.IsIdle() && !slices.ContainsFunc(f.held, (*shard).hasUnsubmitted)
+	return f.Stream.IsIdle() && !slices.ContainsFunc(f.held, f.hasUnsubmitted)
 }
 
 // submitSegment flushes the new entries of all owned shards, committed or not, and of the
@@ -153,10 +162,10 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		shards = f.held
 	}
 	for _, s := range shards {
-		if !s.hasUnsubmitted() || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
+		if !f.hasUnsubmitted(s) || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
 			continue
 		}
-		endIndex := s.getFlushEndIndex()
+		endIndex := f.getEndIndex(s)
 		s.log.ShareEntries()
 		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.GetRun(s.submittedIndex, endIndex)})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
