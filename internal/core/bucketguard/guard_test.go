@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
@@ -107,6 +108,10 @@ func TestMapFaultStopsAllChangesButFlushesUntilMapIsRestored(t *testing.T) {
 			f.replaceMap(damage(f.current.Clone()))
 			if err := store.Delete(ctx, []string{"table"}); err == nil || len(f.listKeys("table")) == 0 {
 				t.Fatalf("a deletion before the first check returned %v", err)
+			}
+			stream := logstream.Stream{Client: bucket.Client{Store: store, Runtime: &f.executor, MaxAttempts: 1}, ID: 2}
+			if _, err := stream.Read(ctx, &logstream.Request{ShouldSeal: true}); err == nil || len(f.listKeys(logstream.KeyPrefix)) > 0 {
+				t.Fatalf("sealing an empty stream before the first check returned %v", err)
 			}
 			f.advance(checkInterval)
 			failures := f.guard.ListFailures()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -30,23 +31,34 @@ func (s guardedStore) Get(ctx context.Context, key string, byteRange bucket.Rang
 // Put lets flushes pass: their writes are acknowledged, and no other process uses their keys.
 func (s guardedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	s.guard.RequestCheck()
-	if fault := s.guard.GetMapFault(); fault != nil && bucket.GetPriority(ctx) != bucket.PriorityFlush {
+	switch fault := s.guard.GetMapFault(); {
+	case bucket.GetPriority(ctx) == bucket.PriorityFlush:
+	case fault != nil:
 		return "", newTransientError(fault)
+	case logstream.IsSealOfEmptyStream(key, len(data)):
+		// Every stream of an emptied bucket looks empty, and the seal would hide its restored segments.
+		if err := s.checkMap(ctx); err != nil {
+			return "", err
+		}
 	}
 	return s.Store.Put(ctx, key, data, expectedETag)
 }
 
-// Delete checks the map itself, because a deletion between a fault and the next check cannot be undone.
 func (s guardedStore) Delete(ctx context.Context, keys []string) error {
 	s.guard.RequestCheck()
+	if err := s.checkMap(ctx); err != nil {
+		return err
+	}
+	return s.Store.Delete(ctx, keys)
+}
+
+// checkMap precedes the requests that could not be undone if they fell between a fault and the next check.
+func (s guardedStore) checkMap(ctx context.Context) error {
 	err := clustermap.Check(ctx, s.guard.client.WithMaxAttempts(1), s.guard.current.Load().Map)
 	if fault, ok := errors.AsType[*record.Error](err); ok {
 		return newTransientError(fault)
 	}
-	if err != nil {
-		return err
-	}
-	return s.Store.Delete(ctx, keys)
+	return err
 }
 
 // newTransientError drops the code of fault, which callers would take for a result about their own object.

@@ -23,6 +23,12 @@ func (s Stream) encodeSeal(isClean bool) []byte {
 // IsSeal reports whether a slot of the given size holds a seal rather than a segment.
 func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes || sizeBytes == version1SealBytes }
 
+// IsSealOfEmptyStream reports whether an object is a seal in the first slot of a stream.
+func IsSealOfEmptyStream(key string, sizeBytes int) bool {
+	_, sequence, isSlot := ParseSlotKey(key)
+	return isSlot && sequence == 0 && IsSeal(sizeBytes)
+}
+
 func (s Stream) decodeSeal(data []byte) (isClean bool, err error) {
 	payload, version, err := sealFormat.OpenAnyVersion(data)
 	if err != nil {

@@ -128,6 +128,9 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 			lastListed = sequence
 		}
 	}
+	if found.isSealed && lastSeal > found.end {
+		return found, record.NewCorruptionError(getSlotKey(s.ID, found.end), fmt.Errorf("it is a seal, but the seal %s shows that it was a segment", getSlotKey(s.ID, lastSeal)))
+	}
 	if found.isSealed {
 		return found, nil
 	}
@@ -179,11 +182,23 @@ func (s Stream) seal(ctx context.Context, found *layout) error {
 			return err
 		case isConflict && !IsSeal(len(conflict.Current.Data)):
 			found.addSegment(int64(len(conflict.Current.Data)))
-		default:
+		case isConflict:
 			return s.readSeal(ctx, found)
+		default:
+			found.isSealed = true
+			return s.checkUncollected(ctx, found.end)
 		}
 	}
 	return nil
+}
+
+// checkUncollected returns errCollected if the stored bound is above sequence.
+func (s Stream) checkUncollected(ctx context.Context, sequence Sequence) error {
+	bound, _, err := s.readBound(ctx)
+	if err == nil && sequence < bound.sequence {
+		return errCollected
+	}
+	return err
 }
 
 // open finds the stream's prefix, sealing it first if shouldSeal, and reads its extents.

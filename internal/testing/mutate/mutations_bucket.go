@@ -10,7 +10,7 @@ var streamMutations = []mutation{
 	replace("flush_counts_past_gap", writerFile, "segment.isStored = true", "segment.isStored = true\nsegment.onFlushed()\nsegment.onFlushed = func() {}"),
 	replace("writer_ignores_seal", writerFile, "err = ErrSealed", "err = nil"),
 	replace("seal_after_highest", streamFile, "case sequence == found.end:", "case sequence >= found.end:\nfound.end = sequence"),
-	replace("seal_without_bound_recheck", streamFile, "return s.readSeal(ctx, found)", "found.isSealed = true"),
+	replace("seal_without_bound_recheck", streamFile, "return s.checkUncollected(ctx, found.end)", ""),
 	replace("void_seal_accepted", streamFile, "if err == nil && len(object.Data) > sealBytes {", "if err == nil {"),
 	disable("seal_deleted", collectFile, "IsSeal(int(object.SizeBytes))").andReplace(collectFile, "sequence > l.end", "sequence >= l.end"),
 	replace("delete_without_bound", "core/logstream/bound.go", "next.isEqual(&current)", "true"),
