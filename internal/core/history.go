@@ -26,6 +26,8 @@ var errErasurePending = errors.New("a stream may hold entries of the deleted acc
 type history struct {
 	*changefeed.Feed
 	erasureCheckCount int
+	// wasDown says that the controller may have stored remnants in this process's stream.
+	wasDown bool
 }
 
 func (c *Core) newHistory() history {
@@ -69,27 +71,38 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	switch erasedIndex, isOwner := c.host.GetErasedIndex(shard); {
 	case c.stream.HoldsEntries(shard, deletionIndex):
 		reply(record.ErasurePending)
-	case !isOwner:
+	case !isOwner && !c.history.wasDown:
 		reply(record.ErasedFromStream)
-	case erasedIndex < deletionIndex || c.history.erasureCheckCount == maxErasureCheckCount:
+	case isOwner && erasedIndex < deletionIndex || c.history.erasureCheckCount == maxErasureCheckCount:
 		reply(record.ErasurePending)
 	default:
-		c.checkStoppedStreams(shard, deletionIndex, reply)
+		c.checkStoredStreams(shard, deletionIndex, isOwner, reply)
 	}
 }
 
-// checkStoppedStreams looks at the streams of the processes that a client cannot ask.
-func (c *Core) checkStoppedStreams(shard record.ShardID, deletionIndex uint64, reply func(record.ErasureState)) {
+// checkStoredStreams looks in the bucket at the streams that no running process knows completely: this
+// one's if it was down and, as the owner, those of the processes that a client cannot ask.
+func (c *Core) checkStoredStreams(shard record.ShardID, deletionIndex uint64, isOwner bool, reply func(record.ErasureState)) {
 	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
-		return member.State == clustermap.Up || member.IsCollected
+		if member.Incarnation == c.self {
+			return !c.history.wasDown
+		}
+		return !isOwner || member.State == clustermap.Up || member.IsCollected
 	})
 	client := c.bucket.WithMaxAttempts(1)
 	c.history.erasureCheckCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		state := record.ErasedByOwner
+		state := record.ErasedFromStream
+		if isOwner {
+			state = record.ErasedByOwner
+		}
 		if client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
 			stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
-			if mayHold, err := stream.MayHoldEntries(ctx, shard, deletionIndex); !mayHold {
+			check := stream.MayHoldEntries
+			if stream.ID == c.self {
+				check = stream.MayHoldRemnant
+			}
+			if mayHold, err := check(ctx, shard, deletionIndex); !mayHold {
 				return err
 			}
 			return errErasurePending

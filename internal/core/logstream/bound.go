@@ -138,19 +138,19 @@ func (s Stream) readBound(ctx context.Context) (bound lowerBound, etag string, e
 	return bound, object.ETag, nil
 }
 
-// raiseBound merges bound into the stored one, and returns the result. It must precede every
+// raiseBound merges bound into the stored one, and returns that before and after. It must precede every
 // deletion, because a reader relies on it to tell a deleted object from a free slot or a lost one.
-func (s Stream) raiseBound(ctx context.Context, bound lowerBound) (lowerBound, error) {
+func (s Stream) raiseBound(ctx context.Context, bound lowerBound) (before, after lowerBound, err error) {
 	for {
 		current, etag, err := s.readBound(ctx)
 		var next lowerBound
 		next.merge(current)
 		if next.merge(bound); err != nil || next.isEqual(&current) {
-			return next, err
+			return current, next, err
 		}
 		_, err = s.Client.Swap(ctx, getBoundKey(s.ID), s.encodeBound(next), etag)
 		if _, isConflict := errors.AsType[*bucket.ConflictError](err); !isConflict {
-			return next, err
+			return current, next, err
 		}
 	}
 }

@@ -3,6 +3,7 @@ package logstream
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -12,9 +13,15 @@ import (
 // returns true. The result is bound with the stored floors and remnants.
 func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isUnused func(key string) bool) (lowerBound, error) {
 	bound.merge(lowerBound{remnants: listRemnants(objects)})
-	stored, err := s.raiseBound(ctx, bound)
+	previous, stored, err := s.raiseBound(ctx, bound)
 	if err != nil {
 		return bound, err
+	}
+	// Another trim may have added remnants since the listing.
+	for _, kept := range previous.remnants {
+		if key := kept.getKey(s.ID); stored.covers(kept) && !slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool { return object.Key == key }) {
+			objects = append(objects, bucket.ObjectInfo{Key: key})
+		}
 	}
 	stored.sequence = bound.sequence
 	return stored, s.Client.Delete(ctx, stored.listGarbage(objects, isUnused))

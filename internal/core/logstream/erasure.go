@@ -7,6 +7,12 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// MayHoldRemnant is MayHoldEntries for the remnants alone.
+func (s Stream) MayHoldRemnant(ctx context.Context, shard record.ShardID, throughIndex uint64) (bool, error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID)+remnantPrefix)
+	return err != nil || holdsRemnant(listRemnants(objects), shard, throughIndex), err
+}
+
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.
 func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, throughIndex uint64) (bool, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))

@@ -163,3 +163,13 @@ func TestReadSkipsGroupsThatExpireMeanwhile(t *testing.T) {
 		t.Errorf("got %d runs in %d GETs, expected %d in fewer than %d", len(log.Runs), getCount, f.flushed[0], groupSegmentCount)
 	}
 }
+
+func TestTrimDeletesRemnantsOfConcurrentTrim(t *testing.T) {
+	f := newExpiringFixture(t)
+	objects, _ := f.store.List(t.Context(), KeyPrefix)
+	f.trimAsController(time.Hour)
+	bound := lowerBound{sequence: 2, floors: Floors{Positions: map[record.ShardID]record.Position{0: newPosition(2)}}}
+	if stored, err := f.reader.trim(t.Context(), objects, bound, nil); err != nil || len(stored.remnants) != 1 || len(f.listRemnantKeys()) != 1 {
+		t.Errorf("trim = %+v, %v, and left %v; expected only the remnant of shard 2", stored, err, f.listRemnantKeys())
+	}
+}
