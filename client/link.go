@@ -26,7 +26,7 @@ type link struct {
 	httpURL atomic.Pointer[string]
 	budget  retryBudget
 	polled  polledSlot
-	// getNow is the clock of deferred calls, which tests replace.
+	// getNow is the clock of the windows, which tests replace.
 	getNow func() time.Time
 	// These are prepared, so that a refusal costs less than a call.
 	errOverloaded, errMemoryFull *Error
@@ -157,10 +157,18 @@ func (l *link) watchDeadline(deadline time.Time) {
 func (l *link) hold(k *call) {
 	l.watchDeadline(k.deadline)
 	if l.silentSince.IsZero() && !k.isLongPoll {
-		l.silentSince = time.Now()
+		l.silentSince = l.getNow()
+		// The monitor does not inspect an idle link.
+		l.updateWindows(l.silentSince, false)
 		l.client.wakeMonitor()
 	}
 	l.calls.append(k)
+}
+
+func (l *link) updateWindows(now time.Time, isSilent bool) {
+	for index := range l.calls.windows {
+		l.calls.windows[index].update(now, isSilent)
+	}
 }
 
 // extract removes and returns the calls that match. A late reply to any of them is ignored.

@@ -56,12 +56,10 @@ func (l *link) inspect(now time.Time) bool {
 		return false
 	}
 	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.owedCount > 0, !now.Before(l.earliestDeadline)
-	if silence > probeDelay {
+	if silence > probeDelay && !l.calls.windows[0].isCongested() && !l.calls.windows[1].isCongested() {
 		l.backlogTime = now
 	}
-	for index := range l.calls.windows {
-		l.calls.windows[index].update(now, silence > unresponsiveDelay)
-	}
+	l.updateWindows(now, silence > unresponsiveDelay)
 	switch uploadTime := time.Duration(l.largestBatchBytes) * time.Second / minUploadBytesPerSecond; {
 	case l.disconnect == nil:
 	case silence > silenceTimeout+uploadTime:

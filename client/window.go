@@ -16,6 +16,9 @@ const (
 	minWindowCount = 16
 	// congestionDelay lets a burst through, and is long enough to tell a slow node from a silent one.
 	congestionDelay = unresponsiveDelay + windowInterval
+	// Each full interval adds to a window's full time, up to maxFullTime, and any other takes half as much off.
+	// One pause of an overloaded node thus does not admit another burst.
+	maxFullTime = 2 * congestionDelay
 	// One in timingSampleInterval calls of a full window asks its node for that time.
 	timingSampleInterval = 8
 	// The backlog of a failover is finite. For backlogDrainTime after its last call, deferred calls go
@@ -46,9 +49,8 @@ type window struct {
 	// heldTime sums what timedCount calls of this interval have waited for followers and the bucket.
 	heldTime   time.Duration
 	timedCount int
-	// The window has been full in every interval from fullSince, which is zero if it was not in the last one.
-	fullSince            time.Time
-	wasFull, isCongested bool
+	fullTime   time.Duration
+	wasFull    bool
 }
 
 // share counts one of its accounts apart, so that a flooding account cannot get the others refused. That
@@ -92,12 +94,14 @@ func (w *window) hasRoom(r *request) bool {
 func (w *window) admit(r *request) bool {
 	hasRoom := w.hasRoom(r)
 	w.wasFull = w.wasFull || !hasRoom
-	return hasRoom || !w.isCongested
+	return hasRoom || !w.isCongested()
 }
+
+func (w *window) isCongested() bool { return w.fullTime >= congestionDelay }
 
 // needsTiming reports whether the next call should ask for its timing.
 func (w *window) needsTiming() bool {
-	return (w.wasFull || !w.fullSince.IsZero()) && rand.N(timingSampleInterval) == 0
+	return (w.wasFull || w.fullTime > 0) && rand.N(timingSampleInterval) == 0
 }
 
 func (w *window) recordAnswer(s *slot, answer *answeredCall) {
@@ -119,19 +123,20 @@ func (w *window) admitDeferred(r *request, hasPriority bool) bool {
 	return isAdmitted
 }
 
-// update is called at each tick of the monitor. The calls for a silent node are not limited, because
-// they wait for its successor.
+// update is called at each tick of the monitor. Silence does not begin a congestion, because the calls
+// then wait for the node's successor.
 func (w *window) update(now time.Time, isSilent bool) {
 	elapsed := now.Sub(w.intervalStart)
 	if elapsed < windowInterval {
 		return
 	}
-	if !w.wasFull || isSilent || elapsed > congestionDelay {
-		w.fullSince = time.Time{}
-	} else if w.fullSince.IsZero() {
-		w.fullSince = now
+	switch {
+	case isSilent && w.isCongested():
+	case w.wasFull && !isSilent && elapsed < maxFullTime:
+		w.fullTime = min(w.fullTime+windowInterval, maxFullTime)
+	default:
+		w.fullTime = max(w.fullTime-elapsed/2, 0)
 	}
-	w.isCongested = !w.fullSince.IsZero() && now.Sub(w.fullSince) >= congestionDelay-windowInterval
 	// A call that waits for followers or the bucket delays no other, and fewer calls would not speed it up.
 	heldTime := min(w.heldTime/time.Duration(max(w.timedCount, 1)), unresponsiveDelay)
 	w.limitBytes = int(float64(w.answeredBytes) * float64(windowInterval+2*heldTime) / float64(elapsed))

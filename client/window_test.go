@@ -169,3 +169,16 @@ func TestBacklogDrainsWhileOverloadLasts(t *testing.T) {
 		t.Errorf("the backlog gave %+v and the later calls %+v, and %d bytes are still deferred", backlog, later, node.link.deferredBytes)
 	}
 }
+
+func TestPausesOfOverloadedNodeAdmitNoFurtherBurst(t *testing.T) {
+	const cycleTickCount, pauseTickCount = 70, 30
+	node := newModelNode(Options{FailFastWhenFull: true})
+	var onset, later outcomes
+	for tick := range 20 * cycleTickCount {
+		node.sendWrites(3*answersPerTick, spreadAccounts, []*outcomes{&onset, &later}[min(tick/(2*cycleTickCount), 1)])
+		node.advance(answersPerTick * min(tick%cycleTickCount/pauseTickCount, 1))
+	}
+	if later.successCount == 0 || later.maxDelayTicks > 2*pauseTickCount {
+		t.Errorf("the calls after the onset gave %+v", later)
+	}
+}
