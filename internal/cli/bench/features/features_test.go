@@ -184,9 +184,13 @@ func (c *lineCounter) Write(data []byte) (int, error) {
 
 // runCommand returns the number of lines that qshard printed.
 func runCommand(b *testing.B, arguments ...string) int {
+	return runCommandWithInput(b, "", arguments)
+}
+
+func runCommandWithInput(b *testing.B, input string, arguments []string) int {
 	var lineCount lineCounter
 	command := exec.CommandContext(b.Context(), "qshard", arguments...)
-	command.Stdout, command.Stderr = &lineCount, os.Stderr
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &lineCount, os.Stderr
 	check(b, command.Run())
 	return int(lineCount)
 }
@@ -224,12 +228,15 @@ func countExportedRecords(b *testing.B, c *client.Client, account string) (recor
 	return recordCount
 }
 
-func countHTTPLines(b *testing.B, url string) int {
-	request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, url, nil)
+func countHTTPLines(b *testing.B, method, url, body string) int {
+	request, err := http.NewRequestWithContext(b.Context(), method, url, strings.NewReader(body))
 	check(b, err)
 	response, err := http.DefaultClient.Do(request)
 	check(b, err)
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		b.Fatalf("%s %s gave status %d", method, url, response.StatusCode)
+	}
 	var lineCount lineCounter
 	_, err = io.Copy(&lineCount, response.Body)
 	check(b, err)
@@ -259,7 +266,9 @@ func BenchmarkBulk(b *testing.B) {
 				return
 			}
 			measure("export/go", shape.recordCount, func(b *testing.B) int { return countExportedRecords(b, c, account) })
-			measure("export/http", shape.recordCount, func(b *testing.B) int { return countHTTPLines(b, endpoint+"/v1/accounts/"+account+"/export") })
+			measure("export/http", shape.recordCount, func(b *testing.B) int {
+				return countHTTPLines(b, http.MethodGet, endpoint+"/v1/accounts/"+account+"/export", "")
+			})
 			measure("export/cli", shape.recordCount, func(b *testing.B) int { return runCommand(b, "export", account) })
 			measure("list/cli", shape.recordCount, func(b *testing.B) int { return runCommand(b, "list", account, collection) })
 		})
