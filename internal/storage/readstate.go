@@ -21,8 +21,9 @@ type ReadStats struct {
 
 // readState is the part of an Engine that serves reads.
 type readState struct {
-	// cachedSource and viewScratch serve the reads that finish on the loop.
+	// cachedSource, view and viewScratch serve the reads that finish on the loop.
 	cachedSource *reader.Source
+	view         reader.View
 	viewScratch  []memtable.Account
 
 	readPool      *reader.Pool

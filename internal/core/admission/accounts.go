@@ -13,9 +13,9 @@ const (
 	usagePeriod = 2 * time.Second
 	costPeriod  = usagePeriod / 8
 
-	// The cost of a request is the bytes that the node sends for it, plus requestCostBytes for its
-	// processor time. A write goes to two followers and the bucket.
-	requestCostBytes = 1 << 10
+	// RequestCostBytes stands for a request's processor time. The rest of its cost is the bytes that the
+	// node sends for it. A write goes to two followers and the bucket.
+	RequestCostBytes = 1 << 10
 	writeCopyCount   = 3
 
 	setCount, accountsPerSet = 256, 4
@@ -59,7 +59,7 @@ func (u *usage) countRequests() float32 { return u.writeCount + u.readCount + u.
 // estimateWeight ranks accounts for eviction, with a cheap approximation of their decay.
 func (u *usage) estimateWeight(now time.Duration) float32 {
 	age := 1 + float32(now-u.updatedAt)/float32(2*usagePeriod)
-	return (u.writtenBytes + u.readBytes + u.countRequests()*requestCostBytes) / (age * age * age)
+	return (u.writtenBytes + u.readBytes + u.countRequests()*RequestCostBytes) / (age * age * age)
 }
 
 func (u *usage) getRates(now time.Duration) status.Rates {

@@ -63,10 +63,10 @@ type Shard struct {
 	usage usage
 }
 
-// Tick must be called about every 50 ms. hasWaitingRequests says whether any wait for the Window.
-func (s *Shard) Tick(now time.Duration, hasWaitingRequests bool) {
+// Tick must be called about every 50 ms.
+func (s *Shard) Tick(now time.Duration) {
 	s.usage.decay(now)
-	s.tick(now, hasWaitingRequests)
+	s.tick(now)
 }
 
 // GetRates returns the shard's recent traffic.
@@ -107,7 +107,7 @@ func (r Request) RefuseAsCongested() *record.Error { return r.refuse(ErrCongeste
 // Unless the result is 0, the caller must pass it to Window.Complete.
 func (r Request) Start(writeBytes, replyBytes int) (cost int) {
 	if r.IsHeavy() {
-		cost = requestCostBytes + writeCopyCount*writeBytes + replyBytes
+		cost = RequestCostBytes + writeCopyCount*writeBytes + replyBytes
 		r.shard.start(cost)
 	}
 	return cost
@@ -140,12 +140,12 @@ func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
 	case int64(r.account.writtenBytes) > min(getShareBytes(load.FreeBufferBytes, load.BufferBytes/4), getShareBytes(freeMemoryBytes, reserveBytes)):
 		return r.refuse(errOverShare)
 	}
-	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes), cost: float32(requestCostBytes + writeCopyCount*sizeBytes)})
+	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes), cost: float32(RequestCostBytes + writeCopyCount*sizeBytes)})
 	return nil
 }
 
 // ChargeRead charges the account for a read.
-func (r Request) ChargeRead() { r.charge(usage{readCount: 1, cost: requestCostBytes}) }
+func (r Request) ChargeRead() { r.charge(usage{readCount: 1, cost: RequestCostBytes}) }
 
 // ChargeReply charges the account for the result of a read.
 func (r Request) ChargeReply(sizeBytes int) {

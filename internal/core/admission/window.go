@@ -32,6 +32,9 @@ const (
 // of it, so it has all that these accounts cannot remove: distance, slow machines and other load. A window
 // above rate × base delay therefore never lowers their throughput. The zero value is ready for use.
 type Window struct {
+	// HasWaitingRequests is set by the caller while any wait for room.
+	HasWaitingRequests bool
+
 	pendingCost int
 	// completedCost decays with the time constant costPeriod, and was last updated at tickedAt.
 	completedCost       float64
@@ -77,7 +80,7 @@ func (w *Window) Complete(cost int, delay time.Duration) {
 }
 
 // tick paces the window for a period if requests wait for it, or if its queue has stood throughout the last one.
-func (w *Window) tick(now time.Duration, hasWaitingRequests bool) {
+func (w *Window) tick(now time.Duration) {
 	if w.completedCost > 0 {
 		w.completedCost = math.Floor(w.completedCost * math.Exp(float64(w.tickedAt-now)/float64(costPeriod)))
 	}
@@ -85,7 +88,7 @@ func (w *Window) tick(now time.Duration, hasWaitingRequests bool) {
 		// The shards of a node drain together, or each would take the others' queues for its base delay.
 		drainPeriod := pacingPeriod << bits.Len64(uint64(baseDelaysPerDrain*w.baseDelay/pacingPeriod))
 		isDrainDue, hasSlack := !w.isPaced || now/drainPeriod != w.tickedAt/drainPeriod, w.isBelowPacedLimit()
-		w.isPaced = hasWaitingRequests || !hasSlack && !w.hadSlack
+		w.isPaced = w.HasWaitingRequests || !hasSlack && !w.hadSlack
 		w.isDraining, w.hadSlack = w.isPaced && (w.isDraining || isDrainDue), hasSlack
 		if w.hadFasterRequest {
 			w.baseDelay, w.hadFasterRequest = w.baseDelay-w.baseDelay/baseDecayDivisor, false

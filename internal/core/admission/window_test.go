@@ -60,7 +60,8 @@ func (m *queueModel) runFor(duration time.Duration, onMillisecond func()) {
 			}
 		}
 		if m.now%(50*time.Millisecond) == 0 {
-			m.shard.Tick(m.now, len(m.parked) > 0)
+			m.shard.HasWaitingRequests = len(m.parked) > 0
+			m.shard.Tick(m.now)
 		}
 		for ; len(m.parked) > 0 && m.shard.HasRoom(); m.parked = m.parked[1:] {
 			m.startWrite(m.parked[0])

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
 // fillBuffer writes 1 KB values until one is refused, and returns the used share of the buffer.
@@ -133,15 +134,37 @@ func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
 	f.sendRead("other")
 	f.confirm(2)
 	replies := f.takeReplies()
-	if index := slices.Index(replies, record.CodeNotFound); index < 0 || index > 7 {
-		t.Errorf("the first replies are %v, expected the other account's behind at most 7 pages", replies)
+	if index := slices.Index(replies, record.CodeNotFound); index < 0 || index > 4 {
+		t.Errorf("the first replies are %v, expected the other account's behind at most 4 pages", replies)
 	}
 	for len(replies) <= queryCount {
+		f.advance(0)
 		f.confirm(2)
 		next := f.takeReplies()
 		if len(next) == 0 || slices.Max(next) != record.CodeOK {
 			t.Fatalf("got %v after %d replies, expected further pages", next, len(replies))
 		}
 		replies = append(replies, next...)
+	}
+}
+
+func TestSlowReaderOfHeavyAccountDelaysNoOtherConnection(t *testing.T) {
+	const queryCount, valueBytes = 20, 512 << 10
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.Limits.BufferBytes = 100 * valueBytes
+	f.sendWrite(f.encodeWrite("heavy", valueBytes))
+	f.acknowledge(2)
+	f.takeReplies()
+	var slowReader wiretest.Recorder
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("heavy"), Collection: []byte("c"), Key: []byte("k")})
+	for range queryCount {
+		f.host.HandleRequest(Call{Client: &slowReader}, query)
+		f.host.HandleRequest(Call{Client: &f.client}, query)
+		f.advance(0)
+		f.confirm(2)
+		f.expectReplies(record.CodeOK)
+	}
+	if count := len(slowReader.TakeFrames()); count != maxUnsentReplyBytes/valueBytes {
+		t.Errorf("the slow reader has %d unread replies, expected %d", count, maxUnsentReplyBytes/valueBytes)
 	}
 }

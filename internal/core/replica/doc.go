@@ -1,5 +1,10 @@
-package replica
-
+// Package replica is the replication protocol: the logs of a node's shards, commit, and the decision
+// of what to flush. It is a deterministic state machine without I/O.
+//
+// For each shard a process is the owner, a recovering owner, a follower, a learner, a witness, a former
+// participant that still holds entries, or nothing. The cluster map alone decides which. The rules
+// that make commit and recovery intersect are in package quorum.
+//
 // # When the owner hedges
 //
 // This affects only speed. Each node estimates, for each peer, the round trip that one reply in 32
@@ -32,3 +37,4 @@ package replica
 // them, the owner checkpoints the shard instead. A learner gets the log in the same way before a
 // planned move, but counts for nothing until an epoch names it as a replica. The next owner also
 // indexes its copy, and the move waits for that unless its memory is short.
+package replica

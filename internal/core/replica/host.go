@@ -1,9 +1,3 @@
-// Package replica is the replication protocol: the logs of a node's shards, commit, and the decision
-// of what to flush. It is a deterministic state machine without I/O.
-//
-// For each shard a process is the owner, a recovering owner, a follower, a learner, a witness, a former
-// participant that still holds entries, or nothing. The cluster map alone decides which. The rules
-// that make commit and recovery intersect are in package quorum.
 package replica
 
 import (
@@ -96,6 +90,7 @@ type Host struct {
 
 	admission    admission.Controller
 	responder    responder
+	pacer        pacer
 	transmitter  transmitter
 	flusher      flusher
 	memory       logMemory
@@ -109,7 +104,9 @@ type Host struct {
 	writeRefusal  *record.Error
 	needsReport   bool
 	entryBuffer   []record.Entry
-	pageBuffer    []byte
+	// query and pageBuffer spare each read an allocation.
+	query      record.Query
+	pageBuffer []byte
 }
 
 // NewHost returns a Host that holds nothing. The caller then passes it the map with AdoptMap.
@@ -117,6 +114,7 @@ func NewHost(config Config, shardCount int) *Host {
 	h := &Host{environment: environment{Config: config}, shards: make([]*shard, shardCount)}
 	shared := &h.environment
 	h.responder, h.flusher = responder{environment: shared}, flusher{environment: shared}
+	h.pacer = pacer{environment: shared, responder: &h.responder, flows: map[flowKey]*flow{}}
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
 	h.backfiller = backfiller{environment: shared, memory: &h.memory}
@@ -243,6 +241,9 @@ func (h *Host) Advance(limit time.Duration) time.Duration {
 	}
 	h.recoveries.Advance()
 	if h.indexer.applyBatch(h.Executor.Now()) {
+		limit = h.Executor.Now()
+	}
+	if h.pacer.advance() {
 		limit = h.Executor.Now()
 	}
 	limit = h.backfiller.advance(h.transmitter.advance(limit))

@@ -135,7 +135,7 @@ func (o *owner) end() {
 }
 
 func (o *owner) tick() {
-	o.load.Tick(o.getNow(), len(o.parked) > 0)
+	o.load.Tick(o.getNow())
 	o.probeRecipients()
 	for w := o.waiters.peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.peek() {
 		o.host.responder.abandon(o, w)

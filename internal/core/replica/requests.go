@@ -27,7 +27,9 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 		h.handleWrite(call, &write, nil)
 		return
 	}
-	query, err := record.ParseQuery(payload)
+	var err error
+	query := &h.query
+	*query, err = record.ParseQuery(payload)
 	if query.Kind != record.QueryAccounts {
 		query.Shard = record.SelectShard(record.HashAccount(query.Account), len(h.shards))
 	} else if err == nil && int(query.Shard) >= len(h.shards) {
@@ -36,7 +38,7 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 	if err != nil {
 		h.responder.fail(call, record.ConvertError(err))
 	} else if o := h.findOwner(call, query.Shard, payload); o != nil {
-		h.handleQuery(o, call, &query, payload)
+		h.handleQuery(o, call, query, payload)
 	}
 }
 
@@ -70,7 +72,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		return
 	}
 	request := o.beginRequest(write.Account, accountHash)
-	if h.maybePace(o, &call, request, write.Encoded) {
+	if h.pacer.maybeHold(o, &call, request, write.Encoded) {
 		return
 	}
 	switch verdict := o.store.Evaluate(write, lookup); verdict.Kind {
@@ -144,9 +146,8 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 	if !h.responder.checkRoom(call) {
 		return
 	}
-	accountHash := record.HashAccount(query.Account)
-	request := o.beginRequest(query.Account, accountHash)
-	if h.maybePace(o, &call, request, payload) {
+	request := o.beginRequest(query.Account, record.HashAccount(query.Account))
+	if h.pacer.maybeHold(o, &call, request, payload) {
 		return
 	}
 	request.ChargeRead()
@@ -155,23 +156,31 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 	}
 	page, failure, pending := o.store.Read(query, h.pageBuffer[:0])
 	if pending != nil {
-		account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
-		pending.Caller = storage.Caller{Connection: call.Client, CallID: call.ID}
-		pending.Start(func(page []byte, failure *record.Error) {
-			h.confirmRead(o, call.addWait(h.Executor.Now()-startedAt, pending.GetBucketWait()), o.beginRequest(account, accountHash), page, failure)
-		})
+		h.startRead(o, call, pending, bytes.Clone(query.Account))
 		return
 	}
-	if cap(page) > cap(h.pageBuffer) && cap(page) <= maxReusedPageBytes {
-		h.pageBuffer = page
+	if cap(page) >= cap(h.pageBuffer) && cap(page) <= maxReusedPageBytes {
+		if h.pageBuffer = page; len(page) > maxPooledPageBytes {
+			page = bytes.Clone(page)
+		}
 	}
-	h.confirmRead(o, call, request, bytes.Clone(page), failure)
+	h.confirmRead(o, call, request, page, failure)
 }
 
-// confirmRead holds a result that was read from the uncommitted end of the log.
+func (h *Host) startRead(o *owner, call Call, pending *storage.PendingRead, account []byte) {
+	startedAt := h.Executor.Now()
+	pending.Caller = storage.Caller{Connection: call.Client, CallID: call.ID}
+	pending.Start(func(page []byte, failure *record.Error) {
+		request := o.beginRequest(account, record.HashAccount(account))
+		h.confirmRead(o, call.addWait(h.Executor.Now()-startedAt, pending.GetBucketWait()), request, page, failure)
+	})
+}
+
+// confirmRead holds a result that was read from the uncommitted end of the log. It takes over a page
+// above maxPooledPageBytes, and copies any other.
 func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page []byte, failure *record.Error) {
 	request.ChargeReply(len(page))
-	reply := waiter{Call: call, page: page, failure: failure, createdAt: h.Executor.Now()}
+	reply := waiter{Call: call, failure: failure, createdAt: h.Executor.Now()}
 	switch {
 	case o.isEnded:
 		h.responder.fail(call, record.Errorf(record.CodeNotOwner, "shard %d has moved", o.id))
@@ -179,6 +188,9 @@ func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page 
 		h.responder.fail(call, failure)
 	case h.responder.reserve(call, len(page)):
 		reply.index, reply.round, reply.windowCost = o.log.End().Index, o.requestConfirmation(), request.Start(0, len(page))
+		if reply.page = h.responder.retainPage(page); call.flow != nil {
+			call.flow.unconfirmedBytes += len(page)
+		}
 		o.waiters.push(reply)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	largePageBytes = 64 << 10
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
+
+	maxPooledPageBytes, maxFreePageBytes = 64 << 10, 2 << 20
 )
 
 // Call identifies a client's request.
@@ -24,9 +26,9 @@ type Call struct {
 	// IsWrite distinguishes a FrameWrite from a FrameQuery.
 	IsWrite bool
 
-	// isPaced is set once the request has passed its shard's window, or is parked for it.
-	isPaced bool
-	timing  wire.Timing
+	// flow is set once the pacer has seen the request of a heavy account.
+	flow   *flow
+	timing wire.Timing
 }
 
 // addWait returns c after a wait of elapsed, of which bucketWait was for the bucket.
@@ -54,30 +56,39 @@ type waiter struct {
 type responder struct {
 	*environment
 	heldBytes int64
-	// newPageBytes sums the pages that were added to connections in the iteration at newPagesAt.
-	newPageBytes int
-	newPagesAt   time.Duration
+	// freePages have a capacity of freePageBytes in all. Without them, pages would be most of a node's garbage.
+	freePages     [][]byte
+	freePageBytes int
 }
 
-// isBehind reports whether client has over maxUnsentReplyBytes left from earlier iterations.
-func (r *responder) isBehind(client wire.Sender) bool {
-	r.addNewPage(0)
-	return client.Backlog()-r.newPageBytes > maxUnsentReplyBytes
-}
-
-func (r *responder) addNewPage(sizeBytes int) {
-	if now := r.Executor.Now(); now != r.newPagesAt {
-		r.newPageBytes, r.newPagesAt = 0, now
+// retainPage returns a copy of page if it is small, and otherwise takes it over.
+func (r *responder) retainPage(page []byte) []byte {
+	if len(page) > maxPooledPageBytes {
+		return page
 	}
-	r.newPageBytes += sizeBytes
+	var buffer []byte
+	if last := len(r.freePages) - 1; last >= 0 {
+		buffer, r.freePages[last], r.freePages = r.freePages[last], nil, r.freePages[:last]
+		r.freePageBytes -= cap(buffer)
+	}
+	return append(buffer[:0], page...)
+}
+
+// releasePage ends the use of a read's result.
+func (r *responder) releasePage(w *waiter) {
+	if r.release(len(w.page)); w.flow != nil {
+		w.flow.unconfirmedBytes -= len(w.page)
+	}
+	if w.page != nil && len(w.page) <= maxPooledPageBytes && r.freePageBytes < maxFreePageBytes {
+		r.freePages, r.freePageBytes = append(r.freePages, w.page), r.freePageBytes+cap(w.page)
+	}
 }
 
 func (r *responder) complete(w *waiter) {
 	if w.timing.Replicating = r.Executor.Now() - w.createdAt; w.IsWrite {
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)
 	} else {
-		r.release(len(w.page))
-		r.addNewPage(len(w.page))
+		defer r.releasePage(w)
 	}
 	if w.failure != nil {
 		r.fail(w.Call, w.failure)
@@ -101,7 +112,7 @@ func (r *responder) abandon(o *owner, w *waiter) {
 		r.fail(w.Call, record.Errorf(record.CodeOutcomeUnknown, "shard %d moved or lost its followers before the write committed", o.id))
 		return
 	}
-	r.release(len(w.page))
+	r.releasePage(w)
 	code := record.CodeUnavailable
 	if o.isEnded {
 		code = record.CodeNotOwner

@@ -25,9 +25,8 @@ type transmitter struct {
 	channels  []*channel
 	byProcess map[clustermap.Incarnation]*channel
 
-	// dirty owners have something to send, watched ones may have to hedge, and paced ones have requests
-	// that wait for their window.
-	dirty, watched, paced []*owner
+	// dirty owners have something to send, and watched ones may have to hedge.
+	dirty, watched []*owner
 	// congested channels have blocked recipients, and unconfirmed ones a confirmation to request.
 	congested, unconfirmed []*channel
 	// round is the next confirmation round. No request for it has been sent.
@@ -90,7 +89,7 @@ func (t *transmitter) handleConnected(link *peer.Link) {
 
 // advance sends all that is due, and returns the time of the next hedge if that is before limit.
 func (t *transmitter) advance(limit time.Duration) time.Duration {
-	limit = t.checkHedges(t.resumePaced(limit))
+	limit = t.checkHedges(limit)
 	t.sendConfirmations()
 	t.congested = slices.DeleteFunc(t.congested, t.serveBlocked)
 	for _, o := range t.dirty {
