@@ -34,10 +34,9 @@ type link struct {
 	mutex sync.Mutex
 	calls callLog
 	// deferred has, for each window, the calls that it did not admit, the oldest first.
-	deferred      [2][]deferredCall
+	deferred      [2][]*call
 	deferredBytes int
-	// backlogTime is when a call last arrived that had waited for a failover or a silent node.
-	backlogTime time.Time
+	backlog       backlog
 	// isDelayed is set while the sender waits for a larger batch.
 	isDelayed     bool
 	lastBatchTime time.Time
@@ -55,11 +54,6 @@ type link struct {
 	failure     *Error
 	failureTime time.Time
 	isClosed    bool
-}
-
-type deferredCall struct {
-	*call
-	deferralTime time.Time
 }
 
 func (c *Client) newLink(endpoint string) *link {
@@ -81,7 +75,8 @@ func (c *Client) startLink(endpoint string) *link {
 func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 	l.mutex.Lock()
 	if k.isBacklog {
-		l.backlogTime, k.isBacklog = l.getNow(), false
+		l.backlog.add(l.getNow(), k.getMemoryBytes())
+		k.isBacklog = false
 	}
 	switch {
 	case !k.isPinned && routedWith != l.client.routes.Load():
@@ -113,21 +108,21 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 
 // maybeDefer takes over a call that its window has not admitted, or returns why it fails. It requires the mutex.
 func (l *link) maybeDefer(k *call) *Error {
-	queue, now := &l.deferred[k.getWindowIndex()], l.getNow()
-	isWaitShort := l.isDrainingBacklog(now) && (len(*queue) == 0 || now.Sub((*queue)[0].deferralTime) < maxBacklogDelay)
 	switch options := &l.client.options; {
-	case options.FailFastWhenFull && !k.isAmbiguous && !isWaitShort:
+	case options.FailFastWhenFull && !k.isAmbiguous && !l.isDrainingBacklog():
 		return l.errOverloaded
 	case l.deferredBytes >= options.MaxPendingBytes && k.isAsynchronous():
 		return l.errMemoryFull
 	}
 	l.watchDeadline(k.deadline)
-	*queue, l.deferredBytes = append(*queue, deferredCall{k, now}), l.deferredBytes+k.getMemoryBytes()
+	queue := &l.deferred[k.getWindowIndex()]
+	*queue, l.deferredBytes = append(*queue, k), l.deferredBytes+k.getMemoryBytes()
 	return nil
 }
 
-func (l *link) isDrainingBacklog(now time.Time) bool {
-	return now.Sub(l.backlogTime) < backlogDrainTime
+// isDrainingBacklog reports whether a recent backlog explains the deferred calls. It requires the mutex.
+func (l *link) isDrainingBacklog() bool {
+	return l.deferredBytes < backlogFactor*l.backlog.getBytes(l.getNow())
 }
 
 // resumeDeferred must follow each removal of calls, so that calls are deferred only behind pending ones.
@@ -135,10 +130,10 @@ func (l *link) isDrainingBacklog(now time.Time) bool {
 func (l *link) resumeDeferred() {
 	for index, queue := range l.deferred {
 		// With FailFastWhenFull, no calls but those of a backlog are deferred.
-		hasPriority := len(queue) > 0 && (l.client.options.FailFastWhenFull || l.isDrainingBacklog(l.getNow()))
-		for ; len(queue) > 0 && l.calls.windows[index].admitDeferred(&queue[0].request, hasPriority); queue[0], queue = (deferredCall{}), queue[1:] {
+		hasPriority := len(queue) > 0 && (l.client.options.FailFastWhenFull || l.isDrainingBacklog())
+		for ; len(queue) > 0 && l.calls.windows[index].admitDeferred(&queue[0].request, hasPriority); queue[0], queue = nil, queue[1:] {
 			l.deferredBytes -= queue[0].getMemoryBytes()
-			l.hold(queue[0].call)
+			l.hold(queue[0])
 			l.sendSignal.notify()
 		}
 		if l.deferred[index] = queue; len(queue) == 0 {
@@ -185,11 +180,11 @@ func (l *link) extract(matches func(r *request, isSent bool) bool) []*call {
 	}
 	extracted, canceledIDs := l.calls.extract(isExtracted)
 	for index, queue := range l.deferred {
-		l.deferred[index] = slices.DeleteFunc(queue, func(k deferredCall) bool {
+		l.deferred[index] = slices.DeleteFunc(queue, func(k *call) bool {
 			if !isExtracted(&k.request, false) {
 				return false
 			}
-			extracted, l.deferredBytes = append(extracted, k.call), l.deferredBytes-k.getMemoryBytes()
+			extracted, l.deferredBytes = append(extracted, k), l.deferredBytes-k.getMemoryBytes()
 			return true
 		})
 	}

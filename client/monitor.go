@@ -57,7 +57,7 @@ func (l *link) inspect(now time.Time) bool {
 	}
 	silence, hasCalls, hasExpiredCalls := now.Sub(l.silentSince), l.calls.owedCount > 0, !now.Before(l.earliestDeadline)
 	if silence > probeDelay && !l.calls.windows[0].isCongested() && !l.calls.windows[1].isCongested() {
-		l.backlogTime = now
+		l.backlog = backlog{now, l.calls.memoryBytes}
 	}
 	l.updateWindows(now, silence > unresponsiveDelay)
 	switch uploadTime := time.Duration(l.largestBatchBytes) * time.Second / minUploadBytesPerSecond; {

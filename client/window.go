@@ -22,9 +22,9 @@ const (
 	// One in timingSampleInterval calls of a full window asks its node for that time.
 	timingSampleInterval = 8
 	// The backlog of a failover is finite. For backlogDrainTime after its last call, deferred calls go
-	// first, and new ones fail only if the oldest has waited for maxBacklogDelay.
+	// first, and new ones wait but do not fail, up to backlogFactor times its size.
+	backlogFactor    = 2
 	backlogDrainTime = 5 * time.Second
-	maxBacklogDelay  = 2 * time.Second
 	// callOverheadBytes is the size that costs a node as much as a call's fixed work.
 	callOverheadBytes      = 1 << 10
 	shareCount             = 64
@@ -146,3 +146,18 @@ func (w *window) update(now time.Time, isSilent bool) {
 	}
 	w.answeredBytes, w.heldTime, w.timedCount, w.intervalStart, w.wasFull = 0, 0, 0, now, false
 }
+
+// backlog measures the calls that have recently reached a link after waiting for a failover or a silent node.
+type backlog struct {
+	lastArrival time.Time
+	sizeBytes   int
+}
+
+func (b *backlog) getBytes(now time.Time) int {
+	if now.Sub(b.lastArrival) > backlogDrainTime {
+		return 0
+	}
+	return b.sizeBytes
+}
+
+func (b *backlog) add(now time.Time, sizeBytes int) { *b = backlog{now, b.getBytes(now) + sizeBytes} }

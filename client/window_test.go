@@ -80,6 +80,8 @@ func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
 	for _, isFailFast := range []bool{false, true} {
 		node := newModelNode(Options{FailFastWhenFull: isFailFast})
 		var during, recovering, after outcomes
+		// The first call of a new client has waited for routes.
+		node.link.backlog.add(node.link.getNow(), callOverheadBytes)
 		for range overloadTickCount {
 			node.sendWrites(3*answersPerTick, spreadAccounts, &during)
 			node.advance(answersPerTick)
