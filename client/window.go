@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -105,7 +106,10 @@ func (w *window) needsTiming() bool {
 }
 
 func (w *window) recordAnswer(s *slot, answer *answeredCall) {
-	w.answeredBytes += s.getWindowBytes()
+	// Refusals are quick, and would open the window for ever more of them.
+	if failure := answer.Failure; failure == nil || failure.Code != record.CodeUnavailable && failure.Code != record.CodeBufferFull {
+		w.answeredBytes += s.getWindowBytes()
+	}
 	w.deferredCredit++
 	if answer.CallID&wire.TimedCallFlag != 0 {
 		w.heldTime, w.timedCount = w.heldTime+answer.timing.Replicating+answer.timing.Bucket, w.timedCount+1
