@@ -155,6 +155,9 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		for _, event := range events[:count] {
 			l.dispatch(event)
 		}
+		if count == maxEventCount {
+			l.pollPeers()
+		}
 		if !l.isStopping {
 			deadline = advance()
 		}
@@ -192,6 +195,17 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 	}
 	if event.Events&^unix.EPOLLOUT != 0 {
 		connection.read()
+	}
+}
+
+// pollPeers serves the peers and the posted functions without an event. epoll reports ready sockets in
+// turn, so behind a thousand busy clients they would get one iteration in five.
+func (l *Loop) pollPeers() {
+	l.runPosted()
+	for fd, connection := range l.connections {
+		if !connection.isClient {
+			l.dispatch(unix.EpollEvent{Fd: fd, Events: connection.events})
+		}
 	}
 }
 

@@ -2,12 +2,15 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestPostedFunctionsRunInOrder(t *testing.T) {
@@ -96,5 +99,36 @@ func TestReadyClientsShareOneIterationsInput(t *testing.T) {
 	f.waitUntil("all frames are delivered", func() bool { return totalCount == clientCount*frameCount })
 	if largest := slices.Max(slices.Collect(maps.Values(bytesByIteration))); largest > readBytes+clientCount*payloadBytes {
 		t.Errorf("one iteration read %d bytes, expected about %d at most", largest, readBytes)
+	}
+}
+
+func TestPeerIsReadInFirstIterationBehindManyClients(t *testing.T) {
+	const clientCount = maxEventCount + 50
+	f, clientFrameCount, precedingCount := newFixture(t, noLimitBytes), 0, -1
+	var sessions []*session
+	for range clientCount {
+		sessions = append(sessions, f.connect(true, nil, func(*session, []byte) error {
+			clientFrameCount++
+			return nil
+		}))
+	}
+	sessions = append(sessions, f.connect(false, nil, func(*session, []byte) error {
+		precedingCount = clientFrameCount
+		return nil
+	}))
+	f.loop.Call(func() {
+		for _, s := range sessions {
+			_, err := s.remote.Write(generateFrames(1))
+			for count := 0; count < 1 && (err == nil || errors.Is(err, unix.EINTR)); {
+				count, err = unix.Poll([]unix.PollFd{{Fd: int32(s.connection.socket.fd), Events: unix.POLLIN}}, -1)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	f.waitUntil("all frames are read", func() bool { return clientFrameCount == clientCount && precedingCount >= 0 })
+	if precedingCount > maxEventCount {
+		t.Errorf("the peer was read after %d clients, expected at most %d", precedingCount, maxEventCount)
 	}
 }
