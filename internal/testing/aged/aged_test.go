@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -113,6 +114,7 @@ func TestClusterServesDataSetThatWasBuiltInParts(t *testing.T) {
 	}
 	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 6, BucketEndpoint: standIn.URL, Environment: devcluster.StandInEnvironment})
 	connection := cli.ClientFlags{Endpoint: cluster.GetEndpoints(), Timeout: requestTimeout}
+	requireSuccess(t, (&rollbackCommand{Size: options.Size, Range: wholeDataSet, Connection: connection, AccountCount: 100}).Run(ctx))
 	load := loadCommand{options, wholeDataSet, connection, standIn.URL, []phaseArgument{{name: "steady"}, {name: "history-lists"}, {name: "history-gets"}}}
 	requireSuccess(t, load.Run(ctx))
 	total, _, err := (&reportCommand{Step: time.Second, Files: []string{options.Output}}).mergeFiles()
@@ -123,5 +125,22 @@ func TestClusterServesDataSetThatWasBuiltInParts(t *testing.T) {
 	load.Size.AccountsPerNode *= 2
 	if err := load.Run(ctx); err == nil || !strings.Contains(err.Error(), "wrong answer") {
 		t.Errorf("got %v for accounts that the cluster lacks", err)
+	}
+}
+
+func TestComparisonFindsMissingAndSurplusRecords(t *testing.T) {
+	standIn := servertest.Start(t, bucketserver.Config{InMemory: true})
+	var configs []s3store.Config
+	for _, accountCount := range []int{20, 21} {
+		config := s3store.Config{URL: fmt.Sprint("s3://qshard/", accountCount), Endpoint: standIn.URL, AccessKeyID: servertest.Credential, SecretAccessKey: servertest.Credential}
+		requireSuccess(t, (&buildCommand{Size: Size{Nodes: 1, AccountsPerNode: accountCount, Shards: 2}, Range: wholeDataSet}).build(t.Context(), config))
+		configs = append(configs, config)
+	}
+	command := compareCommand{Size: Size{Shards: 2}, BackupStart: time.Now()}
+	requireSuccess(t, command.compareBuckets(t.Context(), configs[0], configs[0]))
+	for sourceIndex, expected := range []string{"that the source lacks", "lacks the record"} {
+		if err := command.compareBuckets(t.Context(), configs[sourceIndex], configs[1-sourceIndex]); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
 	}
 }

@@ -41,4 +41,10 @@
 //
 // A load keeps about 150 bytes for each collection that it has written, and must be the only writer of
 // its range. It checks the values of an earlier load's records, but does not require them to exist.
+//
+// # Rollback and backup
+//
+// The rollback command overwrites a random record of each account, deletes its newest and adds one. It then
+// rolls the accounts back, and compares their exports with the data set. Give a concurrent load another
+// range. The compare command reads all tables of a restored cluster and of its source.
 package main

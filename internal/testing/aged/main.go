@@ -146,10 +146,12 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	var commands struct {
-		Run    runCommand    `cmd:"" default:"withargs" help:"Build the data set unless it exists, and measure a cluster on this machine."`
-		Build  buildCommand  `cmd:"" help:"Build a range of the data set's shards in a bucket."`
-		Load   loadCommand   `cmd:"" help:"Send the load of a range of shards to a running cluster."`
-		Report reportCommand `cmd:"" help:"Merge the output of a run's generators into latencies and the bucket's bill."`
+		Run      runCommand      `cmd:"" default:"withargs" help:"Build the data set unless it exists, and measure a cluster on this machine."`
+		Build    buildCommand    `cmd:"" help:"Build a range of the data set's shards in a bucket."`
+		Load     loadCommand     `cmd:"" help:"Send the load of a range of shards to a running cluster."`
+		Rollback rollbackCommand `cmd:"" help:"Damage accounts of a range of shards that no load has written, roll them back, and check them."`
+		Compare  compareCommand  `cmd:"" help:"Compare all records of an idle restored cluster with those of its idle source."`
+		Report   reportCommand   `cmd:"" help:"Merge the output of a run's generators into latencies and the bucket's bill."`
 	}
 	command := kong.Parse(&commands, kong.Name("aged"), kong.Vars{"load_phases": loadPhases, "local_phases": localPhases, "default_endpoint": "none"},
 		kong.BindTo(ctx, (*context.Context)(nil)))
