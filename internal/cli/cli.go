@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"reflect"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -81,7 +82,7 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 	case arguments[0] == "--version":
 		arguments = slices.Concat([]string{"version"}, arguments[1:])
 	}
-	command, err := newParser(ctx, &commands{}, streams).Parse(arguments)
+	command, err := newParser(ctx, selectGrammar(arguments[0]), streams).Parse(arguments)
 	if parseError, ok := errors.AsType[*kong.ParseError](err); ok {
 		command = parseError.Context
 	} else if err == nil {
@@ -107,7 +108,23 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 	return 0
 }
 
-func newParser(ctx context.Context, grammar *commands, streams *Streams) *kong.Kong {
+// selectGrammar returns commands with only the field that name selects, if there is one. Building the
+// parser of all commands takes longer than a request.
+func selectGrammar(name string) any {
+	var fieldName string
+	for word := range strings.SplitSeq(name, "-") {
+		if word == "" || word != strings.ToLower(word) {
+			return new(commands)
+		}
+		fieldName += strings.ToUpper(word[:1]) + word[1:]
+	}
+	if field, ok := reflect.TypeFor[commands]().FieldByName(fieldName); ok {
+		return reflect.New(reflect.StructOf([]reflect.StructField{field})).Interface()
+	}
+	return new(commands)
+}
+
+func newParser(ctx context.Context, grammar any, streams *Streams) *kong.Kong {
 	return kong.Must(grammar,
 		kong.Name("qshard"),
 		kong.Description("A sharded account-data store that acknowledges writes from replicated memory and keeps them in object storage."),

@@ -155,3 +155,17 @@ func TestVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestEachCommandSelectsOnlyItsOwnGrammar(t *testing.T) {
+	all := newParser(t.Context(), selectGrammar("--help"), &Streams{}).Model.Leaves(false)
+	for _, command := range all {
+		if selected := newParser(t.Context(), selectGrammar(command.Name), &Streams{}).Model.Leaves(false); len(selected) != 1 || selected[0].Name != command.Name {
+			t.Errorf("%s selects %d commands, expected itself alone", command.Name, len(selected))
+		}
+	}
+	for _, name := range []string{"", "Get", "get-", "deleteaccount", "\xff"} {
+		if count := len(newParser(t.Context(), selectGrammar(name), &Streams{}).Model.Leaves(false)); count != len(all) || count < 2 {
+			t.Errorf("%q selects %d commands, expected all", name, count)
+		}
+	}
+}
