@@ -75,3 +75,16 @@ func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
 		}
 	}
 }
+
+func TestResidentTablesOfBusyShardFitDiskCache(t *testing.T) {
+	const diskLimitBytes = 2 << 20
+	f := newFixture(t, 1, storage.Config{TableBytes: 128 << 10, Cache: newCache(t, cache.Config{DiskLimitBytes: diskLimitBytes, FileSystem: new(cachetest.FileSystem)})})
+	for round := range 50 {
+		f.fill("alice", 100*round, 100)
+		f.checkpoint()
+		f.advance(5 * time.Second)
+		if stats := f.owner.engine.GetStats(); stats.ResidentBytes > diskLimitBytes {
+			t.Fatalf("ResidentBytes is %d after %v, expected at most %d", stats.ResidentBytes, f.now, diskLimitBytes)
+		}
+	}
+}

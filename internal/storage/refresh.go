@@ -56,11 +56,28 @@ func (s *Shard) findRefreshInput() (start, end int) {
 func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	state, m := &s.compactions.refresh, s.manifest
 	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(m) > 0
-	isDue := state.urgency == heads.Overdue || state.urgency == heads.Due && (now >= state.refreshAt || s.isQuiet(now)) || state.urgency == heads.DueWhenQuiet && s.isQuiet(now)
-	isNeeded := isDue || m.NextHeads.Index > 0 || state.isFragmented || precedesFullMerge
+	isNeeded := s.isRefreshDue(now) || m.NextHeads.Index > 0 || state.isFragmented || precedesFullMerge
 	if isNeeded && state.runningIndex == 0 && len(s.failures.damagedTables) == 0 {
 		s.startRefresh()
 	}
+}
+
+func (s *Shard) isRefreshDue(now time.Duration) bool {
+	state, c := &s.compactions.refresh, s.engine.config.Cache
+	switch state.urgency {
+	case heads.NotDue:
+		return false
+	case heads.DueWhenQuiet:
+		return s.isQuiet(now)
+	case heads.OverdueWhenCacheIsFull:
+		// The last quarter takes the checkpoints that end during the refresh.
+		if stats := c.GetStats(); c.HasDisk() && stats.ResidentBytes > stats.DiskLimitBytes/4*3 {
+			return true
+		}
+	case heads.Overdue:
+		return true
+	}
+	return now >= state.refreshAt || s.isQuiet(now)
 }
 
 func (s *Shard) startRefresh() {

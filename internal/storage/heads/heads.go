@@ -31,6 +31,8 @@ const (
 	// DueWhenQuiet heads save too little disk space to repeat their PUTs while writes continue.
 	DueWhenQuiet
 	Due
+	// OverdueWhenCacheIsFull heads are smaller than the recent tables that they would replace.
+	OverdueWhenCacheIsFull
 	// Overdue heads do not wait for the usual interval between two rewrites.
 	Overdue
 )
@@ -63,6 +65,8 @@ func GetUrgency(m *manifest.Manifest, tableBytes int64) Urgency {
 	// After an upgrade, nearly every read is cold until the first heads exist.
 	case isFirst && m.Runs[len(m.Runs)-1][0].IsVersion1():
 		return Overdue
+	case recentBytes > m.Heads.SizeBytes():
+		return OverdueWhenCacheIsFull
 	}
 	return Due
 }
