@@ -128,6 +128,9 @@ func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
 		if member.Endpoint == c.config.Identity.Endpoint {
 			return c.self
 		}
+		if member.Address == "" {
+			continue // A restored cluster's first member never ran.
+		}
 		link := watch(member.Incarnation, member.Address)
 		for hopCount := 0; link.Successor != 0 && hopCount < len(c.succession.order); hopCount++ {
 			if link.Successor == c.self {
