@@ -31,12 +31,13 @@ func (s guardedStore) Get(ctx context.Context, key string, byteRange bucket.Rang
 // Put lets flushes pass: their writes are acknowledged, and no other process uses their keys.
 func (s guardedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	s.guard.RequestCheck()
+	_, _, isSlot := logstream.ParseSlotKey(key)
 	switch fault := s.guard.GetMapFault(); {
 	case bucket.GetPriority(ctx) == bucket.PriorityFlush:
 	case fault != nil:
 		return "", newTransientError(fault)
-	case logstream.IsSealOfEmptyStream(key, len(data)):
-		// Every stream of an emptied bucket looks empty, and the seal would hide its restored segments.
+	case isSlot && logstream.IsSeal(len(data)):
+		// In an emptied bucket the seal would take the slot of a segment, and hide all that are restored.
 		if err := s.checkMap(ctx); err != nil {
 			return "", err
 		}

@@ -53,6 +53,9 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 	bound := found.selectBound(m)
 	expiryErr := s.expireByTime(ctx, &found, &bound, expiry)
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err == nil && found.isSealed {
+		err = s.checkLastSeal(objects, found.end)
+	}
 	if err != nil {
 		return false, err
 	}

@@ -2,8 +2,11 @@ package logstream
 
 import (
 	"cmp"
+	"fmt"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 var sealFormat = codec.Format{Magic: "QSEL", Version: 2}
@@ -23,10 +26,16 @@ func (s Stream) encodeSeal(isClean bool) []byte {
 // IsSeal reports whether a slot of the given size holds a seal rather than a segment.
 func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes || sizeBytes == version1SealBytes }
 
-// IsSealOfEmptyStream reports whether an object is a seal in the first slot of a stream.
-func IsSealOfEmptyStream(key string, sizeBytes int) bool {
-	_, sequence, isSlot := ParseSlotKey(key)
-	return isSlot && sequence == 0 && IsSeal(sizeBytes)
+// checkLastSeal fails if objects have a seal after the one in the slot end, which is not void. That one
+// then took the slot of a lost segment, and the segments after it are flushed.
+func (s Stream) checkLastSeal(objects []bucket.ObjectInfo, end Sequence) error {
+	for _, object := range objects {
+		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && sequence > end && IsSeal(int(object.SizeBytes)) {
+			return record.NewCorruptionError(getSlotKey(s.ID, end),
+				fmt.Errorf("it is a seal, but the seal %s shows that it was a segment; restore the newest version of over %d bytes", object.Key, sealBytes))
+		}
+	}
+	return nil
 }
 
 func (s Stream) decodeSeal(data []byte) (isClean bool, err error) {

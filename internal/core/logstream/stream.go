@@ -128,11 +128,8 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 			lastListed = sequence
 		}
 	}
-	if found.isSealed && lastSeal > found.end {
-		return found, record.NewCorruptionError(getSlotKey(s.ID, found.end), fmt.Errorf("it is a seal, but the seal %s shows that it was a segment", getSlotKey(s.ID, lastSeal)))
-	}
 	if found.isSealed {
-		return found, nil
+		return found, s.checkLastSeal(objects, found.end)
 	}
 	if lastSeal > found.end {
 		// A seal takes the first free slot, so the gap before it was written and must still exist.

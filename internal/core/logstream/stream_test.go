@@ -265,3 +265,21 @@ func TestCollect(t *testing.T) {
 		})
 	}
 }
+
+func TestSealInSlotOfLostSegmentCausesNoDeletion(t *testing.T) {
+	f, key := newFixture(t), getSlotKey(testStreamID, 0)
+	f.flush(0, 0)
+	f.damage(key, func([]byte) []byte { return f.reader.encodeSeal(false) })
+	// The true seal appears only after Collect has opened the stream.
+	f.readerStore.beforeRequest = func(_, requested string) {
+		if requested == key {
+			f.sealCleanly()
+		}
+	}
+	_, err := f.collect(Expiry{})
+	f.expectCorruption(err, key)
+	f.expectCorruption(Sweep(t.Context(), f.reader.Client), key)
+	_, err = f.read(true)
+	f.expectCorruption(err, key)
+	f.expectSlots(0, 1, 2)
+}

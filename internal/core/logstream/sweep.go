@@ -1,6 +1,7 @@
 package logstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -56,7 +57,7 @@ func (s *listedStream) sweep(ctx context.Context) error {
 	if slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool {
 		return IsSeal(int(object.SizeBytes)) && object.Key == getSlotKey(s.ID, found.end)
 	}) {
-		if err := s.readSeal(ctx, &found); err != nil {
+		if err := cmp.Or(s.readSeal(ctx, &found), s.checkLastSeal(s.objects, found.end)); err != nil {
 			return err
 		}
 	}
