@@ -7,29 +7,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A loop that receives busyFramesPerSecond is never idle, and spends half its time in system calls
-// with a few frames each. Iterations of busyBatchDelay save a fifth of its CPU. See journal/transport.md.
+// Above minBusyFrameRate a second, a loop spends half its time in system calls with a few frames each, and
+// the kernel tends to move it to the CPU of the sender that wakes it. The batch delay rises linearly from
+// there, to maxBatchDelay at maxBusyFrameRate. See journal/loop-stalls.md.
 const (
-	busyFramesPerSecond = 200_000
-	busyBatchDelay      = 500 * time.Microsecond
-	rateWindow          = 20 * time.Millisecond
+	minBusyFrameRate, maxBusyFrameRate = 80_000, 280_000
+	maxBatchDelay                      = 500 * time.Microsecond
+	rateWindow                         = 20 * time.Millisecond
 )
 
-// frameRate decides whether the loop is busy, from the frames received in the last window.
+// frameRate derives the batch delay from the frames received in the last window.
 type frameRate struct {
-	count     int
-	startedAt time.Duration
-	isBusy    bool
+	count                 int
+	startedAt, batchDelay time.Duration
 }
 
 func (r *frameRate) getBatchDelay(now time.Duration) time.Duration {
 	if elapsed := now - r.startedAt; elapsed >= rateWindow {
-		*r = frameRate{startedAt: now, isBusy: float64(r.count) >= busyFramesPerSecond*elapsed.Seconds()}
+		fraction := (float64(r.count)/elapsed.Seconds() - minBusyFrameRate) / (maxBusyFrameRate - minBusyFrameRate)
+		*r = frameRate{startedAt: now, batchDelay: time.Duration(min(max(fraction, 0), 1) * float64(maxBatchDelay))}
 	}
-	if r.isBusy {
-		return busyBatchDelay
-	}
-	return 0
+	return r.batchDelay
 }
 
 // collectBatch sleeps until the batch delay after the iteration began. Senders then wake nobody,

@@ -142,10 +142,9 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 	events := make([]unix.EpollEvent, maxEventCount)
 	var deadline time.Duration
 	for !l.isStopping {
-		count, err := l.wait(events, deadline-l.now)
+		count, err := l.wait(events, deadline-time.Since(l.startedAt))
 		if errors.Is(err, unix.EINTR) {
 			// Sockets must be read before timers run, or a pause of this process looks like one of its peers.
-			l.now = time.Since(l.startedAt)
 			continue
 		}
 		if err != nil {
