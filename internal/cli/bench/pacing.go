@@ -51,6 +51,9 @@ func (c *Config) chooseGeneratorCount(ownerCount int) int {
 // sendLoad follows the schedule, and returns when it has ended and every request has completed, or
 // when ctx ends. One thread generates, sends and receives, so no request moves between cores.
 func (g *generator) sendLoad(ctx context.Context) error {
+	// The kernel takes a thread that the goroutine has just moved to for a light one, and lets it share a busy CPU.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	sleeper, err := newSleeper()
 	if err != nil {
 		return err
