@@ -19,9 +19,10 @@ const (
 	// heapPartBytes limits the damage when the runtime zeroes an allocation because it includes a used
 	// page, which maps all of it in small pages.
 	heapPartBytes = 16 << 20
-	// prefaultBytes cover the heap's growth in a few intervals at the highest write rates.
-	prefaultBytes    = 48 << 20
-	prefaultInterval = 50 * time.Millisecond
+	// prefaultPageCount huge pages beyond the heap are touched whenever it has grown by prefaultStepPageCount.
+	// The difference covers a few intervals at the highest write rates.
+	prefaultPageCount, prefaultStepPageCount = 40, 20
+	prefaultInterval                         = 50 * time.Millisecond
 )
 
 // heapRegion has the address of each hugePageBytes of the heap, in ascending order. The runtime has no
@@ -64,18 +65,19 @@ func (r heapRegion) prefault(ctx context.Context) func() {
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 	}
-	for previousCount := 0; len(r) > 0 && (task.Goroutines{}).Sleep(ctx, prefaultInterval) == nil; {
+	for triggerCount := 0; len(r) > 0 && (task.Goroutines{}).Sleep(ctx, prefaultInterval) == nil; {
 		metrics.Read(samples)
 		var usedBytes uint64
 		for _, sample := range samples {
 			usedBytes += sample.Value.Uint64()
 		}
-		// Pages that the runtime has returned to the kernel are touched again only when the heap grows.
 		usedCount := min(int(usedBytes/hugePageBytes), len(r))
-		if usedCount > previousCount {
-			r[usedCount:min(usedCount+prefaultBytes/hugePageBytes, len(r))].populate()
+		if usedCount >= triggerCount {
+			r[usedCount:min(usedCount+prefaultPageCount, len(r))].populate()
+			triggerCount = usedCount + prefaultStepPageCount
 		}
-		previousCount = usedCount
+		// Pages that the runtime has returned to the kernel are touched again only when the heap grows.
+		triggerCount = min(triggerCount, usedCount+prefaultStepPageCount)
 	}
 	return nil
 }
