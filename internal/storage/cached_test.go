@@ -154,6 +154,21 @@ func TestWarmedNodeReadsWithoutBucket(t *testing.T) {
 	f.countGets(150)
 }
 
+func TestWarmingWaitsForCheckpointDuringMove(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }
+	next := f.startNode()
+	isWarm := func() bool { return next.engine.WarmShard(0, f.checkpoints[len(f.checkpoints)-1].Position) }
+	f.waitUntil("the shard is warm", isWarm)
+	f.fill("bob", 0, 10)
+	f.checkpoint()
+	f.waitUntil("the shard is warm after a checkpoint", isWarm)
+	f.shard.Close()
+	f.bucket.isDown = true
+	f.open(next, f.checkpoints[len(f.checkpoints)-1])
+	f.countGets(150)
+}
+
 func TestWarmingEndsDespiteFrequentCheckpoints(t *testing.T) {
 	f := newDiskFixture(t, t.TempDir())
 	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }

@@ -52,6 +52,7 @@ type expectedShard struct {
 	manifest          *manifest.Manifest
 	expiresAt         time.Duration
 	isLoading, isWarm bool
+	hasReloaded       bool
 }
 
 // WarmShard prepares for owning a shard, and reports whether reads of its newest records would need
@@ -67,7 +68,11 @@ func (e *Engine) WarmShard(shard record.ShardID, checkpoint record.Position) (is
 		e.warming.expected = append(e.warming.expected, expected)
 		e.loadExpectedManifest(expected, checkpoint)
 	} else if checkpoint.IsAfter(expected.checkpoint) && expected.isWarm && !expected.isLoading {
-		// The shard stays warm while it catches up, or one with frequent checkpoints would never move.
+		// Only the first checkpoint delays the move, or a shard with frequent ones would never move.
+		// That one is common, since it closes the gap of a learner that is short of memory.
+		if !expected.hasReloaded {
+			expected.hasReloaded, expected.isWarm, expected.manifest = true, false, nil
+		}
 		e.loadExpectedManifest(expected, checkpoint)
 	}
 	expected.expiresAt = e.executor.Now() + expectationTimeout

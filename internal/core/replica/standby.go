@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type standby struct {
 	// store is nil while the log has a gap. hasCaughtUp says that it has reached the log's end once.
 	store       *storage.Standby
 	hasCaughtUp bool
+	// firstBaseIndex, unless 0, is the end of the first gap that the log was seen with.
+	firstBaseIndex uint64
 }
 
 // standbySet holds the standbys in shard order.
@@ -55,11 +58,20 @@ func (h *Host) PrepareTakeovers(incoming []record.ShardID) (prepared []record.Sh
 		if !isPresent {
 			set.standbys = slices.Insert(set.standbys, index, &standby{shard: s, host: h})
 		}
-		if set.standbys[index].hasCaughtUp || !h.hasRoomForStandbys() || s.hasGap() && !h.memory.canBackfill(s) {
+		if set.standbys[index].isPrepared() {
 			prepared = append(prepared, id)
 		}
 	}
 	return prepared
+}
+
+// isPrepared accepts a later gap on a process that is short of memory, which may never be without one.
+func (b *standby) isPrepared() bool {
+	if b.hasGap() {
+		b.firstBaseIndex = cmp.Or(b.firstBaseIndex, b.log.Base().Index)
+		return b.firstBaseIndex <= b.checkpoint.Position.Index
+	}
+	return b.isFollowing && (b.hasCaughtUp || !b.host.hasRoomForStandbys())
 }
 
 func (h *Host) hasRoomForStandbys() bool {
