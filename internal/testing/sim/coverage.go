@@ -61,7 +61,10 @@ const (
 	PathChange
 	PathLossChange
 	PathPastExport
+	PathDifference
 	PathPendingErasure
+	PathReportedErasure
+	PathCongestion
 	PathCount
 )
 
@@ -113,8 +116,11 @@ var pathNames = [PathCount]string{
 	PathCopiedBucket:           "nodes start on a copy of the bucket",
 	PathChange:                 "checked change",
 	PathLossChange:             "loss report in the change stream",
+	PathCongestion:             "flood is refused as congested",
 	PathPastExport:             "export of a past state in several pages",
+	PathDifference:             "difference from a past state in several pages",
 	PathPendingErasure:         "bucket still has values of a deleted account",
+	PathReportedErasure:        "nodes report an erasure",
 }
 
 func (p Path) String() string { return pathNames[p] }

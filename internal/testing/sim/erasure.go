@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -81,9 +82,9 @@ func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
 }
 
 // findUnerased returns an error that names an object with a value that one of deletions must erase, or
-// nil. It searches the objects whose key starts with prefix, except for orphans.
-func (w *workload) findUnerased(deletions []*logEntry, prefix string) error {
-	for _, key := range w.ListKeys(prefix) {
+// nil. It searches the objects with the given keys, except for orphans.
+func (w *workload) findUnerased(deletions []*logEntry, keys []string) error {
+	for _, key := range keys {
 		object := w.bucket.objects[key]
 		if w.checker.orphans[key] {
 			continue
@@ -119,13 +120,18 @@ func (w *workload) listLastDeletions() (deletions []*logEntry) {
 }
 
 // isOrphan reports whether a PUT that applies now creates an object that only a later listing finds, which
-// the guarantees exempt: a table of a replaced owner, or a segment whose sender has stopped waiting.
+// the guarantees exempt: a table of a replaced owner, a segment of a sealed stream, or an object whose
+// sender has stopped waiting.
 func (k *checker) isOrphan(request *BucketRequest) bool {
-	if id, isTable := table.ParseObjectKey(request.Key); isTable {
-		return k.shards[id.Shard].startedEpoch > id.Epoch
+	isLate := request.hasReply || request.Process.isEnded
+	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot {
+		return k.getStream(id).isSealed || isLate && sequence < k.getStream(id).deletedCount
 	}
-	id, sequence, isSlot := parseSlotKey(request.Key)
-	return isSlot && (request.hasReply || request.Process.isEnded) && (k.getStream(id).isSealed || sequence < k.getStream(id).deletedCount)
+	if !strings.Contains(request.Key, "/tables/") {
+		return isLate
+	}
+	id, _ := table.ParseObjectKey(request.Key)
+	return isLate || k.shards[id.Shard].startedEpoch > id.Epoch
 }
 
 // maybeRequireErasure deletes an account, and sometimes ends a replica of its shard meanwhile. The values
@@ -147,7 +153,7 @@ func (r *run) maybeRequireErasure() {
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error
 		if r.pollUntil(max(startedAt+timeout-r.now, 1), func() bool {
-			err = r.load.findUnerased(deletions, prefix)
+			err = r.load.findUnerased(deletions, r.ListKeys(prefix))
 			r.Coverage.countIf(PathPendingErasure, err != nil)
 			return err == nil
 		}); err != nil {
@@ -159,4 +165,40 @@ func (r *run) maybeRequireErasure() {
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()
+}
+
+// watchErasure asks all nodes about a deletion, as delete-account --wait-erased does, until they report its
+// erasure. The tables and the log must then have none of the account's earlier values.
+func (w *workload) watchErasure(deletion *logEntry) {
+	w.After(w.drawDuration(0, 2*time.Second), func() {
+		routes, query := w.client.routes, record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Snapshot: deletion.Position().Index}
+		if w.isWatchingErasure = !w.isPaused && routes != nil && !deletion.isLossPermitted; !w.isWatchingErasure {
+			return
+		}
+		var calls []*Call
+		for _, node := range routes.Nodes {
+			calls = append(calls, w.Send(w.network.listeners[node.Address], w.NewQuery(query)))
+		}
+		w.client.refreshRoutes()
+		w.After(attemptTimeout, func() {
+			if w.isWatchingErasure = !isErasureReported(calls) || w.client.routes != routes || deletion.isLossPermitted; w.isWatchingErasure {
+				w.watchErasure(deletion)
+				return
+			}
+			w.Coverage[PathReportedErasure]++
+			if err := w.findUnerased([]*logEntry{deletion}, slices.DeleteFunc(w.ListKeys(""), isAnswersKey)); err != nil && !w.mayReportCorruption() {
+				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
+			}
+		})
+	})
+}
+
+func isErasureReported(calls []*Call) (hasOwner bool) {
+	for _, call := range calls {
+		if !call.IsOK() || record.ErasureState(call.Body[0]) == record.ErasurePending {
+			return false
+		}
+		hasOwner = hasOwner || record.ErasureState(call.Body[0]) == record.ErasedByOwner
+	}
+	return hasOwner
 }

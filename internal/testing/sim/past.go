@@ -14,15 +14,18 @@ type accountPast struct {
 	accountVersion
 	// changed is sorted, and has the last put or delete of each key that was written since.
 	changed []record.Row
+	// deletion is the position of the last deletion of the account since, or zero.
+	deletion record.Position
 }
 
 // findPast returns the past of current that query selects. An account has none before its last deletion.
 func (s *shardHistory) findPast(current accountVersion, query *record.Query) (past accountPast) {
-	for version := current; version.exists; {
+	version := current
+	for version.exists {
 		entry := s.entries[version.position]
 		if query.Snapshot == 0 && entry.TimeUs() <= query.AtUs || version.position.Index < query.Snapshot {
 			past.accountVersion = version
-			break
+			return past
 		}
 		for _, operation := range entry.write.Operations() {
 			if index, isFound := searchRows(past.changed, operation.Collection, operation.Key); !isFound {
@@ -31,6 +34,7 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 		}
 		version = s.findVersion(query.Account, entry.previous)
 	}
+	past.deletion = version.position
 	return past
 }
 
@@ -40,12 +44,16 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 		return current.matchesReply(query, reply)
 	}
 	past := s.findPast(current, query)
+	// A later page of a difference must notice a deletion after its cursor, unless a loss has removed the cursor.
+	hasCursor := !query.CursorRevision.IsZero()
+	isCursorLost := hasCursor && !s.contains(current.position, query.CursorRevision)
+	isDeleted := !current.exists || hasCursor && !isCursorLost && past.deletion.IsAfter(query.CursorRevision)
 	if reply.Failure != nil {
-		return reply.Failure.Code == record.CodeNotFound && (!current.exists || query.Kind == record.QueryExport && len(past.rows) == 0)
+		return reply.Failure.Code == record.CodeNotFound && (isDeleted || isCursorLost || query.Kind == record.QueryExport && len(past.rows) == 0)
 	}
 	page, err := record.ParsePage(reply.Body, nil)
 	if query.Kind == record.QueryDifference {
-		return err == nil && current.exists && page.Revision == current.position && isPageOf(&page, query, past.listDifferences(current))
+		return err == nil && !isDeleted && page.Revision == current.position && isPageOf(&page, query, past.listDifferences(current))
 	}
 	nextPast := s.findPast(current, &record.Query{Account: query.Account, Snapshot: page.Snapshot})
 	return err == nil && past.exists && (page.Revision.IsZero() || page.Revision == past.position) && isPageOf(&page, query, past.rows) &&
@@ -97,15 +105,20 @@ func (w *workload) drawPastTime(shard record.ShardID) int64 {
 	return originMs*1000 + w.now.Microseconds()
 }
 
-// startPastExport reads all pages of a past state. Its pauses let faults and merges come between them.
-func (w *workload) startPastExport(query record.Query) {
+// startPastRead reads all pages of an export or a difference. Its pauses let faults and merges come between them.
+func (w *workload) startPastRead(query record.Query) {
 	call := w.NewQuery(query)
 	w.startCall(call, func() {
 		if page, _ := record.ParsePage(call.Body, nil); call.IsOK() && page.HasMore {
 			last := page.Rows[len(page.Rows)-1]
-			query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
-			w.Coverage[PathPastExport]++
-			w.scheduleStep(func() { w.startPastExport(query) })
+			if query.Collection, query.Key = last.Collection, last.Key; query.Kind == record.QueryExport {
+				query.Snapshot = page.Snapshot
+				w.Coverage[PathPastExport]++
+			} else {
+				query.CursorRevision = last.Revision
+				w.Coverage[PathDifference]++
+			}
+			w.scheduleStep(func() { w.startPastRead(query) })
 		}
 	})
 }

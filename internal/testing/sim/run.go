@@ -48,6 +48,7 @@ var phases = []struct {
 	{"cut-off owner", (*run).maybeCutOffOwner},
 	{"isolated minority", (*run).maybeIsolateMinority},
 	{"restarts", (*run).maybeRestartNodes},
+	{"flood", (*run).maybeFloodAccount},
 	{"erasure", (*run).maybeRequireErasure},
 	{"quiet", (*run).maybeQuiesce},
 	{"copied bucket", (*run).maybeCopyBucket},

@@ -29,8 +29,9 @@ type workload struct {
 	// pastWrites are candidates for a late copy.
 	pastWrites []*Call
 	// markedIDs is indexed by the number of a marker, and markersByETag caches listMarkers.
-	markedIDs     []record.RequestID
-	markersByETag map[string][]int
+	markedIDs         []record.RequestID
+	markersByETag     map[string][]int
+	isWatchingErasure bool
 
 	meanInterval time.Duration
 	// maxRequestAge backdates request IDs, so that some expire while their copies are in flight.
@@ -79,9 +80,9 @@ func (w *workload) startCalls() {
 			w.Send(w.drawOwner(call.shard), call)
 		case w.pendingCount >= maxPendingCallCount:
 		case choice == 4 && w.drawChance(0.5):
-			w.startPastExport(w.drawPastQuery(record.QueryExport))
+			w.startPastRead(w.drawPastQuery(record.QueryExport))
 		case choice == 5 && w.drawChance(0.4):
-			w.startCall(w.NewQuery(w.drawPastQuery(record.QueryDifference)), func() {})
+			w.startPastRead(w.drawPastQuery(record.QueryDifference))
 		default:
 			w.startCall(w.drawCall(), func() {})
 		}
@@ -99,11 +100,14 @@ func (w *workload) drawOwner(shard record.ShardID) *Process {
 }
 
 func (w *workload) drawCall() *Call {
-	account := drawOne(w.random, w.accounts...)
+	return w.drawAccountCall(drawOne(w.random, w.accounts...), w.maxValueBytes)
+}
+
+func (w *workload) drawAccountCall(account []byte, maxValueBytes int) *Call {
 	if w.drawChance(0.4) {
 		return w.drawQuery(account)
 	}
-	call := w.drawWrite(account)
+	call := w.drawWrite(account, maxValueBytes)
 	if len(w.pastWrites) < maxLateCopyCount {
 		w.pastWrites = append(w.pastWrites, call)
 	} else {
@@ -129,6 +133,10 @@ func (w *workload) recordAcknowledgement(call *Call) {
 	for _, operation := range call.write.Operations() {
 		w.revisions[[3]string{account, string(operation.Collection), string(operation.Key)}] = call.GetRevision()
 	}
+	if call.write.DeleteAccount && !w.isWatchingErasure {
+		w.isWatchingErasure = true
+		w.watchErasure(w.checker.shards[call.shard].entries[call.GetRevision()])
+	}
 }
 
 func (w *workload) drawQuery(account []byte) *Call {
@@ -150,7 +158,7 @@ func (w *workload) drawQuery(account []byte) *Call {
 	return w.NewQuery(query)
 }
 
-func (w *workload) drawWrite(account []byte) *Call {
+func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
 	header := record.WriteHeader{ID: w.newRequestID(w.maxRequestAge - w.drawSkewedDuration(w.maxRequestAge)), Account: account}
 	if w.drawChance(0.1) {
 		header.IfAccountRevision, header.HasIfAccountRevision = w.revisions[[3]string{string(account)}]
@@ -161,7 +169,7 @@ func (w *workload) drawWrite(account []byte) *Call {
 	var operations []record.Operation
 	marker := w.newMarker(header.ID)
 	for range drawOne(w.random, 1, 1, 2, 4) {
-		operation := w.drawOperation(account, marker)
+		operation := w.drawOperation(account, marker, maxValueBytes)
 		if !slices.ContainsFunc(operations, func(other record.Operation) bool {
 			return slices.Equal(other.Collection, operation.Collection) && slices.Equal(other.Key, operation.Key)
 		}) {
@@ -171,10 +179,10 @@ func (w *workload) drawWrite(account []byte) *Call {
 	return w.NewWrite(header, operations...)
 }
 
-func (w *workload) drawOperation(account []byte, marker string) record.Operation {
+func (w *workload) drawOperation(account []byte, marker string, maxValueBytes int) record.Operation {
 	operation := record.Operation{Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, w.keyNames...), Delete: w.drawChance(0.2)}
 	if !operation.Delete {
-		operation.Value = fmt.Appendf(nil, "%*x%s", w.random.IntN(w.maxValueBytes+1), w.random.IntN(1<<12), marker)
+		operation.Value = fmt.Appendf(nil, "%*x%s", w.random.IntN(maxValueBytes+1), w.random.IntN(1<<12), marker)
 	}
 	switch w.random.IntN(12) {
 	case 0:
