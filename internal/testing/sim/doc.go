@@ -29,6 +29,9 @@
 //   - Isolated minority: It reaches only the bucket. What must hold: P5 on every shard.
 //   - Restarts: A rolling restart, rolling kills or a crash loop. What must hold: P5 from each step,
 //     no loss, and then no node owns over 1.3 times its share, rounded up.
+//   - Flood: One account exceeds its shard's admission window, first while a replica fails and then
+//     without a fault. What must hold: Every call gets a reply, and none of the second flood is refused
+//     as congested.
 //   - Erasure: An account is deleted, and sometimes a replica of its shard ends. What must hold: The
 //     values of all deleted accounts leave the tables, and then the log, within their delays.
 //   - Quiet: No load. What must hold: Old segments, configurations and members go, and only the
@@ -83,6 +86,8 @@
 //     was acknowledged. Times never fall, and loss reports appear once.
 //   - Past states: Each page of an export at a past time, and of the differences that a rollback
 //     reads, matches the model.
+//   - Erasure: Once the nodes report an erasure, no table or segment has an earlier value of the
+//     account, except one that a late PUT or a replaced process has stored.
 //   - Memory: The log entries that are reachable from a process's core fit the sum of its limits.
 //   - Other: No panic, livelock, malformed frame, second reply or unrequested exit.
 //

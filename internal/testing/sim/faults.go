@@ -100,7 +100,12 @@ func (i *injector) schedule(delay time.Duration, action func()) {
 
 func (i *injector) scheduleRepair(repair func()) {
 	i.repairs = append(i.repairs, repair)
-	i.schedule(drawOne(i.random, i.drawSkewedDuration(maxFaultDuration), i.drawDuration(0, maxFaultDuration)), repair)
+	i.schedule(i.drawFaultDuration(), repair)
+}
+
+// drawFaultDuration lets some faults outlast DeclareDeadAfter.
+func (i *injector) drawFaultDuration() time.Duration {
+	return drawOne(i.random, i.drawSkewedDuration(maxFaultDuration), i.drawDuration(0, maxFaultDuration+i.Settings.DeclareDeadAfter))
 }
 
 func (i *injector) scheduleFault() {
@@ -192,7 +197,7 @@ func (i *injector) scheduleReplacement(p *Process) {
 	if choice < 4 {
 		i.schedule(i.drawSkewedDuration(maxFaultDuration), func() { i.DeclareDead(p, maxFaultDuration/4) })
 	}
-	i.schedule(drawOne(i.random, i.drawSkewedDuration(maxFaultDuration), i.drawDuration(0, maxFaultDuration)), func() {
+	i.schedule(i.drawFaultDuration(), func() {
 		if p.Node.Process != p {
 			return
 		}

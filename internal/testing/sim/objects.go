@@ -164,7 +164,9 @@ func (k *checker) observeMap(data []byte) error {
 		if state := next.GetState(member.Incarnation); member.State == clustermap.Dead && state != clustermap.Dead {
 			k.failf("P4", "the dead process %v is %v again", k.byIncarnation[member.Incarnation], state)
 		} else if member.State != clustermap.Dead && state == clustermap.Dead {
-			k.checkDeath(k.byIncarnation[member.Incarnation])
+			k.checkDeath(k.byIncarnation[member.Incarnation], member.State)
+		} else if member.State == clustermap.Up && state == clustermap.Down {
+			k.byIncarnation[member.Incarnation].downSince = k.now
 		}
 	}
 	for index, s := range k.shards {
@@ -192,14 +194,19 @@ func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport)
 }
 
 // checkDeath checks that only an operator's choice makes a running process dead while shards need it.
-func (k *checker) checkDeath(p *Process) {
+// DeclareDeadAfter applies only to one that was paused, or had bucket faults, while it was down.
+func (k *checker) checkDeath(p *Process, previousState clustermap.MemberState) {
 	isReferenced := slices.ContainsFunc(k.current.Shards, func(shard clustermap.Shard) bool {
 		return slices.ContainsFunc(shard.Configs, func(config clustermap.Config) bool { return config.HasReplica(p.Incarnation) })
 	})
+	timeout := k.Settings.DeclareDeadAfter
+	hasTimedOut := timeout > 0 && previousState == clustermap.Down && k.now-p.downSince >= timeout &&
+		(p.disturbanceCount > 0 || p.lastDisturbedAt > p.downSince)
 	switch {
 	case p.isEnded, k.getStream(p.Incarnation).isClean, !isReferenced:
-	case p.isDeclared, k.Settings.DeclareDeadAfter > 0:
+	case p.isDeclared, hasTimedOut:
 		k.Coverage[PathFalseDeath]++
+		k.Coverage.countIf(PathTimedOutDeath, !p.isDeclared)
 	default:
 		k.failf("P1", "the map counts %v as dead, but it is running and nobody declared it", p)
 	}

@@ -69,8 +69,8 @@ type Process struct {
 	// when the last one ended. They exempt the process from the flush deadline.
 	disturbanceCount int
 	lastDisturbedAt  time.Duration
-	// lastPollAt is when the process last read the map.
-	lastPollAt time.Duration
+	// lastPollAt is when the process last read the map, and downSince when a map last marked it down.
+	lastPollAt, downSince time.Duration
 
 	// timerAt is when Advance is due. isBatching postpones it, so that events form batches.
 	timerAt    time.Duration

@@ -90,7 +90,7 @@ func (r *run) injectFaults() {
 	}
 	i := startInjector(r.Cluster)
 	r.onExit = i.scheduleReplacement
-	r.RunFor(r.drawDuration(4*time.Second, 24*time.Second))
+	r.RunFor(r.drawDuration(4*time.Second, 24*time.Second) + r.Settings.DeclareDeadAfter)
 	if r.drawPhase(0.3) {
 		r.killWhenReady(i)
 	}

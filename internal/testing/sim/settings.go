@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/storage"
 )
@@ -68,7 +69,7 @@ func drawSettings(seed uint64) Settings {
 	s.FeedCount = min(drawOne(random, 1, 2, 3), s.RackCount)
 	s.InSyncRatio, s.InitialNodeCount = drawOne(random, 0, 0.6, 1, 1), drawOne(random, 0, 3, s.NodeCount, s.NodeCount)
 	if random.IntN(10) == 0 {
-		s.DeclareDeadAfter = drawMilliseconds(random, 500, 2000, 5000)
+		s.DeclareDeadAfter = controller.MinDeclareDeadAfter
 	}
 	s.Limits = replica.Limits{
 		BufferBytes: drawOne[int64](random, 3000, 20_000, 1<<20), FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
@@ -101,7 +102,7 @@ func drawSettings(seed uint64) Settings {
 func (s *Settings) applyBias(random *rand.Rand) {
 	s.NodeCount = drawOne(random, s.NodeCount, s.NodeCount, max(s.RackCount, s.InitialNodeCount, 3))
 	s.ShardCount = drawOne(random, s.ShardCount, s.ShardCount, s.ShardCount, s.ShardCount, 4, 16)
-	s.DeclareDeadAfter = drawMilliseconds(random, 0, 0, 0, 0, 500, 500, 2000)
+	s.DeclareDeadAfter = drawOne(random, 0, 0, 0, controller.MinDeclareDeadAfter)
 	s.BucketLatency = drawOne(random, s.BucketLatency, 500*time.Millisecond)
 	s.DelaySpikeRatio = drawOne(random, s.DelaySpikeRatio, s.DelaySpikeRatio, 0.05)
 	s.Limits.BufferBytes, s.Limits.FollowerLogBytes = drawOne(random, s.Limits.BufferBytes, 3000), drawOne(random, s.Limits.FollowerLogBytes, 500)
