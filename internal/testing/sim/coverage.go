@@ -92,7 +92,7 @@ var pathNames = [PathCount]string{
 	PathLossReport:             "loss report",
 	PathPermittedLoss:          "committed entry lost as P1 permits",
 	PathFalseDeath:             "false declaration of death",
-	PathTimedOutDeath: "running process is declared dead by timeout",
+	PathTimedOutDeath:          "running process is declared dead by timeout",
 	PathServiceAfterFalseDeath: "stale owner serves after a false declaration",
 	PathCheckpoint:             "manifest swap",
 	PathCompaction:             "compaction request",

@@ -21,8 +21,8 @@ func (p *Process) openCache(clusterID string) (*cache.Cache, error) {
 }
 
 // damageDisks fills disks, or corrupts, truncates, removes or exchanges their files.
-func (i *injector) damageDisks(victims []*Process) {
-	for _, n := range listNodes(victims) {
+func (i *injector) damageDisks(targets []*Process) {
+	for _, n := range listNodes(targets) {
 		i.tracef("%v has its disk damaged", n)
 		if i.drawChance(0.3) {
 			n.Disk.IsFull = true

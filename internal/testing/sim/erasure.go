@@ -146,8 +146,8 @@ func (r *run) maybeRequireErasure() {
 	r.load.isPaused = r.drawChance(0.3)
 	if r.drawChance(0.5) {
 		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
-		victim := drawOne(r.random, append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
-		drawOne(r.random, victim.Stop, func() { victim.Node.Restart() }, func() { r.silence(PathSilentNode, victim) })()
+		target := drawOne(r.random, append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
+		drawOne(r.random, target.Stop, func() { target.Node.Restart() }, func() { r.silence(PathSilentNode, target) })()
 		allowance += FailoverDeadline
 	}
 	requireErasure := func(prefix string, timeout time.Duration) {

@@ -20,8 +20,8 @@ const (
 	maxLateTime = 20 * time.Second
 )
 
-// fault disturbs victims, and arranges its own end.
-type fault func(victims []*Process)
+// fault disturbs targets, and arranges its own end.
+type fault func(targets []*Process)
 
 // injector injects a random subset of the kinds of faults, at random times and at chosen moments.
 type injector struct {
@@ -110,10 +110,10 @@ func (i *injector) drawFaultDuration() time.Duration {
 
 func (i *injector) scheduleFault() {
 	i.schedule(i.drawDuration(0, 2*i.meanInterval), func() {
-		victims := i.drawVictims()
-		drawOne(i.random, i.faults...)(victims)
+		targets := i.drawTargets()
+		drawOne(i.random, i.faults...)(targets)
 		if i.drawChance(0.2) {
-			i.schedule(i.drawSkewedDuration(4*time.Second), func() { drawOne(i.random, i.faults...)(victims) })
+			i.schedule(i.drawSkewedDuration(4*time.Second), func() { drawOne(i.random, i.faults...)(targets) })
 		}
 		if i.drawChance(0.3) {
 			i.armTrigger()
@@ -128,8 +128,8 @@ func (i *injector) armTrigger() {
 	fire := func(isStep bool, actors ...*Process) Action {
 		if isStep {
 			rule.Remove()
-			victims := drawOne(i.random, actors[:1], actors[len(actors)-1:], actors, i.drawVictims())
-			i.schedule(drawOne(i.random, 0, i.drawSkewedDuration(i.Settings.BucketLatency)), func() { drawOne(i.random, i.faults...)(victims) })
+			targets := drawOne(i.random, actors[:1], actors[len(actors)-1:], actors, i.drawTargets())
+			i.schedule(drawOne(i.random, 0, i.drawSkewedDuration(i.Settings.BucketLatency)), func() { drawOne(i.random, i.faults...)(targets) })
 		}
 		return Pass
 	}
@@ -150,8 +150,8 @@ func (i *injector) armTrigger() {
 	i.repairs = append(i.repairs, rule.Remove)
 }
 
-// drawVictims aims at the roles of a random shard. The result is never empty.
-func (c *Cluster) drawVictims() []*Process {
+// drawTargets aims at the roles of a random shard. The result is never empty.
+func (c *Cluster) drawTargets() []*Process {
 	shard := record.ShardID(c.random.IntN(c.Settings.ShardCount))
 	replicas, witnesses, anyone := c.findProcesses(c.GetConfig(shard).Replicas[:]), c.GetWitnesses(shard), drawOne(c.random, c.Nodes...).Process
 	if len(replicas) < 2 {
@@ -181,9 +181,9 @@ func listNodes(processes []*Process) (nodes []*Node) {
 	return nodes
 }
 
-func (i *injector) crash(victims []*Process) {
+func (i *injector) crash(targets []*Process) {
 	isSilent, delay := i.drawChance(0.5), drawOne(i.random, 0, 0, 0, 100*time.Millisecond, 4*time.Second)
-	for _, p := range victims {
+	for _, p := range targets {
 		i.schedule(i.drawSkewedDuration(delay), func() {
 			p.end(isSilent)
 			i.scheduleReplacement(p)
@@ -209,20 +209,20 @@ func (i *injector) scheduleReplacement(p *Process) {
 	})
 }
 
-func (i *injector) pause(victims []*Process) {
-	for _, p := range victims {
+func (i *injector) pause(targets []*Process) {
+	for _, p := range targets {
 		p.Pause()
 		i.scheduleRepair(p.Resume)
 	}
 }
 
-func (i *injector) stop(victims []*Process) {
-	for _, p := range victims {
+func (i *injector) stop(targets []*Process) {
+	for _, p := range targets {
 		p.Stop()
 	}
 }
 
-func (i *injector) drain(victims []*Process) { i.Drain(victims[0].Node) }
+func (i *injector) drain(targets []*Process) { i.Drain(targets[0].Node) }
 
 func (i *injector) restartAll([]*Process) {
 	if !i.drawChance(0.4) {
@@ -232,12 +232,12 @@ func (i *injector) restartAll([]*Process) {
 	drawOne(i.random, i.crash, i.stop)(running)
 }
 
-func (i *injector) declareFalsely(victims []*Process) {
-	drawOne(i.random, i.pause, i.partition, i.partition)(victims)
+func (i *injector) declareFalsely(targets []*Process) {
+	drawOne(i.random, i.pause, i.partition, i.partition)(targets)
 	if i.drawChance(0.5) {
-		i.cutOffBucket(victims)
+		i.cutOffBucket(targets)
 	}
-	for _, p := range victims {
+	for _, p := range targets {
 		i.schedule(i.drawDuration(time.Second, 3*time.Second), func() { i.DeclareDead(p, maxFaultDuration/4) })
 	}
 }
@@ -269,9 +269,9 @@ func (i *injector) splitBrain([]*Process) {
 }
 
 // moveWhileRunning starts a second process of a node whose first one is only unreachable.
-func (i *injector) moveWhileRunning(victims []*Process) {
-	p := victims[0]
-	i.pause(victims[:1])
+func (i *injector) moveWhileRunning(targets []*Process) {
+	p := targets[0]
+	i.pause(targets[:1])
 	i.schedule(i.drawSkewedDuration(maxFaultDuration), func() {
 		if p.Node.Process == p {
 			p.Node.RestartElsewhere()
@@ -279,50 +279,50 @@ func (i *injector) moveWhileRunning(victims []*Process) {
 	})
 }
 
-func (i *injector) partition(victims []*Process) {
-	i.scheduleRepair(i.Isolate(listNodes(victims)...).Heal)
+func (i *injector) partition(targets []*Process) {
+	i.scheduleRepair(i.Isolate(listNodes(targets)...).Heal)
 }
 
-func (i *injector) partitionOneWay(victims []*Process) {
-	side := listNodes(victims)
+func (i *injector) partitionOneWay(targets []*Process) {
+	side := listNodes(targets)
 	sides := [2][]*Node{side, i.listOtherNodes(side)}
 	first := i.random.IntN(2)
 	i.scheduleRepair(i.PartitionOneWay(sides[first], sides[1-first]).Heal)
 }
 
-func (i *injector) partitionPartially(victims []*Process) {
+func (i *injector) partitionPartially(targets []*Process) {
 	block := drawOne(i.random, i.Partition, i.Partition, i.PartitionOneWay)
-	i.scheduleRepair(block(listNodes(victims), listNodes(i.drawVictims())).Heal)
+	i.scheduleRepair(block(listNodes(targets), listNodes(i.drawTargets())).Heal)
 }
 
-func (i *injector) throttle(victims []*Process) {
-	sides := [2][]*Node{listNodes(victims), drawOne(i.random, i.Nodes, listNodes(i.drawVictims()))}
+func (i *injector) throttle(targets []*Process) {
+	sides := [2][]*Node{listNodes(targets), drawOne(i.random, i.Nodes, listNodes(i.drawTargets()))}
 	first := i.random.IntN(2)
 	i.scheduleRepair(i.Throttle(sides[first], sides[1-first], drawOne(i.random, 300, 1000, 5000)))
 }
 
-func (i *injector) resetConnections(victims []*Process) {
+func (i *injector) resetConnections(targets []*Process) {
 	for range 1 + i.random.IntN(5) {
-		i.schedule(i.drawSkewedDuration(time.Second), drawOne(i.random, victims...).ResetConnections)
+		i.schedule(i.drawSkewedDuration(time.Second), drawOne(i.random, targets...).ResetConnections)
 	}
 }
 
-func (i *injector) disturbFrames(victims []*Process) {
+func (i *injector) disturbFrames(targets []*Process) {
 	ratio := drawOne(i.random, 0.02, 0.2, 0.5)
-	i.interceptFrames(victims, func(*Frame) bool { return i.drawChance(ratio) })
+	i.interceptFrames(targets, func(*Frame) bool { return i.drawChance(ratio) })
 }
 
 // disturbFrameType breaks one kind of message, while the heartbeats say that all is well.
-func (i *injector) disturbFrameType(victims []*Process) {
+func (i *injector) disturbFrameType(targets []*Process) {
 	frameType := drawOne(i.random, wire.FrameAppend, wire.FrameAppend, wire.FrameAppendReply, wire.FrameMap, wire.FrameReport,
 		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameBackfillReply, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameConfirmReply)
-	i.interceptFrames(victims, func(frame *Frame) bool { return frame.Type == frameType })
+	i.interceptFrames(targets, func(frame *Frame) bool { return frame.Type == frameType })
 }
 
-func (i *injector) interceptFrames(victims []*Process, isAffected func(*Frame) bool) {
+func (i *injector) interceptFrames(targets []*Process, isAffected func(*Frame) bool) {
 	actions, holdTime := drawOne(i.random, []Action{Drop}, []Action{Hold}, []Action{Drop, Hold, Duplicate}), i.drawSkewedDuration(maxFaultDuration)
 	rule := i.InterceptFrames(func(frame *Frame) Action {
-		if (slices.Contains(victims, frame.From) || slices.Contains(victims, frame.To)) && isAffected(frame) {
+		if (slices.Contains(targets, frame.From) || slices.Contains(targets, frame.To)) && isAffected(frame) {
 			return drawOne(i.random, actions...)
 		}
 		return Pass
@@ -332,7 +332,7 @@ func (i *injector) interceptFrames(victims []*Process, isAffected func(*Frame) b
 		// TCP loses frames only with their connection, so a process may rely on hearing of it.
 		if slices.Contains(i.rules, rule) {
 			rule.Remove()
-			for _, p := range victims {
+			for _, p := range targets {
 				p.ResetConnections()
 			}
 		}
@@ -341,36 +341,36 @@ func (i *injector) interceptFrames(victims []*Process, isAffected func(*Frame) b
 
 // jumpClock moves one clock far, or several a little. A majority of far-off clocks is not a fault
 // that a cluster could outvote.
-func (i *injector) jumpClock(victims []*Process) {
+func (i *injector) jumpClock(targets []*Process) {
 	limit := 2 * time.Second
 	if !slices.ContainsFunc(i.Nodes, func(n *Node) bool { return n.ClockOffset != 0 }) && i.drawChance(0.7) {
-		victims, limit = victims[:1], drawOne(i.random, 2*record.RequestIDLifetime, 24*time.Hour)
+		targets, limit = targets[:1], drawOne(i.random, 2*record.RequestIDLifetime, 24*time.Hour)
 	}
-	for _, n := range listNodes(victims) {
+	for _, n := range listNodes(targets) {
 		n.ClockOffset = i.drawDuration(-limit, limit)
 		i.tracef("%v has its clock off by %v", n, n.ClockOffset)
 		i.scheduleRepair(func() { n.ClockOffset = 0 })
 	}
 }
 
-func (i *injector) cutOffBucket(victims []*Process) {
+func (i *injector) cutOffBucket(targets []*Process) {
 	action := drawOne(i.random, Drop, Hang, ApplyLate)
-	i.interceptRequests(victims, action, func(*BucketRequest) bool { return true })
+	i.interceptRequests(targets, action, func(*BucketRequest) bool { return true })
 }
 
-func (i *injector) disturbBucket(victims []*Process) {
+func (i *injector) disturbBucket(targets []*Process) {
 	prefix := drawOne(i.random, "", "", "", clustermap.Key, logstream.KeyPrefix, "shards/")
 	method, ratio := drawOne(i.random, "", "", MethodPut, MethodPut, MethodGet, MethodList, MethodDelete), drawOne(i.random, 0.1, 0.5, 1)
 	for range 1 + i.random.IntN(3) {
-		i.interceptRequests(victims, drawOne(i.random, Drop, Hold, Hold, Duplicate, HoldReply, LoseReply, ApplyLate, Hang), func(request *BucketRequest) bool {
+		i.interceptRequests(targets, drawOne(i.random, Drop, Hold, Hold, Duplicate, HoldReply, LoseReply, ApplyLate, Hang), func(request *BucketRequest) bool {
 			return strings.HasPrefix(request.Key, prefix) && (method == "" || request.Method == method) && i.drawChance(ratio)
 		})
 	}
 }
 
-// interceptRequests affects the nodes of victims, or all nodes.
-func (i *injector) interceptRequests(victims []*Process, action Action, isAffected func(*BucketRequest) bool) {
-	nodes := drawOne(i.random, listNodes(victims), listNodes(victims), i.Nodes)
+// interceptRequests affects the nodes of targets, or all nodes.
+func (i *injector) interceptRequests(targets []*Process, action Action, isAffected func(*BucketRequest) bool) {
+	nodes := drawOne(i.random, listNodes(targets), listNodes(targets), i.Nodes)
 	rule := i.InterceptRequests(func(request *BucketRequest) Action {
 		if slices.Contains(nodes, request.Process.Node) && isAffected(request) {
 			return action

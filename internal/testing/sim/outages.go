@@ -17,12 +17,12 @@ import (
 // settleTimeout lets the epochs that have just begun become durable.
 const settleTimeout = 3 * time.Second
 
-func (r *run) silence(path Path, victims ...*Process) {
+func (r *run) silence(path Path, targets ...*Process) {
 	r.Coverage[path]++
-	for _, p := range victims {
+	for _, p := range targets {
 		p.CrashSilently()
 	}
-	r.silent = victims
+	r.silent = targets
 }
 
 // endSilence replaces the silent processes, after checking that the others need no help.
@@ -55,16 +55,16 @@ func (r *run) areAllNodesSettled() bool {
 
 func (p *Process) isUnreliable() bool { return !p.isServing() || p.isTargeted() }
 
-// drawDistinctVictims returns 1 to maxCount processes, usually starting with an owner.
-func (r *run) drawDistinctVictims(maxCount int) (victims []*Process) {
+// drawDistinctTargets returns 1 to maxCount processes, usually starting with an owner.
+func (r *run) drawDistinctTargets(maxCount int) (targets []*Process) {
 	candidates := append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)
 	candidates = []*Process{drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()), drawOne(r.random, candidates...)}
-	for _, p := range append(candidates, r.drawVictims()...) {
-		if len(victims) < max(maxCount, 1) && !slices.Contains(victims, p) {
-			victims = append(victims, p)
+	for _, p := range append(candidates, r.drawTargets()...) {
+		if len(targets) < max(maxCount, 1) && !slices.Contains(targets, p) {
+			targets = append(targets, p)
 		}
 	}
-	return victims
+	return targets
 }
 
 // maybeSilenceNodes kills nodes silently, sometimes while a surviving follower lags. Only the shards
@@ -75,14 +75,14 @@ func (r *run) maybeSilenceNodes() {
 	}
 	r.RunFor(r.drawDuration(0, time.Second))
 	reliableCount := len(slices.DeleteFunc(slices.Clone(r.processes), (*Process).isUnreliable))
-	victims := r.drawDistinctVictims(min(drawOne(r.random, 1, 2, 2, 2, 3, 5), reliableCount-2))
+	targets := r.drawDistinctTargets(min(drawOne(r.random, 1, 2, 2, 2, 3, 5), reliableCount-2))
 	if r.drawChance(0.5) {
-		r.delaySurvivors(victims)
+		r.delaySurvivors(targets)
 	}
 	if !r.isSettled() {
 		return
 	}
-	r.silence([]Path{PathSilentNode, PathSilentPair, PathSilentGroup}[min(len(victims), 3)-1], victims...)
+	r.silence([]Path{PathSilentNode, PathSilentPair, PathSilentGroup}[min(len(targets), 3)-1], targets...)
 	deadline := r.now + FailoverDeadline
 	required := r.listRecoverableShards()
 	r.requireWritable(required, deadline-r.now)
@@ -114,11 +114,11 @@ func (r *run) listRecoverableShards() []record.ShardID {
 	return shards
 }
 
-// delaySurvivors withholds the victims' entries from all other followers, for less than it takes to
+// delaySurvivors withholds the targets' entries from all other followers, for less than it takes to
 // suspect anyone. The entries arrive later only if their sender still runs.
-func (r *run) delaySurvivors(victims []*Process) {
+func (r *run) delaySurvivors(targets []*Process) {
 	rule := r.InterceptFrames(func(frame *Frame) Action {
-		if frame.Type == wire.FrameAppend && slices.Contains(victims, frame.From) && !slices.Contains(victims, frame.To) {
+		if frame.Type == wire.FrameAppend && slices.Contains(targets, frame.From) && !slices.Contains(targets, frame.To) {
 			return Hold
 		}
 		return Pass
@@ -126,7 +126,7 @@ func (r *run) delaySurvivors(victims []*Process) {
 	r.RunFor(r.drawDuration(0, peer.SilenceTimeout/2))
 	rule.Remove()
 	r.After(0, func() {
-		if !victims[len(victims)-1].isEnded {
+		if !targets[len(targets)-1].isEnded {
 			rule.Release()
 		}
 	})
@@ -138,7 +138,7 @@ func (r *run) maybeIsolateMinority() {
 		return
 	}
 	r.Coverage[PathIsolatedMinority]++
-	minority := listNodes(r.drawDistinctVictims((len(r.Nodes) - 1) / 2))
+	minority := listNodes(r.drawDistinctTargets((len(r.Nodes) - 1) / 2))
 	partition := r.Partition(minority, drawOne(r.random, r.listOtherNodes(minority), r.Nodes))
 	r.requireWritableUntilRepair(partition.Heal)
 }

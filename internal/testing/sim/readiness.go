@@ -33,7 +33,7 @@ func (r *run) killWhenReady(i *injector) {
 	r.tracef("the cluster is ready, so any node may be killed")
 	paused := slices.DeleteFunc(slices.Clone(r.processes), func(p *Process) bool { return !p.isPaused })
 	lossCount := r.Coverage[PathPermittedLoss]
-	r.drawVictims()[0].end(r.drawChance(0.7))
+	r.drawTargets()[0].end(r.drawChance(0.7))
 	i.repairAll()
 	for _, p := range paused {
 		p.Pause()

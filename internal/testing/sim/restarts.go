@@ -75,7 +75,7 @@ func (r *run) killEachNode() {
 
 func (r *run) crashOneNodeRepeatedly() {
 	r.Coverage[PathCrashLoop]++
-	n, maxLifetime := r.drawVictims()[0].Node, drawMilliseconds(r.random, 1000, 3000, 6000)
+	n, maxLifetime := r.drawTargets()[0].Node, drawMilliseconds(r.random, 1000, 3000, 6000)
 	for deadline := r.now + FailoverDeadline + maxLifetime; r.violation == nil && r.now < deadline; {
 		n.Restart()
 		r.startProbes()

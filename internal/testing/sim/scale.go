@@ -130,20 +130,20 @@ func (c *Cluster) measureUsage(begin func()) Usage {
 	return Usage{getRate(median), getRate(c.GetController().usage)}
 }
 
-func (c *Cluster) measureFailover(fault string, victim *Process, kill func(*Process)) Failover {
+func (c *Cluster) measureFailover(fault string, target *Process, kill func(*Process)) Failover {
 	var pending []record.ShardID
 	for shard := range record.ShardID(c.Settings.ShardCount) {
-		if c.GetOwner(shard) == victim {
+		if c.GetOwner(shard) == target {
 			pending = append(pending, shard)
 		}
 	}
 	failover, startedAt := Failover{Fault: fault, ShardCount: len(pending)}, c.now
 	hasRecovered := func(shard record.ShardID) bool {
 		epoch := c.checker.shards[shard].getEpoch(c.GetConfig(shard).Epoch)
-		return c.GetOwner(shard) != victim && epoch.isStarted && epoch.quorumIndex > epoch.base.Index
+		return c.GetOwner(shard) != target && epoch.isStarted && epoch.quorumIndex > epoch.base.Index
 	}
 	failover.Usage = c.measureUsage(func() {
-		kill(victim)
+		kill(target)
 		if !c.RunUntil(FailoverDeadline, func() bool {
 			for len(pending) > 0 && hasRecovered(pending[0]) {
 				pending = pending[1:]
