@@ -22,8 +22,8 @@ const (
 	markerPrefix     = "<w"
 	markerDigitCount = 6
 	zstdMagic        = "\x28\xb5\x2f\xfd"
-	// erasureRequestCount bounds the sequential bucket requests of an erasure. A seed's delays of a few
-	// seconds do not cover their time, as the real delays do.
+	// erasureRequestCount bounds the sequential bucket requests of an erasure, with one more for each
+	// table. A seed's delays of a few seconds do not cover their time, as the real delays do.
 	erasureRequestCount = 40
 )
 
@@ -142,7 +142,7 @@ func (r *run) maybeRequireErasure() {
 	}
 	call := r.Execute(r.NewWrite(record.WriteHeader{Account: drawOne(r.random, r.load.accounts...), DeleteAccount: true}))
 	deletions, startedAt, config := r.load.listLastDeletions(), r.now, &r.Settings.Storage
-	allowance := erasureRequestCount*r.Settings.BucketLatency + logstream.FlushDeadline
+	allowance := time.Duration(erasureRequestCount+len(r.ListKeys("shards/")))*r.Settings.BucketLatency + logstream.FlushDeadline
 	r.load.isPaused = r.drawChance(0.3)
 	if r.drawChance(0.5) {
 		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
