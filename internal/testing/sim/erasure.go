@@ -175,6 +175,8 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		if w.isWatchingErasure = !w.isPaused && routes != nil && !deletion.isLossPermitted; !w.isWatchingErasure {
 			return
 		}
+		// A process that is down, and so is not asked, may flush earlier entries at any later time.
+		keys := slices.DeleteFunc(w.ListKeys(""), isAnswersKey)
 		var calls []*Call
 		for _, node := range routes.Nodes {
 			calls = append(calls, w.Send(w.network.listeners[node.Address], w.NewQuery(query)))
@@ -186,7 +188,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 				return
 			}
 			w.Coverage[PathReportedErasure]++
-			if err := w.findUnerased([]*logEntry{deletion}, slices.DeleteFunc(w.ListKeys(""), isAnswersKey)); err != nil && !w.mayReportCorruption() {
+			if err := w.findUnerased([]*logEntry{deletion}, keys); err != nil && !w.mayReportCorruption() {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}
 		})

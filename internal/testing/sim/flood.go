@@ -38,29 +38,30 @@ func (r *run) maybeFloodAccount() {
 		return
 	}
 	version := r.GetMap().Version
-	if refusedCount := r.sendFlood(account, r.GetOwner(shard)); refusedCount > 0 && r.GetMap().Version == version {
-		r.failf("admission", "%d of %d calls on a healthy shard were refused as congested", refusedCount, floodCallCount)
+	if expiredCount := r.sendFlood(account, r.GetOwner(shard)); expiredCount > 0 && r.GetMap().Version == version {
+		r.failf("admission", "%d of %d calls expired while they waited for the window of a healthy shard", expiredCount, floodCallCount)
 	}
 }
 
-// sendFlood requires a reply to each call unless p ends, and counts those that are refused as congested.
-func (r *run) sendFlood(account []byte, p *Process) (refusedCount int) {
+// sendFlood requires a reply to each call unless p ends. It counts those that wait and are then refused.
+func (r *run) sendFlood(account []byte, p *Process) (expiredCount int) {
 	var calls []*Call
 	interval := r.drawSkewedDuration(maxFloodDuration) / floodCallCount
 	for range floodCallCount {
 		calls = append(calls, r.Send(p, r.load.drawAccountCall(account, floodMaxValueBytes)))
 		r.RunFor(interval)
 	}
-	if !r.pollUntil(readyTimeout, func() bool {
-		return p.isEnded || !slices.ContainsFunc(calls, func(call *Call) bool { return !call.IsDone })
-	}) {
-		r.failf("admission", "%v has not answered every call of a flood after %v", p, readyTimeout)
-	}
-	for _, call := range calls {
+	// An immediate refusal arrives within this time.
+	r.RunFor(maxFloodDuration)
+	waiting := slices.DeleteFunc(calls, func(call *Call) bool { return call.IsDone })
+	for _, call := range waiting {
+		if !r.RunUntil(readyTimeout, func() bool { return call.IsDone || p.isEnded }) {
+			r.failf("admission", "%v has not answered the flood's %v after %v", p, call, readyTimeout)
+		}
 		if call.Failure != nil && call.Failure.Message == admission.ErrCongested.Message {
-			refusedCount++
+			expiredCount++
 		}
 	}
-	r.Coverage.countIf(PathCongestion, refusedCount > 0)
-	return refusedCount
+	r.Coverage.countIf(PathCongestion, expiredCount > 0)
+	return expiredCount
 }
