@@ -13,7 +13,7 @@ const (
 	floodMaxValueBytes = 16 << 10
 	maxFloodDuration   = 300 * time.Millisecond
 	// minFloodLimitBytes keeps the memory limits from refusing a flood before it is paced.
-	minFloodLimitBytes = 1 << 20
+	minFloodLimitBytes = 8 << 20
 )
 
 // maybeFloodAccount sends one account more than its owner admits at once, while a replica fails. A second
@@ -46,7 +46,7 @@ func (r *run) maybeFloodAccount() {
 // sendFlood requires a reply to each call unless p ends. It counts those that wait and are then refused.
 func (r *run) sendFlood(account []byte, p *Process) (expiredCount int) {
 	var calls []*Call
-	interval := r.drawSkewedDuration(maxFloodDuration) / floodCallCount
+	interval := drawOne(r.random, 0, r.drawSkewedDuration(maxFloodDuration)) / floodCallCount
 	for range floodCallCount {
 		calls = append(calls, r.Send(p, r.load.drawAccountCall(account, floodMaxValueBytes)))
 		r.RunFor(interval)

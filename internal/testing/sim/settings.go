@@ -49,7 +49,7 @@ type Settings struct {
 func NewSettings(nodeCount int) Settings {
 	return Settings{
 		NodeCount: nodeCount, RackCount: nodeCount, FeedCount: 3, ShardCount: 1, InSyncRatio: 1, InitialNodeCount: nodeCount,
-		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, BackfillBytes: 1 << 18, TransferBytes: 1 << 19, StreamReadBytes: 1 << 22},
+		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, MaxResendBytes: 1 << 18, TransferBytes: 1 << 19, StreamReadBytes: 1 << 22},
 		Storage:      storage.Config{MemtableLimitBytes: 1 << 26, CheckpointAge: time.Minute, BackgroundParallelism: 2},
 		TrimInterval: time.Second, NetworkDelay: 500 * time.Microsecond, BucketLatency: 50 * time.Millisecond, TaskDelay: 50 * time.Microsecond,
 		SocketBufferBytes: 1 << 20,
@@ -72,8 +72,8 @@ func drawSettings(seed uint64) Settings {
 		s.DeclareDeadAfter = controller.MinDeclareDeadAfter
 	}
 	s.Limits = replica.Limits{
-		BufferBytes: drawOne[int64](random, 3000, 20_000, 1<<20), FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
-		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), BackfillBytes: drawOne[int64](random, 300, 3000, 1<<20),
+		BufferBytes: drawOne[int64](random, 3000, 20_000, minFloodLimitBytes), FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
+		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), MaxResendBytes: drawOne[int64](random, 300, 3000, 1<<20),
 		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
 	}
 	s.Storage = storage.Config{
