@@ -210,8 +210,8 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 
 func (c *Cluster) applyPut(request *BucketRequest) {
 	key := request.Key
-	if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || request.sentAt < c.bucket.lastDamageAt) {
-		// Only the damage lets this late or repeated PUT apply, so it changes or undoes the damage.
+	if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || request.sentAt < c.bucket.lastDamageAt || c.isSealOfEmptiedStream(request)) {
+		// Only the damage lets this PUT apply, so it changes or undoes the damage.
 		c.SetObject(key, request.Data)
 		return
 	}

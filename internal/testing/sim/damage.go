@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -51,6 +52,22 @@ func (c *Cluster) RemoveObject(key string) { c.SetObject(key, nil) }
 func (c *Cluster) RestoreObjects() {
 	for _, key := range slices.Sorted(maps.Keys(c.bucket.originals)) {
 		c.SetObject(key, c.bucket.originals[key])
+	}
+}
+
+// isSealOfEmptiedStream reports whether request seals a stream before its sender has noticed an emptied
+// bucket. A recovery cannot afford to read the map first.
+func (c *Cluster) isSealOfEmptiedStream(request *BucketRequest) bool {
+	_, _, isSlot := parseSlotKey(request.Key)
+	return isSlot && logstream.IsSeal(len(request.Data)) && c.GetObject(clustermap.Key) == nil
+}
+
+// restoreMissingObjects is RestoreObjects for a program that overwrites no object.
+func (c *Cluster) restoreMissingObjects() {
+	for _, key := range slices.Sorted(maps.Keys(c.bucket.originals)) {
+		if c.GetObject(key) == nil {
+			c.SetObject(key, c.bucket.originals[key])
+		}
 	}
 }
 

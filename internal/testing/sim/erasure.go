@@ -128,7 +128,7 @@ func (k *checker) isOrphan(request *BucketRequest) bool {
 		return k.getStream(id).isSealed || isLate && sequence < k.getStream(id).deletedCount
 	}
 	if !strings.Contains(request.Key, "/tables/") {
-		return isLate
+		return isLate || k.getStream(request.Process.Incarnation).isSealed
 	}
 	id, _ := table.ParseObjectKey(request.Key)
 	return isLate || k.shards[id.Shard].startedEpoch > id.Epoch

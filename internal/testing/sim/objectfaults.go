@@ -210,6 +210,10 @@ func (r *run) maybeEmptyBucket() {
 	if cluster := r.GetStatus(); cluster.Ready || !r.isDiagnosed(clustermap.Key) {
 		r.failf("damage", "%v after the bucket was emptied, status says ready %t with the problems %+v", damageDeadline, cluster.Ready, cluster.Problems)
 	}
+	if r.restoreMissingObjects(); len(r.bucket.originals) > 0 {
+		// A seal in the slot of a segment must not cause the deletion of later ones.
+		r.RunFor(damageDeadline)
+	}
 	r.restoreAndRequireService()
 }
 
