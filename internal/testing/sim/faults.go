@@ -50,7 +50,23 @@ func startInjector(c *Cluster) *injector {
 	if c.drawChance(0.2) {
 		i.delayReplication()
 	}
+	if c.Settings.DeclareDeadAfter > 0 && c.drawChance(0.4) {
+		i.schedule(c.drawDuration(0, maxFaultDuration/2), i.outlastDeclarationTimeout)
+	}
 	return i
+}
+
+// outlastDeclarationTimeout isolates or pauses a shard's replicas until all faults end. DeclareDeadAfter
+// may apply only to paused ones, since the others reach the bucket.
+func (i *injector) outlastDeclarationTimeout() {
+	for _, p := range i.findProcesses(i.GetConfig(0).Replicas[:drawOne(i.random, 2, 3)]) {
+		if i.drawChance(0.5) {
+			p.Pause()
+			i.repairs = append(i.repairs, p.Resume)
+		} else {
+			i.repairs = append(i.repairs, i.Isolate(p.Node).Heal)
+		}
+	}
 }
 
 // delayRequests slows one kind of request until all faults end, so that other faults strike while

@@ -20,18 +20,18 @@ const (
 // flood without a fault shows whether the first has leaked a part of the window.
 func (r *run) maybeFloodAccount() {
 	hasRoom := min(r.Settings.Limits.BufferBytes, r.Settings.Storage.MemtableLimitBytes) >= minFloodLimitBytes
-	if !hasRoom || !r.drawPhase(0.1) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+	if !hasRoom || !r.drawPhase(0.2) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
 	account := drawOne(r.random, r.load.accounts...)
 	shard := r.selectShard(account)
 	owner, followers := r.GetOwner(shard), r.GetFollowers(shard)
 	target := drawOne(r.random, append(followers, owner)...)
-	r.After(r.drawSkewedDuration(maxFloodDuration), drawOne(r.random, target.Stop, target.ResetConnections, func() { target.Node.Restart() }, func() {
-		r.After(r.drawDuration(0, 2*time.Second), r.Isolate(owner.Node).Heal)
+	r.After(drawOne(r.random, 0, r.drawSkewedDuration(maxFloodDuration)), drawOne(r.random, target.Stop, target.ResetConnections, func() { target.Node.Restart() }, func() {
+		r.After(r.drawDuration(0, maxHangTime), r.Isolate(owner.Node).Heal)
 	}))
 	r.sendFlood(account, owner)
-	r.RunFor(settleTimeout)
+	r.RunFor(maxHangTime)
 	r.RequireWritable()
 	r.RequireReady()
 	if !r.pollUntil(settleTimeout, r.areAllNodesSettled) {

@@ -14,8 +14,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// TestSeeds runs minSeedCount seeds, and up to maxSeedCount until it has reached every path.
-const minSeedCount, maxSeedCount = 1000, 10_000
+// TestSeeds runs seedCount seeds, and then up to maxBiasedSeedCount biased ones until it has reached every path.
+const seedCount, maxBiasedSeedCount = 1000, 10_000
 
 var replayedSeed = flag.Uint64("seed", 0, "make TestSeeds run only this seed, and print its trace")
 
@@ -27,15 +27,20 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	var coverage Coverage
-	seedCount := 0
-	for result := range RunSeeds(1, maxSeedCount, runtime.GOMAXPROCS(0)) {
+	addResult := func(result *Result) {
 		if result.Err != nil {
 			t.Fatal(result.Err)
 		}
 		coverage.Add(&result.Coverage)
-		if seedCount++; seedCount >= minSeedCount && slices.Min(coverage[:]) > 0 {
+	}
+	for result := range RunSeeds(1, seedCount, runtime.GOMAXPROCS(0)) {
+		addResult(&result)
+	}
+	for result := range RunSeeds(FirstBiasedSeed, maxBiasedSeedCount, runtime.GOMAXPROCS(0)) {
+		if slices.Min(coverage[:]) > 0 {
 			break
 		}
+		addResult(&result)
 	}
 	for path := range PathCount {
 		if coverage[path] == 0 {
