@@ -33,8 +33,6 @@ type Limits struct {
 	// MaxResendBytes is how much of the durable log a follower is sent in order. One that lacks more
 	// skips to the durable point, and fetches its gap in the background.
 	MaxResendBytes int64
-	// BackfillBytes is the former name of MaxResendBytes.
-	BackfillBytes int64
 	// TransferBytes bounds the entries in one fetch, and the backlog of a link.
 	TransferBytes int64
 	// StreamReadBytes bounds the segments that recoveries download at once.

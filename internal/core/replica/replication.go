@@ -122,7 +122,7 @@ func (r *recipient) sendAppend() {
 	r.sentIndex = max(r.sentIndex, o.checkpoint.Position.Index)
 	// Hundreds of learners start at once, so even their short logs would fill the links. Backfill is paced.
 	isEmptyLearner := r.slot >= firstLearnerSlot && r.sentIndex == o.checkpoint.Position.Index
-	if r.sentIndex < o.durable.Index && (isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > max(o.host.Limits.MaxResendBytes, o.host.Limits.BackfillBytes)) {
+	if r.sentIndex < o.durable.Index && (isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes) {
 		r.sentIndex = o.durable.Index
 	}
 	message := protocol.Append{Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint, Run: r.takeRun(&o.host.Stats.AppendBytes)}

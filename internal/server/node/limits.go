@@ -76,7 +76,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		clientBacklogBytes: max(clientBacklogPercent*percentBytes, minClientBacklogBytes),
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: followerLogPercent * percentBytes,
-			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), BackfillBytes: 256 << 10, TransferBytes: 512 << 10,
+			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
 			StreamReadBytes: min(max(bufferBytes/2, min(smallStreamReadBytes, streamReadPercent*percentBytes)), processorCount*streamReadBytesPerProcessor),
 		},
 	}, nil
