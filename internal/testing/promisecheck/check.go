@@ -30,6 +30,8 @@ const (
 type outageSummary struct {
 	LongestSeconds float64 `json:"longest_s"`
 	Shard          int     `json:"shard"`
+	// Requests are those within the longest outage. They tell an unwritable shard from a client that was reading or pausing.
+	Requests []string `json:"requests,omitempty"`
 	// ExemptCount counts the outages over failoverDeadline that the guarantees permit.
 	ExemptCount int `json:"exempt_count"`
 }

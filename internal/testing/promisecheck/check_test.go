@@ -123,6 +123,15 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 	}
 }
 
+func TestLongestOutageListsItsRequests(t *testing.T) {
+	f := newFixture()
+	f.addOutage(10)
+	expected := []string{f.Steps[stepCount-1].Read.String() + " (read)"}
+	if actual := checkRecording(f.recording, nil, time.Minute).Outages["none"].Requests; !slices.Equal(actual, expected) {
+		t.Errorf("the requests are %q, expected %q", actual, expected)
+	}
+}
+
 func TestParsersRejectPartialBatches(t *testing.T) {
 	revision := client.Revision(getRevision(1).String())
 	newRegister := func(key, value string) client.Record {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/checker/history"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
 	"github.com/wuhollow/qshard/internal/testing/guarantee"
 )
@@ -74,6 +76,23 @@ func (c *checker) measureUnexemptOutage(shard int, start, end time.Time) (longes
 	return max(longest, end.Sub(start))
 }
 
+// listRequests describes the requests that were sent between start and end, in order.
+func (a *accountHistory) listRequests(start, end time.Time) (requests []string) {
+	addRequest := func(kind string, attempt history.Attempt) {
+		if attempt.Call.After(start) && attempt.Call.Before(end) {
+			requests = append(requests, fmt.Sprintf("%v (%s)", attempt, kind))
+		}
+	}
+	for _, s := range a.Steps {
+		for _, attempt := range s.Attempts {
+			addRequest("write", attempt)
+		}
+		addRequest("read", s.Read)
+	}
+	slices.Sort(requests)
+	return requests
+}
+
 // checkOutages measures the gaps between the acknowledgements of an account's writes.
 func (c *checker) checkOutages(account *accountHistory, acknowledgedAt []time.Time) {
 	start := c.Start
@@ -88,6 +107,7 @@ func (c *checker) checkOutages(account *accountHistory, acknowledgedAt []time.Ti
 		summary := c.Outages[faultName]
 		if unexempt.Seconds() > summary.LongestSeconds {
 			summary.LongestSeconds, summary.Shard = unexempt.Round(time.Millisecond).Seconds(), account.Shard
+			summary.Requests = account.listRequests(start, end)
 		}
 		if unexempt > failoverDeadline {
 			c.addViolation(promiseFailover, account, "no write was acknowledged for %v from %s (%s); status: %+v",
