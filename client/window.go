@@ -10,7 +10,7 @@ import (
 
 // See journal/client-overload.md for the measurements behind these.
 const (
-	// A window admits what its node answers in windowInterval plus twice the time for which it holds a
+	// A window admits what its node answers in windowInterval plus the time for which it holds a
 	// call, but at least minWindowBytes and minWindowCount.
 	windowInterval = 100 * time.Millisecond
 	minWindowBytes = 1 << 20
@@ -44,9 +44,10 @@ type window struct {
 	// deferredCredit counts the answers since calls were deferred that have not yet admitted one.
 	deferredCredit int
 
-	// answeredBytes counts from intervalStart. limitBytes follows from the previous interval.
-	answeredBytes, limitBytes int
-	intervalStart             time.Time
+	// answeredBytes counts from intervalStart. limitBytes follows from the previous interval, and so does
+	// heldBytes, its part for the calls that the node holds.
+	answeredBytes, limitBytes, heldBytes int
+	intervalStart                        time.Time
 	// heldTime sums what timedCount calls of this interval have waited for followers and the bucket.
 	heldTime   time.Duration
 	timedCount int
@@ -84,12 +85,11 @@ func (w *window) account(s *slot, sign int) {
 	}
 }
 
-func (w *window) getLimitBytes() int { return max(w.limitBytes, minWindowBytes) }
-
-// hasRoom lets an account use only as much as is still free, so a flooding one stops at half of the window.
+// hasRoom lets an account queue only as much as is still free, so a flooding one stops at half of the queue.
 // One with a fraction of the largest share is always admitted, since the first burst can exceed the window.
 func (w *window) hasRoom(r *request) bool {
-	return w.pendingCount < minWindowCount || w.getShare(r).estimateBytes(r.shardHash) < max(w.getLimitBytes()-w.pendingBytes, w.largestShareBytes/4)
+	shareBytes, freeBytes := w.getShare(r).estimateBytes(r.shardHash), max(w.limitBytes, minWindowBytes)-w.pendingBytes
+	return w.pendingCount < minWindowCount || max(shareBytes-w.heldBytes, 0) < freeBytes || shareBytes < w.largestShareBytes/4
 }
 
 func (w *window) admit(r *request) bool {
@@ -141,9 +141,9 @@ func (w *window) update(now time.Time, isSilent bool) {
 	default:
 		w.fullTime = max(w.fullTime-elapsed/2, 0)
 	}
-	// A call that waits for followers or the bucket delays no other, and fewer calls would not speed it up.
-	heldTime := min(w.heldTime/time.Duration(max(w.timedCount, 1)), unresponsiveDelay)
-	w.limitBytes = int(float64(w.answeredBytes) * float64(windowInterval+2*heldTime) / float64(elapsed))
+	// Slow followers or a slow bucket are no reason to send less. The bound is for followers that the calls slow down.
+	heldTime, bytesPerSecond := min(w.heldTime/time.Duration(max(w.timedCount, 1)), unresponsiveDelay), float64(w.answeredBytes)/elapsed.Seconds()
+	w.heldBytes, w.limitBytes = int(bytesPerSecond*heldTime.Seconds()), int(bytesPerSecond*(windowInterval+heldTime).Seconds())
 	w.largestShareBytes = w.largestShareBytes * 3 / 4
 	for _, share := range w.shares {
 		w.largestShareBytes = max(w.largestShareBytes, share.totalBytes)
