@@ -107,8 +107,37 @@ rolling restart of `0cc7c75`: six nodes and 512 shards on one busy machine, at 6
 | Commit of the start entry, which overlaps indexing | 6.1 | 40 | 17 |
 
 No write waited for a manifest, request IDs or another GET. One list of the hot account took 326 ms, which suggests a GET. So indexing dominates, at 2 to 4 µs
-an entry on most long logs, and a log may have 48 MiB. The 60 machines were not profiled. Nothing is built yet. We would first checkpoint a long log when the
-next owner is named, and hand over right after that, which leaves about 2 s of writes. Indexing on the next owner before the epoch would remove the rest.
+an entry on most long logs, and a log may have 48 MiB. The 60 machines were not profiled.
+
+| Option | Verdict |
+|---|---|
+| Checkpoint a long log when the next owner is named | Not built. It costs two PUTs a move, and leaves 2 s of writes to index |
+| Index the durable entries ahead | Not built. They are never truncated, but 1.5 s of writes remain |
+| **Index the whole log ahead, every 50 ms** | Chosen. Equal positions mean equal prefixes, so one comparison at the takeover shows whether the result is usable. After a truncation or a checkpoint it is built again |
+
+Indexing was only one of three causes, which the first measurement after that change showed: on six nodes the longest write was no shorter.
+
+- **Learners filled the links.** A log under 256 KiB was sent in order and unpaced, as to a follower that has missed a little. A drain of one of six nodes
+  names 2,048 learners at once, and all writes on those links waited for half a second. An empty learner now starts at the durable point.
+- **A shard stayed warm through a checkpoint**, so the first reads after the takeover waited for the manifest and the new table. A learner that is short of memory
+  asks for exactly such a checkpoint. The move now waits for the first one. A second one, or a merge, can still cost those reads a GET.
+
+Single runs of `restarts rolling-restart` on 16 cores of a machine that was busy on the others. Each row adds to the one above, and no request failed.
+Times are in ms. The quiet p99 was 2.1 to 6.1 ms, so small differences mean nothing.
+
+| | 6 nodes, 4,096 shards, 20,000 writes/s: write p99, longest write, longest read | 12 nodes, 816 shards, 24,000 writes/s |
+|---|---|---|
+| Before | 23, 159, 468 | 8.1, 46, 667 |
+| Indexing ahead | 17, 249, 883 | 2.4, 32, 816 |
+| Paced learners | 12, 141, 812 | 8.0, 51, 44 |
+
+## A learner's flush pinned its stream
+
+Seed 2001345 at `95c8dce`: a learner flushed an entry that its owner was slow to flush, and then its move was cancelled. It heard of no checkpoint any more, and
+the map releases only earlier epochs. Its stream could so not be trimmed until the shard's next epoch, which also stops erasure. No commit counts on a learner, so it
+now flushes only entries of earlier epochs, which it may have held as a replica.
+
+The first version applied that to a stopping process too. A new epoch then made the entries due after the clean seal, in one biased seed of 1,500. A process that stops flushes everything.
 
 ## Limits
 
