@@ -66,7 +66,14 @@ func (s *Shard) noteTablesChanged() {
 
 func (s *Shard) maybeCompact(now time.Duration) {
 	state := &s.compactions
-	if s.maybeErase(now) || now < max(state.retryAt, state.mergeAt) || s.engine.compactionCount >= maxCompactionCount {
+	if s.maybeErase(now) || now < state.retryAt || s.engine.compactionCount >= maxCompactionCount {
+		return
+	}
+	if now < state.mergeAt {
+		// The delay favours the clients, whose reads these heads take off the bucket.
+		if state.refresh.urgency == heads.Overdue {
+			s.maybeRefreshHeads(now)
+		}
 		return
 	}
 	for _, merge := range s.manifest.Merges {

@@ -12,7 +12,7 @@
 // # Jobs
 //
 //   - Checkpoint: under memory pressure; at 48 MiB of memtables; when a follower cannot
-//     fill its gap; at half to all of --checkpoint-age; when all memtables together exceed
+//     fill its gap; once in each --checkpoint-age; when all memtables together exceed
 //     Config.MaxLogBytes; after 30 s without a write on the node.
 //   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. Runs
 //     before and after the heads are merged apart.
@@ -41,8 +41,8 @@
 // owner that writes a table after its successor's listing and then dies leaves an orphan until the
 // next listing.
 //
-// A shard's first heads are built from all of its runs in one job, which a move or an erasure
-// discards. That matters only for a shard that grew large under format version 1.
+// Before each swap, the manifest is decoded again and compared with its predecessor. An invalid one
+// fails its job, and is not stored.
 //
 // # History
 //
@@ -68,11 +68,12 @@
 // the shard's resident tables. A read uses the memtables and the resident tables, and goes on to the
 // older runs only below a collection's floor.
 //
-// The owner rewrites the heads once the recent tables have a sixth of their size, at most once in
-// --checkpoint-age unless the shard is idle. That reads only resident tables, and the history of up to
-// 512 collections whose newest records were deleted. Until then, a list of such a collection costs a
-// GET. A shard has no heads, and is resident whole, while it is smaller than a sixteenth of a table or
-// the heads would hold over two thirds of its records.
+// The owner rewrites the heads once the recent tables have a sixth of their size. A shard that is
+// being written also needs a sixteenth of a table, and waits for --checkpoint-age unless the disk cache
+// is nearly full. A rewrite records its progress as a merge does. It reads only resident tables, and the
+// history of up to 512 collections whose newest records were deleted. Until then, a list of such a
+// collection costs a GET. A shard has no heads, and is resident whole, while it is smaller than a
+// sixteenth of a table or the heads would hold over two thirds of its records.
 //
 // # Deleted records
 //

@@ -101,3 +101,14 @@ func TestOpensGoldenBucket(t *testing.T) {
 		t.Error("the manifest still has a table of format version 1")
 	}
 }
+
+func TestUpgradedShardWritesHeadsAtOnce(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10})
+	if err := f.loadGoldenBucket(); err != nil {
+		t.Fatal(err)
+	}
+	f.open(f.startNode(), f.loadManifest().Checkpoint)
+	if f.advance(3 * time.Second); f.loadManifest().HeadsIndex == 0 {
+		t.Errorf("the manifest has no heads %v after the takeover", f.now)
+	}
+}
