@@ -22,3 +22,10 @@ History reads choose a record, not an account. The median account has 7 records,
 newest 10, and would have measured the heads again.
 
 The first version did not report its own send delay. On `4fab224` writes took seconds, and that run cannot tell the nodes from the generator.
+
+## Long runs
+
+An hour has 216 million writes. The ledger kept each, behind a pointer for each collection. It now keeps a collection's newest page in a map without pointers, and a read takes
+its expectation when it is sent. Writes that are acknowledged meanwhile are in a list of generations that only pending reads keep alive; expiring them by time would report a paused generator as a wrong answer.
+
+The median of the generators' p99 hid the one with the hottest account. Each interval is now written with its histograms, and `aged report` merges those.

@@ -24,8 +24,8 @@ costs two to four runs.
 
 ## The bill
 
-Under memory pressure the victims are the shards with the highest bytes x age. `BenchmarkBill` simulates one node with 68
-equally loaded shards for two hours, with the rate and the memory scaled down by 10, and reports the second hour for 60
+Under memory pressure the victims are the shards with the highest bytes x age. The first `BenchmarkBill` simulated one node with 68
+equally loaded shards for two hours, with the rate and the memory scaled down by 10, and reported the second hour for 60
 nodes. Shards are then only about 100 MB at full scale. Merges add PUTs as shards grow, one for each table written:
 by calculation about 6 a second more at an amplification of 5.8 and 300 MiB.
 
@@ -39,6 +39,27 @@ by calculation about 6 a second more at an amplification of 5.8 and 300 MiB.
 
 So the budget takes about 300 MiB. The reserve of an eighth could buy a few requests a second, but it is what absorbs a
 burst before the measured write rate has risen.
+
+## The bill with heads
+
+`BenchmarkBill` now has 10,000 accounts a shard, is scaled down by 100, and reports hours 5 to 10, when every head is full. Records have 1 KB, so a shard's
+heads have 100 MB. The log adds 60 PUTs and 2 requests for trimming. Requests a second on 60 nodes:
+
+| Memtable limit | Checkpoints | Manifests | Tables of heads | Other tables | DELETEs | Write-class |
+|---|---|---|---|---|---|---|
+| 2,500 MiB, with a jittered age | 8.9 | 11.7 | 2.3 | 12.8 | 1.1 | 27.9 |
+| **2,500 MiB** (a node of 12 GiB) | 6.8 | 10.4 | 4.2 | 9.4 | 1.1 | 25.2 |
+| 800 MiB (4 GiB) | 6.8 | 10.0 | 3.3 | 9.6 | 1.2 | 24.1 |
+| 200 MiB (1 GiB) | 15.0 | 21.8 | 23.9 | 25.7 | 1.7 | 73.1 |
+
+- **Slots.** Jitter over the second half of `--checkpoint-age` made a third more checkpoints than the age requires. A fixed random slot for each shard saves 4.2 PUTs
+  a second. Larger checkpoints pass the heads' threshold sooner, which takes back a third of that.
+- **A minimum for refreshes**, a sixteenth of a table, gains nothing in this model. It is for small heads, which every checkpoint would otherwise make due: by calculation up to 14 PUTs a second.
+- **Sharing a merge's manifest with the next checkpoint** would save 3.6, but would hold finished work for minutes, and a move would discard it. Not built.
+- A node of 1 GiB misses the budget of 100 with records of this size, because its tables have 16 MiB.
+
+**Audits.** An owner reads one byte of a written shard's manifest every 25 s: 164 GETs a second, or 0.14 for 100 reads, 3% of the rate limit and $170 a month. Only a
+longer time to notice a lost manifest would lower that, so it stays.
 
 ## One hot shard
 
@@ -82,5 +103,4 @@ the queue: behind eight steps of each of 32 merges, by calculation each round of
 
 One run on a busy machine had four nodes of 256 MiB, one shard of about 0.6 GB, no disk cache, `--erasure-delay 4m`, GETs of 2.5 to 3 s and
 PUTs of 1 to 1.5 s. The owner was killed with eight unfinished merges, some over two minutes old. Its successor kept the progress of all eight, the last of it
-committed 5 s before the kill. An account that was deleted 6 s after the kill had left the bucket 133 s later. A shard of 10 GB was not tried;
-`TestNextOwnerContinuesMerge` and `TestErasureInterruptsMerge` cover a long merge in simulated time.
+committed 5 s before the kill. An account that was deleted 6 s after the kill had left the bucket 133 s later. [A merge of 12.8 GB](scale.md#faults-during-the-largest-merge) behaved alike.

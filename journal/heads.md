@@ -63,6 +63,15 @@ calculation that is 8 to 10 write-class requests a second for 60 nodes with 64 M
 - **One processor for reads was too few.** A node with five processors first gave reads one. The uniform spike then queued for seconds on a busy machine.
   On a quiet one its read p99 was 6.6, 6.8 and 10.4 ms, against 4.6, 4.7 and 5.3 ms for a later commit with two.
 
+## Rewrites by key range
+
+The first heads read the whole shard in one job, which a move or an erasure discarded, so a large shard of format version 1 might never have got any. The manifest now
+records a rewrite's progress as it does a merge's. Only merges of its input wait for it; at first all did, which starved them.
+
+- **An early refresh by size**, at eight recent tables, left a hot shard with 13 to 14 runs against a bound of 12, since each refresh divides the runs that may merge. It is now early only
+  if the disk cache is three quarters full. Without it, 2.2 GB of recent tables stayed resident for a cache of 400 MiB.
+- **Joining fragments** took in the checkpoints that had ended meanwhile, and so left 30 fragments again. It now reads the heads alone.
+
 ## The CPU of a read
 
 Measured on the previous read path by making the prefetch instruction a no-op; three alternating runs on a machine with a load average of 15 to 30.

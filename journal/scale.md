@@ -2,31 +2,51 @@
 
 ## One large shard or account
 
-Single runs of `go run ./internal/testing/storagecheck --dir DIR`, on a busy
-machine with 32 vCPUs and incompressible values of 1 KiB.
+Single runs of `go run ./internal/testing/storagecheck --dir DIR`, with incompressible values of 1 KiB. Reads and failovers had 16 vCPUs to themselves, and the rest ran on busy ones.
 
-One shard: `--shards 1 --memory-limit 1GiB --cache-limit 400MiB --accounts 10000 --records 50` or `1000`, with the steps `fill settle reads failover-reads`.
+One shard: `--nodes 4 --shards 1 --memory-limit 1GiB --cache-limit 400MiB --rate 40000 --accounts 10000 --records 50` or `1000`, with the steps `fill settle reads failover-reads`.
+The nodes had `--history-retention 30s`, for lack of space, and `--erasure-delay 4m`.
 
 | | 0.55 GB | 10.7 GB | 500 GB, calculated |
 |---|---|---|---|
-| Heads | 107 MB | 107 MB | 107 MB |
+| Heads | 106 MB | 106 MB | 106 MB |
 | Metadata of history, on disk | 5 MB | 49 MB | 2.3 GB |
-| The owner's peak RSS while written; while read | 826; 546 MiB | 927; 572 MiB | 2 MB more, with 64 MiB tables |
-| A dormant account's newest 10: p50, p99 | 1.4, 5.7 ms | 1.5, 6.1 ms | the same |
-| Any record: p50, p99 | 198, 500 ms | 272, 502 ms | the same if the metadata is on disk, else three rounds |
-| After SIGKILL, writable after | 0.16 s | 0.09 s | the same |
-| and lists under 20 ms after | 2 s | 2 s | the same, plus the transfer of a 2 MB manifest |
+| The owner's peak RSS while written; while read | 844; 548 MiB | 955; 546 MiB | 13 MB more for each copy of the manifest |
+| A dormant account's newest 10: p50, p99 | 1.3, 2.4 ms | 1.4, 2.9 ms | the same |
+| Any record: p50, p99 | 215, 499 ms | 276, 502 ms | the same if the metadata is on disk, else three rounds |
+| 100 cached records at 5,000 a second: p50, p99 | 0.4, 3.2 ms | 0.9, 11.6 ms | |
+| After SIGKILL, writable after | 0.13 s | 0.20 s | the same |
+| and lists under 20 ms after | 2 s | 2 s | the same, plus the transfer of a 5 MB manifest |
 
-An account of a million records, or 1 GB: `--shards 256 --cache-limit 32MiB --bucket-in-memory large-account`. A scan reads ahead by up to three quarters
-of the memory cache, and at most 128 MiB.
+An earlier pair of failovers took 0.16 and 0.09 s: each is mostly one PUT of the map. The difference in cached reads was not traced; they visit 8 runs at most.
+Nothing that a failover or a read of the newest records needs grows with the shard but the manifest. At 500 GB a commit makes two passes over it on the event loop,
+of 0.8 ms each, or 3.8 ms with the tables of a 1 GiB node.
 
-| Memory limit | List | Export | HTTP export |
+### Faults during the largest merge
+
+The step `merge-faults` overwrites a fifth of the large shard, which starts a merge of all its 12.8 GB. That committed 0.95 GB every 15 to 20 s. After the first commit an account was deleted, and
+the owner was killed and restarted. The shard was writable after 0.5 s, and the median list was back at 3 ms in the third second. The successor kept all 1.9 GB of committed output, and went on after its
+delay of 30 s. `IsErased` was true 108 s after the deletion, of 240 permitted, with the merge half done. A search of every object and of all four caches, which had found the account in 7 files, found it in none.
+
+An erasure's work does not follow the shard's size, but the tables that hold the account: one for each run, and each retained checkpoint with one of its writes. A node rewrites about 55 MB/s,
+so by calculation it keeps a deadline of 30 minutes while the deletions of any 7.5 minutes touch under 25 GB of its tables.
+
+### One large account
+
+A million records, or 1 GB: `--nodes 3 --shards 256 large-account`. A scan reads ahead by up to three quarters of the memory cache, and at most 128 MiB.
+
+| Memory limit, disk cache | List | Export | HTTP export |
 |---|---|---|---|
-| 512 MiB | 25 s | 24 s | 23 s |
-| 2 GiB | 20 s | 19 s | 11 s |
+| `4fab224`: 2 GiB, 32 MiB | 307 s | 166 s | 167 s |
+| 2 GiB, 32 MiB, on quiet cores | 10 s | 11 s | 9 s |
+| The same at a load average of 100 | 25 s | 24 s | 28 s |
+| 512 MiB, 32 MiB | 25 s | 27 s | 25 s |
+| 512 MiB, 8 GiB, which then holds the tables | 9 s | 9 s | 8 s |
 
-The first list after a million deletes took 0.5 s with the tables on disk, 4 s with only their metadata there, and about 20 s with no disk cache.
-Later lists took 0.8 ms, against 0.7 ms before the deletes.
+A node of 512 MiB misses ten times: its window of 32 MB takes 32 rounds. Reading ahead into the disk cache would need the same memory for GETs in flight, and was not built.
+
+The first list after a million deletes took 0.5 s with the tables on disk (1.1 s on busy cores), 4 s with only their metadata there, and about 20 s with no disk cache.
+Later lists took 0.8 ms, against 0.7 ms before the deletes. It must read every deleted record, since nothing else shows that no live one lies between them; see [the options](bounded-reads.md#options).
 
 ## Size of a manifest
 
