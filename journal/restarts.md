@@ -122,7 +122,7 @@ Indexing was only one of three causes, which the first measurement after that ch
 - **A shard stayed warm through a checkpoint**, so the first reads after the takeover waited for the manifest and the new table. A learner that is short of memory
   asks for exactly such a checkpoint. The move now waits for the first one. A second one, or a merge, can still cost those reads a GET.
 
-Single runs of `restarts rolling-restart` on 16 cores of a machine that was busy on the others. Each row adds to the one above, and no request failed.
+Single runs of `restarts rolling-restart` on 16 cores of a machine that was busy on the others. Each row adds to the one above, along with unrelated changes. No request failed.
 Times are in ms. The quiet p99 was 2.1 to 6.1 ms, so small differences mean nothing.
 
 | | 6 nodes, 4,096 shards, 20,000 writes/s: write p99, longest write, longest read | 12 nodes, 816 shards, 24,000 writes/s |

@@ -68,9 +68,9 @@ About 470,000 seeds ran on a dozen successive commits, as fixes landed. None bro
 | 3472, 5164 | The checks required more than the guarantees | Corrected |
 | 80858 | A recovery inherited a count of stream reads that included a cancelled one, and never ended | Fixed |
 | 187566, 338422 | With `--declare-dead-after`, a cut-off process counted time before its map was stored, and then declared running nodes dead | Fixed |
-| 252989, 355304 | With `--declare-dead-after 500ms`, the two sides of a lasting partition declare each other dead in turn | Open |
-| 444193, 446607 | With `--declare-dead-after`, a minority declared the running majority dead. Status was still ready, and writes were lost under a report | Open |
-| 416680 | In a cluster of three, an owner whose links carried 1,000 bytes a second was not evicted within 15 s | Open |
+| 252989, 355304 | With `--declare-dead-after 500ms`, the two sides of a lasting partition declare each other dead in turn | [Fixed](automatic-declaration.md) |
+| 444193, 446607 | With `--declare-dead-after`, a minority declared the running majority dead. Status was still ready, and writes were lost under a report | [Fixed](automatic-declaration.md) |
+| 416680 | In a cluster of three, an owner whose links carried 1,000 bytes a second was not evicted within 15 s | [Fixed](slow-links.md#a-quarantined-follower) |
 | 94983, 108345, 229360, 262587, 266214 | Serial downloads, through a window of at most 3,000 bytes at 500 ms, miss their bound | [Ranged reads](segment-directories.md) |
 
 On real processes, on a busy 32-core machine:
