@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 // Method is the kind of a bucket request.
@@ -210,7 +211,11 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 
 func (c *Cluster) applyPut(request *BucketRequest) {
 	key := request.Key
-	if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || request.sentAt < c.bucket.lastDamageAt || c.isSealOfEmptiedStream(request)) {
+	if id, sequence, isSlot := parseSlotKey(key); isSlot && logstream.IsSeal(len(c.bucket.originals[key])) && !logstream.IsSeal(len(request.Data)) {
+		// A late segment takes the slot of a removed seal. The stream is open again, and nodes must seal it anew.
+		stream := c.checker.getStream(id)
+		stream.isSealed = stream.isSealed && sequence != stream.flushedCount
+	} else if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || request.sentAt < c.bucket.lastDamageAt || c.isSealOfEmptiedStream(request)) {
 		// Only the damage lets this PUT apply, so it changes or undoes the damage.
 		c.SetObject(key, request.Data)
 		return
