@@ -26,7 +26,7 @@ func (m mutation) andReplace(file, original, replacement string) mutation {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations, streamMutations, storageMutations, controllerMutations)
+	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations, streamMutations, storageMutations, changeMutations, controllerMutations)
 }
 
 const (
