@@ -139,6 +139,11 @@ now flushes only entries of earlier epochs, which it may have held as a replica.
 
 The first version applied that to a stopping process too. A new epoch then made the entries due after the clean seal, in one biased seed of 1,500. A process that stops flushes everything.
 
+## A survivor did not flush at once
+
+A follower flushes as soon as it suspects its owner. In seed 1000058640 at `df727ed` the map that replaced the owner came first, so the survivor waited for the usual 3 s,
+and the next of the rolling kills took it after 2.3 s. P1 permits that loss, but it was avoidable. A replica now also flushes while the map shows an owner as failed and it follows no successor.
+
 ## Limits
 
 - A node's last restart in a crash loop pays the quarantine, and so took 10.3 s to be ready.

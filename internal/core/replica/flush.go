@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -85,8 +86,16 @@ func (f *flusher) getUnsubmittedAge(s *shard) time.Duration {
 // mustFlushAsFollower reports whether a replica must flush its entries itself within lookahead. It
 // needs no peer and no controller, so the last holder of a write always gets it into the bucket.
 func (f *flusher) mustFlushAsFollower(s *shard, lookahead time.Duration) bool {
-	return f.isStopped || f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||
+	return f.isStopped || f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() || f.hasLostOwner(s) ||
 		s.config.Owner() != f.Self && f.Peers.Get(s.config.Owner()).IsSuspected()
+}
+
+// hasLostOwner reports whether an owner has failed, and no successor has sent its log yet. The map can
+// say so before this process suspects that owner, or after it has stopped watching it.
+func (f *flusher) hasLostOwner(s *shard) bool {
+	return !s.isFollowing && slices.ContainsFunc(f.current.Shards[s.id].Unsuperseded(), func(config clustermap.Config) bool {
+		return f.current.GetState(config.Owner()) != clustermap.Up
+	})
 }
 
 // isBucketSlow reports whether a new write would miss its flush deadline.

@@ -57,6 +57,19 @@ func TestFollowerTruncatesOnlyAtConflictAndFlushesReplacement(t *testing.T) {
 	}
 }
 
+func TestFollowerFlushesOnceMapShowsOwnerAsDown(t *testing.T) {
+	for _, replicas := range []processes{{1, 3, 4}, {3, 1, 4}} {
+		f := newFixture(t, processes{2, 1, 3}, processes{})
+		f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+		f.beginEpoch(replicas, processes{})
+		f.changeMap(func(m *clustermap.Map) { m.FindMember(2).State = clustermap.Down })
+		f.advance(promptFlushDelay)
+		if f.executor.RunTasks(); !f.host.IsFlushed() {
+			t.Errorf("with the replicas %v, the entry is not flushed after %v", replicas, promptFlushDelay)
+		}
+	}
+}
+
 func TestFullFollowerResumesUnderContinuousLoad(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	large := record.NewEntry(at(1, 1), record.EntryStart, make([]byte, 2*testBufferBytes))
