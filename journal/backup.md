@@ -22,6 +22,23 @@ the clock, at two a second.
 
 ## Measured
 
+The full aged data set: 4 million accounts, 200 million records and 27 GiB on six nodes. 6,000 writes and 12,000 reads a second ran during both backups, and none
+failed. A node was killed during the first. Three stand-ins had their default latency and the faults below, and the source allowed 552 GETs a second. One run, on
+16 cores at a load average of 60 to 110, so the load's p99 of 0.1 to 2 s says nothing about a backup's effect.
+
+| Step | Time | CPU | Copied | Reused | Peak memory |
+|---|---|---|---|---|---|
+| Backup, resumed after SIGKILL at 20 s | 113 s | 241 s | 22.1 GiB | 4.4 GiB | 1.8 GiB |
+| Second backup | 11 s | 7 s | 180 MiB | 26.4 GiB | 1.0 GiB |
+| Restore into a third store, resumed after SIGKILL at 20 s | 72 s | 209 s | 19.7 GiB | 6.9 GiB | 1.6 GiB |
+| `verify`, which passed | 60 s | 260 s | | | 1.2 GiB |
+| Start of six nodes, with no loss report | 9 s | | | | |
+
+`aged compare` then found 201,703,941 records equal in value and revision. The other 68,804 were later than every restored record of their account, and
+none was sent more than 5 s before the second backup began.
+
+### An earlier run
+
 The aged data set at 100,000 accounts for each of 6 nodes (408 shards, 30.5 million records, 3.1 GiB), which is 15% of its full size. 6,000 writes/s ran during
 both backups, a node was killed during the first, and both stand-ins had their default latency and 2% each of failed GETs, failed PUTs, lost PUT replies and cut bodies.
 One run, on 4 cores of a busy machine.

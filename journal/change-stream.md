@@ -38,12 +38,51 @@ page turns into long polls. The cursor moves only for what the page takes, so a 
 |---|---|
 | The account's revision, as read | One new post fails the whole account, and a write between the start of a long rollback and the account's turn is undone silently |
 | Each record's current revision | An absent record has none, so a racing delete is undone, and a racing deletion of the account too |
-| **Each key's last write, deletes included, against the shard's commit index at the start** | A difference with an absent key still needs the account's revision, and is read again if that has moved |
+| **Each key's last write, deletes included, against the shard's commit position at the start** | A difference with an absent key still needs the account's revision, and is read again if that has moved |
 
 The owner returns only the keys that differ from their past state. A second run therefore writes only what the first did not, and
 resuming needs no state.
 
+### Defects
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A rollback of several pages reported success for an account that was deleted and written again between two of them | Each page was independent, and an erasure removes the deletion itself | A later page requires the write that ended the previous one |
+| A racing write was overwritten after a loss | The start was an index, and a loss reuses indexes | The start is a position. Found by reading |
+| 5 of 384 rollbacks on 60 machines failed with "not serving when the rollback began" | The first reply ended a cursor's opening. After a change of routes the other shards were asked for changes, with no room for any, until the timeout | The opening lasts for the whole call |
+| An account that was deleted more often than the log is flushed stalled its shard's changes | A write waited for the last deletion of its account to be durable | It waits for the next one |
+
+**Wrong guesses about the third.** A longer wait for the shard changed nothing. The first reproduction used SIGKILL on an idle cluster, and all 370
+rollbacks passed without the fix: it needs a silent node, so that the routes change within the call, and recent writes. With 1,000 writes/s and a node paused
+and restarted every 4 s, 2 of 20 rollbacks failed without the fix, and none of 199 with it in the same minute.
+
+**Open.** The map keeps four loss reports for a shard. A consumer that is away for five gets no `loss` change for the first. If its cursor was opened
+within the unflushed second before that loss, it also skips the writes that reused those indexes.
+
+## Do the checks find a wrong stream?
+
+Seven mutations break one rule each: durability, deletions in memory, deletions in tables, the start of a stored page, the end of a full page, loss
+changes and confirmation. The simulator's default seeds caught six, and a scenario the last. The black-box checker was run on the fourth, with
+random faults, and reported 510 violations; without it, none.
+
 ## Measurements
+
+Six nodes with 408 shards, 1 GiB each, no disk cache and 552 GETs a second, on 16 quiet cores, with values of 1 KiB. The first two rows alternated, for 8 s each.
+
+| Writes/s | Consumers | Write p99, ms | CPU a write, µs | Delay p99, s | GETs in the run |
+|---|---|---|---|---|---|
+| 6,000 | none | 1.20, 1.20, 1.13 | 221, 224, 221 | | 7, 13, 10 |
+| 6,000 | 3 | 0.98, 1.08, 1.61 | 222, 238, 256 | 1.51, 1.48, 1.50 | 9, 7, 6 |
+| 18,000 | 3, in 4 partitions | 0.71 | 127 | 1.52 | 8 |
+| 60,000 | 3 | 3.2 | 81 | 1.58 | 12, beside about 350 checkpoints |
+| 180,000 | 1, in 8 partitions | 22 | 31 | 1.12 | 2,129, with merges running; not attributed |
+
+With `--checkpoint-age 20s` the first two rows had a write p99 of 1.82, 1.40 and 2.71 ms, against 1.39, 1.57 and 1.21.
+
+Catching up from tables gave 117,000 changes/s in one partition and 96,000 in six, the latter also beside 6,000 writes/s, whose p99 was 1.4 ms. With
+`--checkpoint-age 20s` it gave only 24,000 and 35,000, while the cluster made 450 to 550 GETs a second: each checkpoint costs its GETs however small it is.
+
+### Earlier runs
 
 Each is one run on six nodes of a machine with 32 vCPUs that was busy with other jobs, with the stand-in's default latency.
 

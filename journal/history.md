@@ -44,3 +44,18 @@ treat like any other.
 - A merge dropped the delete of a record that was already absent, so a rollback could miss that it had raced.
 - An erasure rewrote a table of the heads in the ordinary layout, whose summaries cannot describe a floor row. Old records of some other accounts were then "not found".
   One seed in 900 showed it, so it now has a test of its own.
+
+## An audit of every manifest
+
+A second reader went through erasure, heads and merges, and added a model test that decodes the tables of each committed manifest. It requires that no row precedes
+an erased deletion of its account, and that the intervals hold each retained write once. Both hold in 250 seeds. One leak was found: the next key of an
+unfinished merge or refresh kept a record name of an erased account in the manifest.
+
+| Fix | Verdict |
+|---|---|
+| Discard that merge | It can lose far more than a minute of work |
+| Go back to the end of its last output table | The keys between may already have versions in the overflow run |
+| **Go back to the start of the account, and discard only if the output still has it** | That needs an account that was written again within the merge's input |
+
+The simulator found that a past export's revision, the highest among its rows, was too old if the last write had left no row. Such an export now has a
+revision only if the account has not changed since.
