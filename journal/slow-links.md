@@ -155,3 +155,9 @@ The slow-link, overload and cut-off-controller scripts pass unchanged. Capped li
 Seed 416680: in a cluster of three, an owner's links carried 1,000 bytes a second, and it stayed for over 15 s. One follower had just
 returned from an eviction. The graph left out the links of quarantined members, on the assumption that they have no roles, so the owner had only one
 slow link for those 20 s. The graph now asks the map whether the member has a role.
+
+### A member without the bucket
+
+Seed 1000059627 at `df727ed`: an owner that was also the controller lost the bucket, and its shard took 16.2 s. The 6 s before a node reports a stall and the
+4 s of the one rule ran in series. A stall now needs 2 s more. No delay at all would evict the first nodes to notice an outage of the whole bucket, and the
+last to notice its end. The latter keep their 4 s, because stalls do not count for 2 s after half of the members had one.

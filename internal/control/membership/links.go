@@ -12,6 +12,9 @@ const (
 	// evictionDelay is how long a member must account for bad links. Shorter breaks do not end that
 	// period, because backpressure makes a queue rise and fall.
 	evictionDelay = 4 * time.Second
+	// stallEvictionDelay is shorter, because a stall has lasted before it is reported. It covers the spread
+	// of the times at which members notice the start, or the end, of an outage of the bucket.
+	stallEvictionDelay = evictionDelay / 2
 	// Slow links count only if one member in slowBudgetDivisor accounts for all of them. Otherwise
 	// the cluster is overloaded, and fewer nodes would make that worse.
 	slowBudgetDivisor = 20
@@ -68,9 +71,13 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	broken, slow, stalled := d.buildLinkGraphs()
 	faulty := d.coverLinks(broken, 1)
 	// If half of the members cannot write to the bucket, the fault is at its end.
-	if 2*len(stalled) < len(d.Supporters) {
-		faulty = append(faulty, stalled...)
+	if 2*len(stalled) >= len(d.Supporters) {
+		d.stallsIgnoredUntil = d.Now + stallEvictionDelay
 	}
+	if d.Now < d.stallsIgnoredUntil {
+		stalled = nil
+	}
+	faulty = append(faulty, stalled...)
 	for _, member := range faulty {
 		slow.removeMember(member)
 	}
@@ -89,7 +96,8 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 			h.faulty = Timer{}
 		}
 		h.faulty.Update(d.Now, d.isUp(member))
-		if h.lastFaultyAt = d.Now; h.faulty.HasLasted(d.Now, evictionDelay) {
+		h.lastFaultyAt = d.Now
+		if h.faulty.HasLasted(d.Now, evictionDelay) || slices.Contains(stalled, member) && h.faulty.HasLasted(d.Now, stallEvictionDelay) {
 			h.wasEvicted, d.next.FindMember(member).IsQuarantined = true, true
 			d.setState(member, clustermap.Down, "its links to peers or to the bucket are broken or slow")
 		}

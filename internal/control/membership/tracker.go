@@ -72,6 +72,7 @@ type Tracker struct {
 	// returnTimes has, by node ID, when a node that had failed or stopped last came up again.
 	returnTimes               map[string]time.Duration
 	inMinority, growingOutage Timer
+	stallsIgnoredUntil        time.Duration
 }
 
 // history is what a Tracker remembers of a member beyond the map.

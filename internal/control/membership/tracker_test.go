@@ -85,7 +85,6 @@ func TestEvictionCoversBadLinksWithFewMembers(t *testing.T) {
 		"one slow link":                    {reports{2: {SlowTo: processes{3}}, 3: {SlowFrom: processes{2}}}, nil},
 		"two slow links":                   {reports{2: {SlowTo: processes{3, 4}}}, processes{2}},
 		"slow links beyond the budget":     {reports{2: {SlowTo: processes{3, 4}}, 5: {SlowTo: processes{6, 7}}}, nil},
-		"no bucket for two":                {reports{2: stalled, 3: stalled}, processes{2, 3}},
 		"no bucket for most":               {reports{2: stalled, 3: stalled, 4: stalled, 5: stalled}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,6 +95,18 @@ func TestEvictionCoversBadLinksWithFewMembers(t *testing.T) {
 			}
 			f.expectEviction(test.expected...)
 		})
+	}
+}
+
+func TestStalledMembersAreEvictedSoonerUnlessBucketWasDown(t *testing.T) {
+	for wasBucketDown, expected := range map[bool]time.Duration{false: stallEvictionDelay, true: evictionDelay} {
+		f := newFixture(t, 7)
+		f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = wasBucketDown }
+		f.expectEviction()
+		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = sender >= 6 }
+		if down, elapsed := f.runUntilEviction(); !slices.Equal(down, processes{6, 7}) || elapsed < expected || elapsed > expected+reportInterval {
+			t.Errorf("members %v were down after %v, expected 6 and 7 after %v", down, elapsed, expected)
+		}
 	}
 }
 
@@ -210,7 +221,7 @@ func TestTimeOfReportingDoesNotCountTowardDeath(t *testing.T) {
 	f := newFixture(t, 3)
 	f.declareDeadAfter = 4 * reportInterval
 	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = sender == 3 }
-	f.expectEviction(3)
+	f.runUntilEviction()
 	for range 10 {
 		f.decide()
 	}
