@@ -128,3 +128,20 @@ at `ad6bf9b`, in six runs on nine nodes, under both policies.
 
 Seed 186484 later failed because that extension ignored writes in the first epoch, which has no start entry. The check was corrected, and a
 second reader confirmed it. The failures that the throttle fault found are in [slow links](slow-links.md).
+
+## Cost of a seed
+
+The aim was a third of 85 ms, so that a million seeds would fit beside other work. It was missed. On a quiet core of an AMD EPYC a seed
+takes 47 ms, and 55 to 90 ms while other programs share the caches. Four fifths of it are the nodes' own code, and no function has over 2%.
+The largest parts are the JSON of reports (9 to 13%) and the compression of maps (7%), so removing both would give 1.25 times.
+
+| Attempt | CPU for 150 seeds, against the unchanged build in the same run |
+|---|---|
+| `GOGC` 100, 300 and 4000 instead of 1000 | 12.4, 11.9 and 8.2 s against 8.9 (one run) |
+| Profile-guided optimization, `GOEXPERIMENT=jsonv2` and `GOAMD64=v3` | 7.7 to 9.2 s against 7.7 to 9.3 |
+| A fixed heap of 256 MiB | 8.4 to 9.6 s against 7.7 to 9.3 |
+| The same on huge pages, on quiet cores | 6.9 to 7.6 s against 7.7 to 9.3 |
+| The same on huge pages, on busy cores | 9.9 to 10.0 s against 9.3 to 10.5 |
+
+None was kept. What helped was to make failures cheaper instead: seeds from 1,000,000,000 on take the square root of each phase's probability, and
+favour slow buckets and small limits. One costs about twice as much.

@@ -105,12 +105,19 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string) error {
 	return nil
 }
 
+// isRetained reports whether the committed log has deletion. isLossPermitted alone misses an entry that
+// only a later epoch committed.
+func (w *workload) isRetained(deletion *logEntry) bool {
+	s := w.checker.shards[w.selectShard(deletion.write.Account)]
+	return s.contains(record.MaxPosition(s.committed, s.manifest.Checkpoint.Position), deletion.Position()) && !deletion.isLossPermitted
+}
+
 // listLastDeletions returns the last committed deletion of each account.
 func (w *workload) listLastDeletions() (deletions []*logEntry) {
 	for _, account := range w.accounts {
 		s := w.checker.shards[w.selectShard(account)]
 		for _, deletion := range slices.Backward(s.accountDeletions) {
-			if bytes.Equal(deletion.write.Account, account) && s.contains(s.committed, deletion.Position()) && !deletion.isLossPermitted {
+			if bytes.Equal(deletion.write.Account, account) && w.isRetained(deletion) {
 				deletions = append(deletions, deletion)
 				break
 			}
@@ -172,7 +179,7 @@ func (r *run) maybeRequireErasure() {
 func (w *workload) watchErasure(deletion *logEntry) {
 	w.After(w.drawDuration(0, 2*time.Second), func() {
 		routes, query := w.client.routes, record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Snapshot: deletion.Position().Index}
-		if w.isWatchingErasure = !w.isPaused && routes != nil && !deletion.isLossPermitted; !w.isWatchingErasure {
+		if w.isWatchingErasure = !w.isPaused && routes != nil && w.isRetained(deletion); !w.isWatchingErasure {
 			return
 		}
 		// A process that is down, and so is not asked, may flush earlier entries at any later time.
@@ -183,7 +190,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		}
 		w.client.refreshRoutes()
 		w.After(attemptTimeout, func() {
-			if w.isWatchingErasure = !isErasureReported(calls) || w.client.routes != routes || deletion.isLossPermitted; w.isWatchingErasure {
+			if w.isWatchingErasure = !isErasureReported(calls) || w.client.routes != routes || !w.isRetained(deletion); w.isWatchingErasure {
 				w.watchErasure(deletion)
 				return
 			}
