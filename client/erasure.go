@@ -8,8 +8,8 @@ import (
 )
 
 // IsErased reports whether the bucket holds no more bytes of an account from before its deletion, whose
-// revision DeleteAccount returned. Tables take up to the nodes' --erasure-delay. The log takes until
-// its shards are checkpointed, which restarts prolong.
+// revision DeleteAccount returned. Tables take up to the nodes' --erasure-delay. The log takes a little
+// longer than their --checkpoint-age.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
 	position, err := record.ParseRevision(string(deletion))
 	if err != nil {
@@ -31,6 +31,7 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 		return false, err
 	}
 	hasOwner := false
+	query.MapVersion = table.version
 	for _, node := range table.nodes {
 		k, err := newQueryCall(query, getDeadline(ctx))
 		if err != nil {
@@ -45,7 +46,7 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 	}
 	if !hasOwner || c.routes.Load() != table {
 		c.refreshSignal.notify()
-		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering")
+		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering, or the members have changed")
 	}
 	return true, nil
 }

@@ -154,7 +154,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	if !c.isAdmitted && previous != nil && next.Version > previous.Version+1 {
 		c.checkOwnSeal()
 	}
-	c.history.wasDown = c.history.wasDown || next.GetState(c.self) == clustermap.Down
+	c.history.observeMap(previous, next.Map, c.self)
 	c.peers.SetMap(next)
 	c.guard.SetMap(next)
 	if c.isAdmitted && next.GetState(c.self) == clustermap.Dead {

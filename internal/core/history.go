@@ -28,6 +28,15 @@ type history struct {
 	erasureCheckCount int
 	// wasDown says that the controller may have stored remnants in this process's stream.
 	wasDown bool
+	// membersVersion is the version of the map since which its members are known to be unchanged.
+	membersVersion uint64
+}
+
+func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
+	h.wasDown = h.wasDown || next.GetState(self) == clustermap.Down
+	if previous == nil || next.Version != previous.Version+1 || !slices.Equal(previous.Members, next.Members) {
+		h.membersVersion = next.Version
+	}
 }
 
 func (c *Core) newHistory() history {
@@ -68,7 +77,10 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, []byte{byte(state)}))
 	}
 	shard, deletionIndex := record.SelectShard(record.HashAccount(query.Account), len(c.current.Shards)), query.Snapshot
-	switch erasedIndex, isOwner := c.host.GetErasedIndex(shard); {
+	erasedIndex, isOwner := c.host.GetErasedIndex(shard)
+	// The owner vouches for the members that are not up, so the client must be asking exactly the others.
+	isOwner = isOwner && c.history.membersVersion <= query.MapVersion && query.MapVersion <= c.current.Version
+	switch {
 	case c.stream.HoldsEntries(shard, deletionIndex):
 		reply(record.ErasurePending)
 	case !isOwner && !c.history.wasDown:

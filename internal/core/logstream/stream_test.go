@@ -283,3 +283,18 @@ func TestSealInSlotOfLostSegmentCausesNoDeletion(t *testing.T) {
 	f.expectCorruption(err, key)
 	f.expectSlots(0, 1, 2)
 }
+
+func TestVoidSealInPlaceOfCollectedSegmentIsNoDamage(t *testing.T) {
+	f := newFixture(t)
+	f.flush(0, 0)
+	sealed := f.mustRead(true).Sealed
+	f.release(0, 1)
+	f.executor.RunTasks()
+	if err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, 0), f.reader.encodeSeal(false)); err != nil {
+		t.Fatal(err)
+	}
+	contents := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}})
+	if f.expectIndexes(contents, 0, 2); contents.Logs[0].Damage != nil {
+		t.Errorf("got the damage %v, expected none", contents.Logs[0].Damage)
+	}
+}

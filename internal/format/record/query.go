@@ -61,6 +61,8 @@ type Query struct {
 	Reverse                  bool
 	Shard                    ShardID
 	Snapshot                 uint64
+	// MapVersion is that of the routes whose nodes all get a QueryErasure. No other kind encodes it.
+	MapVersion uint64
 
 	// The remaining fields are an optional trailer of the encoding, which older clients omit.
 
@@ -86,6 +88,9 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
 	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
+	if query.Kind == QueryErasure {
+		dst = codec.AppendUvarint(dst, query.MapVersion)
+	}
 	if len(query.Start)+len(query.End) == 0 && !query.KeysOnly && query.IfNotRevision.IsZero() && query.AtUs == 0 && query.Timeout == 0 {
 		return dst
 	}
@@ -105,6 +110,9 @@ func ParseQuery(encoded []byte) (Query, error) {
 	query := Query{
 		Kind: QueryKind(d.ReadUint8()), Account: d.ReadBytes(), Collection: d.ReadBytes(), Key: d.ReadBytes(),
 		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ShardID(d.ReadUvarint()), Snapshot: d.ReadUvarint(),
+	}
+	if query.Kind == QueryErasure {
+		query.MapVersion = d.ReadUvarint()
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()

@@ -44,7 +44,7 @@
 // all clients when the routes change.
 //
 //	query  = kind u8, account bytes, collection bytes, key bytes, limit varint, reverse bool,
-//	         shard varint, snapshot varint,
+//	         shard varint, snapshot varint, [map_version varint, for kind 8],
 //	         [start bytes, end bytes, keys_only bool, if_not_revision position, at_us varint,
 //	          cursor_revision position unless at_us is 0, timeout_ms varint]
 //	page   = rows up to the last 21 bytes, account_revision position, snapshot u64, has_more bool

@@ -184,6 +184,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		}
 		// A process that is down, and so is not asked, may flush earlier entries at any later time.
 		keys := slices.DeleteFunc(w.ListKeys(""), isAnswersKey)
+		query.MapVersion = routes.MapVersion
 		var calls []*Call
 		for _, node := range routes.Nodes {
 			calls = append(calls, w.Send(w.network.listeners[node.Address], w.NewQuery(query)))

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
@@ -23,5 +25,19 @@ func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
 		}
 		s.requireAcknowledgedValues()
 		s.waitUntil("the deletion of the remnant", func() bool { return len(s.ListKeys(getStreamPrefix(s.owner)+"remnants/")) == 0 })
+	})
+}
+
+func TestScenarioOwnerReportsErasureOnlyForCurrentMembers(t *testing.T) {
+	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+		version := s.GetMap().Version
+		isReported := func(mapVersion uint64) bool {
+			query := record.Query{Kind: record.QueryErasure, Account: []byte("account"), MapVersion: mapVersion}
+			return isErasureReported([]*Call{s.Wait(s.Send(s.owner, s.NewQuery(query)))})
+		}
+		s.require(isReported(version) && !isReported(version+100), "a report only for a map that the owner has")
+		s.spares[0].Node.Restart()
+		s.RunFor(FailoverDeadline)
+		s.require(isReported(s.GetMap().Version) && !isReported(version), "no report for a map with other members")
 	})
 }
