@@ -46,8 +46,7 @@ type node struct {
 	heap      heapRegion
 	guard     *security.Guard
 	store     *s3store.Store
-	// affinity is nil without Config.LoopCPU.
-	affinity *loopAffinity
+	threads   threadTuner
 
 	loop    *transport.Loop
 	core    *core.Core
@@ -78,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	if config.LoopCPU != nil {
-		if n.affinity, err = newLoopAffinity(*config.LoopCPU); err != nil {
+		if err := n.threads.pinLoop(*config.LoopCPU); err != nil {
 			return err
 		}
 	}
@@ -235,9 +234,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 }
 
 func (n *node) advance() (deadline time.Duration) {
-	if n.affinity != nil {
-		n.affinity.apply(n.loop.Now())
-	}
+	n.threads.tuneThreads(n.loop.Now(), n.loop.IsBusy())
 	return n.core.Advance()
 }
 

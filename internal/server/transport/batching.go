@@ -30,6 +30,9 @@ func (r *frameRate) getBatchDelay(now time.Duration) time.Duration {
 	return r.batchDelay
 }
 
+// IsBusy reports whether the frame rate in the last window was above minBusyFrameRate.
+func (l *Loop) IsBusy() bool { return l.frameRate.batchDelay > 0 }
+
 // collectBatch sleeps until the batch delay after the iteration began. Senders then wake nobody,
 // and the next iteration has more to do with each system call.
 func (l *Loop) collectBatch() {
