@@ -70,6 +70,7 @@ records a rewrite's progress as it does a merge's. Only merges of its input wait
 
 - **An early refresh by size**, at eight recent tables, left a hot shard with 13 to 14 runs against a bound of 12, since each refresh divides the runs that may merge. It is now early only
   if the disk cache is three quarters full. Without it, 2.2 GB of recent tables stayed resident for a cache of 400 MiB.
+- **The takeover delay** of merges also held back the first heads. On 24 aged shards of version 1, reads were cold for 44 s and 1,399 failed. Without it they are cold for 5 s, and none fails.
 - **Joining fragments** took in the checkpoints that had ended meanwhile, and so left 30 fragments again. It now reads the heads alone.
 
 ## The CPU of a read
