@@ -57,6 +57,8 @@ type objectStore struct {
 	keys []string
 	// olderVersions has the contents that PUTs have replaced, oldest first.
 	olderVersions map[string][][]byte
+	// deleted has the last content of each object that a node has deleted.
+	deleted map[string][]byte
 	// originals has the content that each damaged object should have, or nil if it should not exist.
 	originals    map[string][]byte
 	lastDamageAt time.Duration
@@ -67,7 +69,7 @@ type objectStore struct {
 }
 
 func newObjectStore() objectStore {
-	return objectStore{objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, originals: map[string][]byte{}}
+	return objectStore{objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, deleted: map[string][]byte{}, originals: map[string][]byte{}}
 }
 
 func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
@@ -270,6 +272,7 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 				c.tracef("bucket deletes %s for %v", key, s.Process)
 				c.checker.observeDeletion(s.Process, key)
 				c.endDamage(key)
+				c.bucket.deleted[key] = c.GetObject(key)
 				c.bucket.remove(key)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 // GetObject returns the content of an object, or nil if it does not exist. The caller must not modify it.
@@ -67,6 +68,22 @@ func (c *Cluster) restoreMissingObjects() {
 	for _, key := range slices.Sorted(maps.Keys(c.bucket.originals)) {
 		if c.GetObject(key) == nil {
 			c.SetObject(key, c.bucket.originals[key])
+		}
+	}
+}
+
+// markDroppedTablesLost applies if newer differs from older only by dropped tables. A rollback to older then
+// leaves the same bucket as the loss of those tables, and is repaired by restoring them.
+func (k *checker) markDroppedTablesLost(older, newer *manifest.Manifest) {
+	named := older.CollectTableIDs()
+	for id := range newer.CollectTableIDs() {
+		if !named[id] {
+			return
+		}
+	}
+	for id := range named {
+		if key := id.ObjectKey(); k.GetObject(key) == nil {
+			k.bucket.originals[key], k.orphans[key] = k.bucket.deleted[key], true
 		}
 	}
 }

@@ -159,7 +159,7 @@ func (r *run) requireServiceOrDiagnosis(key string) {
 			failure = r.checkService()
 		}
 		return failure == nil
-	}) && !r.isDiagnosed(key) {
+	}) && !r.isDiagnosed(key) && !slices.ContainsFunc(slices.Collect(maps.Keys(r.bucket.originals)), r.isDiagnosed) {
 		r.failf("damage", "status does not name %s after %v, although %v; problems %+v", key, damageDeadline, failure, r.GetStatus().Problems)
 	}
 	r.Coverage.countIf(PathDiagnosedObject, r.isDiagnosed(key))

@@ -52,6 +52,7 @@ func (k *checker) observeReplacement(key string) {
 	if _, isDamaged := k.bucket.originals[key]; isDamaged && strings.HasSuffix(key, "/manifest") {
 		id, _ := manifest.ParseObjectKey(key)
 		if older := k.shards[id].manifestsByETag[k.bucket.objects[key].etag]; older != nil {
+			k.markDroppedTablesLost(older, k.shards[id].manifest)
 			k.shards[id].manifest = older
 		}
 	}
