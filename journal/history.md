@@ -59,3 +59,12 @@ unfinished merge or refresh kept a record name of an erased account in the manif
 
 The simulator found that a past export's revision, the highest among its rows, was too old if the last write had left no row. Such an export now has a
 revision only if the account has not changed since.
+
+## A rollback stalled other reads
+
+In the promise check, reads from tables took up to 20 s while a rollback ran during restarts. Memory for reads and the bucket's rate limit were blamed in
+turn. A goroutine dump showed 160 reads that waited for a processor. The two holders were loading commit times with the code of merges, which did not give up its
+processor for a GET. The benchmark had missed it, because its damage was still in memtables.
+
+That code now waits like any read, and the reads of one shard and time share one load. On nine nodes with a restart every 3 s, one run each, a rollback of 2,000 accounts
+failed after 20 s before, and takes 4.1 s now. The longest other read went from 20 s to 1.8 s. The two changes were measured only together.

@@ -147,3 +147,28 @@ func TestRepeatedDeletionsOfOneAccountDoNotStallChanges(t *testing.T) {
 		t.Fatalf("the changes are %v, expected %v", actual, expected[:3])
 	}
 }
+
+func TestConcurrentPastReadsResolveTheirTimeOnce(t *testing.T) {
+	countRequests := func(readCount int) int {
+		f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+		f.write("alice", newPut("1", nil))
+		f.advance(time.Second)
+		f.write("alice", newPut("2", nil))
+		f.checkpoint()
+		f.advance(10 * time.Second)
+		// No table covers the account, so only the time takes GETs.
+		query := record.Query{Kind: record.QueryDifference, Account: []byte("bob"), Limit: 1, AtUs: f.log[0].TimeUs()}
+		startCount, doneCount := f.bucket.getRequestCount(), 0
+		for range readCount {
+			f.shard.ReadPast(&query, storage.Caller{}, func(_ []byte, failure *record.Error) {
+				expectCode(t, failure, record.CodeNotFound)
+				doneCount++
+			})
+		}
+		f.waitUntil("the reads end", func() bool { return doneCount == readCount })
+		return f.bucket.getRequestCount() - startCount
+	}
+	if single, concurrent := countRequests(1), countRequests(50); single == 0 || concurrent != single {
+		t.Errorf("50 reads made %d requests, expected the %d of one read", concurrent, single)
+	}
+}

@@ -18,10 +18,10 @@ type resolvedTime struct {
 }
 
 type pastRead struct {
-	shard    *Shard
-	query    record.Query
-	resolved resolvedTime
-	page     []byte
+	shard *Shard
+	task  pendingTask
+	query record.Query
+	page  []byte
 }
 
 // ReadPast answers a QueryExport or QueryDifference as of query.AtUs, and calls done later. It holds
@@ -29,22 +29,18 @@ type pastRead struct {
 func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []byte, failure *record.Error)) {
 	r := &pastRead{shard: s, query: *query}
 	r.query.Account, r.query.Collection, r.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
-	task := &pendingTask{shard: s, caller: caller, needsOwnManifest: true, prepare: r.prepare, done: func(failure *record.Error) {
-		if r.resolved.timeUs != 0 {
-			s.history.resolved = r.resolved
-		}
+	r.task = pendingTask{shard: s, caller: caller, needsOwnManifest: true, prepare: r.prepare, done: func(failure *record.Error) {
 		if failure != nil {
 			r.page = nil
 		}
 		done(r.page, failure)
 	}}
-	task.start(cmp.Or(query.Timeout, record.DefaultQueryTimeout))
+	r.task.start(cmp.Or(query.Timeout, record.DefaultQueryTimeout))
 }
 
 func (r *pastRead) prepare() (tableRead, *record.Error) {
 	s, query := r.shard, &r.query
 	retained, index := &s.manifest.History, query.Snapshot-1
-	var interval *manifest.Interval
 	switch number := retained.FindTime(query.AtUs); {
 	case query.Snapshot != 0:
 	case query.AtUs < s.getHistoryStartTimeUs():
@@ -52,7 +48,7 @@ func (r *pastRead) prepare() (tableRead, *record.Error) {
 	case query.AtUs == s.history.resolved.timeUs:
 		index = s.history.resolved.index
 	case number < len(retained.Intervals):
-		interval = &retained.Intervals[number]
+		return r.resolveTime(&retained.Intervals[number]), nil
 	default:
 		index = s.findRecentIndex(query.AtUs)
 	}
@@ -61,17 +57,39 @@ func (r *pastRead) prepare() (tableRead, *record.Error) {
 	}
 	view := s.getDetachedView(query.Account)
 	return func(source *reader.Source) (err error) {
-		if interval != nil {
-			timeline, err := history.ReadTimeline(source, interval)
-			if err != nil {
-				return err
-			}
-			index = timeline.FindIndex(query.AtUs)
-			r.resolved = resolvedTime{query.AtUs, index}
-		}
 		r.page, err = view.AppendPastPage(nil, source, query, index)
 		return err
 	}, nil
+}
+
+// resolveTime returns an attempt that only finds the query's time in interval, after which the read is
+// repeated. If another read is doing that already, it returns nil and waits for it.
+func (r *pastRead) resolveTime(interval *manifest.Interval) tableRead {
+	state, timeUs := &r.shard.history, r.query.AtUs
+	if waiters, isResolving := state.timeWaiters[timeUs]; isResolving {
+		state.timeWaiters[timeUs] = append(waiters, &r.task)
+		return nil
+	}
+	if state.timeWaiters == nil {
+		state.timeWaiters = map[int64][]*pendingTask{}
+	}
+	state.timeWaiters[timeUs] = nil
+	var timeline *history.Timeline
+	r.task.observe = func(err error) (shouldRepeat bool) {
+		waiters := state.timeWaiters[timeUs]
+		delete(state.timeWaiters, timeUs)
+		if r.task.observe = nil; err == nil {
+			state.resolved = resolvedTime{timeUs, timeline.FindIndex(timeUs)}
+		}
+		for _, waiter := range waiters {
+			waiter.attempt(nil)
+		}
+		return err == nil
+	}
+	return func(source *reader.Source) (err error) {
+		timeline, err = history.ReadTimeline(source, interval)
+		return err
+	}
 }
 
 // findRecentIndex returns the last log index at timeUs, given that no write in the tables is later.

@@ -72,6 +72,8 @@ type historyState struct {
 	minStartTimeUs int64
 	openTimeUs     int64
 	resolved       resolvedTime
+	// timeWaiters has, for each time that a read is resolving, the other reads that wait for it.
+	timeWaiters map[int64][]*pendingTask
 
 	// expansionFactor is the highest that a loaded interval has needed, or 0.
 	expansionFactor int64

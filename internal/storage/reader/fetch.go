@@ -64,17 +64,22 @@ func (s *Source) getSharedExtent(ctx context.Context, e extent) ([]byte, error) 
 	return s.getExtent(ctx, e)
 }
 
-// fetchExtents retains extents with one round of GETs, and passes each to store. Their bytes are
-// verified when they are used.
-func (s *Source) fetchExtents(extents []extent, store func(context.Context, fetchedExtent)) error {
+// waitForBucket is wait for a read that makes GETs, and so counts as cold.
+func (s *Source) waitForBucket(block func() error) error {
 	if !s.isCold {
 		if s.isCold = true; s.pool.coldCount.Add(1) > s.pool.limits.ColdCount {
 			return errColdCountLimit
 		}
 	}
 	s.hasUsedBucket = true
+	return s.wait(block)
+}
+
+// fetchExtents retains extents with one round of GETs, and passes each to store. Their bytes are
+// verified when they are used.
+func (s *Source) fetchExtents(extents []extent, store func(context.Context, fetchedExtent)) error {
 	results := make([]fetchedExtent, len(extents))
-	err := s.wait(func() error {
+	err := s.waitForBucket(func() error {
 		return s.client.Runtime.RunParallel(s.ctx, len(extents), maxParallelGetCount, func(ctx context.Context, index int) error {
 			stored, err := s.getSharedExtent(ctx, extents[index])
 			if results[index] = (fetchedExtent{extents[index], stored}); err == nil {

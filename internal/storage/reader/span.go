@@ -28,10 +28,19 @@ func (s *Source) readExtent(ctx context.Context, e extent, verify func(stored []
 	return e.describeCorruption(verify(stored))
 }
 
+// readInParallel calls read for each index in [0, count). A client's read gives up its processor meanwhile.
+func (s *Source) readInParallel(count int, read func(ctx context.Context, index int) error) error {
+	readAll := func() error { return s.client.Runtime.RunParallel(s.ctx, count, maxParallelGetCount, read) }
+	if s.hasProcessor {
+		return s.waitForBucket(readAll)
+	}
+	return readAll()
+}
+
 // LoadMetadata returns all metadata of tables, with one round of GETs for what is not on disk.
 func (s *Source) LoadMetadata(tables ...*table.Info) ([]*table.Metadata, error) {
 	results := make([]*table.Metadata, len(tables))
-	err := s.client.Runtime.RunParallel(s.ctx, len(tables), maxParallelGetCount, func(ctx context.Context, index int) error {
+	err := s.readInParallel(len(tables), func(ctx context.Context, index int) error {
 		info := tables[index]
 		return s.readExtent(ctx, extent{info, info.GetMetadataLocation()}, func(stored []byte) (err error) {
 			results[index], err = table.ParseMetadata(info, stored)
@@ -86,7 +95,7 @@ type StoredSpan struct {
 // FetchSpans reads spans in parallel and verifies their checksums.
 func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 	results := make([]StoredSpan, len(spans))
-	return results, s.client.Runtime.RunParallel(s.ctx, len(spans), maxParallelGetCount, func(ctx context.Context, index int) error {
+	return results, s.readInParallel(len(spans), func(ctx context.Context, index int) error {
 		span := &results[index]
 		if span.Span, span.extent = spans[index], spans[index].getExtent(); span.Start == span.End {
 			return nil
