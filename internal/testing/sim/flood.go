@@ -19,8 +19,10 @@ const (
 // maybeFloodAccount sends one account more than its owner admits at once, while a replica fails. A second
 // flood without a fault shows whether the first has leaked a part of the window.
 func (r *run) maybeFloodAccount() {
-	hasRoom := min(r.Settings.Limits.BufferBytes, r.Settings.Storage.MemtableLimitBytes) >= minFloodLimitBytes
-	if !hasRoom || !r.drawPhase(0.2) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+	// With a table for each value, one page of an export would take dozens of sequential GETs.
+	config := &r.Settings.Storage
+	hasRoom := min(r.Settings.Limits.BufferBytes, config.MemtableLimitBytes) >= minFloodLimitBytes && config.TableBytes > floodMaxValueBytes
+	if !hasRoom || !r.drawPhase(0.4) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
 	account := drawOne(r.random, r.load.accounts...)
