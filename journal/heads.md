@@ -94,3 +94,6 @@ The memtable's own table of accounts took 1.9 to 2.2 µs a write, and Go's map t
 
 **Missed: a cached point read at half the CPU of a write.** At 105,000 requests a second on six nodes, a read took 25 and 35 µs, and a write 29. Storage
 is 17% of a read. System calls are 35%, for the request, the confirmation by both followers and the reply, so no change in storage can halve it.
+
+**The uniform spike on 16 vCPUs**, with a checkpoint every 40 s and the other vCPUs busy, took 2.1 vCPUs a node and had a read p99 of 27 and 86 ms. Its profile is flat: zstd 11%, the attempt on the
+event loop 14%, lookups in the memory cache 9%, and opening and reading cache files 7%. A typed map with cache-line buckets (`xsync`) gained nothing measurable: 16 to 23 µs for a point read, against 15 to 20.
