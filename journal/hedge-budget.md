@@ -40,7 +40,17 @@ The 20.3 ms came right after that.
   let a shard commit on two nodes after 9 ms, whereas a hedge waits for two witnesses that are as busy as the follower.
   Marks [left shards waiting](commit-policy.md) after two deaths, so they do not return.
 
-## Not tried
+## Against the quorum policy
 
-`checkHedges` takes about 4% of the event loop, too little to explain the tail. The tick visits every shard that a node holds four
-times, which took about 2 ms on a busy machine with 6 nodes, against 1.2 ms in `4fab224`. With 60 nodes each holds a tenth as many.
+The aim is an in-sync p99 within 1.1 times the quorum policy's. On one machine it is missed. 60 nodes, three interleaved runs of 3 s, on a host that was at times busy:
+
+| | 60,000 writes/s: p99, ms | Hedged | 180,000 writes/s: p99, ms | Hedged |
+|---|---|---|---|---|
+| Quorum | 1.25, 1.02, 1.10 | 0 | 7.5, 4.3, 5.1 | 0 |
+| **In-sync** | 1.64, 1.44, 1.41 | 2% | 10.5, 9.9, 7.4 | 3-4% |
+| Late beyond one reply in 12, with a budget of 1/9 | 2.44, 1.52, 1.58 | 4-5% | 17.0, 8.7, 10.2 | 11% |
+
+More hedges gain nothing. Quorum waits for the faster follower. In-sync waits for the slower one, or for a delay and then the slower of two witnesses,
+which wait for a CPU as often as followers do. Even its median is 1.15 to 1.5 times as high.
+
+[loop-stalls.md](loop-stalls.md) has the cause of the tail on six nodes, and the cost of the tick and of `checkHedges`.

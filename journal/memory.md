@@ -68,3 +68,24 @@ touched memory. In that second series one run of each kind collapsed, with the g
 
 The result is 1.9 times the touched p99, where the aim was 1.3. Six nodes at 180,000 writes/s need about 0.6 GB/s of new memory, which is what this host can
 provide, so the task falls behind: one untouched run had 67 ms, and the 65 ms above has the CPU time of such a run. Only `--preallocate` removes that.
+
+### Further attempts
+
+12 nodes at 3,000 writes/s each, in runs of 6 s. Touching one huge page takes about 9 ms of CPU. In a profile the task has 9% of the samples, and the
+loop's own page faults, which are for the runtime's metadata and the kernel's socket buffers, 0.1%.
+
+| The task | p99 untouched, ms | With `--preallocate` |
+|---|---|---|
+| Touches a page whenever the heap has grown by one | 5.2, 5.0, 5.3 | 2.3, 2.3 |
+| **Touches 20 pages at a time** | 4.5, 3.9, 4.0 | 2.3, 2.3 |
+| The same with `SCHED_BATCH` and a time slice of 50 ms | 4.6, 4.6 | |
+| The same with `SCHED_IDLE` | 3.0, 3.0 | |
+| Touches small pages, and then collapses them | 7.2, 6.3 | |
+| **20 pages at a time**, with a [more punctual generator](loop-stalls.md), as in the next rows | 4.5, 3.7, 3.9 | 2.2, 2.0, 1.9 |
+| With `SCHED_IDLE` | 4.0, 3.0, 3.2 | |
+| All nodes' tasks confined to four CPUs | 3.4, 3.8, 4.1 | |
+| To one CPU | 3.5, 3.7, 3.7, and twice the p99.9 | |
+
+The bursts gain a fifth, but the ratio is still 1.9. `SCHED_IDLE` would give 1.6. It was rejected on reasoning alone: the task holds the process's
+`mmap` lock during a fault, so starving it on a saturated machine could stall the whole node. Wrong guess: that the rest comes from sharing a CPU with a
+loop. Confining the tasks changed nothing, so the delay probably arises in the host.

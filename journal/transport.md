@@ -52,7 +52,7 @@ Each row is one change. The runs were on a shared machine unless noted, so only 
 | | 1 ms | 2.87 | 9.5 | 75.2 |
 
 The 60-node pair had 600 MiB nodes, which refused over 0.1% of the writes in both runs. The delay saves 18% of the CPU and costs
-latency unless nodes compete for cores. Latency ranks higher, so a node delays by itself only when it receives 200,000 frames a second.
+latency unless nodes compete for cores. Latency ranks higher, so a node delays by itself only [at high frame rates](loop-stalls.md).
 
 ## From 450,000 to 850,000 writes a second
 

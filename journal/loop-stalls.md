@@ -1,0 +1,79 @@
+# What stalls the event loop
+
+## Problem
+
+With six nodes at 180,000 writes/s on one machine, the write p99 was [1.3 to 1.5 times](hedge-budget.md) that of `4fab224`, and over twice
+Valkey's. With the same generator for both versions, a new series gave 8.8, 6.6 and 8.2 ms against 8.3, 6.4 and 7.0.
+
+Unless noted, figures are for that load on 32 vCPUs with touched memory, in interleaved runs of 3 or 4 s. Each series had a new virtual machine,
+so only figures within a row compare.
+
+## Cause
+
+A trace of context switches (`perf record --switch-events`) showed loops that waited over a millisecond behind another loop, the generator or a
+thread of their own process, while other CPUs were idle. These kernels pack threads onto few vCPUs (`sched_vcpu_pack`), and their tick is 4 ms.
+The Go runtime also preempts the loop every 10 ms and wakes another thread, so the loop changed threads 16 times a second, and 50 times near saturation.
+We infer that the kernel takes each new thread for a light one.
+
+The evidence is that CPUs reserved for the loops (`PIN=1`) take the p99 from 6.7, 6.7 and 7.2 ms to 2.3, 2.0 and 2.1, where Valkey had 4.9, 2.7 and 3.8.
+We have no figures for a kernel that does not pack threads.
+
+## Kept
+
+| Change | p99 without, ms | With | |
+|---|---|---|---|
+| A batch delay from 80,000 frames/s, not only from 200,000 | 10.5, 8.3 | 6.2, 7.2 | Measured with a fixed 150 µs. A timer wakes the loop, so no sender pulls it onto its own CPU. CPU fell from 26.0 to 23.5 µs |
+| `SCHED_BATCH` for the other threads, and a time slice of 0.5 ms for a busy loop | 5.4, 5.1, 7.0 | 3.8, 3.7, 4.7 | No gain was visible at 600,000 writes/s. A busy host spoiled the series at low rates and with HTTP, so it applies only while the loop delays batches |
+| The tick's visit to the shards, and a flush's announcements, spread over iterations | 2.7, 3.3, 2.4 | 2.3, 2.0, 2.1 | With reserved CPUs, where hedges also fell from 3.1 to 1.7%. Without them no gain shows: 6.1, 8.0, 6.4 against 6.7, 6.7, 7.2 |
+| Each generator locked to its thread | 2.9, 2.2, 2.0 | 1.6, 1.4, 1.4 | On 60 nodes at 60,000 writes/s. This corrects the measurement and makes no node faster: the generator's own delay fell from 1.1 to 0.4 ms |
+
+## Rejected
+
+| Attempt | p99 without, ms | With | |
+|---|---|---|---|
+| The loop polls without sleeping | 11.7 | 11.6 | p50 fell from 1.6 to 0.6 ms, but other threads were still put on its CPU. Hedges tripled |
+| The loop locked to its thread | 6.5, 5.8 | 4.5, 4.8 | After each preemption it needs two wake-ups. On a busy host, writes failed in four runs of six, against none of three |
+| Only a short time slice for the loop | 6.2, 7.2 | 7.4, 5.7 | |
+| Other threads kept off the loop's current CPU | 5.4, 5.1, 7.0 | 5.3, 5.0, 5.1 | Less than `SCHED_BATCH` gains, for more system calls |
+| `--loop-cpu`, with other processes free to use that CPU | 5.4, 5.1, 7.0 | 6.5, 7.8, 8.0 | So pinning cannot be the default |
+| No garbage collection, as a bound | 6.7, 6.7, 7.2 | 6.2, 4.7, 5.6 | Logs without pointers could gain at most this |
+
+Wrong guess: that the tick was the main cause. It is the longest stall that the node's own code causes, but the kernel's waits hide it.
+
+## 600,000 writes a second
+
+A profile of seven nodes at 40,000 writes/s each, with checkpoints running, on 16 saturated vCPUs:
+
+| Part | Share of the nodes' CPU |
+|---|---|
+| The loop: appends and acknowledgements from peers | 19% |
+| The loop: requests and memtables | 14% |
+| The loop: sockets | 10% |
+| The loop: building appends, of which `checkHedges` is 3% | 10% |
+| The loop: ticks and completions | 5% |
+| The S3 client and its sends | 14% |
+| Building tables and segments | 7% |
+| Writing the disk cache | 5% |
+| The collector's workers | 4% |
+
+No function exceeds the 5% of `memmove`. The replication prototype, with no index, checksum or flush, needs 9 to 14 µs a write at such rates, and half of
+Valkey's CPU is 12 µs. Ten nodes take 13.9 µs until their first checkpoint, and 12 nodes 18.4 µs over 20 s, which is 1.3 to 2 times that roofline.
+
+| Attempt | Result |
+|---|---|
+| Fewer nodes, and so larger batches; one run of 20 s each | 15 nodes: 22.7 µs and a p99 of 17 ms. 12: 18.4 µs and 17 ms. 10: 18.7 µs and 108 ms, with 0.35% of the writes failed |
+| Iterations of 1 ms instead of 0.5, on 10 nodes | 13.1 against 13.9 µs, but p50 rises from 3.5 to 5.0 ms. Not kept |
+| Prefetching a shard, its owner and its recipients together | 17.3 to 18.1 against 16.8 to 17.8 µs, on a busy host. Not kept |
+
+`checkHedges` was left as it is, since removing all of it would save 0.5 µs.
+
+## What the older optimizations gain
+
+| | Gain by itself | Decision |
+|---|---|---|
+| The hash table of request IDs, against Go's map | `BenchmarkWrite` takes 1.69 against 1.74 µs, which is within the spread. A request takes 49 to 57 B against 49 to 85, at six sizes of window | Kept for memory, which counts against the memtables' limit |
+| The other two hash tables | None | [Removed](heads.md#the-cpu-of-a-read) |
+| Prefetches for a write | `BenchmarkWrite` takes 1.59 against 1.69 µs. Ten nodes take 13.9 and 14.0 µs against 13.9 and 14.6 | Kept, since they gain 0.6 µs [on a loaded machine](heads.md#the-cpu-of-a-read) |
+| Prefetches for lists, checkpoints and merges | [15 to 50%](heads.md#the-cpu-of-a-read) | Kept |
+| Huge pages, and touching them ahead | [Each halves the p99](memory.md#memory-that-was-never-touched) in one setting | Kept |
+| `--loop-cpu` on a reserved CPU | A third of the p99, as above | Kept, and off by default |
