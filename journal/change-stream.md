@@ -82,6 +82,17 @@ With `--checkpoint-age 20s` the first two rows had a write p99 of 1.82, 1.40 and
 Catching up from tables gave 117,000 changes/s in one partition and 96,000 in six, the latter also beside 6,000 writes/s, whose p99 was 1.4 ms. With
 `--checkpoint-age 20s` it gave only 24,000 and 35,000, while the cluster made 450 to 550 GETs a second: each checkpoint costs its GETs however small it is.
 
+`aged rollback` on the full aged data set, with three damaged records in each of 10,000 accounts, and a load of two reads for each write on the other half of the
+shards. The bucket was at its 552 GETs a second, and every account then equalled the data set.
+
+| The damage is in | Rollback | Other writes a second | Their p99 | Read p99 |
+|---|---|---|---|---|
+| Memtables | 24.9 s | 5,400 | 2.6 and 6.1 ms, for 10 s each | 3.3 and 7.1 ms |
+| Tables | 25.2 s | 6,000 | 2.4 ms | 3.5 ms |
+
+**Open.** Past reads have no smaller share of a node's read processors and memory than others. A rollback of 300 accounts with 300 MB of bad records took 1.4 s, and
+other reads had a p99 of 261 ms over the 8 s around it. That was one run on busy cores, beside an export of those changes, so the cause was not isolated.
+
 ### Earlier runs
 
 Each is one run on six nodes of a machine with 32 vCPUs that was busy with other jobs, with the stand-in's default latency.
