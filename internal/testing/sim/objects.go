@@ -236,6 +236,10 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 	}
 	s := k.shards[id]
 	previous, position := s.manifest, next.Checkpoint.Position
+	if len(s.manifestsByETag) == 0 {
+		// The removal of a manifest is a rollback to the state before the first one.
+		s.manifestsByETag[""] = previous
+	}
 	s.manifest, s.manifestsByETag[k.bucket.objects[request.Key].etag] = next, next
 	k.tracef("s%d has a manifest of epoch %d through %v", id, next.Epoch, tracePosition(position))
 	if next.Epoch < previous.Epoch || !s.contains(position, previous.Checkpoint.Position) {
