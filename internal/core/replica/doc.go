@@ -15,6 +15,8 @@
 //   - Hedges have recently added more than 1/32 to the bytes of appends: ignores that follower's own
 //     estimate, and waits for three times that of the median peer.
 //   - That follower is still late, or is suspected: sends new entries to the witnesses at once.
+//   - An epoch has just begun, and no follower is suspected: first waits for as long as the unflushed
+//     entries take at 16 MiB/s, up to 2 s.
 //   - One of the two witnesses is late too: also sends to the third.
 //   - Both followers are slow but keep replying: waits, because a hedge would only spread the
 //     congestion.

@@ -27,6 +27,10 @@ const (
 	appendBytesPerHedgeByte = 32
 	// Each tick expires 1/budgetDecayDivisor of the budget or debt, so that a fault has no lasting effect.
 	budgetDecayDivisor = 16
+	// At the start of an epoch, followers get the time to receive the unflushed entries at
+	// catchUpBytesPerSecond, up to maxCatchUpDelay.
+	catchUpBytesPerSecond = 16 << 20
+	maxCatchUpDelay       = 2 * time.Second
 )
 
 // roundTripEstimate follows a high quantile of one peer's round trips, by stochastic approximation.
@@ -203,8 +207,20 @@ func (o *owner) selectWitnesses(selected []*recipient, waited, limit time.Durati
 	return selected, limit
 }
 
+// getCatchUpEnd returns when the start of the epoch may be hedged. Each witness would need all unflushed
+// entries too, and their copies would delay the followers' and the flush on the owner's own link.
+func (o *owner) getCatchUpEnd() time.Duration {
+	if o.commitIndex >= o.startIndex || o.durable.Index >= o.startIndex || !o.recipients[0].channel.isUsable() || !o.recipients[1].channel.isUsable() {
+		return 0
+	}
+	return o.epochStartedAt + min(time.Duration(o.log.CountBytes(o.durable.Index, o.startIndex))*(time.Second/catchUpBytesPerSecond), maxCatchUpDelay)
+}
+
 // hedge gives all that is outstanding to witnesses. It returns the time of the next check, if that is before limit.
 func (o *owner) hedge(waited, limit time.Duration) time.Duration {
+	if end := o.getCatchUpEnd(); end > o.getNow() {
+		return min(limit, end)
+	}
 	selected, limit := o.selectWitnesses(make([]*recipient, 0, len(o.config.Witnesses)), waited, limit)
 	isNew := false
 	for _, r := range selected {

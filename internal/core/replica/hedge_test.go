@@ -206,6 +206,21 @@ func TestAcknowledgementsAndSlotsDoNotCarryOverToNextEpoch(t *testing.T) {
 	}
 }
 
+func TestNewFollowerHasTimeToCatchUpBeforeHedge(t *testing.T) {
+	const unflushedBytes = testBufferBytes / 2
+	const catchUpDelay = unflushedBytes * time.Second / catchUpBytesPerSecond
+	f := newInSyncFixture(t)
+	f.sendWrite(f.encodeWrite("a", unflushedBytes))
+	f.beginEpoch(processes{1, 6, 2}, processes{4, 5, 3})
+	f.acknowledge(2)
+	f.advance(catchUpDelay * 9 / 10)
+	f.expectNoHedge(3, 4, 5)
+	f.advance(catchUpDelay / 5)
+	f.acknowledgeHedge(4)
+	f.acknowledgeHedge(5)
+	f.expectReplies(record.CodeOK)
+}
+
 func TestWitnessKeepsOneContiguousRunForEachEpoch(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
 	f.receiveHedge(at(1, 2), newRun(at(1, 2), 1, 1, 1))
