@@ -46,3 +46,29 @@ one cluster, whose checkpoints share the two cores, and the client's refusals we
 Over HTTP the excess waited 250 ms for one of the generator's connections and was then not sent. A node that is short of CPU
 reads its sockets more slowly instead of refusing, since parsing and answering is most of a request's cost. So an HTTP caller
 needs a bounded pool.
+
+## A window that knows the commit time
+
+One account got half of 100 ms of answers. Once commits took over 50 ms, its rate therefore fell in every interval, whatever the node's capacity
+([the storm](admission.md#a-window-for-links-and-processors)). One call in eight of a full window now asks for its timing, and the window adds the mean wait for followers and the bucket, up to 250 ms.
+A failover's backlog goes before new calls, each counter tracks its heaviest account apart, refusals do not count as answers, and a congestion outlasts a pause of the node.
+
+Wrong guesses, each found by a run at 900,000 writes/s:
+
+- **Add twice the commit time**, since a hot account gets half. A uniform overload slows the followers itself, and its admitted calls waited 800 ms. With the time counted once they wait about 200.
+- **Bound a backlog by its age instead of its size.** That repeated the mistake above: a new client's first calls turned refusals off, and calls waited for 12 s.
+
+Capacity is the hard part of measuring goodput. On one cluster, the CPU for a write rose from 7 to 20 µs within a minute at any offered rate, probably as request IDs filled the
+memory. On new clusters in turn it drifted from 7 to 14 µs with the host. So the last three pairs ran at the same time, on two cores each. Thousands of writes a second, from 2 s into an overload of 6 s:
+
+| | At 350,000 offered | At 900,000 to 1,000,000 | Ratio |
+|---|---|---|---|
+| In turn | 330, 184, 160 | 232, 166, 118 | 0.70, 0.91, 0.74 |
+| At the same time | 210, 248, 137 | 229, 184, 236 | 1.09, 0.74, 1.72 |
+| HTTP, at the same time, at 28,000 and 70,000 | 22.9, 16.1, 16.8 | 19.7, 17.1, 16.5 | 0.86, 1.06, 0.98 |
+
+The sums give 92% for the Go client and 95% for HTTP, but single pairs are too noisy to prove 90%. In the simultaneous runs the last failure came at most 1.6 s after the load. From 2 s on, the worst p99 of any 100 ms was 17 to 35 ms after
+the larger overload, 11 to 66 ms after the smaller one, and 5 to 14 ms over HTTP.
+
+HTTP refusals cannot be immediate at three times the capacity. Nodes that refuse nearly everything (`--buffer-limit 64KiB`) answered 33,000 requests a second on the two cores that
+serve 22,000, so 66,000 cannot even be refused.

@@ -58,3 +58,15 @@ threads several times. Microseconds a write, on a busy machine:
 The last two were prototypes, and were dropped: their gain is within the noise, since a thread must be woken whether by a socket or a futex.
 They would also need a second copy of the transport's backpressure. The target of twice the Go client's CPU is missed.
 Reaching it probably needs HTTP parsed on an event loop, which was not tried.
+
+## What the wake-ups cost
+
+On quiet cores, where each wake-up must start an idle vCPU, with the nodes in network namespaces:
+
+| Microseconds a write | Go client | HTTP to the owner | To any node | HTTP's p99, ms |
+|---|---|---|---|---|
+| Four processors, the minimum | 131, 148, 128 | 402, 424, 412 | 404, 458, 481 | 1.1 to 3.3 |
+| Two, so that all of HTTP runs on one thread | 127 | 262 | 286 | 9.2 to 9.7 |
+
+The event loop takes 35% of the first row's profile, `net/http` with the handler 27%, the scheduler 23% and the node's own client 9%. Futex calls are 17%. The second row removes the wake-ups
+between goroutines, and so is about the roofline of this design: 2.1 times the Go client. It was dropped for its p99, since flushes then share that thread. The ratio stays at 3.

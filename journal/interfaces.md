@@ -51,10 +51,24 @@ collector (15%), timeouts (7%) and the queue's map. The round trip here is under
 - **One slow pass.** In four of six runs, one export or list of a 150 MB account took 1 to 4 s longer than the others, soon after its import.
   Reads from the bucket were the guess. But in two reproductions only the first pass was slow, by 1.3 and 1.9 s, and the nodes had
   made just 17 GETs since their start. The cause was not found.
-- **The CLI's start** is 21 of the 26 ms of a `get`, and is the same for `qshard version`.
 
 ## Reading ahead in lists
 
 `qshard list` of 5 KB records ran at half the rate of an export. `Records` had not read ahead, since a caller that stops early would pay for
 a page that it never sees. It now does so after 500 records. 30,000 records took 1.19, 1.08 and 1.16 s instead of 1.45, 1.50 and 1.62 s,
 alternating on a busy machine.
+
+## On aged data
+
+`BenchmarkAged` adds the features that read tables; the [figures](../docs/performance.md#each-interface) are in the manual. The largest ratio was the CLI's: 43 ms for a list that took the Go client 2. Building the parser of all
+26 commands, and collecting its garbage, was 41% of the profile. With the selected command's alone, `qshard version` took 19, 21 and 22 ms instead of 38, 42 and 38, alternating on a busy machine.
+
+An aged account's export takes 100 to 140 ms on average through any interface, because some need a GET. Single calls over HTTP take about 1 ms more than through Go; see [HTTP](http-api.md#what-the-wake-ups-cost).
+
+## A cached point read
+
+At 450,000 reads/s of 250 B on three nodes, a third of the CPU was the kernel clearing new heap pages. Each read allocated its query, its call, its view and a copy of its result. With scratch fields and a free list,
+a read cost 5.7 and 5.7 µs instead of 6.3 and 6.7, and 8.8 in the profiled run. A write at that rate cost 11.0.
+
+At 180,000/s of 1 KiB, a read costs 13.3 to 13.9 µs, and a write 14.4 and 18.7, and 38 in a run whose memory was full. That misses the target of half. The nodes use about 2.5 cores for reads at either rate, because their loops
+then run back to back with a few frames in each. The lookup itself is 20% of the profile, or under 2 µs.
