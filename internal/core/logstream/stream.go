@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -171,7 +172,20 @@ func (s Stream) checkGap(ctx context.Context, gap, later Sequence) error {
 // seal ends the stream at its first free slot. A writer that is still alive fails its PUT there,
 // so everything that it ever counts as flushed is before the seal.
 func (s Stream) seal(ctx context.Context, found *layout) error {
-	for !found.isSealed {
+	for attemptCount := 0; !found.isSealed; attemptCount++ {
+		// A listing passes many segments at once. Its intervals double, so that single steps can catch up with a running writer.
+		if attemptCount > 1 && bits.OnesCount(uint(attemptCount)) == 1 {
+			listed, err := s.findLayout(ctx)
+			if err != nil {
+				return err
+			}
+			if listed.end > found.end {
+				*found = listed
+			}
+			if found.isSealed {
+				return s.readSeal(ctx, found)
+			}
+		}
 		err := s.Client.Create(ctx, getSlotKey(s.ID, found.end), s.encodeSeal(false))
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		switch {
@@ -214,7 +228,7 @@ func (s Stream) open(ctx context.Context, shouldSeal bool) (layout, error) {
 // readEnd completes found with its seal and its last header. It requests both at once, because a
 // failover waits for them and the end seldom moves.
 func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) error {
-	last, listedEnd := &Segment{}, found.end
+	last, listedEnd, hasSegment := &Segment{}, found.end, found.end > found.bound.sequence
 	var sealErr, headerErr error
 	err := s.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) error {
 		switch {
@@ -222,7 +236,7 @@ func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) err
 			sealErr = s.readSeal(ctx, found)
 		case index == 0 && shouldSeal:
 			sealErr = s.seal(ctx, found)
-		case index == 1 && listedEnd > found.bound.sequence:
+		case index == 1 && hasSegment:
 			last, headerErr = s.readHeader(ctx, listedEnd-1)
 		}
 		return nil

@@ -68,6 +68,22 @@ func TestCleanSeal(t *testing.T) {
 	}
 }
 
+func TestSealListsAgainWhenManySegmentsFollowItsListing(t *testing.T) {
+	const lateSegmentCount, maxPutCount = 20, 3
+	f, putCount := newFixture(t), 0
+	f.readerStore.beforeRequest = func(method, _ string) {
+		if method != "PUT" {
+			return
+		}
+		if putCount++; putCount == 1 {
+			f.flushAllShards(lateSegmentCount)
+		}
+	}
+	if contents := f.mustRead(true); !contents.IsSealed || len(listIndexes(contents, 0)) != lateSegmentCount || putCount > maxPutCount {
+		t.Errorf("got %d entries after %d PUTs, expected %d and a seal after at most %d", len(listIndexes(contents, 0)), putCount, lateSegmentCount, maxPutCount)
+	}
+}
+
 func TestSealBelowBoundIsVoid(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0)
