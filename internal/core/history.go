@@ -30,10 +30,15 @@ type history struct {
 	wasDown bool
 	// membersVersion is the version of the map since which its members are known to be unchanged.
 	membersVersion uint64
+	// admissionVersion is that of the first adopted map that has this process, or 0.
+	admissionVersion uint64
 }
 
 func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
 	h.wasDown = h.wasDown || next.GetState(self) == clustermap.Down
+	if h.admissionVersion == 0 && next.FindMember(self) != nil {
+		h.admissionVersion = next.Version
+	}
 	if previous == nil || next.Version != previous.Version+1 || !slices.Equal(previous.Members, next.Members) {
 		h.membersVersion = next.Version
 	}
@@ -81,6 +86,9 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	// The owner vouches for the members that are not up, so the client must be asking exactly the others.
 	isOwner = isOwner && c.history.membersVersion <= query.MapVersion && query.MapVersion <= c.current.Version
 	switch {
+	case c.current.GetState(c.self) != clustermap.Up || query.MapVersion < c.history.admissionVersion:
+		// The client's routes mean an earlier process at this address, whose stream this one does not know.
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "this process is not up in map version %d", query.MapVersion)))
 	case c.stream.HoldsEntries(shard, deletionIndex):
 		reply(record.ErasurePending)
 	case !isOwner && !c.history.wasDown:

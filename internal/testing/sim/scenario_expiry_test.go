@@ -41,3 +41,16 @@ func TestScenarioOwnerReportsErasureOnlyForCurrentMembers(t *testing.T) {
 		s.require(isReported(s.GetMap().Version) && !isReported(version), "no report for a map with other members")
 	})
 }
+
+func TestScenarioRestartedProcessReportsNoErasureForItsPredecessor(t *testing.T) {
+	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+		version, p := s.GetMap().Version, s.spares[0].Node.Restart()
+		isAnswered := func(mapVersion uint64) bool {
+			return s.Wait(s.Send(p, s.NewQuery(record.Query{Kind: record.QueryErasure, Account: []byte("account"), MapVersion: mapVersion}))).IsOK()
+		}
+		s.RunUntil(FailoverDeadline, p.isServing)
+		s.require(!isAnswered(version), "no answer before the process has joined")
+		s.RunFor(FailoverDeadline)
+		s.require(isAnswered(s.GetMap().Version) && !isAnswered(version), "an answer only for a map that has the process")
+	})
+}
