@@ -95,6 +95,10 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string) error {
 			w.markersByETag[object.etag] = numbers
 		}
 		for _, number := range numbers {
+			if number >= len(w.markedIDs) {
+				// A flipped bit has changed the marker.
+				continue
+			}
 			write := w.checker.writes[w.markedIDs[number]]
 			if index := slices.IndexFunc(deletions, write.isErasedBy); index >= 0 {
 				return fmt.Errorf("%s has a value of write %x, whose account %s was deleted by entry %v of shard %d at %v",
@@ -196,7 +200,10 @@ func (w *workload) watchErasure(deletion *logEntry) {
 				return
 			}
 			w.Coverage[PathReportedErasure]++
-			if err := w.findUnerased([]*logEntry{deletion}, keys); err != nil && !w.mayReportCorruption() {
+			if w.mayReportCorruption() {
+				return
+			}
+			if err := w.findUnerased([]*logEntry{deletion}, keys); err != nil {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}
 		})
