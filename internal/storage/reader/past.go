@@ -182,7 +182,10 @@ func (w *pastWriter) skipCursor() error {
 	switch h, err := w.readNextKey(); {
 	case err != nil:
 		return err
-	case h != nil && (h.past.exists || !h.first.IsZero() && !h.first.IsAfter(w.Query.CursorRevision)):
+	case h == nil || !bytes.Equal(h.key.Collection, w.Query.Collection) || !bytes.Equal(h.key.Name, w.Query.Key):
+		// A reported loss can remove the cursor's key alone.
+		return errAccountNotFound
+	case h.past.exists || !h.first.IsZero() && !h.first.IsAfter(w.Query.CursorRevision):
 		return nil
 	default:
 		return errAccountNotFound

@@ -35,3 +35,16 @@ func TestScenarioStaleOwnerEmitsNoChangeOfDeletedAccount(t *testing.T) {
 		s.require(deletion.IsOK() && s.countChanges(s.owner) == 0, "no change from the stale owner after the deletion")
 	})
 }
+
+func TestScenarioDifferenceSkipsNoKeyAfterLostCursor(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		first := s.Execute(s.NewPut("account", "a", "value")).GetRevision()
+		s.RunFor(pollInterval)
+		last := s.Execute(s.NewPut("account", "c", "value")).GetRevision()
+		call := s.Execute(s.NewQuery(record.Query{
+			Kind: record.QueryDifference, Account: []byte("account"), Limit: 1, AtUs: s.checker.shards[0].entries[first].TimeUs(),
+			Collection: []byte(defaultCollection), Key: []byte("b"), CursorRevision: record.Position{Epoch: last.Epoch, Index: last.Index + 1},
+		}))
+		s.require(call.Failure != nil && call.Failure.Code == record.CodeNotFound, "not_found for a cursor that no write explains")
+	})
+}
