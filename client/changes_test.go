@@ -214,3 +214,25 @@ func TestRollbackKeepsRacingWriteAtReusedIndex(t *testing.T) {
 		t.Errorf("the result is %+v, expected one deletion, and a conflict for the key racing", result)
 	}
 }
+
+func TestRollbackFailsIfAccountIsDeletedBetweenPages(t *testing.T) {
+	cluster, c := startConsumer(t)
+	node := cluster.Nodes[0]
+	node.SetHandler(nil)
+	pending := startCall(t, func(ctx context.Context) error {
+		_, err := c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
+		return err
+	})
+	replyWithSection(node.Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 1}})
+	last := record.Row{
+		Collection: []byte("posts"), Key: []byte("1"), Revision: record.Position{Epoch: 1, Index: 90},
+		Value: record.AppendDifference(nil, record.Difference{ExistsNow: true}),
+	}
+	node.Receive().ReplyWithPage(record.Page{Rows: []record.Row{last}, HasMore: true})
+	second := node.Receive()
+	if query, err := record.ParseQuery(second.Body); err != nil || query.CursorRevision != last.Revision {
+		t.Errorf("the second query has the cursor revision %v and the error %v, expected %v", query.CursorRevision, err, last.Revision)
+	}
+	second.Refuse(record.CodeNotFound)
+	pending.expect(client.ErrConditionFailed)
+}

@@ -113,9 +113,10 @@ func (c *Client) RollBackAccount(ctx context.Context, account string, options Ro
 }
 
 // Apply rolls back one account, atomically if the difference fits in one write. With an error, the
-// result has what was written before it. An account that does not exist now, or is deleted between two
-// of the writes, gives ErrNotFound. A deletion erases the history before it, so an account that was deleted
-// and written again between the time and the start loses all its records, like one that was created since.
+// result has what was written before it. An account that does not exist now gives ErrNotFound. A deletion,
+// or a loss of the last record read, between two of the writes gives ErrConditionFailed. A deletion erases
+// the history before it, so an account that was deleted and written again between the time and the start
+// loses all its records, like one that was created since.
 func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, error) {
 	none := RecordNames{Names: []RecordName{}}
 	result := RollbackResult{Account: account, Restored: none, Deleted: none, Conflicts: none}
@@ -126,7 +127,9 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 	}
 	for {
 		step, err := r.applyStep(ctx, &query, record.Position{Epoch: start.OpeningEpoch, Index: start.NextIndex - 1})
-		if err != nil {
+		if errors.Is(err, ErrNotFound) && !query.CursorRevision.IsZero() {
+			return result, record.Errorf(record.CodeConditionFailed, "the account was deleted, or its shard lost writes, during its rollback")
+		} else if err != nil {
 			return result, err
 		}
 		if step.addTo(&result); !step.hasMore {
