@@ -210,11 +210,18 @@ func (d *download) maybeKeepRun(p *part, run ShardRun, err error) {
 		return
 	}
 	selected := d.findSelection(run.Shard, run.End().Index)
-	if selected == nil || p.isWholeSegment() && (!selected.contains(p.sequence) || !d.admitBytes(selected, shardlog.CountEntryBytes(run.Entries))) || selected.isRefused {
+	if selected == nil || p.isWholeSegment() && !selected.contains(p.sequence) {
 		return
 	}
-	shardlog.DetachEntries(run.Entries)
-	p.runs = append(p.runs, run)
+	// A planned run needs no more memory, but its admission may have been withdrawn since.
+	var extraBytes int64
+	if p.isWholeSegment() {
+		extraBytes = shardlog.CountEntryBytes(run.Entries)
+	}
+	if d.admitBytes(selected, extraBytes) {
+		shardlog.DetachEntries(run.Entries)
+		p.runs = append(p.runs, run)
+	}
 }
 
 // handleResult records that p was collected or is damaged, and returns any other error.

@@ -85,6 +85,13 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 	}
 }
 
+func TestWithdrawnAdmissionDropsRuns(t *testing.T) {
+	f, callCount := newFixture(t), 0
+	f.flush(0, 0, 0)
+	admit := func(record.ShardID, int64) bool { callCount++; return callCount <= 2 }
+	f.expectIndexes(f.mustDownload(&Request{Shards: []record.ShardID{0}, Admit: admit, Window: &Window{}}), 0)
+}
+
 func TestDamagedHeaderSparesItsGroup(t *testing.T) {
 	f, key := newFixture(t), getSlotKey(testStreamID, groupSegmentCount-1)
 	f.flushAllShards(groupSegmentCount + 1)

@@ -14,8 +14,8 @@ type Request struct {
 	// read omits the runs that end at or before it.
 	HeldIndexes map[record.ShardID]uint64
 	// Admit, unless nil, is asked for the memory of each run, from any task: before the download if a
-	// directory gives its size. If it refuses, the read returns no run of the shard, but still reports
-	// every size. OnDrop, unless nil, then gets the size that was admitted.
+	// directory gives its size, and then again for 0 bytes. If it refuses, the read returns no run of the
+	// shard, but still reports every size. OnDrop, unless nil, then gets the size that was admitted.
 	Admit  func(shard record.ShardID, sizeBytes int64) bool
 	OnDrop func(shard record.ShardID, sizeBytes int64)
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
