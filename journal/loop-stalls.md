@@ -22,8 +22,8 @@ We have no figures for a kernel that does not pack threads.
 
 | Change | p99 without, ms | With | |
 |---|---|---|---|
-| A batch delay from 80,000 frames/s, not only from 200,000 | 10.5, 8.3 | 6.2, 7.2 | Measured with a fixed 150 µs. A timer wakes the loop, so no sender pulls it onto its own CPU. CPU fell from 26.0 to 23.5 µs |
-| `SCHED_BATCH` for the other threads, and a time slice of 0.5 ms for a busy loop | 5.4, 5.1, 7.0 | 3.8, 3.7, 4.7 | No gain was visible at 600,000 writes/s. A busy host spoiled the series at low rates and with HTTP, so it applies only while the loop delays batches |
+| A batch delay from 120,000 frames/s, not only from 200,000 | 10.5, 8.3 | 6.2, 7.2 | Measured with a fixed 150 µs. A timer wakes the loop, so no sender pulls it onto its own CPU. CPU fell from 26.0 to 23.5 µs |
+| `SCHED_BATCH` for the other threads, and a time slice of 0.5 ms for a busy loop | 5.4, 5.1, 7.0 | 3.8, 3.7, 4.7 | At 600,000 writes/s on 12 nodes, 14.6, 19.1 and 15.8 ms became 13.6, 16.9 and 13.0. A busy host spoiled the series at low rates and with HTTP, so it applies only while the loop delays batches |
 | The tick's visit to the shards, and a flush's announcements, spread over iterations | 2.7, 3.3, 2.4 | 2.3, 2.0, 2.1 | With reserved CPUs, where hedges also fell from 3.1 to 1.7%. Without them no gain shows: 6.1, 8.0, 6.4 against 6.7, 6.7, 7.2 |
 | Each generator locked to its thread | 2.9, 2.2, 2.0 | 1.6, 1.4, 1.4 | On 60 nodes at 60,000 writes/s. This corrects the measurement and makes no node faster: the generator's own delay fell from 1.1 to 0.4 ms |
 
@@ -62,6 +62,8 @@ Valkey's CPU is 12 µs. Ten nodes take 13.9 µs until their first checkpoint, an
 | Attempt | Result |
 |---|---|
 | Fewer nodes, and so larger batches; one run of 20 s each | 15 nodes: 22.7 µs and a p99 of 17 ms. 12: 18.4 µs and 17 ms. 10: 18.7 µs and 108 ms, with 0.35% of the writes failed |
+| The full batch delay only at 280,000 frames/s, not 200,000, on 12 nodes | 17.0 against 16.1 µs in three runs of 7 s, with the same p99. Reverted |
+| `--commit-policy quorum`, in that series | p99 9.9, 11.7 and 10.2 against 13.3, 17.0 and 15.2 ms. That is as much as `4fab224`, whose marks let a shard commit on two nodes, leads by |
 | Iterations of 1 ms instead of 0.5, on 10 nodes | 13.1 against 13.9 µs, but p50 rises from 3.5 to 5.0 ms. Not kept |
 | Prefetching a shard, its owner and its recipients together | 17.3 to 18.1 against 16.8 to 17.8 µs, on a busy host. Not kept |
 

@@ -11,7 +11,7 @@ import (
 // the kernel tends to move it to the CPU of the sender that wakes it. The batch delay rises linearly from
 // there, to maxBatchDelay at maxBusyFrameRate. See journal/loop-stalls.md.
 const (
-	minBusyFrameRate, maxBusyFrameRate = 80_000, 280_000
+	minBusyFrameRate, maxBusyFrameRate = 120_000, 200_000
 	maxBatchDelay                      = 500 * time.Microsecond
 	rateWindow                         = 20 * time.Millisecond
 )
