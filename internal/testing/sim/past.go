@@ -48,6 +48,10 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 	hasCursor := !query.CursorRevision.IsZero()
 	isCursorLost := hasCursor && !s.contains(current.position, query.CursorRevision)
 	isDeleted := !current.exists || hasCursor && !isCursorLost && past.deletion.IsAfter(query.CursorRevision)
+	if _, hasCursorRow := searchRows(past.rows, query.Collection, query.Key); query.Snapshot != 0 && !hasCursorRow {
+		// An export must end once a deletion or a loss has removed the last row of its previous page.
+		isDeleted = true
+	}
 	if reply.Failure != nil {
 		return reply.Failure.Code == record.CodeNotFound && (isDeleted || isCursorLost || query.Kind == record.QueryExport && len(past.rows) == 0)
 	}
