@@ -216,8 +216,10 @@ func (r *Recovery) areStreamsRead() bool {
 			r.requestEntries(source.process)
 		}
 	}
-	// The owners' streams hold all that is durable, unless a segment is damaged.
+	// The owners' streams hold all that is durable, unless a segment is damaged. More often a checkpoint
+	// has replaced the entries, so the manifest does not wait for the followers' streams.
 	if r.assembly.pendingStreamCount == 0 {
+		r.isManifestCurrent()
 		for _, config := range earlier {
 			r.requestFollowerEntries(&config)
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// A recovery that misses a pass waits for a whole further one, so a pass starts only once its requests
+// A recovery that misses a pass needs a whole further one, so a pass starts only once its requests
 // have paused. Those of one failover follow replies of peers or of the bucket, and those of queued
 // recoveries follow the checkpoints that free memory.
 const (
@@ -43,9 +43,9 @@ type streamRead struct {
 	request *logstream.Request
 }
 
-func (m *Manager) findStreamRead(stream clustermap.Incarnation, shouldSeal, isStarted bool) *streamRead {
+func (m *Manager) findPendingRead(stream clustermap.Incarnation, shouldSeal bool) *streamRead {
 	for _, read := range m.streamReads {
-		if read.stream == stream && read.shouldSeal == shouldSeal && isStarted == (read.request != nil) {
+		if read.stream == stream && read.shouldSeal == shouldSeal && read.request == nil {
 			return read
 		}
 	}
@@ -53,7 +53,7 @@ func (m *Manager) findStreamRead(stream clustermap.Incarnation, shouldSeal, isSt
 }
 
 func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamReader) {
-	read := m.findStreamRead(stream, reader.memory == nil, false)
+	read := m.findPendingRead(stream, reader.memory == nil)
 	if read == nil {
 		read = &streamRead{stream: stream, shouldSeal: reader.memory == nil, requestedAt: m.config.Executor.Now()}
 		m.streamReads = append(m.streamReads, read)
@@ -63,13 +63,34 @@ func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamRead
 		return
 	}
 	delay := batchDelay
-	if reader.recovery.neededBytes > 0 && slices.ContainsFunc(m.recoveries, func(r *Recovery) bool { return r.phase == phaseQueued }) {
+	if reader.recovery.neededBytes > 0 && m.hasQueuedRecovery() {
 		delay = queuedBatchDelay
 	}
 	read.startAt = min(m.config.Executor.Now()+delay, read.requestedAt+maxBatchDelay)
 }
 
-// startStreamReads runs one pass of each kind over a stream at a time, so that later requests share
+func (m *Manager) countRunningPasses(read *streamRead) (count int) {
+	for _, other := range m.streamReads {
+		if other.stream == read.stream && other.shouldSeal == read.shouldSeal && other.request != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// getMaxPassCount lets the recoveries that just missed a pass run a second one, unless memory is short.
+func (m *Manager) getMaxPassCount(read *streamRead) int {
+	if read.shouldSeal || m.hasQueuedRecovery() {
+		return 1
+	}
+	return 2
+}
+
+func (m *Manager) hasQueuedRecovery() bool {
+	return slices.ContainsFunc(m.recoveries, func(r *Recovery) bool { return r.phase == phaseQueued })
+}
+
+// startStreamReads limits the passes of each kind over a stream, so that later requests share
 // the next. It cancels a pass that no recovery awaits any more.
 func (m *Manager) startStreamReads() {
 	m.streamReads = slices.DeleteFunc(m.streamReads, func(read *streamRead) bool {
@@ -80,7 +101,7 @@ func (m *Manager) startStreamReads() {
 		return isObsolete && read.request == nil
 	})
 	for _, read := range m.streamReads {
-		if read.request != nil || m.config.Executor.Now() < read.startAt || m.findStreamRead(read.stream, read.shouldSeal, true) != nil {
+		if read.request != nil || m.config.Executor.Now() < read.startAt || m.countRunningPasses(read) >= m.getMaxPassCount(read) {
 			continue
 		}
 		read.request = m.newStreamRequest(read)
