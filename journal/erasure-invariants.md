@@ -52,3 +52,12 @@ Three traps, all found by reading:
 The simulator's erasure check found two more leaks: a PUT that lands after its stream's last trim, and stored answers whose deletion had failed. The controller now sweeps all streams every 10 minutes, and the deletion is retried.
 
 Segments of format version 1 and those of a restore have no time, and do not expire. A damaged segment is not passed either, since putting it back must still repair its shards.
+The sweep does not delete stored answers that a late PUT has created again.
+
+## What the simulator found in the new trims
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Flushed entries were deleted after an emptied bucket was restored | A trim sealed the stream that looked empty, and took the restored segments as lying beyond the seal | A seal's PUT checks the map first, and a seal that another follows is damage. Guarding only slot 0 was not enough, because a late PUT can restore the bound |
+| An erasure was reported while a remnant had the account | The controller had stored it while the writer was down | A process that was down lists its remnants for each query |
+| The same, with a segment | The client and the owner disagreed on which members were up, so nobody looked at one stream | The query carries the map's version |

@@ -47,6 +47,30 @@ is deleted, with the 7 to 16 PUTs a second that it was calculated to cost.
 The simulator needs no limit, but it has no bandwidth. A real node downloads about a window in 0.3 s, and with 4 processors and 11.8 GiB its memtables can hold 38 windows, which is 11 s. So memory pressure
 also starts at 16 windows. That is 1 GiB on such a node, whose logs average 0.3 GB at 60,000 writes/s on 60 nodes, and 1 GB if the spike lasts ten minutes.
 
+## Real processes
+
+`qshard-check run successive-deaths --nodes 15 --shards 1024 --rate 45000 --read-ratio 0.1 --keys 1000000 --warm-up 120s` on 16 cores. Each node then has one processor, so the warm-up writes more
+than its limit of 16 windows. Later trials follow at once, so their logs may be shorter. Each figure is the longest time until the shards were writable.
+
+| Run | Deaths 2 s apart | The same, after a feed's loss | 3, 5, 10 and 20 s apart, with and without that loss | From the kill of all nodes to service |
+|---|---|---|---|---|
+| `1917680`, nodes of 1,280 MiB | 3.1 s | 1.4 s | not run | 13.3 s |
+| `ae0e65a`, nodes of 2 GiB; to save disk, no history and a cache of 256 MiB | 3.4 s | 1.6 s | 1.2 to 1.8 s | 14.5 s |
+
+Six nodes of 68 shards, each with ten minutes of log at 1,000 writes/s, were ready 11.3 s after the last start of a staggered cold start, in one run on busy cores.
+
+The [cold start with a sixth of the memory](recovery.md#fewer-passes-over-streams) gains less, since it also waits for checkpoints between its passes:
+
+| Code | Last start to ready | Peak memory, of 256 MiB |
+|---|---|---|
+| Whole segments, with the span, which leaves shorter logs | 16.3 s | 237 MiB |
+| Whole segments, without it | 32.9 s | 237 MiB |
+| Directories | 24.3, 25.8 s; on busy cores 38.2, 34.1 s | 232, **257**, **276**, 243 MiB |
+| Also: a withdrawn admission drops its runs | on busy cores 49.6, 34.8, 32.4 s | 234, 252, 236 MiB |
+
+Reserving memory first had opened a leak: the runs of a shard that moved during a pass stayed until its end, while other recoveries took their memory. The node with the largest heap in the run of 276 MiB was
+evicted at about that time, which fits, but we have no profile of that peak. Profiles of lower peaks show 60 MB of downloaded entries, within their limit, among 190 MB.
+
 ## Not built
 
 Ordering a segment's runs by replica set would make one successor's runs adjacent. It gains nothing when substitutes are spread.
