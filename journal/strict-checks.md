@@ -9,7 +9,7 @@ Each rare failure of a seed or a fault run had been answered with an exemption. 
 | P5 got 60 s more if the owner answered `buffer_full` | Request IDs alone could fill the memtable limit, and the node refused writes until they expired | The engine evicts IDs. The bound is 15 s |
 | The same | Nothing: the probe used an account that the load flooded | The probe has its own account |
 | A silent pair was restarted if its shard had just lost its witnesses | With five nodes left, a map took all witnesses away | Four or five nodes keep one witness. Nothing is restarted |
-| Small download windows were not drawn with a slow bucket | Recoveries read streams several times | They are drawn; see below |
+| Small download windows were not drawn with a slow bucket | Recoveries read streams several times | They are drawn. Their bound was 30 s until [ranged reads](segment-directories.md), and is 15 s |
 | No cache | All of the cache | Three seeds in four have one, most with a disk that outlives processes and is damaged |
 | The checker's test ignored time bounds, and `random` exempted all shards once two faults overlapped | Any slow failover | Only shards that may wait, or on which no holder can flush |
 | A history that overlapped a permitted loss could fail in any way | Stale reads and further losses | It is checked again without the results that depend on the loss |
@@ -20,16 +20,15 @@ One function, in `internal/testing/guarantee`, says for both tools which shards 
 
 A model that did not write them reviewed each.
 
-- **Serial downloads.** With a window of 750 bytes and 500 ms GETs, a recovery fetches one segment at a time, and about one seed
-  in 5,000 needed over 15 s. A minimum count of parallel GETs would break a small node's memory limit. Under such settings, a shard whose
-  replicas all ended together gets a cold start's 30 s. A real window has at least 4 MiB.
 - **A planned move in flight.** Under the quorum policy both followers fell silent, and 180 ms later a map made one of them the
   owner. The controller now needs recent reports for a planned epoch, but a death can always fall between a report and the PUT. So each
-  configuration that is stored before the first victim is marked down counts for who may wait.
+  configuration that is stored before the first silent node is marked down counts for who may wait.
 - **A recovering owner dies too.** Rolling kills 2.8 s apart hit four successive owners of a shard whose followers had evicted its log,
   each before its recovery ended. P5 counts from each owner's death, so the shard was unwritable for over 15 s in all.
 - **Balance with two feeds**, if one has a single rack or node. Placement then permits owners on only one feed.
 - **A process that starts on a just emptied bucket** finds no evidence of the cluster, so that is not drawn.
+- **Erasure of late objects.** An object is exempt if its PUT applied after the sender had stopped waiting, or had been replaced. Only a later
+  listing finds it. For a witness's stored answers that is more than the guarantees exempt.
 
 ## What the stricter checks found
 
@@ -82,3 +81,38 @@ On real processes, on a busy 32-core machine:
 | `successive-deaths`, 15 nodes at 3,000 writes/s each, 1 GiB each, gaps of 2 and 20 s | 4 trials passed, in at most 5.8 s |
 | The same with 4 GiB and 280 s of logs, gaps of 2 s, two runs | 7.9 and **17.3 s**; after a feed's loss, 13.4 and 11.3 s |
 | The same with a [shorter stream span](stream-span.md), gaps of 2 to 20 s | 10 trials passed, in at most 1.5 s |
+
+## Past states, erasure and floods
+
+Seeds now compare exports at a past time and a rollback's differences with the model, search the bucket's bytes for the values of deleted
+accounts, and flood one account. `--declare-dead-after` excuses a death only if the process was paused or had bucket faults while it was down.
+About 110,000 ordinary and 130,000 [biased](simulation.md#cost-of-a-seed) seeds ran on successive commits. They found these defects, all fixed:
+
+| Seed | Symptom | Cause |
+|---|---|---|
+| 1000028223, 1000036274 | Flushed entries are deleted after an emptied bucket is restored | A node sealed the empty stream, and then took the restored segments for garbage beyond the seal |
+| 1000058640 | Kills 2.3 s apart lose acknowledged writes | The last holder became the recovering owner before it suspected anyone, so it flushed only by age |
+| 2088595 | A rollback skips a record | After a loss had removed the cursor's key, the next key was taken for it |
+| 76 | A past export has too old a revision | The last write before the time had left no row |
+| 1000059627 | P5 is missed after an owner loses the bucket | The stall timeout and the eviction delay ran in series |
+| 1000099643 | P5 is missed in a recovery | The seal passed 21 unlisted segments at two requests each |
+| 1000021556 | A clean stop ends with an error | A learner's entries became due after its seal |
+| 1000016065 | A deleted account stays in the bucket | A failed DELETE of stored answers was not retried |
+| 1000002748, 1000059182, 1000090644 | `--wait-erased` returns early | A returned node did not know its remnants; stale routes omitted a node; a restarted process answered for its predecessor |
+
+Ten of these twelve seeds are biased ones. These failures were the checks' own, and a second reader confirmed the first four corrections:
+
+| Seed | The check had assumed |
+|---|---|
+| 6437 | That restoring the missing objects repairs an emptied bucket. A seal that raced with the removal must be overwritten too |
+| 1000044598 | That a removed seal can be put back after a late segment has taken its slot |
+| 1000058315 | That a rolled-back manifest is always detectable. If later versions only dropped tables, it equals the loss of those tables |
+| 1000117829 | That no owner may start from a removed manifest, although it had recovered the whole log |
+| 1000024807 | That an erasure takes 40 sequential requests, however many 1,000-byte tables it rewrites |
+| 1000068837, 3171 | That a deletion, or the last row of a page, survives a reported loss |
+
+The first flood never reached the admission window: a 1 MiB buffer refused it sooner, and a planted leak of half the window passed 200 biased seeds.
+With 8 MiB, a leak of a tenth fails 10 of 30 floods.
+
+All 30 scenarios of the black-box checker ran at `b36473d` with default flags, `random` for 10 minutes, on cores with a load of about 100. Only
+`follower-fault` failed, on its p99.9 of 20 ms, with up to 102 ms. On quiet cores it passed, with 2.1 to 3.1 ms.

@@ -56,8 +56,8 @@ func (c *Cluster) RestoreObjects() {
 	}
 }
 
-// isSealOfEmptiedStream reports whether request seals a stream before its sender has noticed an emptied
-// bucket. A recovery cannot afford to read the map first.
+// isSealOfEmptiedStream reports whether request seals a stream in a bucket that was emptied after its
+// sender had checked the map.
 func (c *Cluster) isSealOfEmptiedStream(request *BucketRequest) bool {
 	_, _, isSlot := parseSlotKey(request.Key)
 	return isSlot && logstream.IsSeal(len(request.Data)) && c.GetObject(clustermap.Key) == nil
