@@ -163,6 +163,7 @@ The `witness_*` mutations above went with marks, and so did their scripts. 31 `r
 
 It missed `rule_02_base_uncommitted`, which the model's random search had missed too. The script for it dropped the owner's probes along with the start
 entry, so the survivor never held the inherited entry. `RunSurvivesTruncationOfInheritedEntry` now asserts that it did, and catches the mutant.
+At `df727ed` all 31 were caught: 23 by scenarios, 1 by seeds and 7 by unit tests alone.
 No mutation keeps read confirmations across epochs, because [that is now safe](recovery.md#read-confirmations).
 
 ## The black-box checker

@@ -131,6 +131,23 @@ Times are in ms. The quiet p99 was 2.1 to 6.1 ms, so small differences mean noth
 | Indexing ahead | 17, 249, 883 | 2.4, 32, 816 |
 | Paced learners | 12, 141, 812 | 8.0, 51, 44 |
 
+With all three, at `db11c9d`: single runs on 16 cores, the four six-node clusters side by side. No process exceeded its limit, and no node ended above 1.03 times its share.
+No request failed but in the last two rows, which stop every node. The rolling restarts, the drain and the growth left no shard under-replicated.
+
+| Schedule | Nodes, writes/s | Start to ready | Write p99: quiet, during | Longest request |
+|---|---|---|---|---|
+| `rolling-restart` | 6, 3,000 | 5.4 s | 4.3, 33 ms | 200 ms |
+| `rolling-kill`, 20 times | 6, 3,000 | 5.5 s | 4.5, 275 ms | 1.8 s |
+| `crash-loop`, 21 times | 6, 3,000 | 10.8 s | 4.0, 13 ms | 377 ms |
+| `rolling-restart`, first four nodes | 60, 10,000 | 5.2 s | 9.7, 18 ms | 72 ms |
+| `drain` | 60, 10,000 | | 7.0, 14 ms | 72 ms |
+| `growth` from 48 | 60, 10,000 | 9.8 s | 6.3, 14 ms | 130 ms |
+| `absence` of five for 20 s | 60, 10,000 | 5.2 s | 4.9, 14 ms | 457 ms |
+| `cold-start`, 27 nodes 6 s late, 256 MiB | 30, 6,000 | 8.8 s | | |
+| `swapped-addresses`, with 10 s until the declaration | 6, 3,000 | 20.4 s | | |
+
+p99 doubles on 60 nodes, against an aim of 1.5 times. The likely cause, which was not profiled, is that all 60 processes adopt each map at once on 16 cores.
+
 ## A learner's flush pinned its stream
 
 Seed 2001345 at `95c8dce`: a learner flushed an entry that its owner was slow to flush, and then its move was cancelled. It heard of no checkpoint any more, and

@@ -71,7 +71,7 @@ func (o options) runSchedule(ctx context.Context, name string) error {
 	case "growth":
 		config.NodeCount = o.Nodes * 4 / 5
 	case "swapped-addresses":
-		config.NodeArguments = []string{"--declare-dead-after=5s"}
+		config.NodeArguments = []string{"--declare-dead-after=10s"}
 	}
 	cluster, err := devcluster.Start(ctx, config)
 	if err != nil {
