@@ -14,6 +14,24 @@ lost write, wrong answer or panic.
 
 A search for six identical lines found, apart from imports, one pair of test helpers. They are now in `recordtest`.
 
+## The changes from `ca05c58` to `c65dea1`
+
+A model that wrote none of them read the diffs of `logstream`, `control`, `recovery`, `replica`, `storage` without its verifier, `client` and `transport`.
+It found no lost write, wrong read, leaked account, panic or break of format version 1. By reading only, and left:
+
+- A damaged run of a shard without a checkpoint stops the expiry of its whole stream, and so delays the erasures of other shards. The failure is reported.
+- Large replies wait for as long as small ones alone saturate a client's connection.
+
+These tests had become weaker, and are strict again. All pass on unchanged product code.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestFramesOfAllSizesEchoAndFreeTheirBuffers` | The order between small and large frames, which only clients give up | Also runs as a peer, byte for byte |
+| `TestDamageIsReportedAndNeverSealedOver` | A flipped bit in the last header, since the flip moved into a run | `TestFlippedBitInLastHeaderFailsRead` |
+| `TestFloodGetsMostOfLinkAndLeavesShortQueue` | The end of the limit after the flood | Asserted |
+| `TestLoadThatFitsIsNotRefusedAndItsBacklogDrains` | The case without a backlog | `TestLoadThatFitsIsNotRefusedWhenBaseDelayRises` |
+| `TestClusterServesDataSetThatWasBuiltInParts` | Reads in every phase | Asserted |
+
 ## Constants
 
 Every constant with a number or a duration and no `iota`, outside tests and test packages. This count includes the load generator, the

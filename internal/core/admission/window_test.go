@@ -97,6 +97,10 @@ func TestFloodGetsMostOfLinkAndLeavesShortQueue(t *testing.T) {
 		t.Errorf("the other account's p99 is %v, and the flood got %.2f of the link", p99, utilization)
 	}
 	t.Log(p99, utilization)
+	m.parked = nil
+	if m.runFor(3*pacingPeriod, func() {}); m.shard.isPaced {
+		t.Error("the window is still paced after the flood")
+	}
 }
 
 func TestDistanceAndPausesLeaveNoQueue(t *testing.T) {
@@ -110,6 +114,22 @@ func TestDistanceAndPausesLeaveNoQueue(t *testing.T) {
 		if slices.Max(during) > pause+2*distance || slices.Max(after) > distance+time.Millisecond {
 			t.Fatalf("the longest delay is %v around a pause and %v after it", slices.Max(during), slices.Max(after))
 		}
+	}
+}
+
+func TestLoadThatFitsIsNotRefusedWhenBaseDelayRises(t *testing.T) {
+	// refusalDelay is maxPacingDelay of package replica.
+	const writesPerMs, sizeBytes, refusalDelay = 9, 1000, 500 * time.Millisecond
+	m := &queueModel{costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond}
+	m.runFor(time.Second, func() { m.write("busy", sizeBytes) })
+	m.propagationDelay = 25 * time.Millisecond
+	delays := m.measureDelays(time.Minute, func() {
+		for range writesPerMs {
+			m.write("busy", sizeBytes)
+		}
+	})
+	if longest := slices.Max(delays["busy"]); longest > refusalDelay || len(m.parked) > 0 {
+		t.Errorf("a write took %v, and %d still wait; expected at most %v and none", longest, len(m.parked), refusalDelay)
 	}
 }
 

@@ -186,6 +186,19 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 	}
 }
 
+func TestFlippedBitInLastHeaderFailsRead(t *testing.T) {
+	f, key := newFixture(t), getSlotKey(testStreamID, 2)
+	f.flush(0, 0, 0)
+	f.damage(key, func(data []byte) []byte { data[getHeaderBytes(data)/2] ^= 1; return data })
+	_, err := f.read(true)
+	f.expectCorruption(err, key)
+	report, err := Verify(t.Context(), f.reader.Client, nil)
+	if err != nil || len(report.Problems) != 1 {
+		t.Fatalf("Verify = %v, %v; expected one problem", report.Problems, err)
+	}
+	f.expectCorruption(report.Problems[0], key)
+}
+
 func TestDamagedSegmentSparesOtherShards(t *testing.T) {
 	f, key := newFixture(t), getSlotKey(testStreamID, 1)
 	f.flush(0, 1, 2, 1)

@@ -54,9 +54,14 @@ func TestFramesSurviveEverySplit(t *testing.T) {
 }
 
 func TestFramesOfAllSizesEchoAndFreeTheirBuffers(t *testing.T) {
+	t.Run("client", func(t *testing.T) { checkEchoOfAllSizes(t, true) })
+	t.Run("peer", func(t *testing.T) { checkEchoOfAllSizes(t, false) })
+}
+
+func checkEchoOfAllSizes(t *testing.T, isClient bool) {
 	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
 		frames := generateFrames(0, readBytes/4-6, readBytes/4, 1, readBytes, wire.MaxPayloadBytes, 7, readBytes+1, 2<<20, 9)
-		s := f.connect(true, nil, echoFrame)
+		s := f.connect(isClient, nil, echoFrame)
 		written := make(chan error, 1)
 		go func() {
 			var err error
@@ -70,6 +75,9 @@ func TestFramesOfAllSizesEchoAndFreeTheirBuffers(t *testing.T) {
 		echoed := make([]byte, len(frames))
 		if _, err := io.ReadFull(s.remote, echoed); err != nil || partitionFrames(echoed) != partitionFrames(frames) {
 			f.Fatalf("reading %d bytes gave other frames, or error %v", len(frames), err)
+		}
+		if !isClient && !bytes.Equal(echoed, frames) {
+			f.Fatal("the frames of a peer were reordered")
 		}
 		f.check(<-written)
 		f.waitUntil("the large input buffer is freed", func() bool { return s.connection.partial == nil })

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -120,6 +121,18 @@ func TestClusterServesDataSetThatWasBuiltInParts(t *testing.T) {
 	total, _, err := (&reportCommand{Step: time.Second, Files: []string{options.Output}}).mergeFiles()
 	if reads := total.requests.Reads; err != nil || reads.Count == 0 || reads.FailureCount > 0 || total.requests.countPending() != 0 {
 		t.Errorf("the output has %+v and the error %v, expected reads that all succeed", total.requests, err)
+	}
+	output, err := os.ReadFile(options.Output)
+	requireSuccess(t, err)
+	phasesWithReads := map[string]bool{}
+	for line := range strings.Lines(string(output)) {
+		var decoded interval
+		if requireSuccess(t, json.Unmarshal([]byte(line), &decoded)); decoded.Reads.Count > 0 {
+			phasesWithReads[decoded.Phase] = true
+		}
+	}
+	if len(phasesWithReads) != len(load.Phases) {
+		t.Errorf("the phases with reads are %v, expected all %d", phasesWithReads, len(load.Phases))
 	}
 
 	load.Size.AccountsPerNode *= 2
