@@ -29,3 +29,14 @@ An hour has 216 million writes. The ledger kept each, behind a pointer for each 
 its expectation when it is sent. Writes that are acknowledged meanwhile are in a list of generations that only pending reads keep alive; expiring them by time would report a paused generator as a wrong answer.
 
 The median of the generators' p99 hid the one with the hottest account. Each interval is now written with its histograms, and `aged report` merges those.
+
+## The machine decides the tail
+
+| Read p99, ms | `spike` | `uniform` |
+|---|---|---|
+| 32 idle vCPUs | 4.2, 5.6, 3.2 | 4.6, 4.4, 4.7 |
+| 16 vCPUs, with the other 16 busy | 9.3, 8.5, 8.1, 7.1 | 48.6, 14.5, 15.2, 12.4 |
+| The same on `2d26d93`, to rule out a regression | 8.0 | 17.8 |
+
+**Wrong guess.** Reads once stalled for up to 20 s during rolling kills on separate machines. I blamed the stand-in's bandwidth, since the kills alone did not reproduce it.
+The cause was a rollback in the same minute, whose reads held the read processors while they waited for the bucket.
