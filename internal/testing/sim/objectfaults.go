@@ -194,7 +194,9 @@ func (r *run) checkService() error {
 // maybeEmptyBucket removes every object under running nodes, which must then refuse writes.
 func (r *run) maybeEmptyBucket() {
 	// A process that starts on the empty bucket finds no evidence of the cluster, which the guarantees state.
-	if !r.drawPhase(0.01) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+	// One that has not joined yet would lose its registration, exit, and be started again.
+	isJoining := func(n *Node) bool { return r.GetMap().FindMember(n.Process.Incarnation) == nil }
+	if !r.drawPhase(0.01) || !r.pollUntil(settleTimeout, func() bool { return r.areAllNodesSettled() && !slices.ContainsFunc(r.Nodes, isJoining) }) {
 		return
 	}
 	r.Coverage[PathEmptiedBucket]++
