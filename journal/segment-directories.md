@@ -56,6 +56,7 @@ than its limit of 16 windows. Later trials follow at once, so their logs may be 
 |---|---|---|---|---|
 | `1917680`, nodes of 1,280 MiB | 3.1 s | 1.4 s | not run | 13.3 s |
 | `ae0e65a`, nodes of 2 GiB; to save disk, no history and a cache of 256 MiB | 3.4 s | 1.6 s | 1.2 to 1.8 s | 14.5 s |
+| `c657266`, nodes of 1,280 MiB | 3.3 s | 1.6 s | not run | 12.1 s |
 
 Six nodes of 68 shards, each with ten minutes of log at 1,000 writes/s, were ready 11.3 s after the last start of a staggered cold start, in one run on busy cores.
 
@@ -70,6 +71,9 @@ The [cold start with a sixth of the memory](recovery.md#fewer-passes-over-stream
 
 Reserving memory first had opened a leak: the runs of a shard that moved during a pass stayed until its end, while other recoveries took their memory. The node with the largest heap in the run of 276 MiB was
 evicted at about that time, which fits, but we have no profile of that peak. Profiles of lower peaks show 60 MB of downloaded entries, within their limit, among 190 MB.
+
+One case is open. Three machines with nodes of 4 GiB, started on a restore of 60 nodes with several GB of log, were not ready after 140 s. They marked each other down 14 times in
+two minutes. One of them also ran a load generator; we do not know what saturated the others.
 
 ## Not built
 
