@@ -116,3 +116,20 @@ With 8 MiB, a leak of a tenth fails 10 of 30 floods.
 
 All 30 scenarios of the black-box checker ran at `b36473d` with default flags, `random` for 10 minutes, on cores with a load of about 100. Only
 `follower-fault` failed, on its p99.9 of 20 ms, with up to 102 ms. On quiet cores it passed, with 2.1 to 3.1 ms.
+
+## A new follower as the only survivor
+
+These repeats ran on 12 nodes and a busy machine. None lost a write.
+
+| Scenario | Commit | Result |
+|---|---|---|
+| `isolated-minority`, 21 trials | `db11c9d` | Passed, in at most 8.8 s |
+| `lagging-survivor`, 100 trials | `db11c9d` | **Failed.** One trial took 5.6 s, and left a write unflushed for 6.2 s. The others took at most 4.3 s |
+| The same, two runs of 51 trials | `c65dea1` | Every shard was writable within 2.0 s (slowed), 3.4 s (paused) and 4.7 s (newly added). **Both runs failed**, because a write stayed unflushed for 5.02 and 5.31 s |
+
+The slow trials are all "newly added": three replicas fail within 0.9 s, so the survivor has a gap and reads the owner's stream. That is five rounds of requests.
+The 4.3 s of the first failure's recovery need more. The logs did not show why, but the code had two ways to a second pass, and `c65dea1` removes both: a recovery that just missed a
+pass waited for its end, and the followers' streams were read before the manifest. 102 trials cannot prove that a failure of 1 in 100 is gone.
+
+The late writes were on two paused replicas and on witnesses, which do not flush, so they reach the bucket only after the recovery. The guarantees allow that, but the checker does not, and we
+left it strict. Not built: the new owner could flush the witnesses' entries as soon as they continue its own log, before it reads the gap. That changes rule 12, and so needs the model first.
