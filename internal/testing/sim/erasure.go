@@ -25,6 +25,8 @@ const (
 	// erasureRequestCount bounds the sequential bucket requests of an erasure, with one more for each
 	// table. A seed's delays of a few seconds do not cover their time, as the real delays do.
 	erasureRequestCount = 40
+	// stoppedStreamTrimInterval is the controller's, which a seed's shorter TrimInterval does not lower.
+	stoppedStreamTrimInterval = 4 * time.Second
 )
 
 // The constructor fails only on invalid options.
@@ -172,7 +174,7 @@ func (r *run) maybeRequireErasure() {
 		}
 	}
 	requireErasure("shards/", config.ErasureDelay+allowance)
-	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+r.Settings.TrimInterval)+allowance)
+	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+max(r.Settings.TrimInterval, stoppedStreamTrimInterval))+allowance)
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()
