@@ -63,7 +63,7 @@ Valkey's CPU is 12 µs. Ten nodes take 13.9 µs until their first checkpoint, an
 |---|---|
 | Fewer nodes, and so larger batches; one run of 20 s each | 15 nodes: 22.7 µs and a p99 of 17 ms. 12: 18.4 µs and 17 ms. 10: 18.7 µs and 108 ms, with 0.35% of the writes failed |
 | The full batch delay only at 280,000 frames/s, not 200,000, on 12 nodes | 17.0 against 16.1 µs in three runs of 7 s, with the same p99. Reverted |
-| `--commit-policy quorum`, in that series | p99 9.9, 11.7 and 10.2 against 13.3, 17.0 and 15.2 ms. That is as much as `4fab224`, whose marks let a shard commit on two nodes, leads by |
+| `--commit-policy quorum`, in that series | p99 9.9, 11.7 and 10.2 against 13.3, 17.0 and 15.2 ms. `4fab224` leads by about as much, probably because its marks let a shard commit on two nodes |
 | Iterations of 1 ms instead of 0.5, on 10 nodes | 13.1 against 13.9 µs, but p50 rises from 3.5 to 5.0 ms. Not kept |
 | Prefetching a shard, its owner and its recipients together | 17.3 to 18.1 against 16.8 to 17.8 µs, on a busy host. Not kept |
 
@@ -79,3 +79,28 @@ Valkey's CPU is 12 µs. Ten nodes take 13.9 µs until their first checkpoint, an
 | Prefetches for lists, checkpoints and merges | [15 to 50%](heads.md#the-cpu-of-a-read) | Kept |
 | Huge pages, and touching them ahead | [Each halves the p99](memory.md#memory-that-was-never-touched) in one setting | Kept |
 | `--loop-cpu` on a reserved CPU | A third of the p99, as above | Kept, and off by default |
+
+## Result
+
+[The manual](../docs/performance.md#one-machine) has the final series: `c65dea1` on 6 and 12 nodes, and `eb67f7a` on 60. Both versions ran under the current generator.
+Valkey ran for 10 and 12 s, under a generator of its own that pipelines `SET`. The host was busy during the first two rounds on 6 and 12 nodes.
+
+| Aim | Result, round by round |
+|---|---|
+| At 180,000 writes/s, no higher a p99 than `4fab224` | Met: 0.7 to 0.9 times |
+| Half of Valkey's p99 there | Missed: 1.1 to 1.5 times. With reserved CPUs, which Valkey did not get, 0.3 to 0.7 |
+| At 600,000 writes/s, half of Valkey's CPU | Missed: 0.8 to 0.9 times |
+| No higher a p99 there | Missed: 0.9 times on the busy host, and 3 times in the quiet round. It is also 1.1 to 1.5 times that of `4fab224` |
+| Twice its highest rate under 20 ms | Missed: both end near 600,000 writes/s |
+
+Other series of three runs, with the p99 in ms:
+
+| | This version | `4fab224` | Valkey |
+|---|---|---|---|
+| `489150d` on a mostly quiet host: 6 nodes, 180,000 writes/s | 4.1, 4.7, 3.7 | 7.7, 10.2, 7.1 | |
+| 12 nodes, 600,000 | 31, 19, 20 | 17, 16, 12 | |
+| `c657266` on a busy host: 60 nodes, 60,000 | 10.8, 8.1, 2.1 | 1.5, 23, 2.0 | |
+| 60 nodes, 180,000 | 31, 17, 11 | 35, 26, 10 | |
+| 15 nodes, 700,000 | 59, 22, 26 | | 3,310, 2,359, 66 |
+
+On the busiest host, `66b4d1b` failed 0.006%, none and 1.8% of 600,000 writes/s in three runs of 5 s.
