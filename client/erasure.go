@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -30,23 +33,46 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 	if err != nil {
 		return false, err
 	}
-	hasOwner := false
 	query.MapVersion = table.version
-	for _, node := range table.nodes {
-		k, err := newQueryCall(query, getDeadline(ctx))
-		if err != nil {
+	// The owner is first: it vouches only for members that are still current, and most polls end there.
+	owner := table.getOwner(record.HashAccount(query.Account))
+	state := record.ErasedFromStream
+	if owner != nil {
+		if state, err = c.askAboutErasure(ctx, *query, owner); err != nil || state == record.ErasurePending {
 			return false, err
 		}
-		k.isPinned = true
-		body, err := c.execute(ctx, k, node)
-		if err != nil || len(body) != 1 || record.ErasureState(body[0]) == record.ErasurePending {
-			return false, err
-		}
-		hasOwner = hasOwner || record.ErasureState(body[0]) == record.ErasedByOwner
 	}
-	if !hasOwner || c.routes.Load() != table {
+	if state != record.ErasedByOwner {
 		c.refreshSignal.notify()
 		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering, or the members have changed")
 	}
+	var group errgroup.Group
+	others := slices.DeleteFunc(slices.Clone(table.nodes), func(node *link) bool { return node == owner })
+	states := make([]record.ErasureState, len(others))
+	for index, node := range others {
+		group.Go(func() (err error) {
+			states[index], err = c.askAboutErasure(ctx, *query, node)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || slices.Contains(states, record.ErasurePending) {
+		return false, err
+	}
+	if !slices.Equal(c.routes.Load().nodes, table.nodes) {
+		return false, record.Errorf(record.CodeUnavailable, "the members have changed")
+	}
 	return true, nil
+}
+
+func (c *Client) askAboutErasure(ctx context.Context, query record.Query, node *link) (record.ErasureState, error) {
+	k, err := newQueryCall(&query, getDeadline(ctx))
+	if err != nil {
+		return record.ErasurePending, err
+	}
+	k.isPinned = true
+	body, err := c.execute(ctx, k, node)
+	if err != nil || len(body) != 1 {
+		return record.ErasurePending, err
+	}
+	return record.ErasureState(body[0]), nil
 }

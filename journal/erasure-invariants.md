@@ -61,3 +61,11 @@ The sweep does not delete stored answers that a late PUT has created again.
 | Flushed entries were deleted after an emptied bucket was restored | A trim sealed the stream that looked empty, and took the restored segments as lying beyond the seal | A seal's PUT checks the map first, and a seal that another follows is damage. Guarding only slot 0 was not enough, because a late PUT can restore the bound |
 | An erasure was reported while a remnant had the account | The controller had stored it while the writer was down | A process that was down lists its remnants for each query |
 | The same, with a segment | The client and the owner disagreed on which members were up, so nobody looked at one stream | The query carries the map's version |
+
+## Confirmation on 60 nodes
+
+In a promise check of `489150d` with a fault every 20 to 30 s, the bytes were gone after 182 s, but `IsErased` had confirmed only 33 of 128 deletions after 445 s.
+On 15 nodes it had confirmed all in time. The causes were found by reading. A node that was ever down lists its remnants for each query, and answered "pending"
+while two listings ran, so a caller needed a free slot on about 25 nodes in a row. The client asked them in turn, and discarded the pass at any new map version.
+
+Now the waiting queries share the next listing. The client asks the owner, then all others at once, and repeats the pass only if the nodes have changed.

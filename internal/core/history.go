@@ -14,7 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-// Up to maxErasureCheckCount erasure queries read the bucket at once, each erasureCheckParallelism streams at a time.
+// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each erasureCheckParallelism streams at a time.
 const (
 	maxErasureCheckCount    = 2
 	erasureCheckParallelism = 4
@@ -26,12 +26,20 @@ var errErasurePending = errors.New("a stream may hold entries of the deleted acc
 type history struct {
 	*changefeed.Feed
 	erasureCheckCount int
+	// remnantQueries wait for a listing of this process's remnants. One is running unless there are none.
+	remnantQueries []remnantQuery
 	// wasDown says that the controller may have stored remnants in this process's stream.
 	wasDown bool
 	// membersVersion is the version of the map since which its members are known to be unchanged.
 	membersVersion uint64
 	// admissionVersion is that of the first adopted map that has this process, or 0.
 	admissionVersion uint64
+}
+
+type remnantQuery struct {
+	shard         record.ShardID
+	deletionIndex uint64
+	reply         func(record.ErasureState)
 }
 
 func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
@@ -93,29 +101,51 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		reply(record.ErasurePending)
 	case !isOwner && !c.history.wasDown:
 		reply(record.ErasedFromStream)
-	case isOwner && erasedIndex < deletionIndex || c.history.erasureCheckCount == maxErasureCheckCount:
+	case !isOwner:
+		if c.history.remnantQueries = append(c.history.remnantQueries, remnantQuery{shard, deletionIndex, reply}); len(c.history.remnantQueries) == 1 {
+			c.answerRemnantQueries()
+		}
+	case erasedIndex < deletionIndex || c.history.erasureCheckCount == maxErasureCheckCount:
 		reply(record.ErasurePending)
 	default:
-		c.checkStoredStreams(shard, deletionIndex, isOwner, reply)
+		c.checkStoredStreams(shard, deletionIndex, reply)
 	}
 }
 
-// checkStoredStreams looks in the bucket at the streams that no running process knows completely: this
-// one's if it was down and, as the owner, those of the processes that a client cannot ask.
-func (c *Core) checkStoredStreams(shard record.ShardID, deletionIndex uint64, isOwner bool, reply func(record.ErasureState)) {
+// answerRemnantQueries shares one listing among the queries that arrived before it began. It refuses
+// none, because a caller needs the answers of all nodes in one round.
+func (c *Core) answerRemnantQueries() {
+	stream, queryCount := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}, len(c.history.remnantQueries)
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		listing, err := stream.ListRemnants(ctx)
+		return func() {
+			for _, query := range c.history.remnantQueries[:queryCount] {
+				if err != nil || listing.HoldsEntries(query.shard, query.deletionIndex) {
+					query.reply(record.ErasurePending)
+				} else {
+					query.reply(record.ErasedFromStream)
+				}
+			}
+			if c.history.remnantQueries = slices.Delete(c.history.remnantQueries, 0, queryCount); len(c.history.remnantQueries) > 0 {
+				c.answerRemnantQueries()
+			}
+		}
+	})
+}
+
+// checkStoredStreams is the owner's check of the streams that no running process knows completely: this
+// one's if it was down, and those of the processes that a client cannot ask.
+func (c *Core) checkStoredStreams(shard record.ShardID, deletionIndex uint64, reply func(record.ErasureState)) {
 	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
 		if member.Incarnation == c.self {
 			return !c.history.wasDown
 		}
-		return !isOwner || member.State == clustermap.Up || member.IsCollected
+		return member.State == clustermap.Up || member.IsCollected
 	})
 	client := c.bucket.WithMaxAttempts(1)
 	c.history.erasureCheckCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		state := record.ErasedFromStream
-		if isOwner {
-			state = record.ErasedByOwner
-		}
+		state := record.ErasedByOwner
 		if client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
 			stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
 			check := stream.MayHoldEntries

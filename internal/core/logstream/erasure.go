@@ -7,10 +7,24 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// RemnantListing is the remnants that a stream had at one time.
+type RemnantListing struct{ remnants []remnant }
+
+// HoldsEntries reports whether a remnant has an entry of shard through throughIndex.
+func (l RemnantListing) HoldsEntries(shard record.ShardID, throughIndex uint64) bool {
+	return holdsRemnant(l.remnants, shard, throughIndex)
+}
+
+// ListRemnants reads the listing from the bucket.
+func (s Stream) ListRemnants(ctx context.Context) (RemnantListing, error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID)+remnantPrefix)
+	return RemnantListing{listRemnants(objects)}, err
+}
+
 // MayHoldRemnant is MayHoldEntries for the remnants alone.
 func (s Stream) MayHoldRemnant(ctx context.Context, shard record.ShardID, throughIndex uint64) (bool, error) {
-	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID)+remnantPrefix)
-	return err != nil || holdsRemnant(listRemnants(objects), shard, throughIndex), err
+	listing, err := s.ListRemnants(ctx)
+	return err != nil || listing.HoldsEntries(shard, throughIndex), err
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.

@@ -197,7 +197,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		}
 		w.client.refreshRoutes()
 		w.After(attemptTimeout, func() {
-			if w.isWatchingErasure = !isErasureReported(calls) || w.client.routes != routes || !w.isRetained(deletion); w.isWatchingErasure {
+			if w.isWatchingErasure = !isErasureReported(calls) || !slices.Equal(w.client.routes.Nodes, routes.Nodes) || !w.isRetained(deletion); w.isWatchingErasure {
 				w.watchErasure(deletion)
 				return
 			}
