@@ -148,6 +148,9 @@ No request failed but in the last two rows, which stop every node. The rolling r
 
 p99 doubles on 60 nodes, against an aim of 1.5 times. The likely cause, which was not profiled, is that all 60 processes adopt each map at once on 16 cores.
 
+On 60 separate machines at 60,000 writes/s, `c65dea1` kept p99 at its quiet figure, to within 1 ms. The longest write took 85 ms in a drain (348 before), 71 ms in growth (351)
+and 242 ms in three restarts (486 in eight); with nothing else going on it took 100 to 135 ms. A start took 6.6 to 8.9 s to readiness.
+
 ## A learner's flush pinned its stream
 
 Seed 2001345 at `95c8dce`: a learner flushed an entry that its owner was slow to flush, and then its move was cancelled. It heard of no checkpoint any more, and
