@@ -72,8 +72,19 @@ The [cold start with a sixth of the memory](recovery.md#fewer-passes-over-stream
 Reserving memory first had opened a leak: the runs of a shard that moved during a pass stayed until its end, while other recoveries took their memory. The node with the largest heap in the run of 276 MiB was
 evicted at about that time, which fits, but we have no profile of that peak. Profiles of lower peaks show 60 MB of downloaded entries, within their limit, among 190 MB.
 
-One case is open. Three machines with nodes of 4 GiB, started on a restore of 60 nodes with several GB of log, were not ready after 140 s. They marked each other down 14 times in
-two minutes. One of them also ran a load generator; we do not know what saturated the others.
+## A cascade on three nodes
+
+Three machines with nodes of 4 GiB, started on a restore of 60 nodes with several GB of log, were not ready after 140 s. They marked each other down 14 times. We suspected the downloads,
+and reproduced it with a cold start of three such nodes with 4,096 shards, each on one core. Downloads took 4% of the CPU, and a quarter of the event loops' time went to encoding the replies to fetches.
+After an eviction, over a thousand recoveries had each asked one peer for 512 KiB. Now 32 fetches await a peer at a time. One run each; the second had about a sixth less log.
+
+| | Last start to ready | Peak memory, of 4,096 MiB | Nodes fell silent |
+|---|---|---|---|
+| No bound | 87 s | 4,788 MiB | all three |
+| 32 fetches | 62 s | 3,353 MiB | none |
+
+That still misses 30 s. One node was still evicted for slow links, and one owned all shards. Prefaulting the heap took 17% of the CPU, and the linear search in `Engine.WarmShard` 5%.
+The restore on separate machines was not repeated.
 
 ## Not built
 

@@ -144,6 +144,9 @@ func (r *Recovery) maybeFetch() bool {
 		if !a.mayHold(source) || !isReachable(source.link) {
 			continue
 		}
+		if !r.manager.admitFetch(r, source.link) {
+			return true
+		}
 		request := protocol.Fetch{Header: r.header, Last: a.chain.Missing(), AfterIndex: r.checkpoint.Position.Index}
 		if ownEnd := r.getOwnAnswer().End; request.Last.Index > ownEnd.Index {
 			request.AfterIndex = max(request.AfterIndex, ownEnd.Index)

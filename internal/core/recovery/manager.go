@@ -62,6 +62,7 @@ type Manager struct {
 	recoveries []*Recovery
 	memory     memoryPool
 
+	fetchQueues  []*fetchQueue
 	streamReads  []*streamRead
 	streamWindow logstream.Window
 	answerReads  map[clustermap.Incarnation]answerRead
@@ -110,6 +111,7 @@ func (m *Manager) Tick() {
 // Advance ends an iteration of the event loop, so that its recoveries share their stream reads.
 func (m *Manager) Advance() {
 	m.recoveries = slices.DeleteFunc(m.recoveries, func(r *Recovery) bool { return r.phase == phaseEnded })
+	m.startWaitingFetches()
 	m.startStreamReads()
 }
 

@@ -47,6 +47,8 @@ type Recovery struct {
 	failure *record.Error
 	// neededBytes is the memory for which phaseQueued waits.
 	neededBytes int64
+	// awaitedQueue, unless nil, has the recovery among its waiting ones.
+	awaitedQueue *fetchQueue
 	// hasDroppedSource is set once a source has failed, which permits one new attempt without retryDelay.
 	hasDroppedSource bool
 	// A task's result is dropped if the attempt that started it has been replaced.
