@@ -195,7 +195,7 @@ func (s *shardHistory) isErased(entry *logEntry, isEffective func(deletion *logE
 
 func (c *consumer) checkNotErased(s *shardHistory, entry *logEntry, committed record.Position) {
 	if s.isErased(entry, func(deletion *logEntry) bool {
-		return !deletion.isLossPermitted && s.contains(committed, deletion.Position())
+		return !s.isLost(deletion) && s.contains(committed, deletion.Position())
 	}) {
 		c.failf("changes", "shard %d emitted %v after the deletion of its account was acknowledged", s.id, tracePosition(entry.Position()))
 	}

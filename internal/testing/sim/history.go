@@ -303,6 +303,17 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 	}
 }
 
+// isLost reports whether the newest epoch lacks entry. That includes an entry which only the start of a
+// later epoch committed: checkLoss judges the loss of that start, and does not mark the entry.
+func (s *shardHistory) isLost(entry *logEntry) bool {
+	position := entry.Position()
+	if entry.isLossPermitted || position.Epoch >= s.startedEpoch {
+		return entry.isLossPermitted
+	}
+	kept, isKnown := s.findAncestor(record.Position{Epoch: s.startedEpoch}, position.Epoch)
+	return isKnown && !s.contains(kept, position)
+}
+
 // isDead reports whether the map counts p as dead. observeMap checks that it may.
 func (k *checker) isDead(p *Process) bool {
 	return k.current.GetState(p.Incarnation) == clustermap.Dead
