@@ -22,8 +22,6 @@ const (
 	streamCheckInterval = 4 * time.Second
 	// maxStreamTrimCount bounds the trims that run at once.
 	maxStreamTrimCount = 4
-	// sweepInterval separates the listings of all streams, which take a request for 1,000 segments.
-	sweepInterval = 10 * time.Minute
 )
 
 // streamCheck is the state of the log stream of a member that is not up.
@@ -67,10 +65,10 @@ func (c *Controller) forgetStreams() {
 
 // checkStreams seals and trims the streams of absent members, and sweeps all.
 func (c *Controller) checkStreams() {
-	now := c.executor.Now()
-	if now-c.startedAt >= sweepInterval && c.sweep.isDue(now, sweepInterval) {
+	now, current := c.executor.Now(), c.current.Map
+	if now-c.startedAt >= logstream.SweepInterval && c.sweep.isDue(now, logstream.SweepInterval) {
 		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
-			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client)
+			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client, current)
 		}, func(bool) {})
 	}
 	for index := range c.current.Members {

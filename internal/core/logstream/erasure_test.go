@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -64,7 +65,7 @@ func TestSweepDeletesOnlyLateSegments(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := Sweep(t.Context(), f.reader.Client); err != nil {
+		if err := Sweep(t.Context(), f.reader.Client, &clustermap.Map{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -79,4 +80,25 @@ func TestSweepDeletesOnlyLateSegments(t *testing.T) {
 	f.sealCleanly()
 	createLateAndSweep(1)
 	f.expectSlots(2)
+}
+
+func TestSweepDeletesAnswersOnlyOfSealedStreamThatNoShardNeeds(t *testing.T) {
+	f, key := newFixture(t), GetAnswersKey(testStreamID)
+	expectAnswersAfterSweep := func(m *clustermap.Map, isExpected bool) {
+		t.Helper()
+		if err := Sweep(t.Context(), f.reader.Client, m); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := f.reader.Client.Get(t.Context(), key, bucket.Range{}); (err == nil) != isExpected {
+			t.Fatalf("reading the answers gives the error %v; expected them to exist: %t", err, isExpected)
+		}
+	}
+	if err := f.reader.Client.Create(t.Context(), key, make([]byte, 100)); err != nil {
+		t.Fatal(err)
+	}
+	expectAnswersAfterSweep(&clustermap.Map{}, true)
+	f.sealCleanly()
+	config := clustermap.Config{Epoch: 1, Replicas: [3]clustermap.Incarnation{testStreamID}, IsActive: true}
+	expectAnswersAfterSweep(&clustermap.Map{Shards: []clustermap.Shard{{Configs: []clustermap.Config{config}}}}, true)
+	expectAnswersAfterSweep(&clustermap.Map{}, false)
 }

@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
+
+// SweepInterval separates the deletions of what late PUTs have stored. A sweep takes a request for 1,000 segments.
+const SweepInterval = 10 * time.Minute
 
 // listedStream is the part of a listing that belongs to one stream.
 type listedStream struct {
@@ -35,15 +39,15 @@ func listStreams(ctx context.Context, client bucket.Client) (streams []listedStr
 
 // Sweep deletes, from all streams, what late PUTs have stored after the last trim: for example those of
 // a paused process whose stream was collected meanwhile. It changes no bound and seals nothing.
-func Sweep(ctx context.Context, client bucket.Client) error {
+func Sweep(ctx context.Context, client bucket.Client, m *clustermap.Map) error {
 	streams, err := listStreams(ctx, client)
 	for _, stream := range streams {
-		err = errors.Join(err, stream.sweep(ctx))
+		err = errors.Join(err, stream.sweep(ctx, m))
 	}
 	return err
 }
 
-func (s *listedStream) sweep(ctx context.Context) error {
+func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	boundKey := getBoundKey(s.ID)
 	if !slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key != boundKey && !IsSeal(int(object.SizeBytes)) }) {
 		return nil
@@ -61,5 +65,7 @@ func (s *listedStream) sweep(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.Client.Delete(ctx, bound.listGarbage(s.objects, found.isBeyondSeal))
+	return s.Client.Delete(ctx, bound.listGarbage(s.objects, func(key string) bool {
+		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && found.isSealed && !m.IsNeeded(s.ID)
+	}))
 }

@@ -21,7 +21,9 @@ type AnswerWriter struct {
 	etag           string
 	checkedMap     *clustermap.Map
 	isBusy         bool
-	// retryAt, unless 0, is when to repeat a deletion that has failed.
+	// mayExist is false before the first PUT, and from a deletion until retryAt.
+	mayExist bool
+	// retryAt, unless 0, is when to repeat a deletion: it has failed, or a late PUT may have undone it.
 	retryAt time.Duration
 }
 
@@ -37,9 +39,9 @@ func (w *AnswerWriter) Tick() {
 	current, self := w.manager.current, w.manager.config.Self
 	isDown := current.GetState(self) == clustermap.Down
 	if w.retryAt != 0 && w.manager.config.Executor.Now() >= w.retryAt {
-		w.retryAt, w.checkedMap = 0, nil
+		w.retryAt, w.checkedMap, w.mayExist = 0, nil, true
 	}
-	if w.isBusy || w.checkedMap == current || !isDown && w.etag == "" {
+	if w.isBusy || w.checkedMap == current || !isDown && !w.mayExist {
 		return
 	}
 	var shards []record.ShardID
@@ -57,7 +59,7 @@ func (w *AnswerWriter) Tick() {
 		if w.isBusy = w.flush(slices.Compact(shards), w.store); !w.isBusy {
 			return
 		}
-	case !isNeeded && w.etag != "":
+	case !isNeeded && w.mayExist:
 		w.deleteAnswers()
 	}
 	w.checkedMap = current
@@ -69,7 +71,7 @@ func (w *AnswerWriter) store(answers []StoredAnswer) {
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		etag, err := replaceAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery), config, answers, etag)
 		return func() {
-			if w.isBusy = false; err != nil {
+			if w.isBusy, w.mayExist = false, true; err != nil {
 				config.Logger.Warn("storing answers failed", "error", err)
 				w.checkedMap = nil
 				return
@@ -97,7 +99,7 @@ func (w *AnswerWriter) deleteAnswers() {
 				w.retryAt = config.Executor.Now() + bucket.RepairCheckInterval
 				return
 			}
-			w.etag = ""
+			w.etag, w.mayExist, w.retryAt = "", false, config.Executor.Now()+logstream.SweepInterval
 		}
 	})
 }

@@ -68,6 +68,12 @@ func TestStoredAnswerFollowsFlushAndStaysUntilSuperseded(t *testing.T) {
 			t.Errorf("durable epoch %d: expected %d answers from one PUT", durableEpoch, expectedCount)
 		}
 	}
+	if err := f.host.Bucket.Create(f.Context(), logstream.GetAnswersKey(self), recovery.EncodeAnswers(self, answers)); err != nil {
+		t.Fatal(err)
+	}
+	if f.runFor(logstream.SweepInterval); f.readStoredAnswers() != nil {
+		t.Error("the answers of a late PUT stay past SweepInterval")
+	}
 }
 
 func TestStoredAnswerCountsOnlyForItsWriterAndEarlierEpochs(t *testing.T) {
