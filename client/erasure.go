@@ -18,7 +18,7 @@ func (c *Client) IsErased(ctx context.Context, account string, deletion Revision
 	if err != nil {
 		return false, err
 	}
-	query := record.Query{Kind: record.QueryErasure, Account: []byte(account), Snapshot: position.Index}
+	query := record.Query{Kind: record.QueryErasure, Account: []byte(account), Deletion: position}
 	for {
 		isErased, err := c.askAllAboutErasure(ctx, &query)
 		if err == nil || !isTransient(record.ConvertError(err)) || errors.Is(err, ErrClosed) || !sleep(ctx, adminRetryDelay) {

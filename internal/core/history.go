@@ -37,9 +37,9 @@ type history struct {
 }
 
 type remnantQuery struct {
-	shard         record.ShardID
-	deletionIndex uint64
-	reply         func(record.ErasureState)
+	shard    record.ShardID
+	deletion record.Position
+	reply    func(record.ErasureState)
 }
 
 func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
@@ -89,7 +89,7 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	reply := func(state record.ErasureState) {
 		call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, []byte{byte(state)}))
 	}
-	shard, deletionIndex := record.SelectShard(record.HashAccount(query.Account), len(c.current.Shards)), query.Snapshot
+	shard, deletion := record.SelectShard(record.HashAccount(query.Account), len(c.current.Shards)), query.Deletion
 	erasedIndex, isOwner := c.host.GetErasedIndex(shard)
 	// The owner vouches for the members that are not up, so the client must be asking exactly the others.
 	isOwner = isOwner && c.history.membersVersion <= query.MapVersion && query.MapVersion <= c.current.Version
@@ -97,18 +97,18 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	case c.current.GetState(c.self) != clustermap.Up || query.MapVersion < c.history.admissionVersion:
 		// The client's routes mean an earlier process at this address, whose stream this one does not know.
 		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "this process is not up in map version %d", query.MapVersion)))
-	case c.stream.HoldsEntries(shard, deletionIndex):
+	case c.stream.HoldsEntries(shard, deletion):
 		reply(record.ErasurePending)
 	case !isOwner && !c.history.wasDown:
 		reply(record.ErasedFromStream)
 	case !isOwner:
-		if c.history.remnantQueries = append(c.history.remnantQueries, remnantQuery{shard, deletionIndex, reply}); len(c.history.remnantQueries) == 1 {
+		if c.history.remnantQueries = append(c.history.remnantQueries, remnantQuery{shard, deletion, reply}); len(c.history.remnantQueries) == 1 {
 			c.answerRemnantQueries()
 		}
-	case erasedIndex < deletionIndex || c.history.erasureCheckCount == maxErasureCheckCount:
+	case erasedIndex < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
 		reply(record.ErasurePending)
 	default:
-		c.checkStoredStreams(shard, deletionIndex, reply)
+		c.checkStoredStreams(shard, deletion, reply)
 	}
 }
 
@@ -120,7 +120,7 @@ func (c *Core) answerRemnantQueries() {
 		listing, err := stream.ListRemnants(ctx)
 		return func() {
 			for _, query := range c.history.remnantQueries[:queryCount] {
-				if err != nil || listing.HoldsEntries(query.shard, query.deletionIndex) {
+				if err != nil || listing.HoldsEntries(query.shard, query.deletion) {
 					query.reply(record.ErasurePending)
 				} else {
 					query.reply(record.ErasedFromStream)
@@ -135,7 +135,7 @@ func (c *Core) answerRemnantQueries() {
 
 // checkStoredStreams is the owner's check of the streams that no running process knows completely: this
 // one's if it was down, and those of the processes that a client cannot ask.
-func (c *Core) checkStoredStreams(shard record.ShardID, deletionIndex uint64, reply func(record.ErasureState)) {
+func (c *Core) checkStoredStreams(shard record.ShardID, deletion record.Position, reply func(record.ErasureState)) {
 	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
 		if member.Incarnation == c.self {
 			return !c.history.wasDown
@@ -152,7 +152,7 @@ func (c *Core) checkStoredStreams(shard record.ShardID, deletionIndex uint64, re
 			if stream.ID == c.self {
 				check = stream.MayHoldRemnant
 			}
-			if mayHold, err := check(ctx, shard, deletionIndex); !mayHold {
+			if mayHold, err := check(ctx, shard, deletion); !mayHold {
 				return err
 			}
 			return errErasurePending

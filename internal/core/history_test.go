@@ -11,7 +11,7 @@ func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
 	const queryCount = 50
 	f := newFixture(t)
 	f.core.history.wasDown = true
-	query := record.Query{Kind: record.QueryErasure, Account: findAccount(followedShard), Snapshot: 1, MapVersion: f.core.GetMap().Version}
+	query := record.Query{Kind: record.QueryErasure, Account: findAccount(followedShard), Deletion: record.Position{Epoch: 1, Index: 1}, MapVersion: f.core.GetMap().Version}
 	for range queryCount {
 		if err := f.sendRequest(wire.FrameQuery, record.AppendQuery(nil, &query)); err != nil {
 			t.Fatal(err)

@@ -16,9 +16,10 @@ const groupSegmentCount = 16
 
 // runInfo describes a stored run.
 type runInfo struct {
-	shard                     record.ShardID
-	previousIndex, entryCount uint64
-	sizeBytes                 int64
+	shard      record.ShardID
+	first      record.Position
+	entryCount uint64
+	sizeBytes  int64
 }
 
 // directory lists the runs of a segment in their stored order. The last one ends the object.
@@ -33,7 +34,7 @@ type directory struct {
 func newDirectory(runs []ShardRun, timeMs int64) directory {
 	infos := make([]runInfo, len(runs))
 	for index, run := range runs {
-		infos[index] = runInfo{run.Shard, run.Previous.Index, uint64(len(run.Entries)), countRunBytes(run.Run)}
+		infos[index] = runInfo{run.Shard, run.First(), uint64(len(run.Entries)), countRunBytes(run.Run)}
 	}
 	return directory{timeMs: timeMs, runs: infos}
 }
@@ -50,7 +51,8 @@ func appendDirectories(dst []byte, directories []directory) []byte {
 	for _, listed := range directories {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(listed.timeMs)), uint64(len(listed.runs)))
 		for _, info := range listed.runs {
-			dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.shard)), info.previousIndex)
+			dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.shard)), uint64(info.first.Epoch))
+			dst = codec.AppendUvarint(dst, info.first.Index)
 			dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.entryCount), uint64(info.sizeBytes))
 		}
 	}
@@ -69,11 +71,12 @@ func readDirectories(d *codec.Decoder, sequence Sequence) []directory {
 		listed := &directories[index]
 		listed.timeMs, listed.runs = int64(d.ReadUvarint()), make([]runInfo, d.ReadCount())
 		for runIndex := range listed.runs {
-			shard, previousIndex, entryCount, sizeBytes := record.ShardID(d.ReadUvarint()), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+			shard, first := record.ShardID(d.ReadUvarint()), record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
+			entryCount, sizeBytes := d.ReadUvarint(), d.ReadUvarint()
 			if sizeBytes <= runOverheadBytes || sizeBytes > math.MaxUint32 || entryCount > sizeBytes {
 				d.Fail()
 			}
-			listed.runs[runIndex] = runInfo{shard, previousIndex, entryCount, int64(sizeBytes)}
+			listed.runs[runIndex] = runInfo{shard, first, entryCount, int64(sizeBytes)}
 		}
 	}
 	return directories

@@ -15,8 +15,8 @@
 //	             floors, list<lowest>, list<directory>
 //	extent     = shard varint, first_sequence varint, last_sequence varint, end position, durable position
 //	floors     = is_partial bool, list<shard varint, position>
-//	lowest     = shard varint, index varint
-//	directory  = unix_time_ms varint, list<shard varint, previous_index varint, entry_count varint, size varint>
+//	lowest     = shard varint, position
+//	directory  = unix_time_ms varint, list<shard varint, first_epoch varint, first_index varint, entry_count varint, size varint>
 //	stored_run = run, checksum u32
 //	run        = previous position, list<entry as bytes>
 //
@@ -32,7 +32,7 @@
 //   - header_size includes the envelope. A run's checksum is that of computeRunChecksum.
 //   - A floor is the highest position of a shard that the stream has dropped. A segment has those that
 //     may not be in the bound yet. is_partial marks a stream that began in version 1.
-//   - lowest has each shard's lowest log index in the segments that the writer had not deleted. It
+//   - lowest has each shard's lowest position in the segments that the writer had not deleted. It
 //     tells whether a stopped process's stream may hold a deleted account. Without any element, it may.
 //   - A run's indexes are contiguous from previous, and its epochs never fall. A segment may hold
 //     uncommitted entries: a shard's log is the chain of runs that ends at the highest position.
@@ -53,7 +53,7 @@
 // # Remnant
 //
 //	remnant   = list<run>
-//	reference = shard varint, first_index varint, end position, xxh64 u64, size u32
+//	reference = shard varint, first_epoch varint, first_index varint, end position, xxh64 u64, size u32
 //
 // A segment expires shortly after its shards' checkpoints are due. The runs of a shard that has none by
 // then are copied to a remnant, before the bound rises and names it. So a shard that waits or is

@@ -105,7 +105,7 @@ func (d *download) visitNeededRuns(sequence Sequence, visit func(*selection, run
 		return false
 	}
 	for _, info := range listed.runs {
-		if selected := d.findSelection(info.shard, info.previousIndex+info.entryCount); selected != nil && selected.contains(sequence) {
+		if selected := d.findSelection(info.shard, info.first.Index-1+info.entryCount); selected != nil && selected.contains(sequence) {
 			visit(selected, info, locatedRun{info.shard, offset, offset + info.sizeBytes})
 		}
 		offset += info.sizeBytes

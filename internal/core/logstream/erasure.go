@@ -10,9 +10,9 @@ import (
 // RemnantListing is the remnants that a stream had at one time.
 type RemnantListing struct{ remnants []remnant }
 
-// HoldsEntries reports whether a remnant has an entry of shard through throughIndex.
-func (l RemnantListing) HoldsEntries(shard record.ShardID, throughIndex uint64) bool {
-	return holdsRemnant(l.remnants, shard, throughIndex)
+// HoldsEntries reports whether a remnant has an entry of shard that is not after limit.
+func (l RemnantListing) HoldsEntries(shard record.ShardID, limit record.Position) bool {
+	return holdsRemnant(l.remnants, shard, limit)
 }
 
 // ListRemnants reads the listing from the bucket.
@@ -22,15 +22,15 @@ func (s Stream) ListRemnants(ctx context.Context) (RemnantListing, error) {
 }
 
 // MayHoldRemnant is MayHoldEntries for the remnants alone.
-func (s Stream) MayHoldRemnant(ctx context.Context, shard record.ShardID, throughIndex uint64) (bool, error) {
+func (s Stream) MayHoldRemnant(ctx context.Context, shard record.ShardID, limit record.Position) (bool, error) {
 	listing, err := s.ListRemnants(ctx)
-	return err != nil || listing.HoldsEntries(shard, throughIndex), err
+	return err != nil || listing.HoldsEntries(shard, limit), err
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.
-func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, throughIndex uint64) (bool, error) {
+func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit record.Position) (bool, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
-	if err != nil || holdsRemnant(listRemnants(objects), shard, throughIndex) {
+	if err != nil || holdsRemnant(listRemnants(objects), shard, limit) {
 		return true, err
 	}
 	var sequences []Sequence
@@ -47,10 +47,10 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, throug
 		return true, err
 	}
 	last, err := s.readHeader(ctx, sequences[len(sequences)-1])
-	if err != nil || len(last.LowestIndexes) == 0 {
+	if err != nil || len(last.LowestPositions) == 0 {
 		return true, err
 	}
-	if !slices.ContainsFunc(last.LowestIndexes, func(lowest LowestIndex) bool { return lowest.Shard == shard && lowest.Index <= throughIndex }) {
+	if !slices.ContainsFunc(last.LowestPositions, func(lowest LowestPosition) bool { return lowest.Shard == shard && !lowest.Position.IsAfter(limit) }) {
 		return false, nil
 	}
 	// The entries may have been deleted since. If not, the oldest segments usually have one.
@@ -58,7 +58,7 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, throug
 	directories.addHeader(last.Sequence, last.directories)
 	mayHold := func(sequence Sequence) bool {
 		listed := directories[sequence]
-		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.runs, func(info runInfo) bool { return info.shard == shard && info.previousIndex < throughIndex })
+		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.runs, func(info runInfo) bool { return info.shard == shard && !info.first.IsAfter(limit) })
 	}
 	for _, searched := range [][]Sequence{sequences[:min(len(sequences), groupSegmentCount)], sequences} {
 		if err := s.loadDirectories(ctx, directories, searched, newBackgroundRequest()); err != nil || slices.ContainsFunc(searched, mayHold) {

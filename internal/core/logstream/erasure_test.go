@@ -10,7 +10,7 @@ import (
 
 func (f *fixture) expectMayHoldEntries(shard record.ShardID, throughIndex uint64, expected bool) {
 	f.Helper()
-	if actual, err := f.reader.MayHoldEntries(f.Context(), shard, throughIndex); actual != expected || err != nil {
+	if actual, err := f.reader.MayHoldEntries(f.Context(), shard, record.Position{Epoch: 1, Index: throughIndex}); actual != expected || err != nil {
 		f.Errorf("MayHoldEntries(%d, %d) = %v, %v; expected %v", shard, throughIndex, actual, err, expected)
 	}
 }
@@ -33,7 +33,7 @@ func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
 	f.flush(1)
 	f.expectMayHoldEntries(0, 1, false)
 	f.expectMayHoldEntries(0, 2, true)
-	if f.writer.HoldsEntries(0, 1) || !f.writer.HoldsEntries(0, 2) {
+	if f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 1}) || !f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 2}) {
 		t.Error("expected the writer to hold shard 0 from index 2 on")
 	}
 
@@ -49,7 +49,7 @@ func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
 	f.expectMayHoldEntries(0, 1, true)
 }
 
-func TestSegmentWithoutLowestIndexesMayHoldAnyEntry(t *testing.T) {
+func TestSegmentWithoutLowestPositionsMayHoldAnyEntry(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0)
 	f.damage(getSlotKey(testStreamID, 0), func([]byte) []byte { return AppendSegment(nil, &Segment{Stream: testStreamID}) })
@@ -101,4 +101,15 @@ func TestSweepDeletesAnswersOnlyOfSealedStreamThatNoShardNeeds(t *testing.T) {
 	config := clustermap.Config{Epoch: 1, Replicas: [3]clustermap.Incarnation{testStreamID}, IsActive: true}
 	expectAnswersAfterSweep(&clustermap.Map{Shards: []clustermap.Shard{{Configs: []clustermap.Config{config}}}}, true)
 	expectAnswersAfterSweep(&clustermap.Map{}, false)
+}
+
+func TestAbandonedEntryPrecedesLowerIndexOfLaterEpoch(t *testing.T) {
+	f, deletion := newFixture(t), record.Position{Epoch: 2}
+	f.flush(0)
+	if mayHold, err := f.reader.MayHoldEntries(t.Context(), 0, deletion); !mayHold || err != nil || !f.writer.HoldsEntries(0, deletion) {
+		t.Errorf("MayHoldEntries = %v, %v and HoldsEntries = %v; expected both to find the entry", mayHold, err, f.writer.HoldsEntries(0, deletion))
+	}
+	if !holdsRemnant([]remnant{{firstEpoch: 1, firstIndex: 1}}, 0, deletion) {
+		t.Error("expected holdsRemnant to find the entry")
+	}
 }

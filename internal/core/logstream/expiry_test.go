@@ -54,7 +54,7 @@ func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
 			f := newExpiringFixture(t)
 			expectHeld := func(shard record.ShardID, expected bool) {
 				t.Helper()
-				if f.expectMayHoldEntries(shard, 2, expected); name == "writer" && f.writer.HoldsEntries(shard, 2) != expected {
+				if f.expectMayHoldEntries(shard, 2, expected); name == "writer" && f.writer.HoldsEntries(shard, record.Position{Epoch: 1, Index: 2}) != expected {
 					t.Errorf("expected HoldsEntries(%d, 2) = %v", shard, expected)
 				}
 			}

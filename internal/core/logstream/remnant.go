@@ -19,7 +19,7 @@ import (
 
 const (
 	remnantPrefix     = "remnants/"
-	remnantNameFormat = remnantPrefix + "%d-%d-%d-%d-%016x"
+	remnantNameFormat = remnantPrefix + "%d-%d-%d-%d-%d-%016x"
 )
 
 var remnantFormat = codec.Format{Magic: "QRMN", Version: 2}
@@ -29,7 +29,8 @@ var remnantFormat = codec.Format{Magic: "QRMN", Version: 2}
 // that choose the same key store the same bytes.
 type remnant struct {
 	shard record.ShardID
-	// firstIndex is the lowest index of its entries, and end their highest position.
+	// firstEpoch and firstIndex are the lowest of its entries, and end is their highest position.
+	firstEpoch record.Epoch
 	firstIndex uint64
 	end        record.Position
 	digest     uint64
@@ -37,7 +38,7 @@ type remnant struct {
 }
 
 func (r remnant) getKey(stream clustermap.Incarnation) string {
-	return getStreamPrefix(stream) + fmt.Sprintf(remnantNameFormat, r.shard, r.firstIndex, r.end.Epoch, r.end.Index, r.digest)
+	return getStreamPrefix(stream) + fmt.Sprintf(remnantNameFormat, r.shard, r.firstEpoch, r.firstIndex, r.end.Epoch, r.end.Index, r.digest)
 }
 
 // countEntries assumes that no two entries have the same index.
@@ -52,7 +53,7 @@ func parseRemnantKey(key string) (parsed remnant, ok bool) {
 	if !strings.HasPrefix(name, remnantPrefix) {
 		return parsed, false
 	}
-	_, err := fmt.Sscanf(name, remnantNameFormat, &parsed.shard, &parsed.firstIndex, &parsed.end.Epoch, &parsed.end.Index, &parsed.digest)
+	_, err := fmt.Sscanf(name, remnantNameFormat, &parsed.shard, &parsed.firstEpoch, &parsed.firstIndex, &parsed.end.Epoch, &parsed.end.Index, &parsed.digest)
 	return parsed, err == nil && parsed.getKey(stream) == key
 }
 
@@ -73,15 +74,18 @@ func listRemnants(objects []bucket.ObjectInfo) (remnants []remnant) {
 	return remnants
 }
 
-// holdsRemnant reports whether one of remnants has an entry of shard through throughIndex.
-func holdsRemnant(remnants []remnant, shard record.ShardID, throughIndex uint64) bool {
-	return slices.ContainsFunc(remnants, func(kept remnant) bool { return kept.shard == shard && kept.firstIndex <= throughIndex })
+// holdsRemnant reports whether one of remnants has an entry of shard that is not after limit.
+func holdsRemnant(remnants []remnant, shard record.ShardID, limit record.Position) bool {
+	return slices.ContainsFunc(remnants, func(kept remnant) bool {
+		return kept.shard == shard && !record.Position{Epoch: kept.firstEpoch, Index: kept.firstIndex}.IsAfter(limit)
+	})
 }
 
 func appendRemnants(dst []byte, remnants []remnant) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(remnants)))
 	for _, kept := range remnants {
-		dst = record.AppendPosition(codec.AppendUvarint(codec.AppendUvarint(dst, uint64(kept.shard)), kept.firstIndex), kept.end)
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(kept.shard)), uint64(kept.firstEpoch))
+		dst = record.AppendPosition(codec.AppendUvarint(dst, kept.firstIndex), kept.end)
 		dst = codec.AppendUint32(codec.AppendUint64(dst, kept.digest), uint32(kept.sizeBytes))
 	}
 	return dst
@@ -89,7 +93,8 @@ func appendRemnants(dst []byte, remnants []remnant) []byte {
 
 func readRemnants(d *codec.Decoder) (remnants []remnant) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		remnants = append(remnants, remnant{record.ShardID(d.ReadUvarint()), d.ReadUvarint(), record.ReadPosition(d), d.ReadUint64(), int64(d.ReadUint32())})
+		shard, firstEpoch := record.ShardID(d.ReadUvarint()), record.Epoch(d.ReadUvarint())
+		remnants = append(remnants, remnant{shard, firstEpoch, d.ReadUvarint(), record.ReadPosition(d), d.ReadUint64(), int64(d.ReadUint32())})
 	}
 	return remnants
 }
@@ -109,10 +114,11 @@ func DecodeRemnant(data []byte) (runs []record.Run, err error) {
 
 // writeRemnant stores runs, which must not be empty.
 func (s Stream) writeRemnant(ctx context.Context, shard record.ShardID, runs []record.Run) (remnant, error) {
-	kept := remnant{shard: shard, firstIndex: runs[0].Previous.Index + 1}
+	kept := remnant{shard: shard, firstEpoch: runs[0].First().Epoch, firstIndex: runs[0].First().Index}
 	data := codec.AppendUvarint(remnantFormat.Begin(nil), uint64(len(runs)))
 	for _, run := range runs {
-		data, kept.firstIndex, kept.end = record.AppendRun(data, run), min(kept.firstIndex, run.Previous.Index+1), record.MaxPosition(kept.end, run.End())
+		kept.firstEpoch, kept.firstIndex = min(kept.firstEpoch, run.First().Epoch), min(kept.firstIndex, run.First().Index)
+		data, kept.end = record.AppendRun(data, run), record.MaxPosition(kept.end, run.End())
 	}
 	data = remnantFormat.End(data, 0)
 	kept.digest, kept.sizeBytes = xxhash.Sum64(data), int64(len(data))

@@ -38,10 +38,10 @@ type Extent struct {
 
 func (e *Extent) contains(sequence Sequence) bool { return e.First <= sequence && sequence <= e.Last }
 
-// LowestIndex is the lowest log index that a stream holds of a shard, checkpointed or not.
-type LowestIndex struct {
-	Shard record.ShardID
-	Index uint64
+// LowestPosition is the lowest one that a stream holds of a shard, checkpointed or not.
+type LowestPosition struct {
+	Shard    record.ShardID
+	Position record.Position
 }
 
 // Segment is the content of one slot. It is stored as a header with all but Runs, followed by the
@@ -55,9 +55,9 @@ type Segment struct {
 	Extents      []Extent
 	// Floors has those that the writer did not know to be in the stored bound.
 	Floors Floors
-	// LowestIndexes covers the runs of this segment, and of the earlier ones that the writer had not
+	// LowestPositions covers the runs of this segment, and of the earlier ones that the writer had not
 	// deleted. It is optional: empty means unknown.
-	LowestIndexes []LowestIndex
+	LowestPositions []LowestPosition
 	// directories describes consecutive segments that end with this one. Format version 1 has none.
 	directories []directory
 	Runs        []ShardRun
@@ -87,9 +87,9 @@ func (s *Segment) appendHeader(dst []byte) []byte {
 		dst = codec.AppendUvarint(dst, uint64(extent.Last))
 		dst = record.AppendPosition(record.AppendPosition(dst, extent.End), extent.Durable)
 	}
-	dst = codec.AppendUvarint(appendFloors(dst, s.Floors), uint64(len(s.LowestIndexes)))
-	for _, lowest := range s.LowestIndexes {
-		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(lowest.Shard)), lowest.Index)
+	dst = codec.AppendUvarint(appendFloors(dst, s.Floors), uint64(len(s.LowestPositions)))
+	for _, lowest := range s.LowestPositions {
+		dst = record.AppendPosition(codec.AppendUvarint(dst, uint64(lowest.Shard)), lowest.Position)
 	}
 	directories := s.directories
 	if len(directories) == 0 {
@@ -174,7 +174,7 @@ func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 		if shard := record.ShardID(d.ReadUvarint()); version == 1 {
 			segment.Runs = append(segment.Runs, ShardRun{shard, record.ReadRun(&d, nil)})
 		} else {
-			segment.LowestIndexes = append(segment.LowestIndexes, LowestIndex{shard, d.ReadUvarint()})
+			segment.LowestPositions = append(segment.LowestPositions, LowestPosition{shard, record.ReadPosition(&d)})
 		}
 	}
 	if version > 1 {

@@ -59,10 +59,8 @@ type pendingSegment struct {
 }
 
 type writtenRun struct {
-	sequence Sequence
-	// firstIndex is that of the run's first entry.
-	firstIndex uint64
-	end        record.Position
+	sequence   Sequence
+	first, end record.Position
 }
 
 // shardHistory lists a shard's runs that are not known to be checkpointed.
@@ -73,22 +71,22 @@ type shardHistory struct {
 	floor, storedFloor record.Position
 	// released has the runs that are checkpointed, until their segments are deleted.
 	released []writtenRun
-	// lowestIndex is the lowest firstIndex in released and runs, or 0 if both are empty.
-	lowestIndex uint64
+	// lowest is the lowest position in released and runs, or zero if both are empty.
+	lowest record.Position
 }
 
-func (h *shardHistory) includeIndex(index uint64) {
-	if h.lowestIndex == 0 || index < h.lowestIndex {
-		h.lowestIndex = index
+func (h *shardHistory) includePosition(position record.Position) {
+	if h.lowest.IsZero() || h.lowest.IsAfter(position) {
+		h.lowest = position
 	}
 }
 
 // forgetRuns drops the released runs whose segments, those below bound, are deleted.
 func (h *shardHistory) forgetRuns(bound Sequence) {
-	h.released, h.lowestIndex = slices.DeleteFunc(h.released, func(run writtenRun) bool { return run.sequence < bound }), 0
+	h.released, h.lowest = slices.DeleteFunc(h.released, func(run writtenRun) bool { return run.sequence < bound }), record.Position{}
 	for _, runs := range [...][]writtenRun{h.released, h.runs} {
 		for _, run := range runs {
-			h.includeIndex(run.firstIndex)
+			h.includePosition(run.first)
 		}
 	}
 }
@@ -145,8 +143,8 @@ func (w *Writer) Submit(batch Batch) {
 	segment.directories = w.directories
 	for index, run := range batch.Runs {
 		history := &w.histories[run.Shard]
-		history.runs = append(history.runs, writtenRun{segment.Sequence, run.Previous.Index + 1, run.End()})
-		history.includeIndex(run.Previous.Index + 1)
+		history.runs = append(history.runs, writtenRun{segment.Sequence, run.First(), run.End()})
+		history.includePosition(run.First())
 		history.end = record.MaxPosition(history.end, run.End())
 		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
 	}
@@ -155,8 +153,8 @@ func (w *Writer) Submit(batch Batch) {
 		if history.floor.IsAfter(history.storedFloor) {
 			segment.Floors.raise(record.ShardID(shard), history.floor)
 		}
-		if history.lowestIndex != 0 {
-			segment.LowestIndexes = append(segment.LowestIndexes, LowestIndex{record.ShardID(shard), history.lowestIndex})
+		if !history.lowest.IsZero() {
+			segment.LowestPositions = append(segment.LowestPositions, LowestPosition{record.ShardID(shard), history.lowest})
 		}
 		if len(history.runs) > 0 {
 			first, last := history.runs[0].sequence, history.runs[len(history.runs)-1].sequence
@@ -167,7 +165,7 @@ func (w *Writer) Submit(batch Batch) {
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
-		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Runs) + len(segment.LowestIndexes)
+		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Runs) + len(segment.LowestPositions)
 		for _, listed := range segment.directories {
 			elementCount += len(listed.runs)/2 + 1
 		}
@@ -227,8 +225,9 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 	}
 }
 
-// HoldsEntries reports whether an object that is not deleted yet has an entry of shard through throughIndex.
-func (w *Writer) HoldsEntries(shard record.ShardID, throughIndex uint64) bool {
-	lowestIndex := w.histories[shard].lowestIndex
-	return lowestIndex != 0 && lowestIndex <= throughIndex || holdsRemnant(w.maintenance.remnants, shard, throughIndex)
+// HoldsEntries reports whether an object that is not deleted yet has an entry of shard that is not after limit.
+// An index would not do as limit: an abandoned entry of an earlier epoch can have a higher one.
+func (w *Writer) HoldsEntries(shard record.ShardID, limit record.Position) bool {
+	lowest := w.histories[shard].lowest
+	return !lowest.IsZero() && !lowest.IsAfter(limit) || holdsRemnant(w.maintenance.remnants, shard, limit)
 }

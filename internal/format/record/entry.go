@@ -124,6 +124,14 @@ func (r Run) End() Position {
 	return r.Entries[len(r.Entries)-1].Position()
 }
 
+// First returns the position of the first entry, or the lowest that one could have.
+func (r Run) First() Position {
+	if len(r.Entries) == 0 {
+		return Position{Epoch: r.Previous.Epoch, Index: r.Previous.Index + 1}
+	}
+	return r.Entries[0].Position()
+}
+
 // AppendRun appends the encoding of run.
 func AppendRun(dst []byte, run Run) []byte {
 	dst = codec.AppendUvarint(AppendPosition(dst, run.Previous), uint64(len(run.Entries)))

@@ -33,7 +33,7 @@ const (
 	// differs from that at AtUs. Row.Revision is that of the key's last put or delete, Row.Value is a
 	// Difference, and Page.Revision is the account's current revision.
 	QueryDifference
-	// QueryErasure asks any node about the deletion of Account at the log index Snapshot. Its reply is no
+	// QueryErasure asks any node about the deletion of Account at the position Deletion. Its reply is no
 	// page, but one byte: an ErasureState.
 	QueryErasure
 )
@@ -61,8 +61,9 @@ type Query struct {
 	Reverse                  bool
 	Shard                    ShardID
 	Snapshot                 uint64
-	// MapVersion is that of the routes whose nodes all get a QueryErasure. No other kind encodes it.
+	// MapVersion is that of the routes whose nodes all get a QueryErasure. No other kind encodes it or Deletion.
 	MapVersion uint64
+	Deletion   Position
 
 	// The remaining fields are an optional trailer of the encoding, which older clients omit.
 
@@ -89,7 +90,7 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
 	if query.Kind == QueryErasure {
-		dst = codec.AppendUvarint(dst, query.MapVersion)
+		dst = AppendPosition(codec.AppendUvarint(dst, query.MapVersion), query.Deletion)
 	}
 	if len(query.Start)+len(query.End) == 0 && !query.KeysOnly && query.IfNotRevision.IsZero() && query.AtUs == 0 && query.Timeout == 0 {
 		return dst
@@ -112,7 +113,7 @@ func ParseQuery(encoded []byte) (Query, error) {
 		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ShardID(d.ReadUvarint()), Snapshot: d.ReadUvarint(),
 	}
 	if query.Kind == QueryErasure {
-		query.MapVersion = d.ReadUvarint()
+		query.MapVersion, query.Deletion = d.ReadUvarint(), ReadPosition(&d)
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()

@@ -184,7 +184,7 @@ func (r *run) maybeRequireErasure() {
 // erasure. The tables and the log must then have none of the account's earlier values.
 func (w *workload) watchErasure(deletion *logEntry) {
 	w.After(w.drawDuration(0, 2*time.Second), func() {
-		routes, query := w.client.routes, record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Snapshot: deletion.Position().Index}
+		routes, query := w.client.routes, record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Deletion: deletion.Position()}
 		if w.isWatchingErasure = !w.isPaused && routes != nil && w.isRetained(deletion); !w.isWatchingErasure {
 			return
 		}
