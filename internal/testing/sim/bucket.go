@@ -217,7 +217,7 @@ func (c *Cluster) applyPut(request *BucketRequest) {
 		// A late segment takes the slot of a removed seal. The stream is open again, and nodes must seal it anew.
 		stream := c.checker.getStream(id)
 		stream.isSealed = stream.isSealed && sequence != stream.flushedCount
-	} else if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || request.sentAt < c.bucket.lastDamageAt || c.isSealOfEmptiedStream(request)) {
+	} else if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || c.precedesDamage(request) || c.isSealOfEmptiedStream(request)) {
 		// Only the damage lets this PUT apply, so it changes or undoes the damage.
 		c.SetObject(key, request.Data)
 		return

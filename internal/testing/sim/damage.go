@@ -56,6 +56,14 @@ func (c *Cluster) RestoreObjects() {
 	}
 }
 
+// precedesDamage reports whether request was sent before the last damage. It excludes the swap of a manifest
+// whose sender still waits: that owner builds on its commit, so undoing it would be a second rollback.
+func (c *Cluster) precedesDamage(request *BucketRequest) bool {
+	_, isManifest := manifest.ParseObjectKey(request.Key)
+	isAwaited := !request.hasReply && !request.Process.isEnded
+	return request.sentAt < c.bucket.lastDamageAt && (!isManifest || !isAwaited || c.GetObject(request.Key) == nil)
+}
+
 // isSealOfEmptiedStream reports whether request seals a stream in a bucket that was emptied after its
 // sender had checked the map.
 func (c *Cluster) isSealOfEmptiedStream(request *BucketRequest) bool {
