@@ -132,17 +132,27 @@ func TestStalledNodeAffectsOnlyItsOwnCalls(t *testing.T) {
 }
 
 func checkStalledNodeAffectsOnlyItsOwnCalls(t *testing.T, options client.Options) {
-	options.MaxPendingBytes = 32 << 20
+	const callsPerLimit, silenceTimeout = 32, 3 * time.Second
+	options.MaxPendingBytes = callsPerLimit * record.MaxValueBytes
+	startTime := time.Now()
 	cluster, c := startScripted(t, options)
 	cluster.Announce(cluster.AssignShards(0, 1))
 	loadRoutes(t, c, findAccount(1), cluster.Nodes[1])
 	cluster.Nodes[1].SetHandler(func(*wiretest.Request) { <-t.Context().Done() })
 	large := newPut(findAccount(1))
 	large.Operations[0].Value = make([]byte, record.MaxValueBytes)
-	for range 32 {
-		c.WriteAsync(large, time.Time{}, func(client.Revision, error) {})
+	firstEnded := &pendingCall{t: t, result: make(chan error, 3*callsPerLimit+1)}
+	// After silenceTimeout the client reconnects, and its calls can spread over all three limits.
+	for count := 0; count <= callsPerLimit || count <= 3*callsPerLimit && time.Since(startTime) >= silenceTimeout; count++ {
+		if len(firstEnded.result) > 0 {
+			if count < callsPerLimit {
+				t.Fatalf("a call ended after only %d of %d", count, callsPerLimit)
+			}
+			break
+		}
+		c.WriteAsync(large, time.Time{}, func(_ client.Revision, err error) { firstEnded.result <- err })
 	}
-	startAsyncWrite(t, c, large, time.Time{}).expect(client.ErrBufferFull)
+	firstEnded.expect(client.ErrBufferFull)
 	cluster.Nodes[0].SetHandler(acknowledge)
 	startAsyncWrite(t, c, newPut(findAccount(0)), time.Time{}).expect()
 }
