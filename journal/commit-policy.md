@@ -97,3 +97,9 @@ remains for operators who prefer the lower tail.
 
 `--declare-dead-after` is off by default. It ends every wait, but a node that was only paused or cut off then loses its unflushed
 writes: wrongly declaring all three replicas of 52 shards lost 354 acknowledged writes, each under a loss report.
+
+## A full witness blocked the next epoch
+
+Seed 598802 at `e235e88`: one follower's link was slow, which evicts nobody, and a new epoch began while the witnesses held half their limit. They needed the same entries
+again for the new epoch, and refused before its start entry. Only that entry's commit could free the old run. A witness now accepts entries through the start, as a follower does.
+It can so exceed its limit by the unflushed entries of each epoch that is not yet superseded.

@@ -258,6 +258,21 @@ func TestFullWitnessRefusesUntilItsBaseRises(t *testing.T) {
 	}
 }
 
+func TestFullWitnessAcceptsEntriesThroughStartOfNextEpoch(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
+	inherited := newSizedRun(0, 1, testBufferBytes)
+	f.receiveHedge(at(0, 0), inherited)
+	f.beginEpoch(processes{2, 3, 4}, processes{1, 5, 6})
+	for _, run := range []record.Run{inherited, newRun(at(1, 1), 2)} {
+		if reply := f.receiveHedge(at(0, 0), run); reply == nil || !reply.IsAccepted {
+			t.Fatalf("got %+v for entry %v, expected an acceptance", reply, run.End())
+		}
+	}
+	if reply := f.receiveHedge(at(0, 0), newRun(at(2, 2), 2)); reply != nil {
+		t.Errorf("a full witness replied %+v after the start", reply)
+	}
+}
+
 func TestStoppedWitnessNeitherStoresNorConfirms(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
 	f.host.Stop()

@@ -29,7 +29,9 @@ func (h *Host) handleHedge(s *shard, from *peer.Link, message *protocol.Hedge) {
 	}
 	run := s.witnessRuns[len(s.witnessRuns)-1]
 	h.memory.witnessBytes -= run.raiseBase(message.Base)
-	if message.Run.End().Index > run.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {
+	// As for a follower, nothing drains before the epoch's start commits. The first epoch has none.
+	hasStart := max(run.End().Epoch, 1) == s.config.Epoch
+	if hasStart && message.Run.End().Index > run.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {
 		// Silence makes the owner turn to another witness, and probe this one again.
 		return
 	}
