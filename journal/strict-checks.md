@@ -28,7 +28,8 @@ A model that did not write them reviewed each.
 - **Balance with two feeds**, if one has a single rack or node. Placement then permits owners on only one feed.
 - **A process that starts on a just emptied bucket** finds no evidence of the cluster, so that is not drawn.
 - **Erasure of late objects.** An object is exempt if its PUT applied after the sender had stopped waiting, or had been replaced. Only a later
-  listing finds it. For a witness's stored answers that is more than the guarantees exempt.
+  sweep finds it, and a seed is shorter than their interval. Stored answers were at first left out of the sweep; now it deletes those of a stopped process,
+  and a running one repeats its own deletion. Overwriting them with empty answers would need no timer, but equal contents have equal ETags.
 
 ## What the stricter checks found
 
