@@ -19,6 +19,8 @@ type streamHistory struct {
 	// flushedCount is the length of the gap-free prefix. A seal in the next slot ends it.
 	flushedCount      logstream.Sequence
 	isSealed, isClean bool
+	// wasClean stays true when the clean seal is damaged: its process has stopped all the same.
+	wasClean bool
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
 	// remnants has the runs of each remnant that is stored, by key.
@@ -142,7 +144,7 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 	case sequence > stream.flushedCount:
 		k.failf("P1", "%v sealed the stream of %v at %d, beyond its first free slot %d", writer, owner, sequence, stream.flushedCount)
 	case writer == owner:
-		stream.isSealed, stream.isClean = true, true
+		stream.isSealed, stream.isClean, stream.wasClean = true, true, true
 		k.Coverage[PathCleanSeal]++
 	default:
 		stream.isSealed = true
@@ -204,7 +206,7 @@ func (k *checker) checkDeath(p *Process, previousState clustermap.MemberState) {
 	hasTimedOut := timeout > 0 && previousState == clustermap.Down && k.now-p.downSince >= timeout &&
 		(p.disturbanceCount > 0 || p.lastDisturbedAt > p.downSince)
 	switch {
-	case p.isEnded, k.getStream(p.Incarnation).isClean, !isReferenced:
+	case p.isEnded, k.getStream(p.Incarnation).wasClean, !isReferenced:
 	case p.isDeclared, hasTimedOut:
 		k.Coverage[PathFalseDeath]++
 		k.Coverage.countIf(PathTimedOutDeath, !p.isDeclared)
