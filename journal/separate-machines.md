@@ -68,3 +68,66 @@ At the Zipf spike one generator of 20, presumably that of the hottest account, h
 - Before backfill preferred the shards that a node is to own, a start took 6.5 to 29 s, though with longer logs.
 - GETs rose from 9 to 241 a second while the consumers ran. I did not establish whether those were theirs, or the audits of manifests.
 - The quiet run before the growth had a stall of 1.4 s. I was deleting the earlier runs' objects from the stand-in's disks at that time, which may be the cause.
+
+## A second series on 60 machines
+
+`c65dea1`, with TLS and 16 generators. The policies and the growth used new clusters, and the rest the cluster of the [promise check](promise-check.md)'s run G, with default flags.
+Runs lasted only 5 to 12 s, or 48 s for the restarts and 22 s for the growth. `netfloor` forwards each write to two followers, awaits one, and has no TLS. No run gave a wrong answer.
+
+| Writes/s | In-sync p99, ms | Quorum | `netfloor` | Medians against quorum (aim 1.1); `netfloor` (aim 1.15) |
+|---|---|---|---|---|
+| 60,000 | 17.3, 15.8, 15.8 | 108, 14.0, 12.9 | 16.8, 12.4, 15.1 | 1.13; 1.05 |
+| 180,000 | 23.5, 23.5, 21.4 | 23.1, 18.5, 19.6 | 17.5, 18.7, 16.4 | 1.20; 1.34 |
+
+Hedges added 3.0%. Short runs understate the tail: in 400 s at 188,000 writes/s on the older cluster, the p99 of each 20 s was 24 to 42 ms, and once 406 ms, and the client refused 2,657 writes.
+
+| At 180,000 writes/s | Result | Aim |
+|---|---|---|
+| Two reads each, 250 B; all but the ten hottest accounts | Write p99 62 and 66 ms, with no failure; 11 ms is the generators' own p99 | Twice `netfloor`'s 18 ms |
+| The same with 1 KiB | 855 ms. Only the hottest were refused, and `top` named the first | The hottest are refused first |
+| HTTP to the owners | 9% of the writes failed, nearly all at the generators' in-flight limit. 328 and 341 µs a write | Twice the Go client's 24 ms and 115 µs |
+| HTTP to any node | A median of 4 s, of which the generators took most | The same |
+| One consumer machine with eight partitions | Delay p99 4.0 s | Keeping up |
+
+At 60,000 writes/s, HTTP to the owners had a p99 of 24 ms at 583 µs. One machine caught up at 290,000 changes/s, against an aim of 300,000.
+
+| At 60,000 writes/s; no request failed | Write p99, ms | Longest write, ms | |
+|---|---|---|---|
+| Quiet | 22.3, 21.4, 21.3 | 135, 106, 100 | |
+| Three consumers of all changes | 21.7, 25.4 | 80, 81 | Delay p99 1.6 to 1.8 s; 22 GETs and 72 write-class requests a second |
+| Three restarts and a fourth stop, beside an audit | 20.7 | 242 | 6.6 to 8.9 s to `/readyz`; no shard under-replicated in 121 samples |
+| A drain | 21.5 | 85 | 6 s; none in 31 |
+| Growth from 48 nodes | 16.2, from 14.6 | 71 | None in 87 |
+
+### Ten storms
+
+Every 20 s, five random nodes were cut off for 9 s, at 188,000 writes/s. Ten ran instead of twenty. 229 shards lost their owner and a follower, and no shard waited.
+
+| Storm | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Longest wait without the ten hottest accounts, s | 9.9 | 5.8 | 4.8 | 2.2 | 7.3 | 2.1 | 2.1 | 1.7 | 2.0 | 3.6 |
+
+Three missed the aim of 5 s. The first began 36 s after a power cut's restart, the fifth included the controller, and eight consumers were catching up throughout. In the second, a hottest
+account's outage was 15.2 s. The client refused 117,696 writes in all, of which 161 were to other accounts. I did not isolate the causes.
+
+## An hour on aged data
+
+`3cde870`, default flags and TLS. 20 nodes instead of 60, each with its full share: 667,000 accounts, 68 shards, 92 GETs and 1,000 writes a second. The data began at 94 GB, and the
+promise check's recorders added 7% of writes and one consumer. One generator of six was lost after about 40 minutes, so the later rows may have had only five sixths of the load.
+Percentiles are over all requests of the other five. None failed.
+
+| Phase | Write p99, ms | Read p99, ms | Write-class requests/s | GETs/s |
+|---|---|---|---|---|
+| Minutes 12 to 32 | 24.7 | 26.1 | 27.3 | 160 |
+| Three consumers, on the generators' machines; delay p99 1.5 s | 27.9 | 29.3 | 29.6 | 155 |
+| The spike | 56 | 61 | 30.7 | 340 |
+| The spike on uniform accounts | 185 | 440 | 28.8 | 336 |
+| Five of the 20 die; each 10 s | 1,802, 598, 155, 30 | 5,800, 3,572, 264, 31 | 26 to 39 | up to 1,679 |
+| A rolling restart of all, in 5 minutes | 54 | 89 | 37.9 | 194 |
+| A drain | 22.8 | 24.3 | 35.2 | 275 |
+| The whole hour | 47 | 59 | 30.0 | 179 |
+
+The read p99 is 1.26 times the write p99, against an aim of 2. Three times the steady rate is 82 write-class requests a second. A consumer of 16 partitions caught up at 759,000 changes/s.
+
+**The rolling restart missed its aims here**, unlike the short one on little data: its p99 was 2.2 times the quiet one, its longest write took 856 ms, and 13 of 20 nodes took 11 to 15 s to `/readyz`.
+Each restart made the cluster download about 1.5 GB.
