@@ -130,4 +130,5 @@ Percentiles are over all requests of the other five. None failed.
 The read p99 is 1.26 times the write p99, against an aim of 2. Three times the steady rate is 82 write-class requests a second. A consumer of 16 partitions caught up at 759,000 changes/s.
 
 **The rolling restart missed its aims here**, unlike the short one on little data: its p99 was 2.2 times the quiet one, its longest write took 856 ms, and 13 of 20 nodes took 11 to 15 s to `/readyz`.
-Each restart made the cluster download about 1.5 GB.
+Each restart made the cluster download about 1.5 GB. One sample of status showed 8 shards under-replicated.
+After the final power cut, with empty disks, the last 7 shards served between 30 and 32 s after the start.
