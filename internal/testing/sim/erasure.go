@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -133,12 +134,15 @@ func (w *workload) listLastDeletions() (deletions []*logEntry) {
 }
 
 // isOrphan reports whether a PUT that applies now creates an object that only a later listing finds, which
-// the guarantees exempt: a table of a replaced owner, a segment of a sealed stream, or an object whose
-// sender has stopped waiting.
+// the guarantees exempt: a table of a replaced owner, a segment of a sealed stream, a remnant from a
+// process that is not up, or an object whose sender has stopped waiting.
 func (k *checker) isOrphan(request *BucketRequest) bool {
 	isLate := request.hasReply || request.Process.isEnded
 	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot {
 		return k.getStream(id).isSealed || isLate && sequence < k.getStream(id).deletedCount
+	}
+	if _, _, isRemnant := logstream.ParseRemnantKey(request.Key); isRemnant && k.current.GetState(request.Process.Incarnation) != clustermap.Up {
+		return true
 	}
 	if !strings.Contains(request.Key, "/tables/") {
 		return isLate || k.getStream(request.Process.Incarnation).isSealed
