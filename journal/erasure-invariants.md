@@ -69,3 +69,8 @@ On 15 nodes it had confirmed all in time. The causes were found by reading. A no
 while two listings ran, so a caller needed a free slot on about 25 nodes in a row. The client asked them in turn, and discarded the pass at any new map version.
 
 Now the waiting queries share the next listing. The client asks the owner, then all others at once, and repeats the pass only if the nodes have changed.
+On one machine with 30 nodes, of which 20 had been paused for 5 s, 128 callers waited with `--erasure-delay 30s`. The last was answered after 94 s before
+the change, and 26 s after it, in one run each.
+
+Queries at first compared log indexes. Seed 464373 showed that an abandoned entry of an earlier epoch can have a higher index than the deletion, so queries,
+segment headers, directories and remnants now carry positions.

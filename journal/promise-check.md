@@ -4,7 +4,7 @@ I am a model, and wrote none of the product. I listed the promises of the brief 
 machines with `internal/testing/promisecheck`.
 
 **Runs D to G found no violation of P1 to P4, of P5 as the guarantees limit it, or of the change stream. Erasure, rollbacks and the restore had
-[findings](#findings).** None of those four ran on the final code.
+[findings](#findings).** [Run H](#run-h), after the last fix, found no violation.
 
 | Run | Commit | Nodes | Schedule | Recorded writes | Violations |
 |---|---|---|---|---|---|
@@ -12,6 +12,7 @@ machines with `internal/testing/promisecheck`.
 | E | `8b64d98` | 15 of 1 GiB, on two feeds | Faults | 1,106,757 | None |
 | F | `3cde870` | 20 | The hour | 3,700,695 | None. `/readyz` passed 31.5 s after the cold start |
 | G | `489150d` | 60 | Faults | 4,639,256 | No erasure of 128 was confirmed in time; the restored cluster did not become ready |
+| H | `c68a2fc` | 15 | Faults | 1,132,637 | None |
 
 ## Method
 
@@ -102,6 +103,19 @@ Over the first eight rows, the longest outage that the open-loop load saw was 5.
 
 One of F's six load machines was lost after about 40 minutes, with its recording, so F's verdict covers 1,136 of 1,364 shards. G was audited four minutes late, after a
 clean restart on `c65dea1`, because I had put the audit of the restore first.
+
+## Run H
+
+Another model, which wrote parts of the product, ran the checker and the fault schedule unchanged, and wrote this section. The nodes had the default memory limit.
+The partitions were smaller than D's: one node could not send to six, and five of 15 were cut off.
+
+- The checker found no violation in 1,132,637 writes, 1,230,715 reads and 1,151,587 changes. Porcupine passed.
+- The longest outage outside an exemption was 9.1 s, counted from the end of `--declare-dead-after`. The minority's was 8.3 s, and the storm's 7.4 s.
+- 722 writes were lost under reports, all where a whole replica set or the whole cluster was killed.
+- All 48 erasures were confirmed within 169 s of 180, and the search found only the control accounts' markers.
+- The restored cluster was ready after 50 s, and passed its audit. The two cold starts took at most 20.3 s.
+
+E had passed with 15 nodes before findings 3 and 4 were fixed, so H does not confirm those fixes. The first has a [comparison on one machine](erasure-invariants.md#confirmation-on-60-nodes).
 
 ## Runs A to C
 
