@@ -135,13 +135,14 @@ func (w *workload) listLastDeletions() (deletions []*logEntry) {
 
 // isOrphan reports whether a PUT that applies now creates an object that only a later listing finds, which
 // the guarantees exempt: a table of a replaced owner, a segment of a sealed stream, a remnant from a
-// process that is not up, or an object whose sender has stopped waiting.
+// controller that is not up, or an object whose sender has stopped waiting.
 func (k *checker) isOrphan(request *BucketRequest) bool {
 	isLate := request.hasReply || request.Process.isEnded
 	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot {
 		return k.getStream(id).isSealed || isLate && sequence < k.getStream(id).deletedCount
 	}
-	if _, _, isRemnant := logstream.ParseRemnantKey(request.Key); isRemnant && k.current.GetState(request.Process.Incarnation) != clustermap.Up {
+	if id, _, isRemnant := logstream.ParseRemnantKey(request.Key); isRemnant && id != request.Process.Incarnation &&
+		k.current.GetState(request.Process.Incarnation) != clustermap.Up {
 		return true
 	}
 	if !strings.Contains(request.Key, "/tables/") {
