@@ -134,3 +134,29 @@ pass waited for its end, and the followers' streams were read before the manifes
 
 The late writes were on two paused replicas and on witnesses, which do not flush, so they reach the bucket only after the recovery. The guarantees allow that, but the checker does not, and we
 left it strict. Not built: the new owner could flush the witnesses' entries as soon as they continue its own log, before it reads the gap. That changes rule 12, and so needs the model first.
+
+## A million seeds with these checks
+
+Seeds 1 to 1,000,000 ran once, at 82 ms of CPU each, on successive commits as fixes landed. Nine failed, and **630461 still does**.
+
+| Seeds | Product code of |
+|---|---|
+| 1 to 378,500 | `c65dea1` |
+| 378,501 to 438,800 | `345552e` |
+| 438,801 to 651,900 | `a2259a4` |
+| 651,901 to 660,700 | `0c0220d` |
+| 660,701 to 1,000,000, then 1 to 185,400 again | `ec2b8f9` |
+
+| Seed | Cause | State |
+|---|---|---|
+| 630461 | A node died silently with a hung PUT and a stored segment after it. While it is only down, no trim passes the gap, so that segment outlives the erasure's deadline | Open. A deletion beyond the gap of an unsealed stream needs its own argument for P1 |
+| 598802 | A full witness refused the start of the next epoch, which broke P5 | Fixed |
+| 464373 | Erasure queries compared indexes, and overlooked an unacknowledged write on an abandoned branch of the log | Fixed by comparing positions |
+| 140863 | The bucket was emptied while a process was joining, and its successor created a new cluster | The phase waits until all have joined |
+| 201873 | The check's deadline left out the controller's 4 s between trims, and was missed by 0.17 s | It counts them |
+| 458965 | The check of the change stream counted a deletion that was lost under a report | Corrected |
+| 588467 | The simulated repair undid a manifest swap that its owner had built on | The swap is checked like any other |
+| 757043 | Damage to a clean seal made the check take a stopping process for a running one | Corrected |
+| 987624 | A paused former controller stored a remnant in a collected stream | Exempt, like other late objects |
+
+A model that did not write them reviewed the six changes to checks.
