@@ -13,7 +13,8 @@
 //	shard   = durable_epoch varint, list<config>
 //	config  = epoch varint, is_active bool, owner varint, 2 x follower varint, 3 x witness varint,
 //	          3 x learner varint*, next_owner varint*
-//	loss    = shard varint, epoch varint, last_recovered position, unix_time_ms i64, is_acknowledged bool*
+//	loss    = shard varint, epoch varint, last_recovered position, unix_time_ms i64, is_acknowledged bool*,
+//	          follows_dropped bool*
 //	target  = list<node>; unless that is empty, shard count x (copyset varint, owner varint)
 //	node    = node_id bytes, rack bytes, feed bytes, 3 x (replica varint, witness varint)
 //

@@ -64,7 +64,7 @@ func appendLossReports(dst []byte, reports []LossReport) []byte {
 	for _, report := range reports {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(report.Shard)), uint64(report.Epoch))
 		dst = codec.AppendUint64(record.AppendPosition(dst, report.LastPosition), uint64(report.TimeMs))
-		dst = codec.AppendBool(dst, report.IsAcknowledged)
+		dst = codec.AppendBool(codec.AppendBool(dst, report.IsAcknowledged), report.FollowsDropped)
 	}
 	return dst
 }
@@ -164,7 +164,8 @@ func readLossReports(d *decoder) (reports []LossReport) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		reports = append(reports, LossReport{
 			Shard: record.ShardID(d.ReadUvarint()), Epoch: record.Epoch(d.ReadUvarint()),
-			LastPosition: record.ReadPosition(&d.Decoder), TimeMs: int64(d.ReadUint64()), IsAcknowledged: d.version > 1 && d.ReadBool(),
+			LastPosition: record.ReadPosition(&d.Decoder), TimeMs: int64(d.ReadUint64()),
+			IsAcknowledged: d.version > 1 && d.ReadBool(), FollowsDropped: d.version > 1 && d.ReadBool(),
 		})
 	}
 	return reports

@@ -38,7 +38,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		}
 		m.Shards = append(m.Shards, shard)
 		if random.IntN(4) == 0 {
-			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64(), flip()})
+			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64(), flip(), flip()})
 		}
 		if memberCount > 0 {
 			m.Target.Shards = append(m.Target.Shards, Assignment{random.IntN(memberCount), random.IntN(memberCount)})

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -174,6 +175,8 @@ type LossReport struct {
 	TimeMs       int64
 	// IsAcknowledged is set once an operator has dealt with the report.
 	IsAcknowledged bool
+	// FollowsDropped is set once the shard's previous report is no longer in the map.
+	FollowsDropped bool
 }
 
 // Map is one version of the cluster map. It is immutable once it has been shared.
@@ -274,6 +277,32 @@ func (m *Map) FindLossReport(shard record.ShardID, epoch record.Epoch) *LossRepo
 		return &m.LossReports[index]
 	}
 	return nil
+}
+
+// TrimLossReports drops the oldest reports beyond maxCount. It keeps the last one of each shard, which a
+// recovery may be waiting for, and whose FollowsDropped is the only evidence of the others.
+func (m *Map) TrimLossReports(maxCount int) {
+	reports := m.LossReports
+	if len(reports) <= maxCount {
+		return
+	}
+	var candidates []int
+	for index := range len(reports) - 1 {
+		if reports[index].Shard == reports[index+1].Shard {
+			candidates = append(candidates, index)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(reports[a].TimeMs, reports[b].TimeMs) })
+	isDropped := make([]bool, len(reports))
+	for _, index := range candidates[:min(len(reports)-maxCount, len(candidates))] {
+		isDropped[index], reports[index+1].FollowsDropped = true, true
+	}
+	m.LossReports = reports[:0]
+	for index, report := range reports {
+		if !isDropped[index] {
+			m.LossReports = append(m.LossReports, report)
+		}
+	}
 }
 
 // CompareLossReports is the order of Map.LossReports: by shard, then epoch.

@@ -11,8 +11,9 @@ import (
 
 // These bound the map's size.
 const (
-	// Beyond maxLossReportsPerShard the oldest report is dropped.
-	maxLossReportsPerShard = 4
+	// The map keeps baseLossReportLimit loss reports, or lossReportsPerShard times its shard count if that is more.
+	baseLossReportLimit = 1 << 15
+	lossReportsPerShard = 4
 	// maxUnmergedCount configurations of a shard keep their followers, whose streams can replace a damaged segment.
 	maxUnmergedCount = 4
 )
@@ -48,6 +49,7 @@ func (u *update) plan() {
 	for _, report := range u.reports {
 		u.acknowledgeLosses(report.AcknowledgedLosses)
 	}
+	u.next.TrimLossReports(max(baseLossReportLimit, lossReportsPerShard*len(u.next.Shards)))
 	// A failover does not wait for a new target.
 	if !slices.Equal(u.targetNodes, u.next.Target.Nodes) && (!u.isUrgent || len(u.next.Target.Nodes) == 0) {
 		u.next.Target, u.hasNewTarget = placement.PlanTarget(u.next.Target, u.targetNodes, u.loads), true
@@ -92,13 +94,8 @@ func (u *update) applyShardReport(report *nodereport.Shard) {
 }
 
 func (u *update) recordLoss(loss clustermap.LossReport) {
-	index, found := slices.BinarySearchFunc(u.next.LossReports, loss, clustermap.CompareLossReports)
-	if found {
-		return
-	}
-	u.next.LossReports, u.hasChanges = slices.Insert(u.next.LossReports, index, loss), true
-	if oldest := index - maxLossReportsPerShard; oldest >= 0 && u.next.LossReports[oldest].Shard == loss.Shard {
-		u.next.LossReports = slices.Delete(u.next.LossReports, oldest, oldest+1)
+	if index, isFound := slices.BinarySearchFunc(u.next.LossReports, loss, clustermap.CompareLossReports); !isFound {
+		u.next.LossReports, u.hasChanges = slices.Insert(u.next.LossReports, index, loss), true
 	}
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -87,14 +88,42 @@ func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 	}
 }
 
-func TestLossReportsKeepNewestOfEachShard(t *testing.T) {
-	u := &update{next: &clustermap.Map{}}
-	for epoch := range record.Epoch(10) {
-		for _, shard := range []record.ShardID{1, 0, 1} {
-			u.recordLoss(clustermap.LossReport{Shard: shard, Epoch: epoch})
-		}
+// planLosses returns the successor of m in which each of the first shardCount shards reports a loss.
+func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
+	u := &update{next: m.Clone(), reports: nodereport.Set{{Report: new(nodereport.Report), Sender: 1}}}
+	for shard := range record.ShardID(shardCount) {
+		u.beginEpoch(&u.next.Shards[shard], clustermap.Config{Replicas: processes{1, 2, 3}})
+		epoch := u.next.Shards[shard].Current().Epoch
+		u.reports[0].Shards = append(u.reports[0].Shards, nodereport.Shard{Shard: shard, Epoch: epoch, CanStart: true, LossAfter: new(record.Position)})
+		u.timeMs = int64(epoch)
 	}
-	if len(u.next.LossReports) != 2*maxLossReportsPerShard || !u.next.HasLossReport(0, 9) || !u.next.HasLossReport(1, 9) {
-		t.Errorf("got %v, expected the newest %d of each shard", u.next.LossReports, maxLossReportsPerShard)
+	u.plan()
+	return u.next
+}
+
+func TestRepeatedLossesOfOneShardAreAllKept(t *testing.T) {
+	const lossCount = 100
+	m := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
+	for range lossCount {
+		m = planLosses(m, 1)
+	}
+	if len(m.LossReports) != lossCount {
+		t.Errorf("the map has %d loss reports, expected %d", len(m.LossReports), lossCount)
+	}
+}
+
+func TestDroppedLossReportIsOldestAndMarksItsSuccessor(t *testing.T) {
+	const shardCount = 4096
+	m := planLosses(&clustermap.Map{Shards: slices.Repeat([]clustermap.Shard{newShard(processes{1, 2, 3})}, shardCount+1)}, shardCount+1)
+	for range baseLossReportLimit / shardCount {
+		m = planLosses(m, shardCount)
+	}
+	if len(m.LossReports) != baseLossReportLimit || m.HasLossReport(1, 2) || !m.HasLossReport(shardCount, 2) {
+		t.Fatalf("the map has %d loss reports, expected %d, and epoch 2 only for the shard without a later one", len(m.LossReports), baseLossReportLimit)
+	}
+	for _, report := range m.LossReports {
+		if expected := report.Epoch > 2 && !m.HasLossReport(report.Shard, report.Epoch-1); report.FollowsDropped != expected {
+			t.Fatalf("got %+v, expected FollowsDropped %t", report, expected)
+		}
 	}
 }

@@ -145,6 +145,35 @@ func TestLossOfConsumedEntriesRewindsTheCursor(t *testing.T) {
 	}
 }
 
+func TestDroppedLossReportExpiresOnlyCursorsThatMayNeedIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		sinceUs   int64
+		position  change.Position
+		isExpired bool
+	}{
+		"position before the dropped report": {1, change.Position{NextIndex: 4}, true},
+		"position after its successor":       {1, change.Position{NextIndex: 6, LossEpoch: 3}, false},
+		"time before the dropped report":     {1000, change.Position{}, true},
+		"time after its successor":           {6000, change.Position{}, false},
+		"present":                            {0, change.Position{}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.sinceUs)
+			f.cursor.Positions[0], f.shards[0].durableIndex = test.position, 9
+			for offset, index := range []uint64{2, 5, 8} {
+				report := clustermap.LossReport{Epoch: record.Epoch(offset + 2), LastPosition: record.Position{Index: index}, TimeMs: int64(index)}
+				f.current.LossReports = append(f.current.LossReports, report)
+			}
+			f.current.TrimLossReports(2)
+			f.sendRequest(1, 100, 0)
+			section := f.expectReply(time.Second).Sections[0]
+			if isFailed := section.State == change.Failed; isFailed != test.isExpired || isFailed && section.Failure.Code != record.CodeCursorExpired {
+				t.Errorf("the section is %+v, expected cursor_expired: %t", section, test.isExpired)
+			}
+		})
+	}
+}
+
 func TestUnconfirmedShardGivesNothingAndStallsNoOther(t *testing.T) {
 	f := newFixture(t, 1)
 	f.shards = [...]fakeShard{{durableIndex: 1, isCutOff: true}, {durableIndex: 1}}

@@ -91,6 +91,11 @@ func (p *poll) readShard(source Source, position change.Position, losses []clust
 			section.End.OpeningEpoch, section.End.NextIndex = committed.Epoch, committed.Index+1
 		}
 		return section
+	case slices.ContainsFunc(losses, func(loss clustermap.LossReport) bool { return loss.FollowsDropped }):
+		// Only the dropped report could tell which indexes before position were reused.
+		section.State = change.Failed
+		section.Failure = record.Errorf(record.CodeCursorExpired, "shard %d has had more loss reports since the cursor's position than the cluster retains", position.Shard)
+		return section
 	case position.NextIndex > 0:
 		query.AfterIndex = position.NextIndex - 1
 	default:
