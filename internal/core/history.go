@@ -14,10 +14,13 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each erasureCheckParallelism streams at a time.
 const (
+	// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each erasureCheckParallelism streams at a time.
 	maxErasureCheckCount    = 2
 	erasureCheckParallelism = 4
+	// maxRemnantQueryCount bounds the memory of the queries that wait for a slow listing. It is high, because a
+	// caller needs the answers of all nodes in one round.
+	maxRemnantQueryCount = 4096
 )
 
 var errErasurePending = errors.New("a stream may hold entries of the deleted account")
@@ -27,7 +30,7 @@ type history struct {
 	*changefeed.Feed
 	erasureCheckCount int
 	// remnantQueries wait for a listing of this process's remnants. One is running unless there are none.
-	remnantQueries []remnantQuery
+	remnantQueries []erasureQuery
 	// wasDown says that the controller may have stored remnants in this process's stream.
 	wasDown bool
 	// membersVersion is the version of the map since which its members are known to be unchanged.
@@ -36,10 +39,22 @@ type history struct {
 	admissionVersion uint64
 }
 
-type remnantQuery struct {
+// erasureQuery asks whether the entries of shard through deletion have left the bucket.
+type erasureQuery struct {
+	call     replica.Call
 	shard    record.ShardID
 	deletion record.Position
-	reply    func(record.ErasureState)
+	isOwner  bool
+}
+
+func (q *erasureQuery) reply(isErased bool) {
+	state := record.ErasurePending
+	if isErased && q.isOwner {
+		state = record.ErasedByOwner
+	} else if isErased {
+		state = record.ErasedFromStream
+	}
+	q.call.Client.Commit(wire.AppendReply(q.call.Client.Buffer(), q.call.ID, []byte{byte(state)}))
 }
 
 func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
@@ -86,45 +101,48 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.ConvertError(err)))
 		return
 	}
-	reply := func(state record.ErasureState) {
-		call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, []byte{byte(state)}))
-	}
 	shard, deletion := record.SelectShard(record.HashAccount(query.Account), len(c.current.Shards)), query.Deletion
 	erasedIndex, isOwner := c.host.GetErasedIndex(shard)
 	// The owner vouches for the members that are not up, so the client must be asking exactly the others.
 	isOwner = isOwner && c.history.membersVersion <= query.MapVersion && query.MapVersion <= c.current.Version
+	pending := erasureQuery{call, shard, deletion, isOwner}
 	switch {
 	case c.current.GetState(c.self) != clustermap.Up || query.MapVersion < c.history.admissionVersion:
 		// The client's routes mean an earlier process at this address, whose stream this one does not know.
 		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "this process is not up in map version %d", query.MapVersion)))
 	case c.stream.HoldsEntries(shard, deletion):
-		reply(record.ErasurePending)
-	case !isOwner && !c.history.wasDown:
-		reply(record.ErasedFromStream)
+		pending.reply(false)
 	case !isOwner:
-		if c.history.remnantQueries = append(c.history.remnantQueries, remnantQuery{shard, deletion, reply}); len(c.history.remnantQueries) == 1 {
-			c.answerRemnantQueries()
-		}
+		c.checkOwnRemnants(pending)
 	case erasedIndex < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
-		reply(record.ErasurePending)
+		pending.reply(false)
 	default:
-		c.checkStoredStreams(shard, deletion, reply)
+		c.checkAbsentStreams(pending)
 	}
 }
 
-// answerRemnantQueries shares one listing among the queries that arrived before it began. It refuses
-// none, because a caller needs the answers of all nodes in one round.
+// checkOwnRemnants is the last check of every query. It finds the remnants that the stream's writer does not know.
+func (c *Core) checkOwnRemnants(query erasureQuery) {
+	switch h := &c.history; {
+	case !h.wasDown:
+		query.reply(true)
+	case len(h.remnantQueries) == maxRemnantQueryCount:
+		query.reply(false)
+	default:
+		if h.remnantQueries = append(h.remnantQueries, query); len(h.remnantQueries) == 1 {
+			c.answerRemnantQueries()
+		}
+	}
+}
+
+// answerRemnantQueries shares one listing among the queries that arrived before it began.
 func (c *Core) answerRemnantQueries() {
 	stream, queryCount := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}, len(c.history.remnantQueries)
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		listing, err := stream.ListRemnants(ctx)
 		return func() {
 			for _, query := range c.history.remnantQueries[:queryCount] {
-				if err != nil || listing.HoldsEntries(query.shard, query.deletion) {
-					query.reply(record.ErasurePending)
-				} else {
-					query.reply(record.ErasedFromStream)
-				}
+				query.reply(err == nil && !listing.HoldsEntries(query.shard, query.deletion))
 			}
 			if c.history.remnantQueries = slices.Delete(c.history.remnantQueries, 0, queryCount); len(c.history.remnantQueries) > 0 {
 				c.answerRemnantQueries()
@@ -133,35 +151,27 @@ func (c *Core) answerRemnantQueries() {
 	})
 }
 
-// checkStoredStreams is the owner's check of the streams that no running process knows completely: this
-// one's if it was down, and those of the processes that a client cannot ask.
-func (c *Core) checkStoredStreams(shard record.ShardID, deletion record.Position, reply func(record.ErasureState)) {
+// checkAbsentStreams is the owner's check of the streams of the processes that a client cannot ask.
+func (c *Core) checkAbsentStreams(query erasureQuery) {
 	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
-		if member.Incarnation == c.self {
-			return !c.history.wasDown
-		}
 		return member.State == clustermap.Up || member.IsCollected
 	})
 	client := c.bucket.WithMaxAttempts(1)
 	c.history.erasureCheckCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		state := record.ErasedByOwner
-		if client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
+		err := client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
 			stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
-			check := stream.MayHoldEntries
-			if stream.ID == c.self {
-				check = stream.MayHoldRemnant
-			}
-			if mayHold, err := check(ctx, shard, deletion); !mayHold {
+			if mayHold, err := stream.MayHoldEntries(ctx, query.shard, query.deletion); !mayHold {
 				return err
 			}
 			return errErasurePending
-		}) != nil {
-			state = record.ErasurePending
-		}
+		})
 		return func() {
-			c.history.erasureCheckCount--
-			reply(state)
+			if c.history.erasureCheckCount--; err != nil {
+				query.reply(false)
+			} else {
+				c.checkOwnRemnants(query)
+			}
 		}
 	})
 }

@@ -7,29 +7,62 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
-	const queryCount = 50
-	f := newFixture(t)
-	f.core.history.wasDown = true
-	query := record.Query{Kind: record.QueryErasure, Account: findAccount(followedShard), Deletion: record.Position{Epoch: 1, Index: 1}, MapVersion: f.core.GetMap().Version}
+// sendErasureQueries asks about a deletion that precedes every entry of shard.
+func (f *fixture) sendErasureQueries(shard record.ShardID, queryCount int) {
+	f.Helper()
+	query := record.Query{Kind: record.QueryErasure, Account: findAccount(shard), Deletion: record.Position{Epoch: 1}, MapVersion: f.core.GetMap().Version}
 	for range queryCount {
 		if err := f.sendRequest(wire.FrameQuery, record.AppendQuery(nil, &query)); err != nil {
-			t.Fatal(err)
+			f.Fatal(err)
 		}
 	}
-	for _, expectedCount := range []int{1, queryCount - 1} {
-		if count := f.executor.CountTasks(); count != 1 {
-			t.Fatalf("%d listings are running, expected 1", count)
-		}
-		f.executor.RunTask(0)
-		frames := f.client.TakeFrames()
-		if len(frames) != expectedCount {
-			t.Fatalf("a listing answered %d queries, expected %d", len(frames), expectedCount)
-		}
-		for _, frame := range frames {
-			if state := record.ErasureState(frame.Payload[len(frame.Payload)-1]); state != record.ErasedFromStream {
-				t.Fatalf("the state is %d, expected ErasedFromStream", state)
-			}
+}
+
+func (f *fixture) expectErasureReplies(expectedCount int, expectedState record.ErasureState) {
+	f.Helper()
+	frames := f.client.TakeFrames()
+	if len(frames) != expectedCount {
+		f.Fatalf("%d queries were answered, expected %d", len(frames), expectedCount)
+	}
+	for _, frame := range frames {
+		if state := record.ErasureState(frame.Payload[len(frame.Payload)-1]); state != expectedState {
+			f.Fatalf("the state is %d, expected %d", state, expectedState)
 		}
 	}
+}
+
+func (f *fixture) runOnlyTask() {
+	f.Helper()
+	if count := f.executor.CountTasks(); count != 1 {
+		f.Fatalf("%d tasks are running, expected 1", count)
+	}
+	f.executor.RunTask(0)
+}
+
+func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
+	const excessCount = 5
+	f := newFixture(t)
+	f.core.history.wasDown = true
+	f.sendErasureQueries(followedShard, maxRemnantQueryCount+excessCount)
+	f.expectErasureReplies(excessCount, record.ErasurePending)
+	for _, expectedCount := range []int{1, maxRemnantQueryCount - 1} {
+		f.runOnlyTask()
+		f.expectErasureReplies(expectedCount, record.ErasedFromStream)
+	}
+}
+
+func TestOwnerSharesListingOfRemnants(t *testing.T) {
+	const queryCount = 10
+	f := newFixture(t)
+	f.core.history.wasDown = true
+	f.sendErasureQueries(followedShard, 1)
+	for range queryCount {
+		f.sendErasureQueries(ownedShard, 1)
+		// Task 0 is the listing, and task 1 the check of absent members.
+		f.executor.RunTask(1)
+	}
+	f.runOnlyTask()
+	f.expectErasureReplies(1, record.ErasedFromStream)
+	f.runOnlyTask()
+	f.expectErasureReplies(queryCount, record.ErasedByOwner)
 }

@@ -21,12 +21,6 @@ func (s Stream) ListRemnants(ctx context.Context) (RemnantListing, error) {
 	return RemnantListing{listRemnants(objects)}, err
 }
 
-// MayHoldRemnant is MayHoldEntries for the remnants alone.
-func (s Stream) MayHoldRemnant(ctx context.Context, shard record.ShardID, limit record.Position) (bool, error) {
-	listing, err := s.ListRemnants(ctx)
-	return err != nil || listing.HoldsEntries(shard, limit), err
-}
-
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.
 func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit record.Position) (bool, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
