@@ -1,7 +1,9 @@
 package logstream
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -82,10 +84,22 @@ func (s Stream) openAndExpire(ctx context.Context, bound *lowerBound, unexpired 
 	return s.expireSegments(ctx, &found, found.indexDirectories(), bound, min(unexpired, found.end), expiry)
 }
 
-// expireSegments raises bound to unexpired. It reads the manifest of each shard that is in the way or
+// expireSegments raises bound to unexpired, or to the first segment with a damaged run that no checkpoint
+// covers, and then returns that damage. Such a segment stays, so that putting it back repairs its shard.
+func (s Stream) expireSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
+	err := s.replaceSegments(ctx, found, directories, bound, unexpired, expiry)
+	if damage, isDamaged := errors.AsType[*record.Error](err); isDamaged {
+		if _, sequence, isSlot := ParseSlotKey(damage.ObjectKey); isSlot && sequence < unexpired {
+			return cmp.Or(s.expireSegments(ctx, found, directories, bound, sequence, expiry), err)
+		}
+	}
+	return err
+}
+
+// replaceSegments raises bound to unexpired. It reads the manifest of each shard that is in the way or
 // has a remnant, since the caller may have missed a checkpoint, and copies the runs after that. After
 // an error, bound is unchanged.
-func (s Stream) expireSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
+func (s Stream) replaceSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
 	next, request := lowerBound{sequence: unexpired}, newBackgroundRequest()
 	next.merge(lowerBound{floors: found.bound.floors, remnants: found.bound.remnants})
 	next.merge(*bound)

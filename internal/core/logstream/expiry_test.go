@@ -129,6 +129,28 @@ func TestSegmentWithDamagedRunDoesNotExpire(t *testing.T) {
 	f.expectSlots(0, 1)
 }
 
+func TestDamagedRunKeepsNeitherEarlierSegmentsNorRemnantsOfOtherShards(t *testing.T) {
+	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 2)
+	f.flushAllShards(2)
+	flipLastBit := func(data []byte) []byte { data[len(data)-1] ^= 1; return data }
+	f.damage(key, flipLastBit)
+	f.executor.Time += time.Hour
+	_, err := f.collect(f.getExpiry())
+	f.expectCorruption(err, key)
+	f.expectSlots(2, 3)
+
+	f.released[0], f.released[1] = f.flushed[0], f.flushed[1]
+	_, err = f.collect(f.getExpiry())
+	if f.expectCorruption(err, key); len(f.listRemnantKeys()) != 1 {
+		t.Errorf("the remnants are %v, expected only that of shard 2", f.listRemnantKeys())
+	}
+
+	f.damage(key, flipLastBit)
+	f.trimAsController(time.Second)
+	f.expectSlots()
+	f.expectIndexes(f.mustRead(false), 2, 1, 2, 3, 4)
+}
+
 // The floor of an abandoned branch has a higher index than the entries that replace it.
 func TestExpiryWithoutManifestKeepsRunsAfterFloor(t *testing.T) {
 	f := newExpiringFixture(t)
