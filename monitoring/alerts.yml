@@ -101,6 +101,15 @@ groups:
           summary: "A background job keeps failing."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardjobfailing
 
+      - alert: QshardErasureOverdue
+        expr: max by (job) (qshard_cluster_problem{kind="erasure_overdue"})
+        for: 2m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Deleted accounts are still stored after --erasure-delay."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharderasureoverdue
+
       - alert: QshardWritesRefused
         expr: max by (job, severity) (qshard_cluster_problem{kind="writes_refused"})
         for: 30s

@@ -17,6 +17,7 @@ tests:
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_down", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="links_broken", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="job_failing", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="erasure_overdue", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="writes_refused", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="requests_failing", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_stopped", severity="warning"}', values: 1x31 stale }
@@ -115,6 +116,14 @@ tests:
               summary: "A background job keeps failing."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardjobfailing
       - { alertname: QshardJobFailing, eval_time: 1m45s, exp_alerts: [] }
+      - alertname: QshardErasureOverdue
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Deleted accounts are still stored after --erasure-delay."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharderasureoverdue
+      - { alertname: QshardErasureOverdue, eval_time: 1m45s, exp_alerts: [] }
       - alertname: QshardWritesRefused
         eval_time: 31m
         exp_alerts:

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,10 +21,21 @@ type erasureState struct {
 	// The deletions through dueIndex need a checkpoint, and those through coveredIndex have had it.
 	dueIndex, coveredIndex uint64
 	isRunning              bool
+	// retryAt follows a failure on a damaged table. Merges run until then.
+	retryAt time.Duration
 	// The manifest at rewrittenAt had no deletion through rewrittenIndex left to erase. That becomes
 	// erasedIndex once the garbage of that time is deleted.
 	rewrittenIndex, erasedIndex uint64
 	rewrittenAt                 time.Duration
+	// unerased is in log order. With hasInherited it includes the deletions in the tables of earlier owners.
+	unerased     []deletionBatch
+	hasInherited bool
+}
+
+// deletionBatch is deletions that share a rewrite. The first was committed at timeUs or earlier.
+type deletionBatch struct {
+	lastIndex uint64
+	timeUs    int64
 }
 
 // requireErasure records the deletion that was just applied, whose ID has the timestamp requestTimeMs.
@@ -31,6 +44,10 @@ func (s *Shard) requireErasure(requestTimeMs int64) {
 	if state.waitingIndex == 0 {
 		state.dueAt = e.executor.Now() + e.config.getErasurePhase()
 	}
+	if state.waitingIndex == 0 || len(state.unerased) == 0 {
+		state.unerased = append(state.unerased, deletionBatch{timeUs: s.timeUs})
+	}
+	state.unerased[len(state.unerased)-1].lastIndex = s.applied.Index
 	if requestTimeMs < e.requests.HorizonMs() {
 		// The entry is replayed after a takeover, and may have waited for long already.
 		state.dueAt = 0
@@ -41,6 +58,7 @@ func (s *Shard) requireErasure(requestTimeMs int64) {
 // maybeErase advances an erasure, and reports whether one is running or waits for merges to end.
 func (s *Shard) maybeErase(now time.Duration) bool {
 	e, state := s.engine, &s.compactions.erasure
+	s.updateUnerased()
 	if state.waitingIndex != 0 && (now >= state.dueAt || s.isQuiet(now)) {
 		state.dueIndex, state.waitingIndex = state.waitingIndex, 0
 		s.RequestCheckpoint(state.dueIndex)
@@ -61,7 +79,46 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 }
 
 func (s *Shard) isErasureDue() bool {
-	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < max(s.compactions.erasure.coveredIndex, s.base.Position.Index)
+	state := &s.compactions.erasure
+	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < max(state.coveredIndex, s.base.Position.Index) && s.engine.executor.Now() >= state.retryAt
+}
+
+// updateUnerased brings erasureState.unerased up to date with the manifest.
+func (s *Shard) updateUnerased() {
+	state, m := &s.compactions.erasure, s.manifest
+	if !state.hasInherited && s.totals.HasUnerasedDeletion {
+		state.unerased = slices.Insert(state.unerased, 0, findOldestUnerased(m))
+	}
+	state.hasInherited = true
+	state.unerased = slices.DeleteFunc(state.unerased, func(batch deletionBatch) bool { return batch.lastIndex <= m.ErasedIndex })
+}
+
+// findOldestUnerased dates the oldest deletions in the tables of m by the end of their checkpoint.
+func findOldestUnerased(m *manifest.Manifest) deletionBatch {
+	oldest := deletionBatch{m.Checkpoint.Position.Index, m.Checkpoint.TimeUs}
+	for info := range m.AllTables() {
+		if info.MaxDeletionIndex > m.ErasedIndex {
+			oldest.lastIndex = min(oldest.lastIndex, info.MaxDeletionIndex)
+		}
+	}
+	if number := m.History.FindIndex(oldest.lastIndex - 1); number < len(m.History.Intervals) {
+		oldest.timeUs = m.History.Intervals[number].EndTimeUs
+	}
+	return oldest
+}
+
+// checkErasureDeadline returns an error if the manifest still has an account that was deleted over ErasureDelay ago.
+func (s *Shard) checkErasureDeadline() error {
+	e, unerased := s.engine, s.compactions.erasure.unerased
+	if len(unerased) == 0 {
+		return nil
+	}
+	// Format version 1 has no commit times.
+	age := time.Duration(e.getTimeUs()-cmp.Or(unerased[0].timeUs, s.history.openTimeUs)) * time.Microsecond
+	if age <= e.config.ErasureDelay {
+		return nil
+	}
+	return fmt.Errorf("shard %d still has an account that was deleted %v ago, and the erasure delay is %v", s.id, age.Round(time.Second), e.config.ErasureDelay)
 }
 
 // noteErased ends what else keeps replaced tables in the bucket: exports, and orphans of earlier owners.
@@ -102,6 +159,8 @@ func (s *Shard) startErasure() {
 		if state.isRunning = false; err == nil {
 			e.stats.ErasureCount++
 			s.noteErased(e.executor.Now())
+		} else if isCorruption(err) {
+			state.retryAt, s.compactions.retryAt = s.compactions.retryAt, 0
 		}
 	})
 }

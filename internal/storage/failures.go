@@ -114,7 +114,7 @@ func (s *Shard) CheckWritable() *record.Error {
 // resumeJobs forgets the failures that a repaired object has caused.
 func (s *Shard) resumeJobs() {
 	s.checkpoints.retryAt, s.commits.retryAt, s.compactions.retryAt, s.collection.retryAt = 0, 0, 0, 0
-	s.compactions.needsReview = true
+	s.compactions.erasure.retryAt, s.compactions.needsReview = 0, true
 	maps.DeleteFunc(s.failures.jobErrors, func(_ status.Job, err error) bool { return isCorruption(err) })
 }
 
@@ -244,6 +244,9 @@ func (s *Shard) appendFailures(failures []status.Failure) []status.Failure {
 		if err := s.failures.jobErrors[job]; err != nil {
 			add(job, err, job == status.JobCheckpoint && s.CheckWritable() != nil)
 		}
+	}
+	if err := s.checkErasureDeadline(); err != nil {
+		add(status.JobErasure, err, false)
 	}
 	return failures
 }

@@ -101,6 +101,7 @@ func TestProblemsAndReadiness(t *testing.T) {
 			func(v *View) { v.addFailure(status.Failure{Job: status.JobCompaction, Object: "shards/0/tables/1-2"}) }, false, "data_corrupt", "shards/0/tables/1-2",
 		},
 		"failing checkpoint": {func(v *View) { v.addFailure(status.Failure{Job: status.JobCheckpoint, Message: "cause"}) }, false, "job_failing", "cause"},
+		"overdue erasure":    {func(v *View) { v.addFailure(status.Failure{Job: status.JobErasure, Message: "shard 7"}) }, true, "erasure_overdue", "shard 7"},
 		"denied delete":      {func(v *View) { v.addFailure(status.Failure{Job: status.JobCollection, Method: "DELETE"}) }, true, "bucket_errors", "DELETE"},
 		"rare failed calls":  {func(v *View) { v.Reports[0].Recent.WriteCount, v.Reports[1].Recent.FailedWriteCount = 99, 1 }, true, "", ""},
 		"failed calls":       {func(v *View) { v.Reports[0].Recent.WriteCount, v.Reports[1].Recent.FailedWriteCount = 98, 2 }, true, "requests_failing", "2 of 100 writes"},

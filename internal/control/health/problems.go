@@ -39,6 +39,7 @@ func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []statu
 	d.checkBucketRequests()
 	d.checkBucketLatency()
 	d.checkJobs()
+	d.checkErasures()
 	d.checkRefusals()
 	d.checkCalls()
 	d.checkController()

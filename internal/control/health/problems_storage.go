@@ -121,7 +121,7 @@ func (d *diagnosis) checkBucketLatency() {
 
 // checkJobs reports the failures that neither an object nor a failing request of the same job explains.
 func (d *diagnosis) checkJobs() {
-	isReported := map[status.Job]bool{}
+	isReported := map[status.Job]bool{status.JobErasure: true}
 	for _, failure := range d.failures {
 		isReported[failure.Job] = isReported[failure.Job] || failure.Method != ""
 	}
@@ -134,6 +134,14 @@ func (d *diagnosis) checkJobs() {
 		rated, message := rateFailures(failures)
 		d.addProblem(status.KindJobFailing, rated, fmt.Sprintf("The %s job keeps failing on %s. Error: %s", first.Job, formatNames(nodes), message),
 			"Remove the cause that the error names. The job is retried by itself, and needs no restart.")
+	}
+}
+
+func (d *diagnosis) checkErasures() {
+	if failures, nodes := d.filterFailures(func(failure *status.Failure) bool { return failure.Job == status.JobErasure }); len(failures) > 0 {
+		d.addProblem(status.KindErasureOverdue, warning,
+			fmt.Sprintf("The erasure of deleted accounts is overdue on %s: %s.", formatNames(nodes), failures[0].Message),
+			"Resolve any problem of the bucket first. Without one, nodes are still rewriting tables: wait, and avoid restarts, which discard that work.")
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	JobCompaction Job = "compaction"
 	JobCollection Job = "collection"
 	JobDiskCache  Job = "disk_cache"
+	// JobErasure fails by missing its deadline. Its attempts count as JobCompaction.
+	JobErasure Job = "erasure"
 )
 
 // NoShard is the Shard of a Failure that concerns a whole node.

@@ -42,6 +42,7 @@ const (
 	KindShardsExposed         Kind = "shards_exposed"
 	KindShardsMisplaced       Kind = "shards_misplaced"
 	KindShardsMoving          Kind = "shards_moving"
+	KindErasureOverdue        Kind = "erasure_overdue"
 	KindLossReported          Kind = "loss_reported"
 )
 
@@ -50,7 +51,7 @@ const (
 var Kinds = []Kind{
 	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow, KindDeclarationNeeded, KindShardsWaiting, KindNoController,
 	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused, KindRequestsFailing, KindNodeStopped,
-	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed, KindShardsMisplaced, KindShardsMoving, KindLossReported,
+	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed, KindShardsMisplaced, KindShardsMoving, KindErasureOverdue, KindLossReported,
 }
 
 // Problem says what is wrong and what an operator can do about it.

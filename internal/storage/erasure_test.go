@@ -1,0 +1,78 @@
+package storage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+const (
+	testErasureDelay = 8 * time.Minute
+	testRetention    = time.Hour
+)
+
+// newBlockedErasure deletes an account of which a damaged table, which only the history names, has a write.
+func newBlockedErasure(t *testing.T) (f *fixture, repairTable func()) {
+	f = newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, HistoryRetention: testRetention})
+	for range 5 {
+		f.fill("alice", 0, 1)
+		f.fill("bob", 0, 1)
+		f.checkpoint()
+	}
+	f.advance(5 * time.Minute)
+	m := f.loadManifest()
+	damaged := m.History.ListTables()[0].ID
+	for _, info := range m.ListCurrentTables() {
+		if info.ID == damaged {
+			t.Fatalf("table %v was not merged", damaged)
+		}
+	}
+	intact := f.getObject(damaged.ObjectKey()).Data
+	f.replaceObject(damaged.ObjectKey(), make([]byte, len(intact)))
+	f.write("alice")
+	f.checkpoint()
+	return f, func() { f.replaceObject(damaged.ObjectKey(), intact) }
+}
+
+func TestOverdueErasureIsListedByEachOwnerUntilItEnds(t *testing.T) {
+	f, repairTable := newBlockedErasure(t)
+	expectOverdue := func(delay time.Duration, expected bool) {
+		t.Helper()
+		if f.advance(delay); f.hasFailure(status.JobErasure, "") != expected {
+			t.Fatalf("the failures are %+v, expected an overdue erasure: %t", f.owner.engine.ListFailures(), expected)
+		}
+	}
+	expectOverdue(testErasureDelay-time.Minute, false)
+	f.fill("bob", 1, 1)
+	f.checkpoint()
+	expectOverdue(time.Minute+time.Second, true)
+	f.takeOver()
+	expectOverdue(time.Second, true)
+	repairTable()
+	f.advance(2 * time.Minute)
+	f.expectNoFailure()
+}
+
+func TestDamagedHistoryStopsNeitherMergesNorExpiry(t *testing.T) {
+	const checkpointCount = 40
+	f, _ := newBlockedErasure(t)
+	f.advance(testErasureDelay)
+	for key := range checkpointCount {
+		f.fill("bob", key, 1)
+		f.checkpoint()
+		f.advance(10 * time.Second)
+	}
+	if runCount := len(f.loadManifest().Runs); runCount > checkpointCount/2 {
+		t.Errorf("the shard has %d runs, expected at most %d", runCount, checkpointCount/2)
+	}
+	_, failure := f.read(newGet("alice", "0000000"))
+	expectCode(t, failure, record.CodeNotFound)
+
+	f.advance(testRetention * 9 / 8)
+	if f.expectNoFailure(); len(f.loadManifest().History.Intervals) > 0 {
+		t.Errorf("the history %+v outlives its retention", f.loadManifest().History)
+	}
+}
