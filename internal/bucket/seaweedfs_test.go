@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	seaweedStartTimeout = 60 * time.Second
+	seaweedStartTimeout = 3 * time.Minute
 	// seaweedPortCount is an HTTP and a gRPC port for each of four services.
 	seaweedPortCount = 8
 )

@@ -57,6 +57,9 @@ func measureOutage(t *testing.T, hasBreaker bool, setFault func(b *modelBucket, 
 }
 
 func TestOutageCausesNoRetryStorm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute under the race detector")
+	}
 	for name, setFault := range map[string]func(*modelBucket, float64){
 		"500":  func(b *modelBucket, ratio float64) { b.errorRatio = ratio },
 		"hang": func(b *modelBucket, ratio float64) { b.hangRatio = ratio },

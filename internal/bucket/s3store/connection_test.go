@@ -76,7 +76,7 @@ func TestRejectedCredentialsAreReloadedFromTheirFile(t *testing.T) {
 			}))
 			defer server.Close()
 			rotateKey("first", "first")
-			store, err := s3store.Open(t.Context(), s3store.Config{URL: "s3://qshard", Endpoint: server.URL})
+			store, err := s3store.Open(t.Context(), s3store.Config{URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Minute})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -97,15 +97,17 @@ func TestRejectedCredentialsAreReloadedFromTheirFile(t *testing.T) {
 func TestFlushAvoidsDeadConnections(t *testing.T) {
 	const connectionCount = 32
 	type connectionKey struct{}
-	var acceptedCount, deadCount atomic.Int64
-	var arrivals, requests sync.WaitGroup
-	arrivals.Add(connectionCount)
+	var acceptedCount, arrivedCount, deadCount, lostCount atomic.Int64
+	allArrived := make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		if w.Header().Set("ETag", `"etag"`); deadCount.Load() == 0 {
-			arrivals.Done()
-			arrivals.Wait()
+			if arrivedCount.Add(1) == connectionCount {
+				close(allArrived)
+			}
+			<-allArrived
 		} else if r.Context().Value(connectionKey{}).(int64) <= deadCount.Load() {
+			lostCount.Add(1)
 			<-r.Context().Done()
 		}
 	}))
@@ -118,16 +120,20 @@ func TestFlushAvoidsDeadConnections(t *testing.T) {
 	caFile := filepath.Join(t.TempDir(), "ca.crt")
 	writeFile(t, caFile, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
 	t.Setenv("AWS_CA_BUNDLE", caFile)
-	store := servertest.OpenStore(t, s3store.Config{URL: "s3://qshard", Endpoint: server.URL})
+	store := servertest.OpenStore(t, s3store.Config{URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Millisecond})
+	client := bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: 3}
 	put := func(priority bucket.Priority) {
-		if _, err := store.Put(bucket.WithPriority(t.Context(), priority), "key", []byte("data"), ""); err != nil {
+		if err := client.Create(bucket.WithPriority(t.Context(), priority), "key", []byte("data")); err != nil {
 			t.Error(err)
 		}
 	}
+	var requests sync.WaitGroup
 	for range connectionCount {
 		requests.Go(func() { put(bucket.PriorityCheckpoint) })
 	}
 	requests.Wait()
 	deadCount.Store(acceptedCount.Load())
-	put(bucket.PriorityFlush)
+	if put(bucket.PriorityFlush); lostCount.Load() > 1 {
+		t.Errorf("the flush used %d dead connections, expected at most 1", lostCount.Load())
+	}
 }

@@ -22,6 +22,8 @@ const (
 
 // latencyTracker holds a lane's recent latencies, and the budget for its hedges.
 type latencyTracker struct {
+	minTail time.Duration
+
 	mutex       sync.Mutex
 	samples     [latencySampleCount]time.Duration
 	sampleCount int
@@ -52,9 +54,9 @@ func (t *latencyTracker) getTail() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sampleCount < initialTailLifetime {
-		return max(t.tail, initialTail)
+		return max(t.tail, t.minTail, initialTail)
 	}
-	return t.tail
+	return max(t.tail, t.minTail)
 }
 
 // spendHedge reports whether the budget allows one more hedge, and charges it.

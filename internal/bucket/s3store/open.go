@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -47,6 +48,9 @@ type Config struct {
 	// MaxInFlightCount, unless 0, lowers the limit on concurrent reads, and on concurrent writes. Map
 	// and flush requests have their own limit.
 	MaxInFlightCount int
+	// MinTailLatency is a lower bound on the measured tail latency, from which hedge delays and timeouts
+	// follow. Tests set it, so that a stall of their process causes no additional request.
+	MinTailLatency time.Duration
 	// Logger defaults to none.
 	Logger *slog.Logger
 }
@@ -68,6 +72,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		readLane: newLane(readFairnessGain, inFlightLimit), writeLane: newWriteLane(inFlightLimit),
 	}
+	s.readLane.latency.minTail, s.writeLane.latency.minTail = config.MinTailLatency, config.MinTailLatency
 	s.sdk.config, s.sdk.reloads.Interval = config, minReloadInterval
 	s.sdk.Store(s.newSDKClient(sdkConfig))
 	return s, nil

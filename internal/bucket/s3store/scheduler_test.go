@@ -168,6 +168,9 @@ func TestFlushesOfAllNodesPassAThrottledBucket(t *testing.T) {
 }
 
 func TestNodesShareTheRateLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute under the race detector")
+	}
 	const duration = 15 * time.Second
 	for _, test := range []struct {
 		name                                           string

@@ -1,9 +1,9 @@
 package s3store_test
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -159,8 +159,9 @@ func TestLargePutArrivesIntact(t *testing.T) {
 	data := make([]byte, 24<<20+1)
 	_, _ = rand.Read(data)
 	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
-		if received, err := io.ReadAll(r.Body); err != nil || !bytes.Equal(received, data) {
-			t.Errorf("received %d bytes with the error %v, expected the %d that were put", len(received), err, len(data))
+		digest := sha256.New()
+		if receivedBytes, err := io.Copy(digest, r.Body); err != nil || [sha256.Size]byte(digest.Sum(nil)) != sha256.Sum256(data) {
+			t.Errorf("received %d bytes with the error %v, expected the %d that were put", receivedBytes, err, len(data))
 		}
 		w.Header().Set("ETag", `"1"`)
 	})

@@ -124,18 +124,24 @@ func TestMemoryIsReused(t *testing.T) {
 }
 
 func TestConditionIsCheckedAfterTheDelay(t *testing.T) {
-	server := startInMemory(t)
-	server.Configure(`{"put_latency_ms": [1500, 1500]}`)
-	slowStatus := make(chan int)
-	go func() {
-		response, _ := server.Send("PUT", "/qshard/key", "slow", "If-None-Match", "*")
-		slowStatus <- response.Status
-	}()
-	waitUntil(t, func() bool { return server.GetStats().BytesIn > 0 })
-	server.Configure(`{"put_latency_ms": [0, 0]}`)
-	server.Expect(200, "PUT", "/qshard/key", "fast", "If-None-Match", "*")
-	if status := <-slowStatus; status != 412 {
-		t.Errorf("the PUT that started first and finished last got %d, expected 412", status)
+	// A round counts only if the fast PUT has finished within the delay of the slow one.
+	for delay := 250 * time.Millisecond; ; delay *= 2 {
+		server := startInMemory(t)
+		server.Configure(fmt.Sprintf(`{"put_latency_ms": [%[1]d, %[1]d]}`, delay.Milliseconds()))
+		slowStatus, startTime := make(chan int), time.Now()
+		go func() {
+			response, _ := server.Send("PUT", "/qshard/key", "slow", "If-None-Match", "*")
+			slowStatus <- response.Status
+		}()
+		waitUntil(t, func() bool { return server.GetStats().BytesIn > 0 })
+		server.Configure(`{"put_latency_ms": [0, 0]}`)
+		fast, err := server.Send("PUT", "/qshard/key", "fast", "If-None-Match", "*")
+		elapsed := time.Since(startTime)
+		if status := <-slowStatus; fast.Status == 200 && status == 412 {
+			return
+		} else if elapsed < delay || delay > 10*time.Second {
+			t.Fatalf("the PUT that started first got %d and the fast one %d (%v), expected 412 and 200", status, fast.Status, err)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@
 package servertest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -67,10 +69,12 @@ func (s *Server) OpenStore(clientName string) *s3store.Store {
 	return OpenStore(s.test, s3store.Config{URL: "s3://" + bucketserver.DefaultBucket, Endpoint: s.URL, ClientName: clientName})
 }
 
-// OpenStore opens config with static credentials, until the end of the test.
+// OpenStore opens config with static credentials, until the end of the test. Unless config sets
+// MinTailLatency, no request is hedged or times out within a minute.
 func OpenStore(test testing.TB, config s3store.Config) *s3store.Store {
 	test.Helper()
 	config.AccessKeyID, config.SecretAccessKey = Credential, Credential
+	config.MinTailLatency = cmp.Or(config.MinTailLatency, time.Minute)
 	store, err := s3store.Open(test.Context(), config)
 	if err != nil {
 		test.Fatal(err)
