@@ -40,7 +40,7 @@ func (l *Loop) collectBatch() {
 	if delay == 0 {
 		return
 	}
-	if remaining := l.now + delay - time.Since(l.startedAt); remaining > 0 {
+	if remaining := l.now + delay - l.readClock(); remaining > 0 {
 		duration := unix.NsecToTimespec(int64(remaining))
 		// A signal only shortens the sleep.
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)

@@ -169,7 +169,7 @@ func TestClientThatReadsNothingTimesOut(t *testing.T) {
 		s := f.connect(true, nil, echoFrame)
 		f.loop.Call(func() { s.send(make([]byte, 2<<20)) })
 		f.waitUntil("the client is closed", func() bool {
-			f.loop.startedAt = f.loop.startedAt.Add(-progressTimeout)
+			f.now += progressTimeout
 			return len(s.closed) == 1
 		})
 		if cause := <-s.closed; !errors.Is(cause, errSlowClient) {
@@ -214,7 +214,7 @@ func TestIncompleteFramesAreBoundedInSizeAndTime(t *testing.T) {
 		}
 		f.Log("the write of the larger frame ended with", <-written)
 		f.waitUntil("the stalled client is closed", func() bool {
-			f.loop.startedAt = f.loop.startedAt.Add(-progressTimeout)
+			f.now += progressTimeout
 			return len(small.closed) == 1
 		})
 	})
@@ -242,7 +242,7 @@ func TestStalledLargeFrameLosesItsTurn(t *testing.T) {
 	f.waitUntil("the first frame has its turn", func() bool { return stalled.connection.isQueued && !stalled.connection.isWaiting })
 	waiting := f.connect(true, frame[:contendedReadBytes], echoFrame)
 	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
-	f.loop.Call(func() { f.loop.startedAt = f.loop.startedAt.Add(-turnTimeout) })
+	f.loop.Call(func() { f.now += turnTimeout })
 	if cause := f.waitForClose(stalled); !errors.Is(cause, errSlowClient) {
 		t.Errorf("got %v, expected %v", cause, errSlowClient)
 	}

@@ -21,12 +21,19 @@ type fixture struct {
 	*testing.T
 	loop                 *Loop
 	serverTLS, clientTLS *tls.Config
+	// now is the loop's clock. Each reading adds a nanosecond, so only a test can make a timeout pass.
+	now time.Duration
 }
 
 func newFixture(t *testing.T, maxClientBytes int) *fixture {
 	loop, err := NewLoop(maxClientBytes)
 	if err != nil {
 		t.Fatal(err)
+	}
+	f := &fixture{T: t, loop: loop}
+	loop.readClock = func() time.Duration {
+		f.now++
+		return f.now
 	}
 	result := make(chan error)
 	go func() { result <- loop.Run(func() time.Duration { return loop.Now() + 10*time.Millisecond }) }()
@@ -36,7 +43,7 @@ func newFixture(t *testing.T, maxClientBytes int) *fixture {
 			t.Error(err)
 		}
 	})
-	return &fixture{T: t, loop: loop}
+	return f
 }
 
 func runWithAndWithoutTLS(t *testing.T, maxClientBytes int, test func(*fixture)) {

@@ -36,7 +36,7 @@ type Loop struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	tasks           sync.WaitGroup
-	startedAt       time.Time
+	readClock       func() time.Duration
 	now             time.Duration
 	isStopping      bool
 	stopped         chan struct{}
@@ -75,9 +75,11 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(epollFD))
 	}
+	startedAt := time.Now()
 	l := &Loop{
-		epollFD: epollFD, wakeFD: wakeFD, startedAt: time.Now(), stopped: make(chan struct{}), connections: map[int32]*Connection{},
+		epollFD: epollFD, wakeFD: wakeFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
 		maxClientBacklogBytes: maxClientBacklogBytes, readBuffer: make([]byte, 0, 2*readBytes),
+		readClock: func() time.Duration { return time.Since(startedAt) },
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
@@ -142,7 +144,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 	events := make([]unix.EpollEvent, maxEventCount)
 	var deadline time.Duration
 	for !l.isStopping {
-		count, err := l.wait(events, deadline-time.Since(l.startedAt))
+		count, err := l.wait(events, deadline-l.readClock())
 		if errors.Is(err, unix.EINTR) {
 			// Sockets must be read before timers run, or a pause of this process looks like one of its peers.
 			continue
@@ -150,7 +152,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if err != nil {
 			return fmt.Errorf("wait for events: %w", err)
 		}
-		l.now, l.readyClientCount = time.Since(l.startedAt), l.countClients(events[:count])
+		l.now, l.readyClientCount = l.readClock(), l.countClients(events[:count])
 		for _, event := range events[:count] {
 			l.dispatch(event)
 		}
