@@ -182,9 +182,9 @@ func (m *flushMonitor) addRun(shard int, entries []record.Entry, commitTime time
 
 func (m *flushMonitor) settleShard(shard int, horizon time.Time) {
 	m.mutex.Lock()
-	pending := m.pending[shard]
-	delete(m.pending, shard)
+	pending := slices.Clone(m.pending[shard])
 	m.mutex.Unlock()
+	examinedCount := len(pending)
 	pending = slices.DeleteFunc(pending, func(write acknowledgement) bool {
 		flushTime := horizon
 		for _, run := range m.runs[shard] {
@@ -205,7 +205,22 @@ func (m *flushMonitor) settleShard(shard int, horizon time.Time) {
 	})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.pending[shard] = append(m.pending[shard], pending...)
+	m.pending[shard] = append(pending, m.pending[shard][examinedCount:]...)
+}
+
+// listUnflushed returns, by shard, the writes that no scan has found and that must not be lost.
+func (m *flushMonitor) listUnflushed(losses *lossPolicy) map[int][]acknowledgement {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	unflushed := map[int][]acknowledgement{}
+	for shard, writes := range m.pending {
+		for _, write := range writes {
+			if !losses.permitsLoss(shard, write.position, write.time) {
+				unflushed[shard] = append(unflushed[shard], write)
+			}
+		}
+	}
+	return unflushed
 }
 
 // checkAges requires that scans and acknowledgements have ended.
@@ -215,11 +230,9 @@ func (m *flushMonitor) checkAges(r *reporter, exempt *exemptions, losses *lossPo
 	if slowest, age := findLongest(maps.Values(m.slowest), exempt); age > flushDeadline {
 		r.addViolation(Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v", roundDuration(age), flushDeadline, slowest)
 	}
-	for shard, writes := range m.pending {
+	for shard, writes := range m.listUnflushed(losses) {
 		for _, write := range writes {
-			if !losses.permitsLoss(shard, write.position, write.time) {
-				r.addViolation(Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
-			}
+			r.addViolation(Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
 		}
 	}
 }

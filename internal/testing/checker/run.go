@@ -234,6 +234,7 @@ func (h *harness) playAndAudit(ctx context.Context, scenario Scenario) error {
 	h.collectLossReports()
 	h.addFigure("loss reports", "%d", len(h.losses.reports))
 	h.sleepUntil(lastWrite.Add(flushDeadline))
+	h.waitForLateFlushes()
 	h.signalNodes(syscall.SIGKILL, h.listNodes()...)
 	h.sleep(2 * commitVisibilityDelay)
 	stopScanning()
@@ -241,6 +242,15 @@ func (h *harness) playAndAudit(ctx context.Context, scenario Scenario) error {
 	h.restartFromBucket()
 	(&auditor{reporter: h.reporter, cluster: h.client, losses: &h.losses, changes: h.traffic.changes, directory: h.config.Directory}).audit(ctx, recording)
 	return nil
+}
+
+// waitForLateFlushes keeps the final kill from turning a Timing violation into lost writes.
+func (h *harness) waitForLateFlushes() {
+	for deadline := time.Now().Add(recoveryTimeout); h.isRunning() && time.Now().Before(deadline); h.sleep(pollInterval) {
+		if len(h.flushes.listUnflushed(&h.losses)) == 0 {
+			return
+		}
+	}
 }
 
 // startScanning returns a function that makes a last scan and stops.

@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 )
 
+// A stall of the machine breaks the time bounds, so they are left to qshard-check and the simulator.
 func TestRandomFaultsOnRealProcesses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts a cluster")
@@ -20,6 +21,8 @@ func TestRandomFaultsOnRealProcesses(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, violation := range result.Violations {
-		t.Error(violation.Text)
+		if violation.Class != Timing {
+			t.Error(violation.Text)
+		}
 	}
 }
