@@ -5,6 +5,9 @@ ARCH ?= $(shell go env GOARCH)
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
 	TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=%cd.%h)
 
+# Each parallel test may run a cluster. With one for each core, they stall a machine whose memory is slow to map.
+TEST_FLAGS ?= -parallel 8 -timeout 30m
+
 .PHONY: build test race lint sim bench deb ci
 
 # A static binary.
@@ -12,11 +15,12 @@ build:
 	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -buildvcs=auto -o dist/qshard ./cmd/qshard
 
 test:
-	go test ./...
+	go test $(TEST_FLAGS) ./...
 
-# GOFLAGS also reaches the nodes that the tests build.
+# GOFLAGS also reaches the nodes that the tests build. The long model runs are left to `test`.
 race:
-	GOFLAGS=-race go test ./client ./internal/testing/e2e ./internal/bucket/s3store ./internal/storage/...
+	GOFLAGS=-race go test $(TEST_FLAGS) ./client ./internal/testing/e2e
+	GOFLAGS=-race go test $(TEST_FLAGS) -short ./internal/bucket/s3store ./internal/storage/...
 
 lint: bin/golangci-lint
 	go vet ./...

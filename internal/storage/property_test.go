@@ -351,7 +351,7 @@ func TestMatchesModel(t *testing.T) {
 }
 
 func TestIsDeterministic(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range *seedCount / 10 {
 		if first, second := runModel(t, seed), runModel(t, seed); first != second {
 			t.Errorf("two runs of seed %d made different bucket requests", seed)
 		}

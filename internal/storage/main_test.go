@@ -1,0 +1,16 @@
+package storage_test
+
+import (
+	"flag"
+	"testing"
+)
+
+// shortSeedCount replaces -seeds with -short, which is for the race detector.
+const shortSeedCount = 6
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		*seedCount = shortSeedCount
+	}
+	m.Run()
+}
