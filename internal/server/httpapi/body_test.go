@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -75,7 +76,7 @@ func TestExhaustedBodyBudgetRefusesOnlyLargeBodies(t *testing.T) {
 	recordWrites(node)
 	large := strings.Repeat("a", smallBodyBytes+1)
 	e.send(http.MethodPost, batchPath, large).expectInvalid()
-	if !s.bodyBudget.TryAcquire(s.bodyBudget.size) {
+	if s.bodyBudget.Acquire(clustertest.NewContext(t), s.bodyBudget.size) != nil {
 		t.Fatal("a finished request still holds a part of the budget")
 	}
 	e.send(http.MethodPut, recordPath+"?timeout=10ms", large).expectError(http.StatusTooManyRequests, "buffer_full")

@@ -38,7 +38,7 @@ func TestRealCluster(t *testing.T) {
 		"records": testRecords, "names": testNames, "conditions": testConditions, "request IDs": testRequestIDs,
 		"pages": testPages, "large pages": testLargePages, "accounts": testAccounts, "reports": testReports,
 	} {
-		t.Run(name, func(t *testing.T) { test(t, endpoint{t, address}) })
+		t.Run(name, func(t *testing.T) { test(t, endpoint{t: t, address: address, shouldRetry: true}) })
 	}
 }
 

@@ -2,12 +2,15 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,6 +23,7 @@ import (
 
 	"github.com/wuhollow/qshard/api"
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -49,6 +53,8 @@ var loadDocument = sync.OnceValue(func() *openapi3.T {
 type endpoint struct {
 	t       *testing.T
 	address string
+	// shouldRetry is for a real cluster, which gives transient errors after a stall.
+	shouldRetry bool
 }
 
 func newConfig(nodeAddress string) Config {
@@ -75,14 +81,17 @@ func serve(t *testing.T, httpServer *http.Server) endpoint {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = httpServer.Serve(listener) }()
 	t.Cleanup(func() { _, _ = httpServer.Close(), httpServer.Handler.(*server).Client.Close() })
-	return endpoint{t, listener.Addr().String()}
+	return endpoint{t: t, address: listener.Addr().String()}
 }
 
-// recordWrites makes node acknowledge all writes, and passes them on.
+// recordWrites makes node acknowledge all writes, and passes each on once, even if the client resends it.
 func recordWrites(node *wiretest.Node) <-chan record.Write {
 	writes := make(chan record.Write, 100)
+	var seenIDs sync.Map
 	node.SetHandler(func(request *wiretest.Request) {
-		writes <- record.ViewWrite([]byte(string(request.Body)))
+		if _, isResent := seenIDs.LoadOrStore(request.Write().ID, true); !isResent {
+			writes <- record.ViewWrite(bytes.Clone(request.Body))
+		}
 		request.Acknowledge(scriptedRevision)
 	})
 	return writes
@@ -102,14 +111,18 @@ type reply struct {
 func (e endpoint) open(text string) *net.TCPConn {
 	connection := must(net.Dial("tcp", e.address))
 	e.t.Cleanup(func() { _ = connection.Close() })
-	_ = connection.SetDeadline(time.Now().Add(wiretest.Timeout))
+	_ = connection.SetDeadline(time.Now().Add(clustertest.Timeout))
 	if _, err := io.WriteString(connection, text); err != nil {
 		e.t.Fatalf("send %.60q: %v", text, err)
 	}
 	return connection.(*net.TCPConn)
 }
 
+// formatHead replaces the default timeout, which a stall can exceed, with the longest.
 func (e endpoint) formatHead(method, target string, headers ...string) string {
+	if path, query, _ := strings.Cut(target, "?"); !strings.Contains(query, "timeout=") {
+		target = fmt.Sprintf("%s?timeout=%v&%s", path, maxRequestTimeout, query)
+	}
 	return strings.Join(append([]string{method + " " + target + " HTTP/1.1", "Host: " + e.address}, headers...), "\r\n") + "\r\n\r\n"
 }
 
@@ -127,6 +140,33 @@ func (e endpoint) receive(connection net.Conn, method, target string) reply {
 }
 
 func (e endpoint) send(method, target, body string, headers ...string) reply {
+	e.t.Helper()
+	if !e.shouldRetry {
+		return e.sendOnce(method, target, body, headers...)
+	}
+	const keyPrefix = "Idempotency-Key: "
+	if !slices.ContainsFunc(headers, func(header string) bool { return strings.HasPrefix(header, keyPrefix) }) {
+		headers = append(headers, keyPrefix+client.NewRequestID().String())
+	}
+	return e.resendWhile(func(r reply) bool { return clustertest.IsTransientStatus(r.status) }, method, target, body, headers...)
+}
+
+// resendWhile returns the first reply that isPremature rejects. A short timeout can pass before the
+// request has reached the wait under test.
+func (e endpoint) resendWhile(isPremature func(reply) bool, method, target, body string, headers ...string) (r reply) {
+	e.t.Helper()
+	clustertest.WaitUntil(e.t, func() error {
+		if r = e.sendOnce(method, target, body, headers...); isPremature(r) {
+			return fmt.Errorf("%.100s gave %d %.300s", r.name, r.status, r.body)
+		}
+		return nil
+	})
+	return r
+}
+
+func (r reply) isUnavailable() bool { return r.status == http.StatusServiceUnavailable }
+
+func (e endpoint) sendOnce(method, target, body string, headers ...string) reply {
 	e.t.Helper()
 	connection := e.open(e.formatHead(method, target, append(headers, "Content-Length: "+strconv.Itoa(len(body)))...) + body)
 	defer connection.Close()

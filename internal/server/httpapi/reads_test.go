@@ -115,7 +115,7 @@ func TestStalledExportYieldsItsSlotAndResumes(t *testing.T) {
 	s.exportSlots.TryAcquire(s.exportSlots.size - 1)
 	var connections []net.Conn
 	for range 3 {
-		connections = append([]net.Conn{e.open(e.formatHead(http.MethodGet, exportPath+"?timeout=20s"))}, connections...)
+		connections = append([]net.Conn{e.open(e.formatHead(http.MethodGet, exportPath))}, connections...)
 	}
 	for _, connection := range connections {
 		key := 0

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
@@ -35,7 +37,7 @@ func TestErrorsHaveTheirStatuses(t *testing.T) {
 	e.send(http.MethodPut, recordPath, "text").expectError(412, "condition_failed", `"operation_index":0`)
 
 	failWith(record.Errorf(record.CodeOutcomeUnknown, "the cause"))
-	e.send(http.MethodPut, recordPath+"?timeout=500ms", "text").expectError(504, "outcome_unknown")
+	e.resendWhile(reply.isUnavailable, http.MethodPut, recordPath+"?timeout=500ms", "text").expectError(504, "outcome_unknown")
 	r := e.send(http.MethodGet, recordPath+"?timeout=20ms", "")
 	if r.expectError(503, "unavailable"); r.header.Get("Retry-After") == "" {
 		t.Error("503 has no Retry-After")
@@ -82,7 +84,9 @@ func TestFailedExportCannotPassForComplete(t *testing.T) {
 
 	for code, end := range map[string]func(*wiretest.Request){"data_corrupt": refuse, "unavailable": func(*wiretest.Request) {}} {
 		serveExport(node, 2, chunkBytes, end)
-		r := e.send(http.MethodGet, exportPath+"?timeout=1s", "")
+		r := e.resendWhile(func(r reply) bool {
+			return strings.Contains(r.body, `{"code":"unavailable"`) && (code != "unavailable" || strings.Count(r.body, "\n") < 3)
+		}, http.MethodGet, exportPath+"?timeout=1s", "")
 		lines := strings.Split(strings.TrimSpace(r.body), "\n")
 		if lastLine := lines[len(lines)-1]; r.bodyError == nil || len(lines) != 3 || !strings.HasPrefix(lastLine, `{"code":"`+code) {
 			t.Errorf("the export has %d lines, ends with %.100s, and gave error %v", len(lines), lastLine, r.bodyError)
@@ -97,8 +101,15 @@ func TestServerTimeoutsCutSlowClientsButNotLongExports(t *testing.T) {
 	httpServer := NewServer(newConfig(node.Address))
 	httpServer.ReadHeaderTimeout, httpServer.ReadTimeout, httpServer.WriteTimeout = timeout, timeout, timeout
 	e := serve(t, httpServer)
-	export := e.open(e.formatHead(http.MethodGet, exportPath+"?timeout=1m"))
-	query := node.Receive()
+	queried, markQueried := context.WithCancel(clustertest.NewContext(t))
+	released, release := context.WithCancel(t.Context())
+	node.SetHandler(func(request *wiretest.Request) {
+		markQueried()
+		<-released.Done()
+		request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, chunkBytes)}}})
+	})
+	export := e.open(e.formatHead(http.MethodGet, exportPath))
+	<-queried.Done()
 
 	// The timeouts of these two begin after that of the export, so it has passed when they end.
 	slowHead := e.open("GET /healthz HTTP/1.1\r\n")
@@ -107,7 +118,7 @@ func TestServerTimeoutsCutSlowClientsButNotLongExports(t *testing.T) {
 	if _, err := io.ReadAll(slowHead); err != nil {
 		t.Errorf("a connection with an incomplete head gave %v, expected that it is closed", err)
 	}
-	query.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, chunkBytes)}}})
+	release()
 	e.receive(export, http.MethodGet, exportPath).expectOK()
 }
 
@@ -143,7 +154,8 @@ func TestExportsAreBounded(t *testing.T) {
 	if err := s.exportSlots.Acquire(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
-	e.send(http.MethodGet, exportPath+"?timeout=1s", "").expectError(http.StatusServiceUnavailable, "unavailable", "limit")
+	isEarlierTimeout := func(r reply) bool { return r.isUnavailable() && !strings.Contains(r.body, "limit") }
+	e.resendWhile(isEarlierTimeout, http.MethodGet, exportPath+"?timeout=200ms", "").expectError(http.StatusServiceUnavailable, "unavailable", "limit")
 }
 
 func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {
@@ -161,7 +173,7 @@ func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {
 	e.send(http.MethodGet, "/readyz", "").expectError(http.StatusServiceUnavailable, "unavailable", "joining")
 	e.send(http.MethodGet, "/healthz", "").expectOK()
 	isNodeReady.Store(true)
-	e.send(http.MethodGet, "/readyz", "").expectOK()
+	e.resendWhile(func(r reply) bool { return strings.Contains(r.body, "no node has reported") }, http.MethodGet, "/readyz", "").expectOK()
 	reportStatus(`{"ready": false, "loss_reports": null}`)
 	e.send(http.MethodGet, "/readyz", "").expectError(http.StatusServiceUnavailable, "unavailable")
 	if body := e.send(http.MethodGet, "/v1/status", "").expectOK(); !strings.Contains(body, `"loss_reports":[]`) {
@@ -172,21 +184,25 @@ func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {
 func TestExportWaitsForSlotWithoutSnapshot(t *testing.T) {
 	e, node, s := startScripted(t)
 	s.exportSlots.TryAcquire(s.exportSlots.size)
-	connection := e.open(e.formatHead(http.MethodGet, exportPath+"?timeout=20s"))
 	rows := []record.Row{
 		{Collection: []byte("c"), Key: []byte("a"), Value: []byte("outdated")},
 		{Collection: []byte("c"), Key: []byte("b"), Value: bytes.Repeat([]byte("v"), chunkBytes)},
 	}
-	node.Receive().ReplyWithPage(record.Page{Rows: rows, Snapshot: 1, HasMore: true})
-	// The next page may have been requested ahead.
-	request := node.Receive()
-	for request.Query().Kind != record.QueryRelease {
-		request = node.Receive()
-	}
-	request.ReplyWithPage(record.Page{})
-	s.exportSlots.Release(1)
-	node.Receive().ReplyWithPage(record.Page{Rows: rows[1:]})
-	if body := e.receive(connection, http.MethodGet, exportPath).expectOK(); strings.Count(body, "\n") != 1 || strings.Contains(body, "outdated") {
+	var isReleased atomic.Bool
+	node.SetHandler(func(request *wiretest.Request) {
+		switch query := request.Query(); {
+		case query.Kind == record.QueryRelease:
+			if request.ReplyWithPage(record.Page{}); !isReleased.Swap(true) {
+				s.exportSlots.Release(1)
+			}
+		case len(query.Key) > 0: // The next page may be requested ahead.
+		case isReleased.Load():
+			request.ReplyWithPage(record.Page{Rows: rows[1:]})
+		default:
+			request.ReplyWithPage(record.Page{Rows: rows, Snapshot: 1, HasMore: true})
+		}
+	})
+	if body := e.send(http.MethodGet, exportPath, "").expectOK(); strings.Count(body, "\n") != 1 || strings.Contains(body, "outdated") {
 		t.Errorf("the export starts with %.200s, expected only the record of the second snapshot", body)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -104,9 +105,11 @@ func TestMalformedParametersAreRefused(t *testing.T) {
 	e.send(http.MethodPost, "/v1/nodes/n1/declare-dead?dry_run", "").expectInvalid("dry_run")
 	e.send(http.MethodGet, "/healthz?probe=1", "").expectOK()
 
-	x := exchange{request: must(http.NewRequest(http.MethodGet, "/?timeout=100h", nil))}
-	if err := x.parseQuery(nil, true); err != nil || x.timeout != maxRequestTimeout {
-		t.Errorf("timeout is %v with error %v, expected %v", x.timeout, err, maxRequestTimeout)
+	for target, expected := range map[string]time.Duration{"/": defaultRequestTimeout, "/?timeout=100h": maxRequestTimeout} {
+		x := exchange{request: must(http.NewRequest(http.MethodGet, target, nil))}
+		if err := x.parseQuery(nil, true); err != nil || x.timeout != expected {
+			t.Errorf("the timeout of %s is %v with error %v, expected %v", target, x.timeout, err, expected)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"net/http"
 	"net/http/httptest"
@@ -84,12 +83,8 @@ func (c *securedCluster) sendRequest(t *testing.T, credential, method, path, bod
 
 func performRoundTrip(t *testing.T, clientTLS *tls.Config, request *http.Request) (statusCode int, replyBody string) {
 	t.Helper()
-	reply, err := (&http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}).RoundTrip(request)
-	requireNoError(t, err)
-	defer reply.Body.Close()
-	content, err := io.ReadAll(reply.Body)
-	requireNoError(t, err)
-	return reply.StatusCode, string(content)
+	statusCode, _, replyBody = clustertest.SendWithRetries(t, &http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}, request)
+	return statusCode, replyBody
 }
 
 // operation is one call, in both APIs.

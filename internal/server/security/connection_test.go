@@ -20,26 +20,43 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// dial connects to address, with TLS unless clientTLS is nil.
-func dial(t *testing.T, address string, clientTLS *tls.Config) net.Conn {
+// dial connects to address, with TLS unless clientTLS is nil. It repeats a handshake that the node has timed out.
+func dial(t *testing.T, address string, clientTLS *tls.Config) (connection net.Conn) {
 	t.Helper()
-	connection, err := net.Dial("tcp", address)
-	requireNoError(t, err)
-	t.Cleanup(func() { _ = connection.Close() })
-	requireNoError(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-	if clientTLS == nil {
-		return connection
-	}
-	secured := tls.Client(connection, clientTLS)
-	requireNoError(t, secured.Handshake())
-	return secured
+	clustertest.WaitUntil(t, func() error {
+		socket, err := net.Dial("tcp", address)
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		requireNoError(t, socket.SetDeadline(time.Now().Add(clustertest.Timeout)))
+		if connection = socket; clientTLS == nil {
+			return nil
+		}
+		secured := tls.Client(socket, clientTLS)
+		connection = secured
+		return secured.Handshake()
+	})
+	return connection
+}
+
+// greet repeats the handshake until the node accepts or refuses hello.
+func (c *securedCluster) greet(t *testing.T, nodeIndex int, hello wire.Hello) (connection net.Conn, welcome wire.Welcome) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() (err error) {
+		connection = dial(t, c.Nodes[nodeIndex].Address, c.clientTLS)
+		if welcome, err = wire.Greet(connection, hello); welcome.Code != record.CodeOK {
+			return nil
+		}
+		return err
+	})
+	return connection, welcome
 }
 
 func (c *securedCluster) dialAsClient(t *testing.T, nodeIndex int, credential string) (net.Conn, wire.Welcome) {
 	t.Helper()
-	connection := dial(t, c.Nodes[nodeIndex].Address, c.clientTLS)
-	welcome, err := wire.Greet(connection, wire.Hello{Token: c.tokens[credential]})
-	requireNoError(t, err)
+	connection, welcome := c.greet(t, nodeIndex, wire.Hello{Token: c.tokens[credential]})
+	if welcome.Code != record.CodeOK {
+		t.Fatalf("the %s token got %+v", credential, welcome)
+	}
 	return connection, welcome
 }
 
@@ -67,10 +84,9 @@ func (c *securedCluster) checkPeerHandshake(t *testing.T) {
 		t.Fatal("the Welcome has no incarnation to claim")
 	}
 	for credential, token := range c.tokens {
-		connection := dial(t, c.Nodes[0].Address, c.clientTLS)
-		welcome, err := wire.Greet(connection, wire.Hello{Token: token, ClusterID: identity.ClusterID, Incarnation: identity.Incarnation})
+		connection, welcome := c.greet(t, 0, wire.Hello{Token: token, ClusterID: identity.ClusterID, Incarnation: identity.Incarnation})
 		if welcome.Code != record.CodePermissionDenied && welcome.Code != record.CodeUnauthenticated {
-			t.Fatalf("a peer's Hello with the %s token: error %v", credential, err)
+			t.Fatalf("a peer's Hello with the %s token got %+v", credential, welcome)
 		}
 		requireClosed(t, connection, "a refused Hello")
 	}

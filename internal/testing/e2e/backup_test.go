@@ -17,6 +17,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/backup"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 )
@@ -85,10 +86,7 @@ func (f *fixture) checkPrefixes(flushed, written *appendLog) {
 }
 
 func (f *fixture) openStore(url string) bucket.Store {
-	store, err := s3store.Open(f.t.Context(), s3store.Config{URL: url, Endpoint: f.Bucket.URL, AccessKeyID: "test", SecretAccessKey: "test"})
-	requireSuccess(f.t, err)
-	f.t.Cleanup(func() { store.Close() })
-	return store
+	return servertest.OpenStore(f.t, s3store.Config{URL: url, Endpoint: f.Bucket.URL})
 }
 
 // startRestored verifies a restored bucket, and starts a cluster on it that must have no problem.
@@ -210,10 +208,15 @@ func TestGenerationsAreIncrementalAndSurviveInterruptions(t *testing.T) {
 	if limit := int64(backupAccountCount * 102 * 450); storedBytes > limit || len(result.GenerationTimes) != 2 {
 		t.Errorf("the backup has %d bytes in %d generations, expected at most %d in 2", storedBytes, len(result.GenerationTimes), limit)
 	}
+	// Without PUTs, no failover or checkpoint can change the source between the next two backups.
+	f.setBucketSettings(`{"put_conflict_ratio": 1}`)
+	_, err = backup.NewTransfer(source, copied).Backup(t.Context(), 3)
+	requireSuccess(t, err)
 	unchanged := backup.NewTransfer(source, copied)
-	if _, err := unchanged.Backup(t.Context(), 3); err != nil || unchanged.CopiedCount.Load() > 0 {
+	if _, err := unchanged.Backup(t.Context(), 4); err != nil || unchanged.CopiedCount.Load() > 0 {
 		t.Errorf("a backup of unchanged data copied %d objects: %v", unchanged.CopiedCount.Load(), err)
 	}
+	f.setBucketSettings(`{"put_conflict_ratio": 0}`)
 	runInterrupted(t, copied, f.openStore(restoredURL), func(ctx context.Context, transfer *backup.Transfer) (backup.Result, error) {
 		return transfer.Restore(ctx, result.GenerationTimes[0])
 	})

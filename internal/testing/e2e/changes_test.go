@@ -66,7 +66,7 @@ func TestStreamIsExactAcrossFailoverCheckpointsAndColdStart(t *testing.T) {
 		}
 	}
 	resume := func() {
-		resumed.addLines(t, f.runCommand("", "changes", "--cursor-file", cursorFile, "--timeout=1m").expectSuccess()).expectEqual(t, expected)
+		resumed.addLines(t, f.runCommand("", "changes", "--cursor-file", cursorFile).expectSuccess()).expectEqual(t, expected)
 	}
 	resume()
 	writeRound(0)
@@ -109,7 +109,7 @@ func (f *fixture) restartAllNodes() {
 }
 
 func TestChangesOverHTTP(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeArguments: []string{"--history-retention=8s", "--checkpoint-age=1s"}})
+	f := startFixture(t, devcluster.Config{})
 	var reply struct {
 		Changes []json.RawMessage
 		Cursor  string
@@ -142,9 +142,17 @@ func TestChangesOverHTTP(t *testing.T) {
 			t.Errorf("%.100s gave %d, expected 400", body, statusCode)
 		}
 	}
-	for _, body := range []string{fmt.Sprintf(`{"cursor":%q}`, firstCursor), `{"since":"` + beforeAllWrites + `"}`} {
+}
+
+func TestExpiredChangesAreGone(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 8, NodeArguments: []string{"--history-retention=8s", "--checkpoint-age=1s"}})
+	var opened struct{ Cursor string }
+	_, _, text := f.sendOverHTTP(http.MethodPost, "/v1/changes", "")
+	requireSuccess(t, json.Unmarshal([]byte(text), &opened))
+	f.runCommand("", "put", "alice", "posts", "0", "after the cursor").expectSuccess()
+	for _, body := range []string{fmt.Sprintf(`{"cursor":%q}`, opened.Cursor), `{"since":"` + beforeAllWrites + `"}`} {
 		clustertest.WaitUntil(t, func() error {
-			if statusCode := post(body); statusCode != http.StatusGone {
+			if statusCode, _, _ := f.sendOverHTTP(http.MethodPost, "/v1/changes", body); statusCode != http.StatusGone {
 				return fmt.Errorf("%.100s gave %d, expected 410", body, statusCode)
 			}
 			return nil
@@ -254,9 +262,12 @@ func TestWaitErasedOutlastsTheBytes(t *testing.T) {
 		return isFound
 	}
 	f.runCommand(string(secret), "put", "alice", "c", "k", "-").expectSuccess()
-	if f.waitUntilFlushed(1); !hasSecret() {
-		t.Fatal("the bucket lacks the record")
-	}
+	clustertest.WaitUntil(t, func() error {
+		if !hasSecret() {
+			return errors.New("the bucket lacks the record")
+		}
+		return nil
+	})
 	f.runCommand("", "delete-account", "alice", "--if-revision", strings.Repeat("f", 24)).expectFailure("condition_failed")
 	revision := strings.TrimSpace(f.runCommand("", "delete-account", "alice", "--wait-erased").expectSuccess())
 	if hasSecret() {

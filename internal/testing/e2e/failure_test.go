@@ -20,14 +20,16 @@ import (
 
 // findOwner returns an owner that is not the controller, with one of its accounts.
 func (w *workload) findOwner() (id, account string) {
-	controller := w.fixture.getStatus().Controller
-	for _, a := range w.accounts {
-		if owner := w.fixture.getPlacement(a.name).Owner; owner != controller {
-			return owner, a.name
+	clustertest.WaitUntil(w.fixture.t, func() error {
+		controller := w.fixture.getStatus().Controller
+		for _, a := range w.accounts {
+			if id, account = w.fixture.getPlacement(a.name).Owner, a.name; id != controller {
+				return nil
+			}
 		}
-	}
-	w.fixture.t.Fatalf("the controller %s owns every shard", controller)
-	return "", ""
+		return fmt.Errorf("the controller %s owns every shard", controller)
+	})
+	return id, account
 }
 
 func TestKilledOwnerFailsOverAndRegainsItsShare(t *testing.T) {
@@ -37,9 +39,12 @@ func TestKilledOwnerFailsOverAndRegainsItsShare(t *testing.T) {
 	f.signalNode(owner, syscall.SIGKILL)
 	load.waitForProgress()
 	f.waitForNode(owner, func(node status.Node) bool { return isDown(node) && node.ReplicaCount == 0 })
-	if output := f.runCommand("", "status").expectSuccess(); !strings.Contains(output, owner+"    down") || !strings.Contains(output, "Action: ") {
-		t.Errorf("status does not say that %s is down and what to do:\n%s", owner, output)
-	}
+	clustertest.WaitUntil(t, func() error {
+		if output := f.runCommand("", "status").expectSuccess(); !strings.Contains(output, owner+"    down") || !strings.Contains(output, "Action: ") {
+			return fmt.Errorf("status does not say that %s is down and what to do:\n%s", owner, output)
+		}
+		return nil
+	})
 	f.waitUntilReady()
 
 	requireSuccess(t, f.Restart(f.FindNode(owner)))
@@ -138,7 +143,7 @@ func TestDeclareDeadReleasesWaitingShards(t *testing.T) {
 	load := f.startWorkload()
 	load.stop()
 	f.waitUntilFlushed(load.countWrites())
-	shard := f.getPlacement(load.accounts[0].name)
+	shard := f.listSettledShards()[f.getPlacement(load.accounts[0].name).Shard]
 	f.runCommand("", "declare-dead", shard.Owner).expectFailure("invalid_argument")
 	f.runCommand("", "declare-dead", "no-such-node").expectFailure("no-such-node")
 

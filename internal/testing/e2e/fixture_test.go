@@ -129,7 +129,7 @@ func (f *fixture) runCommand(input string, arguments ...string) commandResult {
 // newCommand returns a command that cannot outlive the test, with an environment of its own.
 func newCommand(t *testing.T, argv ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
-	command.Env = slices.Clone(devcluster.StandInEnvironment)
+	command.Env = append(slices.Clone(devcluster.StandInEnvironment), "QSHARD_TIMEOUT=1m")
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return command
 }
@@ -190,9 +190,10 @@ func formatRecordURL(endpoint, account, collection, key string) string {
 
 func getOverHTTP(t *testing.T, location string) (statusCode int, body string) {
 	t.Helper()
-	response, err := (&http.Client{Timeout: clustertest.Timeout}).Get(location)
+	request, err := http.NewRequestWithContext(clustertest.NewContext(t), http.MethodGet, location, nil)
 	requireSuccess(t, err)
-	return readResponse(t, response)
+	statusCode, _, body = clustertest.SendWithRetries(t, http.DefaultTransport, request)
+	return statusCode, body
 }
 
 func readResponse(t *testing.T, response *http.Response) (statusCode int, body string) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
@@ -52,19 +54,22 @@ func (f *fixture) waitUntilHealthy() {
 	})
 }
 
-// waitForReply waits until a node answers path with statusCode and a body that contains text.
+// checkReply returns an error unless a node answers path with statusCode and a body that contains text.
+func (f *fixture) checkReply(id, path string, statusCode int, text string) error {
+	f.t.Helper()
+	response, err := http.Get(f.Nodes[f.FindNode(id)].HTTPURL + path)
+	if err != nil {
+		return err
+	}
+	if code, body := readResponse(f.t, response); code != statusCode || !strings.Contains(body, text) {
+		return fmt.Errorf("%s of %s is %d %.500q, expected %d with %q", path, id, code, body, statusCode, text)
+	}
+	return nil
+}
+
 func (f *fixture) waitForReply(id, path string, statusCode int, text string) {
 	f.t.Helper()
-	clustertest.WaitUntil(f.t, func() error {
-		response, err := http.Get(f.Nodes[f.FindNode(id)].HTTPURL + path)
-		if err != nil {
-			return err
-		}
-		if code, body := readResponse(f.t, response); code != statusCode || !strings.Contains(body, text) {
-			return fmt.Errorf("%s of %s is %d %.500q, expected %d with %q", path, id, code, body, statusCode, text)
-		}
-		return nil
-	})
+	clustertest.WaitUntil(f.t, func() error { return f.checkReply(id, path, statusCode, text) })
 }
 
 // writeToAccounts puts one record in each of accountCount accounts.
@@ -92,18 +97,27 @@ func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8, NodeArguments: []string{"--checkpoint-age=1s"}})
 			f.setBucketSettings(fault.settings)
+			// After a stall the write is refused until the fault ends.
+			var writer errgroup.Group
 			if !fault.isIdle {
-				f.writeToAccounts(1)
+				writer.Go(func() error {
+					_, err := f.client.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte("text"))
+					return err
+				})
 			}
-			report := f.waitForProblem(fault.kind, fault.text)
-			f.waitForReply(report.ReportedBy, "/metrics", http.StatusOK, fmt.Sprintf("qshard_cluster_problem{kind=%q", fault.kind))
-			f.waitForReply(report.ReportedBy, "/readyz/node", http.StatusOK, "ok")
-			if fault.expectReady {
-				f.waitForReply("n1", "/readyz", http.StatusOK, "ok")
-			} else {
-				f.waitForReply(report.ReportedBy, "/readyz", http.StatusServiceUnavailable, string(fault.kind))
-			}
+			// Another node reports if the controller is replaced meanwhile.
+			clustertest.WaitUntil(t, func() error {
+				reporter := f.waitForProblem(fault.kind, fault.text).ReportedBy
+				err := errors.Join(
+					f.checkReply(reporter, "/metrics", http.StatusOK, fmt.Sprintf("qshard_cluster_problem{kind=%q", fault.kind)),
+					f.checkReply(reporter, "/readyz/node", http.StatusOK, "ok"))
+				if fault.expectReady {
+					return errors.Join(err, f.checkReply("n1", "/readyz", http.StatusOK, "ok"))
+				}
+				return errors.Join(err, f.checkReply(reporter, "/readyz", http.StatusServiceUnavailable, string(fault.kind)))
+			})
 			f.setBucketSettings(healthy)
+			requireSuccess(t, writer.Wait())
 			f.waitUntilHealthy()
 		})
 	}
@@ -111,13 +125,17 @@ func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
 
 func TestControllerKilledDuringBucketOutageIsUnknown(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
-	controller := f.getStatus().Controller
 	f.setBucketSettings(`{"put_error_ratio": 1, "get_error_ratio": 1}`)
+	controller := f.getStatus().Controller
 	f.signalNode(controller, syscall.SIGKILL)
-	report := f.waitForProblem(status.KindNodeSilent, "No report from "+controller+":")
-	if node := report.Nodes[f.FindNode(controller)]; node.State != status.NodeUnknown || !node.IsSilent || report.Shards.Unknown != node.OwnedShards || report.Ready {
-		t.Errorf("the killed node is %+v, the shards are %+v, and ready is %v", node, report.Shards, report.Ready)
-	}
+	// A stall makes other nodes silent too, for a while.
+	clustertest.WaitUntil(t, func() error {
+		report := f.waitForProblem(status.KindNodeSilent, "No report from "+controller+":")
+		if node := report.Nodes[f.FindNode(controller)]; node.State != status.NodeUnknown || !node.IsSilent || report.Shards.Unknown != node.OwnedShards || report.Ready {
+			return fmt.Errorf("the killed node is %+v, the shards are %+v, and ready is %v", node, report.Shards, report.Ready)
+		}
+		return nil
+	})
 	f.waitForProblem(status.KindNoController, controller+" is unavailable")
 
 	_ = f.WaitForExit(clustertest.NewContext(t), f.FindNode(controller))
@@ -130,11 +148,11 @@ func TestControllerKilledDuringBucketOutageIsUnknown(t *testing.T) {
 
 func TestAdviceForPausedNodesIsToResumeThemAndFailuresAreCountedOnce(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
-	shard := f.getPlacement("account0")
+	f.writeToAccounts(50)
+	shard := f.listSettledShards()[f.getPlacement("account0").Shard]
 	paused := append([]string{shard.Owner, shard.Witnesses[0]}, shard.Followers...)
 	running := f.Nodes[f.FindNode(shard.Witnesses[1])]
 	f.client = newClient(t, []string{running.HTTPURL})
-	f.writeToAccounts(50)
 	for _, id := range paused {
 		f.signalNode(id, syscall.SIGSTOP)
 	}
@@ -156,7 +174,7 @@ func TestAdviceForPausedNodesIsToResumeThemAndFailuresAreCountedOnce(t *testing.
 		} else {
 			t.Fatalf("a write to the waiting shard returned %v", err)
 		}
-		if code, _ := getOverHTTP(t, formatRecordURL(running.HTTPURL, "account0", "posts", "1")+"?timeout=200ms"); code == http.StatusServiceUnavailable {
+		if f.checkReply(running.ID, "/v1/accounts/account0/records/posts/1?timeout=200ms", http.StatusServiceUnavailable, "") == nil {
 			expected.FailedReadCount++
 		}
 	}
@@ -234,8 +252,9 @@ func TestTopNamesTheBusiestAccount(t *testing.T) {
 	clustertest.WaitUntil(t, func() error {
 		_, err := f.client.Put(clustertest.NewContext(t), "busy", "posts", "1", make([]byte, 100_000))
 		requireSuccess(t, err)
-		if lines := strings.Split(f.runCommand("", "top", "--limit=1").expectSuccess(), "\n"); !strings.HasPrefix(lines[1], "busy ") {
-			return fmt.Errorf("top printed %q", lines)
+		result := f.runCommand("", "top", "--limit=1")
+		if _, rows, _ := strings.Cut(result.output, "\n"); result.exitCode != 0 || !strings.HasPrefix(rows, "busy ") {
+			return fmt.Errorf("top printed %q and %q", result.output, result.errorOutput)
 		}
 		return nil
 	})

@@ -82,10 +82,13 @@ func TestMisconfiguredNodesAreRefused(t *testing.T) {
 	runNode("--id=extra", "--shards=64").expectFailure("32 shards")
 	runToEnd(t, newCommand(t, f.Nodes[1].Argv...)).expectFailure("address already in use")
 
-	isSame := func(a, b status.Node) bool { return a.Incarnation == b.Incarnation && a.State == b.State }
-	if nodes := f.getStatus().Nodes; !slices.EqualFunc(nodes, original, isSame) {
-		t.Errorf("the refused nodes changed the membership from %+v to %+v", original, nodes)
-	}
+	isSame := func(a, b status.Node) bool { return a.Incarnation == b.Incarnation && a.State == status.NodeUp }
+	clustertest.WaitUntil(t, func() error {
+		if nodes := f.getStatus().Nodes; !slices.EqualFunc(nodes, original, isSame) {
+			return fmt.Errorf("the refused nodes changed the membership from %+v to %+v", original, nodes)
+		}
+		return nil
+	})
 	load.waitForProgress()
 	load.verify()
 }

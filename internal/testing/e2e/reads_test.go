@@ -29,10 +29,7 @@ func (f *fixture) sendOverHTTP(method, path, body string, headers ...string) (st
 	for header := range slices.Chunk(headers, 2) {
 		request.Header.Set(header[0], header[1])
 	}
-	response, err := http.DefaultClient.Do(request)
-	requireSuccess(f.t, err)
-	statusCode, replyBody = readResponse(f.t, response)
-	return statusCode, response.Header, replyBody
+	return clustertest.SendWithRetries(f.t, http.DefaultTransport, request)
 }
 
 func TestListBoundsEqualFilter(t *testing.T) {

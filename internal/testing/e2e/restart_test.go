@@ -11,13 +11,30 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
+
+// listSettledShards returns the shards of a map with which the cluster is ready, and in which no
+// node is down or quarantined, as one may be after a stall.
+func (f *fixture) listSettledShards() (shards []status.Shard) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, func() (err error) {
+		before := f.getStatus()
+		if !before.Ready || slices.ContainsFunc(before.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }) ||
+			slices.ContainsFunc(before.Problems, func(problem status.Problem) bool { return problem.Kind == status.KindShardsMoving }) {
+			return fmt.Errorf("the cluster has the problems %+v", before.Problems)
+		}
+		if shards, err = f.client.GetShards(clustertest.NewContext(f.t)); err == nil && f.getStatus().MapVersion != before.MapVersion {
+			err = errors.New("the map is changing")
+		}
+		return err
+	})
+	return shards
+}
 
 func (f *fixture) listOwners() (owners []string) {
 	f.t.Helper()
-	shards, err := f.client.GetShards(clustertest.NewContext(f.t))
-	requireSuccess(f.t, err)
-	for _, shard := range shards {
+	for _, shard := range f.listSettledShards() {
 		owners = append(owners, shard.Owner)
 	}
 	return owners

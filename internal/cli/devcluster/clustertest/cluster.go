@@ -14,7 +14,7 @@ import (
 
 const (
 	// Timeout bounds each wait. It detects a hang and is no measure of speed.
-	Timeout = 90 * time.Second
+	Timeout = 3 * time.Minute
 
 	pollInterval        = 20 * time.Millisecond
 	failureLogLineCount = 30

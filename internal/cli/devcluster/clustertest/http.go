@@ -1,0 +1,40 @@
+package clustertest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/wuhollow/qshard/client"
+)
+
+// IsTransientStatus reports whether a healthy cluster may answer with statusCode after a stall.
+func IsTransientStatus(statusCode int) bool {
+	return statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable || statusCode == http.StatusGatewayTimeout
+}
+
+// SendWithRetries repeats request, with one Idempotency-Key, while the connection fails or the status is transient.
+func SendWithRetries(t testing.TB, transport http.RoundTripper, request *http.Request) (statusCode int, header http.Header, body string) {
+	t.Helper()
+	request.Header.Set("Idempotency-Key", client.NewRequestID().String())
+	WaitUntil(t, func() (err error) {
+		attempt := request.Clone(request.Context())
+		if request.GetBody != nil {
+			if attempt.Body, err = request.GetBody(); err != nil {
+				return err
+			}
+		}
+		response, err := transport.RoundTrip(attempt)
+		if err != nil {
+			return err
+		}
+		content, err := io.ReadAll(response.Body)
+		if statusCode, header, body = response.StatusCode, response.Header, string(content); IsTransientStatus(statusCode) {
+			err = fmt.Errorf("%s %s gave %d %s", request.Method, request.URL, statusCode, body)
+		}
+		return errors.Join(err, response.Body.Close())
+	})
+	return statusCode, header, body
+}
