@@ -17,7 +17,8 @@ import (
 // receiver sets the pace, because it knows its memory and all its sources.
 const (
 	backfillBytesPerSecond = 64 << 20
-	// A reply takes 1/repliesPerBacklog of a link's backlog, and so delays appends little.
+	// A reply takes 1/repliesPerBacklog of a link's backlog, and so delays appends little. It takes the
+	// whole backlog if no follower has the whole log. See journal/storms.md.
 	repliesPerBacklog = 4
 )
 
@@ -34,6 +35,7 @@ type transfer struct {
 type backfiller struct {
 	*environment
 	memory    *logMemory
+	indexer   *indexer
 	transfers []*transfer
 	// waiting lists the shards that had a gap in the last sweep, in order of priority.
 	waiting    []*shard
@@ -44,7 +46,11 @@ type backfiller struct {
 
 // backfillCandidates has the shards with a gap that a sweep has visited, in order of priority: first those
 // whose owner's death would cost a download of streams, and then those that this process is to own.
-type backfillCandidates struct{ exposed, incoming, followed, learned []*shard }
+type backfillCandidates struct {
+	// exposed is indexed by this process's follower slot.
+	exposed                     [firstWitnessSlot][]*shard
+	incoming, followed, learned []*shard
+}
 
 func (b *backfiller) needsTransfer(s *shard) bool {
 	return s.isFollowing && s.hasGap() && b.memory.canBackfill(s) && !b.isStopped
@@ -60,14 +66,14 @@ func (b *backfiller) hasCompleteFollower(s *shard) bool {
 func (b *backfiller) visitShards(shards []*shard) {
 	c := &b.candidates
 	for _, s := range shards {
-		switch {
+		switch slot := slices.Index(s.config.Replicas[1:], b.Self); {
 		case !b.needsTransfer(s):
 			b.endTransfer(s)
-		case s.config.HasReplica(b.Self) && !b.hasCompleteFollower(s):
-			c.exposed = append(c.exposed, s)
+		case slot >= 0 && !b.hasCompleteFollower(s):
+			c.exposed[slot] = append(c.exposed[slot], s)
 		case s.config.NextOwner == b.Self:
 			c.incoming = append(c.incoming, s)
-		case s.config.HasReplica(b.Self):
+		case slot >= 0:
 			c.followed = append(c.followed, s)
 		default:
 			c.learned = append(c.learned, s)
@@ -78,8 +84,10 @@ func (b *backfiller) visitShards(shards []*shard) {
 func (b *backfiller) endSweep() {
 	// All transfers share one rate, so the others wait. Those of a learner have three replicas elsewhere.
 	switch c := &b.candidates; {
-	case len(c.exposed) > 0:
-		b.waiting = slices.Concat(c.exposed, c.incoming)
+	case len(c.exposed[0])+len(c.exposed[1]) > 0:
+		// A takeover needs only one whole copy, so the two followers start at opposite ends.
+		slices.Reverse(c.exposed[1])
+		b.waiting = slices.Concat(c.exposed[0], c.exposed[1], c.incoming)
 	case len(c.incoming) > 0:
 		b.waiting = slices.Concat(c.incoming, c.followed)
 	default:
@@ -113,10 +121,19 @@ func (b *backfiller) advance(limit time.Duration) time.Duration {
 	return limit
 }
 
-// handleRequest sends no entries while appends fill the link.
+// getReplyBytes returns the size of a reply, and so what a transfer moves in one round trip.
+func (b *backfiller) getReplyBytes(s *shard) int64 {
+	hasWholeLog := func(r *recipient) bool { return r.isReachable() && r.countGapBytes() == 0 }
+	if s.owner != nil && !slices.ContainsFunc(s.owner.recipients[:firstWitnessSlot], hasWholeLog) {
+		return b.Limits.TransferBytes
+	}
+	return b.Limits.TransferBytes/repliesPerBacklog + 1
+}
+
+// handleRequest sends no entries while appends fill the link, or while shards that await indexing are unavailable.
 func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.Fetch) {
 	reply := protocol.Fetch{Header: s.getHeader(), Last: request.Last, AfterIndex: request.AfterIndex}
-	if maxBytes := b.Limits.TransferBytes/repliesPerBacklog + 1; from.IsConnected() && int64(from.Backlog()) < maxBytes {
+	if maxBytes := b.getReplyBytes(s); from.IsConnected() && int64(from.Backlog()) < maxBytes && len(b.indexer.owners) == 0 {
 		reply.Run = s.log.FindRun(request.Last, request.AfterIndex, maxBytes)
 		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Run)
 	}

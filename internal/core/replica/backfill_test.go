@@ -160,3 +160,18 @@ func TestStoppedLearnerStaysFlushedInNextEpoch(t *testing.T) {
 		t.Errorf("IsFlushed went from %v to %v, expected true throughout", wasFlushed, f.host.IsFlushed())
 	}
 }
+
+func TestOwnerServesBackfillOnlyAfterIndexing(t *testing.T) {
+	f := inheritLogs(t, 10*minIndexBatchCount)
+	countServedEntries := func() int {
+		f.receive(4, wire.FrameBackfill, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10)})
+		return len(protocol.ReadFetch(f.takeLast(4, wire.FrameBackfillReply)).Run.Entries)
+	}
+	if entryCount := countServedEntries(); entryCount != 0 {
+		t.Errorf("served %d entries during indexing, expected none", entryCount)
+	}
+	f.advance(100 * time.Millisecond)
+	if entryCount := countServedEntries(); entryCount != 10 {
+		t.Errorf("served %d entries after indexing, expected 10", entryCount)
+	}
+}

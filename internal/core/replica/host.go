@@ -115,7 +115,7 @@ func NewHost(config Config, shardCount int) *Host {
 	h.pacer = pacer{environment: shared, responder: &h.responder, flows: map[flowKey]*flow{}}
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
-	h.backfiller = backfiller{environment: shared, memory: &h.memory}
+	h.backfiller = backfiller{environment: shared, memory: &h.memory, indexer: &h.indexer}
 	h.recoveries = recovery.NewManager(recovery.Config{
 		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket, Peers: config.Peers, StreamReadBytes: config.Limits.StreamReadBytes,
 		ReadCheckpoint: config.Engine.ReadCheckpoint, GetMemoryLimit: h.memory.getRecoveryLimit, OnChange: func() { h.needsReport = true }, Logger: config.Logger,
