@@ -125,6 +125,28 @@ func TestPastReadFailsIfAccountIsRecreatedBetweenPages(t *testing.T) {
 	}
 }
 
+func TestPastExportOmitsLaterWriteAtReusedIndex(t *testing.T) {
+	for _, isCheckpointed := range []bool{false, true} {
+		f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+		f.write("alice", newPut("1", nil), newPut("2", nil))
+		f.checkpoint()
+		f.fill("bob", 0, 5)
+		query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1, AtUs: f.log[5].TimeUs()}
+		_, failure := f.readPastPage(&query)
+		expectCode(t, failure, record.CodeOK)
+		// The unflushed writes are lost.
+		f.log = f.log[:1]
+		f.takeOver()
+		f.advance(time.Second)
+		if f.write("alice", newPut("3", nil)); isCheckpointed {
+			f.checkpoint()
+		}
+		if rows, failure := f.readPast(query); failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {
+			t.Errorf("the later pages have the rows %v and the failure %v, expected only the key 2", rows, failure)
+		}
+	}
+}
+
 func TestRepeatedDeletionsOfOneAccountDoNotStallChanges(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
 	query := storage.ChangeQuery{MaxCount: 1000, MaxBytes: 1 << 20}

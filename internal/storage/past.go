@@ -40,9 +40,8 @@ func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []by
 
 func (r *pastRead) prepare() (tableRead, *record.Error) {
 	s, query := r.shard, &r.query
-	retained, index := &s.manifest.History, query.Snapshot-1
+	retained, index := &s.manifest.History, uint64(0)
 	switch number := retained.FindTime(query.AtUs); {
-	case query.Snapshot != 0:
 	case query.AtUs < s.getHistoryStartTimeUs():
 		return nil, s.newExpiredError()
 	case query.AtUs == s.history.resolved.timeUs:
@@ -51,6 +50,10 @@ func (r *pastRead) prepare() (tableRead, *record.Error) {
 		return r.resolveTime(&retained.Intervals[number]), nil
 	default:
 		index = s.findRecentIndex(query.AtUs)
+	}
+	// The first page's index excludes the writes since then, unless a loss has reused indexes. Then the time does.
+	if query.Snapshot != 0 {
+		index = min(index, query.Snapshot-1)
 	}
 	if index < retained.StartIndex {
 		return nil, s.newExpiredError()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 	version := current
 	for version.exists {
 		entry := s.entries[version.position]
-		if query.Snapshot == 0 && entry.TimeUs() <= query.AtUs || version.position.Index < query.Snapshot {
+		if entry.TimeUs() <= query.AtUs && (query.Snapshot == 0 || version.position.Index < query.Snapshot) {
 			past.accountVersion = version
 			return past
 		}
@@ -59,7 +60,7 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 	if query.Kind == record.QueryDifference {
 		return err == nil && !isDeleted && page.Revision == current.position && isPageOf(&page, query, past.listDifferences(current))
 	}
-	nextPast := s.findPast(current, &record.Query{Account: query.Account, Snapshot: page.Snapshot})
+	nextPast := s.findPast(current, &record.Query{Account: query.Account, AtUs: math.MaxInt64, Snapshot: page.Snapshot})
 	return err == nil && past.exists && (page.Revision.IsZero() || page.Revision == past.position) && isPageOf(&page, query, past.rows) &&
 		(!page.HasMore || nextPast.position == past.position)
 }
