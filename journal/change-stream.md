@@ -56,8 +56,31 @@ resuming needs no state.
 rollbacks passed without the fix: it needs a silent node, so that the routes change within the call, and recent writes. With 1,000 writes/s and a node paused
 and restarted every 4 s, 2 of 20 rollbacks failed without the fix, and none of 199 with it in the same minute.
 
-**Open.** The map keeps four loss reports for a shard. A consumer that is away for five gets no `loss` change for the first. If its cursor was opened
-within the unflushed second before that loss, it also skips the writes that reused those indexes.
+## A consumer that misses a loss report
+
+The map kept four reports for a shard. A consumer that was away for five got no `loss` change for the first. If its cursor was opened within the
+unflushed second before that loss, it also skipped the writes that reused those indexes. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Merge the oldest report into the next, with the lower index | A consumer between the two would be moved back, and get writes twice |
+| Put each shard's epoch into the cursor | It detects a reused index, but not where the gap began, and adds about a byte for each shard |
+| Keep reports for the retention | A crash loop adds 4,096 for each start, without a bound. A cursor can also be recent while one of its shards is far behind |
+| **One limit for the whole map, and a flag on the successor of a dropped report** | A single shard can have thousands of losses. A cursor before a flagged report gives `cursor_expired` |
+
+The limit of 32,768 doubles the worst case for 4,096 shards: by calculation 0.8 MB of the map before compression, and 4 MB of status. The flag is
+conservative by one report, which saves storing the dropped one's epoch and time.
+
+Other users of old reports, and of indexes across a loss:
+
+| User | Result |
+|---|---|
+| Recovery, acknowledgement and the alert | They need only a shard's last report, which is never dropped |
+| `rollback --all` | It would have failed on the new error, so its cursors start after all reports |
+| Backup | It reads no report |
+| An export with `--at` | **Wrong.** Later pages used only the first page's index, so after a loss they showed later writes that had reused it. The simulator's model had the same rule, and so agreed. Each page now also applies the time |
+
+**Open.** If a reported loss falls between two pages of a past export, and takes a write before its time, only the earlier pages have that write.
 
 ## Do the checks find a wrong stream?
 

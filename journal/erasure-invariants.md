@@ -74,3 +74,31 @@ the change, and 26 s after it, in one run each.
 
 Queries at first compared log indexes. Seed 464373 showed that an abandoned entry of an earlier epoch can have a higher index than the deletion, so queries,
 segment headers, directories and remnants now carry positions.
+
+At most 4,096 queries wait for a listing, and the rest get "pending". The owner's queries join them after its check of the absent members.
+
+## Damage
+
+| Symptom, found by reading | Change |
+|---|---|
+| A damaged run of a shard without a checkpoint failed the expiry of its whole stream. Earlier segments stayed too, and so did the remnants of shards that had their checkpoint since | The expiry is repeated up to the damaged segment |
+| An erasure that failed on a damaged table stayed due, and a due erasure stops its shard's merges. For a table of the history that could last 72 hours | Merges run between its attempts |
+
+The expiry of history reads no table, so damage does not block it. A test now shows that.
+
+Passing a damaged segment was designed and not built. The bound would name it as a remnant, so that putting it back still repairs its shard. But that segment has
+a second of every shard of the node, so `IsErased` would stay false for nearly all of them, and a missing segment would still end the stream's layout.
+
+## A purge
+
+By calculation, for 1% of 40 million accounts: 98 on each of a node's 68 shards, with tables of 64 MiB and the [measured](scale.md) 55 MB/s. The history is 72 hours
+at 60,000 writes/s of 1 KB, uncompressed. All records count as one run, so these are lower bounds.
+
+| Shard | Records to rewrite | History to rewrite | For a node | Time |
+|---|---|---|---|---|
+| 10 GB | 4.8 GB | 3.8 GB | 585 GB | 3.0 h |
+| 500 GB | 11.5 GB | 3.8 GB | 1,040 GB | 5.3 h |
+
+Keeping 30 minutes would take 430 to 770 MB/s from each node, so no tuning helps. It needs a key for each account, whose deletion erases it, and that rules out
+blocks that compress several accounts. Instead, status reports `erasure_overdue`. A deletion's age counts from its commit time. A new owner dates those in
+the tables by the end of their checkpoint, so it can report up to a quarter of the delay late. If that interval is not retained, it uses the last checkpoint.

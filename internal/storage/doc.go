@@ -37,9 +37,10 @@
 //
 // An erasure ends the current key range of each merge, and its steps pass those of all merges on the
 // node. It rewrites runs, heads, unfinished merges and history in one commit. It finds the tables by
-// their bounds, which cover every account row. It needs a working bucket and intact tables. A stale
-// owner that writes a table after its successor's listing and then dies leaves an orphan until the
-// next listing.
+// their bounds, which cover every account row. It needs a working bucket and intact tables; merges go
+// on while a damaged one blocks it. It is listed as a failure once it is later than --erasure-delay. A
+// stale owner that writes a table after its successor's listing and then dies leaves an orphan until
+// the next listing.
 //
 // Before each swap, the manifest is decoded again and compared with its predecessor. An invalid one
 // fails its job, and is not stored.
