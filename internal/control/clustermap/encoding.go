@@ -15,14 +15,23 @@ const (
 	MaxShardCount = 1 << 16
 
 	maxDecodedBytes = 64 << 20
+	// maxPreallocatedCount bounds the allocation for a count that is not validated yet.
+	maxPreallocatedCount = 1024
+	// minEntropyCodedBytes is the body size from which Huffman coding repays the time to build its table.
+	minEntropyCodedBytes = 2048
 )
 
 var (
-	format = codec.Format{Magic: "QMAP", Version: 2}
-	// The constructors fail only on invalid options.
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
+	format                          = codec.Format{Magic: "QMAP", Version: 2}
+	compressor, smallBodyCompressor = newCompressor(), newCompressor(zstd.WithNoEntropyCompression(true))
+	// The constructors of zstd fail only on invalid options.
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
 )
+
+func newCompressor(options ...zstd.EOption) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))...)
+	return encoder
+}
 
 // Encode returns the stored form of m.
 func Encode(m *Map) []byte {
@@ -38,7 +47,11 @@ func Encode(m *Map) []byte {
 }
 
 func compressBody(envelope codec.Format, body []byte) []byte {
-	return envelope.End(compressor.EncodeAll(body, envelope.Begin(nil)), 0)
+	encoder := compressor
+	if len(body) < minEntropyCodedBytes {
+		encoder = smallBodyCompressor
+	}
+	return envelope.End(encoder.EncodeAll(body, envelope.Begin(nil)), 0)
 }
 
 // decoder reads a body of the given format version.
@@ -78,7 +91,9 @@ func (m *Map) appendHeader(dst []byte) []byte {
 
 func readHeader(d *decoder) (m *Map, memberCount int) {
 	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
-	return m, d.ReadCount()
+	memberCount = d.ReadCount()
+	m.Members = slices.Grow(m.Members, min(memberCount, maxPreallocatedCount))
+	return m, memberCount
 }
 
 func appendMember(dst []byte, member *Member) []byte {

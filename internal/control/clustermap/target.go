@@ -77,6 +77,8 @@ func readTarget(d *codec.Decoder, shardCount int) (target Target) {
 		}
 		return int(index)
 	}
+	capacity := min(nodeCount, maxPreallocatedCount)
+	target.Nodes, target.Copysets = slices.Grow(target.Nodes, capacity), slices.Grow(target.Copysets, capacity)
 	for len(target.Nodes) < nodeCount && !d.Failed() {
 		target.Nodes = append(target.Nodes, Node{ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString()})
 		var copyset Copyset
