@@ -7,7 +7,6 @@
 package core
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -198,8 +197,8 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 		}
 		return err
 	case wire.FrameReport:
-		report := new(nodereport.Report)
-		if err := json.Unmarshal(payload, report); err != nil {
+		report, err := nodereport.Decode(payload)
+		if err != nil {
 			return err
 		}
 		c.controller.HandleReport(from, report)

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"encoding/json"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -38,7 +37,7 @@ func (c *Core) maybeReport() {
 	if target := c.succession.target; target != r.lastTarget || target != c.current.Controller {
 		report.Loads, r.lastTarget = c.controller.ListOwnedLoads(), target
 	}
-	payload, err := json.Marshal(report)
+	payload, err := nodereport.Encode(report)
 	if err != nil {
 		c.config.Logger.Error("encoding a report failed", "error", err)
 		return
