@@ -2,19 +2,20 @@ package sim
 
 import (
 	"iter"
-	"runtime/debug"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
-// gcPercent trades memory for speed: a seed's live heap is a few megabytes.
-const gcPercent = 1000
+// ballastBytes is untouched memory for each worker, which makes collections rare. A seed's live heap
+// varies from 1 to 20 MB, so with a high GOGC the runtime would keep releasing and faulting in pages.
+const ballastBytes = 64 << 20
 
 // RunSeeds runs count seeds from firstSeed on, parallelism at a time, and yields their results in
 // any order. It raises the process's garbage collection target meanwhile.
 func RunSeeds(firstSeed, count uint64, parallelism int) iter.Seq[Result] {
 	return func(yield func(Result) bool) {
-		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+		defer runtime.KeepAlive(make([]byte, parallelism*ballastBytes))
 		var startedCount atomic.Uint64
 		var workers sync.WaitGroup
 		results := make(chan Result)
