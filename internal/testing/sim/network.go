@@ -104,6 +104,8 @@ func (c *Cluster) Throttle(senders, receivers []*Node, bytesPerSecond int) (rest
 		for _, p := range c.processes {
 			for _, s := range p.sockets {
 				s.cancelThrottling()
+				// A closed socket leaves its process's list while its queue is still in flight.
+				s.remote.cancelThrottling()
 			}
 		}
 	}
