@@ -5,7 +5,7 @@ import { v7 as generateRequestID } from "uuid";
 import type { components, paths } from "./generated/schema.js";
 import { createOwnerRouting } from "./routing.js";
 
-const MAX_ATTEMPT_COUNT = 5;
+const MAX_ATTEMPT_COUNT = 10;
 const RETRY_DELAY_MS = 1000;
 const TRANSIENT_CODES: components["schemas"]["Error"]["code"][] = ["outcome_unknown", "unavailable", "buffer_full"];
 

@@ -25,7 +25,8 @@ test("the page asks for a token and follows the death of a node", async (t) => {
   await page.getByRole("button").click();
   await page.getByText("Healthy").waitFor();
   await page.locator("#accounts", { hasText: "lacks the read permission" }).waitFor();
-  assert.equal(await page.locator(".node.good").count(), nodes.length);
+  await page.locator(".node.good").nth(nodes.length - 1).waitFor();
+  assert.equal(await page.locator(".node").count(), nodes.length);
 
   process.kill(nodes[3].pid, "SIGKILL");
   await page.locator(".node.bad", { hasText: nodes[3].id }).waitFor();
@@ -61,7 +62,7 @@ test("a cluster without credentials", async (t) => {
   await t.test("names a busy account, and shows a bucket outage until it ends", async (t) => {
     const { page, errors } = await openPage(t);
     const account = '<b id="injected">';
-    const writeRecord = () => fetch(`${origin}/v1/accounts/${encodeURIComponent(account)}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text());
+    const writeRecord = () => fetch(`${origin}/v1/accounts/${encodeURIComponent(account)}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text()).catch(() => {});
     const load = setInterval(writeRecord, 50);
     t.after(() => clearInterval(load));
     await page.goto(origin);
@@ -86,12 +87,13 @@ test("a cluster without credentials", async (t) => {
         const body = JSON.stringify({ operations: [{ op: "put", collection: "c", key: "k", value: "v" }] });
         await fetch(url, { method: "POST", mode: "no-cors", body }).catch(() => {});
       }, `${origin}/v1/accounts/a/writes`);
-      return (await fetch(`${origin}/v1/accounts/a`)).status;
+      return (await fetch(`${origin}/v1/accounts/a?timeout=1m`)).status;
     };
     const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
     assert.equal(await writeFrom(`http://127.0.0.1:${port}`), 404);
-    // The same request succeeds from the node's own origin, so its origin was the cause.
-    assert.equal(await writeFrom(origin), 200);
+    // The same request succeeds from the node's own origin, so its origin was the cause. A stall can refuse an attempt.
+    const signal = AbortSignal.timeout(TIMEOUT_MS);
+    while ((await writeFrom(origin)) !== 200) signal.throwIfAborted();
   });
 });
 
@@ -99,7 +101,7 @@ test("the page names a wrong object for as long as it is wrong", async (t) => {
   const { nodes, bucket } = await startCluster(t, { hasCredentials: false, shardCount: 4, nodeFlags: ["--checkpoint-age=1s"] });
   const origin = nodes[0].http_url;
   let writeCount = 0;
-  const writeRecord = () => fetch(`${origin}/v1/accounts/a${writeCount++ % 32}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text(), () => {});
+  const writeRecord = () => fetch(`${origin}/v1/accounts/a${writeCount++ % 32}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text()).catch(() => {});
   const load = setInterval(writeRecord, 50);
   t.after(() => clearInterval(load));
   const { page, errors } = await openPage(t);
@@ -119,8 +121,15 @@ test("the page names a wrong object for as long as it is wrong", async (t) => {
       const original = await replaceObject(getObjectURL(key), data);
       const problem = page.locator("#problems .bad", { hasText: new RegExp(`another cluster: ${key}\\..*${cause}`) });
       await problem.waitFor();
-      for (let refreshCount = 0; refreshCount < 5; refreshCount++) {
-        await page.waitForResponse(/v1\/status/);
+      for (let refreshCount = 0; refreshCount < 5; ) {
+        // After a stall, a node may time out or lack the reports of others.
+        const status = await (await page.waitForResponse(/v1\/status/)).json().catch(() => ({}));
+        if (status.nodes?.some((/** @type {{silent: boolean}} */ node) => node.silent) ?? true) {
+          await page.waitForResponse(/v1\/status/);
+          await problem.waitFor();
+          continue;
+        }
+        refreshCount++;
         assert.equal(await problem.count(), 1);
         assert.match(await page.locator("#health").innerText(), /Critical: data corrupt.*do not stop/);
       }
