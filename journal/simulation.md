@@ -145,3 +145,17 @@ The largest parts are the JSON of reports (9 to 13%) and the compression of maps
 
 None was kept. What helped was to make failures cheaper instead: seeds from 1,000,000,000 on take the square root of each phase's probability, and
 favour slow buckets and small limits. One costs about twice as much.
+
+A second attempt used 4,000 seeds for each build, interleaved on all 32 busy cores, once. Fewer seeds mislead, because a change of frame sizes
+gives each seed another path. So do builds that share a core: those with the same binary share its cached code, and looked 6% faster.
+
+| Change | CPU for a seed | Kept |
+|---|---|---|
+| None | 66.8 ms | |
+| Profile-guided optimization and `GOAMD64=v3` | 65.3 | No |
+| `GOEXPERIMENT=jsonv2,sizespecializedmalloc` | 62.3 | No |
+| A ballast instead of `GOGC=1000`, with no stack shrinking, asynchronous preemption or `MADV_DONTNEED` | 61.3 | The ballast, which alone gained 3% on 80 seeds |
+| No Huffman coding of maps under 2 KiB, and preallocated members | 61.3 | Yes |
+| The previous row, and reports decoded by `go-json-experiment` | 56.5 | Yes |
+
+Huge pages were 4 to 9% slower this time. Allocation is still 18%, and no function of the project has over 4%.
