@@ -41,11 +41,12 @@ type consumer struct {
 	counts [scriptedShardCount]uint64
 }
 
-func startConsumer(t *testing.T) (*wiretest.Cluster, *consumer) {
-	cluster, c := startScripted(t, client.Options{})
-	cluster.Announce(cluster.AssignShards(0, 1))
-	cluster.Nodes[0].SetHandler(serveChanges)
-	return cluster, &consumer{t: t, client: c}
+func runWithConsumer(t *testing.T, test func(*testing.T, *wiretest.Cluster, *consumer)) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		cluster.Announce(cluster.AssignShards(0, 1))
+		cluster.Nodes[0].SetHandler(serveChanges)
+		test(t, cluster, &consumer{t: t, client: c})
+	})
 }
 
 func (c *consumer) readPage(limit int, wait time.Duration) (client.ChangePage, error) {
@@ -79,72 +80,76 @@ func (c *consumer) drain(expectedCounts [scriptedShardCount]uint64, expectedStal
 }
 
 func TestSilentOwnerStallsOnlyItsShards(t *testing.T) {
-	cluster, c := startConsumer(t)
-	cluster.Nodes[1].SetPaused(true)
-	c.drain([...]uint64{scriptedLogLength, 0}, 1)
-	cluster.Nodes[2].SetHandler(serveChanges)
-	cluster.Announce(cluster.AssignShards(0, 2))
-	c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[1].SetPaused(true)
+		c.drain([...]uint64{scriptedLogLength, 0}, 1)
+		cluster.Nodes[2].SetHandler(serveChanges)
+		cluster.Announce(cluster.AssignShards(0, 2))
+		c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+	})
 }
 
 func TestGapsAreErrors(t *testing.T) {
-	cluster, c := startConsumer(t)
-	failShard := func(code record.Code) {
-		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
-			replyWithSection(request, change.Section{End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(code, "scripted")})
-		})
-	}
-	failShard(record.CodeDataCorrupt)
-	if page, err := c.readPage(client.MaxChangeLimit, 0); err != nil || len(page.Changes) != scriptedLogLength {
-		t.Fatalf("the intact shard gave %d changes and error %v", len(page.Changes), err)
-	}
-	_, err := c.readPage(1, 0)
-	expectError(t, err, client.ErrDataCorrupt)
-	failShard(record.CodeCursorExpired)
-	_, err = c.readPage(1, 0)
-	expectError(t, err, client.ErrCursorExpired)
-	cluster.Nodes[1].SetHandler(serveChanges)
-	c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		failShard := func(code record.Code) {
+			cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+				replyWithSection(request, change.Section{End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(code, "scripted")})
+			})
+		}
+		failShard(record.CodeDataCorrupt)
+		if page, err := c.readPage(client.MaxChangeLimit, 0); err != nil || len(page.Changes) != scriptedLogLength {
+			t.Fatalf("the intact shard gave %d changes and error %v", len(page.Changes), err)
+		}
+		_, err := c.readPage(1, 0)
+		expectError(t, err, client.ErrDataCorrupt)
+		failShard(record.CodeCursorExpired)
+		_, err = c.readPage(1, 0)
+		expectError(t, err, client.ErrCursorExpired)
+		cluster.Nodes[1].SetHandler(serveChanges)
+		c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+	})
 }
 
 func TestLongPollEndsWithFirstChangeAndCancelsTheOthers(t *testing.T) {
-	cluster, c := startConsumer(t)
-	cluster.Nodes[0].SetHandler(nil)
-	pending := startCall(t, func(context.Context) error {
-		_, err := c.readPage(1, time.Minute)
-		return err
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[0].SetHandler(nil)
+		pending := startCall(t, func(context.Context) error {
+			_, err := c.readPage(1, time.Minute)
+			return err
+		})
+		for _, node := range cluster.Nodes[:2] {
+			node.Receive().Reply(change.AppendReply(nil, &change.Reply{NowUs: 1}))
+		}
+		idle := cluster.Nodes[0].Receive()
+		serveChanges(cluster.Nodes[1].Receive())
+		if pending.expect(); c.counts != [...]uint64{0, 1} {
+			t.Errorf("the consumer has %v changes", c.counts)
+		}
+		cluster.Nodes[0].WaitForCancellation(idle)
 	})
-	for _, node := range cluster.Nodes[:2] {
-		node.Receive().Reply(change.AppendReply(nil, &change.Reply{NowUs: 1}))
-	}
-	idle := cluster.Nodes[0].Receive()
-	serveChanges(cluster.Nodes[1].Receive())
-	if pending.expect(); c.counts != [...]uint64{0, 1} {
-		t.Errorf("the consumer has %v changes", c.counts)
-	}
-	cluster.Nodes[0].WaitForCancellation(idle)
 }
 
 func TestRollbackBeginsAfterSlowFailover(t *testing.T) {
-	cluster, c := startConsumer(t)
-	servePresent := func(request *wiretest.Request) {
-		parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
-		replyWithSection(request, change.Section{End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: 1}})
-	}
-	cluster.Nodes[0].SetHandler(servePresent)
-	servingAt := time.Now().Add(4 * time.Second)
-	cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
-		if time.Now().Before(servingAt) {
-			request.Refuse(record.CodeUnavailable)
-			return
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		servePresent := func(request *wiretest.Request) {
+			parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+			replyWithSection(request, change.Section{End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: 1}})
 		}
-		servePresent(request)
+		cluster.Nodes[0].SetHandler(servePresent)
+		servingAt := time.Now().Add(4 * time.Second)
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+			if time.Now().Before(servingAt) {
+				request.Refuse(record.CodeUnavailable)
+				return
+			}
+			servePresent(request)
+		})
+		rollback, err := c.client.BeginRollback(t.Context(), client.RollbackOptions{At: time.Unix(1, 0)})
+		expectError(t, err)
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
+		_, err = rollback.Apply(t.Context(), findAccount(1))
+		expectError(t, err)
 	})
-	rollback, err := c.client.BeginRollback(t.Context(), client.RollbackOptions{At: time.Unix(1, 0)})
-	expectError(t, err)
-	cluster.Nodes[1].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
-	_, err = rollback.Apply(t.Context(), findAccount(1))
-	expectError(t, err)
 }
 
 // serveLog answers like an owner whose log has scriptedLogLength recent writes.
@@ -167,72 +172,76 @@ func moveShardAfterFirstReply(cluster *wiretest.Cluster) {
 }
 
 func TestRollbackBeginsAcrossChangeOfRoutes(t *testing.T) {
-	cluster, c := startConsumer(t)
-	cluster.Nodes[0].SetHandler(nil)
-	var rollback *client.Rollback
-	pending := startCall(t, func(ctx context.Context) (err error) {
-		rollback, err = c.client.BeginRollback(ctx, client.RollbackOptions{At: time.Unix(1, 0), StepTimeout: wiretest.Timeout / 2})
-		return err
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[0].SetHandler(nil)
+		var rollback *client.Rollback
+		pending := startCall(t, func(ctx context.Context) (err error) {
+			rollback, err = c.client.BeginRollback(ctx, client.RollbackOptions{At: time.Unix(1, 0), StepTimeout: wiretest.Timeout / 2})
+			return err
+		})
+		moveShardAfterFirstReply(cluster)
+		pending.expect()
+		cluster.Nodes[2].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
+		_, err := rollback.Apply(t.Context(), findAccount(1))
+		expectError(t, err)
 	})
-	moveShardAfterFirstReply(cluster)
-	pending.expect()
-	cluster.Nodes[2].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(record.Page{}) })
-	_, err := rollback.Apply(t.Context(), findAccount(1))
-	expectError(t, err)
 }
 
 func TestNewCursorSkipsEarlierWritesAcrossChangeOfRoutes(t *testing.T) {
-	cluster, c := startConsumer(t)
-	cluster.Nodes[0].SetHandler(nil)
-	var page client.ChangePage
-	pending := startCall(t, func(ctx context.Context) (err error) {
-		page, err = c.client.ReadChanges(ctx, client.ChangeOptions{})
-		return err
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[0].SetHandler(nil)
+		var page client.ChangePage
+		pending := startCall(t, func(ctx context.Context) (err error) {
+			page, err = c.client.ReadChanges(ctx, client.ChangeOptions{})
+			return err
+		})
+		moveShardAfterFirstReply(cluster)
+		if pending.expect(); len(page.Changes) > 0 {
+			t.Errorf("a cursor for the present gave %d earlier changes", len(page.Changes))
+		}
 	})
-	moveShardAfterFirstReply(cluster)
-	if pending.expect(); len(page.Changes) > 0 {
-		t.Errorf("a cursor for the present gave %d earlier changes", len(page.Changes))
-	}
 }
 
 func TestRollbackKeepsRacingWriteAtReusedIndex(t *testing.T) {
-	cluster, c := startConsumer(t)
-	cluster.Nodes[0].SetHandler(nil)
-	var result client.RollbackResult
-	pending := startCall(t, func(ctx context.Context) (err error) {
-		result, err = c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
-		return err
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[0].SetHandler(nil)
+		var result client.RollbackResult
+		pending := startCall(t, func(ctx context.Context) (err error) {
+			result, err = c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
+			return err
+		})
+		replyWithSection(cluster.Nodes[0].Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
+		// Epoch 3 begins with the loss of the entries after index 90.
+		created := record.AppendDifference(nil, record.Difference{ExistsNow: true})
+		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{
+			{Collection: []byte("posts"), Key: []byte("earlier"), Revision: record.Position{Epoch: 2, Index: 90}, Value: created},
+			{Collection: []byte("posts"), Key: []byte("racing"), Revision: record.Position{Epoch: 3, Index: 92}, Value: created},
+		}})
+		if pending.expect(); result.Deleted.Count != 1 || result.Conflicts.Count != 1 || result.Conflicts.Names[0].Key != "racing" {
+			t.Errorf("the result is %+v, expected one deletion, and a conflict for the key racing", result)
+		}
 	})
-	replyWithSection(cluster.Nodes[0].Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
-	// Epoch 3 begins with the loss of the entries after index 90.
-	created := record.AppendDifference(nil, record.Difference{ExistsNow: true})
-	cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{
-		{Collection: []byte("posts"), Key: []byte("earlier"), Revision: record.Position{Epoch: 2, Index: 90}, Value: created},
-		{Collection: []byte("posts"), Key: []byte("racing"), Revision: record.Position{Epoch: 3, Index: 92}, Value: created},
-	}})
-	if pending.expect(); result.Deleted.Count != 1 || result.Conflicts.Count != 1 || result.Conflicts.Names[0].Key != "racing" {
-		t.Errorf("the result is %+v, expected one deletion, and a conflict for the key racing", result)
-	}
 }
 
 func TestRollbackFailsIfAccountIsDeletedBetweenPages(t *testing.T) {
-	cluster, c := startConsumer(t)
-	node := cluster.Nodes[0]
-	node.SetHandler(nil)
-	pending := startCall(t, func(ctx context.Context) error {
-		_, err := c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
-		return err
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		node := cluster.Nodes[0]
+		node.SetHandler(nil)
+		pending := startCall(t, func(ctx context.Context) error {
+			_, err := c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
+			return err
+		})
+		replyWithSection(node.Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 1}})
+		last := record.Row{
+			Collection: []byte("posts"), Key: []byte("1"), Revision: record.Position{Epoch: 1, Index: 90},
+			Value: record.AppendDifference(nil, record.Difference{ExistsNow: true}),
+		}
+		node.Receive().ReplyWithPage(record.Page{Rows: []record.Row{last}, HasMore: true})
+		second := node.Receive()
+		if query, err := record.ParseQuery(second.Body); err != nil || query.CursorRevision != last.Revision {
+			t.Errorf("the second query has the cursor revision %v and the error %v, expected %v", query.CursorRevision, err, last.Revision)
+		}
+		second.Refuse(record.CodeNotFound)
+		pending.expect(client.ErrConditionFailed)
 	})
-	replyWithSection(node.Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 1}})
-	last := record.Row{
-		Collection: []byte("posts"), Key: []byte("1"), Revision: record.Position{Epoch: 1, Index: 90},
-		Value: record.AppendDifference(nil, record.Difference{ExistsNow: true}),
-	}
-	node.Receive().ReplyWithPage(record.Page{Rows: []record.Row{last}, HasMore: true})
-	second := node.Receive()
-	if query, err := record.ParseQuery(second.Body); err != nil || query.CursorRevision != last.Revision {
-		t.Errorf("the second query has the cursor revision %v and the error %v, expected %v", query.CursorRevision, err, last.Revision)
-	}
-	second.Refuse(record.CodeNotFound)
-	pending.expect(client.ErrConditionFailed)
 }

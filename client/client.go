@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -56,8 +57,11 @@ type Options struct {
 // from there must finish it or pass it on. Neither one's lock is held while a call finishes.
 type Client struct {
 	options Options
-	seeds   []*link
-	routes  atomic.Pointer[routeTable]
+	// dialContext opens all sockets. Tests replace it.
+	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
+	seeds  []*link
+	routes atomic.Pointer[routeTable]
 	// clusterID is learned from the first node, and makes the nodes of another cluster refuse us.
 	clusterID atomic.Pointer[string]
 	// routeFailure is why the last fetch of routes failed, or nil.
@@ -96,6 +100,7 @@ func New(options Options) (*Client, error) {
 	}
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	c := &Client{options: options, refreshSignal: newSignal(), urgencySignal: newSignal(), monitorSignal: newSignal()}
+	c.dialContext = new(net.Dialer).DialContext
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.retries.changed, c.failures.changed = newSignal(), newSignal()
 	table := &routeTable{links: map[string]*link{}, replaced: make(chan struct{})}

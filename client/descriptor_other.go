@@ -5,14 +5,14 @@ package client
 import (
 	"errors"
 	"fmt"
-	"net"
+	"syscall"
 )
 
 var errManualPolling = fmt.Errorf("Options.ManualPolling requires Unix: %w", errors.ErrUnsupported)
 
 type descriptor struct{}
 
-func duplicateDescriptor(*net.TCPConn) (*descriptor, error) { return nil, errManualPolling }
+func duplicateDescriptor(syscall.Conn) (*descriptor, error) { return nil, errManualPolling }
 
 func (*descriptor) read([]byte) (int, error)  { return 0, errManualPolling }
 func (*descriptor) write([]byte) (int, error) { return 0, errManualPolling }

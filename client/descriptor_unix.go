@@ -5,8 +5,8 @@ package client
 import (
 	"errors"
 	"io"
-	"net"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,7 +14,7 @@ import (
 // descriptor is a non-blocking socket that the runtime's poller does not watch.
 type descriptor struct{ number int }
 
-func duplicateDescriptor(connection *net.TCPConn) (*descriptor, error) {
+func duplicateDescriptor(connection syscall.Conn) (*descriptor, error) {
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return nil, err

@@ -96,11 +96,11 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 
 // openSocket also completes the TLS handshake.
 func (c *Client) openSocket(ctx context.Context, address string) (*connection, error) {
-	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	dialed, err := c.dialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{TCPConn: dialed.(*net.TCPConn)}
+	s := &socket{Conn: dialed}
 	if c.options.TLS == nil {
 		return &connection{Conn: s, socket: s}, nil
 	}
@@ -133,7 +133,7 @@ func (c *Client) discoverAddress(ctx context.Context, baseURL string) (string, e
 	if c.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
-	response, err := (&http.Transport{TLSClientConfig: c.options.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DialContext: c.dialContext, TLSClientConfig: c.options.TLS, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return "", err
 	}

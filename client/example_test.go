@@ -32,7 +32,7 @@ func Example() {
 	}
 	defer c.Close()
 	// The client retries until the context ends.
-	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 
 	if _, err := c.Put(ctx, "alice", "posts", "1", []byte("Hello")); err != nil {
@@ -48,7 +48,7 @@ func Example() {
 func ExampleClient_Write() {
 	c := connect()
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 
 	write := client.Write{Account: "alice", ID: client.NewRequestID(), Operations: []client.Operation{
@@ -72,7 +72,7 @@ func ExampleClient_WriteAsync() {
 	defer c.Close()
 
 	var pending sync.WaitGroup
-	deadline := time.Now().Add(20 * time.Second)
+	deadline := time.Now().Add(time.Minute)
 	for index := range 1000 {
 		pending.Add(1)
 		like := client.Operation{Collection: "likes", Key: fmt.Sprint(index)}
@@ -89,7 +89,7 @@ func ExampleClient_WriteAsync() {
 func ExampleClient_Records() {
 	c := connect()
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 
 	for post, err := range c.Records(ctx, "alice", "posts", client.ListOptions{Reverse: true}) {

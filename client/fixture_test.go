@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -40,18 +41,30 @@ func newClient(t testing.TB, options client.Options) *client.Client {
 
 // runInBothPollingModes runs test with and without Options.ManualPolling.
 func runInBothPollingModes(t *testing.T, test func(*testing.T, client.Options)) {
-	t.Parallel()
 	for _, isManual := range []bool{false, true} {
 		t.Run(fmt.Sprint("manual=", isManual), func(t *testing.T) { test(t, client.Options{ManualPolling: isManual}) })
 	}
 }
 
-// startScripted returns three scripted nodes, and a client that knows only node 0.
-func startScripted(t *testing.T, options client.Options) (*wiretest.Cluster, *client.Client) {
-	t.Parallel()
-	cluster := wiretest.Start(t, 3, scriptedShardCount)
-	options.Endpoints = []string{cluster.Nodes[0].Address}
-	return cluster, newClient(t, options)
+// runOnFakeTime runs test with a clock that advances only while all goroutines wait, so that no timeout
+// of the Client depends on the machine's speed. Such tests share the pool of calls, and cannot be parallel.
+func runOnFakeTime(t *testing.T, test func(*testing.T, *fakeNetwork)) {
+	client.EmptyCallPool()
+	defer client.EmptyCallPool()
+	synctest.Test(t, func(t *testing.T) {
+		// The clock stops after the last cleanup. A goroutine that outlasts this one has leaked, and fails the test.
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		test(t, new(fakeNetwork))
+	})
+}
+
+// runScripted runs test on fake time with three scripted nodes, and a client that knows only node 0.
+func runScripted(t *testing.T, options client.Options, test func(*testing.T, *wiretest.Cluster, *client.Client)) {
+	runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
+		cluster := wiretest.StartOn(t, 3, scriptedShardCount, network.listen)
+		options.Endpoints = []string{cluster.Nodes[0].Address}
+		test(t, cluster, network.newClient(t, options))
+	})
 }
 
 // findAccount returns an account of the given shard of a scripted cluster.

@@ -54,24 +54,25 @@ func TestWriteOutcomeAfterAttempts(t *testing.T) {
 	} {
 		for _, isAsynchronous := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/async=%t", name, isAsynchronous), func(t *testing.T) {
-				cluster, c := startScripted(t, client.Options{FailFastWhenFull: test.failFast})
-				var pending *pendingCall
-				if isAsynchronous {
-					pending = startAsyncWrite(t, c, newPut("alice"), time.Time{})
-				} else {
-					pending = startWrite(t, c, newPut("alice"))
-				}
-				var firstBody []byte
-				for index, answer := range test.attempts {
-					request := cluster.Nodes[0].Receive()
-					if index == 0 {
-						firstBody = request.Body
-					} else if !bytes.Equal(request.Body, firstBody) {
-						t.Fatalf("attempt %d differs from the first in its request ID or content", index)
+				runScripted(t, client.Options{FailFastWhenFull: test.failFast}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+					var pending *pendingCall
+					if isAsynchronous {
+						pending = startAsyncWrite(t, c, newPut("alice"), time.Time{})
+					} else {
+						pending = startWrite(t, c, newPut("alice"))
 					}
-					answer(request)
-				}
-				pending.expect(test.expected...)
+					var firstBody []byte
+					for index, answer := range test.attempts {
+						request := cluster.Nodes[0].Receive()
+						if index == 0 {
+							firstBody = request.Body
+						} else if !bytes.Equal(request.Body, firstBody) {
+							t.Fatalf("attempt %d differs from the first in its request ID or content", index)
+						}
+						answer(request)
+					}
+					pending.expect(test.expected...)
+				})
 			})
 		}
 	}
@@ -79,76 +80,83 @@ func TestWriteOutcomeAfterAttempts(t *testing.T) {
 
 func TestEndOfUnansweredCall(t *testing.T) {
 	t.Run("canceled write", func(t *testing.T) {
-		cluster, c := startScripted(t, client.Options{})
-		pending := startWrite(t, c, newPut("alice"))
-		cluster.Nodes[0].Receive()
-		pending.cancel()
-		pending.expect(client.ErrOutcomeUnknown, context.Canceled)
+		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			pending := startWrite(t, c, newPut("alice"))
+			cluster.Nodes[0].Receive()
+			pending.cancel()
+			pending.expect(client.ErrOutcomeUnknown, context.Canceled)
+		})
 	})
 	t.Run("canceled read", func(t *testing.T) {
-		cluster, c := startScripted(t, client.Options{})
-		pending := startCall(t, func(ctx context.Context) error { _, err := c.Get(ctx, "alice", "posts", "1"); return err })
-		cluster.Nodes[0].Receive().Disconnect()
-		cluster.Nodes[0].Receive().Refuse(record.CodeOutcomeUnknown)
-		cluster.Nodes[0].Receive()
-		pending.cancel()
-		pending.expect(client.ErrUnavailable, context.Canceled)
+		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			pending := startCall(t, func(ctx context.Context) error { _, err := c.Get(ctx, "alice", "posts", "1"); return err })
+			cluster.Nodes[0].Receive().Disconnect()
+			cluster.Nodes[0].Receive().Refuse(record.CodeOutcomeUnknown)
+			cluster.Nodes[0].Receive()
+			pending.cancel()
+			pending.expect(client.ErrUnavailable, context.Canceled)
+		})
 	})
 	t.Run("closed client", func(t *testing.T) {
-		cluster, c := startScripted(t, client.Options{})
-		pending := startAsyncWrite(t, c, newPut("alice"), time.Time{})
-		cluster.Nodes[0].Receive()
-		_ = c.Close()
-		pending.expect(client.ErrOutcomeUnknown, client.ErrClosed)
-		startWrite(t, c, newPut("alice")).expect(client.ErrUnavailable, client.ErrClosed)
-		_, err := c.GetStatus(t.Context())
-		expectError(t, err, client.ErrUnavailable, client.ErrClosed)
+		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			pending := startAsyncWrite(t, c, newPut("alice"), time.Time{})
+			cluster.Nodes[0].Receive()
+			_ = c.Close()
+			pending.expect(client.ErrOutcomeUnknown, client.ErrClosed)
+			startWrite(t, c, newPut("alice")).expect(client.ErrUnavailable, client.ErrClosed)
+			_, err := c.GetStatus(t.Context())
+			expectError(t, err, client.ErrUnavailable, client.ErrClosed)
+		})
 	})
 	t.Run("unreachable cluster", func(t *testing.T) {
-		cluster, c := startScripted(t, client.Options{})
-		cluster.Nodes[0].Stop()
-		message := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable, context.DeadlineExceeded)
-		if !strings.Contains(message, cluster.Nodes[0].Address) {
-			t.Errorf("error %q does not name the endpoint", message)
-		}
+		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			cluster.Nodes[0].Stop()
+			message := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable, context.DeadlineExceeded)
+			if !strings.Contains(message, cluster.Nodes[0].Address) {
+				t.Errorf("error %q does not name the endpoint", message)
+			}
+		})
 	})
 	t.Run("past deadline", func(t *testing.T) {
-		_, c := startScripted(t, client.Options{})
-		startAsyncWrite(t, c, newPut("alice"), time.Now()).expect(client.ErrUnavailable, context.DeadlineExceeded)
+		runScripted(t, client.Options{}, func(t *testing.T, _ *wiretest.Cluster, c *client.Client) {
+			startAsyncWrite(t, c, newPut("alice"), time.Now()).expect(client.ErrUnavailable, context.DeadlineExceeded)
+		})
 	})
 }
 
 func TestWriteReportedAsNotAppliedIsNeverSent(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{})
-	owner := cluster.Nodes[1]
-	owner.Stop()
-	cluster.Announce(cluster.AssignShards(1))
-	ctx, cancel := context.WithCancel(t.Context())
-	time.AfterFunc(100*time.Millisecond, cancel)
-	_, err := c.Write(ctx, newPut("canceled"))
-	expectError(t, err, client.ErrUnavailable, context.Canceled)
-	startAsyncWrite(t, c, newPut("expired"), time.Now().Add(20*time.Millisecond)).expect(client.ErrUnavailable, context.DeadlineExceeded)
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		owner := cluster.Nodes[1]
+		owner.Stop()
+		cluster.Announce(cluster.AssignShards(1))
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(100*time.Millisecond, cancel)
+		_, err := c.Write(ctx, newPut("canceled"))
+		expectError(t, err, client.ErrUnavailable, context.Canceled)
+		startAsyncWrite(t, c, newPut("expired"), time.Now().Add(20*time.Millisecond)).expect(client.ErrUnavailable, context.DeadlineExceeded)
 
-	owner.Restart()
-	startWrite(t, c, newPut("later"))
-	if write := owner.Receive().Write(); string(write.Account) != "later" {
-		t.Fatalf("the owner received the write of account %q", write.Account)
-	}
+		owner.Restart()
+		startWrite(t, c, newPut("later"))
+		if write := owner.Receive().Write(); string(write.Account) != "later" {
+			t.Fatalf("the owner received the write of account %q", write.Account)
+		}
+	})
 }
 
 func TestCallerSuppliedRequestIDIsKept(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{})
-	write := newPut("alice")
-	write.ID, _ = client.ParseRequestID("017f22e2-79b0-7cc3-98c4-dc0c0c07398f")
-	pending := startWrite(t, c, write)
-	for _, code := range []record.Code{record.CodeUnavailable, record.CodeRequestExpired} {
-		request := cluster.Nodes[0].Receive()
-		if id := client.RequestID(request.Write().ID); id != write.ID {
-			t.Fatalf("request ID is %s, expected %s", id, write.ID)
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		write := newPut("alice")
+		write.ID, _ = client.ParseRequestID("017f22e2-79b0-7cc3-98c4-dc0c0c07398f")
+		pending := startWrite(t, c, write)
+		for _, code := range []record.Code{record.CodeUnavailable, record.CodeRequestExpired} {
+			request := cluster.Nodes[0].Receive()
+			if id := client.RequestID(request.Write().ID); id != write.ID {
+				t.Fatalf("request ID is %s, expected %s", id, write.ID)
+			}
+			request.Refuse(code)
 		}
-		request.Refuse(code)
-	}
-	pending.expect(client.ErrRequestExpired)
+		pending.expect(client.ErrRequestExpired)
+	})
 }
 
 // flakyOwner applies writes once for each request ID, and fails at random before and after it does.
@@ -190,54 +198,55 @@ func TestResultsAreTruthfulUnderRandomFaults(t *testing.T) {
 
 func checkResultsAreTruthfulUnderRandomFaults(t *testing.T, options client.Options) {
 	const workerCount, roundCount = 32, 30
-	cluster, c := startScripted(t, options)
-	owner := &flakyOwner{random: rand.New(rand.NewPCG(1, 1)), applied: map[string]record.RequestID{}, t: t}
-	for _, node := range cluster.Nodes {
-		node.SetHandler(owner.handle)
-	}
-	var results sync.Map
-	var calls sync.WaitGroup
-	for worker := range workerCount {
-		calls.Go(func() {
-			random := rand.New(rand.NewPCG(2, uint64(worker)))
-			for round := range roundCount {
-				if worker == 0 {
-					cluster.Announce(cluster.AssignShards(random.IntN(4)-1, random.IntN(3)))
-				}
-				account, timeout := fmt.Sprint(worker, "-", round), time.Duration(random.IntN(50_000))*time.Microsecond
-				calls.Add(1)
-				c.WriteAsync(newPut("async"+account), time.Now().Add(timeout), func(_ client.Revision, err error) {
-					results.Store("async"+account, err)
-					calls.Done()
-				})
-				ctx, cancel := context.WithCancel(t.Context())
-				time.AfterFunc(timeout, cancel)
-				_, err := c.Write(ctx, newPut(account))
-				results.Store(account, err)
-			}
-		})
-	}
-	calls.Wait()
-	_ = c.Close()
-	for _, node := range cluster.Nodes {
-		node.Stop()
-	}
-	counts := map[string]int{}
-	for account, result := range results.Range {
-		err, _ := result.(error)
-		_, isApplied := owner.applied[account.(string)]
-		switch {
-		case errors.Is(err, client.ErrOutcomeUnknown):
-			counts["unknown"]++
-		case isApplied != (err == nil):
-			t.Errorf("the write of account %s returned %v, and applied is %t", account, err, isApplied)
-		case err == nil:
-			counts["acknowledged"]++
-		default:
-			counts["refused"]++
+	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		owner := &flakyOwner{random: rand.New(rand.NewPCG(1, 1)), applied: map[string]record.RequestID{}, t: t}
+		for _, node := range cluster.Nodes {
+			node.SetHandler(owner.handle)
 		}
-	}
-	if len(counts) != 3 {
-		t.Errorf("the results are %v, expected all three kinds", counts)
-	}
+		var results sync.Map
+		var calls sync.WaitGroup
+		for worker := range workerCount {
+			calls.Go(func() {
+				random := rand.New(rand.NewPCG(2, uint64(worker)))
+				for round := range roundCount {
+					if worker == 0 {
+						cluster.Announce(cluster.AssignShards(random.IntN(4)-1, random.IntN(3)))
+					}
+					account, timeout := fmt.Sprint(worker, "-", round), time.Duration(random.IntN(50_000))*time.Microsecond
+					calls.Add(1)
+					c.WriteAsync(newPut("async"+account), time.Now().Add(timeout), func(_ client.Revision, err error) {
+						results.Store("async"+account, err)
+						calls.Done()
+					})
+					ctx, cancel := context.WithCancel(t.Context())
+					time.AfterFunc(timeout, cancel)
+					_, err := c.Write(ctx, newPut(account))
+					results.Store(account, err)
+				}
+			})
+		}
+		calls.Wait()
+		_ = c.Close()
+		for _, node := range cluster.Nodes {
+			node.Stop()
+		}
+		counts := map[string]int{}
+		for account, result := range results.Range {
+			err, _ := result.(error)
+			_, isApplied := owner.applied[account.(string)]
+			switch {
+			case errors.Is(err, client.ErrOutcomeUnknown):
+				counts["unknown"]++
+			case isApplied != (err == nil):
+				t.Errorf("the write of account %s returned %v, and applied is %t", account, err, isApplied)
+			case err == nil:
+				counts["acknowledged"]++
+			default:
+				counts["refused"]++
+			}
+		}
+		if len(counts) != 3 {
+			t.Errorf("the results are %v, expected all three kinds", counts)
+		}
+	})
 }

@@ -19,13 +19,10 @@ import (
 )
 
 // startTLSProxy terminates TLS in front of target, and returns its address and a client's configuration.
-func startTLSProxy(t *testing.T, target string) (string, *tls.Config) {
+func startTLSProxy(t *testing.T, network *fakeNetwork, target string) (string, *tls.Config) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", certificateSource.TLS)
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := tls.NewListener(network.listen(), certificateSource.TLS)
 	t.Cleanup(func() { _ = listener.Close() })
 	relay := func(destination, source net.Conn) {
 		_, _ = io.Copy(destination, source)
@@ -33,7 +30,7 @@ func startTLSProxy(t *testing.T, target string) (string, *tls.Config) {
 	}
 	go func() {
 		for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
-			if back, err := net.Dial("tcp", target); err == nil {
+			if back, err := network.dial(t.Context(), "tcp", target); err == nil {
 				go relay(front, back)
 				go relay(back, front)
 			}
@@ -46,32 +43,34 @@ func startTLSProxy(t *testing.T, target string) (string, *tls.Config) {
 
 func TestTLSResumesAfterAFullSocket(t *testing.T) {
 	runInBothPollingModes(t, func(t *testing.T, options client.Options) {
-		const writeCount = 32
-		cluster := wiretest.Start(t, 1, 1)
-		address, config := startTLSProxy(t, cluster.Nodes[0].Address)
-		cluster.Announce(cluster.ChangeRoutes(func(routes *wire.Routes) { routes.Nodes[0].Address = address }))
-		options.Endpoints, options.TLS = []string{address}, config
-		c := newClient(t, options)
-		loadRoutes(t, c, "alice", cluster.Nodes[0])
+		const writeCount = 4
+		runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
+			cluster := wiretest.StartOn(t, 1, 1, network.listen)
+			address, config := startTLSProxy(t, network, cluster.Nodes[0].Address)
+			cluster.Announce(cluster.ChangeRoutes(func(routes *wire.Routes) { routes.Nodes[0].Address = address }))
+			options.Endpoints, options.TLS = []string{address}, config
+			c := network.newClient(t, options)
+			loadRoutes(t, c, "alice", cluster.Nodes[0])
 
-		write := newPut("alice")
-		value := make([]byte, record.MaxValueBytes)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-		write.Operations[0].Value = value
-		stall := sync.OnceFunc(func() { time.Sleep(200 * time.Millisecond) })
-		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
-			stall()
-			if !slices.Equal(request.Body[len(request.Body)-len(value):], value) {
-				t.Error("a value arrived changed")
+			write := newPut("alice")
+			value := make([]byte, record.MaxValueBytes)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+			write.Operations[0].Value = value
+			stall := sync.OnceFunc(func() { time.Sleep(200 * time.Millisecond) })
+			cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+				stall()
+				if !slices.Equal(request.Body[len(request.Body)-len(value):], value) {
+					t.Error("a value arrived changed")
+				}
+				acknowledge(request)
+			})
+			var pending []*pendingCall
+			for range writeCount {
+				pending = append(pending, startAsyncWrite(t, c, write, time.Time{}))
 			}
-			acknowledge(request)
+			for _, call := range pending {
+				call.expect()
+			}
 		})
-		var pending []*pendingCall
-		for range writeCount {
-			pending = append(pending, startAsyncWrite(t, c, write, time.Time{}))
-		}
-		for _, call := range pending {
-			call.expect()
-		}
 	})
 }

@@ -34,33 +34,34 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 }
 
 func TestInvalidCallsAreNotSent(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{})
-	cluster.Nodes[0].SetHandler(refuseWith(record.CodeDataCorrupt))
-	ctx := t.Context()
-	getError := func(_ any, err error) error { return err }
-	write := func(operation client.Operation) error {
-		operation.Collection, operation.Key = "posts", "1"
-		return getError(c.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{operation}}))
-	}
-	for _, err := range []error{
-		getError(c.Put(ctx, "", "posts", "1", nil)),
-		getError(c.Write(ctx, client.Write{Account: "alice"})),
-		getError(c.Write(ctx, client.Write{Account: "alice", DeleteAccount: true, ID: client.RequestID{1}})),
-		getError(c.Write(ctx, client.Write{Account: "alice", DeleteAccount: true, IfAccountRevision: "1"})),
-		write(client.Operation{IfRevision: "1"}),
-		write(client.Operation{Delete: true, Value: []byte("text")}),
-		getError(c.Get(ctx, "alice", "posts", "..")),
-		getError(c.List(ctx, "alice", "posts", client.ListOptions{Limit: -1})),
-		getError(c.ListAccounts(ctx, record.MaxPageLimit+1, "")),
-		getError(c.ListAccounts(ctx, 1, "not a cursor")),
-		getError(c.GetPlacement(ctx, "\n")),
-		getError(client.ParseRequestID("0b0e7f0e-8f5a-4c3e-9d55-0123456789ab")),
-	} {
-		expectError(t, err, client.ErrInvalidArgument)
-	}
-	expectError(t, write(client.Operation{Value: make([]byte, record.MaxValueBytes+1)}), client.ErrTooLarge)
-	expectError(t, write(client.Operation{Value: make([]byte, 64<<20)}), client.ErrTooLarge)
-	expectError(t, getError(c.Get(ctx, strings.Repeat("a", record.MaxAccountBytes+1), "posts", "1")), client.ErrTooLarge)
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		cluster.Nodes[0].SetHandler(refuseWith(record.CodeDataCorrupt))
+		ctx := t.Context()
+		getError := func(_ any, err error) error { return err }
+		write := func(operation client.Operation) error {
+			operation.Collection, operation.Key = "posts", "1"
+			return getError(c.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{operation}}))
+		}
+		for _, err := range []error{
+			getError(c.Put(ctx, "", "posts", "1", nil)),
+			getError(c.Write(ctx, client.Write{Account: "alice"})),
+			getError(c.Write(ctx, client.Write{Account: "alice", DeleteAccount: true, ID: client.RequestID{1}})),
+			getError(c.Write(ctx, client.Write{Account: "alice", DeleteAccount: true, IfAccountRevision: "1"})),
+			write(client.Operation{IfRevision: "1"}),
+			write(client.Operation{Delete: true, Value: []byte("text")}),
+			getError(c.Get(ctx, "alice", "posts", "..")),
+			getError(c.List(ctx, "alice", "posts", client.ListOptions{Limit: -1})),
+			getError(c.ListAccounts(ctx, record.MaxPageLimit+1, "")),
+			getError(c.ListAccounts(ctx, 1, "not a cursor")),
+			getError(c.GetPlacement(ctx, "\n")),
+			getError(client.ParseRequestID("0b0e7f0e-8f5a-4c3e-9d55-0123456789ab")),
+		} {
+			expectError(t, err, client.ErrInvalidArgument)
+		}
+		expectError(t, write(client.Operation{Value: make([]byte, record.MaxValueBytes+1)}), client.ErrTooLarge)
+		expectError(t, write(client.Operation{Value: make([]byte, 64<<20)}), client.ErrTooLarge)
+		expectError(t, getError(c.Get(ctx, strings.Repeat("a", record.MaxAccountBytes+1), "posts", "1")), client.ErrTooLarge)
+	})
 }
 
 func TestConcurrentRepliesOfAnySizeReachTheirCalls(t *testing.T) {
@@ -68,34 +69,35 @@ func TestConcurrentRepliesOfAnySizeReachTheirCalls(t *testing.T) {
 }
 
 func checkConcurrentRepliesOfAnySizeReachTheirCalls(t *testing.T, options client.Options) {
-	cluster, c := startScripted(t, options)
-	makeValue := func(key string) []byte {
-		var repeatCount int
-		_, _ = fmt.Sscan(key, &repeatCount)
-		return bytes.Repeat([]byte(key), repeatCount)
-	}
-	cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
-		key := request.Query().Key
-		request.ReplyWithPage(record.Page{Rows: []record.Row{{Key: key, Value: makeValue(string(key))}}})
-	})
-	random := rand.New(rand.NewPCG(1, 1))
-	var calls sync.WaitGroup
-	for range 500 {
-		key := fmt.Sprint(random.IntN(1 << random.IntN(17)))
-		check := func(stored client.Record, err error) {
-			defer calls.Done()
-			if err != nil || stored.Key != key || !bytes.Equal(stored.Value, makeValue(key)) {
-				t.Errorf("key %s gave key %s, %d bytes and error %v", key, stored.Key, len(stored.Value), err)
-			}
+	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		makeValue := func(key string) []byte {
+			var repeatCount int
+			_, _ = fmt.Sscan(key, &repeatCount)
+			return bytes.Repeat([]byte(key), repeatCount)
 		}
-		calls.Add(3)
-		go func() { check(c.Get(t.Context(), "alice", "posts", key)) }()
-		c.GetAsync("alice", "posts", key, time.Time{}, check)
-		c.ListAsync("alice", "posts", client.ListOptions{Cursor: key}, time.Time{}, func(page client.Page, err error) {
-			check(append(page.Records, client.Record{})[0], err)
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+			key := request.Query().Key
+			request.ReplyWithPage(record.Page{Rows: []record.Row{{Key: key, Value: makeValue(string(key))}}})
 		})
-	}
-	calls.Wait()
+		random := rand.New(rand.NewPCG(1, 1))
+		var calls sync.WaitGroup
+		for range 500 {
+			key := fmt.Sprint(random.IntN(1 << random.IntN(17)))
+			check := func(stored client.Record, err error) {
+				defer calls.Done()
+				if err != nil || stored.Key != key || !bytes.Equal(stored.Value, makeValue(key)) {
+					t.Errorf("key %s gave key %s, %d bytes and error %v", key, stored.Key, len(stored.Value), err)
+				}
+			}
+			calls.Add(3)
+			go func() { check(c.Get(t.Context(), "alice", "posts", key)) }()
+			c.GetAsync("alice", "posts", key, time.Time{}, check)
+			c.ListAsync("alice", "posts", client.ListOptions{Cursor: key}, time.Time{}, func(page client.Page, err error) {
+				check(append(page.Records, client.Record{})[0], err)
+			})
+		}
+		calls.Wait()
+	})
 }
 
 func TestExportIsNeverTorn(t *testing.T) {
@@ -118,50 +120,52 @@ func TestExportIsNeverTorn(t *testing.T) {
 		"snapshot number reused":           {replies{replyWithRow("2", 6, false)}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster, c := startScripted(t, client.Options{})
-			keys := ""
-			pending := startCall(t, func(ctx context.Context) error {
-				for exported, err := range c.Export(ctx, "alice") {
-					if err != nil {
-						return err
+			runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+				keys := ""
+				pending := startCall(t, func(ctx context.Context) error {
+					for exported, err := range c.Export(ctx, "alice") {
+						if err != nil {
+							return err
+						}
+						keys += exported.Key
 					}
-					keys += exported.Key
+					return nil
+				})
+				replyWithRow("1", 5, true)(cluster.Nodes[0].Receive())
+				for index, reply := range test.laterReplies {
+					request := cluster.Nodes[0].Receive()
+					if query := request.Query(); string(query.Key) != "1" || query.Snapshot != []uint64{9, 0}[index] {
+						t.Fatalf("query %d has cursor %q and snapshot %d", index, query.Key, query.Snapshot)
+					}
+					reply(request)
 				}
-				return nil
+				expectedKeys, expectedErrors := "12", []error(nil)
+				if !test.isComplete {
+					expectedKeys, expectedErrors = "1", []error{client.ErrUnavailable}
+				}
+				if pending.expect(expectedErrors...); keys != expectedKeys {
+					t.Errorf("exported keys are %q, expected %q", keys, expectedKeys)
+				}
 			})
-			replyWithRow("1", 5, true)(cluster.Nodes[0].Receive())
-			for index, reply := range test.laterReplies {
-				request := cluster.Nodes[0].Receive()
-				if query := request.Query(); string(query.Key) != "1" || query.Snapshot != []uint64{9, 0}[index] {
-					t.Fatalf("query %d has cursor %q and snapshot %d", index, query.Key, query.Snapshot)
-				}
-				reply(request)
-			}
-			expectedKeys, expectedErrors := "12", []error(nil)
-			if !test.isComplete {
-				expectedKeys, expectedErrors = "1", []error{client.ErrUnavailable}
-			}
-			if pending.expect(expectedErrors...); keys != expectedKeys {
-				t.Errorf("exported keys are %q, expected %q", keys, expectedKeys)
-			}
 		})
 	}
 }
 
 func TestExportReadsAheadAndStopsWithTheCaller(t *testing.T) {
-	cluster, c := startScripted(t, client.Options{})
-	isSecondPageRequested := make(chan struct{})
-	pending := startCall(t, func(ctx context.Context) error {
-		for _, err := range c.Export(ctx, "alice") {
-			<-isSecondPageRequested
-			return err
-		}
-		return errors.New("the export has no record")
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		isSecondPageRequested := make(chan struct{})
+		pending := startCall(t, func(ctx context.Context) error {
+			for _, err := range c.Export(ctx, "alice") {
+				<-isSecondPageRequested
+				return err
+			}
+			return errors.New("the export has no record")
+		})
+		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}, HasMore: true})
+		cluster.Nodes[0].Receive()
+		close(isSecondPageRequested)
+		pending.expect()
 	})
-	cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}, HasMore: true})
-	cluster.Nodes[0].Receive()
-	close(isSecondPageRequested)
-	pending.expect()
 }
 
 // serveAccounts makes node answer QueryAccounts, and returns all accounts in their listing order.
@@ -190,25 +194,28 @@ func TestListAccountsReturnsEachAccountOnce(t *testing.T) {
 		{4096, 0, 100}, {4096, 10, 5}, {4096, 3000, 1000}, {64, 2000, 100}, {256, 4000, 1000}, {1, 2001, 1000}, {8, 20, 1},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			node := wiretest.Start(t, 1, test.shardCount).Nodes[0]
-			expected := serveAccounts(node, test.shardCount, test.accountCount)
-			c := newClient(t, client.Options{Endpoints: []string{node.Address}})
-			var names []string
-			for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
-				page, err := c.ListAccounts(t.Context(), test.limit, cursor)
-				expectError(t, err)
-				remainingCount := len(expected) - len(names)
-				if len(page.Accounts) != min(test.limit, remainingCount) || (page.Cursor != "") != (remainingCount > test.limit) {
-					t.Fatalf("with %d accounts left, the page has %d and cursor %q", remainingCount, len(page.Accounts), page.Cursor)
+			runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
+				cluster := wiretest.StartOn(t, 1, test.shardCount, network.listen)
+				node := cluster.Nodes[0]
+				expected := serveAccounts(node, test.shardCount, test.accountCount)
+				c := network.newClient(t, client.Options{Endpoints: []string{node.Address}})
+				var names []string
+				for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
+					page, err := c.ListAccounts(t.Context(), test.limit, cursor)
+					expectError(t, err)
+					remainingCount := len(expected) - len(names)
+					if len(page.Accounts) != min(test.limit, remainingCount) || (page.Cursor != "") != (remainingCount > test.limit) {
+						t.Fatalf("with %d accounts left, the page has %d and cursor %q", remainingCount, len(page.Accounts), page.Cursor)
+					}
+					for _, account := range page.Accounts {
+						names = append(names, account.Name)
+					}
+					cursor = page.Cursor
 				}
-				for _, account := range page.Accounts {
-					names = append(names, account.Name)
+				if !slices.Equal(names, expected) {
+					t.Error("the listed accounts differ from the stored ones")
 				}
-				cursor = page.Cursor
-			}
-			if !slices.Equal(names, expected) {
-				t.Error("the listed accounts differ from the stored ones")
-			}
+			})
 		})
 	}
 }

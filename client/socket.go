@@ -2,6 +2,7 @@ package client
 
 import (
 	"net"
+	"syscall"
 )
 
 // connection is a socket, or TLS over it.
@@ -16,7 +17,7 @@ type connection struct {
 // socket's Read returns os.ErrDeadlineExceeded if nothing has arrived, which TLS can resume from.
 // Its Write keeps what the kernel does not take, because TLS cannot resume a write.
 type socket struct {
-	*net.TCPConn
+	net.Conn
 	// descriptor is nil until the socket is detached.
 	descriptor *descriptor
 	backlog    []byte
@@ -24,22 +25,22 @@ type socket struct {
 
 // detach removes the socket from the runtime's poller, which would wake a thread for each packet.
 func (s *socket) detach() (err error) {
-	if s.descriptor, err = duplicateDescriptor(s.TCPConn); err != nil {
+	if s.descriptor, err = duplicateDescriptor(s.Conn.(syscall.Conn)); err != nil {
 		return err
 	}
-	return s.TCPConn.Close()
+	return s.Conn.Close()
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.descriptor == nil {
-		return s.TCPConn.Read(buffer)
+		return s.Conn.Read(buffer)
 	}
 	return s.descriptor.read(buffer)
 }
 
 func (s *socket) Write(data []byte) (writtenBytes int, err error) {
 	if s.descriptor == nil {
-		return s.TCPConn.Write(data)
+		return s.Conn.Write(data)
 	}
 	if len(s.backlog) == 0 {
 		if writtenBytes, err = s.descriptor.write(data); err != nil {
@@ -62,7 +63,7 @@ func (s *socket) writeBacklog() (isDrained bool, err error) {
 
 func (s *socket) Close() error {
 	if s.descriptor == nil {
-		return s.TCPConn.Close()
+		return s.Conn.Close()
 	}
 	return s.descriptor.close()
 }

@@ -1,4 +1,4 @@
-// Package wiretest provides scripted nodes that speak the client protocol on loopback. They answer
+// Package wiretest provides scripted nodes that speak the client protocol. They answer
 // handshakes and requests for routes themselves, and pass all other requests to the test.
 package wiretest
 
@@ -21,7 +21,7 @@ import (
 )
 
 // Timeout is how long a test waits for something that must happen.
-const Timeout = 30 * time.Second
+const Timeout = 2 * time.Minute
 
 // Cluster is a set of scripted nodes. Node 0 is the controller, and at first owns all shards.
 type Cluster struct {
@@ -49,11 +49,22 @@ type Node struct {
 	isPaused, isStopped bool
 }
 
-// Start starts nodes, and stops them when the test ends.
+// Start starts nodes on loopback, and stops them when the test ends.
 func Start(t testing.TB, nodeCount, shardCount int) *Cluster {
+	return StartOn(t, nodeCount, shardCount, func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return listener
+	})
+}
+
+// StartOn is Start with each node's listener from listen.
+func StartOn(t testing.TB, nodeCount, shardCount int, listen func() net.Listener) *Cluster {
 	cluster := &Cluster{routes: wire.Routes{Owners: make([]int, shardCount)}}
 	for index := range nodeCount {
-		node := startNode(t)
+		node := startNode(t, listen())
 		cluster.Nodes = append(cluster.Nodes, node)
 		cluster.routes.Nodes = append(cluster.routes.Nodes, wire.RouteNode{ID: fmt.Sprintf("n%d", index), Address: node.Address})
 	}
@@ -189,11 +200,7 @@ func (n *Node) Restart() {
 	n.isStopped = false
 }
 
-func startNode(t testing.TB) *Node {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+func startNode(t testing.TB, listener net.Listener) *Node {
 	n := &Node{
 		Address: listener.Addr().String(), t: t, requests: make(chan *Request, 1<<12), sessions: map[*session]bool{},
 		welcome: wire.Welcome{ClusterID: "scripted"}, canceledIDs: make(chan uint64, 1<<12),
