@@ -202,6 +202,35 @@ func TestNewCursorSkipsEarlierWritesAcrossChangeOfRoutes(t *testing.T) {
 	})
 }
 
+func TestRollbackFindsAccountsWithoutDroppedLossReports(t *testing.T) {
+	const lossEpoch = 9
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		for _, node := range cluster.Nodes {
+			node.SetHandler(func(request *wiretest.Request) {
+				parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+				switch position := parsed.Positions[0]; {
+				case parsed.IsOpening():
+					replyWithSection(request, change.Section{End: change.Position{Shard: position.Shard, NextIndex: scriptedLogLength + 1, LossEpoch: lossEpoch}})
+				case position.LossEpoch < lossEpoch:
+					request.Refuse(record.CodeCursorExpired)
+				default:
+					serveChanges(request)
+				}
+			})
+		}
+		rollback, err := c.client.BeginRollback(t.Context(), client.RollbackOptions{At: time.Unix(1, 0)})
+		expectError(t, err)
+		accountCount := 0
+		for _, err := range rollback.ChangedAccounts(t.Context()) {
+			expectError(t, err)
+			accountCount++
+		}
+		if accountCount != scriptedShardCount {
+			t.Errorf("%d accounts have changed, expected %d", accountCount, scriptedShardCount)
+		}
+	})
+}
+
 func TestRollbackKeepsRacingWriteAtReusedIndex(t *testing.T) {
 	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
 		cluster.Nodes[0].SetHandler(nil)

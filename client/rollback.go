@@ -217,8 +217,12 @@ func (r *Rollback) ChangedAccounts(ctx context.Context) iter.Seq2[string, error]
 		partitionCount := min(rollbackPartitionCount, len(r.start.Positions))
 		for partition := range partitionCount {
 			isYielded := map[string]bool{}
-			options := ChangeOptions{Since: r.options.At, Partition: partition, PartitionCount: partitionCount, Limit: MaxChangeLimit}
-			for page, err := range r.client.readChangesUntil(ctx, options, r.start, r.options.StepTimeout) {
+			cursor, err := r.newCursor(ctx, partition, partitionCount)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for page, err := range r.client.readChangesUntil(ctx, ChangeOptions{Cursor: cursor, Limit: MaxChangeLimit}, r.start, r.options.StepTimeout) {
 				firstErr = cmp.Or(firstErr, err)
 				for _, changed := range page.Changes {
 					if changed.Kind != ChangeLoss && !isYielded[changed.Account] && !yield(changed.Account, nil) {
@@ -232,4 +236,17 @@ func (r *Rollback) ChangedAccounts(ctx context.Context) iter.Seq2[string, error]
 			yield("", firstErr)
 		}
 	}
+}
+
+// newCursor starts at the rollback's time, but after all loss reports. A rollback does not need them, and
+// must not fail because the cluster has dropped one.
+func (r *Rollback) newCursor(ctx context.Context, partition, partitionCount int) (string, error) {
+	cursor, err := r.client.resolveCursor(ctx, &ChangeOptions{Since: r.options.At, Partition: partition, PartitionCount: partitionCount})
+	if err != nil {
+		return "", err
+	}
+	for index, position := range cursor.Positions {
+		cursor.Positions[index].LossEpoch = r.start.FindPosition(position.Shard).LossEpoch
+	}
+	return cursor.String(), nil
 }
