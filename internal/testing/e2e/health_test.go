@@ -156,12 +156,18 @@ func TestAdviceForPausedNodesIsToResumeThemAndFailuresAreCountedOnce(t *testing.
 	for _, id := range paused {
 		f.signalNode(id, syscall.SIGSTOP)
 	}
-	report := f.waitForProblem(status.KindShardsWaiting, shard.Owner+" at ", "If a process is paused or cut off, resume", "Do not kill or restart")
-	for _, process := range report.Awaited {
-		if !slices.Contains(paused, process.Node) || process.NeedsDeclaration || process.ShardCount > report.Shards.Waiting {
-			t.Errorf("%+v is awaited, while %v are paused and %d shards wait", process, paused, report.Shards.Waiting)
+	// A stalled node is awaited too, for a while.
+	clustertest.WaitUntil(t, func() error {
+		report := f.waitForProblem(status.KindShardsWaiting, shard.Owner+" at ", "If a process is paused or cut off, resume", "Do not kill or restart")
+		for _, process := range report.Awaited {
+			if process.NeedsDeclaration || process.ShardCount > report.Shards.Waiting {
+				t.Fatalf("%+v is awaited, while %d shards wait", process, report.Shards.Waiting)
+			} else if !slices.Contains(paused, process.Node) {
+				return fmt.Errorf("%+v is awaited, while %v are paused", process, paused)
+			}
 		}
-	}
+		return nil
+	})
 
 	var expected status.FailedCalls
 	for range 5 {

@@ -31,9 +31,15 @@ func TestDrainedNodeHoldsNothing(t *testing.T) {
 	load := f.startWorkload()
 	const id = "n2"
 	f.runCommand("", "drain", "no-such-node").expectFailure("no-such-node")
-	if output := f.runCommand("", "drain", id).expectSuccess(); !strings.HasPrefix(output, id+" is drained") {
-		t.Errorf("drain printed %q", output)
-	}
+	// The command ends early if a stall makes the node count as down.
+	clustertest.WaitUntil(t, func() error {
+		if result := f.runCommand("", "drain", id); strings.HasPrefix(result.output, id+" is down") || strings.Contains(result.errorOutput, id+" became down") {
+			return fmt.Errorf("drain printed %q and %q", result.output, result.errorOutput)
+		} else if !strings.HasPrefix(result.expectSuccess(), id+" is drained") {
+			t.Errorf("drain printed %q", result.output)
+		}
+		return nil
+	})
 	shards, err := f.client.GetShards(clustertest.NewContext(t))
 	requireSuccess(t, err)
 	for _, shard := range shards {

@@ -113,7 +113,8 @@ test("the page names a wrong object for as long as it is wrong", async (t) => {
   const stale = await waitForNewVersion(getObjectURL(manifestKey), "");
   await waitForNewVersion(getObjectURL(manifestKey), stale.etag);
   for (const { name, key, data, cause } of [
-    { name: "a stale manifest", key: manifestKey, data: stale.data, cause: "was stored before" },
+    // After a failover, the new owner has other evidence.
+    { name: "a stale manifest", key: manifestKey, data: stale.data, cause: "(was stored before|a manifest covered it|may be an old version)" },
     { name: "a foreign manifest", key: manifestKey, data: readForeignObject(manifestKey), cause: "belongs to cluster" },
     { name: "a foreign map", key: "map", data: readForeignObject("map"), cause: "belongs to cluster" },
   ]) {
