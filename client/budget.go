@@ -12,9 +12,6 @@ const (
 	maxRetryTokenCount  = 1000
 )
 
-// postponementBackoff separates the checks of a call that found no token.
-var postponementBackoff = backoff{50 * time.Millisecond, 50 * time.Millisecond}
-
 // retryBudget is the token bucket of one node. Only the retry goroutine takes tokens.
 type retryBudget struct {
 	successCount atomic.Int64

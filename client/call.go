@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -76,13 +77,15 @@ type call struct {
 	// frame is the encoded request. Each attempt sets its own call ID.
 	frame []byte
 
-	// These belong to the current holder of the call. hasHistory is set once a link has held it.
+	// These belong to the current holder of the call. hasHistory is set once a link or a queue has held it.
 	hasHistory bool
 	// isBacklog is set once the call has waited for a new owner or connection.
 	isBacklog  bool
 	retryCount int
 	retryTime  time.Time
 	refusedBy  *link
+	// waitSequence, unless 0, orders the calls by when they first waited on the client.
+	waitSequence uint64
 
 	// A synchronous call receives body and err through finished.
 	finished chan struct{}
@@ -121,6 +124,14 @@ func (k *call) release() {
 }
 
 func (k *call) getMemoryBytes() int { return cap(k.frame) + int(unsafe.Sizeof(*k)) }
+
+var lastWaitSequence atomic.Uint64
+
+func (k *call) beginWaiting() {
+	if k.waitSequence == 0 {
+		k.waitSequence, k.hasHistory = lastWaitSequence.Add(1), true
+	}
+}
 
 // beginAttempt must precede sending. It returns false if the caller has given up, in which case it
 // may have been told that the call was not applied.

@@ -2,6 +2,8 @@ package client
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -214,10 +216,11 @@ func (log *callLog) answer(a *answeredCall) {
 	log.remove(c, index)
 }
 
-// extract removes and returns the calls that match, and drops those whose caller has left. It also
+// extract removes and returns the calls that match, in order, and drops those whose caller has left. It also
 // returns the IDs of the removed attempts that the node should stop working on.
 func (log *callLog) extract(matches func(r *request, isSent bool) bool) (extracted []*call, canceledIDs []uint64) {
-	for _, c := range log.chunks {
+	for _, number := range slices.Sorted(maps.Keys(log.chunks)) {
+		c := log.chunks[number]
 		c.referenceCount++
 		for index := range c.slots {
 			s, isSent := &c.slots[index], index < c.sentCount

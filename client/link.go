@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,8 @@ type link struct {
 
 	mutex sync.Mutex
 	calls callLog
-	// deferred has, for each window, the calls that it did not admit, the oldest first.
-	deferred      [2][]*call
+	// deferred has, for each window, the calls that it did not admit.
+	deferred      [2]callHeap[oldestFirst]
 	deferredBytes int
 	backlog       backlog
 	// isDelayed is set while the sender waits for a larger batch.
@@ -108,15 +107,17 @@ func (l *link) enqueue(k *call, routedWith *routeTable) bool {
 
 // maybeDefer takes over a call that its window has not admitted, or returns why it fails. It requires the mutex.
 func (l *link) maybeDefer(k *call) *Error {
+	queue, w := &l.deferred[k.getWindowIndex()], &l.calls.windows[k.getWindowIndex()]
 	switch options := &l.client.options; {
-	case options.FailFastWhenFull && !k.isAmbiguous && !l.isDrainingBacklog():
+	case options.FailFastWhenFull && !k.isAmbiguous && (!l.isDrainingBacklog() || !w.canDrain(queue.Len())):
 		return l.errOverloaded
 	case l.deferredBytes >= options.MaxPendingBytes && k.isAsynchronous():
 		return l.errMemoryFull
 	}
 	l.watchDeadline(k.deadline)
-	queue := &l.deferred[k.getWindowIndex()]
-	*queue, l.deferredBytes = append(*queue, k), l.deferredBytes+k.getMemoryBytes()
+	k.beginWaiting()
+	queue.pushCall(k)
+	l.deferredBytes += k.getMemoryBytes()
 	return nil
 }
 
@@ -128,16 +129,18 @@ func (l *link) isDrainingBacklog() bool {
 // resumeDeferred must follow each removal of calls, so that calls are deferred only behind pending ones.
 // It requires the mutex.
 func (l *link) resumeDeferred() {
-	for index, queue := range l.deferred {
+	for index := range l.deferred {
+		queue, w := &l.deferred[index], &l.calls.windows[index]
 		// With FailFastWhenFull, no calls but those of a backlog are deferred.
-		hasPriority := len(queue) > 0 && (l.client.options.FailFastWhenFull || l.isDrainingBacklog())
-		for ; len(queue) > 0 && l.calls.windows[index].admitDeferred(&queue[0].request, hasPriority); queue[0], queue = nil, queue[1:] {
-			l.deferredBytes -= queue[0].getMemoryBytes()
-			l.hold(queue[0])
+		hasPriority := queue.Len() > 0 && (l.client.options.FailFastWhenFull || l.isDrainingBacklog())
+		for queue.Len() > 0 && w.admitDeferred(&(*queue)[0].request, hasPriority) {
+			k := queue.popCall()
+			l.deferredBytes -= k.getMemoryBytes()
+			l.hold(k)
 			l.sendSignal.notify()
 		}
-		if l.deferred[index] = queue; len(queue) == 0 {
-			l.deferred[index], l.calls.windows[index].deferredCredit = nil, 0
+		if queue.Len() == 0 {
+			*queue, w.deferredCredit = nil, 0
 		}
 	}
 }
@@ -179,14 +182,12 @@ func (l *link) extract(matches func(r *request, isSent bool) bool) []*call {
 		return isMatch
 	}
 	extracted, canceledIDs := l.calls.extract(isExtracted)
-	for index, queue := range l.deferred {
-		l.deferred[index] = slices.DeleteFunc(queue, func(k *call) bool {
-			if !isExtracted(&k.request, false) {
-				return false
-			}
-			extracted, l.deferredBytes = append(extracted, k), l.deferredBytes-k.getMemoryBytes()
-			return true
-		})
+	heldCount := len(extracted)
+	for index := range l.deferred {
+		extracted = l.deferred[index].extract(extracted, func(k *call) bool { return isExtracted(&k.request, false) })
+	}
+	for _, k := range extracted[heldCount:] {
+		l.deferredBytes -= k.getMemoryBytes()
 	}
 	l.resumeDeferred()
 	// The end of a connection cancels all of its calls.

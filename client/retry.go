@@ -1,11 +1,8 @@
 package client
 
 import (
-	"container/heap"
 	"context"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -70,7 +67,8 @@ func (c *Client) scheduleRetry(k *call, refusedBy *link, policy backoff) {
 		k.retryCount = 0
 	}
 	k.refusedBy = refusedBy
-	k.setRetryTime(time.Now().Add(policy.getDelay(k.retryCount)))
+	k.beginWaiting()
+	k.retryTime = getEarlier(time.Now().Add(policy.getDelay(k.retryCount)), k.deadline)
 	k.retryCount++
 	queue := &c.retries
 	queue.mutex.Lock()
@@ -85,7 +83,7 @@ func (c *Client) scheduleRetry(k *call, refusedBy *link, policy backoff) {
 		queue.mutex.Unlock()
 		k.fail(record.Errorf(record.CodeBufferFull, "calls waiting for a retry exceed MaxPendingBytes (%d)", c.options.MaxPendingBytes), nil)
 	default:
-		heap.Push(&queue.calls, k)
+		queue.calls.pushCall(k)
 		queue.memoryBytes += k.getMemoryBytes()
 		if queue.calls[0] == k {
 			queue.changed.notify()
@@ -105,12 +103,6 @@ func (c *Client) scheduleResend(k *call) {
 		c.scheduleRetry(k, owner, resendBackoff)
 	} else {
 		c.resend(k)
-	}
-}
-
-func (k *call) setRetryTime(retryTime time.Time) {
-	if k.retryTime = retryTime; k.deadline.Before(retryTime) {
-		k.retryTime = k.deadline
 	}
 }
 
@@ -144,73 +136,4 @@ func (c *Client) runRetries() {
 		}
 		timer.Reset(time.Until(nextTime))
 	}
-}
-
-// retryQueue holds the calls that no link holds.
-type retryQueue struct {
-	// changed is notified when the earliest retry time moves forward.
-	changed signal
-
-	mutex       sync.Mutex
-	calls       callHeap
-	memoryBytes int
-	isClosed    bool
-}
-
-// popDue postpones the calls whose node has no retry budget left.
-func (q *retryQueue) popDue(now time.Time) (due []*call, nextTime time.Time) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for len(q.calls) > 0 {
-		if q.calls[0].retryTime.After(now) {
-			return due, q.calls[0].retryTime
-		}
-		if k := q.calls[0]; k.refusedBy != nil && now.Before(k.deadline) && !k.hasCallerLeft() && !k.refusedBy.budget.takeToken(now) {
-			k.setRetryTime(now.Add(postponementBackoff.getDelay(0)))
-			heap.Fix(&q.calls, 0)
-			continue
-		}
-		q.memoryBytes -= q.calls[0].getMemoryBytes()
-		due = append(due, heap.Pop(&q.calls).(*call))
-	}
-	return due, noDeadline
-}
-
-// extract removes and returns the calls that match.
-func (q *retryQueue) extract(matches func(*call) bool) (extracted []*call) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.calls = slices.DeleteFunc(q.calls, func(k *call) bool {
-		if !matches(k) {
-			return false
-		}
-		q.memoryBytes -= k.getMemoryBytes()
-		extracted = append(extracted, k)
-		return true
-	})
-	heap.Init(&q.calls)
-	return extracted
-}
-
-func (q *retryQueue) close() []*call {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	calls := q.calls
-	q.calls, q.isClosed = nil, true
-	return calls
-}
-
-// callHeap implements heap.Interface, ordered by retry time.
-type callHeap []*call
-
-func (h *callHeap) Len() int           { return len(*h) }
-func (h *callHeap) Less(a, b int) bool { return (*h)[a].retryTime.Before((*h)[b].retryTime) }
-func (h *callHeap) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
-func (h *callHeap) Push(k any)         { *h = append(*h, k.(*call)) }
-
-func (h *callHeap) Pop() any {
-	last := len(*h) - 1
-	k := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return k
 }

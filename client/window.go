@@ -15,6 +15,10 @@ const (
 	windowInterval = 100 * time.Millisecond
 	minWindowBytes = 1 << 20
 	minWindowCount = 16
+	// With many clients, minWindowBytes of each exceed what a node queues for one account. A window whose
+	// excess is refused lowers that floor, down to minFloorBytes. Each interval adds 1/floorGrowthDivisor again.
+	minFloorBytes      = 64 << 10
+	floorGrowthDivisor = 32
 	// congestionDelay lets a burst through, and is long enough to tell a slow node from a silent one.
 	congestionDelay = unresponsiveDelay + windowInterval
 	// Each full interval adds to a window's full time, up to maxFullTime, and any other takes half as much off.
@@ -26,6 +30,11 @@ const (
 	// first, and new ones wait but do not fail, up to backlogFactor times its size.
 	backlogFactor    = 2
 	backlogDrainTime = 5 * time.Second
+	// A successor that keeps up drains a backlog faster than a failover builds it. Calls that would wait
+	// longer than maxDeferralTime behind one therefore fail, as in any overload. See journal/storms.md.
+	maxDeferralTime = 2500 * time.Millisecond
+	// peakDecayFactor applies in each interval, so that a node's pause hardly lowers its estimated rate.
+	peakDecayFactor = 0.95
 	// callOverheadBytes is the size that costs a node as much as a call's fixed work.
 	callOverheadBytes      = 1 << 10
 	shareCount             = 64
@@ -48,11 +57,16 @@ type window struct {
 	// heldBytes, its part for the calls that the node holds.
 	answeredBytes, limitBytes, heldBytes int
 	intervalStart                        time.Time
+	// peakAnswersPerSecond is a decaying maximum of the rate of answeredCount.
+	answeredCount        int
+	peakAnswersPerSecond float64
 	// heldTime sums what timedCount calls of this interval have waited for followers and the bucket.
 	heldTime   time.Duration
 	timedCount int
 	fullTime   time.Duration
 	wasFull    bool
+	// floorReductionBytes is the difference between minWindowBytes and the floor.
+	floorReductionBytes int
 }
 
 // share counts one of its accounts apart, so that a flooding account cannot get the others refused. That
@@ -60,6 +74,8 @@ type window struct {
 type share struct {
 	totalBytes, trackedBytes int
 	trackedHash              uint64
+	// servedHash, unless 0, is the last account that the node has served in this interval.
+	servedHash uint64
 }
 
 // estimateBytes returns an upper bound of an account's pending bytes.
@@ -85,10 +101,16 @@ func (w *window) account(s *slot, sign int) {
 	}
 }
 
+func (w *window) getFloorBytes() int { return minWindowBytes - w.floorReductionBytes }
+
+func (w *window) setFloorBytes(sizeBytes int) {
+	w.floorReductionBytes = max(minWindowBytes-max(sizeBytes, minFloorBytes), 0)
+}
+
 // hasRoom lets an account queue only as much as is still free, so a flooding one stops at half of the queue.
 // One with a fraction of the largest share is always admitted, since the first burst can exceed the window.
 func (w *window) hasRoom(r *request) bool {
-	shareBytes, freeBytes := w.getShare(r).estimateBytes(r.shardHash), max(w.limitBytes, minWindowBytes)-w.pendingBytes
+	shareBytes, freeBytes := w.getShare(r).estimateBytes(r.shardHash), max(w.limitBytes, w.getFloorBytes())-w.pendingBytes
 	return w.pendingCount < minWindowCount || max(shareBytes-w.heldBytes, 0) < freeBytes || shareBytes < w.largestShareBytes/4
 }
 
@@ -100,6 +122,11 @@ func (w *window) admit(r *request) bool {
 
 func (w *window) isCongested() bool { return w.fullTime >= congestionDelay }
 
+// canDrain reports whether the node is expected to answer callCount calls within maxDeferralTime.
+func (w *window) canDrain(callCount int) bool {
+	return float64(callCount) <= w.peakAnswersPerSecond*maxDeferralTime.Seconds()
+}
+
 // needsTiming reports whether the next call should ask for its timing.
 func (w *window) needsTiming() bool {
 	return (w.wasFull || w.fullTime > 0) && rand.N(timingSampleInterval) == 0
@@ -107,8 +134,15 @@ func (w *window) needsTiming() bool {
 
 func (w *window) recordAnswer(s *slot, answer *answeredCall) {
 	// Refusals are quick, and would open the window for ever more of them.
-	if failure := answer.Failure; failure == nil || failure.Code != record.CodeUnavailable && failure.Code != record.CodeBufferFull {
-		w.answeredBytes += s.getWindowBytes()
+	switch failure, share := answer.Failure, w.getShare(&s.request); {
+	case failure == nil || failure.Code != record.CodeUnavailable && failure.Code != record.CodeBufferFull:
+		w.answeredBytes, w.answeredCount = w.answeredBytes+s.getWindowBytes(), w.answeredCount+1
+		if failure == nil {
+			share.servedHash = s.shardHash
+		}
+	case failure.Code == record.CodeUnavailable && share.servedHash == s.shardHash && s.shardHash != 0:
+		// The shard is available, so the account's queue on the node is full.
+		w.setFloorBytes(w.pendingBytes)
 	}
 	w.deferredCredit++
 	if answer.CallID&wire.TimedCallFlag != 0 {
@@ -119,7 +153,7 @@ func (w *window) recordAnswer(s *slot, answer *answeredCall) {
 // admitDeferred admits a deferred call if it cannot delay the new ones, or else to keep it from starving.
 // With hasPriority, it takes any room before a new call can.
 func (w *window) admitDeferred(r *request, hasPriority bool) bool {
-	isAdmitted := w.pendingCount < minWindowCount/2 || w.pendingBytes < minWindowBytes/2 || w.deferredCredit >= answersPerDeferredCall ||
+	isAdmitted := w.pendingCount < minWindowCount/2 || w.pendingBytes < w.getFloorBytes()/2 || w.deferredCredit >= answersPerDeferredCall ||
 		hasPriority && w.hasRoom(r)
 	if isAdmitted {
 		w.deferredCredit = max(w.deferredCredit-answersPerDeferredCall, 0)
@@ -144,10 +178,12 @@ func (w *window) update(now time.Time, isSilent bool) {
 	// Slow followers or a slow bucket are no reason to send less. The bound is for followers that the calls slow down.
 	heldTime, bytesPerSecond := min(w.heldTime/time.Duration(max(w.timedCount, 1)), unresponsiveDelay), float64(w.answeredBytes)/elapsed.Seconds()
 	w.heldBytes, w.limitBytes = int(bytesPerSecond*heldTime.Seconds()), int(bytesPerSecond*(windowInterval+heldTime).Seconds())
+	w.peakAnswersPerSecond, w.answeredCount = max(peakDecayFactor*w.peakAnswersPerSecond, float64(w.answeredCount)/elapsed.Seconds()), 0
 	w.largestShareBytes = w.largestShareBytes * 3 / 4
-	for _, share := range w.shares {
-		w.largestShareBytes = max(w.largestShareBytes, share.totalBytes)
+	for index := range w.shares {
+		w.largestShareBytes, w.shares[index].servedHash = max(w.largestShareBytes, w.shares[index].totalBytes), 0
 	}
+	w.setFloorBytes(w.getFloorBytes() + w.getFloorBytes()/floorGrowthDivisor)
 	w.answeredBytes, w.heldTime, w.timedCount, w.intervalStart, w.wasFull = 0, 0, 0, now, false
 }
 

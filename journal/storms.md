@@ -39,3 +39,32 @@ Faster backfill takes more from a sole survivor, like that of storm 3. So an own
 | Larger replies for all backfill | Planned moves would delay appends four times as long, although their shards have three whole copies |
 | A checkpoint of each log that has one copy | Two PUTs for every shard after each cold start, and table building on the busiest node |
 | A returning node keeps its old log | It would shorten the moves back, but not the time in which the survivor is alone |
+
+## A hot account's backlog had no bound in time
+
+In storm 2 the successor served under half of the hottest account's rate. The generators fail fast, so the excess should have been refused, but single writes waited for 12.8 to 15.2 s.
+`TestBacklogOfHotAccountBoundsEveryWait` replays one of the 16 generators on fake time: 570 writes/s to that account for 15 s, 57 to others, and a scripted owner that paces as a node does.
+
+1. **The retry budget was a lottery.** Each waiting call asked for a token at random times, so some lost for long, and other accounts' calls were a few among thousands.
+   Accounts now take turns, each with its oldest call. Deferred calls also keep their age across attempts.
+2. **The window did not see the overload.** Its floor of 1 MiB gives one account 250 calls, or 4,000 from 16 clients, but the node queues only 0.5 s of them. It refused the rest,
+   which gathered in the retry queue. A refusal of an account that the node is also serving now lowers the floor to what is pending.
+3. **Deferral behind a backlog was bounded by size.** It is now also bounded by 2.5 s of the node's answers. A call beyond that fails at once, unless an attempt may have been applied.
+
+The longest wait of the hot account, and of any other, in seconds:
+
+| Each row adds to the one before | Outage of 4.2 s, then 250 writes/s | 1.5 s, then 250/s | 1.5 s, then 650/s | 4.2 s, then 1,500/s |
+|---|---|---|---|---|
+| Before | 38; 33 | 35; 29 | 3.8; 2.5 | 6.3; 5.5 |
+| Cause 1 | 23; 4.3 | 21; 1.5 | 1.9; 1.5 | 4.3; 4.2 |
+| Cause 2 | 7.0; 4.3 | 7.7; 1.5 | 1.9; 1.5 | 4.3; 4.2 |
+| **Cause 3** | 7.0 to 7.3; 4.3 | 4.8 to 5.5; 1.5 | 2.0; 1.5 | 4.3; 4.3 |
+
+The price is that the excess fails: 5,762 and 5,072 of 8,550 writes in the first two columns, which before were served after the load had ended. The others refuse 190 and 56, against 188 and 38.
+The 7.0 s are near the floor of 6.0 s, since the 1.4 s of writes that went to the silent owner must all be retried.
+A client without `FailFastWhenFull` gains the order, but an account that exceeds its node's rate still waits until its deadline.
+
+Wrong guess: that the size bound alone gave the 15 s. Its arithmetic fitted, but in the replay the time bound changed nothing until the window saw the overload.
+Failing a call after it has waited, instead of before, was not built: a caller that retries would wait several times over.
+
+Not explained: why one shard of storm 2 waited 2.5 s for its followers. If it was the hottest, its new follower needed about 15 MB of unflushed entries.

@@ -334,6 +334,11 @@ func (r *Request) read(reader *bufio.Reader) error {
 	return err
 }
 
+// Clone returns a copy that stays valid after a handler has returned.
+func (r *Request) Clone() *Request {
+	return &Request{Type: r.Type, Body: bytes.Clone(r.Body), callID: r.callID, session: r.session}
+}
+
 // Write decodes a FrameWrite.
 func (r *Request) Write() record.Write { return record.ViewWrite(r.Body) }
 

@@ -1,0 +1,106 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+const hotAccount = "hot"
+
+// pacedNode refuses all writes until readyTime. It then answers those of hotAccount at a fixed rate, and
+// refuses them as a node's pacer does. It answers other accounts at once.
+type pacedNode struct {
+	readyTime time.Time
+	interval  time.Duration
+	// lastReplyTime is when the last queued write is answered.
+	lastReplyTime time.Time
+}
+
+func (n *pacedNode) handleRequest(request *wiretest.Request) {
+	const maxPacingDelay = 500 * time.Millisecond
+	now := time.Now()
+	switch delay := max(n.lastReplyTime.Sub(now), 0) + n.interval; {
+	case now.Before(n.readyTime):
+		request.Refuse(record.CodeUnavailable)
+	case string(request.Write().Account) != hotAccount:
+		acknowledge(request)
+	case delay > maxPacingDelay:
+		request.Refuse(record.CodeUnavailable)
+	default:
+		retained := request.Clone()
+		n.lastReplyTime = now.Add(delay)
+		time.AfterFunc(delay, func() { acknowledge(retained) })
+	}
+}
+
+// writeResults summarizes some asynchronous writes.
+type writeResults struct {
+	pending      sync.WaitGroup
+	mutex        sync.Mutex
+	longestWait  time.Duration
+	refusalCount int
+}
+
+func (r *writeResults) startWrite(t *testing.T, c *client.Client, account string) {
+	write, startTime := newPut(account), time.Now()
+	write.Operations[0].Value = make([]byte, 1024)
+	r.pending.Add(1)
+	c.WriteAsync(write, startTime.Add(time.Minute), func(_ client.Revision, err error) {
+		defer r.pending.Done()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.longestWait = max(r.longestWait, time.Since(startTime)); errors.Is(err, client.ErrBufferFull) {
+			r.refusalCount++
+		} else if err != nil {
+			t.Errorf("a write to account %s failed: %v", account, err)
+		}
+	})
+}
+
+// The rates and the longer outage are those of one of 16 clients in a recorded failover. See journal/storms.md.
+func TestBacklogOfHotAccountBoundsEveryWait(t *testing.T) {
+	const hotWritesPerSecond, hotWritesPerOther, detectionTime = 570, 10, 1400 * time.Millisecond
+	for _, test := range []struct {
+		outage, maxHotWait time.Duration
+		answersPerSecond   int
+	}{
+		{4200 * time.Millisecond, 9 * time.Second, 250},
+		{1500 * time.Millisecond, 7 * time.Second, 250},
+		{1500 * time.Millisecond, 2 * time.Second, 1000},
+	} {
+		t.Run(fmt.Sprintf("outage=%v,rate=%d", test.outage, test.answersPerSecond), func(t *testing.T) {
+			runScripted(t, client.Options{FailFastWhenFull: true}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+				loadRoutes(t, c, hotAccount, cluster.Nodes[0])
+				successor := &pacedNode{readyTime: time.Now().Add(test.outage), interval: time.Second / time.Duration(test.answersPerSecond)}
+				cluster.Nodes[0].SetHandler(func(*wiretest.Request) {})
+				cluster.Nodes[0].SetPaused(true)
+				cluster.Nodes[1].SetHandler(successor.handleRequest)
+				time.AfterFunc(detectionTime, func() { cluster.Announce(cluster.AssignShards(1)) })
+				var hot, others writeResults
+				for index := range 15 * hotWritesPerSecond {
+					if hot.startWrite(t, c, hotAccount); index%hotWritesPerOther == 0 {
+						others.startWrite(t, c, strconv.Itoa(index))
+					}
+					time.Sleep(time.Second / hotWritesPerSecond)
+				}
+				hot.pending.Wait()
+				others.pending.Wait()
+				t.Logf("the hot account waited %v with %d refusals, and the others %v with %d", hot.longestWait, hot.refusalCount, others.longestWait, others.refusalCount)
+				if mayRefuse := test.answersPerSecond < hotWritesPerSecond; hot.longestWait > test.maxHotWait || hot.refusalCount > 0 && !mayRefuse {
+					t.Errorf("expected the hot account to wait at most %v, and refusals only beyond the node's rate", test.maxHotWait)
+				}
+				if maxWait := test.outage + 500*time.Millisecond; others.longestWait > maxWait || others.refusalCount > 0 {
+					t.Errorf("expected the other accounts to wait at most %v, with no refusal", maxWait)
+				}
+			})
+		})
+	}
+}
