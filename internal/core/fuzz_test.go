@@ -70,7 +70,7 @@ func listPeerSeeds() [][]byte {
 		slices.Concat(accepted, encodeStep(4, wire.FrameHedgeReply, hedgeReply), encodeStep(5, wire.FrameHedgeReply, hedgeReply)),
 		slices.Concat(encodeStep(2, wire.FrameLogAnswer, header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
 			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, run(recoveringShard))),
-		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1), round, zero, run(witnessedShard)),
+		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1), round, zero, zero, run(witnessedShard)),
 			encodeStep(3, wire.FrameFetch, header(witnessedShard, 1), first, index, zero, []byte{0})),
 		slices.Concat(encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, first, []byte{0}),
 			encodeStep(2, wire.FrameBackfillReply, header(followedShard, 1), first, index, run(followedShard)),

@@ -55,19 +55,20 @@ func ReadAppend(d *codec.Decoder, scratch []record.Entry) Append {
 type Hedge struct {
 	Header
 	Round uint64
-	// Base is the position through which the witness may drop entries.
-	Base record.Position
-	Run  record.Run
+	// Base is the position through which the witness may drop entries. Durable is not after it.
+	Base, Durable record.Position
+	Run           record.Run
 }
 
 // AppendTo appends the payload of a FrameHedge.
 func (m *Hedge) AppendTo(dst []byte) []byte {
-	return record.AppendRun(record.AppendPosition(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.Base), m.Run)
+	dst = record.AppendPosition(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.Base)
+	return record.AppendRun(record.AppendPosition(dst, m.Durable), m.Run)
 }
 
 // ReadHedge decodes a Hedge whose run reuses scratch.
 func ReadHedge(d *codec.Decoder, scratch []record.Entry) Hedge {
-	return Hedge{Round: d.ReadUint64(), Base: record.ReadPosition(d), Run: record.ReadRun(d, scratch)}
+	return Hedge{Round: d.ReadUint64(), Base: record.ReadPosition(d), Durable: record.ReadPosition(d), Run: record.ReadRun(d, scratch)}
 }
 
 // AppendReply answers the Append or the Hedge with the same Round.
@@ -116,6 +117,8 @@ func ReadConfirmation(d *codec.Decoder) Confirmation {
 type WitnessRun struct {
 	Epoch     record.Epoch
 	Base, End record.Position
+	// Durable is the last durable point that the owner of Epoch has sent with a hedge.
+	Durable record.Position
 }
 
 // LogAnswer tells a new owner what a process holds, as a replica and as a witness. It speaks for
@@ -134,6 +137,7 @@ func (m *LogAnswer) AppendTo(dst []byte) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(m.WitnessRuns)))
 	for _, run := range m.WitnessRuns {
 		dst = record.AppendPosition(record.AppendPosition(codec.AppendUint32(dst, uint32(run.Epoch)), run.Base), run.End)
+		dst = record.AppendPosition(dst, run.Durable)
 	}
 	return dst
 }
@@ -142,7 +146,7 @@ func (m *LogAnswer) AppendTo(dst []byte) []byte {
 func ReadLogAnswer(d *codec.Decoder, header Header) *LogAnswer {
 	m := &LogAnswer{Header: header, Base: record.ReadPosition(d), End: record.ReadPosition(d), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d)}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		m.WitnessRuns = append(m.WitnessRuns, WitnessRun{record.Epoch(d.ReadUint32()), record.ReadPosition(d), record.ReadPosition(d)})
+		m.WitnessRuns = append(m.WitnessRuns, WitnessRun{record.Epoch(d.ReadUint32()), record.ReadPosition(d), record.ReadPosition(d), record.ReadPosition(d)})
 	}
 	return m
 }

@@ -28,7 +28,8 @@
 //  10. A stored answer holds the log's end, the durable point and the witness runs with their entries.
 //     It is written only after the log that it describes is flushed.
 //  11. It counts only for the epochs below the one that its writer had adopted.
-//  12. Witness runs never enter a log stream.
+//  12. A witness never flushes a run. Its entries enter a stream only through the log of a new owner
+//     that has chosen its end, and holds all entries from a durable point to that end.
 //  13. The answer stays until the epochs that it covers are superseded, or its writer is dead and its
 //     stream is collected.
 package quorum

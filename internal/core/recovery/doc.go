@@ -8,7 +8,8 @@
 //     Requests: wait up to 1 s, or are refused with the names of the awaited nodes.
 //   - Queued: waits for memory. Requests: are refused.
 //   - Assembling: loads the log back to the checkpoint: from its own memory, then from peers, then
-//     from streams. Requests: wait up to 1 s.
+//     from streams. The entries after the durable point are flushed during a stream read. Requests:
+//     wait up to 1 s.
 //   - Activating: waits for the map to activate its epoch, and to record a possible loss. Requests:
 //     wait up to 1 s.
 //   - Failed: has met a missing, damaged or outdated object, and tries again every 2 s. Requests: are
@@ -34,6 +35,6 @@
 //   - Incarnation; number of answers: 8 bytes; uvarint.
 //   - For each answer: shard, epoch: 4 bytes each.
 //   - Base, end and durable point of the log; checkpoint: positions; a checkpoint.
-//   - Number of witness runs; for each its epoch, base and end: uvarint; 4 bytes and two positions.
+//   - Number of witness runs; for each its epoch, base, end and durable point: uvarint; 4 bytes and three positions.
 //   - Number of runs; the runs with their entries: uvarint; as in a segment.
 package recovery

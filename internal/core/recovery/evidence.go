@@ -67,6 +67,9 @@ func (e *evidence) addAnswer(next answer) {
 		e.answers = append(e.answers, next)
 	}
 	e.durable, e.checkpoint = record.MaxPosition(e.durable, next.Durable), record.MaxCheckpoint(e.checkpoint, next.Checkpoint)
+	for _, run := range next.WitnessRuns {
+		e.durable = record.MaxPosition(e.durable, run.Durable)
+	}
 }
 
 // hasAnswered reports whether process has answered for epoch, which it must have left by then.

@@ -41,6 +41,9 @@ type Holder interface {
 	DescribeLog() *protocol.LogAnswer
 	// FindRun returns the entries after afterIndex that end at last, up to about maxBytes, or none.
 	FindRun(last record.Position, afterIndex uint64, maxBytes int64) record.Run
+	// AdoptTail makes the log end with tail, which follows a durable point. If the log lacks that
+	// point, it is reset there.
+	AdoptTail(tail record.Run) (isReset bool)
 }
 
 // Result is a recovered log, which contains every entry that an earlier epoch committed.
@@ -76,8 +79,8 @@ func NewManager(config Config) *Manager {
 // SetMap adopts current. The caller must then cancel or advance each recovery.
 func (m *Manager) SetMap(current *clustermap.Map) { m.current = current }
 
-// Begin returns the recovery of a shard's current epoch, which starts with its first Advance. What
-// local holds must not change until onComplete has run or the recovery is cancelled.
+// Begin returns the recovery of a shard's current epoch, which starts with its first Advance. Only the
+// recovery may change what local holds, until onComplete has run or the recovery is cancelled.
 func (m *Manager) Begin(local Holder, onComplete func(Result)) *Recovery {
 	r := &Recovery{manager: m, local: local, header: local.DescribeLog().Header, onComplete: onComplete, StartedAt: m.config.Executor.Now()}
 	if earlier := listEarlierConfigs(r.getShard()); len(earlier) > 0 {

@@ -58,6 +58,14 @@ func (c *claim) take(sizeBytes int64) bool {
 	return !c.isRefused
 }
 
+// grow adds entries that are in memory already, and so cannot be refused.
+func (c *claim) grow(sizeBytes int64) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	c.pool.reservedBytes += sizeBytes
+	c.reservedBytes, c.requestedBytes = c.reservedBytes+sizeBytes, c.requestedBytes+sizeBytes
+}
+
 // shrink frees the memory of dropped entries, so that the other recoveries of their pass can complete.
 func (c *claim) shrink(sizeBytes int64) {
 	c.pool.mutex.Lock()

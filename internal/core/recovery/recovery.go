@@ -112,6 +112,9 @@ func (r *Recovery) Advance() {
 			r.manager.config.OnChange()
 		}
 	}
+	if r.phase == phaseAssembling {
+		r.maybeAdoptTail()
+	}
 	if r.phase == phaseActivating && r.isActivated() {
 		r.complete()
 	}

@@ -258,7 +258,7 @@ func (r *recipient) sendHedge() {
 	o := r.owner
 	base := max(o.durable.Index, min(o.recipients[0].matchIndex, o.recipients[1].matchIndex, o.commitIndex))
 	r.sentIndex = max(r.sentIndex, base)
-	message := protocol.Hedge{Header: o.getHeader(), Round: r.sentRound, Base: o.log.GetPosition(base), Run: o.log.GetRun(r.sentIndex, r.sentIndex)}
+	message := protocol.Hedge{Header: o.getHeader(), Round: r.sentRound, Base: o.log.GetPosition(base), Durable: o.durable, Run: o.log.GetRun(r.sentIndex, r.sentIndex)}
 	if r.sentIndex < r.hedgedIndex {
 		message.Run = r.takeRun(&o.host.Stats.HedgeBytes)
 	}

@@ -179,7 +179,7 @@ func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 		s.owner.updateLearners()
 	case s.recovery == nil:
 		s.log.ShareEntries()
-		s.recovery = h.recoveries.Begin(s, func(result recovery.Result) { h.beginOwnership(s, result) })
+		s.recovery = h.recoveries.Begin(recoveringShard{s, h}, func(result recovery.Result) { h.beginOwnership(s, result) })
 		fallthrough
 	default:
 		s.recovery.Advance()

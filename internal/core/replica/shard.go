@@ -86,7 +86,7 @@ func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnat
 func (s *shard) DescribeLog() *protocol.LogAnswer {
 	answer := &protocol.LogAnswer{Header: s.getHeader(), Base: s.log.Base(), End: s.log.End(), Durable: s.durable, Checkpoint: s.checkpoint}
 	for _, run := range s.witnessRuns {
-		answer.WitnessRuns = append(answer.WitnessRuns, protocol.WitnessRun{Epoch: run.epoch, Base: run.Base(), End: run.End()})
+		answer.WitnessRuns = append(answer.WitnessRuns, protocol.WitnessRun{Epoch: run.epoch, Base: run.Base(), End: run.End(), Durable: run.durable})
 	}
 	return answer
 }
@@ -100,6 +100,22 @@ func (s *shard) FindRun(last record.Position, afterIndex uint64, maxBytes int64)
 		}
 	}
 	return found
+}
+
+// recoveringShard implements recovery.Holder.
+type recoveringShard struct {
+	*shard
+	host *Host
+}
+
+// AdoptTail accepts tail as a follower would.
+func (s recoveringShard) AdoptTail(tail record.Run) (isReset bool) {
+	base := s.log.Base()
+	s.maybeSkipTo(tail.Previous)
+	s.setDurable(tail.Previous)
+	s.appendRun(tail, &s.host.memory.chunks, s.host.Executor.Now())
+	s.log.ShareEntries()
+	return s.log.Base() != base
 }
 
 func (s *shard) newStoredAnswer() recovery.StoredAnswer {

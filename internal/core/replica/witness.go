@@ -17,6 +17,8 @@ import (
 type witnessRun struct {
 	shardlog.Log
 	epoch record.Epoch
+	// durable is the owner's durable point, which is never after the base.
+	durable record.Position
 }
 
 // handleHedge stores entries in place of a late follower.
@@ -29,6 +31,7 @@ func (h *Host) handleHedge(s *shard, from *peer.Link, message *protocol.Hedge) {
 	}
 	run := s.witnessRuns[len(s.witnessRuns)-1]
 	h.memory.witnessBytes -= run.raiseBase(message.Base)
+	run.durable = record.MaxPosition(run.durable, message.Durable)
 	// As for a follower, nothing drains before the epoch's start commits. The first epoch has none.
 	hasStart := max(run.End().Epoch, 1) == s.config.Epoch
 	if hasStart && message.Run.End().Index > run.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {

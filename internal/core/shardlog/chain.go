@@ -54,6 +54,18 @@ func (c *Chain) GetRun() record.Run {
 	return record.Run{Previous: c.missing, Entries: slices.Concat(pieces...)}
 }
 
+// FindRunAfter returns the entries after previous, if the chain passes through it.
+func (c *Chain) FindRunAfter(previous record.Position) (run record.Run, isFound bool) {
+	if previous.Index < c.missing.Index || previous.Index > c.end.Index {
+		return record.Run{}, false
+	}
+	run = c.GetRun()
+	if count := previous.Index - c.missing.Index; count > 0 {
+		run = record.Run{Previous: run.Entries[count-1].Position(), Entries: run.Entries[count:]}
+	}
+	return run, run.Previous == previous
+}
+
 // CountEntryBytes returns the memory that entries take in a Log.
 func CountEntryBytes(entries []record.Entry) (sizeBytes int64) {
 	for _, entry := range entries {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,6 +141,30 @@ func TestScenarioEmptiedRunKeepsItsEnd(t *testing.T) {
 		s.RunFor(settleTime / 10)
 		s.crashPair()
 		s.requireNoLoss()
+	})
+}
+
+// The survivor must read a flushed entry from the owner's stream, and a later one is only on witnesses.
+func TestScenarioWitnessedWriteIsFlushedDuringStreamRead(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.matchFrames(Drop, func(frame *Frame) bool {
+			return frame.Type == wire.FrameAppend && frame.From == s.owner && frame.To == s.second
+		})
+		s.putAt(s.owner, "gap", "value")
+		s.waitForFlush(s.owner)
+		s.RunFor(settleTime / 2)
+		s.matchFlushes(Drop, s.owner, s.first)
+		s.putAt(s.owner, "key", "value")
+		reads := s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Process == s.second && strings.HasPrefix(request.Key, getStreamPrefix(s.owner))
+		})
+		s.crashPair()
+		s.RunFor(logstream.FlushDeadline)
+		s.require(reads.hasMatched() && s.getStartedEpoch() <= 1, "a recovery that waits for the owner's stream")
+		for _, n := range s.Nodes {
+			n.Restart()
+		}
+		s.requireAcknowledgedValues()
 	})
 }
 
