@@ -200,8 +200,8 @@ func (s *Shard) startCompaction(j *job, finish func(error)) {
 	e.compactionCount++
 	state.runningCount++
 	// An earlier owner's late commit can hold tables that the plan has not seen.
-	edit, adoptedCount := j.edit, s.commits.adoptedCount
-	j.edit = func(next *manifest.Manifest) bool { return s.commits.adoptedCount == adoptedCount && edit(next) }
+	adoptedCount := s.commits.adoptedCount
+	j.isSuperseded = func() bool { return s.commits.adoptedCount != adoptedCount }
 	j.finish = func(err error) {
 		e.compactionCount--
 		state.runningCount--

@@ -76,3 +76,30 @@ func TestDamagedHistoryStopsNeitherMergesNorExpiry(t *testing.T) {
 		t.Errorf("the history %+v outlives its retention", f.loadManifest().History)
 	}
 }
+
+// A new owner starts an erasure at once. In some of the seeds, the stale owner's commit then supersedes it.
+func TestSupersededErasureStopsWritingTables(t *testing.T) {
+	for seed := range uint64(4) {
+		f := newFixture(t, seed, storage.Config{ErasureDelay: testErasureDelay, HistoryRetention: testRetention})
+		for key := range 60 {
+			f.fill("alice", key, 1)
+			f.fill("bob", key, 1)
+			f.checkpoint()
+		}
+		deletion := f.write("alice")
+		f.checkpoint()
+		tableCount, last := len(f.loadManifest().CollectTableIDs()), f.write("bob", newPut("last", nil))
+		f.markDurable()
+		f.shard.RequestCheckpoint(last.Index)
+		f.open(f.startNode(), f.checkpoints[len(f.checkpoints)-1])
+		f.checkpoint()
+		f.advance(testErasureDelay)
+
+		if erasedIndex := f.loadManifest().ErasedIndex; erasedIndex < deletion.Index {
+			t.Errorf("seed %d: ErasedIndex is %d, expected at least %d", seed, erasedIndex, deletion.Index)
+		}
+		if deletedCount := f.owner.engine.GetStats().DeletedTableCount; deletedCount > 3*int64(tableCount) {
+			t.Errorf("seed %d: the erasure of %d tables discarded %d, expected at most three times as many", seed, tableCount, deletedCount)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type job struct {
 	plan     func(*reader.Source) ([]*compaction.Step, error)
 	// shouldCommit, unless nil, ends the job early: steps is cut to those that have started, at least one.
 	shouldCommit func() bool
+	// isSuperseded, unless nil, fails the job before its next task or its commit.
+	isSuperseded func() bool
 	// edit applies the job to a copy of the manifest, or returns false if its input is gone.
 	edit func(next *manifest.Manifest) bool
 	// finish runs once, after a successful commit or with the error.
@@ -102,6 +104,9 @@ func (j *job) start() {
 func (j *job) hasFailed() bool {
 	if j.err == nil && j.shard.failure != nil {
 		j.err = j.shard.failure
+	}
+	if j.err == nil && j.isSuperseded != nil && j.isSuperseded() {
+		j.err = errSuperseded
 	}
 	return j.err != nil
 }
