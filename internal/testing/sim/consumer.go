@@ -217,13 +217,22 @@ func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
 // waitForIndex fails if the consumer gets no change of any shard for readyTimeout. The load is paused,
 // so the other shards' changes, which share the owner's memory, are finite.
 func (c *consumer) waitForIndex(shard record.ShardID, index uint64) bool {
-	for previousCount := -1; c.receivedCount > previousCount; {
-		previousCount = c.receivedCount
-		if c.pollUntil(readyTimeout, func() bool { return c.hasExpired || c.cursor != nil && c.cursor.FindPosition(shard).NextIndex > index }) {
+	getNextIndex := func() uint64 {
+		if c.cursor == nil {
+			return 0
+		}
+		return c.cursor.FindPosition(shard).NextIndex
+	}
+	for {
+		// A cursor passes erased writes without receiving a change.
+		previousCount, previousIndex := c.receivedCount, getNextIndex()
+		if c.pollUntil(readyTimeout, func() bool { return c.hasExpired || getNextIndex() > index }) {
 			return true
 		}
+		if c.receivedCount == previousCount && getNextIndex() <= previousIndex {
+			return false
+		}
 	}
-	return false
 }
 
 // auditChanges requires that every consumer receives all that is committed now.
@@ -235,7 +244,7 @@ func (w *workload) auditChanges() {
 		}
 		for _, c := range w.consumers {
 			if !c.waitForIndex(s.id, end.Index) {
-				w.failf("changes", "a consumer got no change for %v before %v of shard %d; its last failure is %v", readyTimeout, tracePosition(end), s.id, c.lastFailure)
+				w.failf("changes", "a consumer made no progress for %v before %v of shard %d; its last failure is %v", readyTimeout, tracePosition(end), s.id, c.lastFailure)
 				return
 			}
 			if c.hasExpired {

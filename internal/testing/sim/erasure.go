@@ -23,8 +23,8 @@ const (
 	markerPrefix     = "<w"
 	markerDigitCount = 6
 	zstdMagic        = "\x28\xb5\x2f\xfd"
-	// erasureRequestCount bounds the sequential bucket requests of an erasure, with one more for each
-	// table. A seed's delays of a few seconds do not cover their time, as the real delays do.
+	// erasureRequestCount bounds the sequential bucket requests of an erasure, except those that rewrite
+	// tables. A seed's delays of a few seconds do not cover their time, as the real delays do.
 	erasureRequestCount = 40
 	// stoppedStreamTrimInterval is the controller's, which a seed's shorter TrimInterval does not lower.
 	stoppedStreamTrimInterval = 4 * time.Second
@@ -152,6 +152,19 @@ func (k *checker) isOrphan(request *BucketRequest) bool {
 	return isLate || k.shards[id.Shard].startedEpoch > id.Epoch
 }
 
+// countErasureRequests bounds the sequential requests until a deletion is erased. Tables pass through
+// the memory for merges, which sets the rate that the guarantees name: first for a rewrite that is
+// already running, and then for the deletion's own.
+func (r *run) countErasureRequests() int {
+	const rewriteCount, requestsPerStep = 2, 3
+	keys, sizeBytes := r.ListKeys("shards/"), 0
+	for _, key := range keys {
+		sizeBytes += len(r.bucket.objects[key].data)
+	}
+	mergeMemoryBytes := int(r.Settings.Storage.MemtableLimitBytes / 3)
+	return erasureRequestCount + max(len(keys), rewriteCount*requestsPerStep*sizeBytes/mergeMemoryBytes)
+}
+
 // maybeRequireErasure deletes an account, and sometimes ends a replica of its shard meanwhile. The values
 // of that account, and of all that were deleted under the earlier faults, must leave the bucket in time.
 func (r *run) maybeRequireErasure() {
@@ -160,7 +173,7 @@ func (r *run) maybeRequireErasure() {
 	}
 	call := r.Execute(r.NewWrite(record.WriteHeader{Account: drawOne(r.random, r.load.accounts...), DeleteAccount: true}))
 	deletions, startedAt, config := r.load.listLastDeletions(), r.now, &r.Settings.Storage
-	allowance := time.Duration(erasureRequestCount+len(r.ListKeys("shards/")))*r.Settings.BucketLatency + logstream.FlushDeadline
+	allowance := time.Duration(r.countErasureRequests())*r.Settings.BucketLatency + logstream.FlushDeadline
 	r.load.isPaused = r.drawChance(0.3)
 	if r.drawChance(0.5) {
 		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
