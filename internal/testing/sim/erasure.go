@@ -157,12 +157,16 @@ func (k *checker) isOrphan(request *BucketRequest) bool {
 // already running, and then for the deletion's own.
 func (r *run) countErasureRequests() int {
 	const rewriteCount, requestsPerStep = 2, 3
-	keys, sizeBytes := r.ListKeys("shards/"), 0
+	keys, bytesByOwner, maxOwnedBytes := r.ListKeys("shards/"), map[*Process]int{}, 0
 	for _, key := range keys {
-		sizeBytes += len(r.bucket.objects[key].data)
+		if id, isTable := table.ParseObjectKey(key); isTable {
+			owner := r.GetOwner(id.Shard)
+			bytesByOwner[owner] += len(r.bucket.objects[key].data)
+			maxOwnedBytes = max(maxOwnedBytes, bytesByOwner[owner])
+		}
 	}
 	mergeMemoryBytes := int(r.Settings.Storage.MemtableLimitBytes / 3)
-	return erasureRequestCount + max(len(keys), rewriteCount*requestsPerStep*sizeBytes/mergeMemoryBytes)
+	return erasureRequestCount + max(len(keys), rewriteCount*requestsPerStep*maxOwnedBytes/mergeMemoryBytes)
 }
 
 // maybeRequireErasure deletes an account, and sometimes ends a replica of its shard meanwhile. The values
