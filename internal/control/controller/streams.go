@@ -66,10 +66,15 @@ func (c *Controller) forgetStreams() {
 // checkStreams seals and trims the streams of absent members, and sweeps all.
 func (c *Controller) checkStreams() {
 	now, current := c.executor.Now(), c.current.Map
-	if now-c.startedAt >= logstream.SweepInterval && c.sweep.isDue(now, logstream.SweepInterval) {
+	isRetryDue := c.sweep.err != nil && c.sweep.isDue(now, c.config.TrimInterval)
+	if isRetryDue || now-c.startedAt >= logstream.SweepInterval && c.sweep.isDue(now, logstream.SweepInterval) {
 		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
 			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client, current)
 		}, func(bool) {})
+		// A late PUT can also extend a stream that has no seal.
+		for _, check := range c.streams {
+			check.IsCollected = check.IsCollected && check.IsSealed
+		}
 	}
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
@@ -152,12 +157,19 @@ func (c *Controller) startStreamJob(job *streamJob, work func(context.Context, b
 func (c *Controller) listStreamFailures() (failures []status.Failure) {
 	for _, id := range slices.Sorted(maps.Keys(c.streams)) {
 		if err := cmp.Or(c.streams[id].sealing.err, c.streams[id].trimming.err); err != nil {
-			failure := status.Failure{Job: status.JobCollection, Shard: status.NoShard, Message: fmt.Sprintf("checking the log stream %v failed: %v", id, err)}
-			if damage, ok := errors.AsType[*record.Error](err); ok {
-				failure.Object = damage.ObjectKey
-			}
-			failures = append(failures, failure)
+			failures = append(failures, describeStreamFailure(fmt.Sprint("checking the log stream ", id), err))
 		}
 	}
+	if c.sweep.err != nil && c.IsActing() {
+		failures = append(failures, describeStreamFailure("sweeping the log streams", c.sweep.err))
+	}
 	return failures
+}
+
+func describeStreamFailure(action string, err error) status.Failure {
+	failure := status.Failure{Job: status.JobCollection, Shard: status.NoShard, Message: fmt.Sprintf("%s failed: %v", action, err)}
+	if damage, ok := errors.AsType[*record.Error](err); ok {
+		failure.Object = damage.ObjectKey
+	}
+	return failure
 }

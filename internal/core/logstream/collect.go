@@ -62,7 +62,16 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 	bound, err = s.trim(ctx, objects, bound, func(key string) bool {
 		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && isDead && !m.IsNeeded(s.ID)
 	})
-	return err == nil && bound.sequence == found.end && len(bound.remnants) == 0, cmp.Or(err, expiryErr)
+	if err != nil || bound.sequence < found.end {
+		return false, cmp.Or(err, expiryErr)
+	}
+	if found.isSealed || found.afterGap == 0 {
+		return len(bound.remnants) == 0, expiryErr
+	}
+	if isTaken, err := s.maybeFillGap(ctx, &found, m, expiry); !isTaken {
+		return false, cmp.Or(err, expiryErr)
+	}
+	return s.Collect(ctx, m, expiry)
 }
 
 func (l *layout) isBeyondSeal(key string) bool {
@@ -70,12 +79,16 @@ func (l *layout) isBeyondSeal(key string) bool {
 	return l.isSealed && isSlot && sequence > l.end
 }
 
+func (e *Extent) isCheckpointedIn(m *clustermap.Map) bool {
+	return int(e.Shard) < len(m.Shards) && !e.End.IsAfter(m.Shards[e.Shard].CheckpointedThrough())
+}
+
 // selectBound returns the highest bound that the checkpoints in m permit.
 func (l *layout) selectBound(m *clustermap.Map) lowerBound {
 	bound := lowerBound{sequence: l.end}
 	for _, extent := range l.extents {
 		switch {
-		case int(extent.Shard) < len(m.Shards) && !extent.End.IsAfter(m.Shards[extent.Shard].CheckpointedThrough()):
+		case extent.isCheckpointedIn(m):
 			bound.floors.raise(extent.Shard, extent.End)
 		case max(extent.First, l.bound.sequence) <= extent.Last && extent.End.IsAfter(l.bound.floors.Positions[extent.Shard]):
 			bound.sequence = min(bound.sequence, extent.First)

@@ -50,6 +50,9 @@
 // the flushed_count of the last stored segment covers it. Any other loss at the end of a stream looks
 // like the end of the stream.
 //
+// A silent process may leave a free slot before a stored segment, and only death permits a seal. Once
+// checkpoints cover the extents that span the gap, a trim stores a filler there: a segment without runs.
+//
 // # Remnant
 //
 //	remnant   = list<run>

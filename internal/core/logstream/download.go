@@ -101,7 +101,8 @@ func (d *download) visitNeededRuns(sequence Sequence, visit func(*selection, run
 	}
 	d.hasMetTrim = d.hasMetTrim || listed.isCollected
 	offset := d.found.getSegmentBytes(sequence) - listed.countBytes()
-	if offset <= 0 {
+	// No header is as small as a seal, so this also rules out a filler.
+	if offset <= sealBytes {
 		return false
 	}
 	for _, info := range listed.runs {

@@ -30,6 +30,8 @@ var errCollected = errors.New("object is below the stream's lower bound")
 type layout struct {
 	bound lowerBound
 	end   Sequence
+	// afterGap is the first listed segment beyond a free slot, or 0.
+	afterGap Sequence
 	// isSealed says that slot end holds a seal.
 	isSealed, isClean bool
 	// segmentBytes has the size of each segment.
@@ -126,7 +128,7 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 		case sequence == found.end:
 			found.addSegment(object.SizeBytes)
 		default:
-			lastListed = sequence
+			found.afterGap, lastListed = cmp.Or(found.afterGap, sequence), sequence
 		}
 	}
 	if found.isSealed {

@@ -269,7 +269,7 @@ func TestCollect(t *testing.T) {
 		isFenced      bool
 	}{
 		"down and needed":       {clustermap.Down, 1, []Sequence{1, 3}, false},
-		"down and checkpointed": {clustermap.Down, 2, []Sequence{3}, false},
+		"down and checkpointed": {clustermap.Down, 2, nil, false},
 		"dead and needed":       {clustermap.Dead, 1, []Sequence{1, 2}, true},
 		"dead and checkpointed": {clustermap.Dead, 2, []Sequence{2}, true},
 	} {

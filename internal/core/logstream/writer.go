@@ -1,6 +1,7 @@
 package logstream
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -181,8 +182,13 @@ func (w *Writer) createSlot(ctx context.Context, sequence Sequence, data []byte)
 	stream := w.config.Stream
 	object = bucket.ObjectInfo{Key: getSlotKey(stream.ID, sequence), SizeBytes: int64(len(data))}
 	object.ETag, err = stream.Client.Swap(bucket.WithPriority(ctx, bucket.PriorityFlush), object.Key, data, "")
-	if conflict, ok := errors.AsType[*bucket.ConflictError](err); ok && IsSeal(len(conflict.Current.Data)) {
+	switch conflict, isConflict := errors.AsType[*bucket.ConflictError](err); {
+	case !isConflict:
+	case IsSeal(len(conflict.Current.Data)):
 		err = ErrSealed
+	case bytes.Equal(conflict.Current.Data, stream.encodeFiller(sequence)):
+		// Checkpoints cover every entry of data.
+		object.SizeBytes, object.ETag, err = int64(len(conflict.Current.Data)), conflict.Current.ETag, nil
 	}
 	return object, err
 }

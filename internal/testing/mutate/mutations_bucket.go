@@ -9,6 +9,7 @@ const (
 var streamMutations = []mutation{
 	replace("flush_counts_past_gap", writerFile, "segment.isStored = true", "segment.isStored = true\nsegment.onFlushed()\nsegment.onFlushed = func() {}"),
 	replace("writer_ignores_seal", writerFile, "err = ErrSealed", "err = nil"),
+	replace("filler_without_checkpoint", "core/logstream/gap.go", "err = s.checkCheckpointed(ctx, gapExtents, m, expiry)", ""),
 	replace("seal_after_highest", streamFile, "case sequence == found.end:", "case sequence >= found.end:\nfound.end = sequence"),
 	replace("seal_without_bound_recheck", streamFile, "return s.checkUncollected(ctx, found.end)", ""),
 	replace("void_seal_accepted", streamFile, "if err == nil && len(object.Data) > sealBytes {", "if err == nil {"),

@@ -195,6 +195,7 @@ func (s bucketStore) Get(ctx context.Context, key string, byteRange bucket.Range
 
 func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	c, request := s.cluster, &BucketRequest{Process: s.Process, Method: MethodPut, Key: key, Data: bytes.Clone(data)}
+	c.checker.observeSubmission(request)
 	return exchange(ctx, request, func() (string, error) {
 		store := s.Node.bucket
 		if store.objects[key].etag != expectedETag {

@@ -16,6 +16,8 @@ import (
 // streamHistory is every slot that a stream ever had, whether or not it has been deleted.
 type streamHistory struct {
 	segments map[logstream.Sequence]*logstream.Segment
+	// submitted has what the process has sent for the slots that are not stored yet.
+	submitted map[logstream.Sequence][]byte
 	// flushedCount is the length of the gap-free prefix. A seal in the next slot ends it.
 	flushedCount      logstream.Sequence
 	isSealed, isClean bool
@@ -34,7 +36,9 @@ func (s *streamHistory) isUncollected(sequence logstream.Sequence) bool {
 
 func (k *checker) getStream(id clustermap.Incarnation) *streamHistory {
 	if k.streams[id] == nil {
-		k.streams[id] = &streamHistory{segments: map[logstream.Sequence]*logstream.Segment{}, remnants: map[string][]logstream.ShardRun{}}
+		k.streams[id] = &streamHistory{
+			segments: map[logstream.Sequence]*logstream.Segment{}, submitted: map[logstream.Sequence][]byte{}, remnants: map[string][]logstream.ShardRun{},
+		}
 	}
 	return k.streams[id]
 }
@@ -47,6 +51,13 @@ func parseSlotKey(key string) (stream clustermap.Incarnation, sequence logstream
 }
 
 func isAnswersKey(key string) bool { return strings.HasSuffix(key, "/answers") }
+
+// observeSubmission runs when a process sends a PUT.
+func (k *checker) observeSubmission(request *BucketRequest) {
+	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot && id == request.Process.Incarnation && !logstream.IsSeal(len(request.Data)) {
+		k.getStream(id).submitted[sequence] = request.Data
+	}
+}
 
 // observeReplacement runs before the bucket applies a PUT. An owner may continue from an older manifest
 // if no object that it needs has been deleted. The checks of its log and replies verify that.
@@ -94,6 +105,14 @@ func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation,
 	for _, run := range segment.Runs {
 		k.observeRun(k.shards[run.Shard], run.Run)
 	}
+	if replaced := stream.submitted[sequence]; replaced != nil && request.Process.Incarnation != id {
+		missing, err := logstream.DecodeSegment(replaced)
+		if err != nil {
+			return err
+		}
+		k.checkCheckpointed(request.Process, request.Key, missing.Runs)
+	}
+	delete(stream.submitted, sequence)
 	stream.segments[sequence] = segment
 	for ; !stream.isSealed && stream.segments[stream.flushedCount] != nil; stream.flushedCount++ {
 		for _, run := range stream.segments[stream.flushedCount].Runs {
@@ -305,7 +324,7 @@ func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistor
 	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Runs), stream.hasCopy))
 }
 
-// checkCheckpointed checks that the tables have the runs that p has deleted with key.
+// checkCheckpointed checks that the tables have the runs that p has deleted with key, or replaced by a filler.
 func (k *checker) checkCheckpointed(p *Process, key string, runs []logstream.ShardRun) {
 	for _, run := range runs {
 		if checkpointed := k.shards[run.Shard].manifest.Checkpoint.Position; run.End().IsAfter(checkpointed) {
