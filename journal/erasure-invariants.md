@@ -77,6 +77,23 @@ segment headers, directories and remnants now carry positions.
 
 At most 4,096 queries wait for a listing, and the rest get "pending". The owner's queries join them after its check of the absent members.
 
+## A gap in a silent process's stream
+
+Seed 630461: a node lost power with one PUT hung and the next stored. Trims stop at a gap, and only death permits a seal, so the later segment stayed for as long as the
+node was merely down. The process may be paused, however. When it resumes, it counts both segments as flushed once its PUT succeeds.
+
+| Option | Verdict |
+|---|---|
+| Delete the later segment when it expires | wrong: the writer then closes the gap, and has a new one that it never sees |
+| Raise the bound past the gap | can void a seal that was stored there meanwhile, and reopen a stream that a recovery has read |
+| Overwrite the later segment without its checkpointed runs | changes the offsets that later directories give, and the writer's audit reports it as damage |
+| Fence the gap, and let the writer renumber its pending segments | needs no checkpoint, but the writer must keep its batches and rewrite their extents, for a case of 1 seed in a million |
+| Create an empty filler in the gap, once checkpoints cover the extents that span it | chosen. The conditional PUT decides the races with the writer and a seal, and the ordinary trim does the rest |
+
+The next header's extents bound what the gap can hold, so the writer may count a filler as its own segment. A shard in the gap that cannot checkpoint still keeps the later segments.
+Three traps, found by reading: a filler as the last header would hide the earlier extents, so the bound must reach it first; a filler without a time would stop the expiry at the end of a group;
+and a stream without a seal that once counted as collected was never trimmed again, although a late PUT can extend it.
+
 ## Damage
 
 | Symptom, found by reading | Change |
