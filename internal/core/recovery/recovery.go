@@ -100,6 +100,7 @@ func (r *Recovery) restart() {
 
 // Advance takes every step that the recovery's knowledge allows.
 func (r *Recovery) Advance() {
+	couldActivate := r.mayActivate()
 	if r.phase == phaseQuerying && r.chooseEnd() {
 		r.phase = phaseQueued
 	}
@@ -108,9 +109,9 @@ func (r *Recovery) Advance() {
 	}
 	if r.phase == phaseAssembling && r.assembleChain() {
 		r.phase, r.failure = phaseActivating, nil
-		if !r.isActivated() {
-			r.manager.config.OnChange()
-		}
+	}
+	if !couldActivate && r.mayActivate() && !r.isActivated() {
+		r.manager.config.OnChange()
 	}
 	if r.phase == phaseAssembling {
 		r.maybeAdoptTail()
@@ -118,6 +119,14 @@ func (r *Recovery) Advance() {
 	if r.phase == phaseActivating && r.isActivated() {
 		r.complete()
 	}
+}
+
+// mayActivate reports whether the controller should activate the epoch. A surviving replica lets that
+// PUT overlap its stream read. Other owners stay inactive, and so free to move. A loss report waits
+// for the whole log, because a new attempt may choose another end.
+func (r *Recovery) mayActivate() bool {
+	return r.phase == phaseActivating ||
+		r.phase == phaseAssembling && len(r.assembly.streams) > 0 && !r.getOwnAnswer().End.IsZero() && !r.mayLose
 }
 
 func (r *Recovery) isActivated() bool {
@@ -221,7 +230,7 @@ func (r *Recovery) GetRefusal() *record.Error {
 // Describe fills report.
 func (r *Recovery) Describe(report *nodereport.Shard) {
 	report.IsRecovering, report.WaitingFor, report.Cause = true, r.waitingFor, r.describePhase()
-	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.phase == phaseActivating
+	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.mayActivate()
 	if r.failure != nil {
 		report.Failure = r.failure.Message
 	}
