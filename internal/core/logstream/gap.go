@@ -18,11 +18,9 @@ func (s Stream) encodeFiller(sequence Sequence) []byte {
 	return AppendSegment(nil, &Segment{Stream: s.ID, Sequence: sequence, directories: []directory{{timeMs: 1}}})
 }
 
-// maybeFillGap lets trims pass the gap at found.end, and reports whether that slot is taken now. The writer
+// maybeFillGap lets trims pass the gap at found.end, and reports whether it has shrunk. The writer
 // may be alive and will count a filler as flushed, so checkpoints must cover all that it can have put
 // into the gap. Creating the slot decides any race with the writer's PUT or a seal.
-//
-// The stored bound must have reached found.end, because a filler repeats no extents.
 func (s Stream) maybeFillGap(ctx context.Context, found *layout, m *clustermap.Map, expiry Expiry) (isTaken bool, _ error) {
 	next, err := s.readHeader(ctx, found.afterGap)
 	if err == nil {
@@ -35,8 +33,10 @@ func (s Stream) maybeFillGap(ctx context.Context, found *layout, m *clustermap.M
 	if err == nil {
 		_, _, err = s.raiseBound(ctx, lowerBound{floors: next.Floors})
 	}
-	for sequence := found.end; sequence < found.afterGap && err == nil; sequence++ {
-		err = s.Client.Create(ctx, getSlotKey(s.ID, sequence), s.encodeFiller(sequence))
+	// In descending order no filler ever ends the gap-free prefix, whose last header must have the extents.
+	// If next is a filler, an earlier call has checked the slots before it.
+	for end := found.afterGap; end > found.end && err == nil; end-- {
+		err = s.Client.Create(ctx, getSlotKey(s.ID, end-1), s.encodeFiller(end-1))
 	}
 	if errors.Is(err, errNotCheckpointed) || errors.Is(err, errCollected) {
 		return false, nil

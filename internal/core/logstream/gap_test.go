@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -107,4 +108,32 @@ func TestFillerRacesWithWriterAndSeal(t *testing.T) {
 			f.expectIndexes(f.mustRead(true), 0, 4)
 		}
 	}
+}
+
+// The reader lists the stream before a trim moves shard 1 to a remnant, and seals it after the trim's first filler.
+func TestSealDuringFillingKeepsEndOfRemnant(t *testing.T) {
+	f := newFixture(t)
+	f.checkpointAge = time.Minute
+	f.flush(1)
+	for range 3 {
+		f.submit(0)
+	}
+	f.released[0] = f.submitted[0]
+	f.executor.RunTask(2)
+	f.executor.Time += time.Hour
+	found, err := f.reader.findLayout(t.Context())
+	fillerCount := 0
+	f.readerStore.beforeRequest = func(method, key string) {
+		if _, _, isSlot := ParseSlotKey(key); isSlot && method == "PUT" {
+			if fillerCount++; fillerCount == 2 {
+				err = errors.Join(err, f.reader.readEnd(t.Context(), &found, true))
+			}
+		}
+	}
+	f.expectCollected(false)
+	hasExtent := slices.ContainsFunc(found.extents, func(extent Extent) bool { return extent.Shard == 1 })
+	if !errors.Is(err, errCollected) && (err != nil || !hasExtent) {
+		t.Errorf("readEnd = %v with the extents %+v, expected errCollected or an extent of shard 1", err, found.extents)
+	}
+	f.expectIndexes(f.mustRead(true), 1, 1)
 }
