@@ -29,6 +29,20 @@ func TestExemptionCoversOnlyItsPeriodAndShards(t *testing.T) {
 	}
 }
 
+func TestOnlyStalledTimeIsDiscounted(t *testing.T) {
+	exempt := exemptions{stalls: &stallLog{lastProbeTime: getSecond(0)}}
+	for now := getSecond(0); !now.After(getSecond(30)); now = now.Add(stallProbeInterval) {
+		if !now.After(getSecond(10)) || !now.Before(getSecond(13)) {
+			exempt.stalls.recordProbe(now)
+		}
+	}
+	for _, c := range []struct{ start, end, expected int64 }{{1, 9, 8}, {6, 17, 8}, {11, 12, 0}, {12, 20, 7}, {28, 40, 2}} {
+		if actual := exempt.measureLongestPart(0, getSecond(c.start), getSecond(c.end)); actual != time.Duration(c.expected)*time.Second {
+			t.Errorf("%+v: the running time is %v", c, actual)
+		}
+	}
+}
+
 func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
 	last := record.Position{Epoch: 2, Index: 50}
 	lost := record.Position{Epoch: 2, Index: 51}

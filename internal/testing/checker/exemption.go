@@ -28,6 +28,8 @@ func (e *exemption) overlaps(shard int, start, end time.Time) bool {
 type exemptions struct {
 	mutex   sync.Mutex
 	periods []*exemption
+	// stalls is nil without Config.DiscountsStalls.
+	stalls *stallLog
 }
 
 // begin opens a period, possibly in the past, and returns the function that ends it.
@@ -49,7 +51,7 @@ func (x *exemptions) overlaps(shard int, start, end time.Time) bool {
 	return slices.ContainsFunc(x.periods, func(period *exemption) bool { return period.overlaps(shard, start, end) })
 }
 
-// measureLongestPart returns the longest part of an interval that no period covers.
+// measureLongestPart returns the longest part of an interval that no period covers, less its stalls.
 func (x *exemptions) measureLongestPart(shard int, start, end time.Time) time.Duration {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -59,13 +61,13 @@ func (x *exemptions) measureLongestPart(shard int, start, end time.Time) time.Du
 		if !period.overlaps(shard, start, end) {
 			continue
 		}
-		longest = max(longest, period.start.Sub(start))
+		longest = max(longest, x.stalls.measureRunningTime(start, period.start))
 		if period.end.IsZero() {
 			return longest
 		}
 		start = period.end
 	}
-	return max(longest, end.Sub(start))
+	return max(longest, x.stalls.measureRunningTime(start, end))
 }
 
 // lossPolicy decides which missing writes lie outside the durability promise. Both must hold: the

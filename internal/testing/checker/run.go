@@ -57,6 +57,9 @@ type Config struct {
 	WarmUp time.Duration
 	// RebalanceWait bounds the wait for a stable placement before a fault.
 	RebalanceWait time.Duration
+	// DiscountsStalls subtracts from outages and unflushed ages the time for which this process or the
+	// stand-in did not run. It is for tests on a shared machine.
+	DiscountsStalls bool
 	// Output receives events and figures as they occur.
 	Output io.Writer
 }
@@ -127,7 +130,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 	defer h.cluster.Kill()
 	defer h.client.Close()
+	stopStallProbes := func() {}
+	if config.DiscountsStalls {
+		stopStallProbes = h.startStallProbes()
+	}
 	err := h.playAndAudit(ctx, scenario)
+	stopStallProbes()
 	return h.getResult(), errors.Join(err, ctx.Err())
 }
 
@@ -211,7 +219,7 @@ func (h *harness) playAndAudit(ctx context.Context, scenario Scenario) error {
 	if err != nil {
 		return err
 	}
-	stopScanning := h.startScanning()
+	stopScanning := startPeriodic(scanInterval, h.scanBucket)
 	defer stopScanning()
 	go func(abort context.CancelFunc) {
 		// The background ends before finish only if it fails.
@@ -253,25 +261,28 @@ func (h *harness) waitForLateFlushes() {
 	}
 }
 
-// startScanning returns a function that makes a last scan and stops.
-func (h *harness) startScanning() (stop func()) {
+func (h *harness) scanBucket() {
+	if err := h.flushes.scanBucket(); err != nil {
+		h.addViolation(Safety, "scan the bucket: %v", err)
+	}
+}
+
+// startPeriodic returns a function that runs action a last time and stops.
+func startPeriodic(interval time.Duration, action func()) (stop func()) {
 	stopped := make(chan struct{})
-	var scanner sync.WaitGroup
-	scanner.Go(func() {
-		for isLast := false; !isLast; {
+	var runner sync.WaitGroup
+	runner.Go(func() {
+		for isLast := false; !isLast; action() {
 			select {
 			case <-stopped:
 				isLast = true
-			case <-time.After(scanInterval):
-			}
-			if err := h.flushes.scanBucket(); err != nil {
-				h.addViolation(Safety, "scan the bucket: %v", err)
+			case <-time.After(interval):
 			}
 		}
 	})
 	return sync.OnceFunc(func() {
 		close(stopped)
-		scanner.Wait()
+		runner.Wait()
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 )
 
-// A stall of the machine breaks the time bounds, so they are left to qshard-check and the simulator.
 func TestRandomFaultsOnRealProcesses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts a cluster")
@@ -15,14 +14,12 @@ func TestRandomFaultsOnRealProcesses(t *testing.T) {
 	result, err := Run(t.Context(), Config{
 		Scenario: "random", Duration: 10 * time.Second, WarmUp: 2 * time.Second, RebalanceWait: 3 * time.Second, Binary: clustertest.GetBinary(t), Directory: t.TempDir(), Output: t.Output(),
 		NodeCount: 6, RackCount: 6, FeedCount: 3, ShardCount: 32, CommitPolicy: PolicyInSync, BucketLatencyMs: [2]float64{2, 10},
-		Load: Load{Rate: 200, ReadRatio: 1, ValueBytes: 256, HistoryRate: 200, ConsumerCount: 2, Seed: 1},
+		Load: Load{Rate: 200, ReadRatio: 1, ValueBytes: 256, HistoryRate: 200, ConsumerCount: 2, Seed: 1}, DiscountsStalls: true,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, violation := range result.Violations {
-		if violation.Class != Timing {
-			t.Error(violation.Text)
-		}
+		t.Error(violation.Text)
 	}
 }
