@@ -6,7 +6,7 @@ import (
 )
 
 // shortSeedCount replaces -seeds with -short, which is for the race detector.
-const shortSeedCount = 6
+const shortSeedCount = 10
 
 func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {

@@ -15,13 +15,12 @@ import (
 )
 
 // listSettledShards returns the shards of a map with which the cluster is ready, and in which no
-// node is down or quarantined, as one may be after a stall.
+// node is down, as one may be after a stall.
 func (f *fixture) listSettledShards() (shards []status.Shard) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() (err error) {
 		before := f.getStatus()
-		if !before.Ready || slices.ContainsFunc(before.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }) ||
-			slices.ContainsFunc(before.Problems, func(problem status.Problem) bool { return problem.Kind == status.KindShardsMoving }) {
+		if !before.Ready || slices.ContainsFunc(before.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }) {
 			return fmt.Errorf("the cluster has the problems %+v", before.Problems)
 		}
 		if shards, err = f.client.GetShards(clustertest.NewContext(f.t)); err == nil && f.getStatus().MapVersion != before.MapVersion {
