@@ -37,7 +37,7 @@ type Loop struct {
 	cancel          context.CancelFunc
 	tasks           sync.WaitGroup
 	readClock       func() time.Duration
-	now             time.Duration
+	now, yieldAt    time.Duration
 	isStopping      bool
 	stopped         chan struct{}
 	frameRate       frameRate
@@ -153,6 +153,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 			return fmt.Errorf("wait for events: %w", err)
 		}
 		l.now, l.readyClientCount = l.readClock(), l.countClients(events[:count])
+		l.renewTimeSlice()
 		for _, event := range events[:count] {
 			l.dispatch(event)
 		}
