@@ -113,6 +113,9 @@ func TestMapFaultStopsAllChangesButFlushesUntilMapIsRestored(t *testing.T) {
 			if _, err := stream.Read(ctx, &logstream.Request{ShouldSeal: true}); err == nil || len(f.listKeys(logstream.KeyPrefix)) > 0 {
 				t.Fatalf("sealing an empty stream before the first check returned %v", err)
 			}
+			if _, err := store.Put(ctx, logstream.KeyPrefix+stream.ID.String()+"/bound", nil, ""); err == nil {
+				t.Fatal("a bound was created before the first check")
+			}
 			f.advance(checkInterval)
 			failures := f.guard.ListFailures()
 			if len(failures) != 1 || failures[0].Object != clustermap.Key || !strings.Contains(failures[0].Message, expected) || f.guard.GetMapFault() == nil {

@@ -36,8 +36,9 @@ func (s guardedStore) Put(ctx context.Context, key string, data []byte, expected
 	case bucket.GetPriority(ctx) == bucket.PriorityFlush:
 	case fault != nil:
 		return "", newTransientError(fault)
-	case isSlot && logstream.IsSeal(len(data)):
+	case isSlot && logstream.IsSeal(len(data)), logstream.IsBoundKey(key) && expectedETag == "":
 		// In an emptied bucket the seal would take the slot of a segment, and hide all that are restored.
+		// A new bound would replace a higher one, so that collected segments would count as lost.
 		if err := s.checkMap(ctx); err != nil {
 			return "", err
 		}

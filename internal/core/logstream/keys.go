@@ -22,6 +22,11 @@ func getSlotKey(stream clustermap.Incarnation, sequence Sequence) string {
 
 func getBoundKey(stream clustermap.Incarnation) string { return getStreamPrefix(stream) + "bound" }
 
+// IsBoundKey reports whether key is that of a stream's lower bound.
+func IsBoundKey(key string) bool {
+	return strings.HasPrefix(key, KeyPrefix) && strings.HasSuffix(key, "/bound")
+}
+
 // GetAnswersKey returns the key of a process's answers to recoveries, which are deleted with its segments.
 func GetAnswersKey(stream clustermap.Incarnation) string { return getStreamPrefix(stream) + "answers" }
 
