@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const (
@@ -34,7 +35,8 @@ func (e *entryCounter) markVisited(value reflect.Value) (isNew bool) {
 func (e *entryCounter) visitValue(value reflect.Value) {
 	switch value.Kind() {
 	case reflect.Pointer:
-		if !value.IsNil() && e.markVisited(value) {
+		// A Builder holds no entries, and once it is released a concurrent seed may be using it.
+		if !value.IsNil() && value.Type() != reflect.TypeFor[*table.Builder]() && e.markVisited(value) {
 			e.visitValue(value.Elem())
 		}
 	case reflect.Interface:
