@@ -165,6 +165,8 @@ var witnessMutations = []mutation{
 			h.Stream.Submit(logstream.Batch{Runs: []logstream.ShardRun{{Shard: id, Run: run}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
 		}
 		answers = append(answers,`),
+	replace("rule_12_base_counts_as_durable", witnessFile, "(run.durable, message.Durable)", "(run.durable, message.Base)"),
+	replace("rule_12_tail_not_flushed", recoveryFile, "r.maybeAdoptTail()", ""),
 	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
 }
 
