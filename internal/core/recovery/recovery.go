@@ -100,7 +100,6 @@ func (r *Recovery) restart() {
 
 // Advance takes every step that the recovery's knowledge allows.
 func (r *Recovery) Advance() {
-	couldActivate := r.mayActivate()
 	if r.phase == phaseQuerying && r.chooseEnd() {
 		r.phase = phaseQueued
 	}
@@ -109,9 +108,9 @@ func (r *Recovery) Advance() {
 	}
 	if r.phase == phaseAssembling && r.assembleChain() {
 		r.phase, r.failure = phaseActivating, nil
-	}
-	if !couldActivate && r.mayActivate() && !r.isActivated() {
-		r.manager.config.OnChange()
+		if !r.isActivated() {
+			r.manager.config.OnChange()
+		}
 	}
 	if r.phase == phaseAssembling {
 		r.maybeAdoptTail()
@@ -119,14 +118,6 @@ func (r *Recovery) Advance() {
 	if r.phase == phaseActivating && r.isActivated() {
 		r.complete()
 	}
-}
-
-// mayActivate reports whether the controller should activate the epoch. A surviving replica lets that
-// PUT overlap its stream read. Other owners stay inactive, and so free to move. A loss report waits
-// for the whole log, because a new attempt may choose another end.
-func (r *Recovery) mayActivate() bool {
-	return r.phase == phaseActivating ||
-		r.phase == phaseAssembling && len(r.assembly.streams) > 0 && !r.getOwnAnswer().End.IsZero() && !r.mayLose
 }
 
 func (r *Recovery) isActivated() bool {
@@ -230,7 +221,7 @@ func (r *Recovery) GetRefusal() *record.Error {
 // Describe fills report.
 func (r *Recovery) Describe(report *nodereport.Shard) {
 	report.IsRecovering, report.WaitingFor, report.Cause = true, r.waitingFor, r.describePhase()
-	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.mayActivate()
+	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.phase == phaseActivating
 	if r.failure != nil {
 		report.Failure = r.failure.Message
 	}

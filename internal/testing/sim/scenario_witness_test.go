@@ -161,7 +161,6 @@ func TestScenarioWitnessedWriteIsFlushedDuringStreamRead(t *testing.T) {
 		s.crashPair()
 		s.RunFor(logstream.FlushDeadline)
 		s.require(reads.hasMatched() && s.getStartedEpoch() <= 1, "a recovery that waits for the owner's stream")
-		s.require(s.GetConfig(0).IsActive, "an activation during the read")
 		for _, n := range s.Nodes {
 			n.Restart()
 		}
