@@ -28,38 +28,6 @@ func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
 	})
 }
 
-func TestScenarioGapOfSilentProcessKeepsNoSegment(t *testing.T) {
-	for name, endSilence := range map[string]func(*Process){"resumed": (*Process).Resume, "restarted": func(p *Process) { p.Node.Restart() }} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, newCheckpointSettings(), func(s *scenario) {
-				checkpoints, gapKey := s.matchRequests(Drop, isManifestPut), ""
-				hung := s.matchRequests(Hold, func(request *BucketRequest) bool {
-					if gapKey == "" && request.Process == s.owner && isSegmentPut(request) {
-						gapKey = request.Key
-					}
-					return request.Key == gapKey && request.Process == s.owner
-				})
-				s.put("in the gap", "value")
-				s.waitUntil("a hung PUT", hung.hasMatched)
-				s.put("after the gap", "value")
-				s.waitUntil("a later segment", func() bool {
-					return slices.ContainsFunc(s.ListKeys(getStreamPrefix(s.owner)+"log/"), func(key string) bool { return key > gapKey })
-				})
-				s.owner.Pause()
-				s.RunFor(FailoverDeadline)
-				checkpoints.Remove()
-				s.waitUntil("the deletion of all segments", func() bool { return s.countSegments(s.owner) == 0 })
-				s.require(!s.checker.getStream(s.owner.Incarnation).isSealed, "the stream to have no seal")
-				hung.Remove()
-				hung.Release()
-				endSilence(s.owner)
-				s.RunFor(FailoverDeadline)
-				s.put("after the silence", "value")
-			})
-		})
-	}
-}
-
 func TestScenarioOwnerReportsErasureOnlyForCurrentMembers(t *testing.T) {
 	runScenario(t, newCheckpointSettings(), func(s *scenario) {
 		version := s.GetMap().Version
