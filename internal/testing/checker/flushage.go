@@ -18,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -51,6 +52,9 @@ type streamPrefix struct {
 	// completeTime is when the last of the slots before next was committed.
 	completeTime time.Time
 	beyondGap    map[logstream.Sequence]storedSegment
+	// The slots before bound are trimmed since boundTime.
+	bound     logstream.Sequence
+	boundTime time.Time
 }
 
 // flushMonitor measures the age of unflushed data as the bucket sees it: from a write's
@@ -107,6 +111,7 @@ func (m *flushMonitor) scanBucket() error {
 		}
 	}
 	m.seenFiles = seenFiles
+	m.skipTrimmedSlots()
 	for shard, runs := range m.runs {
 		m.settleShard(shard, horizon)
 		m.runs[shard] = slices.DeleteFunc(runs, func(run storedRun) bool { return horizon.Sub(run.commitTime) > storedRunLifetime })
@@ -134,6 +139,9 @@ func (m *flushMonitor) readObject(path string) error {
 		return err
 	}
 	_, key, isStream := strings.Cut(metadata.Name, "/"+logstream.KeyPrefix)
+	if logstream.IsBoundKey(logstream.KeyPrefix + key) {
+		return m.readBound(data, metadata.CommitTime)
+	}
 	stream, sequence, isSlot := logstream.ParseSlotKey(key)
 	if !isStream || !isSlot || logstream.IsSeal(len(data)) {
 		return nil
@@ -146,16 +154,50 @@ func (m *flushMonitor) readObject(path string) error {
 	return nil
 }
 
+func (m *flushMonitor) getPrefix(stream clustermap.Incarnation) *streamPrefix {
+	if m.streams[stream] == nil {
+		m.streams[stream] = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
+	}
+	return m.streams[stream]
+}
+
 // addSegment accepts a stream's segments in any order. A late copy of a deleted one adds nothing.
 func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstream.Sequence, segment storedSegment) {
-	prefix := m.streams[stream]
-	if prefix == nil {
-		prefix = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
-		m.streams[stream] = prefix
-	}
-	if sequence >= prefix.next {
+	if prefix := m.getPrefix(stream); sequence >= prefix.next {
 		prefix.beyondGap[sequence] = segment
+		m.extendPrefix(prefix)
 	}
+}
+
+// readBound decodes the first two fields of a stream's lower bound.
+func (m *flushMonitor) readBound(data []byte, commitTime time.Time) error {
+	payload, _, err := codec.Format{Magic: "QBND", Version: 2}.OpenAnyVersion(data)
+	if err != nil {
+		return err
+	}
+	d := codec.NewDecoder(payload)
+	bound, stream := logstream.Sequence(d.ReadUint64()), clustermap.Incarnation(d.ReadUint64())
+	m.raiseBound(stream, bound, commitTime)
+	return nil
+}
+
+func (m *flushMonitor) raiseBound(stream clustermap.Incarnation, bound logstream.Sequence, commitTime time.Time) {
+	if prefix := m.getPrefix(stream); bound > prefix.bound {
+		prefix.bound, prefix.boundTime = bound, commitTime
+	}
+}
+
+// skipTrimmedSlots ends a scan. A segment can be stored and trimmed between two scans, and its slot
+// is then no gap from the time of the bound.
+func (m *flushMonitor) skipTrimmedSlots() {
+	for stream, prefix := range m.streams {
+		for prefix.next < prefix.bound {
+			m.addSegment(stream, prefix.next, storedSegment{commitTime: prefix.boundTime})
+		}
+	}
+}
+
+func (m *flushMonitor) extendPrefix(prefix *streamPrefix) {
 	for segment, isStored := prefix.beyondGap[prefix.next]; isStored; segment, isStored = prefix.beyondGap[prefix.next] {
 		delete(prefix.beyondGap, prefix.next)
 		prefix.next++
