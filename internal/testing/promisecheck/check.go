@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
@@ -59,6 +60,7 @@ func checkRecording(r *recording, faults []fault, erasureDeadline time.Duration)
 	for _, account := range r.Accounts {
 		results := c.checkSteps(account)
 		c.checkChanges(account, "live", account.Emitted)
+		c.checkEmittedLosses(account)
 		if account.IsReplayed {
 			c.checkChanges(account, "replayed", account.Replayed)
 		}
@@ -240,6 +242,20 @@ func (c *checker) checkChanges(account *accountHistory, pass string, emitted []e
 		index := countCommonPrefix(emitted, stored)
 		c.addViolation(promiseChanges, account, "%d %s changes for %d stored writes; from index %d they are %v, expected %v", len(emitted), pass, len(stored),
 			index, emitted[index:min(index+excerptLength, len(emitted))], stored[index:min(index+excerptLength, len(stored))])
+	}
+}
+
+// checkEmittedLosses requires one loss in the change stream for each report that the shard got since the recording began.
+func (c *checker) checkEmittedLosses(account *accountHistory) {
+	var expected []client.Revision
+	for _, report := range c.LossReports {
+		if report.Shard == account.Shard && report.Time.After(c.Start) {
+			expected = append(expected, client.Revision(report.LastRevision))
+		}
+	}
+	slices.Sort(expected)
+	if c.Counts["live losses"] += len(account.EmittedLosses); !slices.Equal(account.EmittedLosses, expected) {
+		c.addViolation(promiseChanges, account, "the change stream has losses after revisions %v, expected %v", account.EmittedLosses, expected)
 	}
 }
 

@@ -45,11 +45,18 @@ func newFixture() *fixture {
 	}}
 }
 
+// reportLoss adds a loss after write lastSequence to the status and to the change stream.
+func (f *fixture) reportLoss(lastSequence int) {
+	revision := getRevision(lastSequence).String()
+	f.LossReports = []status.LossReport{{Epoch: 2, LastRevision: revision, Time: f.End}}
+	f.EmittedLosses = []client.Revision{client.Revision(revision)}
+}
+
 // loseWrites kills nodes at the end of the recording, and reports the loss of the last count writes.
 func (f *fixture) loseWrites(count int, nodes ...string) {
 	keptCount := stepCount - count
 	f.Stored, f.Emitted, f.Replayed = f.Stored[:keptCount], f.Emitted[:keptCount], f.Replayed[:keptCount]
-	f.LossReports = []status.LossReport{{Epoch: 2, LastRevision: getRevision(keptCount).String()}}
+	f.reportLoss(keptCount)
 	f.faults = []fault{{Start: f.End, End: f.End.Add(time.Second), SilentNodes: nodes, LosesMemory: true}}
 }
 
@@ -65,7 +72,7 @@ func (f *fixture) repeatLostWrite() {
 	f.Steps[19].Attempts[1] = history.Attempt{Call: getTime(stepCount + 1), Return: getTime(stepCount + 1), Revision: repeated.Revision}
 	f.Stored = append(slices.Delete(f.Stored, 19, 20), repeated)
 	f.Emitted, f.Replayed = f.Stored, f.Stored
-	f.LossReports = []status.LossReport{{Epoch: 2, LastRevision: getRevision(19).String()}}
+	f.reportLoss(19)
 	f.faults = []fault{{Start: getTime(20), End: getTime(21), SilentNodes: []string{"n0", "n1", "n2"}, LosesMemory: true}}
 }
 
@@ -106,6 +113,8 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 		{"duplicate change", promiseChanges, func(f *fixture) { f.Emitted = slices.Insert(f.Emitted, 3, f.Emitted[3]) }},
 		{"reordered replay", promiseChanges, func(f *fixture) { slices.Reverse(f.Replayed[3:5]) }},
 		{"change of a lost write", promiseChanges, func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.Emitted = f.Emitted[:stepCount] }},
+		{"loss missing from the changes", promiseChanges, func(f *fixture) { f.reportLoss(stepCount); f.EmittedLosses = nil }},
+		{"loss only in the changes", promiseChanges, func(f *fixture) { f.reportLoss(stepCount); f.LossReports = nil }},
 		{"unfinished erasure", promiseErasure, func(f *fixture) { f.Erasures[0].ErasedAt = time.Time{} }},
 		{"wrong rollback", promiseRollback, func(f *fixture) { f.Comparisons = []comparison{{promiseRollback, "state", "bad", "good"}} }},
 		{"short backup", promiseRestore, func(f *fixture) { f.Restored = f.Restored[:5] }},

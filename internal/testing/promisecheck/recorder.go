@@ -104,14 +104,16 @@ func (r *recorder) addComparison(p promise, subject string, actual, expected any
 
 // newPageConsumer returns a function that stores a page's cursor together with its changes.
 func (r *recording) newPageConsumer() func(client.ChangePage) {
-	accounts := map[string]*accountHistory{}
+	accountsByName, accountsByShard := map[string]*accountHistory{}, map[int]*accountHistory{}
 	for _, account := range r.Accounts {
-		accounts[account.Name] = account
+		accountsByName[account.Name], accountsByShard[account.Shard] = account, account
 	}
 	return func(page client.ChangePage) {
 		for _, change := range page.Changes {
-			if account := accounts[change.Account]; account != nil {
+			if account := accountsByName[change.Account]; account != nil {
 				account.Emitted = append(account.Emitted, parseChange(&change))
+			} else if account := accountsByShard[change.Shard]; account != nil && change.Kind == client.ChangeLoss {
+				account.EmittedLosses = append(account.EmittedLosses, change.Revision)
 			}
 		}
 		r.Cursor = page.Cursor

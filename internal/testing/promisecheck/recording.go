@@ -39,6 +39,8 @@ type accountHistory struct {
 	// Stored is the final export, in revision order. Emitted and Replayed are two passes over the change stream.
 	Stored, Emitted, Replayed []entry
 	IsReplayed                bool
+	// EmittedLosses has the revision of each loss that the live pass showed for the account's shard.
+	EmittedLosses []client.Revision
 	// Restored is the export from a restored backup, and RestoredRevision that of a new write there.
 	Restored         []entry
 	RestoredRevision record.Position
