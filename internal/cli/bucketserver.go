@@ -15,6 +15,7 @@ type BucketServerCommand struct {
 	Bucket   string `default:"qshard" env:"QSHARD_BUCKET_NAME" help:"Name of the bucket that exists at start."`
 
 	Dir         string   `group:"Storage" type:"path" help:"Keep the objects in this directory."`
+	TrashDir    string   `group:"Storage" type:"path" help:"With --dir, move the files of deleted and replaced objects to this directory on the same file system."`
 	InMemory    bool     `group:"Storage" help:"Keep the objects in memory instead, and lose them at exit."`
 	MemoryLimit ByteSize `group:"Storage" placeholder:"SIZE" env:"QSHARD_BUCKET_MEMORY_LIMIT" help:"With --in-memory, refuse PUTs once the objects take this much (default: no limit)."`
 	Preallocate ByteSize `group:"Storage" placeholder:"SIZE" help:"With --in-memory, touch this much memory before serving, for benchmarks."`
@@ -35,6 +36,7 @@ func (c *BucketServerCommand) Run(ctx context.Context) error {
 		MemoryLimitBytes:  int64(c.MemoryLimit),
 		PreallocatedBytes: int64(c.Preallocate),
 		Directory:         c.Dir,
+		TrashDirectory:    c.TrashDir,
 		Bucket:            c.Bucket,
 		Insecure:          c.Insecure,
 		Settings:          c.Settings,

@@ -1,6 +1,7 @@
 package bucketserver
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
@@ -28,19 +29,20 @@ var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) 
 
 type diskMedium struct {
 	// directory is locked against other processes for as long as it is open.
-	directory *os.File
+	directory      *os.File
+	trashDirectory string
 }
 
 // openDiskMedium calls restore for each object in directory, and removes unfinished uploads.
-func openDiskMedium(directory string, restore func(*object) error) (*diskMedium, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func openDiskMedium(directory, trashDirectory string, restore func(*object) error) (*diskMedium, error) {
+	if err := errors.Join(os.MkdirAll(directory, 0o700), os.MkdirAll(cmp.Or(trashDirectory, directory), 0o700)); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(directory)
 	if err != nil {
 		return nil, err
 	}
-	disk := &diskMedium{directory: file}
+	disk := &diskMedium{directory: file, trashDirectory: trashDirectory}
 	if err := disk.load(restore); err != nil {
 		return nil, errors.Join(err, disk.close())
 	}
@@ -56,7 +58,7 @@ func (d *diskMedium) load(restore func(*object) error) error {
 		return err
 	}
 	for _, name := range names {
-		file := &fileBlob{path: filepath.Join(d.directory.Name(), name)}
+		file := &fileBlob{medium: d, path: filepath.Join(d.directory.Name(), name)}
 		switch filepath.Ext(name) {
 		case uncommittedExtension:
 			err = file.remove()
@@ -76,7 +78,7 @@ func (d *diskMedium) load(restore func(*object) error) error {
 func (d *diskMedium) close() error { return d.directory.Close() }
 
 func (d *diskMedium) writeBlob(source io.Reader) (blob, error) {
-	result := &fileBlob{path: filepath.Join(d.directory.Name(), rand.Text()+uncommittedExtension)}
+	result := &fileBlob{medium: d, path: filepath.Join(d.directory.Name(), rand.Text()+uncommittedExtension)}
 	file, err := os.OpenFile(result.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -91,7 +93,10 @@ func (d *diskMedium) writeBlob(source io.Reader) (blob, error) {
 	return result, nil
 }
 
-type fileBlob struct{ path string }
+type fileBlob struct {
+	medium *diskMedium
+	path   string
+}
 
 func (b *fileBlob) commit(metadata metadata) error {
 	trailer, err := json.Marshal(metadata)
@@ -148,7 +153,12 @@ func (b *fileBlob) open() (blobReader, error) {
 	return fileReader{file}, err
 }
 
-func (b *fileBlob) remove() error { return os.Remove(b.path) }
+func (b *fileBlob) remove() error {
+	if trash := b.medium.trashDirectory; trash != "" && filepath.Ext(b.path) == committedExtension {
+		return os.Rename(b.path, filepath.Join(trash, filepath.Base(b.path)))
+	}
+	return os.Remove(b.path)
+}
 
 type fileReader struct{ *os.File }
 

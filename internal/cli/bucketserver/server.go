@@ -43,6 +43,8 @@ type Config struct {
 	// PreallocatedBytes of memory are touched at the start, with InMemory.
 	PreallocatedBytes int64
 	Directory         string
+	// TrashDirectory, unless empty, receives the files of the objects that are deleted from Directory or replaced.
+	TrashDirectory string
 	// Bucket exists at start. It defaults to DefaultBucket.
 	Bucket string
 	// Insecure allows a listener that is not on loopback.
@@ -115,7 +117,7 @@ func newServer(config Config) (s *server, err error) {
 		medium := &memoryMedium{limitBytes: config.MemoryLimitBytes}
 		s.store.medium, err = medium, medium.preallocate(config.PreallocatedBytes)
 	case config.Directory != "":
-		s.store.medium, err = openDiskMedium(config.Directory, s.store.restore)
+		s.store.medium, err = openDiskMedium(config.Directory, config.TrashDirectory, s.store.restore)
 	default:
 		err = errors.New("the bucket server requires one of --dir, --in-memory and --upstream")
 	}

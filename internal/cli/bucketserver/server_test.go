@@ -109,6 +109,19 @@ func TestObjectsSurviveARestart(t *testing.T) {
 	expectText(t, runBriefly(t, net.IPv6loopback, config), entries[0].Name())
 }
 
+func TestTrashReceivesOnlyCommittedObjects(t *testing.T) {
+	trash := filepath.Join(t.TempDir(), "trash")
+	server := servertest.Start(t, bucketserver.Config{Directory: t.TempDir(), TrashDirectory: trash})
+	server.Expect(200, "PUT", "/qshard/key", "replaced")
+	server.Expect(412, "PUT", "/qshard/key", "refused", "If-None-Match", "*")
+	server.Expect(200, "PUT", "/qshard/key", "deleted")
+	server.Expect(204, "DELETE", "/qshard/key", "")
+	server.Stop()
+	if entries, err := os.ReadDir(trash); len(entries) != 2 {
+		t.Errorf("the trash has %v (%v), expected two objects", entries, err)
+	}
+}
+
 func TestMemoryIsReused(t *testing.T) {
 	server := servertest.Start(t, bucketserver.Config{InMemory: true, MemoryLimitBytes: 16 << 20})
 	data := strings.Repeat("x", 6<<20)

@@ -145,21 +145,14 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 	for name, c := range map[string]struct {
 		// gapEndSecond is 0 if the first slot stays free.
 		gapEndSecond int64
-		isTrimmed    bool
 		expected     []Class
-	}{
-		"filled in time": {104, false, nil}, "filled late": {106, false, []Class{Timing}}, "never filled": {0, false, []Class{Safety}},
-		"trimmed in time": {104, true, nil}, "trimmed late": {106, true, []Class{Timing}},
-	} {
+	}{"filled in time": {104, nil}, "filled late": {106, []Class{Timing}}, "never filled": {0, []Class{Safety}}} {
 		monitor, r := newFlushMonitor(""), newReporter(io.Discard)
 		monitor.recordAcknowledgement(0, position, getSecond(100))
 		monitor.addSegment(1, 1, storedSegment{runs, getSecond(101)})
-		if c.isTrimmed {
-			monitor.raiseBound(1, 1, getSecond(c.gapEndSecond))
-		} else if c.gapEndSecond != 0 {
+		if c.gapEndSecond != 0 {
 			monitor.addSegment(1, 0, storedSegment{nil, getSecond(c.gapEndSecond)})
 		}
-		monitor.skipTrimmedSlots()
 		monitor.settleShard(0, getSecond(200))
 		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
 		if violations := r.getResult().Violations; !slices.EqualFunc(violations, c.expected, func(v Violation, class Class) bool { return v.Class == class }) {

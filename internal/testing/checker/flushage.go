@@ -18,7 +18,6 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -52,9 +51,6 @@ type streamPrefix struct {
 	// completeTime is when the last of the slots before next was committed.
 	completeTime time.Time
 	beyondGap    map[logstream.Sequence]storedSegment
-	// The slots before bound are trimmed since boundTime.
-	bound     logstream.Sequence
-	boundTime time.Time
 }
 
 // flushMonitor measures the age of unflushed data as the bucket sees it: from a write's
@@ -65,6 +61,8 @@ type streamPrefix struct {
 // faults and adds nothing to the request counts and limits under test.
 type flushMonitor struct {
 	directory string
+	// trashDirectory has the deleted objects, because a segment can be stored and trimmed between two scans.
+	trashDirectory string
 
 	mutex   sync.Mutex
 	pending map[int][]acknowledgement
@@ -80,7 +78,7 @@ type flushMonitor struct {
 
 func newFlushMonitor(directory string) *flushMonitor {
 	return &flushMonitor{
-		directory: directory, pending: map[int][]acknowledgement{},
+		directory: directory, trashDirectory: directory + "-trash", pending: map[int][]acknowledgement{},
 		streams: map[clustermap.Incarnation]*streamPrefix{}, runs: map[int][]storedRun{},
 		ages: bench.NewHistogram(), slowest: map[[2]int64]shardInterval{},
 	}
@@ -94,7 +92,7 @@ func (m *flushMonitor) recordAcknowledgement(shard int, position record.Position
 
 // scanBucket reads the new segments and settles the writes that they hold.
 func (m *flushMonitor) scanBucket() error {
-	// Every object committed before horizon is in the listing, so the first that holds a write is too.
+	// Every object committed before horizon is in a listing, so the first that holds a write is too.
 	horizon := time.Now().Add(-commitVisibilityDelay)
 	files, err := os.ReadDir(m.directory)
 	if err != nil {
@@ -102,19 +100,38 @@ func (m *flushMonitor) scanBucket() error {
 	}
 	seenFiles := make(map[string]bool, len(files))
 	for _, file := range files {
-		seenFiles[file.Name()] = true
-		if m.seenFiles[file.Name()] || filepath.Ext(file.Name()) != ".object" {
-			continue
-		}
-		if err := m.readObject(filepath.Join(m.directory, file.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("read %s: %w", file.Name(), err)
+		// A file that is missing now is in the trash.
+		if err := m.maybeReadObject(m.directory, file.Name()); err == nil {
+			seenFiles[file.Name()] = true
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
+	if err := m.emptyTrash(); err != nil {
+		return err
+	}
 	m.seenFiles = seenFiles
-	m.skipTrimmedSlots()
 	for shard, runs := range m.runs {
 		m.settleShard(shard, horizon)
 		m.runs[shard] = slices.DeleteFunc(runs, func(run storedRun) bool { return horizon.Sub(run.commitTime) > storedRunLifetime })
+	}
+	return nil
+}
+
+func (m *flushMonitor) emptyTrash() error {
+	files, err := os.ReadDir(m.trashDirectory)
+	for _, file := range files {
+		err = errors.Join(err, m.maybeReadObject(m.trashDirectory, file.Name()), os.Remove(filepath.Join(m.trashDirectory, file.Name())))
+	}
+	return err
+}
+
+func (m *flushMonitor) maybeReadObject(directory, name string) error {
+	if m.seenFiles[name] || filepath.Ext(name) != ".object" {
+		return nil
+	}
+	if err := m.readObject(filepath.Join(directory, name)); err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
 	}
 	return nil
 }
@@ -139,9 +156,6 @@ func (m *flushMonitor) readObject(path string) error {
 		return err
 	}
 	_, key, isStream := strings.Cut(metadata.Name, "/"+logstream.KeyPrefix)
-	if logstream.IsBoundKey(logstream.KeyPrefix + key) {
-		return m.readBound(data, metadata.CommitTime)
-	}
 	stream, sequence, isSlot := logstream.ParseSlotKey(key)
 	if !isStream || !isSlot || logstream.IsSeal(len(data)) {
 		return nil
@@ -154,50 +168,16 @@ func (m *flushMonitor) readObject(path string) error {
 	return nil
 }
 
-func (m *flushMonitor) getPrefix(stream clustermap.Incarnation) *streamPrefix {
-	if m.streams[stream] == nil {
-		m.streams[stream] = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
-	}
-	return m.streams[stream]
-}
-
 // addSegment accepts a stream's segments in any order. A late copy of a deleted one adds nothing.
 func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstream.Sequence, segment storedSegment) {
-	if prefix := m.getPrefix(stream); sequence >= prefix.next {
+	prefix := m.streams[stream]
+	if prefix == nil {
+		prefix = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
+		m.streams[stream] = prefix
+	}
+	if sequence >= prefix.next {
 		prefix.beyondGap[sequence] = segment
-		m.extendPrefix(prefix)
 	}
-}
-
-// readBound decodes the first two fields of a stream's lower bound.
-func (m *flushMonitor) readBound(data []byte, commitTime time.Time) error {
-	payload, _, err := codec.Format{Magic: "QBND", Version: 2}.OpenAnyVersion(data)
-	if err != nil {
-		return err
-	}
-	d := codec.NewDecoder(payload)
-	bound, stream := logstream.Sequence(d.ReadUint64()), clustermap.Incarnation(d.ReadUint64())
-	m.raiseBound(stream, bound, commitTime)
-	return nil
-}
-
-func (m *flushMonitor) raiseBound(stream clustermap.Incarnation, bound logstream.Sequence, commitTime time.Time) {
-	if prefix := m.getPrefix(stream); bound > prefix.bound {
-		prefix.bound, prefix.boundTime = bound, commitTime
-	}
-}
-
-// skipTrimmedSlots ends a scan. A segment can be stored and trimmed between two scans, and its slot
-// is then no gap from the time of the bound.
-func (m *flushMonitor) skipTrimmedSlots() {
-	for stream, prefix := range m.streams {
-		for prefix.next < prefix.bound {
-			m.addSegment(stream, prefix.next, storedSegment{commitTime: prefix.boundTime})
-		}
-	}
-}
-
-func (m *flushMonitor) extendPrefix(prefix *streamPrefix) {
 	for segment, isStored := prefix.beyondGap[prefix.next]; isStored; segment, isStored = prefix.beyondGap[prefix.next] {
 		delete(prefix.beyondGap, prefix.next)
 		prefix.next++

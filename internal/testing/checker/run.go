@@ -163,7 +163,7 @@ func (h *harness) startCluster(ctx context.Context) error {
 		Binary: c.Binary, CopyBinary: true, Directory: c.Directory, BasePort: c.BasePort,
 		NodeCount: c.NodeCount, RackCount: c.RackCount, FeedCount: c.FeedCount, ShardCount: c.ShardCount,
 		NodeArguments:   append([]string{"--commit-policy=" + c.CommitPolicy}, c.NodeArguments...),
-		BucketArguments: []string{"--put-latency-ms=" + latency, "--get-latency-ms=" + latency},
+		BucketArguments: []string{"--put-latency-ms=" + latency, "--get-latency-ms=" + latency, "--trash-dir=" + h.flushes.trashDirectory},
 		StopTimeout:     time.Second,
 		OnExit: func(exit *devcluster.ExitError) {
 			if _, mayExit := h.mayExit.LoadAndDelete(exit.Name); !mayExit {
