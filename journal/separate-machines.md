@@ -108,7 +108,7 @@ Every 20 s, five random nodes were cut off for 9 s, at 188,000 writes/s. Ten ran
 | Longest wait without the ten hottest accounts, s | 9.9 | 5.8 | 4.8 | 2.2 | 7.3 | 2.1 | 2.1 | 1.7 | 2.0 | 3.6 |
 
 Three missed the aim of 5 s. The first began 36 s after a power cut's restart, the fifth included the controller, and eight consumers were catching up throughout. In the second, a hottest
-account's outage was 15.2 s. The client refused 117,696 writes in all, of which 161 were to other accounts. I did not isolate the causes.
+account's outage was 15.2 s. The client refused 117,696 writes in all, of which 161 were to other accounts. [Slow storms](storms.md) has the causes.
 
 ## An hour on aged data
 

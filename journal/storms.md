@@ -45,7 +45,7 @@ Faster backfill takes more from a sole survivor, like that of storm 3. So an own
 In storm 2 the successor served under half of the hottest account's rate. The generators fail fast, so the excess should have been refused, but single writes waited for 12.8 to 15.2 s.
 `TestBacklogOfHotAccountBoundsEveryWait` replays one of the 16 generators on fake time: 570 writes/s to that account for 15 s, 57 to others, and a scripted owner that paces as a node does.
 
-1. **The retry budget was a lottery.** Each waiting call asked for a token at random times, so some lost for long, and other accounts' calls were a few among thousands.
+1. **The retry budget had no order.** Each waiting call asked for a token at random times, so some lost for long, and other accounts' calls were a few among thousands.
    Accounts now take turns, each with its oldest call. Deferred calls also keep their age across attempts.
 2. **The window did not see the overload.** Its floor of 1 MiB gives one account 250 calls, or 4,000 from 16 clients, but the node queues only 0.5 s of them. It refused the rest,
    which gathered in the retry queue. A refusal of an account that the node is also serving now lowers the floor to what is pending.
@@ -58,7 +58,7 @@ The longest wait of the hot account, and of any other, in seconds:
 | Before | 38; 33 | 35; 29 | 3.8; 2.5 | 6.3; 5.5 |
 | Cause 1 | 23; 4.3 | 21; 1.5 | 1.9; 1.5 | 4.3; 4.2 |
 | Cause 2 | 7.0; 4.3 | 7.7; 1.5 | 1.9; 1.5 | 4.3; 4.2 |
-| **Cause 3** | 7.0 to 7.3; 4.3 | 4.8 to 5.5; 1.5 | 2.0; 1.5 | 4.3; 4.3 |
+| **Cause 3** | 6.7 to 7.3; 4.3 | 4.6 to 5.6; 1.5 | 2.0; 1.5 | 4.3; 4.3 |
 
 The price is that the excess fails: 5,762 and 5,072 of 8,550 writes in the first two columns, which before were served after the load had ended. The others refuse 190 and 56, against 188 and 38.
 The 7.0 s are near the floor of 6.0 s, since the 1.4 s of writes that went to the silent owner must all be retried.
@@ -68,3 +68,34 @@ Wrong guess: that the size bound alone gave the 15 s. Its arithmetic fitted, but
 Failing a call after it has waited, instead of before, was not built: a caller that retries would wait several times over.
 
 Not explained: why one shard of storm 2 waited 2.5 s for its followers. If it was the hottest, its new follower needed about 15 MB of unflushed entries.
+
+On real processes, three nodes on two busy cores got 300,000 writes/s to one account from 16 clients. In four alternating runs they acknowledged 22,000 to 39,000 a second before,
+and 27,000 to 41,000 after. Uniform accounts beside it had a p99 of 446 to 1,840 and 219 to 615 ms. Three earlier pairs, with Zipf accounts, had the opposite order: 790 to 1,010 and 1,133 to 1,632 ms.
+
+## Twenty storms on one machine
+
+The storms were **not repeated on separate machines**, and loopback has neither their round trips nor their slow nodes. So these runs test for regressions, not the fixes.
+
+`7dc4f62`, 60 nodes with default flags, 40,000 writes/s of 1 KiB, on 16 or 24 cores that other jobs shared. Each row is a new cluster, so its logs were at most 70 s long:
+`scripts/benchmark storm:40000:13 storm:40000:13 storm-controller:40000:13 storm:40000:13`, just after 20 GiB of memory were touched and freed.
+
+| Longest outage of any account, s | First | Second | With the controller | Fourth |
+|---|---|---|---|---|
+| Cluster 1 | 1.55 | 1.50 | 2.11 | 2.00 |
+| 2 | 1.42 | 1.46 | 1.51 | 2.03 |
+| 3 | 1.52 | 1.67 | 4.29 | 2.31 |
+| 4 | 1.50 | 1.27 | 2.04 | 1.53 |
+| 5 | 1.24 | 1.69 | 1.86 | 1.39 |
+
+No sampled answer was wrong. Only the storm of 4.29 s refused writes, 916 of them. Its new controller fell silent 0.4 s after its first map, and was replaced too. The machine was
+saturated then, but I did not establish the cause.
+
+Two earlier attempts, without touching memory first, collapsed:
+
+| Writes/s | Longest outages, s | The generator's own p99 delay, s |
+|---|---|---|
+| 180,000, where the nodes got about 13 cores | 5.3, 6.1, 32, 31, 30; the last three failed most writes | 1.5, 0.3, 18, 2.4, 0.4 |
+| 40,000 | 1.6, 2.0, 2.4, 19.6 | 0.04, 0.5, 0.1, 2.3 |
+
+Flushes were late, and dozens of running nodes were marked down. The likely cause is that this host supplies untouched memory at 0.35 GB/s, which is also how fast memory use grew during the first collapse.
+A background job with `SCHED_IDLE` also took about half of every core in that run, because it had its own scheduler autogroup.
