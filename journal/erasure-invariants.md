@@ -75,6 +75,10 @@ the change, and 26 s after it, in one run each.
 Queries at first compared log indexes. Seed 464373 showed that an abandoned entry of an earlier epoch can have a higher index than the deletion, so queries,
 segment headers, directories and remnants now carry positions.
 
+With a new owner every 20 s and an `--erasure-delay` of 180 s, 4 of 48 erasures were confirmed only after 194 to 219 s, although their bytes were gone. A new owner confirms nothing before it has
+listed its tables, and each takeover restarted that listing's delay. Making it due at a query was not enough, because the orphans that it finds then wait a minute for
+a batch of deletions. A query now ends both delays.
+
 At most 4,096 queries wait for a listing, and the rest get "pending". The owner's queries join them after its check of the absent members.
 
 ## A gap in a silent process's stream

@@ -21,6 +21,8 @@ type garbageQueue struct {
 	tables    []garbageTable
 	isRunning bool
 	retryAt   time.Duration
+	// isAwaited says that the report of an erasure waits for the next DELETE.
+	isAwaited bool
 	// err is the result of the last DELETE.
 	err error
 }
@@ -74,7 +76,7 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 	if queue.isRunning || len(queue.tables) == 0 || now < queue.retryAt {
 		return
 	}
-	if age := now - queue.tables[0].queuedAt; age < delay && (len(queue.tables) < maxDeleteCount || age < delay/8) {
+	if age := now - queue.tables[0].queuedAt; age < delay && (len(queue.tables) < maxDeleteCount && !queue.isAwaited || age < delay/8) {
 		return
 	}
 	var keys []string
@@ -85,7 +87,7 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 			keys = append(keys, garbage.id.ObjectKey())
 		}
 	}
-	queue.isRunning = true
+	queue.isRunning, queue.isAwaited = true, false
 	client := e.client.WithMaxAttempts(bucket.JobAttemptCount)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		err := client.Delete(bucket.WithPriority(ctx, bucket.PriorityBackground), keys)

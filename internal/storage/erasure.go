@@ -166,9 +166,11 @@ func (s *Shard) startErasure() {
 }
 
 // GetErasedIndex returns a log index through which no table in the bucket has bytes of a deleted
-// account. It advances only as it is called.
+// account. It advances only as it is called. A call ends the delays that batch listings and deletions,
+// because each takeover restarts them.
 func (s *Shard) GetErasedIndex() uint64 {
 	e, state := s.engine, &s.compactions.erasure
+	s.collection.dueAt = 0
 	if s.manifest == nil || s.failure != nil || s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() {
 		return state.erasedIndex
 	}
@@ -178,9 +180,11 @@ func (s *Shard) GetErasedIndex() uint64 {
 			state.rewrittenIndex = max(state.erasedIndex, s.manifest.ErasedIndex)
 		}
 	}
-	if !slices.ContainsFunc(e.garbage.tables, func(garbage garbageTable) bool {
+	if slices.ContainsFunc(e.garbage.tables, func(garbage garbageTable) bool {
 		return garbage.id.Shard == s.id && garbage.queuedAt <= max(state.rewrittenAt, s.collection.finishedAt)
 	}) {
+		e.garbage.isAwaited = true
+	} else {
 		state.erasedIndex = state.rewrittenIndex
 	}
 	return state.erasedIndex

@@ -103,3 +103,25 @@ func TestSupersededErasureStopsWritingTables(t *testing.T) {
 		}
 	}
 }
+
+func TestFrequentTakeoversDoNotDelayConfirmationOfErasure(t *testing.T) {
+	const takeoverInterval = 10 * time.Second
+	f := newFixture(t, 1, storage.Config{ErasureDelay: 30 * time.Minute})
+	marker := generateBytes(f.random, 100)
+	f.write("alice", newPut("1", marker))
+	f.checkpoint()
+	deletion := f.write("alice")
+	f.checkpoint()
+	f.waitUntil("the erasure is confirmed", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
+	if f.hasStoredBytes(marker) {
+		t.Fatal("the bucket has a value of the account whose erasure is confirmed")
+	}
+	for range 5 {
+		f.takeOver()
+		for deadline := f.now + takeoverInterval; f.shard.GetErasedIndex() < deletion.Index; f.advance(time.Second) {
+			if f.write("bob", newPut("1", nil)); f.now > deadline {
+				t.Fatalf("the owner of epoch %d has not confirmed the erasure within %v", f.epoch, takeoverInterval)
+			}
+		}
+	}
+}
