@@ -7,10 +7,8 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -32,15 +30,14 @@ type Loop struct {
 	// BatchDelay is the least time between two iterations that handle events. It is set before Run.
 	BatchDelay time.Duration
 
-	epollFD, wakeFD int
-	ctx             context.Context
-	cancel          context.CancelFunc
-	tasks           sync.WaitGroup
-	readClock       func() time.Duration
-	now, yieldAt    time.Duration
-	isStopping      bool
-	stopped         chan struct{}
-	frameRate       frameRate
+	epollFD      int
+	ctx          context.Context
+	cancel       context.CancelFunc
+	readClock    func() time.Duration
+	now, yieldAt time.Duration
+	isStopping   bool
+	stopped      chan struct{}
+	frameRate    frameRate
 
 	connections map[int32]*Connection
 	// dirty connections have output to write in this iteration. holding lists the clients with
@@ -55,10 +52,8 @@ type Loop struct {
 	// readyClientCount is the number of clients with an event in this iteration.
 	readyClientCount int
 
-	// mutex guards posted and isClosed.
-	mutex    sync.Mutex
-	posted   []func()
-	isClosed bool
+	posted   mailbox
+	launcher *launcher
 }
 
 // NewLoop returns a Loop that lets all clients together hold maxClientBacklogBytes in unread
@@ -68,18 +63,21 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
-	wakeFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err == nil {
-		err = unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, wakeFD, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(wakeFD)})
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(epollFD))
-	}
 	startedAt := time.Now()
 	l := &Loop{
-		epollFD: epollFD, wakeFD: wakeFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
+		epollFD: epollFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
 		maxClientBacklogBytes: maxClientBacklogBytes, readBuffer: make([]byte, 0, 2*readBytes),
 		readClock: func() time.Duration { return time.Since(startedAt) },
+	}
+	if err := l.posted.open(); err != nil {
+		return nil, errors.Join(err, unix.Close(epollFD))
+	}
+	err = unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, l.posted.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.posted.fd)})
+	if err == nil {
+		l.launcher, err = startLauncher()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("poll an eventfd: %w", err), unix.Close(l.posted.fd), unix.Close(epollFD))
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
@@ -90,7 +88,7 @@ func (l *Loop) Now() time.Duration { return l.now }
 
 // Spawn implements task.Executor.
 func (l *Loop) Spawn(work func(ctx context.Context) (completion func())) {
-	l.tasks.Go(func() {
+	l.launcher.launch(func() {
 		if completion := work(l.ctx); completion != nil {
 			l.Post(completion)
 		}
@@ -99,18 +97,7 @@ func (l *Loop) Spawn(work func(ctx context.Context) (completion func())) {
 
 // Post runs function on the loop. It may be called from any goroutine, and reports false if the
 // loop has ended.
-func (l *Loop) Post(function func()) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isClosed {
-		return false
-	}
-	if l.posted = append(l.posted, function); len(l.posted) == 1 {
-		// The write fails only if the counter is about to overflow, and then the loop wakes anyway.
-		_, _ = unix.Write(l.wakeFD, binary.NativeEndian.AppendUint64(nil, 1))
-	}
-	return true
-}
+func (l *Loop) Post(function func()) bool { return l.posted.push(function) }
 
 // Call runs function on the loop and waits for it. It may be called from any other goroutine, and
 // reports false if the loop ended first.
@@ -184,7 +171,7 @@ func (l *Loop) wait(events []unix.EpollEvent, timeout time.Duration) (eventCount
 }
 
 func (l *Loop) dispatch(event unix.EpollEvent) {
-	if int(event.Fd) == l.wakeFD {
+	if int(event.Fd) == l.posted.fd {
 		l.runPosted()
 		return
 	}
@@ -212,14 +199,7 @@ func (l *Loop) pollPeers() {
 }
 
 func (l *Loop) runPosted() {
-	var counter [8]byte
-	// The read only resets the counter, and fails only if that is already 0.
-	_, _ = unix.Read(l.wakeFD, counter[:])
-	l.mutex.Lock()
-	posted := l.posted
-	l.posted = nil
-	l.mutex.Unlock()
-	for _, function := range posted {
+	for _, function := range l.posted.takeAll() {
 		if !l.isStopping {
 			function()
 		}
@@ -242,14 +222,12 @@ func (l *Loop) writeDirty() {
 func (l *Loop) CountConnections() int { return len(l.connections) }
 
 func (l *Loop) close() {
-	l.mutex.Lock()
-	l.isClosed = true
-	l.mutex.Unlock()
+	l.posted.seal()
 	close(l.stopped)
 	for _, connection := range l.connections {
 		connection.Close()
 	}
 	l.cancel()
-	l.tasks.Wait()
-	_, _ = unix.Close(l.wakeFD), unix.Close(l.epollFD)
+	l.launcher.close()
+	_, _ = unix.Close(l.posted.fd), unix.Close(l.epollFD)
 }

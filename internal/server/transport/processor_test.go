@@ -1,0 +1,32 @@
+package transport
+
+import (
+	"sync/atomic"
+	"testing"
+)
+
+// Each task launches its successor, so a single lost wake-up would end a chain.
+func TestLauncherRunsEveryTaskBeforeCloseReturns(t *testing.T) {
+	const chainLength = 500
+	for _, chainCount := range []int64{1, 8} {
+		l, err := startLauncher()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var runCount atomic.Int64
+		var launchChain func(length int)
+		launchChain = func(length int) {
+			l.launch(func() {
+				if runCount.Add(1); length > 1 {
+					launchChain(length - 1)
+				}
+			})
+		}
+		for range chainCount {
+			launchChain(chainLength)
+		}
+		if l.close(); runCount.Load() != chainCount*chainLength {
+			t.Errorf("%d tasks ran, expected %d", runCount.Load(), chainCount*chainLength)
+		}
+	}
+}
