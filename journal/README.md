@@ -9,4 +9,4 @@ figures are in [docs/](../docs).
 | Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [memory](memory.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [separate machines](separate-machines.md), [slow storms](storms.md), [large shards and clusters](scale.md), [figures of the first version](first-version-figures.md) |
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [heads](heads.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [bucket requests](bucket-scheduler.md), [the S3 stand-in](bucket-server.md) |
 | Interfaces | [client retries](client-retries.md), [overload in the client](client-overload.md), [the change stream](change-stream.md), [HTTP](http-api.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [metrics and logs](visibility.md), [health](health.md), [backup](backup.md) |
-| Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [the black-box checker](black-box-checker.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md), [the tests of each promise](promise-tests.md) |
+| Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [the black-box checker](black-box-checker.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
