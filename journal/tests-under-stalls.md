@@ -11,7 +11,7 @@ at once, or each independently.
 | Test | Cause | Fix |
 |---|---|---|
 | The checker's, in 3 of 3 runs | A stall counted as unflushed age. The final kill, 5 s after the last write, then made it a loss. | The test subtracts measured stalls. The kill waits for late flushes, which remain timing violations. |
-| The checker's, in 2 of about 85 further runs | It missed a segment that was stored and trimmed between two of its scans. | The stand-in moves deleted objects to `--trash-dir`, which the checker reads. |
+| The checker's, in 2 of 96 further runs | It missed a segment that was stored and trimmed between two of its scans. | The stand-in moves deleted objects to `--trash-dir`, which the checker reads. |
 | The packaged proxy | After a stall, a healthy cluster answers 504 and then 429. | Retries with one request ID. |
 | Advice for paused nodes; drain; a stale manifest on the status page | A stalled node is awaited too, counts as down, or leaves its shard to an owner with other evidence. | Each accepts that outcome. |
 
