@@ -133,7 +133,7 @@ The 4.3 s of the first failure's recovery need more. The logs did not show why, 
 pass waited for its end, and the followers' streams were read before the manifest. 102 trials cannot prove that a failure of 1 in 100 is gone.
 
 The late writes were on two paused replicas and on witnesses, which do not flush, so they reach the bucket only after the recovery. The guarantees allow that, but the checker does not, and we
-left it strict. Not built: the new owner could flush the witnesses' entries as soon as they continue its own log, before it reads the gap. That changes rule 12, and so needs the model first.
+left it strict. The new owner now [flushes the witnesses' entries](recovered-tail.md) while it reads the gap.
 
 ## A million seeds with these checks
 
