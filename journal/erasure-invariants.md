@@ -98,6 +98,9 @@ The next header's extents bound what the gap can hold, so the writer may count a
 Three traps, found by reading: a filler as the last header would hide the earlier extents, so the bound must reach it first; a filler without a time would stop the expiry at the end of a group;
 and a stream without a seal that once counted as collected was never trimmed again, although a late PUT can extend it.
 
+A second reading showed that the bound is not enough. A recovery that had listed the stream before the trim could seal it between two fillers,
+and then saw neither extents nor remnants, so it missed flushed entries. Fillers are now created from the gap's last slot, and none ever ends the prefix.
+
 ## Damage
 
 | Symptom, found by reading | Change |
