@@ -15,13 +15,14 @@ import (
 type selection struct {
 	Extent
 	log *ShardLog
-	// plannedBytes is the memory of the planned runs that Request.Admit has yet to be asked for.
+	// plannedBytes is the memory of the planned runs that Request.Admit has yet to be asked for. A collected
+	// run is subtracted, so that the remnant which replaces it gets its memory.
 	plannedBytes, admittedBytes int64
 	isRefused                   bool
 }
 
-func (s *selection) planRun(entryCount uint64, sizeBytes int64) {
-	s.plannedBytes += sizeBytes - runOverheadBytes + int64(entryCount)*shardlog.EntryOverheadBytes
+func countRunMemory(entryCount uint64, sizeBytes int64) int64 {
+	return sizeBytes - runOverheadBytes + int64(entryCount)*shardlog.EntryOverheadBytes
 }
 
 // download reads the runs of one request. It plans its GETs from the directories, so it reads neither
@@ -107,7 +108,7 @@ func (d *download) visitNeededRuns(sequence Sequence, visit func(*selection, run
 	}
 	for _, info := range listed.runs {
 		if selected := d.findSelection(info.shard, info.first.Index-1+info.entryCount); selected != nil && selected.contains(sequence) {
-			visit(selected, info, locatedRun{info.shard, offset, offset + info.sizeBytes})
+			visit(selected, info, locatedRun{info.shard, offset, offset + info.sizeBytes, info.entryCount})
 		}
 		offset += info.sizeBytes
 	}
@@ -118,18 +119,18 @@ func (d *download) visitNeededRuns(sequence Sequence, visit func(*selection, run
 func (d *download) planParts(remnants []remnant, sequences []Sequence) (parts []*part) {
 	for _, kept := range remnants {
 		if selected := d.findSelection(kept.shard, kept.end.Index); selected != nil && !d.remnants[kept] {
-			selected.planRun(kept.countEntries(), kept.sizeBytes)
+			selected.plannedBytes += countRunMemory(kept.countEntries(), kept.sizeBytes)
 			parts, d.remnants[kept] = append(parts, &part{remnant: &kept, sizeBytes: kept.sizeBytes}), true
 		}
 	}
 	for _, sequence := range sequences {
 		d.visitNeededRuns(sequence, func(selected *selection, info runInfo, _ locatedRun) {
-			selected.planRun(info.entryCount, info.sizeBytes)
+			selected.plannedBytes += countRunMemory(info.entryCount, info.sizeBytes)
 		})
 	}
 	for _, selected := range d.selections {
-		d.admitBytes(selected, selected.plannedBytes)
-		selected.plannedBytes = 0
+		d.admitBytes(selected, max(selected.plannedBytes, 0))
+		selected.plannedBytes = min(selected.plannedBytes, 0)
 	}
 	parts = slices.DeleteFunc(parts, func(p *part) bool { return d.byShard[p.remnant.shard].isRefused })
 	for _, sequence := range sequences {
@@ -225,12 +226,22 @@ func (d *download) maybeKeepRun(p *part, run ShardRun, err error) {
 	}
 }
 
+func (d *download) recordCollection(p *part) {
+	d.hasMetTrim = true
+	if kept := p.remnant; kept != nil {
+		d.byShard[kept.shard].plannedBytes -= countRunMemory(kept.countEntries(), kept.sizeBytes)
+	}
+	for _, located := range p.ranged {
+		d.byShard[located.shard].plannedBytes -= countRunMemory(located.entryCount, located.end-located.start)
+	}
+}
+
 // handleResult records that p was collected or is damaged, and returns any other error.
 func (d *download) handleResult(p *part, err error) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if errors.Is(err, errCollected) {
-		d.hasMetTrim = true
+		d.recordCollection(p)
 		return nil
 	}
 	damage, isDamaged := errors.AsType[*record.Error](err)

@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -82,6 +83,22 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 		if runCount := f.readerStore.readBytes.Load() / bodyBytes; !isVersion1 && runCount != segmentCount {
 			t.Errorf("%d runs were downloaded, expected the %d of shard 1", runCount, segmentCount)
 		}
+	}
+}
+
+func TestRemnantTakesMemoryOfCollectedRuns(t *testing.T) {
+	f := newExpiringFixture(t)
+	var requestedBytes int64
+	request := &Request{Shards: []record.ShardID{0}, ShouldSeal: true, Window: &Window{}, Admit: func(_ record.ShardID, sizeBytes int64) bool {
+		requestedBytes += sizeBytes
+		return true
+	}}
+	request.Sealed = f.mustDownload(request).Sealed
+	expectedBytes := requestedBytes
+	f.trimAsController(time.Hour)
+	requestedBytes = 0
+	if f.expectIndexes(f.mustDownload(request), 0, 1, 2); requestedBytes > expectedBytes*3/2 {
+		t.Errorf("the read requested %d bytes, expected about %d", requestedBytes, expectedBytes)
 	}
 }
 

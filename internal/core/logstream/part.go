@@ -23,6 +23,7 @@ type part struct {
 type locatedRun struct {
 	shard      record.ShardID
 	start, end int64
+	entryCount uint64
 }
 
 func (p *part) isWholeSegment() bool { return p.remnant == nil && p.ranged == nil }
