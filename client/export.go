@@ -21,6 +21,8 @@ type Snapshot struct {
 
 	client   *Client
 	revision record.Position
+	// lossEpoch is that of the shard's last loss report before the first page of a past time.
+	lossEpoch record.Epoch
 	// query continues after the last record that was yielded.
 	query record.Query
 	// page has the rows that have arrived and were not yet yielded.
@@ -45,17 +47,39 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 // that did not exist then, or was deleted since, gives ErrNotFound. A time before the retained
 // history gives ErrCursorExpired.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
-	query := record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at)}
-	page, err := c.query(ctx, &query)
+	s := &Snapshot{client: c, query: record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at)}}
+	err := record.ValidateAccount(s.query.Account)
+	if err == nil && s.query.AtUs != 0 {
+		s.lossEpoch, err = c.readLossEpoch(ctx, s.query.Account)
+	}
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{client: c, revision: page.Revision, query: query}
-	if query.AtUs == 0 || !page.Revision.IsZero() {
+	page, err := c.query(ctx, new(s.query))
+	if err != nil {
+		return nil, err
+	}
+	if s.revision = page.Revision; s.query.AtUs == 0 || !page.Revision.IsZero() {
 		s.Revision = Revision(page.Revision.String())
 	}
 	s.setPage(page)
 	return s, nil
+}
+
+// readLossEpoch returns the epoch of the last loss report of account's shard, or 0.
+func (c *Client) readLossEpoch(ctx context.Context, account []byte) (record.Epoch, error) {
+	table, err := c.waitForRoutes(ctx)
+	if err != nil {
+		return 0, err
+	}
+	cursor, err := c.resolveCursor(ctx, &ChangeOptions{Partition: int(table.selectShard(record.HashAccount(account))), PartitionCount: len(table.owners)})
+	for err == nil {
+		if cursor, err = c.openPresent(ctx, cursor, nil); err == nil && cursor.IsResolved() {
+			return cursor.Positions[0].LossEpoch, nil
+		}
+		sleep(ctx, fetchRetryDelay)
+	}
+	return 0, err
 }
 
 // convertTime returns 0 only for the zero time, which stands for now.
@@ -74,8 +98,8 @@ func (s *Snapshot) setPage(page record.Page) {
 
 // Records iterates over the records that earlier iterations have not reached, ordered by collection
 // and key. It reads one page ahead, and holds no page after the caller stops it. If the owner loses
-// the snapshot and the account has changed since, the iteration ends with ErrUnavailable, and the
-// records so far are incomplete.
+// the snapshot and the account has changed since, or if the shard reports a loss during the export of a
+// past time, the iteration ends with ErrUnavailable, and the records so far are incomplete.
 func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for s.page.HasMore {
@@ -125,7 +149,19 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || err == nil && query.AtUs == 0 && page.Revision != s.revision {
 		return record.Page{}, record.Errorf(record.CodeUnavailable, "the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
 	}
+	if err == nil && query.AtUs != 0 && !page.HasMore {
+		err = s.checkLossEpoch(ctx, query.Account)
+	}
 	return page, err
+}
+
+// checkLossEpoch fails if a loss may have changed the past between two pages.
+func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
+	lossEpoch, err := s.client.readLossEpoch(ctx, account)
+	if err == nil && lossEpoch != s.lossEpoch {
+		return record.Errorf(record.CodeUnavailable, "the account's shard has reported a loss in epoch %d, so the export must start again", lossEpoch)
+	}
+	return err
 }
 
 // Close lets the owner free a snapshot that was not read to its end. It does not wait.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
@@ -147,6 +148,32 @@ func TestExportIsNeverTorn(t *testing.T) {
 					t.Errorf("exported keys are %q, expected %q", keys, expectedKeys)
 				}
 			})
+		})
+	}
+}
+
+func TestPastExportIsNeverTornByLoss(t *testing.T) {
+	for finalLossEpoch, expected := range map[record.Epoch][]error{2: nil, 3: {client.ErrUnavailable}} {
+		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			pending := startCall(t, func(ctx context.Context) error {
+				snapshot, err := c.OpenSnapshot(ctx, findAccount(1), time.Unix(1, 0))
+				if err != nil {
+					return err
+				}
+				for _, err := range snapshot.Records(ctx) {
+					if err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			owner, rows := cluster.Nodes[0], []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}
+			replyWithSection(owner.Receive(), change.Section{End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: 2}})
+			owner.Receive().ReplyWithPage(record.Page{Rows: rows, Snapshot: 9, HasMore: true})
+			owner.Receive().ReplyWithPage(record.Page{})
+			replyWithSection(owner.Receive(), change.Section{End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(record.CodeUnavailable, "scripted")})
+			replyWithSection(owner.Receive(), change.Section{End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: finalLossEpoch}})
+			pending.expect(expected...)
 		})
 	}
 }
