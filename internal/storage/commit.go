@@ -23,6 +23,8 @@ type commitState struct {
 	queue       []*job
 	isRunning   bool
 	retryAt     time.Duration
+	// baseSequence is that of the manifest which the running swap replaces.
+	baseSequence uint64
 	// hasClaimed is true once this ownership has written the manifest. From then on, no swap of an
 	// earlier one can succeed.
 	hasClaimed bool
@@ -75,6 +77,7 @@ func (s *Shard) maybeCommit() {
 		if !next.ComputeTotals().HasUnerasedDeletion {
 			next.ErasedIndex = next.Checkpoint.Position.Index
 		}
+		state.baseSequence = previous.Sequence
 		s.startSwap(applied, previous, &next)
 	}
 	for _, j := range rejected {
@@ -122,6 +125,12 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 			s.schedule(e.executor.Now())
 		}
 	})
+}
+
+// hasUnfinishedCommit reports whether a reload has installed the result of the running swap, whose
+// replaced tables are not queued as garbage yet.
+func (s *Shard) hasUnfinishedCommit() bool {
+	return s.commits.isRunning && s.manifest.Sequence > s.commits.baseSequence
 }
 
 func describeChange(jobs []*job, previous *manifest.Manifest) manifest.Change {

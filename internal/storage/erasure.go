@@ -171,7 +171,7 @@ func (s *Shard) startErasure() {
 func (s *Shard) GetErasedIndex() uint64 {
 	e, state := s.engine, &s.compactions.erasure
 	s.collection.dueAt = 0
-	if s.manifest == nil || s.failure != nil || s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() {
+	if s.manifest == nil || s.failure != nil || s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
 		return state.erasedIndex
 	}
 	if state.erasedIndex == state.rewrittenIndex {
