@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 const (
@@ -124,4 +125,34 @@ func TestFrequentTakeoversDoNotDelayConfirmationOfErasure(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestReloadDuringSwapDoesNotConfirmErasure(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay})
+	f.fill("alice", 0, 1)
+	f.fill("bob", 0, 1)
+	f.checkpoint()
+	key := f.listTables()[0]
+	replaced, deletion := f.getObject(key).Data, f.write("alice")
+	f.checkpoint()
+	latency := f.bucket.maxLatency
+	f.bucket.checkWrite = func(written string, _ []byte, _ string) {
+		if written == manifest.GetObjectKey(0) {
+			// Only the reply to this swap is late.
+			f.bucket.maxLatency = time.Minute
+			f.runAfter(0, func() { f.bucket.maxLatency = latency })
+		}
+	}
+	f.waitUntil("the erasure's swap is applied", func() bool { return f.loadManifest().ErasedIndex >= deletion.Index })
+
+	// A 404 makes the owner reload the manifest.
+	deleteErr := f.bucket.objects.Delete(t.Context(), []string{key})
+	_, failure := f.read(newGet("bob", "0000000"))
+	if _, putErr := f.bucket.objects.Put(t.Context(), key, replaced, ""); deleteErr != nil || failure != nil || putErr != nil {
+		t.Fatal(deleteErr, failure, putErr)
+	}
+	if index := f.shard.GetErasedIndex(); index >= deletion.Index {
+		t.Errorf("GetErasedIndex = %d although %s exists, expected less than %d", index, key, deletion.Index)
+	}
+	f.waitUntil("the erasure is confirmed", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
 }
