@@ -137,7 +137,7 @@ left it strict. The new owner now [flushes the witnesses' entries](recovered-tai
 
 ## A million seeds with these checks
 
-Seeds 1 to 1,000,000 ran once, at 82 ms of CPU each, on successive commits as fixes landed. Nine failed, and **630461 still does**.
+Seeds 1 to 1,000,000 ran once, at 82 ms of CPU each, on successive commits as fixes landed. Nine failed.
 
 | Seeds | Product code of |
 |---|---|
@@ -149,7 +149,7 @@ Seeds 1 to 1,000,000 ran once, at 82 ms of CPU each, on successive commits as fi
 
 | Seed | Cause | State |
 |---|---|---|
-| 630461 | A node died silently with a hung PUT and a stored segment after it. While it is only down, no trim passes the gap, so that segment outlives the erasure's deadline | Open. A deletion beyond the gap of an unsealed stream needs its own argument for P1 |
+| 630461 | A node died silently with a hung PUT and a stored segment after it. While it is only down, no trim passes the gap, so that segment outlives the erasure's deadline | [Fixed](erasure-invariants.md#a-gap-in-a-silent-processs-stream) |
 | 598802 | A full witness refused the start of the next epoch, which broke P5 | Fixed |
 | 464373 | Erasure queries compared indexes, and overlooked an unacknowledged write on an abandoned branch of the log | Fixed by comparing positions |
 | 140863 | The bucket was emptied while a process was joining, and its successor created a new cluster | The phase waits until all have joined |
@@ -160,3 +160,30 @@ Seeds 1 to 1,000,000 ran once, at 82 ms of CPU each, on successive commits as fi
 | 987624 | A paused former controller stored a remnant in a collected stream | Exempt, like other late objects |
 
 A model that did not write them reviewed the six changes to checks.
+
+## A million seeds on one commit
+
+Seeds 1 to 1,000,000 are running on the product code of `58ac960`. The first 217,500 passed.
+
+Before that, 1.6 million runs of those seeds and 98,500 biased ones, on 13 successive versions of the product, had seven new failures. Most changes give each
+seed another path, so these were new samples. Three of them were ordinary seeds, so expect about two failures in the million after any such change.
+
+| Seed | Commit | Cause | State |
+|---|---|---|---|
+| 903247 | `1fb2a0f` | A reload of the manifest overtook the reply to an erasure's swap, so `--wait-erased` returned before the replaced tables were queued for deletion | Fixed |
+| 351430 | `794ef19` | A stream read that met a trim claimed memory for both a collected run and its remnant. A recovery was queued again after its wait, and missed P5 | Fixed |
+| 1000141867, 1000192707 | `530106c`, `17b9ed7` | An erasure that a stale owner's commit had superseded rewrote all its tables before it was rejected | Fixed |
+| 1000220432 | `0a25df9` | A trim created a lower bound in a just emptied bucket. After the restore, collected segments counted as lost | Fixed by checking the map first |
+| 1000232251 | `6c62e5f` | With early activation of an epoch, queued recoveries restarted or could not move, and missed P5 | [Reverted](recovered-tail.md) |
+| 640570 | `530106c` | A simulated throttle outlived the repair on a closed socket, so a machine without power was heard for 15 s | Simulator corrected |
+
+Seed 1000192707 also changed two checks, which a model that did not write them reviewed:
+
+- The erasure's deadline is **looser** for seeds with little memory. It assumed one request for each table, but 10 KB of merge memory admit two tables at a time, and a deletion
+  may wait for a running rewrite. It now allows two passes of an owner's tables through that memory.
+- A cursor that passes erased writes counts as progress. One advanced 670 entries in a minute without a change.
+
+`TestSeeds` once panicked in a seed that passed alone. The check of memory had followed a stale pointer into a pooled table builder that a concurrent seed was using. The race
+detector confirmed that, and the check now skips builders, which hold no log entries.
+
+P5 has the least margin when one node recovers many shards with little memory and a slow bucket. Seed 351430 recovered its last shard after 14.5 s even with the fix.
