@@ -187,9 +187,15 @@ func (r *run) maybeRequireErasure() {
 	}
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error
-		if r.pollUntil(max(startedAt+timeout-r.now, 1), func() bool {
-			err = r.load.findUnerased(deletions, r.ListKeys(prefix))
+		deadline := startedAt + timeout
+		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix)) }
+		if r.pollUntil(max(deadline-r.now, 1), func() bool {
+			search()
 			r.Coverage.countIf(PathPendingErasure, err != nil)
+			if err != nil && r.now < deadline && deadline <= r.now+pollInterval {
+				// The state at the deadline decides, not that at the last poll.
+				r.After(deadline-r.now, search)
+			}
 			return err == nil
 		}); err != nil {
 			r.failf("erasure", "after %v, %v", timeout, err)
