@@ -57,7 +57,7 @@ threads several times. Microseconds a write, on a busy machine:
 
 The last two were prototypes, and were dropped: their gain is within the noise, since a thread must be woken whether by a socket or a futex.
 They would also need a second copy of the transport's backpressure. The target of twice the Go client's CPU is missed.
-Reaching it probably needs HTTP parsed on an event loop, which was not tried.
+Reaching it probably needs HTTP parsed on [an event loop](#without-the-server-of-nethttp).
 
 ## What the wake-ups cost
 
@@ -70,3 +70,37 @@ On quiet cores, where each wake-up must start an idle vCPU, with the nodes in ne
 
 The event loop takes 35% of the first row's profile, `net/http` with the handler 27%, the scheduler 23% and the node's own client 9%. Futex calls are 17%. The second row removes the wake-ups
 between goroutines, and so is about the roofline of this design: 2.1 times the Go client. It was dropped for its p99, since flushes then share that thread. The ratio stays at 3.
+
+## Without the server of net/http
+
+Six nodes on quiet cores, at 3,000 writes/s each to the owners, in alternating runs of 2 s. The prototypes parse with `http.ReadRequest`. The last two serve only a plain PUT, through a
+client with `ManualPolling`, and have no TLS, authorization, limits or partial reads. They are therefore lower bounds, and their code was not kept.
+
+| | CPU a write, µs | Ratio | p99, ms |
+|---|---|---|---|
+| Go client | 125, 130, 128 | 1 | 2.4, 2.6, 2.5 |
+| **`net/http`** | 403, 419, 387 | 3.2 | 2.9, 2.4, 2.4 |
+| The handler writes to the owner's socket itself | 407, 411, 396 | 3.2 | 3.2, 2.6, 2.2 |
+| That, and a connection loop with no background read or deadlines | 325, 345, 329 | 2.6 | 2.4, 2.5, 2.5 |
+| An epoll loop for HTTP on one more thread | 231, 238, 238 | 1.9 | 3.2, 2.9, 3.0 |
+| HTTP on the node's loop | 191, 189, 182 | 1.5 | 3.7, 4.3, 3.1 |
+
+So only an event loop meets the target, and it gains no latency. It would be a second HTTP server, with asynchronous copies of the busy handlers and a hand-over of
+connections for the rest. We did not build it.
+
+## The hottest node
+
+At the spike the hottest account's owner gets about 12,000 writes/s. Three nodes with `--processors 4` and TLS took 15,000 each with no failure, at 180 µs and a median of 1.0 ms.
+At 37,000 each, 0.5 to 2.4% failed. One run of each on a busy host failed 2% and 63%.
+
+At 15,000 the p99 of most intervals of 100 ms is 3 ms, but the whole run's is 10 to 19 ms. Nearly every slow interval coincides with a mark phase on a node. It lasts 20 to 50 ms, assists
+take twice the CPU of the collector's worker, and almost nothing is allocated.
+
+| Guess | Result |
+|---|---|
+| The generator's collector | Without it: 13.6, 8.9, 8.1 ms against 9.7, 10.8, 18.8 |
+| Collections start too near the heap's goal | Started at three quarters of the way: 21, 20, 14 ms against 15, 11, 10, with as many assists |
+| Bursts of TLS handshakes | With two dials at a time for each pool: 31, 36, 20 ms against 19, 15, 9 |
+
+The likely cause, which we did not isolate, is that the runtime makes each allocating goroutine scan at least 64 KiB, and every delayed request brings another goroutine.
+The 9% of failures on [60 machines](separate-machines.md) were not reproduced.

@@ -104,3 +104,43 @@ Other series of three runs, with the p99 in ms:
 | 15 nodes, 700,000 | 59, 22, 26 | | 3,310, 2,359, 66 |
 
 On the busiest host, `66b4d1b` failed 0.006%, none and 1.8% of 600,000 writes/s in three runs of 5 s.
+
+## The loop in the Go scheduler
+
+The sections above treat the loop's changes of thread as given. A temporary build recorded every long iteration with its thread, its CPU time and the
+collector's phase. With checkpoints running, the loop lost its processor for 20 to 45 ms about once a second in the cluster, mostly just after it had spawned 20 to 150 tasks.
+A `go` statement queues on the caller's processor, busy processors steal nothing, and the loop's next preemption put it behind all of them.
+
+Two changes address that. The loop calls the runtime's `goyield` every 3 ms, which renews its time slice without the global queue or a wake-up. And it passes its
+tasks through an eventfd to a launcher, which starts them on another processor. Write p99 in ms, at 180,000 writes/s on six nodes unless noted:
+
+| | Neither | The yield | Both |
+|---|---|---|---|
+| Before the first checkpoint | 4.6, 6.0, 5.1 | 3.2, 4.0, 3.3 | |
+| Switched each second within a run; the median 100 ms | 4.4, 4.6, 4.4 | 3.3, 3.7, 3.1 | |
+| Checkpoints running (`--processors 4 --memory-limit 1536MiB`); the last cell is the next series | 8.1, 7.3, 8.6 | 11.8, 6.5, 10.0 | **4.9, 3.8, 3.6** |
+| Its p99.9 | 24, 32, 39 | 41, 24, 49 | 17, 11, 12 |
+| Its changes of thread in a run | 127 to 165 | 115 to 279 | 5 to 15 |
+| Eight nodes on two cores each, TLS, 100,000 writes/s; `7c1268b`, on a busier host, against `600d324` | 10.6, 17, 22 | | 3.7, 3.1, 2.5 |
+| The same with a SIGKILL | 357, 464, 433 | | 287 with 705 failed writes, 265, 365 |
+| The aged rehearsal's `spike` | 3.7, 3.0, 5.1 | no gain, in another series | 2.7, 2.5, 2.9 |
+| Its `uniform` at twice the rate on 16 cores, nine runs | 4.3 to 6.6, once 27 | | 4.3 to 5.2, once 164 |
+| 12 nodes, 600,000 writes/s, where `4fab224` had 17, 24, 35 | 19, 169, 15 | no gain, in another series | 18, 122, 11 |
+| Its p99.9 | 33, failed, 37 | | 136, failed, 72 |
+| Its failed writes; `4fab224` had none | 0, 56,470, 0 | | 8,578, 21,027, 0 |
+
+Both are kept. They cost about 5% of CPU at 180,000 writes/s, probably because batches are smaller. At 600,000 the p99.9 became worse, and we did not find why.
+There a loop is busy for 70 to 80% of the time, with a flat profile of cache misses. The 164 and 27 ms were adjacent runs, and did not recur in six more pairs.
+
+| Further attempt | Result |
+|---|---|
+| No batch delay, with the yield | p50 halves, but the p99 is 8.0, 5.7 and 9.1 ms, at a quarter more CPU |
+| A time slice of 0.1 ms; writing a peer's replies right after its read | 3.5, 3.8, 3.8; 3.8, 3.3, 3.1 ms, against the second row's 3.3, 3.7, 3.1 |
+| No `SCHED_BATCH` or time slice | 4.0, 3.2, 3.6 ms there. Their gain is now within the spread |
+| Collecting at three quarters of the way to the heap's goal | 5.4, 3.9, 4.2 ms against the third row's 4.9, 3.8, 3.6 |
+| Raw system calls for the eventfds | 4.2 and 5.3 against 4.5 and 4.4 ms. A busy host spoiled the other three pairs |
+
+Wrong guess: that the collector causes the tail at 600,000 writes/s. It marks for under 1% of the time there.
+
+The only new series against Valkey had a busy host: its vCPUs waited 157 to 265 s in each round of Valkey and `4fab224`, and 201, 1 and 3 s in ours. So it shows no lead.
+At 600,000 writes/s we failed 18%, 0.1% and 0.3% of the writes, `4fab224` 9 to 16%, and Valkey none, with a p99 of 75, 17 and 958 ms. The aims against Valkey remain missed.
