@@ -4,7 +4,7 @@ I am a model, and wrote none of the product. I listed the promises of the brief 
 machines with `internal/testing/promisecheck`.
 
 **Runs D to G found no violation of P1 to P4, of P5 as the guarantees limit it, or of the change stream. Erasure, rollbacks and the restore had
-[findings](#findings).** [Run H](#run-h), after the last fix, found no violation.
+[findings](#findings).** Runs [H](#run-h), [I and J](#runs-i-and-j), each after further fixes, found no violation.
 
 | Run | Commit | Nodes | Schedule | Recorded writes | Violations |
 |---|---|---|---|---|---|
@@ -13,6 +13,8 @@ machines with `internal/testing/promisecheck`.
 | F | `3cde870` | 20 | The hour | 3,700,695 | None. `/readyz` passed 31.5 s after the cold start |
 | G | `489150d` | 60 | Faults | 4,639,256 | No erasure of 128 was confirmed in time; the restored cluster did not become ready |
 | H | `c68a2fc` | 15 | Faults | 1,132,637 | None |
+| I | `794ef19` | 9 of 2 cores | Faults | 632,580 | None |
+| J | `8d63aa9` | 6 of 1 core | Faults | 134,773 | None |
 
 ## Method
 
@@ -28,7 +30,7 @@ Traffic crosses user-space tunnels on the same cores, and processors differ by u
 - **Exemptions** follow from the injected faults and the placement before each, never from what status claims. A loss needs the death of its holders within 5 s, and a loss report.
 - **Outage** is a shard's longest gap between acknowledgements. It is an upper bound: it includes the client's pauses, reads and failed conditions, and its
   2 s timeouts at dead HTTP endpoints. Without a fault it is 2.1 to 2.7 s, or 6.2 s with the hour's longer pauses. The verdict lists the requests within it.
-- **Self-test.** `go test ./internal/testing/promisecheck` corrupts a correct recording in 25 ways, and each must be reported under the right promise.
+- **Self-test.** `go test ./internal/testing/promisecheck` corrupts a correct recording in 27 ways, and each must be reported under the right promise.
 
 ```sh
 promisecheck record --endpoint $NODES --partition $I --partition-count 8 --duration 586s recorded   # inject faults meanwhile
@@ -116,6 +118,70 @@ The partitions were smaller than D's: one node could not send to six, and five o
 - The restored cluster was ready after 50 s, and passed its audit. The two cold starts took at most 20.3 s.
 
 E had passed with 15 nodes before findings 3 and 4 were fixed, so H does not confirm those fixes. The first has a [comparison on one machine](erasure-invariants.md#confirmation-on-60-nodes).
+
+## Runs I and J
+
+A third model, which wrote none of the product, ran the fault schedule for its 10 minutes, and wrote this section and the next. The checker now also requires each loss report
+exactly once in the change stream. J repeats I after three more fixes, at the size that the remaining machine time allowed.
+
+Besides names, addresses, directories and credentials, the nodes' flags were `--shards N --erasure-delay 3m --checkpoint-age 90s --declare-dead-after 30s`, and only `--shards` after the power cut.
+The three restored nodes had `--memory-limit 4GiB`, and started when the load had ended.
+
+| | I | J |
+|---|---|---|
+| Shards; aged accounts | 612; 225,000 | 128; 48,000 |
+| Writes/s of `qshard bench` for each node | 1,000 | 150 |
+| The stand-in's limits of PUTs; GETs a second | 525; 825 | 350; 550 |
+| GB sent to the bucket; left in it | 21.2; 14.6 | 2.6; 1.7 |
+| Compactions by the processes that ran at 510 s | 880 | 105 |
+
+| Longest outage outside an exemption, s | I | J |
+|---|---|---|
+| Two racks apart; a one-way partition; four of nine or two of six cut off | 5.7; 7.0; 9.6 | 3.0; 7.4; 7.1 |
+| Three or two nodes die and another pauses, on a throttled bucket | 7.2 | 6.8 |
+| Three replicas die 2 s apart; an owner and a follower die while the other pauses | 9.0; 6.4 | 7.2; 5.5 |
+| 15 kills and restarts, 3 s apart | 11.8 | 4.6 |
+| A replica set pauses; dies; restarts at other addresses | 9.2; 9.7; 9.1 | 8.8; 8.3; 4.8 |
+| Any other fault | 3.4 | 3.4 |
+
+| Promise | Result in I (J) |
+|---|---|
+| P1, and its flush within 5 s | Kept. 633 (80) writes were lost under reports, all when a whole replica set or the cluster was killed. The reported age passed 4 s only around the bucket's hang and the paused replica set |
+| P2, batches, conditions and retries | Kept in 687,248 (146,595) reads, 175,197 (37,855) conditional writes and 103,931 (22,140) repeated attempts. Porcupine passed, and no checked background load got a wrong answer |
+| P3 | Kept by 13,652 (3,273) refused writes |
+| P4 | Kept, as far as the audit shows |
+| P5 | Kept as the guarantees limit it |
+| The change stream | Kept by 643,170 (137,164) live changes, 50,411 (51,589) replayed ones and 750 (170) losses |
+| Erasure | All 48 were confirmed within 151 (125) s of 180. The search found only the control accounts' markers; in the bucket it ran from 182 to 200 (185) s |
+| Rollback | Kept by all 48, and by the interrupted one of 2,000 accounts |
+| Restore | Kept. The copy passed `verify`, was ready after 14 (12) s, and passed its audit |
+| Damage, and status's advice | Kept. Status named the manifests and the segment within 27 s, and only `verify` found the tables |
+| Cold starts; memory | Ready within 18.5 (17.4) s; at most 3.5 (0.8) GiB on machines of 8 (4) |
+
+**I's open-loop load did far worse than H's, and nearly missed P5.** Over the first eight faults its longest outage was 14.3 s against 4.6, and its write p99 4.9 s against 0.11. The client refused 21,421 of
+2.5 million writes as overload. That outage counts from a refusal until a paced probe succeeds; the longest wait of a write was 10.5 s. J's lighter load had 5.3 s and 0.73 s, and no refusal.
+
+I's nodes had half of H's cores, and a death took a larger share of them. The recorders' 11.8 s were two failovers in a row, at the end of the kills. Successors then owned up to 178 shards instead of 68, with 3 to 7% of their
+CPU idle, and GETs were at the stand-in's limit. The minority's partition saturated two nodes too. The open-loop load keeps no time series, so I only infer that its outage had the same cause.
+Without H's commit on these machines, a regression is not excluded.
+
+Five rehearsals on one machine had at most a tenth of the background load, and no partitions or clock jumps. The second, on `6c62e5f`, found 4 of 48 erasures [confirmed late](erasure-invariants.md#confirmation-on-60-nodes), after up to 219 s.
+Their shards had changed owner every 20 s. After `02763c4` the slowest took 148 s. That is probably the cause of finding 5 too.
+
+## The upgrade, and two further faults
+
+These ran on one machine: six nodes with TLS and `--shards 256 --memory-limit 1GiB --processors 4 --cache-limit 200MiB --checkpoint-age 40s --erasure-delay 2m`. A Go program built against `4fab224`
+ran throughout, without a restart. It sent 1,000 conditional batches a second, and compared gets, lists and exports with a model. It saw no wrong answer.
+
+| Test | Result |
+|---|---|
+| Steps 1 to 4 of the changelog, from `4fab224` to `02763c4`, with 1,000 more writes/s from the old `bench` | Every node exited with 0, the new ones were ready after 11 s, and no write was lost. The old version started on step 3's copy. A new node beside old ones exited, as did an old node on the new bucket |
+| The same after `kill -9` of all old nodes | Ready after 11 s. 629 of the program's writes were lost, all under reports and from the last 0.8 s |
+| After either | An account that the old version had deleted was erased within 120 s, and a rollback worked. A further power cut lost only reported writes of its last second, and `verify` passed |
+| One node is killed and one paused, each with a gap in its stream (`6c62e5f`) | Two deleted accounts left the segments beyond the gaps within 49 s. The resumed node stored one old segment again, as the guarantees allow; I did not wait for its deletion |
+| An owner and a follower fall silent while the other pauses, and all nodes lose power 5 s later (`6c62e5f`) | In eight trials, no lost write was older than 1.1 s, so the witnessed ones had been flushed |
+
+The packaged unit, the alerts and a proxy (steps 5 and 6) were not part of it.
 
 ## Runs A to C
 
