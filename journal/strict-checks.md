@@ -165,6 +165,7 @@ A model that did not write them reviewed the six changes to checks.
 
 Seeds 1 to 1,000,000 pass on the product code of `58ac960`. They took 35 minutes of 32 cores, at 61 ms of CPU each. Seed 256029 first failed, by a defect of the check: it
 judged an erasure by its last poll, and the segment went after that, 47 ms before the deadline. `aef708a` searches at the deadline, and a model that did not write it reviewed that.
+The seeds before that change ran again, so all million have passed with the same checks.
 
 Before that, 1.6 million runs of those seeds and 98,500 biased ones, on 13 successive versions of the product, had seven new failures. Most changes give each
 seed another path, so these were new samples. Three of them were ordinary seeds, so expect about two failures in the million after any such change.
