@@ -80,7 +80,17 @@ Other users of old reports, and of indexes across a loss:
 | Backup | It reads no report |
 | An export with `--at` | **Wrong.** Later pages used only the first page's index, so after a loss they showed later writes that had reused it. The simulator's model had the same rule, and so agreed. Each page now also applies the time |
 
-**Open.** If a reported loss falls between two pages of a past export, and takes a write before its time, only the earlier pages have that write.
+A loss between two pages of a past export can also take a write before its time, which only the earlier pages then have.
+
+| Option | Verdict |
+|---|---|
+| Read the newest exported row again at the end | misses a lost deletion |
+| Compare the pages' revisions or indexes | a past revision can be unknown, and a new start entry can restore the index |
+| Begin only at a durable index | a time near the present on a busy shard might never begin |
+| Put the shard's last loss epoch into the snapshot number | needs no further request, but takes bits from the index |
+| The client reads that epoch before the first page and after the last | chosen: the change stream's opening already returns it. It costs one round trip, or two with several pages, which was not timed |
+
+A scripted owner tests this; no test makes a real cluster lose writes between two pages.
 
 ## Do the checks find a wrong stream?
 

@@ -52,7 +52,7 @@ Three traps, all found by reading:
 The simulator's erasure check found two more leaks: a PUT that lands after its stream's last trim, and stored answers whose deletion had failed. The controller now sweeps all streams every 10 minutes, and the deletion is retried.
 
 Segments of format version 1 and those of a restore have no time, and do not expire. A damaged segment is not passed either, since putting it back must still repair its shards.
-The sweep does not delete stored answers that a late PUT has created again.
+The sweep also deletes a stopped process's stored answers that a late PUT has created again.
 
 ## What the simulator found in the new trims
 
