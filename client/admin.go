@@ -110,7 +110,7 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 				return report, newMalformedReplyError(err)
 			}
 			return report, nil
-		case !isTransient(failure):
+		case !isTransient(failure) || c.replacement.Load() != nil:
 			return report, failure
 		case c.lifetime.Err() != nil:
 			return report, attachCause(failure, ErrClosed)

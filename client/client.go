@@ -62,10 +62,12 @@ type Client struct {
 
 	seeds  []*link
 	routes atomic.Pointer[routeTable]
-	// clusterID is learned from the first node, and makes the nodes of another cluster refuse us.
+	// clusterID is learned from the first node. No call is sent to a node of another cluster.
 	clusterID atomic.Pointer[string]
 	// routeFailure is why the last fetch of routes failed, or nil.
 	routeFailure atomic.Pointer[Error]
+	// replacement is the mismatch of an endpoint while no node of the cluster answers, and otherwise nil.
+	replacement atomic.Pointer[Error]
 	// nextFetch is closed when the next fetch of routes to begin has ended.
 	nextFetch atomic.Pointer[chan struct{}]
 	retries   retryQueue

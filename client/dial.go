@@ -45,8 +45,11 @@ func validateEndpoint(endpoint string, hasTLS bool) error {
 	return nil
 }
 
-// dial returns a connection that has completed the handshake. Only a credential failure is lasting:
-// any other refusal may come from a process that has taken over a departed node's address.
+// errOtherCluster is the failure to connect to a node of another cluster than the Client's first.
+var errOtherCluster = errors.New("the node belongs to cluster")
+
+// dial returns a connection that has completed the handshake. The code of a failure is that of a refused
+// credential, CodeCursorExpired for another cluster, CodeInvalidArgument for another protocol, or CodeUnavailable.
 func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -55,10 +58,12 @@ func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error
 		return connection, nil
 	}
 	code := record.CodeUnavailable
-	if refusal, ok := errors.AsType[*Error](err); ok && isCredentialFailure(refusal) {
+	if refusal, ok := errors.AsType[*Error](err); ok {
 		code, err = refusal.Code, errors.New(refusal.Message)
 	} else if errors.As(err, new(*tls.CertificateVerificationError)) {
 		code = record.CodeUnauthenticated
+	} else if errors.Is(err, errOtherCluster) {
+		code = record.CodeCursorExpired
 	}
 	return nil, record.Errorf(code, "connect to %s: %v", endpoint, err)
 }
@@ -74,12 +79,8 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 	if err != nil {
 		return nil, err
 	}
-	hello := wire.Hello{Token: c.options.Token}
-	if clusterID := c.clusterID.Load(); clusterID != nil {
-		hello.ClusterID = *clusterID
-	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	welcome, err := wire.Greet(connection, hello)
+	welcome, err := wire.Greet(connection, wire.Hello{Token: c.options.Token})
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
 	}
@@ -121,7 +122,7 @@ func (c *Client) checkClusterID(clusterID string) error {
 	if clusterID == "" || c.clusterID.CompareAndSwap(nil, &clusterID) || *c.clusterID.Load() == clusterID {
 		return nil
 	}
-	return fmt.Errorf("the node belongs to cluster %q, expected %q", clusterID, *c.clusterID.Load())
+	return fmt.Errorf("%w %q, expected %q", errOtherCluster, clusterID, *c.clusterID.Load())
 }
 
 // discoverAddress asks a node's HTTP API for the address of its binary protocol.

@@ -235,6 +235,12 @@ func (g *gathering) recordFailure(err error) error {
 	if errors.Is(err, ErrClosed) || !isTransient(failure) && failure.Code != record.CodeDataCorrupt {
 		return err
 	}
+	if mismatch := g.client.replacement.Load(); mismatch != nil {
+		g.client.waitForFetch(g.client.lifetime)
+		if g.client.replacement.Load() != nil {
+			return new(*mismatch)
+		}
+	}
 	if !g.isCorrupt() {
 		g.failure = failure
 	}

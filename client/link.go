@@ -23,8 +23,10 @@ type link struct {
 	announcedVersion atomic.Uint64
 	// httpURL is from the last handshake, and nil before the first.
 	httpURL atomic.Pointer[string]
-	budget  retryBudget
-	polled  polledSlot
+	// mismatch is the last dial's failure if it reached another cluster or protocol, and otherwise nil.
+	mismatch atomic.Pointer[Error]
+	budget   retryBudget
+	polled   polledSlot
 	// getNow is the clock of the windows, which tests replace.
 	getNow func() time.Time
 	// These are prepared, so that a refusal costs less than a call.
@@ -261,6 +263,13 @@ func (l *link) run() {
 			return
 		}
 		connection, failure := l.client.dial(l.lifetime, l.endpoint)
+		if failure != nil && !isTransient(failure) && !isCredentialFailure(failure) {
+			// By itself that is transient: another process may have taken the address of a node that has left.
+			l.mismatch.Store(failure)
+			failure = record.Errorf(record.CodeUnavailable, "%s", failure.Message)
+		} else {
+			l.mismatch.Store(nil)
+		}
 		if failure == nil {
 			failure, failureCount = l.serve(connection), 0
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -145,6 +146,7 @@ func (c *Client) refreshRoutes() bool {
 		}
 	}
 	c.routeFailure.Store(failure)
+	c.detectReplacement(table)
 	if failure != nil {
 		if len(table.owners) == 0 && isCredentialFailure(failure) {
 			for _, k := range c.retries.extract(func(*call) bool { return true }) {
@@ -158,6 +160,28 @@ func (c *Client) refreshRoutes() bool {
 	}
 	c.adoptRoutes(table, routes)
 	return true
+}
+
+// detectReplacement fails the pending calls if an endpoint belongs to another cluster, and no node of
+// this one is reachable.
+func (c *Client) detectReplacement(table *routeTable) {
+	var mismatch *Error
+	if c.routeFailure.Load() != nil && !slices.ContainsFunc(table.linkList, (*link).isConnected) {
+		for _, seed := range c.seeds {
+			mismatch = cmp.Or(mismatch, seed.mismatch.Load())
+		}
+	}
+	c.replacement.Store(mismatch)
+	if mismatch == nil {
+		return
+	}
+	pending := c.retries.extract(func(*call) bool { return true })
+	for _, node := range table.linkList {
+		pending = append(pending, node.extract(func(*request, bool) bool { return true })...)
+	}
+	for _, k := range pending {
+		k.fail(record.Errorf(record.CodeUnavailable, "%s", mismatch.Message), nil)
+	}
 }
 
 // adoptRoutes publishes routes and then moves every call whose owner has changed. A link and the
