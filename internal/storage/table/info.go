@@ -65,6 +65,9 @@ type Info struct {
 	MaxIndex uint64
 	// HeadRowCount is the part of RowCount that is among the last MaxHeadRowCount of its collection.
 	HeadRowCount int64
+
+	// KeyBytes is the size of the key blocks, which end DataBytes. It is 0 before format version 3.
+	KeyBytes int64
 }
 
 // MaxHeadRowCount is the number of a collection's highest records that are its head.
@@ -78,6 +81,16 @@ func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footer
 
 // GetDataLocation returns the location of all blocks.
 func (i *Info) GetDataLocation() Location { return Location{StoredBytes: int(i.DataBytes)} }
+
+// GetValueLocation returns the location of the blocks that hold values.
+func (i *Info) GetValueLocation() Location {
+	return Location{StoredBytes: int(i.DataBytes - i.KeyBytes)}
+}
+
+// GetKeyLocation returns the location of the key blocks, which is empty before format version 3.
+func (i *Info) GetKeyLocation() Location {
+	return Location{Offset: i.DataBytes - i.KeyBytes, StoredBytes: int(i.KeyBytes)}
+}
 
 // GetMetadataLocation returns the location of all partitions and the root.
 func (i *Info) GetMetadataLocation() Location {
