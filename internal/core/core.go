@@ -153,6 +153,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	if !c.isAdmitted && previous != nil && next.Version > previous.Version+1 {
 		c.checkOwnSeal()
 	}
+	c.engine.SetClusterVersion(next.ClusterVersion)
 	c.history.observeMap(previous, next.Map, c.self)
 	c.peers.SetMap(next)
 	c.guard.SetMap(next)

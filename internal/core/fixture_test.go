@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -49,7 +50,7 @@ func newMap() *clustermap.Map {
 	newShard := func(replicas, witnesses processes) clustermap.Shard {
 		return clustermap.Shard{Configs: []clustermap.Config{{Epoch: 1, Replicas: replicas, Witnesses: witnesses, IsActive: true}}, DurableEpoch: 1}
 	}
-	m := &clustermap.Map{ClusterID: "cluster", Version: 1, Controller: 1, IsInSync: true, Shards: []clustermap.Shard{
+	m := &clustermap.Map{ClusterVersion: clusterversion.Newest, ClusterID: "cluster", Version: 1, Controller: 1, IsInSync: true, Shards: []clustermap.Shard{
 		ownedShard:      newShard(processes{1, 2, 3}, processes{4, 5, 6}),
 		followedShard:   newShard(processes{2, 1, 3}, processes{4, 5, 6}),
 		recoveringShard: newShard(processes{2, 3, 4}, processes{}),

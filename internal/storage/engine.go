@@ -2,9 +2,11 @@ package storage
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
@@ -38,6 +40,8 @@ type Engine struct {
 	stats    Stats
 	// clockOffsetUs is the cluster's Unix time at the executor's time 0.
 	clockOffsetUs int64
+	// clusterVersion is atomic because tasks read it.
+	clusterVersion atomic.Uint32
 
 	// shards are those that are open and not fenced, in the order of opening.
 	shards     []*Shard
@@ -65,11 +69,11 @@ type Engine struct {
 	garbage                            garbageQueue
 }
 
-// NewEngine returns an engine with no open shard.
+// NewEngine returns an engine with no open shard, at the newest cluster version.
 func NewEngine(config Config, executor task.Executor, client bucket.Client) *Engine {
 	config = config.withDefaults()
 	limitBytes := config.MemtableLimitBytes
-	return &Engine{
+	e := &Engine{
 		config: config, executor: executor, client: client,
 		pressure:         newPressure(executor.Now()),
 		readState:        newReadState(&config),
@@ -78,6 +82,18 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
 		inspections:      limiter.Queue{MaxCount: maxInspectionCount},
 	}
+	e.SetClusterVersion(clusterversion.Newest)
+	return e
+}
+
+// SetClusterVersion selects the formats of the objects that the engine begins from now on.
+func (e *Engine) SetClusterVersion(version clusterversion.Version) {
+	e.clusterVersion.Store(uint32(version))
+}
+
+// GetClusterVersion may be called from a task. The version can rise at any time, so read it once for each object.
+func (e *Engine) GetClusterVersion() clusterversion.Version {
+	return clusterversion.Version(e.clusterVersion.Load())
 }
 
 // Tick starts the background work that is due. Call it about every 50 ms. Request IDs with a

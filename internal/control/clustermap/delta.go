@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
@@ -49,7 +50,7 @@ func EncodeDelta(base, next *Map) []byte {
 	if body = codec.AppendBool(body, hasTargetChanges); hasTargetChanges {
 		body = appendTarget(body, next.Target)
 	}
-	return compressBody(deltaFormat, body)
+	return next.compressBody(deltaFormat, body)
 }
 
 // ApplyDelta returns the map that the delta was encoded from, which shares memory with base. The
@@ -104,6 +105,9 @@ func decodeDeltaBody(base *Map, d *decoder) (next *Map, digest uint64, err error
 func (m *Map) computeDigest() uint64 {
 	digest := xxhash.New()
 	buffer := m.appendHeader(make([]byte, 0, 2*digestChunkBytes))
+	if m.ClusterVersion >= clusterversion.V3 {
+		buffer = append(buffer, byte(m.ClusterVersion))
+	}
 	maybeFlush := func() {
 		if len(buffer) >= digestChunkBytes {
 			_, _ = digest.Write(buffer)

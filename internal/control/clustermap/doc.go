@@ -5,7 +5,7 @@
 //
 // The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
-//	map     = cluster_id bytes, version u64, controller u64, is_in_sync bool,
+//	map     = cluster_id bytes, version u64, controller u64, is_in_sync bool, created_ms i64**,
 //	          list<member>, list<shard>, list<loss>, target*
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
 //	          build_version bytes, state u8, is_draining bool, is_decommissioned bool, is_collected bool,
@@ -20,6 +20,9 @@
 //
 // The fields follow these rules:
 //
+//   - The envelope's version is the cluster version. Version 2 added the fields with *, and version 3
+//     those with **.
+//   - build_version is a result of clusterversion.TagBuild.
 //   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
 //   - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and
 //     losses by shard, then epoch.

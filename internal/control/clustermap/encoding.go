@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	format                          = codec.Format{Magic: "QMAP", Version: 2}
+	format                          = codec.Format{Magic: "QMAP", Version: uint8(clusterversion.Newest)}
 	compressor, smallBodyCompressor = newCompressor(), newCompressor(zstd.WithNoEntropyCompression(true))
 	// The constructors of zstd fail only on invalid options.
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
@@ -43,10 +44,11 @@ func Encode(m *Map) []byte {
 	for index := range m.Shards {
 		body = m.appendShard(body, &m.Shards[index])
 	}
-	return compressBody(format, appendTarget(appendLossReports(body, m.LossReports), m.Target))
+	return m.compressBody(format, appendTarget(appendLossReports(body, m.LossReports), m.Target))
 }
 
-func compressBody(envelope codec.Format, body []byte) []byte {
+func (m *Map) compressBody(envelope codec.Format, body []byte) []byte {
+	envelope.Version = uint8(max(m.ClusterVersion, clusterversion.V2))
 	encoder := compressor
 	if len(body) < minEntropyCodedBytes {
 		encoder = smallBodyCompressor
@@ -86,11 +88,18 @@ func appendLossReports(dst []byte, reports []LossReport) []byte {
 func (m *Map) appendHeader(dst []byte) []byte {
 	dst = codec.AppendUint64(codec.AppendBytes(dst, m.ClusterID), m.Version)
 	dst = codec.AppendBool(codec.AppendUint64(dst, uint64(m.Controller)), m.IsInSync)
+	if m.ClusterVersion >= clusterversion.V3 {
+		dst = codec.AppendUint64(dst, uint64(m.CreatedMs))
+	}
 	return codec.AppendUvarint(dst, uint64(len(m.Members)))
 }
 
 func readHeader(d *decoder) (m *Map, memberCount int) {
 	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
+	m.ClusterVersion = max(clusterversion.Version(d.version), clusterversion.V2)
+	if m.ClusterVersion >= clusterversion.V3 {
+		m.CreatedMs = int64(d.ReadUint64())
+	}
 	memberCount = d.ReadCount()
 	m.Members = slices.Grow(m.Members, min(memberCount, maxPreallocatedCount))
 	return m, memberCount
@@ -135,7 +144,7 @@ func (m *Map) readReference(d *decoder) Incarnation {
 	return 0
 }
 
-// Decode is the inverse of Encode. It also reads format version 1.
+// Decode is the inverse of Encode. It reads format version 1 as cluster version 2.
 func Decode(encoded []byte) (*Map, error) {
 	d, err := decompressBody(format, encoded)
 	if err != nil {

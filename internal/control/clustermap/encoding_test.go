@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -17,6 +18,10 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	random := rand.New(rand.NewPCG(seed, 0))
 	flip := func() bool { return random.IntN(2) == 0 }
 	m := &Map{ClusterID: "cluster", Version: random.Uint64(), Controller: Incarnation(random.Uint64()), IsInSync: flip()}
+	m.ClusterVersion = clusterversion.V2
+	if seed%4 != 0 {
+		m.ClusterVersion, m.CreatedMs = clusterversion.V3, int64(seed)
+	}
 	participants := []Incarnation{0}
 	for index := range memberCount {
 		identity := Identity{Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1", "v1"}

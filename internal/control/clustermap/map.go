@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -43,7 +44,14 @@ type Identity struct {
 	// Address is what peers and clients dial. Endpoint is the IP address and port that it resolved
 	// to, which only one live process can hold.
 	Address, Endpoint string
-	Version           string
+	// Version is a result of clusterversion.TagBuild.
+	Version string
+}
+
+// GetSupportedVersion returns the highest cluster version that the process supports.
+func (i *Identity) GetSupportedVersion() clusterversion.Version {
+	_, supported := clusterversion.ParseBuild(i.Version)
+	return supported
 }
 
 // GetNode returns the node that the process runs as.
@@ -184,6 +192,11 @@ type Map struct {
 	ClusterID  string
 	Version    uint64
 	Controller Incarnation
+	// ClusterVersion is what nodes may send and store, and so also the format version of the map.
+	// A field of a later version is not encoded, and must be zero.
+	ClusterVersion clusterversion.Version
+	// CreatedMs is the Unix time at which the cluster first placed its shards, or 0 if that was before V3.
+	CreatedMs int64
 	// IsInSync is the commit policy of the controller that wrote this version.
 	IsInSync bool
 	// Members is sorted by ID, and within an ID by the order of joining.

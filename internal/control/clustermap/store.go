@@ -164,6 +164,7 @@ func create(ctx context.Context, client bucket.Client, creator Identity, shardCo
 	first := &Map{
 		ClusterID: creator.Incarnation.String(), Version: 1, Controller: creator.Incarnation,
 		Members: []Member{{Identity: creator}}, Shards: make([]Shard, shardCount),
+		ClusterVersion: creator.GetSupportedVersion(),
 	}
 	first.IndexMembers()
 	return Swap(ctx, client, first, "")

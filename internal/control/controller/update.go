@@ -6,6 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/control/placement"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -119,6 +120,9 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 		}
 	}
 	config.Epoch = shard.Current().Epoch + 1
+	if config.Epoch == 1 && u.next.CreatedMs == 0 && u.next.ClusterVersion >= clusterversion.V3 {
+		u.next.CreatedMs = u.timeMs
+	}
 	config.IsActive = config.IsActive || config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
 	// An inactive configuration can never become active now, and holds no entries.
 	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool { return !earlier.IsActive })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -51,6 +52,9 @@ func (t *Table) SetMap(current clustermap.Stored) {
 		t.sendMaps(link)
 	}
 }
+
+// GetClusterVersion returns the version whose frames this node may send on any link.
+func (t *Table) GetClusterVersion() clusterversion.Version { return t.current.ClusterVersion }
 
 // sendMaps brings the peer from its expected version to the current one.
 func (t *Table) sendMaps(link *Link) {

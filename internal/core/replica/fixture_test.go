@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/record/recordtest"
@@ -49,7 +50,7 @@ func newFixture(t *testing.T, replicas, witnesses processes) *fixture {
 
 // newShardedFixture gives all shards the same configuration.
 func newShardedFixture(t testing.TB, shardCount int, replicas, witnesses processes) *fixture {
-	f := &fixture{TB: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}}
+	f := &fixture{TB: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{ClusterVersion: clusterversion.Newest, Shards: make([]clustermap.Shard, shardCount)}}
 	logger, client := slog.New(slog.DiscardHandler), bucket.Client{Store: memstore.New(), Runtime: &f.executor}
 	peers := peer.NewTable(peer.Config{GetWallTimeMs: func() int64 { return testTimeMs }, Logger: logger}, &f.executor, clustermap.Stored{Map: f.current})
 	for process := self; process <= processCount; process++ {

@@ -19,6 +19,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -144,7 +145,8 @@ func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, er
 	held, err := findHeldEndpoint(bound, endpoint)
 	return clustermap.Identity{
 		Incarnation: incarnation, ID: config.ID, Rack: config.Rack, Feed: config.Feed,
-		Address: address, Endpoint: cmp.Or(held, "unproven "+incarnation.String()), Version: config.Version,
+		Address: address, Endpoint: cmp.Or(held, "unproven "+incarnation.String()),
+		Version: clusterversion.TagBuild(config.Version, clusterversion.Newest),
 	}, err
 }
 

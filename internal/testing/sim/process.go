@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
 
@@ -151,8 +152,11 @@ func (p *Process) getCoreConfig() core.Config {
 	logger, storageConfig := c.newLogger(p), settings.Storage
 	storageConfig.Logger = logger
 	return core.Config{
-		Identity: clustermap.Identity{Incarnation: p.Incarnation, ID: n.ID, Rack: n.Rack, Feed: n.Feed, Address: p.address, Endpoint: p.address},
-		Limits:   settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
+		Identity: clustermap.Identity{
+			Incarnation: p.Incarnation, ID: n.ID, Rack: n.Rack, Feed: n.Feed, Address: p.address, Endpoint: p.address,
+			Version: clusterversion.TagBuild("", clusterversion.Newest),
+		},
+		Limits: settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
 		Executor: executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs:   func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
