@@ -19,6 +19,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/wuhollow/qshard/internal/cli"
+	"github.com/wuhollow/qshard/internal/testing/aged"
 	"github.com/wuhollow/qshard/internal/testing/checker"
 )
 
@@ -27,6 +28,9 @@ type commands struct {
 	List   listCommand   `cmd:"" help:"List the scenarios."`
 	Record recordCommand `cmd:"" help:"Record and check an existing cluster while someone else injects faults."`
 	Audit  auditCommand  `cmd:"" help:"Check a saved recording against what a cluster now holds."`
+
+	Benchmark aged.RunCommand `cmd:"" help:"Measure a local cluster on aged data."`
+	aged.Commands
 }
 
 type loadFlags struct {
@@ -206,6 +210,7 @@ func main() {
 		kong.Name("qshard-check"),
 		kong.Description("Records what clients send and receive while faults are injected, and checks the record."),
 		kong.Vars{"scenarios": strings.Join(listScenarioNames(), ","), "default_endpoint": "http://127.0.0.1:7401"},
+		kong.Vars(aged.Variables),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	err := command.Run()

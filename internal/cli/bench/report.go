@@ -42,8 +42,8 @@ type ClusterUsage struct {
 	BucketReadsPerSecond    float64 `json:"bucket_reads_per_s"`
 }
 
-// computeUsage subtracts cumulative figures. An incarnation that started meanwhile counts from 0.
-func computeUsage(before, after []status.Node, elapsed time.Duration) *ClusterUsage {
+// ComputeUsage subtracts cumulative figures. An incarnation that started meanwhile counts from 0.
+func ComputeUsage(before, after []status.Node, elapsed time.Duration) *ClusterUsage {
 	initial := map[string]status.Figures{}
 	for _, node := range before {
 		initial[node.Incarnation] = node.Figures

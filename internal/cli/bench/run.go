@@ -283,7 +283,7 @@ func (r *runner) measureUsage(ctx context.Context, loadEnded <-chan struct{}) *C
 	if startErr != nil || endErr != nil {
 		return nil
 	}
-	return computeUsage(before, after, endTime.Sub(startTime))
+	return ComputeUsage(before, after, endTime.Sub(startTime))
 }
 
 func (r *runner) readBack(ctx context.Context, measurements *Measurements) *Ledger {

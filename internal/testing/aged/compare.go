@@ -1,4 +1,4 @@
-package main
+package aged
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
 const (
@@ -28,12 +29,12 @@ const (
 
 // compareCommand reads only tables, so both clusters must have been idle until their memtables were empty.
 type compareCommand struct {
-	Size             Size      `embed:""`
-	Bucket           string    `required:"" placeholder:"s3://NAME/PREFIX" help:"The source, in which no record was overwritten or deleted since the backup."`
-	BucketEndpoint   string    `required:"" placeholder:"URL" help:"S3 endpoint of the source."`
-	Restored         string    `required:"" placeholder:"s3://NAME/PREFIX" help:"The restored cluster."`
-	RestoredEndpoint string    `required:"" placeholder:"URL" help:"S3 endpoint of the restored cluster."`
-	BackupStart      time.Time `required:"" placeholder:"TIME" help:"RFC 3339 time at which the backup began."`
+	Shape            dataset.Shape `embed:""`
+	Bucket           string        `required:"" placeholder:"s3://NAME/PREFIX" help:"The source, in which no record was overwritten or deleted since the backup."`
+	BucketEndpoint   string        `required:"" placeholder:"URL" help:"S3 endpoint of the source."`
+	Restored         string        `required:"" placeholder:"s3://NAME/PREFIX" help:"The restored cluster."`
+	RestoredEndpoint string        `required:"" placeholder:"URL" help:"S3 endpoint of the restored cluster."`
+	BackupStart      time.Time     `required:"" placeholder:"TIME" help:"RFC 3339 time at which the backup began."`
 
 	equalCount, laterCount atomic.Int64
 }
@@ -50,9 +51,9 @@ func (c *compareCommand) compareBuckets(ctx context.Context, source, restored s3
 			return err
 		}
 		defer store.Close()
-		clients = append(clients, bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: maxAttemptCount})
+		clients = append(clients, dataset.NewBucketClient(store))
 	}
-	err := task.Goroutines{}.RunParallel(ctx, c.Size.countShards(), runtime.GOMAXPROCS(0), func(ctx context.Context, shard int) error {
+	err := task.Goroutines{}.RunParallel(ctx, c.Shape.CountShards(), runtime.GOMAXPROCS(0), func(ctx context.Context, shard int) error {
 		return c.compareShard(ctx, clients[0], clients[1], record.ShardID(shard))
 	})
 	report("%d records are equal in value and revision, and %d were written after their account's backup", c.equalCount.Load(), c.laterCount.Load())
@@ -77,7 +78,8 @@ func (c *compareCommand) compareShard(ctx context.Context, source, restored buck
 		case isUnmatched[digest]:
 			delete(isUnmatched, digest)
 		// The key of a load's record is the time at which it was sent.
-		case next.Revision.IsAfter(accountRevisions[string(next.Account)]) && parseKey(string(next.Name)) > c.BackupStart.Add(-maxFlushDelay).UnixMicro():
+		case next.Revision.IsAfter(accountRevisions[string(next.Account)]) &&
+			dataset.ParseWriteTime(string(next.Name)).After(c.BackupStart.Add(-maxFlushDelay)):
 			c.laterCount.Add(1)
 		default:
 			mismatch = fmt.Errorf("the restored shard %d lacks the record %q of revision %v", shard, next.Key, next.Revision)

@@ -1,128 +1,206 @@
-package main
+package aged
 
 import (
 	"fmt"
-	"slices"
+	"iter"
+	"math"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
-const (
-	// pageLimit is the number of records that a list asks for.
-	pageLimit = 10
-	// generationSize is the number of acknowledgements in a generation.
-	generationSize = 1 << 14
-)
+// logicalTime orders the events of one ledger.
+type logicalTime uint32
 
-// timelineID names one collection of one account.
-type timelineID struct {
-	accountIndex uint32
-	collection   collection
+const never logicalTime = math.MaxUint32
+
+// span is the time from before a request was sent until after its reply arrived.
+type span struct{ start, end logicalTime }
+
+// entry is what is known of a record. A key is created at most once, and deleted at most once.
+type entry struct {
+	key dataset.Key
+	// revision is zero until the creation is acknowledged.
+	revision     record.Position
+	collectionID uint32
+	// createdAt and deletedAt are the times of acknowledgements. A refused creation counts as deleted at 0.
+	createdAt, deleteSentAt, deletedAt logicalTime
 }
 
-// generation holds consecutively acknowledged writes by their times. Only pending reads refer to any
-// but the last, so the others are freed once no reply can need them.
-type generation struct {
-	writes map[int64]timelineID
-	next   *generation
+func (e *entry) mustExist(read span) bool {
+	return e.createdAt <= read.start && read.end < e.deleteSentAt
 }
 
-// ledger records the writes of a load, which is the only writer of its shards. Its memory follows the
-// number of collections, not that of writes.
+func (e *entry) mayExist(read span) bool { return read.start < e.deletedAt }
+
+func (e *entry) isLive() bool { return e.createdAt != never && e.deleteSentAt == never }
+
+// isDeletable leaves half of the data set for later loads to require.
+func isDeletable(key dataset.Key) bool { return key%2 == 0 }
+
+// observation is a record in a reply.
+type observation struct {
+	key      dataset.Key
+	revision record.Position
+}
+
+// ledger is the expected content of one shard: the data set, and the writes of its only writer. It takes about
+// 80 bytes for each write, and is safe for concurrent use.
 type ledger struct {
-	// startUs precedes all of its writes. Records between dataSetEndUs and startUs are those of earlier loads.
-	startUs int64
+	revisions dataset.Revisions
+	// isUsed says that earlier loads have created and deleted records.
+	isUsed bool
+	// clock advances only under mutex.
+	clock atomic.Uint32
 
-	mutex sync.Mutex
-	// newest has the highest times of acknowledged writes in descending order, followed by zeros.
-	newest map[timelineID][pageLimit]int64
-	// unresolved has the writes that are in flight or have an unknown outcome, by their times.
-	unresolved   map[int64]timelineID
-	acknowledged *generation
-	lastTimeUs   int64
+	mutex   sync.Mutex
+	written *btree.BTreeG[entry]
 }
 
-func newLedger(startUs int64) *ledger {
-	return &ledger{
-		startUs: startUs, lastTimeUs: startUs, newest: map[timelineID][pageLimit]int64{},
-		unresolved: map[int64]timelineID{}, acknowledged: &generation{writes: map[int64]timelineID{}},
+func newLedger(revisions dataset.Revisions, isUsed bool) *ledger {
+	isLess := func(a, b entry) bool {
+		return a.collectionID < b.collectionID || a.collectionID == b.collectionID && a.key < b.key
 	}
+	written := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	return &ledger{revisions: revisions, isUsed: isUsed, written: written}
 }
 
-// addWrite returns the unique time of a new record.
-func (l *ledger) addWrite(id timelineID, nowUs int64) (timeUs int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.lastTimeUs = max(l.lastTimeUs+1, nowUs)
-	l.unresolved[l.lastTimeUs] = id
-	return l.lastTimeUs
-}
+func (l *ledger) getTime() logicalTime { return logicalTime(l.clock.Load()) }
 
-func (l *ledger) resolveWrite(timeUs int64, isAcknowledged bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	id := l.unresolved[timeUs]
-	if delete(l.unresolved, timeUs); !isAcknowledged {
-		return
+func (l *ledger) advanceTime() logicalTime { return logicalTime(l.clock.Add(1)) }
+
+func (l *ledger) getAgedEntry(c *dataset.Collection, rank int) entry {
+	e := entry{c.GetKey(rank), l.revisions.Get(c, rank), c.GetID(), 0, never, never}
+	if l.isUsed && isDeletable(e.key) {
+		e.createdAt = never
 	}
-	if len(l.acknowledged.writes) == generationSize {
-		l.acknowledged.next = &generation{writes: map[int64]timelineID{}}
-		l.acknowledged = l.acknowledged.next
-	}
-	l.acknowledged.writes[timeUs] = id
-	timesUs := l.newest[id]
-	for index, otherUs := range timesUs {
-		timesUs[index], timeUs = max(otherUs, timeUs), min(otherUs, timeUs)
-	}
-	l.newest[id] = timesUs
+	return e
 }
 
-// expectation is what a read of a collection's newest records may return.
-type expectation struct {
-	id timelineID
-	// requiredUs has the times of the newest page of records that existed when the read was sent.
-	requiredUs []int64
-	// acknowledged leads to all writes that were acknowledged since then.
-	acknowledged *generation
-}
-
-// getExpectation must be called before the read is sent.
-func (l *ledger) getExpectation(a *account, c collection) expectation {
-	id := timelineID{a.index, c}
-	l.mutex.Lock()
-	newest, acknowledged := l.newest[id], l.acknowledged
-	l.mutex.Unlock()
-	timesUs := slices.DeleteFunc(newest[:], func(timeUs int64) bool { return timeUs == 0 })
-	return expectation{id, a.appendTimes(timesUs, c, a.recordCount, pageLimit), acknowledged}
-}
-
-// mayExist reports whether a record that e does not require can have been written.
-func (l *ledger) mayExist(e expectation, timeUs int64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	id, isFound := l.unresolved[timeUs]
-	for g := e.acknowledged; g != nil && !isFound; g = g.next {
-		id, isFound = g.writes[timeUs]
-	}
-	return isFound && id == e.id || dataSetEndUs < timeUs && timeUs < l.startUs
-}
-
-// checkNewest checks the reply to a list of the newest records.
-func (l *ledger) checkNewest(e expectation, timesUs []int64) error {
-	required := e.requiredUs
-	for index, timeUs := range timesUs {
-		switch {
-		case index == pageLimit || index > 0 && timeUs >= timesUs[index-1]:
-			return fmt.Errorf("the page %v is too long or out of order", timesUs)
-		case len(required) > 0 && timeUs == required[0]:
-			required = required[1:]
-		case len(required) > 0 && timeUs < required[0]:
-			return fmt.Errorf("the page %v skips the record of time %d", timesUs, required[0])
-		case !l.mayExist(e, timeUs):
-			return fmt.Errorf("the record of time %d was refused or never written", timeUs)
+// descend iterates over the entries of c from the key highest down. It requires l.mutex.
+func (l *ledger) descend(c *dataset.Collection, highest dataset.Key) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		rank, isOpen := c.FindRank(highest), true
+		l.written.Descend(entry{collectionID: c.GetID(), key: highest}, func(written entry) bool {
+			if written.collectionID != c.GetID() {
+				return false
+			}
+			for ; isOpen && rank >= 0 && c.GetKey(rank) >= written.key; rank-- {
+				isOpen = c.GetKey(rank) == written.key || yield(l.getAgedEntry(c, rank))
+			}
+			isOpen = isOpen && yield(written)
+			return isOpen
+		})
+		for ; isOpen && rank >= 0; rank-- {
+			isOpen = yield(l.getAgedEntry(c, rank))
 		}
 	}
-	if len(timesUs) < pageLimit && len(required) > 0 {
-		return fmt.Errorf("the page %v ends before the record of time %d", timesUs, required[0])
+}
+
+// drawHighKey returns one of the highest count keys that exist, or the lowest aged key if none does.
+func (l *ledger) drawHighKey(c *dataset.Collection, count int, random *rand.Rand) dataset.Key {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	key, liveCount := c.GetKey(0), 0
+	for e := range l.descend(c, dataset.MaxKey) {
+		if !e.isLive() {
+			continue
+		}
+		liveCount++
+		if random.IntN(liveCount) == 0 {
+			key = e.key
+		}
+		if liveCount == count {
+			break
+		}
+	}
+	return key
+}
+
+// beginCreate must precede the sending of a write of a new key.
+func (l *ledger) beginCreate(c *dataset.Collection, key dataset.Key) entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	e := entry{key: key, collectionID: c.GetID(), createdAt: never, deleteSentAt: never, deletedAt: never}
+	l.written.Set(e)
+	return e
+}
+
+// beginDelete chooses a record with the key highest or one slightly below, and reports whether it found one.
+func (l *ledger) beginDelete(c *dataset.Collection, highest dataset.Key) (entry, bool) {
+	const maxSkipCount = 32
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var target entry
+	skipCount := 0
+	for e := range l.descend(c, highest) {
+		if !e.revision.IsZero() && e.deleteSentAt == never && isDeletable(e.key) {
+			target = e
+			break
+		}
+		skipCount++
+		if skipCount == maxSkipCount {
+			break
+		}
+	}
+	if target.revision.IsZero() {
+		return target, false
+	}
+	target.deleteSentAt = l.advanceTime()
+	l.written.Set(target)
+	return target, true
+}
+
+// resolveWrite takes the result of beginCreate or beginDelete, and a zero revision for a refusal. A write with
+// an unknown outcome stays unresolved.
+func (l *ledger) resolveWrite(e entry, revision record.Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch isDelete := e.deleteSentAt != never; {
+	case isDelete && revision.IsZero():
+		e.deleteSentAt = never
+	case isDelete:
+		e.deletedAt = l.advanceTime()
+	case revision.IsZero():
+		e.deletedAt = 0
+	default:
+		e.createdAt, e.revision = l.advanceTime(), revision
+	}
+	l.written.Set(e)
+}
+
+// checkRange requires that found, in descending order, is what a read may return for the keys lowest to highest.
+func (l *ledger) checkRange(c *dataset.Collection, read span, lowest, highest dataset.Key, found []observation) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for e := range l.descend(c, highest) {
+		for l.isUsed && len(found) > 0 && found[0].key > e.key {
+			found = found[1:]
+		}
+		if e.key < lowest || len(found) > 0 && found[0].key > e.key {
+			break
+		}
+		isFound := len(found) > 0 && found[0].key == e.key
+		switch {
+		case !isFound && e.mustExist(read):
+			return fmt.Errorf("the record %s of revision %v is missing", c.FormatKey(e.key), e.revision)
+		case !isFound:
+			continue
+		case !e.mayExist(read):
+			return fmt.Errorf("the record %s was refused or deleted", c.FormatKey(e.key))
+		case !e.revision.IsZero() && found[0].revision != e.revision:
+			return fmt.Errorf("the record %s has revision %v, expected %v",
+				c.FormatKey(e.key), found[0].revision, e.revision)
+		}
+		found = found[1:]
+	}
+	if len(found) > 0 && !l.isUsed {
+		return fmt.Errorf("the record %s was never written", c.FormatKey(found[0].key))
 	}
 	return nil
 }

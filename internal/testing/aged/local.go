@@ -1,12 +1,10 @@
-package main
+package aged
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,103 +13,67 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/bucket/s3store"
-	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
-// A node's resources.
-const (
-	memoryLimitBytes = 1 << 30
-	getsPerSecond    = 92
-	// cacheDivisor of the stored bytes fit the disk caches.
-	cacheDivisor = 3
-)
+// diskShares are the sizes of a node's cache, relative to its own shards' bytes. "all" also has room for the
+// shards that it is the successor of, and for its share of those of an absent node.
+var diskShares = map[string]float64{"all": 3, "third": 1.0 / 3}
 
-var wholeDataSet = ShardRange{PartCount: 1}
-
-type runCommand struct {
+// RunCommand measures a cluster on this machine.
+type RunCommand struct {
 	LoadOptions
-	Binary   string        `default:"dist/qshard" help:"The qshard executable to measure."`
-	DataDir  string        `default:"dist/aged" help:"Directory that keeps a data set of each size. A run never changes one."`
-	RunDir   string        `help:"New directory for the cluster's bucket, caches and logs, on the same file system. It is kept (default: a temporary one)."`
-	WarmUp   time.Duration `default:"150s" help:"Length of the first phase, the cold start with empty disks."`
-	NodeFlag []string      `sep:"none" placeholder:"FLAG" help:"Further flag for each node."`
-	Phases   []string      `arg:"" optional:"" enum:"${local_phases}" help:"Phases after the cold start: ${enum} (default: all)."`
+	Data           dataset.Cache `embed:""`
+	Binary         string        `default:"dist/qshard" help:"The qshard executable to measure."`
+	RunDir         string        `help:"New directory for the cluster's bucket, caches and logs, on the file system of --data-dir. It is kept (default: a temporary one)."`
+	BasePort       int           `placeholder:"PORT" help:"First port of the cluster (default: a free range)."`
+	Feeds          int           `default:"3" help:"Number of power feeds."`
+	Disk           string        `default:"all" enum:"all,third" help:"A node's cache holds all of its own and its successor shards, or a third of its own."`
+	MemoryMiB      int64         `name:"memory-mib" default:"1024" help:"Memory limit of each node."`
+	GetsPerNode    int           `default:"92" help:"The bucket's limit of GETs a second, for each node. 0 lifts it."`
+	EvictPageCache bool          `help:"Drop the nodes' files from the page cache five times a second, as if the data far exceeded it."`
+	WarmUp         time.Duration `default:"60s" help:"Length of the first phase, the cold start with empty disks."`
+	NodeFlag       []string      `sep:"none" placeholder:"FLAG" help:"Further flag for each node."`
+	Phases         []string      `arg:"" optional:"" enum:"${local_phases}" help:"Phases after the cold start: ${enum} (default: all)."`
 }
 
-func (c *runCommand) Run(ctx context.Context) (err error) {
+// Run builds the data set unless it exists.
+func (c *RunCommand) Run(ctx context.Context) (err error) {
 	if _, err := exec.LookPath(c.Binary); err != nil {
 		return fmt.Errorf("--binary: %w; `make build` writes dist/qshard", err)
 	}
-	dataSet := filepath.Join(c.DataDir, fmt.Sprintf("%d-accounts-%d-shards", c.Size.countAccounts(), c.Size.countShards()))
-	if _, err := os.Stat(dataSet); errors.Is(err, fs.ErrNotExist) {
-		if err := buildInDirectory(ctx, dataSet, c.Size); err != nil {
-			return err
-		}
+	if len(c.Phases) == 0 {
+		c.Phases = strings.Split(localPhases, ",")
 	}
-	runDirectory := cmp.Or(c.RunDir, filepath.Join(c.DataDir, fmt.Sprint("run-", os.Getpid())))
-	if err := os.Mkdir(runDirectory, 0o755); err != nil {
-		return err
-	}
+	directory := cmp.Or(c.RunDir, filepath.Join(c.Data.DataDir, fmt.Sprint("run-", os.Getpid())))
 	if c.RunDir == "" {
-		defer func() { err = errors.Join(err, os.RemoveAll(runDirectory)) }()
+		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	}
-	storedBytes, err := linkObjects(dataSet, filepath.Join(runDirectory, "bucket"))
+	storedBytes, err := c.Data.Install(ctx, c.Shape, filepath.Join(directory, "bucket"), os.Stdout)
 	if err != nil {
 		return err
 	}
-	startedAt := time.Now()
+	startedAt, nodeCount := time.Now(), c.Shape.Nodes
+	cacheBytes := int64(diskShares[c.Disk] * float64(storedBytes) / float64(nodeCount))
+	printFill := watchFill(filepath.Join(directory, "cache", "n0"))
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
-		Binary: c.Binary, CopyBinary: true, Directory: runDirectory, NodeCount: c.Size.Nodes, RackCount: 6, FeedCount: 3, ShardCount: c.Size.countShards(),
-		MemoryLimitBytes: memoryLimitBytes, CacheLimitBytes: storedBytes / cacheDivisor / int64(c.Size.Nodes), NodeArguments: c.NodeFlag,
-		BucketArguments: []string{fmt.Sprint("--get-limit-per-s=", getsPerSecond*c.Size.Nodes)},
+		Binary: c.Binary, CopyBinary: true, Directory: directory, BasePort: c.BasePort, ShardCount: c.Shape.CountShards(),
+		NodeCount: nodeCount, MaxNodeCount: nodeCount + len(c.Phases), RackCount: 6, FeedCount: c.Feeds,
+		MemoryLimitBytes: c.MemoryMiB << 20, CacheLimitBytes: cacheBytes, NodeArguments: c.NodeFlag,
+		BucketArguments: []string{fmt.Sprint("--get-limit-per-s=", c.GetsPerNode*nodeCount)},
 		OnExit:          func(exit *devcluster.ExitError) { report("%v", exit) },
 	})
 	if err != nil {
 		return err
 	}
 	defer cluster.Kill()
-	report("%d nodes on %.2f GB are ready after %.1f s, at %s", c.Size.Nodes, float64(storedBytes)/1e9, time.Since(startedAt).Seconds(), cluster.Nodes[0].HTTPURL)
-	return c.runPhases(ctx, cluster)
-}
-
-// buildInDirectory builds the data set through a stand-in of its own. An interrupted build resumes.
-func buildInDirectory(ctx context.Context, directory string, size Size) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
-	if err != nil {
-		return err
+	report("%d nodes with caches of %.2f GB on %.2f GB are ready after %.1f s, at %s", nodeCount, float64(cacheBytes)/1e9,
+		float64(storedBytes)/1e9, time.Since(startedAt).Seconds(), cluster.Nodes[0].HTTPURL)
+	if c.EvictPageCache {
+		defer startPolling(func() { evictPages(filepath.Join(directory, "cache")) })()
 	}
-	partial, serverErrs := directory+".partial", make(chan error, 1)
-	ctx, stop := context.WithCancel(ctx)
-	go func() {
-		defer stop()
-		serverErrs <- bucketserver.Run(ctx, listener, bucketserver.Config{Directory: partial})
-	}()
-	err = (&buildCommand{Size: size, Range: wholeDataSet}).build(ctx, s3store.Config{
-		URL: devcluster.DefaultBucketURL, Endpoint: "http://" + listener.Addr().String(), AccessKeyID: "aged", SecretAccessKey: "aged",
-	})
-	stop()
-	if err := errors.Join(<-serverErrs, err); err != nil {
-		return err
-	}
-	return os.Rename(partial, directory)
-}
-
-// linkObjects copies a stand-in's directory with hard links, since a stand-in never changes a file.
-func linkObjects(source, destination string) (sizeBytes int64, err error) {
-	entries, err := os.ReadDir(source)
-	if err = errors.Join(err, os.Mkdir(destination, 0o700)); err != nil {
-		return 0, err
-	}
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err = errors.Join(err, os.Link(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))); err != nil {
-			return 0, err
-		}
-		sizeBytes += info.Size()
-	}
-	return sizeBytes, nil
+	return c.runPhases(ctx, cluster, printFill)
 }
 
 // localRunner adds the phases that need control of the nodes' processes.
@@ -120,31 +82,26 @@ type localRunner struct {
 	cluster *devcluster.Cluster
 }
 
-func (c *runCommand) runPhases(ctx context.Context, cluster *devcluster.Cluster) error {
-	base, err := newRunner(&c.LoadOptions, wholeDataSet, client.Options{Endpoints: cluster.GetEndpoints()}, cluster.Bucket.URL)
+func (c *RunCommand) runPhases(ctx context.Context, cluster *devcluster.Cluster, printFill func()) error {
+	connection := client.Options{Endpoints: cluster.GetEndpoints()}
+	base, err := newRunner(ctx, &c.LoadOptions, dataset.Whole, connection, cluster.Bucket.URL)
 	if err != nil {
 		return err
 	}
 	defer base.client.Close()
 	r, coldStart := localRunner{base, cluster}, base.newPhase("cold-start")
 	coldStart.duration = c.WarmUp
-	if err := r.runPhase(ctx, coldStart); err != nil {
-		return err
+	err = r.runPhase(ctx, coldStart)
+	printFill()
+	for index := 0; index < len(c.Phases) && err == nil; index++ {
+		err = r.runLocalPhase(ctx, c.Phases[index])
 	}
-	if len(c.Phases) == 0 {
-		c.Phases = strings.Split(localPhases, ",")
-	}
-	for _, name := range c.Phases {
-		if err := r.runLocalPhase(ctx, name); err != nil {
-			return err
-		}
-	}
-	return r.checkAnswers()
+	return errors.Join(err, r.checkAnswers())
 }
 
 // runLocalPhase ends with all nodes running and the cluster ready.
-func (r localRunner) runLocalPhase(ctx context.Context, name string) (err error) {
-	p, stoppedIndex := r.newPhase(name), -1
+func (r localRunner) runLocalPhase(ctx context.Context, name string) error {
+	p, stoppedIndex, printFill := r.newPhase(name), -1, func() {}
 	switch name {
 	case "rolling-restart":
 		p.act = r.restartEachNode
@@ -154,11 +111,19 @@ func (r localRunner) runLocalPhase(ctx context.Context, name string) (err error)
 	case "kill":
 		stoppedIndex = 2
 		p.act = func(context.Context) error { return r.cluster.Signal(stoppedIndex, syscall.SIGKILL) }
-		if p.movedShards, err = r.listOwnedShards(ctx, stoppedIndex); err != nil {
-			return err
+	case "empty-disk":
+		p.act = func(ctx context.Context) error {
+			directory := r.cluster.Nodes[0].CacheDirectory
+			err := errors.Join(r.cluster.Signal(0, syscall.SIGTERM), r.cluster.WaitForExit(ctx, 0), os.RemoveAll(directory))
+			printFill = watchFill(directory)
+			return errors.Join(err, r.restartNode(ctx, 0))
 		}
+	case "growth":
+		p.act = r.addNode
 	}
-	if err := r.runPhase(ctx, p); err != nil {
+	err := r.runPhase(ctx, p)
+	printFill()
+	if err != nil {
 		return err
 	}
 	if stoppedIndex < 0 {
@@ -186,19 +151,24 @@ func (r localRunner) restartEachNode(ctx context.Context) error {
 }
 
 func (r localRunner) drainNode(ctx context.Context, index int) error {
-	node := r.cluster.Nodes[index]
-	command := exec.CommandContext(ctx, node.Argv[0], "drain", node.ID, "--endpoint", strings.Join(r.cluster.GetEndpoints(), ","))
-	if output, err := command.CombinedOutput(); err != nil {
+	node, endpoints := r.cluster.Nodes[index], strings.Join(r.cluster.GetEndpoints(), ",")
+	output, err := exec.CommandContext(ctx, node.Argv[0], "drain", node.ID, "--endpoint", endpoints).CombinedOutput()
+	if err != nil {
 		return fmt.Errorf("drain %s: %w: %s", node.ID, err, output)
 	}
 	return r.cluster.Signal(index, syscall.SIGTERM)
 }
 
-func (r localRunner) listOwnedShards(ctx context.Context, nodeIndex int) (map[int]bool, error) {
-	shards, err := r.client.GetShards(ctx)
-	owned := map[int]bool{}
-	for _, shard := range shards {
-		owned[shard.Shard] = shard.Owner == r.cluster.Nodes[nodeIndex].ID
+// addNode waits until the new node owns half of the mean share.
+func (r localRunner) addNode(ctx context.Context) error {
+	index, err := r.cluster.AddNode()
+	for ; err == nil; err = ctx.Err() {
+		for _, node := range r.getNodes(ctx) {
+			if node.ID == r.cluster.Nodes[index].ID && 2*node.OwnedShards*(index+1) >= r.shape.CountShards() {
+				return r.cluster.WaitUntilReady(ctx)
+			}
+		}
+		time.Sleep(diskPollInterval)
 	}
-	return owned, err
+	return err
 }

@@ -1,15 +1,16 @@
-package main
+package aged
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
 // historyReadsPerNode a second stay within a node's share of the bucket's GETs.
@@ -20,9 +21,8 @@ type phase struct {
 	name    string
 	traffic traffic
 	// act runs under the traffic, which goes on for duration after it.
-	act         func(context.Context) error
-	duration    time.Duration
-	movedShards map[int]bool
+	act      func(context.Context) error
+	duration time.Duration
 }
 
 // runner measures phases on a running cluster.
@@ -32,43 +32,78 @@ type runner struct {
 	standInURL string
 }
 
-func newRunner(options *LoadOptions, shards ShardRange, connection client.Options, standInURL string) (*runner, error) {
+func newRunner(
+	ctx context.Context, options *LoadOptions, part dataset.Part, connection client.Options, standInURL string,
+) (*runner, error) {
 	if options.WritesPerNode < 1 || options.Interval <= 0 {
 		return nil, fmt.Errorf("--writes-per-node is %d and --interval is %v, expected positive values", options.WritesPerNode, options.Interval)
 	}
-	if err := shards.check(options.Size); err != nil {
+	if err := part.Check(options.Shape); err != nil {
 		return nil, err
 	}
 	cluster, err := client.New(connection)
 	if err != nil {
 		return nil, err
 	}
-	return &runner{newGenerator(cluster, options.Size, shards), options, standInURL}, nil
+	g, err := newGenerator(ctx, cluster, options, part)
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return &runner{g, options, standInURL}, nil
 }
 
 // newPhase returns a phase without an action.
 func (r *runner) newPhase(name string) *phase {
-	writesPerSecond := r.options.WritesPerNode * r.size.Nodes
-	p := &phase{name: name, traffic: newMixedTraffic(writesPerSecond, false), act: func(context.Context) error { return nil }, duration: r.options.Duration}
-	newHistoryTraffic := func(kind requestKind) traffic {
-		return traffic{float64(historyReadsPerNode * r.size.Nodes), true, func(*rand.Rand) requestKind { return kind }}
-	}
+	t := traffic{mixes[r.options.Mix], float64(r.options.WritesPerNode * r.shape.Nodes), r.options.Uniform}
+	historyRate := float64(historyReadsPerNode * r.shape.Nodes)
 	switch name {
 	case "spike", "uniform":
-		p.traffic = newMixedTraffic(spikeFactor*writesPerSecond, name == "uniform")
+		t.rate, t.isUniform = spikeFactor*t.rate, t.isUniform || name == "uniform"
 	case "history-lists":
-		p.traffic = newHistoryTraffic(kindHistoryList)
+		t.mix, t.rate = newShortPageMix(distribution[requestKind]{{kindHistoryList, 1}}), historyRate
 	case "history-gets":
-		p.traffic = newHistoryTraffic(kindHistoryGet)
+		t.mix, t.rate = newShortPageMix(distribution[requestKind]{{kindHistoryGet, 1}}), historyRate
 	}
-	return p
+	return &phase{name: name, traffic: t, act: func(context.Context) error { return nil }, duration: r.options.Duration}
+}
+
+// newRecorder starts a phase with the present owners.
+func (r *runner) newRecorder(ctx context.Context, phaseName string) (*recorder, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	routes, err := r.client.GetRoutes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(routes.Owners) != len(r.ledgers) {
+		return nil, fmt.Errorf("the cluster has %d shards, and the data set %d", len(routes.Owners), len(r.ledgers))
+	}
+	owners := make([]shardOwner, len(routes.Owners))
+	for shard, node := range routes.Owners {
+		if node >= 0 {
+			owners[shard].address = routes.Nodes[node].Address
+		}
+	}
+	return &recorder{phaseName: phaseName, startedAt: time.Now(), intervalLength: r.options.Interval, owners: owners}, nil
+}
+
+// getNodes returns nil if the cluster does not answer.
+func (r *runner) getNodes(ctx context.Context) []client.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
+	defer cancel()
+	cluster, _ := r.client.GetStatus(ctx)
+	return cluster.Nodes
 }
 
 // runPhase prints the phase's figures even if it ends early.
 func (r *runner) runPhase(ctx context.Context, p *phase) error {
 	var usage bucketUsage
 	r.sampleBucket(ctx, time.Now(), usage.addSample)
-	results := &recorder{phase: p, startedAt: time.Now(), intervalLength: r.options.Interval}
+	nodesBefore := r.getNodes(ctx)
+	results, err := r.newRecorder(ctx, p.name)
+	if err != nil {
+		return err
+	}
 	phaseContext, endPhase := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	var outputErr error
@@ -77,17 +112,21 @@ func (r *runner) runPhase(ctx context.Context, p *phase) error {
 		defer endPhase()
 		outputErr = r.outputIntervals(phaseContext, results)
 	})
-	err := p.act(phaseContext)
+	err = p.act(phaseContext)
 	if err == nil {
 		err = task.Goroutines{}.Sleep(phaseContext, p.duration)
 	}
+	nodeUsage := bench.ComputeUsage(nodesBefore, r.getNodes(ctx), time.Since(results.startedAt))
 	endPhase()
 	tasks.Wait()
 	err = errors.Join(err, outputErr, r.writeOutput(results.takeFinished(false)))
 	r.sampleBucket(ctx, time.Now(), usage.addSample)
 	results.printSummary()
+	if nodeUsage != nil {
+		report("  nodes' CPU: %.0f µs for a write and its reads", nodeUsage.CPUMicrosecondsPerWrite)
+	}
 	// This assumes that each generator has sent as many reads.
-	usage.printSummary(results.total.Reads.Count * int64(r.shards.PartCount))
+	usage.printSummary(results.total.getGroup(groupReads).Count * int64(r.part.PartCount))
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.name, err)
 	}

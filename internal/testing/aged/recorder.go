@@ -1,4 +1,4 @@
-package main
+package aged
 
 import (
 	"slices"
@@ -6,56 +6,85 @@ import (
 	"time"
 )
 
+// shardOwner is the node that last answered for a shard.
+type shardOwner struct {
+	address string
+	// movedAt is the time of its first answer. It is zero if the shard has not moved in this phase.
+	movedAt time.Time
+}
+
 // recorder collects the latencies of one phase, and keeps an interval only until its last reply.
 type recorder struct {
-	phase          *phase
+	phaseName      string
 	startedAt      time.Time
 	intervalLength time.Duration
 
 	mutex sync.Mutex
 	// open is in time order.
-	open  []*interval
-	kinds [kindCount]latencies
+	open []*interval
+	// owners is indexed by shard.
+	owners []shardOwner
 
 	// The other fields belong to the caller of takeFinished.
 	total interval
-	// readsSlowUntil is the end of the last interval whose read p99 missed latencyTarget, on the moved shards if there are any.
+	// readsSlowUntil is the end of the last interval whose read p99 missed latencyTarget.
 	readsSlowUntil time.Duration
 }
 
-// recordRequest returns the interval of a request that is about to be sent. Intervals follow the wall
+// beginRequest returns the interval of a request that is about to be sent. Intervals follow the wall
 // clock, so that those of several generators can be merged.
-func (r *recorder) recordRequest(scheduledAt time.Time) *interval {
+func (r *recorder) beginRequest(scheduledAt time.Time) *interval {
 	start := scheduledAt.Truncate(r.intervalLength)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.open) == 0 || start.After(r.open[len(r.open)-1].Time) {
-		r.open = append(r.open, &interval{Phase: r.phase.name, Time: start})
+		r.open = append(r.open, &interval{Phase: r.phaseName, Time: start})
 	}
 	current := r.open[len(r.open)-1]
-	current.SendDelays.record(time.Since(scheduledAt), false)
+	current.pendingCount++
 	return current
 }
 
-func (r *recorder) recordReply(sent *request, isFailed bool) {
-	latency := time.Since(sent.scheduledAt)
+func (r *recorder) endRequest(i *interval) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if sent.kind == kindWrite {
-		sent.interval.Writes.record(latency, isFailed)
-		return
+	i.pendingCount--
+}
+
+func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result outcome) {
+	address, i := sent.client.FindOwner(sent.account).Address, sent.interval
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	owner := &r.owners[sent.shard]
+	if result.failure == nil && address != "" && address != owner.address {
+		*owner = shardOwner{address, sent.repliedAt}
 	}
-	r.kinds[sent.kind].record(latency, isFailed)
-	if sent.interval.Reads.record(latency, isFailed); r.phase.movedShards[sent.shard] {
-		sent.interval.MovedReads.record(latency, isFailed)
+	if result.failure != nil && i.Failure == "" {
+		i.Failure = result.failure.Error()
 	}
+	i.getGroup(groupSendDelays).record(outcome{latency: sendDelay})
+	isRead := !sent.kind.isWrite()
+	recordIf := func(isMember bool, group string) {
+		if isMember {
+			i.getGroup(group).record(result)
+		}
+	}
+	recordIf(true, string(sent.kind))
+	recordIf(!isRead, groupWrites)
+	recordIf(sent.kind.isConditional(), groupConditional)
+	recordIf(isRead, groupReads)
+	recordIf(isRead && !owner.movedAt.IsZero(), groupMoved)
+	recordIf(isRead && sent.repliedAt.Before(owner.movedAt.Add(time.Second)), groupMovedFirstSecond)
+	recordIf(sent.collection.AccountIndex >= hotAccountCount, groupOrdinary)
 }
 
 // takeFinished removes and returns the intervals that have all replies. The last one stays while isSending.
 func (r *recorder) takeFinished(isSending bool) []*interval {
+	// minSlowCount keeps a few reads from deciding the p99 of a phase's partial last interval.
+	const minSlowCount = 10
 	r.mutex.Lock()
 	count := 0
-	for count < len(r.open) && r.open[count].countPending() == 0 && (count+1 < len(r.open) || !isSending) {
+	for count < len(r.open) && r.open[count].pendingCount == 0 && (count+1 < len(r.open) || !isSending) {
 		count++
 	}
 	finished := slices.Clone(r.open[:count])
@@ -64,24 +93,17 @@ func (r *recorder) takeFinished(isSending bool) []*interval {
 
 	for _, next := range finished {
 		r.total.addRequests(next)
-		reads := next.Reads
-		if r.phase.movedShards != nil {
-			reads = next.MovedReads
-		}
-		if reads.SlowCount > max(reads.Count/100, minSlowCount) {
-			r.readsSlowUntil = next.Time.Add(r.intervalLength).Sub(r.startedAt)
+		for _, name := range []string{groupReads, groupMoved} {
+			if reads := next.Groups[name]; reads != nil && reads.SlowCount > max(reads.Count/100, minSlowCount) {
+				r.readsSlowUntil = next.Time.Add(r.intervalLength).Sub(r.startedAt)
+			}
 		}
 	}
 	return finished
 }
 
-// minSlowCount keeps a few reads of history from deciding the p99 of a phase's partial last interval.
-const minSlowCount = 10
-
 func (r *recorder) printSummary() {
-	report("%s, %.0f s: the read p99 was within %v after %.1f s", r.phase.name, time.Since(r.startedAt).Seconds(), latencyTarget, r.readsSlowUntil.Seconds())
+	report("%s, %.0f s: the read p99 was within %v after %.1f s",
+		r.phaseName, time.Since(r.startedAt).Seconds(), latencyTarget, r.readsSlowUntil.Seconds())
 	r.total.printSummary()
-	for kind, name := range kindNames {
-		r.kinds[kind].printSummary(name)
-	}
 }

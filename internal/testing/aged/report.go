@@ -1,4 +1,4 @@
-package main
+package aged
 
 import (
 	"encoding/json"
@@ -36,12 +36,12 @@ func (c *reportCommand) Run() error {
 	}
 	report("%s write-class/s GETs/s", rowHeader)
 	for _, row := range rows {
-		if rates, _ := row.bucket.computeRates(); row.requests.SendDelays.Count > 0 {
+		if rates, _ := row.bucket.computeRates(); row.requests.countCalls() > 0 {
 			report("%s %13.1f %6.0f", row.requests.formatRow(), rates.countWriteClass(), rates.gets)
 		}
 	}
 	total.requests.printSummary()
-	total.bucket.printSummary(total.requests.Reads.Count)
+	total.bucket.printSummary(total.requests.getGroup(groupReads).Count)
 	return nil
 }
 
@@ -74,7 +74,7 @@ func (c *reportCommand) mergeFiles() (total period, rows []*period, err error) {
 			}
 		}))
 	}
-	if err == nil && total.requests.SendDelays.Count == 0 {
+	if err == nil && total.requests.countCalls() == 0 {
 		err = errors.New("the files have no request between --from and --to")
 	}
 	return total, slices.SortedFunc(maps.Values(steps), func(a, b *period) int { return a.requests.Time.Compare(b.requests.Time) }), err

@@ -1,15 +1,15 @@
-package main
+package aged
 
 import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli"
 	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
 // rollbackConcurrency is the default of 'qshard rollback'.
@@ -17,15 +17,15 @@ const rollbackConcurrency = 256
 
 // rollbackCommand needs a range of shards that no load has written.
 type rollbackCommand struct {
-	Size         Size            `embed:""`
-	Range        ShardRange      `embed:""`
+	Shape        dataset.Shape   `embed:""`
+	Part         dataset.Part    `embed:""`
 	Connection   cli.ClientFlags `embed:""`
 	AccountCount int             `default:"10000" help:"Accounts to damage."`
 	Delay        time.Duration   `help:"Time between the damage and the rollback."`
 }
 
 func (c *rollbackCommand) Run(ctx context.Context) error {
-	if err := c.Range.check(c.Size); err != nil {
+	if err := c.Part.Check(c.Shape); err != nil {
 		return err
 	}
 	options, err := c.Connection.Options()
@@ -38,7 +38,7 @@ func (c *rollbackCommand) Run(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	accounts := c.selectAccounts()
-	runStage := func(name string, visit func(context.Context, *account) error) error {
+	runStage := func(name string, visit func(context.Context, *dataset.Account) error) error {
 		startTime := time.Now()
 		err := task.Goroutines{}.RunParallel(ctx, len(accounts), rollbackConcurrency, func(ctx context.Context, index int) error {
 			return visit(ctx, &accounts[index])
@@ -48,7 +48,7 @@ func (c *rollbackCommand) Run(ctx context.Context) error {
 	}
 	// The margin allows for the cluster's clock.
 	intactTime := time.Now().Add(-2 * time.Second)
-	if err := runStage("damage", func(ctx context.Context, a *account) error { return damageAccount(ctx, cluster, a) }); err != nil {
+	if err := runStage("damage", func(ctx context.Context, a *dataset.Account) error { return damageAccount(ctx, cluster, a) }); err != nil {
 		return err
 	}
 	if err := (task.Goroutines{}).Sleep(ctx, c.Delay); err != nil {
@@ -58,59 +58,54 @@ func (c *rollbackCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := runStage("rollback", func(ctx context.Context, a *account) error {
-		_, err := rollback.Apply(ctx, a.getName())
+	if err := runStage("rollback", func(ctx context.Context, a *dataset.Account) error {
+		_, err := rollback.Apply(ctx, a.GetName())
 		return err
 	}); err != nil {
 		return err
 	}
-	return runStage("check", func(ctx context.Context, a *account) error { return checkAccount(ctx, cluster, a) })
+	return runStage("check", func(ctx context.Context, a *dataset.Account) error { return checkAccount(ctx, cluster, a) })
 }
 
-func (c *rollbackCommand) selectAccounts() (accounts []account) {
-	for index := uint32(0); int(index) < c.Size.countAccounts() && len(accounts) < c.AccountCount; index++ {
-		if c.Range.contains(getShard(index, c.Size.countShards()), c.Size.countShards()) {
-			accounts = append(accounts, getAccount(index))
+func (c *rollbackCommand) selectAccounts() (accounts []dataset.Account) {
+	for index := uint32(0); int(index) < c.Shape.CountAccounts() && len(accounts) < c.AccountCount; index++ {
+		if c.Part.Contains(c.Shape.GetShard(index), c.Shape.CountShards()) {
+			accounts = append(accounts, c.Shape.GetAccount(index))
 		}
 	}
 	return accounts
 }
 
-func (a *account) getName() string { return string(appendAccountName(nil, a.index)) }
-
-func (a *account) getRecordName(recordIndex int) client.RecordName {
-	return client.RecordName{Collection: a.getCollection(recordIndex).String(), Key: string(appendKey(nil, a.getTimeUs(recordIndex)))}
-}
-
-// damageAccount overwrites a random record, deletes the newest and adds one. It reads nothing, so caches stay cold.
-func damageAccount(ctx context.Context, cluster *client.Client, a *account) error {
-	write, newestIndex := client.Write{Account: a.getName()}, a.recordCount-1
-	for _, index := range slices.Compact([]int{int(hashPair(a.index, -5) % uint64(a.recordCount)), newestIndex, a.recordCount}) {
-		name := a.getRecordName(index)
-		operation := client.Operation{Collection: name.Collection, Key: name.Key, Delete: index == newestIndex}
-		if !operation.Delete {
-			operation.Value = []byte("damaged")
-		}
-		write.Operations = append(write.Operations, operation)
-	}
-	_, err := cluster.Write(ctx, write)
+// damageAccount overwrites a like, deletes the newest post and adds a follow. It reads nothing, so caches stay cold.
+func damageAccount(ctx context.Context, cluster *client.Client, a *dataset.Account) error {
+	likes, posts := a.GetCollection(dataset.Likes), a.GetCollection(dataset.Posts)
+	follows, value := a.GetCollection(dataset.Follows), []byte("damaged")
+	_, err := cluster.Write(ctx, client.Write{Account: a.GetName(), Operations: []client.Operation{
+		{Collection: likes.Kind.String(), Key: likes.FormatKey(likes.GetKey(likes.RecordCount / 2)), Value: value},
+		{Collection: posts.Kind.String(), Key: posts.FormatKey(posts.GetKey(posts.RecordCount - 1)), Delete: true},
+		{Collection: follows.Kind.String(), Key: follows.FormatKey(follows.NewKey(time.Now())), Value: value},
+	}})
 	return err
 }
 
 // checkAccount compares an export with all of the account's records in the data set.
-func checkAccount(ctx context.Context, cluster *client.Client, a *account) error {
+func checkAccount(ctx context.Context, cluster *client.Client, a *dataset.Account) error {
 	expected, actual := map[client.RecordName]string{}, map[client.RecordName]string{}
-	for index := range a.recordCount {
-		expected[a.getRecordName(index)] = string(appendValue(nil, a.index, a.getCollection(index), a.getTimeUs(index)))
+	for kind := range dataset.KindCount {
+		c := a.GetCollection(kind)
+		for rank := range c.RecordCount {
+			name := client.RecordName{Collection: kind.String(), Key: c.FormatKey(c.GetKey(rank))}
+			expected[name] = string(c.AppendValue(nil, c.GetKey(rank)))
+		}
 	}
-	for exported, err := range cluster.Export(ctx, a.getName()) {
+	for exported, err := range cluster.Export(ctx, a.GetName()) {
 		if err != nil {
-			return fmt.Errorf("export account %s: %w", a.getName(), err)
+			return fmt.Errorf("export account %s: %w", a.GetName(), err)
 		}
 		actual[client.RecordName{Collection: exported.Collection, Key: exported.Key}] = string(exported.Value)
 	}
 	if !maps.Equal(actual, expected) {
-		return fmt.Errorf("the %d records of account %s differ from the expected %d", len(actual), a.getName(), len(expected))
+		return fmt.Errorf("the %d records of account %s differ from the expected %d", len(actual), a.GetName(), len(expected))
 	}
 	return nil
 }

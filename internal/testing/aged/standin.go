@@ -1,4 +1,4 @@
-package main
+package aged
 
 import (
 	"context"
@@ -54,7 +54,7 @@ func (u *bucketUsage) addSample(sample *interval) {
 }
 
 // bucketRates are means for each second.
-type bucketRates struct{ puts, lists, deletes, gets, throttled, readBytes, storedBytes float64 }
+type bucketRates struct{ puts, lists, deletes, gets, throttled, readBytes, writtenBytes, storedBytes float64 }
 
 func (r bucketRates) countWriteClass() float64 { return r.puts + r.lists + r.deletes }
 
@@ -68,7 +68,8 @@ func (u *bucketUsage) computeRates() (rates bucketRates, seconds float64) {
 	return bucketRates{
 		puts: getRate(last.Put - first.Put), lists: getRate(last.List - first.List), deletes: getRate(last.Delete - first.Delete),
 		gets: getRate(last.Get + last.Head - first.Get - first.Head), throttled: getRate(last.Throttled - first.Throttled),
-		readBytes: getRate(last.BytesOut - first.BytesOut), storedBytes: getRate(last.StoredBytes - first.StoredBytes),
+		writtenBytes: getRate(last.BytesIn - first.BytesIn),
+		readBytes:    getRate(last.BytesOut - first.BytesOut), storedBytes: getRate(last.StoredBytes - first.StoredBytes),
 	}, seconds
 }
 
@@ -78,9 +79,9 @@ func (u *bucketUsage) printSummary(readCount int64) {
 	if seconds == 0 {
 		return
 	}
-	report("  write-class: %.1f requests/s (%.1f PUT, %.1f LIST, %.1f DELETE), $%.0f a month",
-		r.countWriteClass(), r.puts, r.lists, r.deletes, r.countWriteClass()*secondsPerMonth*dollarsPerWrite)
-	report("  GETs: %.0f/s, %.2f for 100 reads, %.0f MB/s, $%.0f a month; %.1f requests/s were throttled",
+	report("  write-class: %.1f requests/s (%.1f PUT, %.1f LIST, %.1f DELETE), %.1f MB/s, $%.0f a month",
+		r.countWriteClass(), r.puts, r.lists, r.deletes, r.writtenBytes/1e6, r.countWriteClass()*secondsPerMonth*dollarsPerWrite)
+	report("  GETs: %.0f/s, %.3f for 100 reads, %.0f MB/s, $%.0f a month; %.1f requests/s were throttled",
 		r.gets, 100*r.gets*seconds/float64(readCount), r.readBytes/1e6, r.gets*secondsPerMonth*dollarsPerRead, r.throttled)
 	report("  stored: %.1f GB, growing by %.2f MB/s; a month of that growth costs $%.0f a month to keep",
 		float64(u.last.Bucket.StoredBytes)/1e9, r.storedBytes/1e6, r.storedBytes*secondsPerMonth/(1<<30)*dollarsPerGiBMonth)

@@ -1,26 +1,34 @@
-package main
+package dataset
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/task"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
+)
+
+// The formats that Build can store.
+const (
+	OldestFormat = int(clusterversion.V2)
+	NewestFormat = int(clusterversion.Newest)
 )
 
 const (
@@ -36,74 +44,71 @@ const (
 	requestParallelism = 32
 )
 
-// buildDataSet stores the shards of shards that the bucket lacks. Whichever call finds all shards
-// stored also writes the map, so no node can start on a part of the data set.
-func buildDataSet(ctx context.Context, client bucket.Client, size Size, shards ShardRange) error {
-	accounts := make([][]uint32, size.countShards())
-	for index := range uint32(size.countAccounts()) {
-		if shard := getShard(index, len(accounts)); shards.contains(shard, len(accounts)) {
-			accounts[shard] = append(accounts[shard], index)
-		}
+// Build stores the shards of part that the bucket lacks. Whichever call finds all shards stored also
+// writes the map, so no node can start on a part of the data set.
+func Build(ctx context.Context, config s3store.Config, shape Shape, part Part, format int, output io.Writer) error {
+	if err := part.Check(shape); err != nil {
+		return err
 	}
-	var shardCount, recordCount, runCount, storedBytes atomic.Int64
-	startedAt := time.Now()
-	err := client.Runtime.RunParallel(ctx, len(accounts), runtime.GOMAXPROCS(0), func(ctx context.Context, shard int) error {
-		if !shards.contains(shard, len(accounts)) {
-			return nil
-		}
-		if err := checkManifest(ctx, client, shard); !errors.Is(err, bucket.ErrNotFound) {
-			return err
-		}
-		records := listRecords(accounts[shard])
-		objects, stats, err := buildShard(ctx, record.ShardID(shard), records)
-		if err != nil {
-			return fmt.Errorf("build shard %d: %w", shard, err)
-		}
-		recordCount.Add(int64(len(records)))
-		runCount.Add(stats.RunCount)
-		storedBytes.Add(stats.StoredBytes)
-		if count := shardCount.Add(1); count%32 == 0 {
-			report("built %d shards", count)
-		}
-		return uploadShard(ctx, objects, client, record.ShardID(shard))
-	})
+	if format < OldestFormat || format > NewestFormat {
+		return fmt.Errorf("--format is %d, expected %d to %d", format, OldestFormat, NewestFormat)
+	}
+	store, err := s3store.Open(ctx, config)
 	if err != nil {
 		return err
 	}
-	report("built %d shards in %.0f s: %d records, %d runs, %.2f GB", shardCount.Load(), time.Since(startedAt).Seconds(),
-		recordCount.Load(), runCount.Load(), float64(storedBytes.Load())/1e9)
-	err = client.Runtime.RunParallel(ctx, len(accounts), requestParallelism, func(ctx context.Context, shard int) error { return checkManifest(ctx, client, shard) })
+	defer store.Close()
+	b := &builder{client: NewBucketClient(store), shape: shape, format: clusterversion.Version(format)}
+	startedAt := time.Now()
+	if err := shape.visitShards(ctx, part, b.storeShard); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "built %d shards in %.0f s: %d records, %d runs, %.2f GB\n", b.shardCount.Load(),
+		time.Since(startedAt).Seconds(), b.recordCount.Load(), b.runCount.Load(), float64(b.storedBytes.Load())/1e9)
+	checkShard := func(ctx context.Context, shard int) error { return checkManifest(ctx, b.client, shard) }
+	err = b.client.Runtime.RunParallel(ctx, shape.CountShards(), requestParallelism, checkShard)
 	if errors.Is(err, bucket.ErrNotFound) {
-		report("other shards are still missing, so the map is not written")
+		fmt.Fprintln(output, "other shards are still missing, so the map is not written")
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	return writeMap(ctx, client, len(accounts))
+	return b.writeMap(ctx)
+}
+
+// NewBucketClient returns a client that outlasts a stand-in's throttling.
+func NewBucketClient(store bucket.Store) bucket.Client {
+	return bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: 20}
+}
+
+type builder struct {
+	client bucket.Client
+	shape  Shape
+	format clusterversion.Version
+
+	shardCount, recordCount, runCount, storedBytes atomic.Int64
+}
+
+func (b *builder) storeShard(ctx context.Context, shard int, accountIndexes []uint32) error {
+	if err := checkManifest(ctx, b.client, shard); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	records := b.shape.listRecords(accountIndexes)
+	objects, stats, err := b.buildShard(ctx, record.ShardID(shard), records)
+	if err != nil {
+		return fmt.Errorf("build shard %d: %w", shard, err)
+	}
+	b.shardCount.Add(1)
+	b.recordCount.Add(int64(len(records)))
+	b.runCount.Add(stats.RunCount)
+	b.storedBytes.Add(stats.StoredBytes)
+	return uploadShard(ctx, objects, b.client, record.ShardID(shard))
 }
 
 func checkManifest(ctx context.Context, client bucket.Client, shard int) error {
 	_, err := client.Get(ctx, manifest.GetObjectKey(record.ShardID(shard)), bucket.Range{Length: 1})
 	return err
-}
-
-type recordID struct {
-	timeUs       int64
-	accountIndex uint32
-	collection   collection
-}
-
-// listRecords returns the records of the accounts in time order.
-func listRecords(accountIndexes []uint32) (records []recordID) {
-	for _, accountIndex := range accountIndexes {
-		a := getAccount(accountIndex)
-		for index := range a.recordCount {
-			records = append(records, recordID{a.getTimeUs(index), accountIndex, a.getCollection(index)})
-		}
-	}
-	slices.SortFunc(records, func(a, b recordID) int { return cmp.Compare(a.timeUs, b.timeUs) })
-	return records
 }
 
 // virtualExecutor runs tasks in no time.
@@ -118,15 +123,18 @@ func (e *virtualExecutor) Jitter(duration time.Duration) time.Duration {
 
 // buildShard writes records to a node's storage engine under a virtual clock, so that the shard has
 // the checkpoints and merges of hours of traffic.
-func buildShard(ctx context.Context, id record.ShardID, records []recordID) (bucket.Store, storage.Stats, error) {
+func (b *builder) buildShard(
+	ctx context.Context, id record.ShardID, records []recordID,
+) (bucket.Store, storage.Stats, error) {
 	objects, executor := memstore.New(), &virtualExecutor{random: rand.New(rand.NewPCG(uint64(id), 0))}
-	getTimeMs := func() int64 { return (dataSetEndUs-yearUs)/1000 + executor.Time.Milliseconds() }
+	getTimeMs := func() int64 { return (EndUs-yearUs)/1000 + executor.Time.Milliseconds() }
 	config := storage.Config{MemtableLimitBytes: memtableLimitBytes, Logger: slog.Default()}
 	config.ClusterID = clusterID
 	engine := storage.NewEngine(config, executor, bucket.Client{Store: objects, Runtime: executor})
+	engine.SetClusterVersion(b.format)
 	var checkpointed record.Position
 	shard := engine.Open(id, 1, record.Checkpoint{}, func(checkpoint record.Checkpoint) { checkpointed = checkpoint.Position })
-	position := record.Position{Epoch: 1, Index: 1}
+	position := startPosition
 	shard.Apply(record.NewEntry(position, record.EntryStart, nil))
 	advance := func(duration time.Duration) {
 		if executor.Time += duration; executor.Time%tickInterval < duration {
@@ -154,12 +162,13 @@ func buildShard(ctx context.Context, id record.ShardID, records []recordID) (buc
 
 // appendWrite uses a request ID that is unique to requestTimeMs.
 func (r recordID) appendWrite(dst []byte, requestTimeMs int64) []byte {
-	header := record.WriteHeader{Account: appendAccountName(make([]byte, 0, 32), r.accountIndex), OperationCount: 1}
+	c, key := r.collection, r.collection.GetKey(r.rank)
+	header := record.WriteHeader{Account: appendAccountName(make([]byte, 0, 32), c.AccountIndex), OperationCount: 1}
 	binary.BigEndian.PutUint64(header.ID[:], uint64(requestTimeMs)<<16|0x7000)
-	binary.BigEndian.PutUint64(header.ID[8:], hashPair(r.accountIndex, r.timeUs)>>2|1<<63)
+	binary.BigEndian.PutUint64(header.ID[8:], hashPair(c.AccountIndex, int64(key))>>2|1<<63)
 	return record.AppendOperation(record.AppendWriteHeader(dst, &header), &record.Operation{
-		Collection: []byte(r.collection.String()), Key: appendKey(make([]byte, 0, keyBytes), r.timeUs),
-		Value: appendValue(make([]byte, 0, 1024), r.accountIndex, r.collection, r.timeUs),
+		Collection: []byte(c.Kind.String()), Key: c.AppendKey(make([]byte, 0, maxKeyBytes), key),
+		Value: c.AppendValue(make([]byte, 0, 1024), key),
 	})
 }
 
@@ -187,10 +196,11 @@ func uploadShard(ctx context.Context, source bucket.Store, destination bucket.Cl
 
 // writeMap stores a cluster whose three nodes were decommissioned and stopped cleanly, so that any
 // nodes can take it over.
-func writeMap(ctx context.Context, client bucket.Client, shardCount int) (err error) {
+func (b *builder) writeMap(ctx context.Context) (err error) {
+	client, shardCount := b.client, b.shape.CountShards()
 	config := clustermap.Config{Epoch: 1, Replicas: [3]clustermap.Incarnation{1, 3, 5}, IsActive: true}
 	m := &clustermap.Map{
-		ClusterID: clusterID, Version: 1, Controller: config.Owner(),
+		ClusterID: clusterID, ClusterVersion: b.format, Version: 1, Controller: config.Owner(),
 		Shards: slices.Repeat([]clustermap.Shard{{Configs: []clustermap.Config{config}, DurableEpoch: config.Epoch}}, shardCount),
 	}
 	var executor tasktest.Executor

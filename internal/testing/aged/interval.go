@@ -1,0 +1,98 @@
+package aged
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// The groups of calls, besides one for each requestKind.
+const (
+	groupWrites      = "writes"
+	groupConditional = "conditional writes"
+	groupReads       = "reads"
+	// groupMoved has the reads that a shard has answered since it got a new owner, within one phase.
+	groupMoved            = "moved shards' reads"
+	groupMovedFirstSecond = "those in the 1st second"
+	// groupOrdinary has all calls except those of the hotAccountCount busiest accounts.
+	groupOrdinary = "ordinary accounts"
+	// groupSendDelays shows whether the generator was the limit.
+	groupSendDelays = "send delays"
+
+	hotAccountCount = 10
+)
+
+var summaryGroups = []string{
+	groupWrites, groupConditional, groupReads, groupMoved, groupMovedFirstSecond, groupOrdinary, groupSendDelays,
+}
+
+// interval is a line of the JSON output. It has either the requests that were scheduled from Time on,
+// or the stand-in's counts at Time.
+type interval struct {
+	Phase  string                `json:"phase,omitempty"`
+	Time   time.Time             `json:"time"`
+	Groups map[string]*latencies `json:"groups,omitempty"`
+	// Failure is the error of one of the failed calls.
+	Failure string       `json:"failure,omitempty"`
+	Bucket  *bucketStats `json:"bucket,omitempty"`
+
+	pendingCount int
+}
+
+func (i *interval) getGroup(name string) *latencies {
+	group := i.Groups[name]
+	if group == nil {
+		if i.Groups == nil {
+			i.Groups = map[string]*latencies{}
+		}
+		group = &latencies{}
+		i.Groups[name] = group
+	}
+	return group
+}
+
+func (i *interval) countCalls() int64 { return i.getGroup(groupSendDelays).Count }
+
+func (i *interval) countFailures() int64 {
+	return i.getGroup(groupWrites).FailureCount + i.getGroup(groupReads).FailureCount
+}
+
+func (i *interval) addRequests(other *interval) {
+	for name, group := range other.Groups {
+		i.getGroup(name).add(group)
+	}
+	if i.Failure == "" {
+		i.Failure = other.Failure
+	}
+}
+
+func (i *interval) printSummary() {
+	report(latenciesHeader)
+	for _, name := range summaryGroups {
+		if group := i.getGroup(name); group.Count > 0 {
+			report("%s", group.formatRow(name))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(i.Groups)) {
+		if !slices.Contains(summaryGroups, name) {
+			report("%s", i.getGroup(name).formatRow("- "+name))
+		}
+	}
+	if i.Failure != "" {
+		report("  first failure: %s", i.Failure)
+	}
+	if writeMs := i.getGroup(groupWrites).getPercentileMs(99); writeMs > 0 {
+		report("  read p99: %.2f times the write p99", i.getGroup(groupReads).getPercentileMs(99)/writeMs)
+	}
+}
+
+const rowHeader = "UTC         writes write p99     reads  read p99  send p99 ordinary max bucket wait on moved   failed"
+
+func (i *interval) formatRow() string {
+	writes, reads, moved := i.getGroup(groupWrites), i.getGroup(groupReads), i.getGroup(groupMoved)
+	return fmt.Sprintf("%s %9d %9.1f %9d %9.1f %9.1f %12.0f %10.2f%% %7.2f%% %8d", i.Time.UTC().Format(time.TimeOnly),
+		writes.Count, writes.getPercentileMs(99), reads.Count, reads.getPercentileMs(99),
+		i.getGroup(groupSendDelays).getPercentileMs(99), i.getGroup(groupOrdinary).getPercentileMs(100),
+		reads.getPercentage(reads.BucketWaitCount), moved.getPercentage(moved.BucketWaitCount), i.countFailures())
+}

@@ -1,0 +1,84 @@
+package aged
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+)
+
+func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
+	shape := dataset.Shape{Nodes: 1, Shards: 1, AccountsPerNode: 1, Records: 100_000}
+	revisions, err := dataset.ComputeRevisions(t.Context(), shape, dataset.Whole)
+	requireSuccess(t, err)
+	account, l := shape.GetAccount(0), newLedger(revisions, false)
+	c := account.GetCollection(dataset.Posts)
+	getAged := func(age int) entry { return l.getAgedEntry(&c, c.RecordCount-1-age) }
+	revision := record.Position{Epoch: 2, Index: 1}
+	var written [8]entry
+	for index := range written {
+		written[index] = l.beginCreate(&c, dataset.Key(dataset.EndUs+2*index))
+	}
+	const acknowledged, refused, unresolved, concurrent, deleted, beingDeleted, kept, deletedLater = 0, 1, 2, 3, 4, 5, 6, 7
+	beginDelete := func(index int) entry {
+		e, _ := l.beginDelete(&c, written[index].key)
+		return e
+	}
+	for _, index := range []int{acknowledged, deleted, beingDeleted, kept, deletedLater} {
+		l.resolveWrite(written[index], revision)
+	}
+	l.resolveWrite(written[refused], record.Position{})
+	l.resolveWrite(beginDelete(deleted), revision)
+	l.resolveWrite(beginDelete(kept), record.Position{})
+	r := &request{ledger: l, collection: c, key: dataset.MaxKey, span: span{start: l.getTime()}}
+	l.resolveWrite(written[concurrent], revision)
+	l.resolveWrite(beginDelete(beingDeleted), revision)
+	r.noteReply()
+	l.resolveWrite(beginDelete(deletedLater), revision)
+
+	// newPage returns the written records with these indexes, and then two aged ones.
+	newPage := func(indexes ...int) (page []entry) {
+		for _, index := range indexes {
+			page = append(page, entry{key: written[index].key, revision: revision})
+		}
+		return append(page, getAged(0), getAged(1))
+	}
+	required := newPage(deletedLater, kept, acknowledged)
+	for name, test := range map[string]struct {
+		page            []entry
+		isLast, isValid bool
+	}{
+		"required only":        {page: required, isValid: true},
+		"optional too":         {page: newPage(7, kept, beingDeleted, concurrent, unresolved, 0), isValid: true},
+		"stale":                {page: newPage(deletedLater, kept)},
+		"refused deletion":     {page: newPage(deletedLater, acknowledged)},
+		"future deletion":      {page: newPage(kept, acknowledged)},
+		"refused creation":     {page: newPage(deletedLater, kept, refused, acknowledged)},
+		"deleted record":       {page: newPage(deletedLater, kept, deleted, acknowledged)},
+		"out of order":         {page: newPage(deletedLater, acknowledged, kept)},
+		"unknown record":       {page: slices.Concat([]entry{{key: dataset.EndUs + 99, revision: revision}}, required)},
+		"ends early":           {page: required, isLast: true},
+		"skips an aged record": {page: slices.Concat(required, []entry{getAged(3)})},
+		"wrong revision":       {page: slices.Concat(required, []entry{{key: getAged(2).key, revision: revision}})},
+	} {
+		var page client.Page
+		for _, e := range test.page {
+			page.Records = append(page.Records, client.Record{
+				Key: c.FormatKey(e.key), Revision: client.Revision(e.revision.String()), Value: c.AppendValue(nil, e.key),
+			})
+			if !test.isLast {
+				page.Cursor = c.FormatKey(e.key)
+			}
+		}
+		r.pageLimit = len(page.Records)
+		if _, err := r.checkPage(page); (err == nil) != test.isValid {
+			t.Errorf("%s: the verdict is %v", name, err)
+		}
+		page.Records[0].Value[0]++
+		if _, err := r.checkPage(page); err == nil {
+			t.Errorf("%s: a wrong value was accepted", name)
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package aged
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+)
+
+// maxPrintedCount bounds the wrong answers that are described.
+const maxPrintedCount = 100
+
+var errUnsent = fmt.Errorf("%d requests are pending: %w", maxPendingCount, client.ErrBufferFull)
+
+// isFailure reports whether err is a refusal or a timeout. Any other error is a wrong answer.
+func isFailure(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrBufferFull) ||
+		errors.Is(err, client.ErrOutcomeUnknown)
+}
+
+type request struct {
+	*generator
+	results     *recorder
+	interval    *interval
+	kind        requestKind
+	scheduledAt time.Time
+
+	shard      int
+	ledger     *ledger
+	account    string
+	collection dataset.Collection
+	// key is that of a get, or the highest of a list.
+	key         dataset.Key
+	pageLimit   int
+	hasNextPage bool
+	// written is the record of a write.
+	written entry
+
+	// span and repliedAt describe the latest call.
+	span      span
+	repliedAt time.Time
+}
+
+func (r *request) run() {
+	defer r.results.endRequest(r.interval)
+	pendingCount := &r.pendingReadCount
+	if r.kind.isWrite() {
+		pendingCount = &r.pendingWriteCount
+	}
+	count := pendingCount.Add(1)
+	defer pendingCount.Add(-1)
+	switch {
+	case count > maxPendingCount:
+		r.measureCall(r.refuse)
+	case r.kind.isWrite():
+		r.measureCall(r.write)
+	case r.pageLimit == 0:
+		r.measureCall(r.get)
+	default:
+		r.measureCall(r.list)
+		if r.hasNextPage {
+			r.kind, r.scheduledAt = kindNextPage, time.Now()
+			r.measureCall(r.list)
+		}
+	}
+}
+
+// measureCall runs call, which must call noteReply before it checks the answer.
+func (r *request) measureCall(call func(context.Context) error) {
+	var timing client.TimingRecorder
+	ctx, cancel := context.WithDeadline(context.Background(), r.scheduledAt.Add(requestTimeout))
+	defer cancel()
+	r.span.start = r.ledger.getTime()
+	sendDelay := time.Since(r.scheduledAt)
+	err := call(client.WithTimingRecorder(ctx, &timing))
+	result := outcome{latency: r.repliedAt.Sub(r.scheduledAt), bucketWait: timing.GetLongest().Bucket}
+	if isFailure(err) {
+		result.failure = err
+	} else if err != nil {
+		r.reportWrongAnswer(err)
+	}
+	r.results.recordCall(r, sendDelay, result)
+}
+
+func (r *request) noteReply() { r.repliedAt, r.span.end = time.Now(), r.ledger.getTime() }
+
+func (r *request) reportWrongAnswer(err error) {
+	count := r.wrongAnswerCount.Add(1)
+	if count <= maxPrintedCount {
+		report("wrong answer to one of the %s of %s in %v, shard %d, sent at %s: %v",
+			r.kind, r.account, r.collection.Kind, r.shard, r.scheduledAt.UTC().Format(time.StampMicro), err)
+	}
+}
+
+func (r *request) refuse(context.Context) error {
+	r.noteReply()
+	if r.kind.isWrite() {
+		r.ledger.resolveWrite(r.written, record.Position{})
+	}
+	return errUnsent
+}
+
+func (r *request) write(ctx context.Context) error {
+	c := &r.collection
+	operation := client.Operation{Collection: c.Kind.String(), Key: c.FormatKey(r.written.key)}
+	if r.kind == kindDelete {
+		operation.Delete, operation.IfRevision = true, client.Revision(r.written.revision.String())
+	} else {
+		operation.Value, operation.IfAbsent = c.AppendValue(make([]byte, 0, 256), r.written.key), r.kind == kindCreate
+	}
+	text, err := r.client.Write(ctx, client.Write{Account: r.account, Operations: []client.Operation{operation}})
+	r.noteReply()
+	var revision record.Position
+	if err == nil {
+		revision, err = record.ParseRevision(string(text))
+	}
+	if !errors.Is(err, client.ErrOutcomeUnknown) {
+		r.ledger.resolveWrite(r.written, revision)
+	}
+	if errors.Is(err, client.ErrConditionFailed) && r.kind == kindDelete && r.written.createdAt == never {
+		return nil // An earlier load has deleted the record.
+	}
+	return err
+}
+
+func (r *request) get(ctx context.Context) error {
+	key := r.collection.FormatKey(r.key)
+	found, err := r.client.Get(ctx, r.account, r.collection.Kind.String(), key)
+	r.noteReply()
+	if errors.Is(err, client.ErrNotFound) {
+		return r.ledger.checkRange(&r.collection, r.span, r.key, r.key, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if found.Key != key {
+		return fmt.Errorf("the reply has the key %s, expected %s", found.Key, key)
+	}
+	observations, err := r.parseRecords([]client.Record{found})
+	if err != nil {
+		return err
+	}
+	return r.ledger.checkRange(&r.collection, r.span, r.key, r.key, observations)
+}
+
+// list leaves the start of the next page in r.key.
+func (r *request) list(ctx context.Context) error {
+	options := client.ListOptions{Limit: r.pageLimit, Reverse: true}
+	if r.key != dataset.MaxKey {
+		options.Cursor = r.collection.FormatKey(r.key + 1)
+	}
+	page, err := r.client.List(ctx, r.account, r.collection.Kind.String(), options)
+	r.noteReply()
+	r.hasNextPage = r.hasNextPage && page.Cursor != ""
+	if err != nil {
+		return err
+	}
+	lowest, err := r.checkPage(page)
+	r.key = lowest - 1
+	return err
+}
+
+// checkPage returns the lowest key that the page covers.
+func (r *request) checkPage(page client.Page) (lowest dataset.Key, _ error) {
+	count := len(page.Records)
+	if count > r.pageLimit || page.Cursor != "" && (count < r.pageLimit || page.Cursor != page.Records[count-1].Key) {
+		return 0, fmt.Errorf("a page of limit %d has %d records and the cursor %q", r.pageLimit, count, page.Cursor)
+	}
+	observations, err := r.parseRecords(page.Records)
+	if err != nil {
+		return 0, err
+	}
+	if page.Cursor != "" {
+		lowest = observations[count-1].key
+	}
+	return lowest, r.ledger.checkRange(&r.collection, r.span, lowest, r.key, observations)
+}
+
+// parseRecords checks each value, and that the keys descend from r.key.
+func (r *request) parseRecords(records []client.Record) ([]observation, error) {
+	observations, highest := make([]observation, len(records)), r.key
+	expected := make([]byte, 0, 1024)
+	for index, found := range records {
+		key, isValid := r.collection.ParseKey(found.Key)
+		if !isValid || key > highest {
+			return nil, fmt.Errorf("the key %q is malformed or out of order", found.Key)
+		}
+		if !bytes.Equal(found.Value, r.collection.AppendValue(expected, key)) {
+			return nil, fmt.Errorf("the record %s has the wrong value %q", found.Key, found.Value)
+		}
+		revision, err := record.ParseRevision(string(found.Revision))
+		if err != nil {
+			return nil, err
+		}
+		observations[index], highest = observation{key, revision}, key-1
+	}
+	return observations, nil
+}
