@@ -33,6 +33,7 @@ func (r reply) decode() (fields replyFields) {
 func TestRealCluster(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, devcluster.Config{})
+	clustertest.MonitorRefusals(t, cluster)
 	address := strings.TrimPrefix(cluster.GetEndpoints()[0], "http://")
 	for name, test := range map[string]func(*testing.T, endpoint){
 		"records": testRecords, "names": testNames, "conditions": testConditions, "request IDs": testRequestIDs,

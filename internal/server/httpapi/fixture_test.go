@@ -157,7 +157,9 @@ func (e endpoint) resendWhile(isPremature func(reply) bool, method, target, body
 	e.t.Helper()
 	clustertest.WaitUntil(e.t, func() error {
 		if r = e.sendOnce(method, target, body, headers...); isPremature(r) {
-			return fmt.Errorf("%.100s gave %d %.300s", r.name, r.status, r.body)
+			err := fmt.Errorf("%.100s gave %d %.300s", r.name, r.status, r.body)
+			clustertest.RecordRefusal(e.address, err.Error())
+			return err
 		}
 		return nil
 	})

@@ -23,14 +23,16 @@ import (
 // fixture is a running cluster with a Go client.
 type fixture struct {
 	*devcluster.Cluster
-	t      *testing.T
-	client *client.Client
+	t        *testing.T
+	client   *client.Client
+	refusals *clustertest.RefusalMonitor
 }
 
 func startFixture(t *testing.T, config devcluster.Config) *fixture {
 	t.Parallel()
 	cluster := clustertest.Start(t, config)
-	return &fixture{Cluster: cluster, t: t, client: newClient(t, cluster.GetEndpoints())}
+	refusals := clustertest.MonitorRefusals(t, cluster)
+	return &fixture{Cluster: cluster, t: t, client: newClient(t, cluster.GetEndpoints()), refusals: refusals}
 }
 
 func newClient(t *testing.T, endpoints []string) *client.Client {

@@ -96,6 +96,7 @@ func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8, NodeArguments: []string{"--checkpoint-age=1s"}})
+			endFault := f.refusals.BeginFault()
 			f.setBucketSettings(fault.settings)
 			// After a stall the write is refused until the fault ends.
 			var writer errgroup.Group
@@ -117,6 +118,7 @@ func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
 				return errors.Join(err, f.checkReply(reporter, "/readyz", http.StatusServiceUnavailable, string(fault.kind)))
 			})
 			f.setBucketSettings(healthy)
+			endFault()
 			requireSuccess(t, writer.Wait())
 			f.waitUntilHealthy()
 		})
@@ -125,6 +127,7 @@ func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
 
 func TestControllerKilledDuringBucketOutageIsUnknown(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
+	endFault := f.refusals.BeginFault()
 	f.setBucketSettings(`{"put_error_ratio": 1, "get_error_ratio": 1}`)
 	controller := f.getStatus().Controller
 	f.signalNode(controller, syscall.SIGKILL)
@@ -143,6 +146,7 @@ func TestControllerKilledDuringBucketOutageIsUnknown(t *testing.T) {
 	f.waitForReply(controller, "/healthz", http.StatusOK, "ok")
 	f.waitForReply(controller, "/readyz/node", http.StatusServiceUnavailable, "bucket")
 	f.setBucketSettings(`{"put_error_ratio": 0, "get_error_ratio": 0}`)
+	endFault()
 	f.waitUntilHealthy()
 }
 

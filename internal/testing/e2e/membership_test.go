@@ -31,6 +31,7 @@ func TestDrainedNodeHoldsNothing(t *testing.T) {
 	load := f.startWorkload()
 	const id = "n2"
 	f.runCommand("", "drain", "no-such-node").expectFailure("no-such-node")
+	f.refusals.ExpectMoves()
 	// The command ends early if a stall makes the node count as down.
 	clustertest.WaitUntil(t, func() error {
 		if result := f.runCommand("", "drain", id); strings.HasPrefix(result.output, id+" is down") || strings.Contains(result.errorOutput, id+" became down") {
@@ -57,6 +58,7 @@ func TestDrainedNodeHoldsNothing(t *testing.T) {
 func TestAddedNodesTakeTheirShare(t *testing.T) {
 	f := startFixture(t, devcluster.Config{MaxNodeCount: 9, RackCount: 3})
 	load := f.startWorkload()
+	f.refusals.ExpectMoves()
 	for range 3 {
 		_, err := f.AddNode()
 		requireSuccess(t, err)

@@ -100,6 +100,7 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 		return errs
 	}
 	objects := downloadObjects(t, store)
+	endFault := f.refusals.BeginFault()
 	requireSuccess(t, store.Delete(t.Context(), slices.Collect(maps.Keys(objects))))
 
 	clustertest.WaitUntil(t, func() error {
@@ -122,6 +123,7 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 	})
 	objects[clustermap.Key] = downloadObjects(t, store)[copyKey]
 	objects.uploadMissing(t, store)
+	endFault()
 	_, err := f.client.Put(clustertest.NewContext(t), "other", "posts", "1", nil)
 	requireSuccess(t, err)
 	f.waitUntilReady()
@@ -200,6 +202,7 @@ func TestReplacedBucketKeySavesUnflushedWrite(t *testing.T) {
 		"AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_WEB_IDENTITY_TOKEN_FILE=",
 	}})
 
+	endFault := f.refusals.BeginFault()
 	isFirstKeyRevoked.Store(true)
 	_, err = f.client.Put(clustertest.NewContext(t), "alice", "posts", "1", nil)
 	requireSuccess(t, err)
@@ -210,5 +213,6 @@ func TestReplacedBucketKeySavesUnflushedWrite(t *testing.T) {
 		return nil
 	})
 	writeKey("second")
+	endFault()
 	f.waitUntilFlushed(1)
 }

@@ -49,14 +49,25 @@ func (c *command) execute(ctx context.Context) error {
 	return errors.Join(err, os.RemoveAll(directory))
 }
 
+// testBaselines runs the tests of the mutations on unchanged code.
+func (w workspace) testBaselines(ctx context.Context, mutations []mutation) error {
+	haveSameTests := func(a, b mutation) bool { return slices.Equal(a.tests, b.tests) }
+	for _, m := range slices.CompactFunc(slices.Clone(mutations), haveSameTests) {
+		failures, err := w.testMutation(ctx, mutation{name: "baseline", tests: m.tests})
+		if err != nil {
+			return err
+		}
+		if len(failures) > 0 {
+			return fmt.Errorf("tests fail without a mutation: %v", failures)
+		}
+	}
+	return nil
+}
+
 // testAll prints one line for each mutation and each suite that catches it.
 func (w workspace) testAll(ctx context.Context, mutations []mutation) error {
-	failures, err := w.testMutation(ctx, mutation{name: "baseline"})
-	if err != nil {
+	if err := w.testBaselines(ctx, mutations); err != nil {
 		return err
-	}
-	if len(failures) > 0 {
-		return fmt.Errorf("tests fail without a mutation: %v", failures)
 	}
 	var errs []error
 	for _, m := range mutations {
@@ -64,8 +75,8 @@ func (w workspace) testAll(ctx context.Context, mutations []mutation) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err == nil && len(failures) == 0 {
-			err = errors.New("no test fails")
+		if expectedCount := max(len(m.tests), 1); err == nil && len(failures) < expectedCount {
+			err = fmt.Errorf("%d suites fail, expected %d", len(failures), expectedCount)
 		}
 		if err != nil {
 			fmt.Printf("%s\tNOT CAUGHT\n", m.name)

@@ -9,10 +9,12 @@ type edit struct{ file, original, replacement string }
 type mutation struct {
 	name  string
 	edits []edit
+	// tests, unless nil, replaces the suites. Each has a package and a pattern, and must fail.
+	tests [][2]string
 }
 
 func replace(name, file, original, replacement string) mutation {
-	return mutation{name, []edit{{file, original, replacement}}}
+	return mutation{name: name, edits: []edit{{file, original, replacement}}}
 }
 
 // disable makes a condition false. The condition stays in the text, so its variables stay in use.
@@ -22,11 +24,18 @@ func disable(name, file, condition string) mutation {
 
 // andReplace returns m with one more edit.
 func (m mutation) andReplace(file, original, replacement string) mutation {
-	return mutation{m.name, append(slices.Clone(m.edits), edit{file, original, replacement})}
+	m.edits = append(slices.Clone(m.edits), edit{file, original, replacement})
+	return m
+}
+
+// withTest returns m with one more test that must catch it. packagePath is under internal.
+func (m mutation) withTest(packagePath, name string) mutation {
+	m.tests = append(slices.Clone(m.tests), [2]string{"./internal/" + packagePath, "-run=^" + name + "$"})
+	return m
 }
 
 func listMutations() []mutation {
-	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations, streamMutations, storageMutations, changeMutations, controllerMutations)
+	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations, streamMutations, storageMutations, changeMutations, controllerMutations, availabilityMutations)
 }
 
 const (

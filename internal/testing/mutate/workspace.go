@@ -24,7 +24,7 @@ var (
 	// A broken promise says more than a script's unmet expectation, so it is looked for first.
 	messagePatterns = []*regexp.Regexp{
 		regexp.MustCompile(`_test\.go:\d+: ((?:seed \d+: )?P\d at .{1,200})`),
-		regexp.MustCompile(`_test\.go:\d+: (.{1,200})`),
+		regexp.MustCompile(`\.go:\d+: (.{1,200})`),
 	}
 )
 
@@ -106,6 +106,9 @@ func (w workspace) testMutation(ctx context.Context, m mutation) (failures []fai
 	if err != nil {
 		return nil, err
 	}
+	if m.tests != nil {
+		return runTests(ctx, m.tests, overlay)
+	}
 	simulator := filepath.Join(w.directory, "sim.test")
 	if err := runGo(ctx, "test", "-c", "-vet=off", "-ldflags=-w", overlay, "-o", simulator, simulatorPackage); err != nil {
 		return nil, err
@@ -125,6 +128,19 @@ func (w workspace) testMutation(ctx context.Context, m mutation) (failures []fai
 		}
 	}
 	return failures, err
+}
+
+// runTests passes overlay in GOFLAGS, so that it also reaches the nodes that the tests build.
+func runTests(ctx context.Context, tests [][2]string, overlay string) (failures []failure, err error) {
+	for _, test := range tests {
+		command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-count=1", "-timeout=5m", test[0], test[1])
+		command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+overlay)
+		failures, err = appendFailure(failures, test[0], command)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return failures, nil
 }
 
 // appendFailure runs tests, and appends a failure if any of them fails.

@@ -33,6 +33,7 @@ func SendWithRetries(t testing.TB, transport http.RoundTripper, request *http.Re
 		content, err := io.ReadAll(response.Body)
 		if statusCode, header, body = response.StatusCode, response.Header, string(content); IsTransientStatus(statusCode) {
 			err = fmt.Errorf("%s %s gave %d %s", request.Method, request.URL, statusCode, body)
+			RecordRefusal(request.URL.Host, err.Error())
 		}
 		return errors.Join(err, response.Body.Close())
 	})
