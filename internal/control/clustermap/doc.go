@@ -5,7 +5,7 @@
 //
 // The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
-//	map     = cluster_id bytes, version u64, controller u64, is_in_sync bool, created_ms i64**,
+//	map     = cluster_id bytes, version u64, controller u64, is_in_sync bool, created_ms i64**, epoch_time_ms i64**,
 //	          list<member>, list<shard>, list<loss>, target*
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
 //	          build_version bytes, state u8, is_draining bool, is_decommissioned bool, is_collected bool,

@@ -89,7 +89,7 @@ func (m *Map) appendHeader(dst []byte) []byte {
 	dst = codec.AppendUint64(codec.AppendBytes(dst, m.ClusterID), m.Version)
 	dst = codec.AppendBool(codec.AppendUint64(dst, uint64(m.Controller)), m.IsInSync)
 	if m.ClusterVersion >= clusterversion.V3 {
-		dst = codec.AppendUint64(dst, uint64(m.CreatedMs))
+		dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(m.CreatedMs)), uint64(m.EpochTimeMs))
 	}
 	return codec.AppendUvarint(dst, uint64(len(m.Members)))
 }
@@ -98,7 +98,7 @@ func readHeader(d *decoder) (m *Map, memberCount int) {
 	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
 	m.ClusterVersion = max(clusterversion.Version(d.version), clusterversion.V2)
 	if m.ClusterVersion >= clusterversion.V3 {
-		m.CreatedMs = int64(d.ReadUint64())
+		m.CreatedMs, m.EpochTimeMs = int64(d.ReadUint64()), int64(d.ReadUint64())
 	}
 	memberCount = d.ReadCount()
 	m.Members = slices.Grow(m.Members, min(memberCount, maxPreallocatedCount))

@@ -20,7 +20,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	m := &Map{ClusterID: "cluster", Version: random.Uint64(), Controller: Incarnation(random.Uint64()), IsInSync: flip()}
 	m.ClusterVersion = clusterversion.V2
 	if seed%4 != 0 {
-		m.ClusterVersion, m.CreatedMs = clusterversion.V3, int64(seed)
+		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
 	}
 	participants := []Incarnation{0}
 	for index := range memberCount {

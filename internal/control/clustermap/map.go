@@ -197,6 +197,8 @@ type Map struct {
 	ClusterVersion clusterversion.Version
 	// CreatedMs is the Unix time at which the cluster first placed its shards, or 0 if that was before V3.
 	CreatedMs int64
+	// EpochTimeMs is the Unix time from which the next cold start counts the epochs to skip. It needs V3.
+	EpochTimeMs int64
 	// IsInSync is the commit policy of the controller that wrote this version.
 	IsInSync bool
 	// Members is sorted by ID, and within an ID by the order of joining.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -34,7 +35,7 @@ type checker struct {
 type shardHistory struct {
 	id      record.ShardID
 	entries map[record.Position]*logEntry
-	// epochs is indexed by epoch.
+	// epochs is sorted by number. A cold start skips numbers.
 	epochs []*epochHistory
 	// committed is the highest position that a reply has relied on.
 	committed    record.Position
@@ -51,6 +52,7 @@ type shardHistory struct {
 }
 
 type epochHistory struct {
+	number record.Epoch
 	config clustermap.Config
 	// base precedes the epoch's first entry. It is known once isStarted is set.
 	base                 record.Position
@@ -92,23 +94,29 @@ func newChecker(c *Cluster) checker {
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{
 			id: id, entries: map[record.Position]*logEntry{}, manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
-			epochs: []*epochHistory{{isStarted: true}, {isStarted: true}}, manifestsByETag: map[string]*manifest.Manifest{},
+			epochs: []*epochHistory{{isStarted: true}, {number: 1, isStarted: true}}, manifestsByETag: map[string]*manifest.Manifest{},
 		})
 	}
 	return k
 }
 
 func (s *shardHistory) getEpoch(epoch record.Epoch) *epochHistory {
-	for int(epoch) >= len(s.epochs) {
-		s.epochs = append(s.epochs, &epochHistory{})
+	index := s.countEpochsBefore(epoch)
+	if index == len(s.epochs) || s.epochs[index].number != epoch {
+		// The copy keeps a running iteration valid.
+		s.epochs = slices.Insert(slices.Clip(s.epochs), index, &epochHistory{number: epoch})
 	}
-	return s.epochs[epoch]
+	return s.epochs[index]
+}
+
+func (s *shardHistory) countEpochsBefore(epoch record.Epoch) int {
+	return sort.Search(len(s.epochs), func(index int) bool { return s.epochs[index].number >= epoch })
 }
 
 // findAncestor returns the last position of the log that ends at end whose epoch is at most epoch.
 // It fails if an owner has not yet revealed the start of an epoch on the way.
 func (s *shardHistory) findAncestor(end record.Position, epoch record.Epoch) (_ record.Position, isKnown bool) {
-	for ; end.Epoch > epoch; end = s.epochs[end.Epoch].base {
+	for ; end.Epoch > epoch; end = s.getEpoch(end.Epoch).base {
 		if !s.getEpoch(end.Epoch).isStarted {
 			return record.Position{}, false
 		}
@@ -123,7 +131,7 @@ func (s *shardHistory) contains(end, position record.Position) bool {
 }
 
 func (s *shardHistory) isStored(position record.Position) bool {
-	return position.Index <= s.epochs[position.Epoch].storedIndex
+	return position.Index <= s.getEpoch(position.Epoch).storedIndex
 }
 
 func (k *checker) observeSent(frame *Frame) {
@@ -262,7 +270,7 @@ func (k *checker) listHolders(participants []clustermap.Incarnation, reachedInde
 
 // checkRetained checks that each started epoch from firstLater on inherits what epoch committed.
 func (k *checker) checkRetained(s *shardHistory, epoch, firstLater record.Epoch) {
-	history := s.epochs[epoch]
+	history := s.getEpoch(epoch)
 	for later := max(firstLater, epoch+1); later <= s.startedEpoch && history.committedIndex > 0; later++ {
 		kept, isKnown := s.findAncestor(record.Position{Epoch: later}, epoch)
 		if !isKnown {
@@ -282,15 +290,15 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 	position := entry.Position()
 	fail := func(reason string) {
 		k.failf("P1", "epoch %d of shard %d starts after %v without the committed entry %v of %v, %s",
-			epoch, s.id, tracePosition(s.epochs[epoch].base), tracePosition(position), entry.holders, reason)
+			epoch, s.id, tracePosition(s.getEpoch(epoch).base), tracePosition(position), entry.holders, reason)
 	}
 	switch {
 	case entry.isLossPermitted:
-	case position.Index <= s.epochs[position.Epoch].flushedIndex:
+	case position.Index <= s.getEpoch(position.Epoch).flushedIndex:
 		fail("which was in the bucket")
 	case !k.areDead(entry.holders):
 		fail("who are not all dead")
-	case !k.areDead(entry.witnesses) && !k.areDead(k.findProcesses(s.epochs[position.Epoch].config.Replicas[:])):
+	case !k.areDead(entry.witnesses) && !k.areDead(k.findProcesses(s.getEpoch(position.Epoch).config.Replicas[:])):
 		fail("although a follower and a witness that holds it are not dead")
 	case !slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
 		return position.Epoch < report.Epoch && report.Epoch <= epoch && !s.contains(report.LastPosition, position)

@@ -207,7 +207,7 @@ func (k *checker) observeMap(data []byte) error {
 func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport) {
 	k.Coverage[PathLossReport]++
 	mayHaveLost := func(p *Process) bool { return k.isDead(p) && !k.getStream(p.Incarnation).isClean }
-	if !slices.ContainsFunc(s.epochs[:report.Epoch], func(epoch *epochHistory) bool {
+	if !slices.ContainsFunc(s.epochs[:s.countEpochsBefore(report.Epoch)], func(epoch *epochHistory) bool {
 		replicas := k.findProcesses(epoch.config.Replicas[:])
 		return len(replicas) > 1 && mayHaveLost(replicas[0]) && slices.ContainsFunc(replicas[1:], mayHaveLost)
 	}) {
@@ -287,7 +287,11 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 // checkCheckpointRetained checks that every epoch after the manifest's inherits its checkpoint.
 func (k *checker) checkCheckpointRetained(s *shardHistory) {
 	position := s.manifest.Checkpoint.Position
-	for later := s.manifest.Epoch + 1; later <= s.startedEpoch; later++ {
+	for _, epoch := range s.epochs {
+		later := epoch.number
+		if later <= s.manifest.Epoch || later > s.startedEpoch {
+			continue
+		}
 		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, position.Epoch); isKnown && !s.contains(kept, position) {
 			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v", later, s.id, tracePosition(position))
 		}
