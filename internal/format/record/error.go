@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code classifies the outcome of a request. The values are part of the wire protocol.
@@ -43,6 +44,23 @@ func (c Code) String() string {
 	return codeNames[c]
 }
 
+// Cause says whose excess an overloaded node has refused. The values are part of the wire protocol.
+type Cause uint8
+
+// The causes of a refusal.
+const (
+	// CauseNone marks a failure that is not due to overload.
+	CauseNone Cause = iota
+	// CauseAccount says that the account asks for more than its share, while others are served.
+	CauseAccount
+	// CauseNode says that the node lacks processors, memory or buffer for all accounts.
+	CauseNode
+	// CauseShard says that the shard is recovering, or that its followers are behind.
+	CauseShard
+	// CauseBucket says that the request needs GETs beyond its account's share. Other requests are served.
+	CauseBucket
+)
+
 // NoOperation is the OperationIndex of an error that concerns no single operation.
 const NoOperation = -1
 
@@ -54,6 +72,14 @@ type Error struct {
 	OperationIndex int
 	// ObjectKey names the bucket object of a CodeDataCorrupt. Clients get it only within Message.
 	ObjectKey string
+	// Cause and RetryAfter are set for a refusal under overload. An earlier retry would be refused too.
+	Cause      Cause
+	RetryAfter time.Duration
+}
+
+// NewRefusal returns the Error of a request that was not applied because of overload.
+func NewRefusal(code Code, cause Cause, retryAfter time.Duration, message string) *Error {
+	return &Error{Code: code, Message: message, OperationIndex: NoOperation, Cause: cause, RetryAfter: retryAfter}
 }
 
 // Errorf returns an Error that concerns no single operation.
