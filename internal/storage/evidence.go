@@ -16,7 +16,7 @@ import (
 // A manifest, or its absence, is believed only if it agrees with everything else in the bucket:
 //
 //  1. it belongs to this cluster;
-//  2. its epoch is one that the map has issued;
+//  2. its epoch is one that the map has activated, and so none that a cold start has skipped;
 //  3. its checkpoint reaches the shard's floor, so the log continues where it ends;
 //  4. no later version has replaced its tables.
 //
@@ -29,7 +29,7 @@ const maxParallelGetCount = 16
 // Evidence is what a recovery knows about a shard before it reads the manifest.
 type Evidence struct {
 	Shard record.ShardID
-	// Epoch is that of the recovery.
+	// Epoch is the last active one.
 	Epoch record.Epoch
 	Floor record.Floor
 	// LogEnd is the highest position among the answers and streams.
@@ -90,7 +90,7 @@ func newManifestError(m *manifest.Manifest, format string, arguments ...any) *re
 	return record.NewCorruptionError(manifest.GetObjectKey(m.Shard), fmt.Errorf("%s, but %s", state, fmt.Sprintf(format, arguments...)))
 }
 
-// checkOrigin applies rules 1 and 2. The map has issued knownEpoch, and is read only for a higher one.
+// checkOrigin applies rules 1 and 2. The map has activated knownEpoch, and is read only for a higher one.
 func checkOrigin(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, knownEpoch record.Epoch) error {
 	if m.ClusterID != "" && m.ClusterID != clusterID {
 		return newManifestError(m, "it belongs to cluster %q, not to cluster %q", m.ClusterID, clusterID)
@@ -103,7 +103,7 @@ func checkOrigin(ctx context.Context, client bucket.Client, m *manifest.Manifest
 	case errors.Is(err, bucket.ErrNotFound):
 		// That is a fault of the map, and no reason to doubt the manifest's fence.
 		return nil
-	case err == nil && int(m.Shard) < len(current.Shards) && m.Epoch > current.Shards[m.Shard].Current().Epoch:
+	case err == nil && int(m.Shard) < len(current.Shards) && m.Epoch > current.Shards[m.Shard].LastActive().Epoch:
 		return newManifestError(m, "its epoch %d is newer than the shard's in object %s", m.Epoch, clustermap.Key)
 	}
 	return err

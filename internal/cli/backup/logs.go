@@ -45,7 +45,7 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 	logs, streamShards := make([]flushedLog, len(shards)), map[clustermap.Incarnation][]record.ShardID{}
 	for index, id := range shards {
 		shard := &current.Shards[id]
-		logs[index].Evidence = storage.Evidence{Shard: id, Epoch: shard.Current().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		logs[index].Evidence = storage.Evidence{Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
 		for _, config := range shard.Configs {
 			for _, replica := range config.Replicas {
 				streamShards[replica] = append(streamShards[replica], id)

@@ -66,6 +66,9 @@ type Controller struct {
 	// loads has each shard's average requests a second.
 	loads []float64
 
+	// finalizeUntil is when the last RequestFinalization expires.
+	finalizeUntil time.Duration
+
 	isDue bool
 	// pending is the newest update of the current map that has not ended, or nil.
 	pending *update

@@ -24,12 +24,14 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	base := c.current
 	u := &update{
 		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports), reasons: decision.Reasons, loads: slices.Clone(c.loads),
-		timeMs: c.config.GetWallTimeMs(), isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
+		timeMs: c.config.GetWallTimeMs(), clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
+		isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, decision.Members, c.config.IsInSync
 	u.next.IndexMembers()
 	u.next.Controller = c.members.ChooseController(u.next, view)
 	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
+	c.maybeFinalize(u)
 	c.target.prepareUpdate(view.Now, u)
 	return u
 }
@@ -100,6 +102,10 @@ func (c *Controller) logUpdate(u *update, stored *clustermap.Map) {
 		return
 	}
 	c.config.Logger.Info("updated the cluster map", "version", stored.Version, "new_epochs", u.newEpochCount, "has_new_target", u.hasNewTarget)
+	if u.isClockImplausible {
+		c.config.Logger.Error("the clock is implausible, so this cold start skips no epochs",
+			"cluster_time", time.UnixMilli(u.clusterTimeMs))
+	}
 	for _, member := range stored.Members {
 		if reason, isChanged := u.reasons[member.Incarnation]; isChanged {
 			c.config.Logger.Info("changed a member's state", "member", member.ID, "incarnation", member.Incarnation, "state", member.State, "reason", reason)

@@ -23,7 +23,8 @@ const (
 type update struct {
 	next    *clustermap.Map
 	reasons map[clustermap.Incarnation]string
-	timeMs  int64
+	// timeMs is on the clock of this node, and clusterTimeMs on the median clock of the nodes.
+	timeMs, clusterTimeMs int64
 	// See placement.Input.
 	reports, recentReports        nodereport.Set
 	loads                         []float64
@@ -39,9 +40,13 @@ type update struct {
 	hasChanges    bool
 	newEpochCount int
 	proposal      clustermap.Target
+	// coldStartEpoch is 0 until a shard needs it. See getMinEpoch.
+	coldStartEpoch     record.Epoch
+	isClockImplausible bool
 }
 
 func (u *update) plan() {
+	u.maybeStartEpochTime()
 	for _, report := range u.reports.IndexShards(u.next) {
 		if report != nil {
 			u.applyShardReport(report)
@@ -119,9 +124,10 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 			keptCount++
 		}
 	}
-	config.Epoch = shard.Current().Epoch + 1
+	nextEpoch := shard.Current().Epoch + 1
+	config.Epoch = max(nextEpoch, u.getMinEpoch(shard))
 	if config.Epoch == 1 && u.next.CreatedMs == 0 && u.next.ClusterVersion >= clusterversion.V3 {
-		u.next.CreatedMs = u.timeMs
+		u.next.CreatedMs = u.clusterTimeMs
 	}
 	config.IsActive = config.IsActive || config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
 	// An inactive configuration can never become active now, and holds no entries.

@@ -16,6 +16,8 @@ func newShard(replicas processes) clustermap.Shard {
 	return clustermap.Shard{Configs: []clustermap.Config{{Epoch: 1, Replicas: replicas, IsActive: true}}, DurableEpoch: 1}
 }
 
+func newEmptyUpdate() *update { return &update{next: new(clustermap.Map)} }
+
 func listEpochs(shard *clustermap.Shard) (epochs []record.Epoch) {
 	for _, config := range shard.Configs {
 		epochs = append(epochs, config.Epoch)
@@ -26,7 +28,7 @@ func listEpochs(shard *clustermap.Shard) (epochs []record.Epoch) {
 func TestEpochStartsActiveOnlyWithOwnerOrTwoReplicasKept(t *testing.T) {
 	for replicas, expected := range map[processes]bool{{2, 3, 4}: true, {1, 4, 5}: true, {2, 4, 5}: false, {4, 1, 0}: false, {4, 5, 6}: false} {
 		shard := newShard(processes{1, 2, 3})
-		if new(update).beginEpoch(&shard, clustermap.Config{Replicas: replicas}); shard.Current().IsActive != expected {
+		if newEmptyUpdate().beginEpoch(&shard, clustermap.Config{Replicas: replicas}); shard.Current().IsActive != expected {
 			t.Errorf("replicas %v: IsActive = %v, expected %v", replicas, shard.Current().IsActive, expected)
 		}
 	}
@@ -35,7 +37,7 @@ func TestEpochStartsActiveOnlyWithOwnerOrTwoReplicasKept(t *testing.T) {
 func TestInactiveEpochIsDroppedButItsNumberIsNotReused(t *testing.T) {
 	shard := newShard(processes{1, 2, 3})
 	for range 2 {
-		new(update).beginEpoch(&shard, clustermap.Config{Replicas: processes{4, 5, 6}})
+		newEmptyUpdate().beginEpoch(&shard, clustermap.Config{Replicas: processes{4, 5, 6}})
 	}
 	if epochs := listEpochs(&shard); !reflect.DeepEqual(epochs, []record.Epoch{1, 3}) {
 		t.Errorf("the epochs are %v, expected 1 and 3", epochs)
@@ -44,7 +46,7 @@ func TestInactiveEpochIsDroppedButItsNumberIsNotReused(t *testing.T) {
 
 func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 	base := &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}
-	new(update).beginEpoch(&base.Shards[0], clustermap.Config{Replicas: processes{4, 5, 6}})
+	newEmptyUpdate().beginEpoch(&base.Shards[0], clustermap.Config{Replicas: processes{4, 5, 6}})
 	u := &update{next: base.Clone()}
 	shard := &u.next.Shards[0]
 	u.applyShardReport(&nodereport.Shard{Epoch: 2, CanStart: true})

@@ -275,6 +275,10 @@ func (d *decider) admitJoiners() {
 		if report.Join == nil || report.Join.Incarnation != report.Sender || report.IsStopping || d.next.FindMember(report.Sender) != nil {
 			continue
 		}
+		// An older process can have read the map just before the upgrade was finalized.
+		if report.Join.GetSupportedVersion() < d.next.ClusterVersion {
+			continue
+		}
 		if previous := d.next.FindNode(report.Join.ID); previous != nil && previous.State == clustermap.Up {
 			continue
 		}

@@ -185,8 +185,9 @@ func (r *Recovery) isManifestCurrent() bool {
 	r.needsManifest, r.isReadingManifest = false, true
 	config, current := &r.manager.config, r.attempt
 	known := storage.Evidence{
-		Shard: r.header.Shard, Epoch: r.header.Epoch, LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
-		Floor: r.floor.Merge(record.Floor{Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough())}),
+		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
+		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
+		Floor:  r.floor.Merge(record.Floor{Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough())}),
 	}
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		checkpoint, err := config.ReadCheckpoint(bucket.WithPriority(ctx, bucket.PriorityRecovery), known)

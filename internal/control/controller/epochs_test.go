@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
+	const yearMs = 365 * 24 * 3600 * 1000
+	nowMs := clustermap.EpochOrigin.Add(time.Hour).UnixMilli()
+	for name, test := range map[string]struct {
+		change         func(*update)
+		expectedEpoch  record.Epoch
+		expectedTimeMs int64
+	}{
+		"cold start":       {func(*update) {}, 8 + 120, nowMs},
+		"running follower": {func(u *update) { u.recentReports = nodereport.Set{{Sender: 3}} }, 2, nowMs - 60_000},
+		"restored cluster": {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 8 + 10, nowMs},
+		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 8, nowMs - yearMs},
+		"implausible jump": {func(u *update) { u.next.EpochTimeMs -= 40 * yearMs }, 8, nowMs},
+		"version 2":        {func(u *update) { u.next.ClusterVersion, u.next.EpochTimeMs = clusterversion.V2, 0 }, 7200, 0},
+	} {
+		u := &update{clusterTimeMs: nowMs, next: &clustermap.Map{
+			ClusterVersion: clusterversion.V3, EpochTimeMs: nowMs - 60_000,
+			Shards: []clustermap.Shard{newShard(processes{1, 2, 3}), {Configs: []clustermap.Config{{Epoch: 7}}}},
+		}}
+		test.change(u)
+		u.maybeStartEpochTime()
+		shard := &u.next.Shards[0]
+		u.beginEpoch(shard, clustermap.Config{Replicas: processes{4, 5, 6}})
+		if epoch := shard.Current().Epoch; epoch != test.expectedEpoch || u.next.EpochTimeMs != test.expectedTimeMs {
+			t.Errorf("%s: the epoch is %d at time %d, expected %d at %d",
+				name, epoch, u.next.EpochTimeMs, test.expectedEpoch, test.expectedTimeMs)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+)
+
+func TestEarlierCopyOfBucketReusesNoRevision(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8, Directory: t.TempDir()}
+	bucketDirectory, copyDirectory := filepath.Join(config.Directory, "bucket"), filepath.Join(config.Directory, "copy")
+	var staleRevisions [32]client.Revision
+	// runCluster starts the cluster, calls visit for each account, and stops the cluster.
+	runCluster := func(visit func(index int, write func(ifRevision client.Revision) (client.Revision, error))) {
+		cluster := clustertest.Start(t, config)
+		c := newClient(t, cluster.GetEndpoints())
+		for index := range staleRevisions {
+			visit(index, func(ifRevision client.Revision) (client.Revision, error) {
+				return c.Write(clustertest.NewContext(t), client.Write{
+					Account:    fmt.Sprint("account-", index),
+					Operations: []client.Operation{{Collection: "posts", Key: "1", Value: []byte("text"), IfRevision: ifRevision}},
+				})
+			})
+		}
+		requireSuccess(t, errors.Join(c.Close(), cluster.Stop()))
+	}
+
+	runCluster(func(_ int, write func(client.Revision) (client.Revision, error)) {
+		_, err := write("")
+		requireSuccess(t, err)
+	})
+	requireSuccess(t, os.CopyFS(copyDirectory, os.DirFS(bucketDirectory)))
+	runCluster(func(index int, write func(client.Revision) (client.Revision, error)) {
+		var err error
+		staleRevisions[index], err = write("")
+		requireSuccess(t, err)
+	})
+	requireSuccess(t, errors.Join(os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
+	runCluster(func(index int, write func(client.Revision) (client.Revision, error)) {
+		revision, err := write("")
+		requireSuccess(t, err)
+		_, err = write(staleRevisions[index])
+		if revision <= staleRevisions[index] || !errors.Is(err, client.ErrConditionFailed) {
+			t.Errorf("revision %s follows %s, and a write on the latter gave %v", revision, staleRevisions[index], err)
+		}
+	})
+}

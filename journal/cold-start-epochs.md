@@ -1,0 +1,28 @@
+# Epochs after a cold start
+
+## Problem
+
+Stop a cluster, copy its bucket, run and write, stop, put the copy back, and start. Both runs began with the same map, so both issued the
+same epochs and indexes: 32 of 32 writes with a stale `If-Match` succeeded. Nothing in the bucket tells the two starts apart. Only the time does.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A random epoch at each cold start | Revisions would not repeat, but the second run's could sort below the first's |
+| Every new epoch follows the clock | It needs no test for a cold start, but exposes every failover to a wrong clock |
+| A floor in the map, raised when the whole cluster is down | Shards get their first epochs in several updates, and a copy of a live bucket still shows members as up |
+| A shard skips epochs when none of its participants reports | Chosen. A participant that reports either refused an older map, or got its role from an epoch that already skipped |
+
+The new epoch is the map's highest, plus 1, plus 2 for each second of the nodes' median clock since `Map.EpochTimeMs`, which then moves to the present.
+It is relative to the map, so it also holds after `restore`, whose epochs can be ahead of any clock. A jump over half of the unused epochs is refused and logged.
+A map of version 2 has no such field. There the epoch is at least twice the seconds since 2026, as in `restore`. That covers the copy that
+an operator takes before an upgrade.
+
+A wrong clock costs only this protection, for copies from before it. It never affects the running cluster's answers.
+
+## What went wrong
+
+- The jump hid a fault that the simulator plants: a manifest from an epoch that the map never issued, as after a rollback of the map and all its copies.
+  The check compared it with the recovery's own epoch, which was now higher. Only an active epoch writes a manifest, so it now compares with the last active one.
+- The simulator kept its epochs in an array by number, which 63 million skipped epochs would have filled.
