@@ -53,6 +53,20 @@ One run, on 4 cores of a busy machine.
 `verify` passed. All 30,536,218 aged records and 268,816 of the load's were equal to the source's in value and revision. The other 180,352 were later than every
 restored record of their account. Verifying the tables takes nearly all the CPU: 54 s for the backup, and 55 s for `verify` alone.
 
+## Damage in a backup
+
+One changed byte in a backed-up table passed eight more backups, and failed the restore: a run trusted any listed object of the right size.
+
+| Option | Verdict |
+|---|---|
+| Reread all that a run reuses | Not by default: the second backup above would take the 60 s of `verify`, not 11 s. It is what `--keep 1` does |
+| Record ETags in the snapshots | Not built: the previous release could not restore them, and an unchanged shard has no new snapshot in which to note a check |
+| Reread the keys whose hash matches the run number | Not built alone: unfinished runs use up numbers, so some objects would miss their turn |
+| An inventory for each shard, with sizes, ETags and the run of its last full check | Chosen. It costs one GET for each shard, and a PUT if it changed. Losing it only costs reads |
+
+A damaged source shard carries its last snapshot into each new generation. Leaving it out would have expired the only good copy after `--keep` runs. The catalog names
+such shards in a trailer that the previous release refuses, so that it can't restore an old shard as if it were current.
+
 ## Wrong guess
 
 The runbook first repaired a table with `aws s3 cp BACKUP - | aws s3 cp - CLUSTER`. In its trial the table was newer than the backup, and the pipe stored an empty object.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/backup"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // Without a terminal, progress is printed at intervals that double between these.
@@ -35,8 +37,9 @@ type BackupCommand struct {
 // Help is the parser's detailed help.
 func (*BackupCommand) Help() string {
 	return `Each run adds a generation with every write that was flushed when it began, and copies only
-the objects that the destination lacks. The cluster may be running, and is only read. After
-an interruption, run the same command again.`
+the objects that the destination lacks or has damaged. Within --keep runs it rereads all that
+it reuses. The cluster may be running, and is only read. After an interruption, run the same
+command again.`
 }
 
 // Validate is called by the parser.
@@ -51,7 +54,12 @@ func (c *BackupCommand) Validate() error {
 func (c *BackupCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.runTransfer(ctx, streams, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint}, func(transfer *backup.Transfer) (backup.Result, string, error) {
 		result, err := transfer.Backup(ctx, c.Keep)
-		text := fmt.Sprintf("The backup of cluster %s is complete. Each generation holds the writes flushed by:", escapeText(result.ClusterID))
+		state := "is complete"
+		if len(result.SkippedShards) > 0 {
+			state = "has skipped the damaged shards"
+		}
+		text := fmt.Sprintf("The backup of cluster %s %s. Each generation holds the writes flushed by:",
+			escapeText(result.ClusterID), state)
 		for _, startTime := range result.GenerationTimes {
 			text += "\n  " + startTime.Format(time.RFC3339Nano)
 		}
@@ -65,6 +73,8 @@ type RestoreCommand struct {
 	FromEndpoint string `placeholder:"URL" help:"S3 endpoint, if the backup is not on AWS."`
 	DestinationFlags
 	At time.Time `placeholder:"TIME" help:"Restore the last generation that began by this RFC 3339 time. The default is the newest."`
+
+	AllowSkippedShards bool `help:"Accept a generation that skipped damaged shards. They get their last earlier copy, or are empty."`
 }
 
 // Help is the parser's detailed help.
@@ -76,6 +86,7 @@ are higher than any of the original's. After an interruption, run the same comma
 // Run implements the command.
 func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.runTransfer(ctx, streams, s3store.Config{URL: c.From, Endpoint: c.FromEndpoint}, func(transfer *backup.Transfer) (backup.Result, string, error) {
+		transfer.AllowsSkippedShards = c.AllowSkippedShards
 		result, err := transfer.Restore(ctx, c.At)
 		return result, fmt.Sprintf("The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",
 			result.StartTime.Format(time.RFC3339Nano), result.ClusterID, escapeText(c.To), transfer.ShardCount.Load()), err
@@ -91,12 +102,39 @@ type transferReport struct {
 	CopiedBytes     int64       `json:"copied_bytes"`
 	ReusedCount     int64       `json:"reused_objects"`
 	ReusedBytes     int64       `json:"reused_bytes"`
+
+	SkippedShards []record.ShardID `json:"skipped_shards,omitempty"`
+	Warnings      []string         `json:"warnings,omitempty"`
+}
+
+// checkNesting refuses a destination within the prefix of the source, or of any cluster or backup, with
+// which it would be deleted or copied. Two endpoints can name one store, so it also reads those prefixes.
+func checkNesting(ctx context.Context, from, to s3store.Config) error {
+	for parent := to; ; {
+		end := strings.LastIndex(strings.TrimRight(parent.URL, "/"), "/")
+		if end < len("s3://") {
+			return nil
+		}
+		parent.URL = parent.URL[:end]
+		content := "the source"
+		if parent.Endpoint != from.Endpoint || parent.URL != strings.TrimRight(from.URL, "/") {
+			store, err := s3store.Open(ctx, parent)
+			if err != nil {
+				return err
+			}
+			content = backup.DescribePrefix(ctx, store)
+			store.Close()
+		}
+		if content != "" {
+			return fmt.Errorf("--to %s is inside %s, the prefix of %s; expected a prefix outside it", to.URL, parent.URL, content)
+		}
+	}
 }
 
 func (f *DestinationFlags) runTransfer(ctx context.Context, streams *Streams, from s3store.Config, run func(*backup.Transfer) (backup.Result, string, error)) error {
 	to := s3store.Config{URL: f.To, Endpoint: cmp.Or(f.ToEndpoint, from.Endpoint), Profile: f.ToProfile}
 	if f.ToEndpoint == "aws" {
-		to.Endpoint = ""
+		to.Endpoint, to.IsAWS = "", true
 	}
 	source, err := s3store.Open(ctx, from)
 	if err != nil {
@@ -108,21 +146,31 @@ func (f *DestinationFlags) runTransfer(ctx context.Context, streams *Streams, fr
 		return err
 	}
 	defer destination.Close()
+	if err := checkNesting(ctx, from, to); err != nil {
+		return err
+	}
 	t := backup.NewTransfer(source, destination)
 	stopProgress := startProgress(streams.Error, func() string { return formatTransfer(&t.Progress) })
 	result, text, err := run(t)
 	stopProgress()
 	if err != nil {
-		return fmt.Errorf("copy %s to %s: %w", from.URL, to.URL, cmp.Or(context.Cause(ctx), err))
+		err = fmt.Errorf("copy %s to %s: %w", from.URL, to.URL, cmp.Or(context.Cause(ctx), err))
+	}
+	if result.ClusterID == "" {
+		return err
+	}
+	for _, warning := range result.Warnings {
+		fmt.Fprintf(streams.Error, "Warning: %s\n", escapeText(warning))
 	}
 	if f.JSON {
-		return printJSON(streams.Output, transferReport{
+		return cmp.Or(err, printJSON(streams.Output, transferReport{
 			result.ClusterID, result.StartTime, result.GenerationTimes,
 			t.ShardCount.Load(), t.CopiedCount.Load(), t.CopiedBytes.Load(), t.ReusedCount.Load(), t.ReusedBytes.Load(),
-		})
+			result.SkippedShards, result.Warnings,
+		}))
 	}
-	_, err = fmt.Fprintf(streams.Output, "%s.\n%s\n", formatTransfer(&t.Progress), text)
-	return err
+	_, printErr := fmt.Fprintf(streams.Output, "%s.\n%s\n", formatTransfer(&t.Progress), text)
+	return cmp.Or(err, printErr)
 }
 
 func formatTransfer(p *backup.Progress) string {

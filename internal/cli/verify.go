@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/backup"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -19,10 +20,10 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-// VerifyCommand reads a cluster's objects and reports those that are missing or damaged. It needs
-// no running node and changes nothing.
+// VerifyCommand reads the objects of a cluster or a backup, and reports those that are missing or
+// damaged. It needs no running node and changes nothing.
 type VerifyCommand struct {
-	Bucket         string          `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. That of 'qshard dev' is ${default_bucket}."`
+	Bucket         string          `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster or backup. That of 'qshard dev' is ${default_bucket}."`
 	BucketEndpoint string          `placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS. That of 'qshard dev' is http://127.0.0.1:7400."`
 	Shard          *record.ShardID `placeholder:"N" help:"Check only this shard."`
 	JSON           bool            `help:"Print the report as JSON."`
@@ -37,6 +38,7 @@ type verifyReport struct {
 	OrphanCount       int      `json:"unreferenced_tables"`
 	OrphanBytes       int64    `json:"unreferenced_bytes"`
 	StreamObjectCount int      `json:"stream_objects"`
+	GenerationCount   int      `json:"generations,omitempty"`
 	Problems          []string `json:"problems"`
 }
 
@@ -47,7 +49,7 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	defer store.Close()
-	check := new(bucketCheck)
+	check := &bucketCheck{backup: backup.NewTransfer(store, nil)}
 	check.Client, check.Shard = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: bucket.JobAttemptCount}, c.Shard
 	stopProgress := newProgressLine(streams.Error).start(check.formatProgress)
 	report, err := check.buildReport(ctx)
@@ -70,9 +72,13 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 type bucketCheck struct {
 	storage.Verifier
 	streams logstream.Report
+	backup  *backup.Transfer
 }
 
 func (c *bucketCheck) formatProgress() string {
+	if shardCount := c.backup.ShardCount.Load(); shardCount > 0 {
+		return fmt.Sprintf("Checked %d of the backup's %d shards", c.backup.DoneShardCount.Load(), shardCount)
+	}
 	totalBytes := c.TotalBytes.Load()
 	if totalBytes == 0 {
 		return "Reading log streams and manifests"
@@ -82,6 +88,11 @@ func (c *bucketCheck) formatProgress() string {
 
 func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 	stored, mapErr := clustermap.Load(ctx, c.Client)
+	if errors.Is(mapErr, bucket.ErrNotFound) {
+		if report, err := c.buildBackupReport(ctx); !errors.Is(err, bucket.ErrNotFound) {
+			return report, err
+		}
+	}
 	var err error
 	switch _, isCorrupt := errors.AsType[*record.Error](mapErr); {
 	case isCorrupt || errors.Is(mapErr, bucket.ErrNotFound):
@@ -110,14 +121,34 @@ func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 		problems = append(problems, record.NewCorruptionError(clustermap.Key, mapErr))
 	}
 	report := &verifyReport{
-		OK: len(problems) == 0, ManifestCount: tables.ManifestCount, TableCount: tables.TableCount, RowCount: tables.RowCount,
+		ManifestCount: tables.ManifestCount, TableCount: tables.TableCount, RowCount: tables.RowCount,
 		TableBytes: tables.StoredBytes, OrphanCount: tables.OrphanCount, OrphanBytes: tables.OrphanBytes,
-		StreamObjectCount: c.streams.ObjectCount, Problems: []string{},
+		StreamObjectCount: c.streams.ObjectCount,
 	}
-	for _, problem := range problems {
-		report.Problems = append(report.Problems, problem.Error())
-	}
+	report.setProblems(problems)
 	return report, nil
+}
+
+// buildBackupReport returns bucket.ErrNotFound if the prefix holds no backup.
+func (c *bucketCheck) buildBackupReport(ctx context.Context) (*verifyReport, error) {
+	checked, err := c.backup.Verify(ctx, c.Shard)
+	if err != nil {
+		return nil, err
+	}
+	report := &verifyReport{
+		ManifestCount: int(checked.SnapshotCount.Load()), TableCount: int(checked.TableCount.Load()),
+		RowCount: checked.RowCount.Load(), TableBytes: checked.TableBytes.Load(),
+		StreamObjectCount: int(checked.LogCount.Load()), GenerationCount: checked.GenerationCount,
+	}
+	report.setProblems(checked.Problems)
+	return report, nil
+}
+
+func (r *verifyReport) setProblems(problems []error) {
+	r.OK, r.Problems = len(problems) == 0, []string{}
+	for _, problem := range problems {
+		r.Problems = append(r.Problems, problem.Error())
+	}
 }
 
 // readEvidence checks the streams, and returns what they and the map say about each shard.
@@ -154,6 +185,9 @@ func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []storage.Evid
 }
 
 func printVerifyReport(output io.Writer, report *verifyReport) {
+	if report.GenerationCount > 0 {
+		fmt.Fprintf(output, "Backup generations: %d\n", report.GenerationCount)
+	}
 	fmt.Fprintf(output, "Manifests: %d\nTables: %d, with %d rows in %s\nUnreferenced tables: %d, with %s\nLog stream objects: %d\n",
 		report.ManifestCount, report.TableCount, report.RowCount, humanize.IBytes(uint64(report.TableBytes)),
 		report.OrphanCount, humanize.IBytes(uint64(report.OrphanBytes)), report.StreamObjectCount)

@@ -39,11 +39,14 @@ type Config struct {
 	URL string
 	// Endpoint is the URL of an S3-compatible server, which is addressed in path style. Empty selects AWS.
 	Endpoint string
+	// IsAWS ignores an endpoint in the environment or the SDK's shared files.
+	IsAWS bool
 	// ClientName is the application ID in User-Agent, and so in access logs. A node passes its ID.
 	ClientName string
 	// AccessKeyID and SecretAccessKey replace the SDK's standard credentials, if set.
 	AccessKeyID, SecretAccessKey string
-	// Profile, unless empty, names the profile in the SDK's shared files, and overrides keys in the environment.
+	// Profile, unless empty, names the profile in the SDK's shared files. Its keys and region override
+	// those in the environment.
 	Profile string
 	// MaxInFlightCount, unless 0, lowers the limit on concurrent reads, and on concurrent writes. Map
 	// and flush requests have their own limit.
@@ -84,6 +87,12 @@ func (s *Store) newSDKClient(sdkConfig aws.Config) *s3.Client {
 		if config.Endpoint != "" {
 			options.BaseEndpoint, options.UsePathStyle = &config.Endpoint, true
 		}
+		if config.IsAWS {
+			options.BaseEndpoint = nil
+		}
+		if config.Profile != "" {
+			options.Region = cmp.Or(getProfileRegion(sdkConfig), options.Region)
+		}
 		options.HTTPClient = s.httpClient
 		options.Credentials = markedProvider{sdkConfig.Credentials}
 		options.Retryer = aws.NopRetryer{}
@@ -95,6 +104,16 @@ func (s *Store) newSDKClient(sdkConfig aws.Config) *s3.Client {
 		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		options.Logger = logging.Nop{}
 	})
+}
+
+// getProfileRegion returns the region of the loaded profile, over which the SDK prefers AWS_REGION.
+func getProfileRegion(sdkConfig aws.Config) string {
+	for _, source := range sdkConfig.ConfigSources {
+		if profile, isProfile := source.(awsconfig.SharedConfig); isProfile {
+			return profile.Region
+		}
+	}
+	return ""
 }
 
 // parseBucketURL returns a prefix that is empty or ends with a slash.

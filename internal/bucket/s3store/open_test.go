@@ -1,6 +1,49 @@
 package s3store
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+)
+
+func TestProfileOverridesTheKeyAndRegionOfTheEnvironment(t *testing.T) {
+	var authorization atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		authorization.Store(request.Header.Get("Authorization"))
+	}))
+	defer server.Close()
+	const keys = "aws_access_key_id = profile\naws_secret_access_key = secret\n"
+	path := filepath.Join(t.TempDir(), "config")
+	if err := os.WriteFile(path, []byte("[profile a]\nregion = eu-west-2\n"+keys+"[profile b]\n"+keys), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, value := range map[string]string{
+		"AWS_CONFIG_FILE": path, credentialsFileVariable: os.DevNull, "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_REGION": "us-west-1", accessKeyVariable: "environment", "AWS_SECRET_ACCESS_KEY": "secret",
+	} {
+		t.Setenv(name, value)
+	}
+	for profile, expected := range map[string][2]string{
+		"": {"=environment/", "/us-west-1/"}, "a": {"=profile/", "/eu-west-2/"}, "b": {"=profile/", "/us-west-1/"},
+	} {
+		store, err := Open(t.Context(), Config{URL: "s3://name", Endpoint: server.URL, Profile: profile})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = store.Get(t.Context(), "key", bucket.Range{})
+		store.Close()
+		actual, _ := authorization.Load().(string)
+		if !strings.Contains(actual, expected[0]) || !strings.Contains(actual, expected[1]) {
+			t.Errorf("profile %q signed with %q, expected %q", profile, actual, expected)
+		}
+	}
+}
 
 func TestOnlyAWSHostsMayUseInstanceRole(t *testing.T) {
 	for host, expected := range map[string]bool{

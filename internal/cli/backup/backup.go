@@ -24,7 +24,7 @@ const (
 
 var errSuperseded = errors.New("another backup to this destination has begun, and continues this one")
 
-// Result describes a complete backup or restore.
+// Result describes a backup or restore.
 type Result struct {
 	// ClusterID is that of the source of a backup, or of the new cluster.
 	ClusterID string
@@ -32,6 +32,10 @@ type Result struct {
 	StartTime time.Time
 	// GenerationTimes has the start time of each generation in the backup.
 	GenerationTimes []time.Time
+	// SkippedShards were damaged in the source. The generation has their last earlier copy, if any.
+	SkippedShards []record.ShardID
+	// Warnings describe those shards, and the damage that a backup has found in its destination.
+	Warnings []string
 }
 
 // backupRun is the state of Backup.
@@ -39,17 +43,21 @@ type backupRun struct {
 	*Transfer
 	catalog *catalog
 	// kept has the earlier generations that remain after this one.
-	kept []generation
-	next generation
+	kept      []generation
+	next      generation
+	keepCount int
 
 	mutex sync.Mutex
 	// garbage has the destination's objects that no generation needs once next is in the catalog.
 	garbage []string
-	damage  map[record.ShardID]error
+	// damage is that of the source, and warnings describe that of the destination by object key.
+	damage   map[record.ShardID]error
+	warnings map[string]string
 }
 
 // Backup adds a generation to the backup in the destination, and then deletes all but the last keepCount.
-// After an error, the earlier generations are intact, and the next run reuses the copied objects.
+// After an error, the earlier generations are intact, and the next run reuses the copied objects. If some
+// shards of the source are damaged, it adds a generation of the others, and returns both it and an error.
 func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	startTime := time.Now()
 	current, err := clustermap.Load(ctx, t.source.WithMaxAttempts(firstAttemptCount))
@@ -59,7 +67,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &backupRun{Transfer: t}
+	r := &backupRun{Transfer: t, keepCount: keepCount, warnings: map[string]string{}}
 	if err := r.claimCatalog(ctx, current.ClusterID); err != nil {
 		return Result{}, err
 	}
@@ -69,22 +77,53 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if err := r.copyShards(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
+	damage := r.skipDamagedShards()
+	if len(r.damage) == len(current.Shards) {
+		return Result{}, damage
+	}
 	r.catalog.generations = append(r.kept, r.next)
 	if err := r.storeCatalog(ctx); err != nil {
 		return Result{}, err
 	}
 	// A later run needs none of the garbage, because a shard's manifest and log only move forward.
 	if err := t.destination.WithMaxAttempts(firstAttemptCount).Delete(ctx, r.garbage); err != nil {
-		return Result{}, fmt.Errorf("the backup is complete, but old generations remain: %w", err)
+		return Result{}, errors.Join(damage, fmt.Errorf("the generation is stored, but old ones remain: %w", err))
 	}
-	return Result{current.ClusterID, r.next.getStartTime(), r.catalog.listTimes()}, nil
+	result := r.catalog.describeGeneration(&r.next)
+	result.Warnings = append(result.Warnings, slices.Sorted(maps.Values(r.warnings))...)
+	return result, damage
 }
 
-func (c *catalog) listTimes() (times []time.Time) {
-	for _, g := range c.generations {
-		times = append(times, g.getStartTime())
+// skipDamagedShards carries their snapshots over from the last generation, so that those never expire
+// while the damage lasts. It returns an error that describes the damage, if there is any.
+func (r *backupRun) skipDamagedShards() error {
+	shards := slices.Sorted(maps.Keys(r.damage))
+	if len(shards) == 0 {
+		return nil
 	}
-	return times
+	for _, shard := range shards {
+		skipped := skippedShard{shard: shard}
+		if count := len(r.catalog.generations); count > 0 {
+			last := &r.catalog.generations[count-1]
+			r.next.snapshotRuns[shard], skipped.copyTimeMs = last.snapshotRuns[shard], last.getCopyTimeMs(shard)
+		}
+		r.next.skipped = append(r.next.skipped, skipped)
+	}
+	return fmt.Errorf("%d of the source's %d shards are damaged and were not backed up, "+
+		"and 'qshard verify' names all their objects; shard %d: %w",
+		len(shards), len(r.next.snapshotRuns), shards[0], r.damage[shards[0]])
+}
+
+func (c *catalog) describeGeneration(g *generation) Result {
+	result := Result{ClusterID: c.clusterID, StartTime: g.getStartTime()}
+	for _, other := range c.generations {
+		result.GenerationTimes = append(result.GenerationTimes, other.getStartTime())
+	}
+	for _, skipped := range g.skipped {
+		result.SkippedShards = append(result.SkippedShards, skipped.shard)
+		result.Warnings = append(result.Warnings, skipped.String())
+	}
+	return result
 }
 
 // claimCatalog fences any earlier run, which could otherwise delete objects that this one reuses.
@@ -111,9 +150,10 @@ func (r *backupRun) storeCatalog(ctx context.Context) (err error) {
 	return err
 }
 
-// copyShards makes passes over the shards that have no snapshot yet, each with a newer map.
+// copyShards makes passes over the shards that have no snapshot yet, each with a newer map. It
+// leaves those that keep failing in r.damage.
 func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) error {
-	for failedPassCount := 0; ; {
+	for failedPassCount := 0; failedPassCount < maxFailedPassCount; {
 		doneCount := r.DoneShardCount.Load()
 		r.damage = map[record.ShardID]error{}
 		groups := r.groupPendingShards(current)
@@ -122,11 +162,9 @@ func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) err
 		}); err != nil {
 			return err
 		}
+		failedPassCount++
 		if r.DoneShardCount.Load() > doneCount {
 			failedPassCount = 0
-		} else if failedPassCount++; failedPassCount == maxFailedPassCount {
-			first := slices.Min(slices.Collect(maps.Keys(r.damage)))
-			return fmt.Errorf("%d shards of the source are damaged, and 'qshard verify' names all their objects; shard %d: %w", len(r.damage), first, r.damage[first])
 		} else if err := r.runtime.Sleep(ctx, passDelay); err != nil {
 			return err
 		}

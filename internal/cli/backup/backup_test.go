@@ -114,6 +114,7 @@ func FuzzDecoders(f *testing.F) {
 	for _, encoded := range [][]byte{
 		(&catalog{clusterID: "a", runCount: 2, generations: []generation{{runNumber: 2, snapshotRuns: []uint64{1, 2}}}}).encode(),
 		(&snapshot{manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeRun(newRun(0, 0, 1, 2))}}).encode(),
+		(&inventory{1, listing{"key": {Key: "key", SizeBytes: 1, ETag: "a"}}}).encode(),
 	} {
 		f.Add(encoded[5 : len(encoded)-4])
 	}
@@ -122,6 +123,13 @@ func FuzzDecoders(f *testing.F) {
 		if c := decodeCatalog(&d); d.Finish() == nil {
 			if again, err := decodeObject("", c.encode(), catalogFormat, decodeCatalog); err != nil || string(again.encode()) != string(c.encode()) {
 				t.Errorf("the catalog %+v became %+v, %v", c, again, err)
+			}
+		}
+		d = codec.NewDecoder(payload)
+		if i := decodeInventory(&d); d.Finish() == nil {
+			again, err := decodeObject("", i.encode(), inventoryFormat, decodeInventory)
+			if err != nil || string(again.encode()) != string(i.encode()) {
+				t.Errorf("the inventory %+v became %+v, %v", i, again, err)
 			}
 		}
 		d = codec.NewDecoder(payload)

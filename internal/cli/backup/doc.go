@@ -2,19 +2,22 @@
 //
 // A backup is not a cluster: it has no map, so no node can start on it and reuse revisions. Each shard
 // is copied by itself, as its manifest, its tables and the flushed log after them. All objects but the
-// catalog are immutable, and a key determines the content, which makes a copy incremental and
-// resumable. Nothing is ever written to a source.
+// catalog are immutable unless damaged, and a key determines the content, which makes a copy
+// incremental and resumable. Nothing is ever written to a source.
 //
 // # Formats
 //
 // Each object but the tables is an envelope (docs/formats.md) of version 1. The keys and magics are:
 //
 //   - backup, the catalog: QBAK. Payload: cluster ID bytes, run count varint, nonce u64,
-//     list<generation>.
+//     list<generation>, and to its end, for each shard that a generation skipped: the generation's index
+//     varint, shard u32, the start of the last generation that copied it i64.
 //   - shards/SHARD/snapshots/RUN: QBSH. Payload: the manifest bytes, list<previous position, end
 //     position, deletes an account bool> of the log after its checkpoint.
 //   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, run.
 //   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
+//   - shards/SHARD/inventory/RUN: QBIN. Payload: the run of the last full check varint, list<key bytes,
+//     size varint, ETag bytes> of the tables and log objects that are known to be intact.
 //
 // A generation is its run's number varint, its start in Unix milliseconds i64, the highest epoch u32,
 // and a list<varint> with the run of each shard's snapshot. A run swaps the catalog when it begins and

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const catalogKey = "backup"
@@ -38,8 +39,36 @@ type generation struct {
 	startTimeMs int64
 	// maxEpoch is the highest epoch of any shard when the run ended.
 	maxEpoch record.Epoch
-	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot.
+	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot, or 0 if it has none.
 	snapshotRuns []uint64
+	// skipped has the shards that were damaged in the source, in ascending order.
+	skipped []skippedShard
+}
+
+// skippedShard keeps the snapshot of the last generation that could copy it, if there was one.
+type skippedShard struct {
+	shard record.ShardID
+	// copyTimeMs is the start of that generation, or 0.
+	copyTimeMs int64
+}
+
+func (s skippedShard) String() string {
+	if s.copyTimeMs == 0 {
+		return fmt.Sprintf("shard %d is empty, because it was damaged in the source and has no earlier copy", s.shard)
+	}
+	return fmt.Sprintf("shard %d is as of %s, because it was damaged in the source", s.shard, formatTime(s.copyTimeMs))
+}
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
+
+// getCopyTimeMs returns the time by which g's snapshot of shard has all flushed writes, or 0.
+func (g *generation) getCopyTimeMs(shard record.ShardID) int64 {
+	for _, skipped := range g.skipped {
+		if skipped.shard == shard {
+			return skipped.copyTimeMs
+		}
+	}
+	return g.startTimeMs
 }
 
 func (g *generation) getStartTime() time.Time { return time.UnixMilli(g.startTimeMs).UTC() }
@@ -54,6 +83,12 @@ func (c *catalog) encode() []byte {
 			data = codec.AppendUvarint(data, runNumber)
 		}
 	}
+	for index, g := range c.generations {
+		for _, skipped := range g.skipped {
+			data = codec.AppendUint32(codec.AppendUvarint(data, uint64(index)), uint32(skipped.shard))
+			data = codec.AppendUint64(data, uint64(skipped.copyTimeMs))
+		}
+	}
 	return catalogFormat.End(data, 0)
 }
 
@@ -64,10 +99,19 @@ func decodeCatalog(d *codec.Decoder) *catalog {
 		for shardCount := d.ReadCount(); shardCount > 0 && !d.Failed(); shardCount-- {
 			g.snapshotRuns = append(g.snapshotRuns, d.ReadUvarint())
 		}
-		if len(g.snapshotRuns) == 0 || len(g.snapshotRuns) > clustermap.MaxShardCount {
+		c.generations = append(c.generations, g)
+		shardCount := len(g.snapshotRuns)
+		if shardCount == 0 || shardCount > clustermap.MaxShardCount || shardCount != len(c.generations[0].snapshotRuns) {
 			d.Fail()
 		}
-		c.generations = append(c.generations, g)
+	}
+	for d.Len() > 0 {
+		index, skipped := d.ReadUvarint(), skippedShard{record.ShardID(d.ReadUint32()), int64(d.ReadUint64())}
+		if index >= uint64(len(c.generations)) {
+			d.Fail()
+			break
+		}
+		c.generations[index].skipped = append(c.generations[index].skipped, skipped)
 	}
 	return c
 }
@@ -127,13 +171,34 @@ func (s *snapshot) hasDeletedData() bool {
 	return s.manifest.ComputeTotals().HasUnerasedDeletion || slices.ContainsFunc(s.log, func(stored logRange) bool { return stored.hasDeletion })
 }
 
-// listKeys returns the objects that the snapshot needs.
-func (s *snapshot) listKeys() (keys []string) {
+// snapshotObject is a table, or else a range of the log.
+type snapshotObject struct {
+	key   string
+	table *table.Info
+	log   logRange
+}
+
+func (o snapshotObject) estimateBytes() int64 {
+	if o.table == nil {
+		return maxLogObjectBytes
+	}
+	return o.table.SizeBytes()
+}
+
+// listObjects returns the objects that the snapshot needs.
+func (s *snapshot) listObjects() (objects []snapshotObject) {
 	for info := range s.manifest.AllTables() {
-		keys = append(keys, info.ID.ObjectKey())
+		objects = append(objects, snapshotObject{key: info.ID.ObjectKey(), table: info})
 	}
 	for _, stored := range s.log {
-		keys = append(keys, stored.getKey(s.manifest.Shard))
+		objects = append(objects, snapshotObject{key: stored.getKey(s.manifest.Shard), log: stored})
+	}
+	return objects
+}
+
+func (s *snapshot) listKeys() (keys []string) {
+	for _, object := range s.listObjects() {
+		keys = append(keys, object.key)
 	}
 	return keys
 }

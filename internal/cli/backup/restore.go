@@ -5,38 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 const (
-	// markerKey exists while a restore is unfinished. No node founds a cluster over an object under "shards/".
-	markerKey = "shards/restore"
-
 	// See chooseEpoch. A shard's epochs each take a map update, so they rise far slower than epochsPerSecond.
 	minEpochGap     = 1 << 20
 	epochsPerSecond = 2
 )
 
 var (
-	markerFormat = codec.Format{Magic: "QRST", Version: 1}
-	epochOrigin  = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+	errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' again")
+	epochOrigin   = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 )
-
-// marker lets an interrupted restore continue with the same generation and the same new identity.
-type marker struct {
-	sourceClusterID string
-	runNumber       uint64
-	founder         clustermap.Incarnation
-}
 
 // restoreRun is the state of Restore. It builds what a cluster leaves after a clean stop, so that the
 // first start is an ordinary one: manifests, tables, and the rest of the logs in a cleanly sealed stream.
@@ -44,6 +32,7 @@ type marker struct {
 type restoreRun struct {
 	*Transfer
 	marker
+	markerETag string
 	generation *generation
 	shards     []restoredShard
 }
@@ -64,69 +53,90 @@ func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, e
 		return Result{}, err
 	}
 	r := &restoreRun{Transfer: t}
-	if err := r.begin(ctx, c, latestTime); err != nil {
+	r.generation, err = t.chooseGeneration(c, latestTime)
+	if err != nil {
 		return Result{}, err
 	}
+	if err := r.restoreGeneration(ctx, c.clusterID); err != nil {
+		return Result{}, r.explainFailure(ctx, err)
+	}
+	result := c.describeGeneration(r.generation)
+	result.ClusterID = r.founder.String()
+	return result, nil
+}
+
+func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generation, error) {
+	if len(c.generations) == 0 {
+		return nil, errUnfinished
+	}
+	for _, g := range slices.Backward(c.generations) {
+		if !latestTime.IsZero() && g.getStartTime().After(latestTime) {
+			continue
+		}
+		if len(g.skipped) > 0 && !t.AllowsSkippedShards {
+			return nil, fmt.Errorf("the generation of %s skipped %d of %d shards: %v; restore it with --allow-skipped-shards",
+				formatTime(g.startTimeMs), len(g.skipped), len(g.snapshotRuns), g.skipped[0])
+		}
+		return &g, nil
+	}
+	return nil, fmt.Errorf("no generation of the backup began by %s; the oldest began at %s",
+		latestTime.Format(time.RFC3339Nano), formatTime(c.generations[0].startTimeMs))
+}
+
+// explainFailure tells the objects of an expired generation from lost ones.
+func (r *restoreRun) explainFailure(ctx context.Context, failure error) error {
+	if !record.IsCorruption(failure) {
+		return failure
+	}
+	isRestored := func(g generation) bool { return g.runNumber == r.generation.runNumber }
+	if c, err := loadCatalog(ctx, r.source); err != nil || slices.ContainsFunc(c.generations, isRestored) {
+		return fmt.Errorf("%w; 'qshard verify' on the backup names the damaged generations", failure)
+	}
+	return fmt.Errorf("a backup expired the generation of %s during its restore; run the restore again "+
+		"for a later generation, which reuses the copied tables", formatTime(r.generation.startTimeMs))
+}
+
+func (r *restoreRun) restoreGeneration(ctx context.Context, sourceClusterID string) error {
+	if err := r.claimDestination(ctx, sourceClusterID); err != nil {
+		return err
+	}
 	r.shards = make([]restoredShard, len(r.generation.snapshotRuns))
-	t.ShardCount.Store(int64(len(r.shards)))
-	existing, err := clustermap.Load(ctx, t.destination)
+	r.ShardCount.Store(int64(len(r.shards)))
+	existing, err := clustermap.Load(ctx, r.destination)
 	if errors.Is(err, bucket.ErrNotFound) {
 		existing, err = r.buildCluster(ctx)
 	}
 	if err != nil {
-		return Result{}, err
+		return err
 	}
 	if existing.ClusterID != r.founder.String() {
-		return Result{}, errHoldsCluster
+		return errHoldsCluster
 	}
-	return Result{existing.ClusterID, r.generation.getStartTime(), c.listTimes()}, t.destination.Delete(ctx, []string{markerKey})
+	return r.destination.Delete(ctx, []string{markerKey})
 }
 
-// begin chooses the generation, unless an unfinished restore has.
-func (r *restoreRun) begin(ctx context.Context, c *catalog, latestTime time.Time) error {
-	eligible := slices.DeleteFunc(slices.Clone(c.generations), func(g generation) bool { return !latestTime.IsZero() && g.getStartTime().After(latestTime) })
-	switch {
-	case len(c.generations) == 0:
-		return errors.New("the backup is unfinished; run 'qshard backup' again")
-	case len(eligible) == 0:
-		return fmt.Errorf("no generation of the backup began by %s; the oldest began at %s",
-			latestTime.Format(time.RFC3339Nano), c.generations[0].getStartTime().Format(time.RFC3339Nano))
-	}
-	r.generation = &eligible[len(eligible)-1]
-	object, err := r.destination.WithMaxAttempts(firstAttemptCount).Get(ctx, markerKey, bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		return r.createMarker(ctx, c.clusterID)
-	}
-	if err == nil {
-		r.marker, err = decodeObject(markerKey, object.Data, markerFormat, func(d *codec.Decoder) marker {
-			return marker{d.ReadString(), d.ReadUvarint(), clustermap.Incarnation(d.ReadUint64())}
-		})
-	}
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(eligible, func(g generation) bool { return g.runNumber == r.runNumber })
-	if r.sourceClusterID != c.clusterID || index < 0 || !latestTime.IsZero() && index != len(eligible)-1 {
-		return errors.New("the destination holds an unfinished restore of another backup or generation; empty it, or use another prefix")
-	}
-	r.generation = &eligible[index]
-	return nil
-}
-
-func (r *restoreRun) createMarker(ctx context.Context, sourceClusterID string) error {
-	if err := r.checkEmptyDestination(ctx); err != nil {
-		return err
-	}
-	r.marker = marker{sourceClusterID, r.generation.runNumber, clustermap.Incarnation(rand.Uint64() | 3)}
-	data := codec.AppendUvarint(codec.AppendBytes(markerFormat.Begin(nil), sourceClusterID), r.runNumber)
-	return r.destination.Create(ctx, markerKey, markerFormat.End(codec.AppendUint64(data, uint64(r.founder)), 0))
+// visitSnapshots calls visit for all shards in parallel. One without a snapshot gets an empty one.
+func (r *restoreRun) visitSnapshots(
+	ctx context.Context, visit func(context.Context, record.ShardID, *snapshot) error,
+) error {
+	const parallelCount = parallelGroupCount * parallelShardCount
+	runs := r.generation.snapshotRuns
+	return r.runtime.RunParallel(ctx, len(runs), parallelCount, func(ctx context.Context, index int) error {
+		shard := record.ShardID(index)
+		if runs[shard] == 0 {
+			return visit(ctx, shard, &snapshot{manifest: &manifest.Manifest{Shard: shard}})
+		}
+		s, err := loadSnapshot(ctx, r.source, r.sourceClusterID, shard, runs[shard])
+		if err != nil {
+			return err
+		}
+		return visit(ctx, shard, s)
+	})
 }
 
 // buildCluster writes the map last, because nodes can start as soon as it exists.
 func (r *restoreRun) buildCluster(ctx context.Context) (none clustermap.Stored, _ error) {
-	if err := r.runtime.RunParallel(ctx, len(r.shards), parallelGroupCount*parallelShardCount, func(ctx context.Context, index int) error {
-		return r.restoreShard(ctx, record.ShardID(index))
-	}); err != nil {
+	if err := r.visitSnapshots(ctx, r.restoreShard); err != nil {
 		return none, err
 	}
 	if err := r.restoreLogs(ctx); err != nil {
@@ -136,38 +146,56 @@ func (r *restoreRun) buildCluster(ctx context.Context) (none clustermap.Stored, 
 	if err != nil {
 		return none, err
 	}
+	if err := r.checkMarker(ctx); err != nil {
+		return none, err
+	}
 	return clustermap.Swap(ctx, r.destination, r.buildMap(epoch), "")
 }
 
-func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID) error {
-	s, err := loadSnapshot(ctx, r.source, r.sourceClusterID, shard, r.generation.snapshotRuns[shard])
-	if err == nil && s.manifest.Sequence > 0 {
-		err = r.restoreTables(ctx, s.manifest)
+func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *snapshot) error {
+	if s.manifest.Sequence > 0 {
+		if err := r.restoreTables(ctx, s.manifest); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		r.shards[shard] = restoredShard{max(s.manifest.Checkpoint.Position.Epoch, 1), s.log}
-		r.DoneShardCount.Add(1)
-	}
-	return err
+	r.shards[shard] = restoredShard{max(s.manifest.Checkpoint.Position.Epoch, 1), s.log}
+	r.DoneShardCount.Add(1)
+	return nil
 }
 
 func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) error {
-	present, err := r.listDestination(ctx, getShardPrefix(m.Shard))
+	listed, err := r.listDestination(ctx, getShardPrefix(m.Shard))
 	if err != nil {
 		return err
 	}
-	for _, sizeBytes := range present {
-		r.countReused(sizeBytes)
+	intact := listing{}
+	for info := range m.AllTables() {
+		if object := listed[info.ID.ObjectKey()]; object.SizeBytes == info.SizeBytes() {
+			intact[object.Key] = object
+			r.countReused(object.SizeBytes)
+		}
 	}
-	missingKey, err := r.copyTables(ctx, m, present)
+	missingKey, err := r.copyTables(ctx, m, listed, intact)
+	if err != nil {
+		return err
+	}
 	if missingKey != "" {
 		return record.NewCorruptionError(missingKey, bucket.ErrNotFound)
 	}
-	if err != nil || present[manifest.GetObjectKey(m.Shard)] > 0 {
-		return err
-	}
 	m.ClusterID = r.founder.String()
-	return r.createObject(ctx, manifest.GetObjectKey(m.Shard), m.Encode())
+	key := manifest.GetObjectKey(m.Shard)
+	if listed.has(key) {
+		existing, err := manifest.Load(ctx, r.destination, m.Shard)
+		if err != nil || existing.ClusterID == m.ClusterID {
+			return err
+		}
+		// It is a late PUT of the restore of another generation, unless that has superseded this one.
+		if err := r.checkMarker(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = r.storeObject(ctx, key, m.Encode(), listed[key].ETag)
+	return err
 }
 
 // restoreLogs makes each log object one segment of the founder's stream.
@@ -186,13 +214,16 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 	}
 	if err := r.runtime.RunParallel(ctx, len(ranges), parallelShardCount, func(ctx context.Context, index int) error {
 		key, shard := stream.DescribeRun(index)
-		if present[key] > 0 {
-			r.countReused(present[key])
+		if present.has(key) {
+			r.countReused(present[key].SizeBytes)
 			return nil
 		}
-		return r.copyObject(ctx, key, maxLogObjectBytes, func() ([]byte, error) {
+		return r.withBuffer(ctx, maxLogObjectBytes, func() error {
 			run, err := loadLog(ctx, r.source, r.sourceClusterID, shard, ranges[index])
-			return stream.EncodeRun(index, run), err
+			if err == nil {
+				_, err = r.storeObject(ctx, key, stream.EncodeRun(index, run), "")
+			}
+			return err
 		})
 	}); err != nil {
 		return err

@@ -4,19 +4,23 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 // shardCopy is the backup of one shard.
 type shardCopy struct {
 	*backupRun
 	log *flushedLog
-	// listed has the destination's objects at the start, and present adds those copied since.
-	listed, present bucket.Listing
+	// listed has the destination's objects at the start. intact has those that this run has read or written,
+	// or that are listed as the inventory has them. damage has the listed ones that failed their check.
+	listed, intact listing
+	damage         map[string]error
 	// previous is the shard's snapshot in the last generation, from the run previousRun, or nil.
 	previous    *snapshot
 	previousRun uint64
@@ -24,50 +28,130 @@ type shardCopy struct {
 
 // copyShard gives a shard a snapshot in r.next, and returns its objects that are then garbage.
 func (r *backupRun) copyShard(ctx context.Context, log *flushedLog) (garbage []string, err error) {
-	c := &shardCopy{backupRun: r, log: log}
-	if c.listed, err = r.listDestination(ctx, getShardPrefix(log.Shard)); err != nil {
-		return nil, err
-	}
-	c.present = maps.Clone(c.listed)
-	if err := c.loadPrevious(ctx); err != nil {
-		return nil, err
-	}
-	next, err := c.buildSnapshot(ctx)
+	c := &shardCopy{backupRun: r, log: log, intact: listing{}, damage: map[string]error{}}
+	defer c.reportDamage()
+	c.listed, err = r.listDestination(ctx, getShardPrefix(log.Shard))
 	if err != nil {
 		return nil, err
 	}
-	runNumber := c.previousRun
-	if next != c.previous {
-		runNumber = r.next.runNumber
-		if err := r.createObject(ctx, getSnapshotKey(log.Shard, runNumber), next.encode()); err != nil {
+	known, inventoryKey, err := c.loadInventory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current := inventory{r.next.runNumber, listing{}}
+	if !r.isFullCheckDue(log.Shard, known.fullCheckRun) {
+		current.fullCheckRun, c.intact = known.fullCheckRun, maps.Clone(known.objects)
+		maps.DeleteFunc(c.intact, func(key string, object bucket.ObjectInfo) bool { return c.listed[key] != object })
+	}
+	next, runNumber, err := c.storeSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range next.listKeys() {
+		current.objects[key] = c.intact[key]
+		if c.listed.has(key) && c.damage[key] == nil {
+			r.countReused(c.listed[key].SizeBytes)
+		}
+	}
+	isChanged := current.fullCheckRun != known.fullCheckRun || !maps.Equal(current.objects, known.objects)
+	if isChanged && len(current.objects) > 0 {
+		inventoryKey = getInventoryPrefix(log.Shard) + strconv.FormatUint(r.next.runNumber, 10)
+		if err := r.destination.Create(ctx, inventoryKey, current.encode()); err != nil {
 			return nil, err
 		}
 	}
 	r.next.snapshotRuns[log.Shard] = runNumber
-	for _, key := range append(next.listKeys(), getSnapshotKey(log.Shard, runNumber)) {
-		if sizeBytes, isListed := c.listed[key]; isListed {
-			r.countReused(sizeBytes)
-		}
-		delete(c.present, key)
+	unused := maps.Clone(c.listed)
+	maps.Copy(unused, c.intact)
+	for _, key := range append(next.listKeys(), getSnapshotKey(log.Shard, runNumber), inventoryKey) {
+		delete(unused, key)
 	}
-	return c.listGarbage(ctx, runNumber)
+	return c.listGarbage(ctx, unused, runNumber)
 }
 
-// loadPrevious ignores a snapshot that is damaged or lacks an object, so that the next one is whole.
-func (c *shardCopy) loadPrevious(ctx context.Context) error {
-	generations := c.catalog.generations
-	if len(generations) == 0 {
+func (c *shardCopy) reportDamage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, cause := range c.damage {
+		outcome := "the earlier generations that need it cannot be restored"
+		if c.intact.has(key) {
+			outcome = "it was copied again"
+		}
+		c.warnings[key] = "in the backup, " + record.ConvertError(cause).Message + "; " + outcome
+	}
+}
+
+// storeSnapshot returns a current snapshot whose objects are all intact, and the run that wrote it.
+func (c *shardCopy) storeSnapshot(ctx context.Context) (_ *snapshot, runNumber uint64, _ error) {
+	if err := c.loadPrevious(ctx); err != nil {
+		return nil, 0, err
+	}
+	next, err := c.buildSnapshot(ctx)
+	if err != nil || next == c.previous {
+		return next, c.previousRun, err
+	}
+	_, err = c.storeObject(ctx, getSnapshotKey(c.log.Shard, c.next.runNumber), next.encode(), "")
+	return next, c.next.runNumber, err
+}
+
+// loadPrevious also checks the snapshot's objects, and repairs the tables that the source still has.
+func (c *shardCopy) loadPrevious(ctx context.Context) (err error) {
+	if generations := c.catalog.generations; len(generations) > 0 {
+		c.previousRun = generations[len(generations)-1].snapshotRuns[c.log.Shard]
+	}
+	if c.previousRun == 0 {
 		return nil
 	}
-	c.previousRun = generations[len(generations)-1].snapshotRuns[c.log.Shard]
 	previous, err := loadSnapshot(ctx, c.destination, c.catalog.clusterID, c.log.Shard, c.previousRun)
 	if record.IsCorruption(err) {
+		c.damage[getSnapshotKey(c.log.Shard, c.previousRun)] = err
 		return nil
 	}
-	if err == nil && !slices.ContainsFunc(previous.listKeys(), func(key string) bool { return c.listed[key] == 0 }) {
-		c.previous = previous
+	if err != nil {
+		return err
+	}
+	c.previous = previous
+	if err := c.checkReused(ctx, previous); err != nil {
+		return err
+	}
+	for _, key := range previous.listKeys() {
+		if !c.listed.has(key) {
+			c.damage[key] = record.NewCorruptionError(key, bucket.ErrNotFound)
+		}
+	}
+	_, err = c.copyTables(ctx, previous.manifest, c.listed, c.intact)
+	if record.IsCorruption(err) {
+		// It counts against the source only if the current manifest names the table too.
+		return nil
 	}
 	return err
+}
+
+// checkReused reads the objects of s that the destination lists, unless their state is known.
+func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
+	objects := slices.DeleteFunc(s.listObjects(), func(object snapshotObject) bool {
+		return !c.listed.has(object.key) || c.intact.has(object.key) || c.damage[object.key] != nil
+	})
+	damage, err := c.checkObjects(ctx, c.destination, s, objects)
+	if err != nil {
+		return err
+	}
+	for index, object := range objects {
+		if damage[index] != nil {
+			c.damage[object.key] = damage[index]
+		} else {
+			c.intact[object.key] = c.listed[object.key]
+		}
+	}
+	return nil
+}
+
+// canReusePrevious reports whether the previous snapshot is intact and has the content of m and its log
+// through end. Checkpoints and merges alone change no content, but an erasure must reach the backup.
+func (c *shardCopy) canReusePrevious(m *manifest.Manifest, end record.Position) bool {
+	return c.previous != nil && c.previous.getEnd() == end &&
+		(c.previous.manifest.ErasedIndex == m.ErasedIndex || !c.previous.hasDeletedData()) &&
+		!slices.ContainsFunc(c.previous.listKeys(), func(key string) bool { return !c.intact.has(key) })
 }
 
 // buildSnapshot copies the objects of a snapshot. It follows the source's manifest for as long as merges
@@ -92,11 +176,14 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Checkpoints and merges alone change no content, but an erasure must reach the backup.
-		if c.previous != nil && c.previous.getEnd() == tail.End() && (c.previous.manifest.ErasedIndex == m.ErasedIndex || !c.previous.hasDeletedData()) {
+		if c.canReusePrevious(m, tail.End()) {
 			return c.previous, nil
 		}
-		if missingKey, err = c.copyTables(ctx, m, c.present); err != nil {
+		if err := c.checkReused(ctx, next); err != nil {
+			return nil, err
+		}
+		missingKey, err = c.copyTables(ctx, m, c.listed, c.intact)
+		if err != nil {
 			return nil, err
 		}
 		if missingKey == "" {
@@ -111,7 +198,17 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Ru
 		for _, stored := range c.previous.log {
 			isErased := stored.hasDeletion && stored.previous.Index < next.manifest.ErasedIndex
 			continuesLog := stored.previous.Index <= tail.Previous.Index && tail.Previous.Index < stored.end.Index
-			if rest, isFound := cutRun(tail, stored.end); isFound && continuesLog && !isErased {
+			rest, isFound := cutRun(tail, stored.end)
+			if !isFound || !continuesLog || isErased {
+				continue
+			}
+			if stored.previous == tail.Previous {
+				part := record.Run{Previous: tail.Previous, Entries: tail.Entries[:len(tail.Entries)-len(rest.Entries)]}
+				if err := c.storeLog(ctx, part); err != nil {
+					return err
+				}
+			}
+			if c.intact.has(stored.getKey(c.log.Shard)) {
 				next.log, tail = append(next.log, stored), rest
 			}
 		}
@@ -123,22 +220,33 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Ru
 		}
 		part := record.Run{Previous: tail.Previous, Entries: tail.Entries[:count]}
 		stored := describeRun(part)
-		if key := stored.getKey(c.log.Shard); c.present[key] == 0 {
-			if err := c.createObject(ctx, key, encodeLog(c.catalog.clusterID, c.log.Shard, part)); err != nil {
-				return err
-			}
-		}
 		next.log, tail = append(next.log, stored), record.Run{Previous: stored.end, Entries: tail.Entries[count:]}
+		// An interrupted run may have stored the object.
+		if err := c.checkReused(ctx, next); err != nil {
+			return err
+		}
+		if err := c.storeLog(ctx, part); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// listGarbage returns what remains of c.present without the objects of the kept generations. The
-// snapshot of nextRun must have been removed from it.
-func (c *shardCopy) listGarbage(ctx context.Context, nextRun uint64) ([]string, error) {
+// storeLog stores part as one object, unless that is intact.
+func (c *shardCopy) storeLog(ctx context.Context, part record.Run) (err error) {
+	key := describeRun(part).getKey(c.log.Shard)
+	if !c.intact.has(key) {
+		c.intact[key], err = c.storeObject(ctx, key, encodeLog(c.catalog.clusterID, c.log.Shard, part), c.listed[key].ETag)
+	}
+	return err
+}
+
+// listGarbage returns the keys of unused, which the snapshot of nextRun does not need, without the
+// objects of the kept generations.
+func (c *shardCopy) listGarbage(ctx context.Context, unused listing, nextRun uint64) ([]string, error) {
 	for _, kept := range slices.Backward(c.kept) {
 		runNumber := kept.snapshotRuns[c.log.Shard]
-		if runNumber == nextRun || len(c.present) == 0 {
+		if runNumber == nextRun || runNumber == 0 || len(unused) == 0 {
 			continue
 		}
 		nextRun = runNumber
@@ -151,8 +259,8 @@ func (c *shardCopy) listGarbage(ctx context.Context, nextRun uint64) ([]string, 
 			return nil, err
 		}
 		for _, key := range append(older.listKeys(), getSnapshotKey(c.log.Shard, runNumber)) {
-			delete(c.present, key)
+			delete(unused, key)
 		}
 	}
-	return slices.Collect(maps.Keys(c.present)), nil
+	return slices.Collect(maps.Keys(unused)), nil
 }

@@ -12,8 +12,10 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -36,9 +38,11 @@ type Progress struct {
 	CopiedCount, CopiedBytes, ReusedCount, ReusedBytes atomic.Int64
 }
 
-// Transfer is one backup or one restore.
+// Transfer is one backup, restore or verification.
 type Transfer struct {
 	Progress
+	// AllowsSkippedShards lets Restore take a generation in which some shards are older or empty.
+	AllowsSkippedShards bool
 
 	source, destination bucket.Client
 	runtime             task.Runtime
@@ -70,18 +74,26 @@ func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 	return err
 }
 
-func (t *Transfer) listDestination(ctx context.Context, prefix string) (bucket.Listing, error) {
+func (t *Transfer) listDestination(ctx context.Context, prefix string) (listing, error) {
 	objects, err := t.destination.List(ctx, prefix)
-	return bucket.NewListing(objects), err
+	listed := make(listing, len(objects))
+	for _, object := range objects {
+		listed[object.Key] = object
+	}
+	return listed, err
 }
 
-func (t *Transfer) createObject(ctx context.Context, key string, data []byte) error {
-	if err := t.destination.Create(ctx, key, data); err != nil {
-		return fmt.Errorf("write to the destination: %w", err)
+// storeObject creates an object, or replaces the damaged one that has replacedETag.
+func (t *Transfer) storeObject(
+	ctx context.Context, key string, data []byte, replacedETag string,
+) (bucket.ObjectInfo, error) {
+	etag, err := t.destination.Swap(ctx, key, data, replacedETag)
+	if err != nil {
+		return bucket.ObjectInfo{}, fmt.Errorf("write to the destination: %w", err)
 	}
 	t.CopiedCount.Add(1)
 	t.CopiedBytes.Add(int64(len(data)))
-	return nil
+	return bucket.ObjectInfo{Key: key, SizeBytes: int64(len(data)), ETag: etag}, nil
 }
 
 func (t *Transfer) countReused(sizeBytes int64) {
@@ -89,46 +101,51 @@ func (t *Transfer) countReused(sizeBytes int64) {
 	t.ReusedBytes.Add(sizeBytes)
 }
 
-// copyObject stores the result of read, which has about sizeBytes, once there is memory for it.
-func (t *Transfer) copyObject(ctx context.Context, key string, sizeBytes int64, read func() ([]byte, error)) error {
+// withBuffer calls work, which holds about sizeBytes, once there is memory for it.
+func (t *Transfer) withBuffer(ctx context.Context, sizeBytes int64, work func() error) error {
 	sizeBytes = min(sizeBytes, maxBufferBytes)
 	if err := t.buffer.Acquire(ctx, sizeBytes); err != nil {
 		return err
 	}
 	defer t.buffer.Release(sizeBytes)
-	data, err := read()
-	if err != nil {
-		return err
-	}
-	return t.createObject(ctx, key, data)
+	return work()
 }
 
-// copyTables verifies and copies the tables of m that are not in present, and adds them to it. It goes
-// on after a table that the source lacks, and returns its key.
-func (t *Transfer) copyTables(ctx context.Context, m *manifest.Manifest, present bucket.Listing) (missingKey string, _ error) {
+// copyTables verifies and copies the tables of m that are not in intact, over any object in listed,
+// and adds them to intact. It goes on after a table that is damaged in the source or missing from
+// it, and returns the first damage, or else the key of a missing table.
+func (t *Transfer) copyTables(
+	ctx context.Context, m *manifest.Manifest, listed, intact listing,
+) (missingKey string, _ error) {
 	tables := slices.Collect(m.AllTables())
-	isMissing := make([]bool, len(tables))
-	if err := t.runtime.RunParallel(ctx, len(tables), parallelTableCount, func(ctx context.Context, index int) error {
+	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return intact.has(info.ID.ObjectKey()) })
+	copied, readErrors := make([]bucket.ObjectInfo, len(tables)), make([]error, len(tables))
+	err := t.runtime.RunParallel(ctx, len(tables), parallelTableCount, func(ctx context.Context, index int) error {
 		info, key := tables[index], tables[index].ID.ObjectKey()
-		if err := present.CheckObject(key, info.SizeBytes()); err == nil {
-			return nil
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			return fmt.Errorf("object %s of the destination: %w; delete it, and it is copied again", key, err)
-		}
-		err := t.copyObject(ctx, key, info.SizeBytes(), func() ([]byte, error) { return storage.ReadTable(ctx, t.source, info, m.Checkpoint.Position) })
-		if isMissing[index] = errors.Is(err, bucket.ErrNotFound); isMissing[index] {
-			return nil
-		}
-		return err
-	}); err != nil {
+		return t.withBuffer(ctx, info.SizeBytes(), func() error {
+			data, err := storage.ReadTable(ctx, t.source, info, m.Checkpoint.Position)
+			if errors.Is(err, bucket.ErrNotFound) || record.IsCorruption(err) {
+				readErrors[index] = err
+				return nil
+			}
+			if err == nil {
+				copied[index], err = t.storeObject(ctx, key, data, listed[key].ETag)
+			}
+			return err
+		})
+	})
+	if err != nil {
 		return "", err
 	}
-	for index, info := range tables {
-		if isMissing[index] {
-			missingKey = info.ID.ObjectKey()
-		} else {
-			present[info.ID.ObjectKey()] = info.SizeBytes()
+	for index, readErr := range readErrors {
+		switch {
+		case readErr == nil:
+			intact[copied[index].Key] = copied[index]
+		case errors.Is(readErr, bucket.ErrNotFound):
+			missingKey = tables[index].ID.ObjectKey()
+		case err == nil:
+			err = readErr
 		}
 	}
-	return missingKey, nil
+	return missingKey, err
 }

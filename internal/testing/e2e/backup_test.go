@@ -251,7 +251,7 @@ func TestBackupFollowsMergesAndRefusesLostTables(t *testing.T) {
 	if err := runBackup(func(string) error { return bucket.ErrNotFound }); !errors.Is(err, client.ErrDataCorrupt) || !strings.Contains(err.Error(), prefix+"tables/") {
 		t.Errorf("a backup with a lost table returned %v", err)
 	}
-	if _, err := backup.NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{}); err == nil || !strings.Contains(err.Error(), "unfinished") {
+	if _, err := backup.NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{}); err == nil || !strings.Contains(err.Error(), "skipped 1 of 8 shards") {
 		t.Errorf("the restore of a failed backup returned %v", err)
 	}
 

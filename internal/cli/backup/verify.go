@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+// Report is the result of Verify. Each object counts once, however many generations share it.
+type Report struct {
+	GenerationCount                                           int
+	SnapshotCount, TableCount, RowCount, TableBytes, LogCount atomic.Int64
+	Problems                                                  []error
+}
+
+// damagedObject is an object that the snapshots of snapshotRuns need.
+type damagedObject struct {
+	cause        error
+	shard        record.ShardID
+	snapshotRuns []uint64
+}
+
+// verifyRun is the state of Verify.
+type verifyRun struct {
+	*Transfer
+	Report
+	catalog *catalog
+
+	mutex  sync.Mutex
+	damage map[string]damagedObject
+}
+
+// Verify reads and checks every object of the generations in the source, or those of onlyShard. It
+// returns bucket.ErrNotFound if the source has no catalog.
+func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Report, error) {
+	c, err := loadCatalog(ctx, t.source.WithMaxAttempts(firstAttemptCount))
+	switch {
+	case record.IsCorruption(err):
+		return &Report{Problems: []error{err}}, nil
+	case err != nil:
+		return nil, err
+	case len(c.generations) == 0:
+		return &Report{Problems: []error{errUnfinished}}, nil
+	}
+	firstShard, shardCount := record.ShardID(0), len(c.generations[0].snapshotRuns)
+	if onlyShard != nil {
+		if int(*onlyShard) >= shardCount {
+			return nil, fmt.Errorf("--shard is %d, expected 0 to %d", *onlyShard, shardCount-1)
+		}
+		firstShard, shardCount = *onlyShard, 1
+	}
+	t.ShardCount.Store(int64(shardCount))
+	r := &verifyRun{Transfer: t, catalog: c, damage: map[string]damagedObject{}}
+	err = t.runtime.RunParallel(ctx, shardCount, parallelShardCount, func(ctx context.Context, index int) error {
+		return r.verifyShard(ctx, firstShard+record.ShardID(index))
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A backup may have expired generations meanwhile, whose objects are rightly missing.
+	later, err := loadCatalog(ctx, t.source)
+	if err != nil {
+		return nil, err
+	}
+	r.GenerationCount = len(c.generations)
+	r.addProblems(later.generations, onlyShard)
+	return &r.Report, nil
+}
+
+func (r *verifyRun) addProblems(generations []generation, onlyShard *record.ShardID) {
+	for _, key := range slices.Sorted(maps.Keys(r.damage)) {
+		object := r.damage[key]
+		var names []string
+		for _, g := range generations {
+			if slices.Contains(object.snapshotRuns, g.snapshotRuns[object.shard]) {
+				names = append(names, formatTime(g.startTimeMs))
+			}
+		}
+		if len(names) > 0 {
+			problem := fmt.Errorf("%w; needed by the generations of %s", object.cause, strings.Join(names, ", "))
+			r.Problems = append(r.Problems, problem)
+		}
+	}
+	for _, g := range generations {
+		for _, skipped := range g.skipped {
+			if onlyShard == nil || *onlyShard == skipped.shard {
+				r.Problems = append(r.Problems, fmt.Errorf("in the generation of %s, %v", formatTime(g.startTimeMs), skipped))
+			}
+		}
+	}
+}
+
+func (r *verifyRun) verifyShard(ctx context.Context, shard record.ShardID) error {
+	var runNumbers []uint64
+	for _, g := range r.catalog.generations {
+		if g.snapshotRuns[shard] != 0 {
+			runNumbers = append(runNumbers, g.snapshotRuns[shard])
+		}
+	}
+	results := map[string]error{}
+	for _, runNumber := range slices.Compact(runNumbers) {
+		keys := []string{getSnapshotKey(shard, runNumber)}
+		s, err := loadSnapshot(ctx, r.source, r.catalog.clusterID, shard, runNumber)
+		results[keys[0]] = err
+		if err == nil {
+			r.SnapshotCount.Add(1)
+			keys, err = append(keys, s.listKeys()...), r.verifyObjects(ctx, s, results)
+		}
+		if err != nil && !record.IsCorruption(err) {
+			return err
+		}
+		r.mutex.Lock()
+		for _, key := range keys {
+			if results[key] != nil {
+				r.damage[key] = damagedObject{results[key], shard, append(r.damage[key].snapshotRuns, runNumber)}
+			}
+		}
+		r.mutex.Unlock()
+	}
+	r.DoneShardCount.Add(1)
+	return nil
+}
+
+// verifyObjects adds to results the damage, or nil, of each object of s that it lacks.
+func (r *verifyRun) verifyObjects(ctx context.Context, s *snapshot, results map[string]error) error {
+	objects := slices.DeleteFunc(s.listObjects(), func(object snapshotObject) bool {
+		_, isChecked := results[object.key]
+		return isChecked
+	})
+	damage, err := r.checkObjects(ctx, r.source, s, objects)
+	for index, object := range objects {
+		results[object.key] = damage[index]
+		if object.table == nil {
+			r.LogCount.Add(1)
+			continue
+		}
+		r.TableCount.Add(1)
+		r.RowCount.Add(object.table.RowCount)
+		r.TableBytes.Add(object.table.SizeBytes())
+	}
+	return err
+}
+
+// checkObjects reads objects of s as a restore does, and returns for each its damage or nil.
+func (t *Transfer) checkObjects(
+	ctx context.Context, client bucket.Client, s *snapshot, objects []snapshotObject,
+) ([]error, error) {
+	m, damage := s.manifest, make([]error, len(objects))
+	err := t.runtime.RunParallel(ctx, len(objects), parallelTableCount, func(ctx context.Context, index int) error {
+		object := objects[index]
+		err := t.withBuffer(ctx, object.estimateBytes(), func() (err error) {
+			if object.table != nil {
+				_, err = storage.ReadTable(ctx, client, object.table, m.Checkpoint.Position)
+			} else {
+				_, err = loadLog(ctx, client, m.ClusterID, m.Shard, object.log)
+			}
+			return err
+		})
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = record.NewCorruptionError(object.key, err)
+		}
+		if record.IsCorruption(err) {
+			damage[index], err = err, nil
+		}
+		return err
+	})
+	return damage, err
+}
