@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
@@ -235,6 +236,8 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 // exists, and one for epoch. A recovery reads streams only for a dead pair, so the founder has a follower.
 func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
 	m := &clustermap.Map{ClusterID: r.founder.String(), Version: 1, Shards: make([]clustermap.Shard, len(r.shards))}
+	// CreatedMs stays unknown, because the history reaches back before the restore.
+	m.ClusterVersion = clusterversion.Newest
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{
