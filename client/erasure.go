@@ -10,9 +10,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// IsErased reports whether the bucket holds no more bytes of an account from before its deletion, whose
-// revision DeleteAccount returned. Tables take up to the nodes' --erasure-delay. The log takes a little
-// longer than their --checkpoint-age.
+// IsErased reports whether the bucket and the running nodes' caches hold no more bytes of an account from
+// before its deletion, whose revision DeleteAccount returned. Tables take up to the nodes' --erasure-delay.
+// The log takes a little longer than their --checkpoint-age.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
 	position, err := record.ParseRevision(string(deletion))
 	if err != nil {

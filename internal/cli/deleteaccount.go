@@ -16,7 +16,7 @@ const erasurePollInterval = time.Second
 type DeleteAccountCommand struct {
 	ClientFlags
 	IfRevision  RevisionFlag  `placeholder:"REVISION" help:"Fail unless the account has this revision."`
-	WaitErased  bool          `help:"Wait until the bucket holds none of the account's bytes."`
+	WaitErased  bool          `help:"Wait until the bucket and the running nodes' caches hold none of the account's bytes."`
 	WaitTimeout time.Duration `default:"1h" help:"How long --wait-erased waits."`
 
 	Account string `arg:"" help:"Name of the account."`

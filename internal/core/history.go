@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/changefeed"
@@ -37,6 +38,14 @@ type history struct {
 	membersVersion uint64
 	// admissionVersion is that of the first adopted map that has this process, or 0.
 	admissionVersion uint64
+	// removed has the members that have left the map so recently that no sweep may have followed.
+	removed []removedMember
+	getNow  func() time.Duration
+}
+
+type removedMember struct {
+	clustermap.Member
+	removedAt time.Duration
 }
 
 // erasureQuery asks whether the entries of shard through deletion have left the bucket.
@@ -65,10 +74,25 @@ func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Inc
 	if previous == nil || next.Version != previous.Version+1 || !slices.Equal(previous.Members, next.Members) {
 		h.membersVersion = next.Version
 	}
+	if previous != nil && h.membersVersion == next.Version {
+		h.expireRemovedMembers()
+		for _, member := range previous.Members {
+			if next.FindMember(member.Incarnation) == nil {
+				member.IsCollected = true
+				h.removed = append(h.removed, removedMember{member, h.getNow()})
+			}
+		}
+	}
+}
+
+func (h *history) expireRemovedMembers() {
+	h.removed = slices.DeleteFunc(h.removed, func(member removedMember) bool {
+		return h.getNow()-member.removedAt > 2*logstream.SweepInterval
+	})
 }
 
 func (c *Core) newHistory() history {
-	return history{Feed: changefeed.New(changefeed.Config{
+	return history{getNow: c.config.Executor.Now, Feed: changefeed.New(changefeed.Config{
 		FindSource: c.host.FindChangeSource, GetMap: c.GetMap, GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		Retention: c.engine.GetHistoryRetention(),
 	})}
@@ -102,9 +126,12 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		return
 	}
 	shard, deletion := record.SelectShard(record.HashAccount(query.Account), len(c.current.Shards)), query.Deletion
-	erasedIndex, isOwner := c.host.GetErasedIndex(shard)
+	store := c.engine.FindShard(shard)
+	if store != nil {
+		store.ExpediteErasure()
+	}
 	// The owner vouches for the members that are not up, so the client must be asking exactly the others.
-	isOwner = isOwner && c.history.membersVersion <= query.MapVersion && query.MapVersion <= c.current.Version
+	isOwner := store != nil && c.history.membersVersion <= query.MapVersion && query.MapVersion <= c.current.Version
 	pending := erasureQuery{call, shard, deletion, isOwner}
 	switch {
 	case c.current.GetState(c.self) != clustermap.Up || query.MapVersion < c.history.admissionVersion:
@@ -113,12 +140,43 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	case c.stream.HoldsEntries(shard, deletion):
 		pending.reply(false)
 	case !isOwner:
-		c.checkOwnRemnants(pending)
-	case erasedIndex < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
+		c.purgeShard(pending)
+	case store.GetErasedIndex() < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
 		pending.reply(false)
 	default:
-		c.checkAbsentStreams(pending)
+		c.checkBucket(store, pending)
 	}
+}
+
+// checkBucket is the owner's check of the objects that no other process answers for.
+func (c *Core) checkBucket(store *storage.Shard, query erasureQuery) {
+	c.history.erasureCheckCount++
+	finish := func(isErased bool) {
+		c.history.erasureCheckCount--
+		if isErased {
+			c.purgeShard(query)
+		} else {
+			query.reply(false)
+		}
+	}
+	c.checkAbsentStreams(query, func(isErased bool) {
+		if isErased {
+			store.CheckStoredTables(finish)
+		} else {
+			finish(false)
+		}
+	})
+}
+
+// purgeShard is every node's check of its cache.
+func (c *Core) purgeShard(query erasureQuery) {
+	c.engine.PurgeShard(query.shard, query.deletion.Index, func(isPurged bool) {
+		if isPurged {
+			c.checkOwnRemnants(query)
+		} else {
+			query.reply(false)
+		}
+	})
 }
 
 // checkOwnRemnants is the last check of every query. It finds the remnants that the stream's writer does not know.
@@ -151,27 +209,28 @@ func (c *Core) answerRemnantQueries() {
 	})
 }
 
-// checkAbsentStreams is the owner's check of the streams of the processes that a client cannot ask.
-func (c *Core) checkAbsentStreams(query erasureQuery) {
+// checkAbsentStreams checks the streams of the processes that a client cannot ask. From those that were
+// collected, it deletes what late PUTs have stored since.
+func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) {
 	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
-		return member.State == clustermap.Up || member.IsCollected
+		return member.State == clustermap.Up
 	})
-	client := c.bucket.WithMaxAttempts(1)
-	c.history.erasureCheckCount++
+	c.history.expireRemovedMembers()
+	for _, removed := range c.history.removed {
+		members = append(members, removed.Member)
+	}
+	client, current := c.bucket.WithMaxAttempts(1), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		err := client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
 			stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
+			if members[index].IsCollected {
+				return stream.Sweep(ctx, current)
+			}
 			if mayHold, err := stream.MayHoldEntries(ctx, query.shard, query.deletion); !mayHold {
 				return err
 			}
 			return errErasurePending
 		})
-		return func() {
-			if c.history.erasureCheckCount--; err != nil {
-				query.reply(false)
-			} else {
-				c.checkOwnRemnants(query)
-			}
-		}
+		return func() { done(err == nil) }
 	})
 }

@@ -58,7 +58,8 @@ func TestOwnerSharesListingOfRemnants(t *testing.T) {
 	f.sendErasureQueries(followedShard, 1)
 	for range queryCount {
 		f.sendErasureQueries(ownedShard, 1)
-		// Task 0 is the listing, and task 1 the check of absent members.
+		// Task 0 is the listing, and task 1 the check of absent members and then that of the tables.
+		f.executor.RunTask(1)
 		f.executor.RunTask(1)
 	}
 	f.runOnlyTask()

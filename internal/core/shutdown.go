@@ -13,6 +13,8 @@ const (
 	// drainTimeout bounds the handoff. The flush that follows has no bound, because giving up on
 	// it would lose acknowledged writes.
 	drainTimeout = 20 * time.Second
+	// cleanupTimeout bounds the wait for the last PUTs of jobs, and for the purge of the cache.
+	cleanupTimeout = 5 * time.Second
 	// stopRecordTimeout bounds the wait for the map to record the clean stop.
 	stopRecordTimeout = 1500 * time.Millisecond
 	// minHandoffNodeCount is the fewest other nodes that can keep a shard writable.
@@ -57,10 +59,11 @@ func (c *Core) tickShutdown() {
 		if c.isDrained() || elapsed > drainTimeout {
 			c.config.Logger.Info("stopping: flushing", "is_drained", !c.current.IsNeeded(c.self))
 			c.host.Stop()
+			c.guard.StopJobs()
 			c.enterPhase(phaseFlushing)
 		}
 	case phaseFlushing:
-		if c.host.IsFlushed() {
+		if c.host.IsFlushed() && (c.isCleanedUp() || elapsed > cleanupTimeout) {
 			c.enterPhase(phaseSealing)
 			c.stream.SealCleanly(c.completeSeal)
 		}
@@ -70,6 +73,13 @@ func (c *Core) tickShutdown() {
 		}
 	case phaseRunning, phaseSealing:
 	}
+}
+
+// isCleanedUp reports whether the process would leave nothing that outlives an erasure: a PUT that is applied
+// after its exit, or the cache of a drained node. A shard that waits for the seal comes first.
+func (c *Core) isCleanedUp() bool {
+	isSealAwaited := c.current.IsNeeded(c.self) && c.countOtherAvailable(c.self) >= minHandoffNodeCount
+	return isSealAwaited || !c.guard.HasJobPut() && !c.engine.IsPurgingCache()
 }
 
 // isHandoffOverdue leaves the last quarter of drainTimeout for a handoff that waits for no learner or cache.

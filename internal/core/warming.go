@@ -9,7 +9,9 @@ import (
 // warmIncomingShards prepares the cache and the memtables of the shards that planned moves will give this process,
 // and returns those that are ready.
 func (c *Core) warmIncomingShards() (warm []record.ShardID) {
-	if member := c.current.FindMember(c.self); member != nil && !member.IsAvailable() {
+	member := c.current.FindMember(c.self)
+	c.engine.SetDecommissioned(member != nil && member.IsDecommissioned)
+	if member != nil && !member.IsAvailable() {
 		return c.host.PrepareTakeovers(nil)
 	}
 	prepared := c.host.PrepareTakeovers(c.succession.incoming)

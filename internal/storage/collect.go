@@ -23,6 +23,8 @@ type garbageQueue struct {
 	retryAt   time.Duration
 	// isAwaited says that the report of an erasure waits for the next DELETE.
 	isAwaited bool
+	// closed has the ended ownerships that may still store or delete a table.
+	closed []*Shard
 	// err is the result of the last DELETE.
 	err error
 }
@@ -57,6 +59,7 @@ func (s *Shard) deleteTables(ids []table.ID) {
 	for _, id := range ids {
 		if !pinned[id] {
 			e.garbage.tables = append(e.garbage.tables, garbageTable{s, id, e.executor.Now()})
+			s.collection.queuedCount++
 		} else if !slices.Contains(s.collection.pinned, id) {
 			s.collection.pinned = append(s.collection.pinned, id)
 		}
@@ -66,13 +69,17 @@ func (s *Shard) deleteTables(ids []table.ID) {
 // deleteUnpinnedTables reconsiders the held garbage after an export has ended or moved on.
 func (s *Shard) deleteUnpinnedTables() {
 	if ids := s.collection.pinned; len(ids) > 0 {
-		s.collection.pinned, s.collection.finishedAt = nil, s.engine.executor.Now()
+		s.collection.pinned = nil
 		s.deleteTables(ids)
+		s.awaitQueuedGarbage()
 	}
 }
 
 func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 	queue, delay := &e.garbage, e.config.CollectionDelay
+	queue.closed = slices.DeleteFunc(queue.closed, func(s *Shard) bool {
+		return len(s.commits.uncommitted) == 0 && s.collection.deletedCount == s.collection.queuedCount
+	})
 	if queue.isRunning || len(queue.tables) == 0 || now < queue.retryAt {
 		return
 	}
@@ -99,6 +106,9 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 				return
 			}
 			e.stats.DeletedTableCount += int64(len(keys))
+			for _, garbage := range queue.tables[:count] {
+				garbage.shard.collection.deletedCount++
+			}
 			queue.tables = slices.Delete(queue.tables, 0, count)
 		}
 	})
@@ -119,8 +129,9 @@ type collectionState struct {
 	pinned []table.ID
 	// fenceCount counts the commits after which the listing is repeated.
 	fenceCount int
-	// finishedAt is when orphans or pinned tables were last queued for deletion.
-	finishedAt time.Duration
+	// queuedCount and deletedCount count the tables that have entered and left the garbageQueue.
+	// orphanEndCount is queuedCount after the last orphan.
+	queuedCount, deletedCount, orphanEndCount uint64
 }
 
 // isUnfinished reports whether the shard may have garbage that is not queued for deletion.
@@ -187,13 +198,20 @@ func (s *Shard) finishAudit(audit *tableAudit, isConclusive bool) {
 	case s.getQuarantine() != nil:
 		state.isNeeded, state.retryAt = true, s.engine.executor.Now()+corruptionDelay
 	case len(audit.unreferenced) == 0 || s.commits.hasClaimed:
-		state.finishedAt = s.engine.executor.Now()
-		s.deleteTables(audit.unreferenced)
+		s.deleteOrphans(audit.unreferenced)
 		s.maybeCommit()
 	default:
 		// An earlier owner could still commit one of them. Fence it, and then look again.
 		state.fenceCount++
 		s.enqueueEmptyCommit(func() { state.isNeeded, state.fenceCount = true, state.fenceCount-1 })
+	}
+}
+
+func (s *Shard) deleteOrphans(ids []table.ID) {
+	if len(ids) > 0 {
+		s.deleteTables(ids)
+		s.awaitQueuedGarbage()
+		s.collection.orphanEndCount = s.collection.queuedCount
 	}
 }
 

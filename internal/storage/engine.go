@@ -138,6 +138,14 @@ func (e *Engine) isIdle(now time.Duration) bool {
 	return now-e.pressure.lastWriteAt >= e.config.IdleDelay
 }
 
+// FindShard returns the open ownership of a shard, or nil.
+func (e *Engine) FindShard(id record.ShardID) *Shard {
+	if index := slices.IndexFunc(e.shards, func(s *Shard) bool { return s.id == id }); index >= 0 {
+		return e.shards[index]
+	}
+	return nil
+}
+
 func (e *Engine) removeShard(shard *Shard) {
 	e.shards = slices.DeleteFunc(e.shards, func(other *Shard) bool { return other == shard })
 }

@@ -23,10 +23,7 @@ type erasureState struct {
 	isRunning              bool
 	// retryAt follows a failure on a damaged table. Merges run until then.
 	retryAt time.Duration
-	// The manifest at rewrittenAt had no deletion through rewrittenIndex left to erase. That becomes
-	// erasedIndex once the garbage of that time is deleted.
-	rewrittenIndex, erasedIndex uint64
-	rewrittenAt                 time.Duration
+	erased  erasedState
 	// unerased is in log order. With hasInherited it includes the deletions in the tables of earlier owners.
 	unerased     []deletionBatch
 	hasInherited bool
@@ -163,29 +160,4 @@ func (s *Shard) startErasure() {
 			state.retryAt, s.compactions.retryAt = s.compactions.retryAt, 0
 		}
 	})
-}
-
-// GetErasedIndex returns a log index through which no table in the bucket has bytes of a deleted
-// account. It advances only as it is called. A call ends the delays that batch listings and deletions,
-// because each takeover restarts them.
-func (s *Shard) GetErasedIndex() uint64 {
-	e, state := s.engine, &s.compactions.erasure
-	s.collection.dueAt = 0
-	if s.manifest == nil || s.failure != nil || s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
-		return state.erasedIndex
-	}
-	if state.erasedIndex == state.rewrittenIndex {
-		state.rewrittenIndex, state.rewrittenAt = s.getCoveredIndex(), e.executor.Now()
-		if s.totals.HasUnerasedDeletion {
-			state.rewrittenIndex = max(state.erasedIndex, s.manifest.ErasedIndex)
-		}
-	}
-	if slices.ContainsFunc(e.garbage.tables, func(garbage garbageTable) bool {
-		return garbage.id.Shard == s.id && garbage.queuedAt <= max(state.rewrittenAt, s.collection.finishedAt)
-	}) {
-		e.garbage.isAwaited = true
-	} else {
-		state.erasedIndex = state.rewrittenIndex
-	}
-	return state.erasedIndex
 }

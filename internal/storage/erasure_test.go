@@ -120,6 +120,7 @@ func TestFrequentTakeoversDoNotDelayConfirmationOfErasure(t *testing.T) {
 	for range 5 {
 		f.takeOver()
 		for deadline := f.now + takeoverInterval; f.shard.GetErasedIndex() < deletion.Index; f.advance(time.Second) {
+			f.shard.ExpediteErasure()
 			if f.write("bob", newPut("1", nil)); f.now > deadline {
 				t.Fatalf("the owner of epoch %d has not confirmed the erasure within %v", f.epoch, takeoverInterval)
 			}

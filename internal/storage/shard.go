@@ -118,6 +118,7 @@ func (s *Shard) stop(failure *record.Error) {
 	}
 	s.failure = failure
 	s.engine.removeShard(s)
+	s.engine.garbage.closed = append(s.engine.garbage.closed, s)
 	s.stopReads()
 	s.addMemtableBytes(-s.memtableBytes)
 	s.active, s.frozen = nil, nil
@@ -270,6 +271,7 @@ func (s *Shard) schedule(now time.Duration) {
 		s.maybeExpireHistory()
 	}
 	s.maybeCollectOrphans(now)
+	s.advanceErasedIndex()
 	if checkpoint := s.manifest.Checkpoint; checkpoint.Position.IsAfter(s.reported) && checkpoint.Position.Index <= s.applied.Index {
 		s.reported = checkpoint.Position
 		s.onCheckpoint(checkpoint)

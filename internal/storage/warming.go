@@ -21,6 +21,7 @@ const (
 	// learns of no erasure meanwhile, so ErasureDelay may shorten it.
 	cacheRetention   = 2 * time.Minute
 	maxDownloadCount = 32
+	maxPurgeCount    = 4096
 	// expectationTimeout ends the warming of a shard that WarmShard is no longer called for.
 	expectationTimeout = 5 * time.Second
 )
@@ -30,11 +31,16 @@ const (
 type warmingState struct {
 	// changed has the latest manifest, or nil for a release, of each shard that the cache has yet to
 	// hear of.
-	changed    []changedShard
-	expected   []*expectedShard
-	isUpdating bool
-	updateAt   time.Duration
+	changed  []changedShard
+	expected []*expectedShard
+	purges   []cachePurge
+	// isDecommissioned removes the files of a released shard at once.
+	isDecommissioned bool
+	isUpdating       bool
+	updateAt         time.Duration
 
+	// writing has the new tables that wait for the disk.
+	writing                   []table.ID
 	downloadCount             int
 	downloadBytes, writeBytes int64
 }
@@ -86,9 +92,7 @@ func (e *Engine) findExpectedShard(id record.ShardID) *expectedShard {
 	return nil
 }
 
-func (e *Engine) isOpen(id record.ShardID) bool {
-	return slices.ContainsFunc(e.shards, func(s *Shard) bool { return s.id == id })
-}
+func (e *Engine) isOpen(id record.ShardID) bool { return e.FindShard(id) != nil }
 
 func (e *Engine) loadExpectedManifest(expected *expectedShard, checkpoint record.Position) {
 	expected.checkpoint, expected.isLoading = checkpoint, true
@@ -147,6 +151,7 @@ func (c changedShard) createClaim() cache.Claim {
 		return cache.Claim{Shard: c.id, IsReleased: true}
 	}
 	claim := cache.Claim{Shard: c.id, Resident: slices.Clone(c.manifest.Heads)}
+	claim.ErasedIndex = getRewrittenIndex(c.manifest, c.manifest.ComputeTotals())
 	for _, info := range slices.Concat(c.manifest.Runs...) {
 		if heads.IsRecent(c.manifest, info) {
 			claim.Resident = append(claim.Resident, info)
@@ -163,22 +168,29 @@ func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, ma
 // maybeUpdateCache passes the changed shards to the cache, and starts the downloads that it asks for.
 func (e *Engine) maybeUpdateCache() {
 	c, state, now := e.config.Cache, &e.warming, e.executor.Now()
-	if c == nil || state.isUpdating || len(state.changed) == 0 && now < state.updateAt {
+	if c == nil || state.isUpdating || len(state.changed)+len(state.purges) == 0 && now < state.updateAt {
 		return
 	}
 	changed, awaited := state.changed, e.listAwaitedShards()
 	freeCount, freeBytes := maxDownloadCount-state.downloadCount, e.config.getTransferLimit()-state.downloadBytes
+	purges, retention := e.takePurges(), e.getCacheRetention()
 	state.changed, state.isUpdating, state.updateAt = nil, true, now+cacheUpdateInterval
 	e.executor.Spawn(func(context.Context) func() {
 		claims := make([]cache.Claim, len(changed))
 		for index, shard := range changed {
 			claims[index] = shard.createClaim()
 		}
-		c.Update(now, claims, min(cacheRetention, e.config.ErasureDelay/8))
+		c.Update(now, claims, retention)
+		for index, purge := range purges {
+			purges[index].isPurged = c.Purge(purge.shard, purge.erasedIndex, purge.uncommitted) && !purge.isBlocked
+		}
 		downloads := c.ReserveDownloads(freeCount, freeBytes)
 		warm := slices.DeleteFunc(awaited, func(expected *expectedShard) bool { return c.IsCold(expected.id) })
 		return func() {
 			state.isUpdating = false
+			for _, purge := range purges {
+				purge.done(purge.isPurged)
+			}
 			for _, download := range downloads {
 				e.startDownload(download)
 			}
@@ -222,10 +234,71 @@ func (s *Shard) cacheTable(info *table.Info, object []byte, release func()) {
 		return
 	}
 	isResident := heads.IsRecent(s.manifest, info)
+	state.writing = append(state.writing, info.ID)
 	state.writeBytes += info.SizeBytes()
 	e.executor.Spawn(func(context.Context) func() {
 		e.config.Cache.AddTable(info, object, isResident)
 		release()
-		return func() { state.writeBytes -= info.SizeBytes() }
+		return func() {
+			state.writing = slices.DeleteFunc(state.writing, func(id table.ID) bool { return id == info.ID })
+			state.writeBytes -= info.SizeBytes()
+		}
 	})
+}
+
+// SetDecommissioned says whether an operator has drained the node, so that no shard will return to it.
+func (e *Engine) SetDecommissioned(isDecommissioned bool) {
+	if e.warming.isDecommissioned != isDecommissioned {
+		e.warming.isDecommissioned, e.warming.updateAt = isDecommissioned, 0
+	}
+}
+
+// IsPurgingCache reports whether a decommissioned node still has files to remove.
+func (e *Engine) IsPurgingCache() bool {
+	return e.warming.isDecommissioned && (e.warming.isUpdating || e.config.Cache.GetStats().DiskBytes > 0)
+}
+
+func (e *Engine) getCacheRetention() time.Duration {
+	if e.warming.isDecommissioned {
+		return 0
+	}
+	return min(cacheRetention, e.config.ErasureDelay/8)
+}
+
+// cachePurge is a call of PurgeShard that waits for the next update of the cache.
+type cachePurge struct {
+	shard       record.ShardID
+	erasedIndex uint64
+	done        func(isPurged bool)
+
+	uncommitted []table.ID
+	// isBlocked is true if a task that is under way may add an unerased table after the purge.
+	isBlocked, isPurged bool
+}
+
+func (e *Engine) enqueuePurge(purge cachePurge) {
+	if len(e.warming.purges) == maxPurgeCount {
+		purge.done(false)
+		return
+	}
+	e.warming.purges = append(e.warming.purges, purge)
+	expected := e.findExpectedShard(purge.shard)
+	if expected != nil && !expected.isLoading && expected.manifest != nil && expected.manifest.ErasedIndex < purge.erasedIndex {
+		e.loadExpectedManifest(expected, expected.checkpoint)
+	}
+}
+
+func (e *Engine) takePurges() []cachePurge {
+	purges := e.warming.purges
+	e.warming.purges = nil
+	for index := range purges {
+		purge := &purges[index]
+		if s := e.FindShard(purge.shard); s != nil {
+			purge.uncommitted = s.listUncommittedTables()
+		}
+		purge.isBlocked = slices.ContainsFunc(e.warming.writing, func(id table.ID) bool {
+			return id.Shard == purge.shard && !slices.Contains(purge.uncommitted, id)
+		})
+	}
+	return purges
 }

@@ -49,6 +49,9 @@ type Guard struct {
 	// needsCheck is set by every request, so an idle node makes no checks. isConfirmed is set by a GET
 	// of the current map, which serves as one.
 	needsCheck, isConfirmed atomic.Bool
+	// jobPutCount counts the PUTs in flight, other than those of the map and of flushes.
+	jobPutCount atomic.Int64
+	isStopping  atomic.Bool
 
 	check, copy   job
 	copiedVersion uint64

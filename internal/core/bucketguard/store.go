@@ -14,6 +14,14 @@ import (
 // its PUTs and DELETEs, which every job already outlasts.
 func (g *Guard) GetStore() bucket.Store { return guardedStore{g.config.Store, g} }
 
+var errStopping = errors.New("the node is stopping")
+
+// StopJobs fails all later PUTs of checkpoints and background jobs.
+func (g *Guard) StopJobs() { g.isStopping.Store(true) }
+
+// HasJobPut reports whether a PUT is in flight that is neither the map's nor a flush.
+func (g *Guard) HasJobPut() bool { return g.jobPutCount.Load() > 0 }
+
 type guardedStore struct {
 	bucket.Store
 	guard *Guard
@@ -31,6 +39,14 @@ func (s guardedStore) Get(ctx context.Context, key string, byteRange bucket.Rang
 // Put lets flushes pass: their writes are acknowledged, and no other process uses their keys.
 func (s guardedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	s.guard.RequestCheck()
+	priority := bucket.GetPriority(ctx)
+	if priority > bucket.PriorityFlush {
+		s.guard.jobPutCount.Add(1)
+		defer s.guard.jobPutCount.Add(-1)
+	}
+	if priority > bucket.PriorityRecovery && s.guard.isStopping.Load() {
+		return "", errStopping
+	}
 	_, _, isSlot := logstream.ParseSlotKey(key)
 	switch fault := s.guard.GetMapFault(); {
 	case bucket.GetPriority(ctx) == bucket.PriorityFlush:

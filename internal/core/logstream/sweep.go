@@ -47,6 +47,15 @@ func Sweep(ctx context.Context, client bucket.Client, m *clustermap.Map) error {
 	return err
 }
 
+// Sweep is the function of that name for one stream.
+func (s Stream) Sweep(ctx context.Context, m *clustermap.Map) error {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err != nil {
+		return err
+	}
+	return (&listedStream{s, objects}).sweep(ctx, m)
+}
+
 func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	boundKey := getBoundKey(s.ID)
 	if !slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key != boundKey && !IsSeal(int(object.SizeBytes)) }) {

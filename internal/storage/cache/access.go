@@ -107,14 +107,20 @@ func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
 
 // write fills a reservation.
 func (d *diskCache) write(file *cacheFile, data []byte, offset int64) {
+	d.mutex.Lock()
+	if !file.isCurrent() {
+		d.mutex.Unlock()
+		return
+	}
+	file.userCount++
+	d.mutex.Unlock()
 	err := d.files.WriteAt(file.name, data, offset)
 	d.lastErr.Store(&err)
 	d.mutex.Lock()
 	defer d.unlock()
+	file.userCount--
 	switch {
 	case !file.isCurrent():
-		// The write may have created the file after its removal.
-		d.evicted = append(d.evicted, file.name)
 	case err != nil:
 		if d.now >= d.growsAt {
 			d.logger.Warn("a write to the disk cache failed", "error", err)

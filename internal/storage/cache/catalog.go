@@ -13,6 +13,8 @@ import (
 type Claim struct {
 	Shard             record.ShardID
 	Resident, History []*table.Info
+	// ErasedIndex is the log index through which the tables have no bytes of a deleted account.
+	ErasedIndex uint64
 	// IsReleased says instead that the node no longer reads the shard.
 	IsReleased bool
 }
@@ -91,7 +93,6 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 			d.removeTable(t)
 		}
 	}
-	slices.Sort(d.evicted)
 	c.memory.retainTables(func(id table.ID) bool { return d.tables[id] != nil })
 }
 
@@ -225,4 +226,23 @@ func (c *Cache) IsCold(id record.ShardID) bool {
 	return slices.ContainsFunc(d.shards, func(shard *cachedShard) bool {
 		return shard.Shard == id && slices.ContainsFunc(shard.Resident, func(info *table.Info) bool { return isPending(info, kindMetadata) || isPending(info, kindData) })
 	})
+}
+
+// Purge removes the tables of a shard that neither its claim nor uncommitted names. It reports whether no
+// file is left that may hold an account which the shard deleted through erasedIndex.
+func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table.ID) bool {
+	d := c.disk
+	d.mutex.Lock()
+	for _, t := range d.unclaimed {
+		if t.id.Shard == id && !slices.Contains(uncommitted, t.id) {
+			d.removeTable(t)
+		}
+	}
+	c.memory.retainTables(func(id table.ID) bool { return d.tables[id] != nil })
+	d.unlock()
+
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !slices.ContainsFunc(d.evicted, func(file *cacheFile) bool { return file.owner.id.Shard == id }) &&
+		!slices.ContainsFunc(d.shards, func(s *cachedShard) bool { return s.Shard == id && s.ErasedIndex < erasedIndex })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,8 @@ type cacheFile struct {
 	usedBytes int64
 	// lengthBytes is 0 until the file is written. It does not apply to kindSparse.
 	lengthBytes int64
+	// userCount counts the writes and the removal in progress. A write would create a removed file again.
+	userCount int
 }
 
 // diskCache is the catalog of tables and their files. No file is read, written or removed under
@@ -90,8 +93,8 @@ type diskCache struct {
 	// The front of a queue is its least recently used file.
 	queues    [priorityCount]list.List
 	usedBytes [priorityCount]int64
-	// evicted has the names of the files that unlock removes.
-	evicted []string
+	// evicted has the files that unlock has yet to remove.
+	evicted []*cacheFile
 	// now is the time of the last Update.
 	now time.Duration
 	// Until growsAt, which follows a failed write, the cache is limited to loweredLimitBytes.
@@ -114,7 +117,7 @@ func (d *diskCache) open(files FileSystem, limitBytes int64) error {
 	defer d.unlock()
 	for _, info := range listed {
 		if isCacheFile, _ := path.Match(filePattern, info.Name); isCacheFile && !d.adoptFile(info) {
-			d.evicted = append(d.evicted, info.Name)
+			d.evicted = append(d.evicted, &cacheFile{owner: new(cachedTable), name: info.Name})
 		}
 	}
 	d.limitBytes = cmp.Or(limitBytes, min((freeBytes+d.totalBytes.Load())/defaultLimitDivisor, maxDefaultLimitBytes))
@@ -142,14 +145,28 @@ func (d *diskCache) adoptFile(info FileInfo) bool {
 // unlock releases the mutex, and then removes the evicted files. If one was written again
 // meanwhile, its next read fails and discards it.
 func (d *diskCache) unlock() {
-	evicted := d.evicted
-	d.evicted = nil
+	unused := slices.DeleteFunc(slices.Clone(d.evicted), func(file *cacheFile) bool { return file.userCount > 0 })
+	for _, file := range unused {
+		file.userCount++
+	}
 	d.mutex.Unlock()
-	for _, name := range evicted {
-		if err := d.files.Remove(name); err != nil {
-			d.logger.Warn("removing a cache file failed", "error", err)
+	if len(unused) == 0 {
+		return
+	}
+	isRemoved := map[*cacheFile]bool{}
+	for _, file := range unused {
+		err := d.files.Remove(file.name)
+		isRemoved[file] = err == nil
+		if err != nil {
+			d.lastErr.Store(&err)
 		}
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, file := range unused {
+		file.userCount--
+	}
+	d.evicted = slices.DeleteFunc(d.evicted, func(file *cacheFile) bool { return isRemoved[file] })
 }
 
 func (d *diskCache) addFile(t *cachedTable, kind fileKind) *cacheFile {
@@ -187,7 +204,7 @@ func (d *diskCache) evict(file *cacheFile) {
 	}
 	d.queues[file.priority].Remove(file.element)
 	d.addUsedBytes(file, -file.usedBytes)
-	file.owner.files[file.kind], d.evicted = nil, append(d.evicted, file.name)
+	file.owner.files[file.kind], d.evicted = nil, append(d.evicted, file)
 	if shard := file.owner.shard; shard != nil && file.priority != priorityHistoryData {
 		shard.isComplete = false
 	}

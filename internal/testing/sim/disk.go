@@ -15,7 +15,7 @@ func (p *Process) openCache(clusterID string) (*cache.Cache, error) {
 	}
 	config := cache.Config{MemoryLimitBytes: settings.CacheMemoryBytes, ClusterID: clusterID, Logger: p.cluster.newLogger(p)}
 	if settings.CacheDiskBytes > 0 {
-		config.DiskLimitBytes, config.FileSystem = settings.CacheDiskBytes, p.Node.Disk
+		config.DiskLimitBytes, config.FileSystem = settings.CacheDiskBytes, p.disk
 	}
 	return cache.New(config)
 }
@@ -29,6 +29,7 @@ func (i *injector) damageDisks(targets []*Process) {
 			i.scheduleRepair(func() { n.Disk.IsFull = false })
 		}
 		files := n.Disk.Files
+		n.Disk.WasDamaged = true
 		names := slices.Sorted(maps.Keys(files))
 		for _, name := range names {
 			switch content := files[name]; i.random.IntN(6) {

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,21 +94,49 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string) error {
 		if w.checker.orphans[key] {
 			continue
 		}
-		numbers, isKnown := w.markersByETag[object.etag]
-		if !isKnown {
-			numbers = listMarkers(object.data)
-			w.markersByETag[object.etag] = numbers
+		if err := w.findUnerasedIn(deletions, key, w.getMarkers(object.etag, object.data)); err != nil {
+			return err
 		}
-		for _, number := range numbers {
-			if number >= len(w.markedIDs) {
-				// A flipped bit has changed the marker.
-				continue
+	}
+	return nil
+}
+
+func (w *workload) getMarkers(etag string, data []byte) []int {
+	numbers, isKnown := w.markersByETag[etag]
+	if !isKnown {
+		numbers = listMarkers(data)
+		w.markersByETag[etag] = numbers
+	}
+	return numbers
+}
+
+// findUnerasedOnDisks is findUnerased for the caches of processes. It skips the disks that were damaged, because a
+// flipped bit turns one marker into another, and a copied file hides under another shard's name.
+func (w *workload) findUnerasedOnDisks(deletions []*logEntry, processes []*Process) error {
+	for _, p := range processes {
+		if p == nil || p.disk.WasDamaged {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(p.disk.Files)) {
+			if err := w.findUnerasedIn(deletions, p.Node.ID+":"+name, listMarkers(p.disk.Files[name])); err != nil {
+				return err
 			}
-			write := w.checker.writes[w.markedIDs[number]]
-			if index := slices.IndexFunc(deletions, write.isErasedBy); index >= 0 {
-				return fmt.Errorf("%s has a value of write %x, whose account %s was deleted by entry %v of shard %d at %v",
-					key, write.ID, write.Account, tracePosition(deletions[index].Position()), w.selectShard(write.Account), deletions[index].seenAt)
-			}
+		}
+	}
+	return nil
+}
+
+func (w *workload) findUnerasedIn(deletions []*logEntry, name string, markers []int) error {
+	for _, number := range markers {
+		if number >= len(w.markedIDs) {
+			// A flipped bit has changed the marker.
+			continue
+		}
+		write := w.checker.writes[w.markedIDs[number]]
+		if index := slices.IndexFunc(deletions, write.isErasedBy); index >= 0 {
+			deletion := deletions[index]
+			return fmt.Errorf("%s has a value of write %x, whose account %s was deleted by entry %v of shard %d at %v",
+				name, write.ID, write.Account, tracePosition(deletion.Position()), w.selectShard(write.Account), deletion.seenAt)
 		}
 	}
 	return nil
@@ -220,7 +250,9 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		keys := slices.DeleteFunc(w.ListKeys(""), isAnswersKey)
 		query.MapVersion = routes.MapVersion
 		var calls []*Call
+		var asked []*Process
 		for _, node := range routes.Nodes {
+			asked = append(asked, w.network.listeners[node.Address])
 			calls = append(calls, w.Send(w.network.listeners[node.Address], w.NewQuery(query)))
 		}
 		w.client.refreshRoutes()
@@ -233,7 +265,8 @@ func (w *workload) watchErasure(deletion *logEntry) {
 			if w.mayReportCorruption() {
 				return
 			}
-			if err := w.findUnerased([]*logEntry{deletion}, keys); err != nil {
+			deletions := []*logEntry{deletion}
+			if err := cmp.Or(w.findUnerased(deletions, keys), w.findUnerasedOnDisks(deletions, asked)); err != nil {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}
 		})

@@ -54,6 +54,7 @@ type Process struct {
 	ExitErr error
 
 	cluster      *Cluster
+	disk         *cachetest.FileSystem
 	name         string
 	address      string
 	servingSince time.Duration
@@ -107,6 +108,8 @@ func (n *Node) Restart() *Process {
 
 // RestartElsewhere starts a process at a new endpoint, and leaves the previous one as it is.
 func (n *Node) RestartElsewhere() *Process {
+	// The new machine has a copy of the disk, as one from a snapshot would.
+	n.Disk = n.Disk.Clone()
 	n.moveCount++
 	n.address = fmt.Sprintf("%s:%d", n.ID, n.moveCount)
 	return n.startProcess()
@@ -115,7 +118,7 @@ func (n *Node) RestartElsewhere() *Process {
 func (n *Node) startProcess() *Process {
 	c := n.cluster
 	p := &Process{
-		Node: n, Incarnation: clustermap.Incarnation(c.random.Uint64() | 1), cluster: c,
+		Node: n, Incarnation: clustermap.Incarnation(c.random.Uint64() | 1), cluster: c, disk: n.Disk,
 		name: fmt.Sprintf("%s.%d", n.ID, len(n.listProcesses())+1), address: n.address, peers: map[*Process]*socketPair{},
 	}
 	p.endBatch = func() { p.isBatching = false }

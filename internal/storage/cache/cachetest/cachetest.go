@@ -20,6 +20,17 @@ type FileSystem struct {
 	Files map[string][]byte
 	// IsFull fails every write.
 	IsFull bool
+	// WasDamaged is for a test to record that it has changed Files.
+	WasDamaged bool
+}
+
+// Clone returns a disk with copies of the files.
+func (f *FileSystem) Clone() *FileSystem {
+	clone := &FileSystem{Files: map[string][]byte{}, WasDamaged: f.WasDamaged}
+	for name, content := range f.Files {
+		clone.Files[name] = slices.Clone(content)
+	}
+	return clone
 }
 
 // List implements cache.FileSystem.

@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// erasedState tracks how far erasures are complete, for those who wait for one.
+type erasedState struct {
+	// rewrittenIndex becomes index once the shard has deleted awaitedGarbageCount tables.
+	index, rewrittenIndex uint64
+	awaitedGarbageCount   uint64
+}
+
+// getRewrittenIndex returns the log index through which the tables of m have no bytes of a deleted account.
+func getRewrittenIndex(m *manifest.Manifest, totals manifest.Totals) uint64 {
+	if totals.HasUnerasedDeletion {
+		return m.ErasedIndex
+	}
+	return m.Checkpoint.Position.Index
+}
+
+// GetErasedIndex returns a log index through which no table that this owner knows of has bytes of a
+// deleted account.
+func (s *Shard) GetErasedIndex() uint64 { return s.compactions.erasure.erased.index }
+
+// ExpediteErasure ends the delays that batch listings and deletions, because each takeover restarts them.
+func (s *Shard) ExpediteErasure() {
+	s.collection.dueAt = 0
+	if s.collection.deletedCount < s.compactions.erasure.erased.awaitedGarbageCount {
+		s.engine.garbage.isAwaited = true
+	}
+}
+
+// awaitQueuedGarbage keeps the erased index from advancing until the tables now in the queue are deleted.
+func (s *Shard) awaitQueuedGarbage() {
+	s.compactions.erasure.erased.awaitedGarbageCount = s.collection.queuedCount
+}
+
+func (s *Shard) advanceErasedIndex() {
+	if s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
+		return
+	}
+	state, rewrittenIndex := &s.compactions.erasure.erased, getRewrittenIndex(s.manifest, s.totals)
+	for state.index < rewrittenIndex && s.collection.deletedCount >= state.awaitedGarbageCount {
+		state.index, state.rewrittenIndex = state.rewrittenIndex, max(state.rewrittenIndex, rewrittenIndex)
+		s.awaitQueuedGarbage()
+	}
+}
+
+// CheckStoredTables lists the shard's tables, and tells done whether this owner knows all of them. Any
+// other is from a late PUT, may hold an erased account, and is collected.
+func (s *Shard) CheckStoredTables(done func(areAllKnown bool)) {
+	e, known := s.engine, map[table.ID]bool{}
+	s.addKnownTables(known)
+	e.executor.Spawn(func(ctx context.Context) func() {
+		objects, err := e.client.WithMaxAttempts(1).List(ctx, table.GetKeyPrefix(s.id))
+		return func() {
+			s.addKnownTables(known)
+			areAllKnown := err == nil && s.failure == nil
+			for _, object := range objects {
+				id, isTable := table.ParseObjectKey(object.Key)
+				if isTable && !known[id] {
+					areAllKnown, s.collection.isNeeded, s.collection.dueAt = false, true, 0
+				}
+			}
+			done(areAllKnown)
+		}
+	})
+}
+
+// addKnownTables adds the tables that GetErasedIndex accounts for. That excludes orphans.
+func (s *Shard) addKnownTables(known map[table.ID]bool) {
+	if s.manifest != nil {
+		for info := range s.manifest.AllTables() {
+			known[info.ID] = true
+		}
+	}
+	for _, id := range slices.Concat(s.listUncommittedTables(), s.collection.pinned) {
+		known[id] = true
+	}
+	for _, garbage := range s.engine.garbage.tables {
+		if garbage.shard == s && s.collection.deletedCount >= s.collection.orphanEndCount {
+			known[garbage.id] = true
+		}
+	}
+}
+
+func (s *Shard) listUncommittedTables() (ids []table.ID) {
+	for _, uncommitted := range s.commits.uncommitted {
+		ids = append(ids, uncommitted.id)
+	}
+	return ids
+}
+
+// PurgeShard removes what this node has left of the accounts that a shard deleted through erasedIndex: cached
+// tables, and those that its ended ownerships never committed. It tells done whether nothing remains.
+func (e *Engine) PurgeShard(shard record.ShardID, erasedIndex uint64, done func(isPurged bool)) {
+	switch {
+	case slices.ContainsFunc(e.garbage.closed, func(s *Shard) bool { return s.id == shard }):
+		e.garbage.isAwaited = true
+		done(false)
+	case e.config.Cache == nil:
+		done(true)
+	default:
+		e.enqueuePurge(cachePurge{shard: shard, erasedIndex: erasedIndex, done: done})
+	}
+}

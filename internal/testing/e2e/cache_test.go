@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+)
+
+// putMarkedRecord stores a record that compression leaves as it is, and returns a part of its value.
+func (f *fixture) putMarkedRecord(account string) (marker []byte) {
+	value := make([]byte, 64<<10)
+	_, _ = rand.Read(value)
+	f.runCommand(string(value), "put", account, "c", "k", "-").expectSuccess()
+	return value[1000:1032]
+}
+
+// listCacheFiles returns the paths of a node's cache files that contain marker.
+func (f *fixture) listCacheFiles(id string, marker []byte) []string {
+	paths, err := filepath.Glob(filepath.Join(f.Nodes[f.FindNode(id)].CacheDirectory, "*"))
+	requireSuccess(f.t, err)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		content, _ := os.ReadFile(path)
+		return !bytes.Contains(content, marker)
+	})
+}
+
+func (f *fixture) waitForCache(id string, marker []byte, isCached bool) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, func() error {
+		if paths := f.listCacheFiles(id, marker); len(paths) > 0 != isCached {
+			return fmt.Errorf("node %s has the record in %q, expected it to be cached: %t", id, paths, isCached)
+		}
+		return nil
+	})
+}
+
+func TestDrainAndErasurePurgeCaches(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeArguments: []string{"--checkpoint-age=2s", "--erasure-delay=20s"}})
+	marker, owner := f.putMarkedRecord("alice"), f.getPlacement("alice").Owner
+	f.waitForCache(owner, marker, true)
+	f.refusals.ExpectMoves()
+	f.runCommand("", "drain", owner).expectSuccess()
+	f.waitForCache(owner, marker, false)
+	f.waitForCache(f.getPlacement("alice").Owner, marker, true)
+
+	f.runCommand("", "delete-account", "alice", "--wait-erased").expectSuccess()
+	for _, node := range f.Nodes {
+		if paths := f.listCacheFiles(node.ID, marker); len(paths) > 0 {
+			t.Errorf("%q have the erased record", paths)
+		}
+	}
+}
