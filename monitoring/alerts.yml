@@ -182,6 +182,15 @@ groups:
           summary: "A drain, or the return of shards to a node, does not finish."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmoving
 
+      - alert: QshardUpgradeUnfinished
+        expr: max by (job) (qshard_cluster_problem{kind="upgrade_unfinished"})
+        for: 1d
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "An upgrade has not been finalized for a day."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardupgradeunfinished
+
       - alert: QshardLossReported
         expr: max by (job) (qshard_cluster_problem{kind="loss_reported"})
         keep_firing_for: 30s

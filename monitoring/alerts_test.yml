@@ -3,6 +3,20 @@ rule_files: [alerts.yml]
 evaluation_interval: 15s
 
 tests:
+  - name: An unfinished upgrade leaves a day for the canary
+    interval: 1m
+    input_series:
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="upgrade_unfinished", severity="warning"}', values: 1x1450 }
+    alert_rule_test:
+      - { alertname: QshardUpgradeUnfinished, eval_time: 23h, exp_alerts: [] }
+      - alertname: QshardUpgradeUnfinished
+        eval_time: 24h1m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "An upgrade has not been finalized for a day."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardupgradeunfinished
+
   - name: Each problem fires its alert after its delay, and no earlier
     interval: 1m
     input_series:

@@ -49,6 +49,7 @@ type commands struct {
 	Drain             DrainCommand             `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
 	DeclareDead       DeclareDeadCommand       `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
 	AcknowledgeLosses AcknowledgeLossesCommand `cmd:"" group:"Operations" help:"Record that the loss reports have been dealt with."`
+	FinalizeUpgrade   FinalizeUpgradeCommand   `cmd:"" group:"Operations" help:"Turn on the formats of a new release."`
 	Verify            VerifyCommand            `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
 	Backup            BackupCommand            `cmd:"" group:"Operations" help:"Copy a cluster's bucket incrementally, while it runs."`
 	Restore           RestoreCommand           `cmd:"" group:"Operations" help:"Make a new cluster from a backup."`

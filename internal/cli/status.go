@@ -39,8 +39,9 @@ func formatStatus(report *status.Cluster) string {
 	var text strings.Builder
 	printNodeTable(&text, report.Nodes)
 	shards := report.Shards
-	fmt.Fprintf(&text, "\nCluster %s: controller %s, map version %d, commit policy %s\n",
-		escapeText(report.ClusterID), escapeText(report.Controller), report.MapVersion, escapeText(report.CommitPolicy))
+	fmt.Fprintf(&text, "\nCluster %s: version %d, controller %s, map version %d, commit policy %s\n",
+		escapeText(report.ClusterID), report.ClusterVersion,
+		escapeText(report.Controller), report.MapVersion, escapeText(report.CommitPolicy))
 	fmt.Fprintf(&text, "Shards: %d of %d serving", shards.Serving, shards.Total)
 	for _, class := range []struct {
 		count int

@@ -128,6 +128,9 @@ func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(
 	case status.ActionAcknowledgeLosses:
 		acknowledgement := c.acknowledgeLosses(request.Through)
 		return func(health.View) any { return acknowledgement }, nil
+	case status.ActionFinalizeUpgrade:
+		result := status.Finalization{ClusterVersion: int(c.current.ClusterVersion)}
+		return func(health.View) any { return result }, c.finalizeUpgrade()
 	case status.ActionCountFailures:
 		c.CountFailedCalls(request.Failed)
 		return func(health.View) any { return struct{}{} }, nil

@@ -68,6 +68,7 @@ func (v View) GetCluster() status.Cluster {
 	if len(cluster.Problems) > 0 {
 		cluster.Health = cluster.Problems[0].Severity
 	}
+	cluster.SetClusterVersion(m.ClusterVersion)
 	return cluster
 }
 

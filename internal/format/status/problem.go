@@ -44,6 +44,7 @@ const (
 	KindShardsMoving          Kind = "shards_moving"
 	KindErasureOverdue        Kind = "erasure_overdue"
 	KindLossReported          Kind = "loss_reported"
+	KindUpgradeUnfinished     Kind = "upgrade_unfinished"
 )
 
 // Kinds lists the kinds with causes before their effects, and past events last. It orders the
@@ -52,6 +53,7 @@ var Kinds = []Kind{
 	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow, KindDeclarationNeeded, KindShardsWaiting, KindNoController,
 	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused, KindRequestsFailing, KindNodeStopped,
 	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed, KindShardsMisplaced, KindShardsMoving, KindErasureOverdue, KindLossReported,
+	KindUpgradeUnfinished,
 }
 
 // Problem says what is wrong and what an operator can do about it.

@@ -24,6 +24,9 @@ const (
 	// ActionAcknowledgeLosses acknowledges the loss reports up to Request.Through, and returns an
 	// Acknowledgement. Any node accepts it. It is complete when status shows them as acknowledged.
 	ActionAcknowledgeLosses Action = "acknowledge-losses"
+	// ActionFinalizeUpgrade raises the cluster version to the newest, and returns a Finalization. It
+	// fails with a transient error until the map has that version.
+	ActionFinalizeUpgrade Action = "finalize-upgrade"
 	// ActionCountFailures adds Request.Failed to the node's Figures.
 	ActionCountFailures Action = "count-failures"
 )
@@ -115,6 +118,8 @@ type Cluster struct {
 	Controller   string `json:"controller"`
 	MapVersion   uint64 `json:"map_version"`
 	CommitPolicy string `json:"commit_policy"`
+	// ClusterVersion selects the frames and stored formats in use. It rises when an upgrade is finalized.
+	ClusterVersion int `json:"cluster_version"`
 	Origin
 	// Health is the highest severity among Problems.
 	Health Severity `json:"health"`

@@ -92,9 +92,10 @@ func (n *node) welcome(socket *transport.Socket) error {
 
 // checkPeer refuses a process of this cluster that speaks another protocol or uses another bucket.
 func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error {
-	if welcome.PeerProtocolVersion = wire.PeerProtocolVersion; hello.PeerProtocolVersion != wire.PeerProtocolVersion {
+	welcome.PeerProtocolVersion = wire.GetPeerProtocolVersion(n.core.GetClusterVersion())
+	if !wire.IsPeerProtocolSupported(hello.PeerProtocolVersion) {
 		return record.Errorf(record.CodeInvalidArgument, "the dialer speaks peer protocol version %d, but node %s speaks version %d; %s",
-			hello.PeerProtocolVersion, n.identity.ID, wire.PeerProtocolVersion, upgradeAdvice)
+			hello.PeerProtocolVersion, n.identity.ID, welcome.PeerProtocolVersion, upgradeAdvice)
 	}
 	if hello.Target != 0 && hello.Target != welcome.Incarnation {
 		return nil

@@ -25,7 +25,7 @@ const (
 	// resolveTimeout lets the resolver pass over two name servers that do not answer.
 	resolveTimeout = 15 * time.Second
 
-	upgradeAdvice = "to upgrade, stop all nodes before starting any of the new version"
+	upgradeAdvice = "only adjacent releases run together; see the changelog"
 )
 
 type direction int
@@ -52,8 +52,12 @@ type peerHandler struct {
 
 // Dial implements peer.Network.
 func (n *node) Dial(peer clustermap.Incarnation, address string) {
+	hello := wire.Hello{
+		ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(peer),
+		PeerProtocolVersion: wire.GetPeerProtocolVersion(n.core.GetClusterVersion()),
+	}
 	n.loop.Spawn(func(ctx context.Context) func() {
-		socket, welcome, err := n.dialPeer(ctx, peer, address)
+		socket, welcome, err := n.dialPeer(ctx, hello, address)
 		found, incompatibility := clustermap.Incarnation(welcome.Incarnation), n.findIncompatibility(&welcome)
 		if err = cmp.Or(incompatibility, err); err != nil {
 			found = 0
@@ -86,25 +90,22 @@ func (n *node) Dial(peer clustermap.Incarnation, address string) {
 func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 	switch {
 	case welcome.ClusterID != n.clusterID:
-	case welcome.PeerProtocolVersion != wire.PeerProtocolVersion:
-		return fmt.Errorf("it speaks peer protocol version %d, expected version %d; %s",
-			welcome.PeerProtocolVersion, wire.PeerProtocolVersion, upgradeAdvice)
+	case !wire.IsPeerProtocolSupported(welcome.PeerProtocolVersion):
+		return fmt.Errorf("its peer protocol version %d is unsupported; %s", welcome.PeerProtocolVersion, upgradeAdvice)
 	case welcome.IsUnregistered:
 		return bucketguard.ErrOtherBucket
 	}
 	return nil
 }
 
-// dialPeer returns a detached socket and the answer to its Hello. Both may be set even after an error.
-func (n *node) dialPeer(ctx context.Context, peer clustermap.Incarnation, address string) (*transport.Socket, wire.Welcome, error) {
+// dialPeer returns a detached socket and the answer to hello. Both may be set even after an error.
+func (n *node) dialPeer(ctx context.Context, hello wire.Hello, address string) (*transport.Socket, wire.Welcome, error) {
 	connection, err := dialTCP(ctx, net.DefaultResolver, address)
 	if err != nil {
 		return nil, wire.Welcome{}, err
 	}
 	socket := transport.NewSocket(connection, n.guard.PeerTLS(), tls.Client)
-	welcome, err := wire.Greet(socket, wire.Hello{
-		ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(peer), PeerProtocolVersion: wire.PeerProtocolVersion,
-	})
+	welcome, err := wire.Greet(socket, hello)
 	if err != nil {
 		return socket, welcome, err
 	}
