@@ -50,8 +50,12 @@ type peerHandler struct {
 	connection *transport.Connection
 }
 
-// Dial implements peer.Network.
+// Dial implements peer.Network. It defers the work, because core.New calls it before n.core is set.
 func (n *node) Dial(peer clustermap.Incarnation, address string) {
+	n.loop.Post(func() { n.startDial(peer, address) })
+}
+
+func (n *node) startDial(peer clustermap.Incarnation, address string) {
 	hello := wire.Hello{
 		ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(peer),
 		PeerProtocolVersion: wire.GetPeerProtocolVersion(n.core.GetClusterVersion()),
