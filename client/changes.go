@@ -84,6 +84,9 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (Change
 	if err != nil {
 		return ChangePage{}, err
 	}
+	if err := c.checkSince(ctx, cursor); err != nil {
+		return ChangePage{}, err
+	}
 	if cursor.IsOpening() {
 		if page, err := c.openCursor(ctx, cursor); err != nil || options.Wait == 0 {
 			return page, err

@@ -48,6 +48,10 @@ var ErrClosed = errors.New("the client is closed")
 // ErrNotReserved is matched, in addition to ErrBufferFull, by a read that ReadManyWithin had no memory for.
 var ErrNotReserved = errors.New("the caller has reserved no memory for it")
 
+// ErrAccountRecreated is matched, in addition to ErrNotFound, by the rollback of an account that was deleted
+// after the rollback's time and then written again.
+var ErrAccountRecreated = errors.New("it was created again, and is left as it is")
+
 // interruptedError is the state in which a call was when cause ended it.
 type interruptedError struct {
 	failure *Error

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -21,8 +22,8 @@ type Snapshot struct {
 
 	client   *Client
 	revision record.Position
-	// lossEpoch is that of the shard's last loss report before the first page of a past time.
-	lossEpoch record.Epoch
+	// start is the shard's position before the first page of a past time.
+	start change.Position
 	// query continues after the last record that was yielded.
 	query record.Query
 	// page has the rows that have arrived and were not yet yielded.
@@ -44,13 +45,13 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 }
 
 // OpenSnapshot returns an account as it was at a time, or as it is now for the zero time. An account
-// that did not exist then, or was deleted since, gives ErrNotFound. A time before the retained
-// history gives ErrCursorExpired.
+// that did not exist then, or was deleted since, gives ErrNotFound. A time outside the history
+// gives the errors of CheckPastTime.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
 	s := &Snapshot{client: c, query: record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at)}}
 	err := record.ValidateAccount(s.query.Account)
 	if err == nil && s.query.AtUs != 0 {
-		s.lossEpoch, err = c.readLossEpoch(ctx, s.query.Account)
+		s.start, err = c.readPresent(ctx, s.query.Account)
 	}
 	if err != nil {
 		return nil, err
@@ -64,22 +65,6 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 	}
 	s.setPage(page)
 	return s, nil
-}
-
-// readLossEpoch returns the epoch of the last loss report of account's shard, or 0.
-func (c *Client) readLossEpoch(ctx context.Context, account []byte) (record.Epoch, error) {
-	table, err := c.waitForRoutes(ctx)
-	if err != nil {
-		return 0, err
-	}
-	cursor, err := c.resolveCursor(ctx, &ChangeOptions{Partition: int(table.selectShard(record.HashAccount(account))), PartitionCount: len(table.owners)})
-	for err == nil {
-		if cursor, err = c.openPresent(ctx, cursor, nil); err == nil && cursor.IsResolved() {
-			return cursor.Positions[0].LossEpoch, nil
-		}
-		sleep(ctx, fetchRetryDelay)
-	}
-	return 0, err
 }
 
 // convertTime returns 0 only for the zero time, which stands for now.
@@ -157,9 +142,9 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 
 // checkLossEpoch fails if a loss may have changed the past between two pages.
 func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
-	lossEpoch, err := s.client.readLossEpoch(ctx, account)
-	if err == nil && lossEpoch != s.lossEpoch {
-		return record.Errorf(record.CodeUnavailable, "the account's shard has reported a loss in epoch %d, so the export must start again", lossEpoch)
+	present, err := s.client.readPresent(ctx, account)
+	if err == nil && present.LossEpoch != s.start.LossEpoch {
+		return record.Errorf(record.CodeUnavailable, "the account's shard has reported a loss in epoch %d, so the export must start again", present.LossEpoch)
 	}
 	return err
 }

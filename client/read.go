@@ -186,7 +186,7 @@ func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 	k := newCall(wire.FrameQuery)
 	k.isCancelable = true
 	k.frame, k.shardHash = wire.EndFrame(record.AppendQuery(k.frame, query), 0), record.HashAccount(query.Account)
-	if query.Kind == record.QueryAccounts {
+	if query.Kind.NamesShard() {
 		k.shardHash = uint64(query.Shard)
 	}
 	return k, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -59,14 +60,6 @@ type RollbackOptions struct {
 	StepTimeout time.Duration
 }
 
-func (o *RollbackOptions) validate() error {
-	// The margin is for the cluster's clock. A later time is more likely in the wrong time zone.
-	if o.At.IsZero() || time.Until(o.At) > record.MaxRequestIDLead {
-		return record.Errorf(record.CodeInvalidArgument, "the time of a rollback must be given, and be in the past")
-	}
-	return nil
-}
-
 // Rollback returns accounts to their state at a past time, by ordinary writes of the difference. So it
 // shows in the change stream, and repeating an interrupted one writes only what is still different. It
 // never overwrites a write that is made after it began. It is safe for concurrent use.
@@ -75,87 +68,138 @@ type Rollback struct {
 	options RollbackOptions
 	// start has each shard's position when the rollback began.
 	start *change.Cursor
+	// isBeforeUpgrade is set once the cluster has refused Write.ifUnchangedAfter.
+	isBeforeUpgrade atomic.Bool
 }
 
-// BeginRollback fixes the moment after which other writes count as conflicts.
+// BeginRollback fixes the moment after which other writes count as conflicts. A time outside the history
+// gives the errors of CheckPastTime.
 func (c *Client) BeginRollback(ctx context.Context, options RollbackOptions) (*Rollback, error) {
-	return c.beginRollback(ctx, options, 0, 1)
+	return c.beginRollback(ctx, options, ChangeOptions{})
 }
 
-func (c *Client) beginRollback(ctx context.Context, options RollbackOptions, partition, partitionCount int) (*Rollback, error) {
-	if err := options.validate(); err != nil {
-		return nil, err
+func (c *Client) beginRollback(ctx context.Context, options RollbackOptions, shards ChangeOptions) (*Rollback, error) {
+	if options.At.IsZero() {
+		return nil, record.Errorf(record.CodeInvalidArgument, "the time of a rollback must be given")
 	}
 	options.StepTimeout = cmp.Or(options.StepTimeout, DefaultRollbackStepTimeout)
 	ctx, cancel := context.WithTimeout(ctx, options.StepTimeout)
 	defer cancel()
-	start, err := c.resolveCursor(ctx, &ChangeOptions{Partition: partition, PartitionCount: partitionCount})
-	// A shard that is failing over is asked again for most of StepTimeout. One that takes longer fails only its own accounts.
-	for deadline := time.Now().Add(options.StepTimeout * 3 / 4); err == nil; sleep(ctx, fetchRetryDelay) {
-		if start, err = c.openPresent(ctx, start, start); err == nil && (start.IsResolved() || time.Now().After(deadline)) {
-			return &Rollback{client: c, options: options, start: start}, nil
-		}
+	// A shard that is failing over gets most of StepTimeout. One that takes longer fails only its own accounts.
+	start, err := c.waitForPresent(ctx, shards, time.Now().Add(options.StepTimeout*3/4))
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	if err := c.checkTime(ctx, start, convertTime(options.At), record.HistoryRange.CheckState); err != nil {
+		return nil, err
+	}
+	return &Rollback{client: c, options: options, start: start}, nil
 }
 
 // RollBackAccount is BeginRollback and Rollback.Apply for one account.
 func (c *Client) RollBackAccount(ctx context.Context, account string, options RollbackOptions) (RollbackResult, error) {
-	table, err := c.waitForRoutes(ctx)
+	partition, err := c.selectPartition(ctx, []byte(account))
 	if err != nil {
 		return RollbackResult{}, err
 	}
-	rollback, err := c.beginRollback(ctx, options, int(table.selectShard(record.HashAccount([]byte(account)))), len(table.owners))
+	rollback, err := c.beginRollback(ctx, options, partition)
 	if err != nil {
 		return RollbackResult{}, err
 	}
 	return rollback.Apply(ctx, account)
 }
 
-// Apply rolls back one account, atomically if the difference fits in one write. With an error, the
-// result has what was written before it. An account that does not exist now gives ErrNotFound. A deletion,
-// or a loss of the last record read, between two of the writes gives ErrConditionFailed. A deletion erases
-// the history before it, so an account that was deleted and written again between the time and the start
-// loses all its records, like one that was created since.
+// Apply rolls back one account, atomically if the difference fits in one write. An account that does not exist,
+// or was deleted after the time, gives ErrNotFound and is left as it is; see ErrAccountRecreated.
+//
+// With an error, the result has what was written before it. A deletion of the account, or a loss of the last
+// record read, between two of the writes gives ErrConditionFailed. Any other failure after the first write
+// gives ErrOutcomeUnknown, since the other codes say that nothing was applied.
 func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, error) {
 	none := RecordNames{Names: []RecordName{}}
 	result := RollbackResult{Account: account, Restored: none, Deleted: none, Conflicts: none}
-	query := record.Query{Kind: record.QueryDifference, Account: []byte(account), Limit: record.MaxOperationCount, AtUs: convertTime(r.options.At)}
+	query := record.Query{
+		Kind: record.QueryDifference, Account: []byte(account), Limit: record.MaxOperationCount,
+		AtUs: convertTime(r.options.At),
+	}
 	start := r.start.FindPosition(r.client.routes.Load().selectShard(record.HashAccount(query.Account)))
 	if start.NextIndex == 0 {
 		return result, record.Errorf(record.CodeUnavailable, "shard %d was not serving when the rollback began", start.Shard)
 	}
 	for {
-		step, err := r.applyStep(ctx, &query, record.Position{Epoch: start.OpeningEpoch, Index: start.NextIndex - 1})
-		if errors.Is(err, ErrNotFound) && !query.CursorRevision.IsZero() {
-			return result, record.Errorf(record.CodeConditionFailed, "the account was deleted, or its shard lost writes, during its rollback")
-		} else if err != nil {
-			return result, err
+		step, err := r.applyStep(ctx, &query, getCommitPoint(*start))
+		if err != nil {
+			return result, r.explainFailure(ctx, &query, &result, err)
 		}
-		if step.addTo(&result); !step.hasMore {
+		step.addTo(&result)
+		if !step.hasMore {
 			return result, nil
 		}
 		query.Collection, query.Key, query.CursorRevision = step.last.Collection, step.last.Key, step.last.Revision
 	}
 }
 
+// explainFailure turns the error of the step at query into that of the whole account.
+func (r *Rollback) explainFailure(ctx context.Context, query *record.Query, result *RollbackResult, err error) error {
+	switch {
+	case errors.Is(err, ErrNotFound) && !query.CursorRevision.IsZero():
+		return record.Errorf(record.CodeConditionFailed,
+			"the account was deleted, or its shard lost writes, during its rollback")
+	case errors.Is(err, ErrNotFound):
+		_, lookupErr := r.client.GetAccountRevision(ctx, result.Account)
+		return cmp.Or(lookupErr, attachCause(record.ConvertError(err), ErrAccountRecreated))
+	case r.options.DryRun || result.Restored.Count+result.Deleted.Count == 0:
+		return err
+	}
+	partial := record.Errorf(record.CodeOutcomeUnknown,
+		"the rollback is partly applied: %d records were restored and %d deleted, and then came %v",
+		result.Restored.Count, result.Deleted.Count, record.ConvertError(err))
+	if interrupted, ok := errors.AsType[*interruptedError](err); ok {
+		return attachCause(partial, interrupted.cause)
+	}
+	return partial
+}
+
 // applyStep reads the page again whenever another write has come between the read and its own write.
 func (r *Rollback) applyStep(ctx context.Context, query *record.Query, start record.Position) (rollbackStep, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
 	defer cancel()
-	for {
+	for beforeRead := start; ; {
 		page, err := r.client.query(ctx, query)
 		if err != nil {
 			return rollbackStep{}, err
 		}
 		step, err := planRollbackStep(string(query.Account), &page, start)
 		if err == nil && len(step.write.Operations) > 0 && !r.options.DryRun {
-			_, err = r.client.Write(ctx, step.write)
+			err = r.writeStep(ctx, &step, beforeRead, page.Revision)
 		}
 		if !errors.Is(err, ErrConditionFailed) {
 			return step, err
 		}
+		present, err := r.client.readPresent(ctx, query.Account)
+		if err != nil {
+			return rollbackStep{}, err
+		}
+		beforeRead = getCommitPoint(present)
 	}
+}
+
+// writeStep fails if a key of step was written after its page was read. A record's revision shows that, but an
+// absent key has none. Until its upgrade is finalized, a cluster can protect one only with the revision of
+// the whole account.
+func (r *Rollback) writeStep(ctx context.Context, step *rollbackStep, beforeRead, account record.Position) error {
+	write := step.write
+	if step.hasAbsentKey && r.isBeforeUpgrade.Load() {
+		write.IfAccountRevision = Revision(account.String())
+	} else if step.hasAbsentKey {
+		write.ifUnchangedAfter = beforeRead
+	}
+	_, err := r.client.Write(ctx, write)
+	if errors.Is(err, ErrInvalidArgument) && !write.ifUnchangedAfter.IsZero() {
+		r.isBeforeUpgrade.Store(true)
+		return r.writeStep(ctx, step, beforeRead, account)
+	}
+	return err
 }
 
 // rollbackStep undoes a page of differences, through the row last.
@@ -164,10 +208,11 @@ type rollbackStep struct {
 	conflicts []RecordName
 	last      record.Row
 	hasMore   bool
+	// hasAbsentKey says that write restores a record that does not exist now.
+	hasAbsentKey bool
 }
 
-// planRollbackStep makes the write fail if any of its keys is written after the page was read. A record's
-// revision shows that. An absent key has none, so it needs the revision of the whole account.
+// planRollbackStep leaves out the keys that were written after start.
 func planRollbackStep(account string, page *record.Page, start record.Position) (rollbackStep, error) {
 	step, valueBytes := rollbackStep{write: Write{Account: account}, hasMore: page.HasMore}, 0
 	for _, row := range page.Rows {
@@ -188,7 +233,7 @@ func planRollbackStep(account string, page *record.Page, start record.Position) 
 		if difference.ExistsNow {
 			operation.IfRevision = Revision(row.Revision.String())
 		} else {
-			step.write.IfAccountRevision = Revision(page.Revision.String())
+			step.hasAbsentKey = true
 		}
 		step.write.Operations = append(step.write.Operations, operation)
 	}

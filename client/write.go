@@ -37,6 +37,9 @@ type Write struct {
 	// ID is generated if it is zero. Repeating a write with its ID returns the first result. An
 	// error describes only the attempts of the call that returns it, not earlier calls with the ID.
 	ID RequestID
+
+	// See record.WriteHeader.
+	ifUnchangedAfter record.Position
 }
 
 // Put stores a record.
@@ -118,6 +121,7 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 	dst = record.AppendWriteHeader(dst, &record.WriteHeader{
 		ID: record.RequestID(write.ID), Account: []byte(write.Account), DeleteAccount: write.DeleteAccount,
 		HasIfAccountRevision: write.IfAccountRevision != "", IfAccountRevision: accountRevision, OperationCount: len(write.Operations),
+		IfUnchangedAfter: write.ifUnchangedAfter,
 	})
 	for index := range write.Operations {
 		operation := &write.Operations[index]

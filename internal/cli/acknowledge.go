@@ -11,13 +11,13 @@ import (
 // AcknowledgeLossesCommand records that an operator has dealt with loss reports.
 type AcknowledgeLossesCommand struct {
 	ClientFlags
-	Through time.Time `placeholder:"TIME" help:"Acknowledge only the reports up to this RFC 3339 time. The default is all."`
+	Through TimeFlag `placeholder:"TIME" help:"Acknowledge only the reports up to this RFC 3339 time. The default is all."`
 }
 
 // Run implements the command.
 func (c *AcknowledgeLossesCommand) Run(ctx context.Context, streams *Streams) error {
 	acknowledged, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (client.Acknowledgement, error) {
-		return cluster.AcknowledgeLosses(ctx, c.Through)
+		return cluster.AcknowledgeLosses(ctx, c.Through.time)
 	})
 	if err != nil {
 		return err

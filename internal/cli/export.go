@@ -38,8 +38,21 @@ func (c *ExportCommand) Run(ctx context.Context, streams *Streams) error {
 		if c.Account != "" {
 			return job.ExportAccount(ctx, c.Account, output)
 		}
+		if err := c.checkTime(ctx, cluster); err != nil {
+			return err
+		}
 		return c.exportSelection(ctx, streams, job, output)
 	})
+}
+
+// checkTime keeps an export from printing the accounts of some shards before another refuses the time.
+func (c *ExportCommand) checkTime(ctx context.Context, cluster *client.Client) error {
+	if c.At.time.IsZero() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return cluster.CheckPastTime(ctx, c.At.time)
 }
 
 func (c *ExportCommand) exportSelection(ctx context.Context, streams *Streams, job *exporter.Exporter, output *bufio.Writer) (err error) {

@@ -78,6 +78,7 @@ type rollbackReport struct {
 	accountCount, changedCount, failedCount int
 	restoredCount, deletedCount             int
 	conflictCount, absentCount              int
+	recreatedCount                          int
 }
 
 // addResult returns the errors that every other account would get too.
@@ -95,6 +96,10 @@ func (r *rollbackReport) addResult(result client.RollbackResult, err error) erro
 	}
 	switch {
 	case err == nil:
+	case errors.Is(err, client.ErrAccountRecreated):
+		r.recreatedCount++
+		const format = "qshard: account %q was deleted since and created again, and is left as it is"
+		r.progress.printAbove(fmt.Sprintf(format, result.Account))
 	case errors.Is(err, client.ErrNotFound):
 		r.absentCount++
 		r.progress.printAbove(fmt.Sprintf("qshard: account %q does not exist, or was deleted since; only a backup has it", result.Account))
@@ -145,6 +150,10 @@ func (r *rollbackReport) explainOutcome(err error) error {
 	}
 	if r.conflictCount > 0 {
 		err = errors.Join(err, fmt.Errorf("conflict: %d records were written during the rollback and are left as they are; another run would roll them back", r.conflictCount))
+	}
+	if r.recreatedCount > 0 {
+		const format = "re-created accounts that were not rolled back: %d; they need a time after their deletion"
+		err = errors.Join(err, fmt.Errorf(format, r.recreatedCount))
 	}
 	if r.absentCount > 0 && !r.command.All {
 		err = errors.Join(err, fmt.Errorf("listed accounts that were not found: %d", r.absentCount))

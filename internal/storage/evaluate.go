@@ -142,7 +142,7 @@ func hasCondition(write *record.Write) bool {
 			return true
 		}
 	}
-	return write.HasIfAccountRevision
+	return write.HasIfAccountRevision || !write.IfUnchangedAfter.IsZero()
 }
 
 // matchesRevision reports whether an account or record exists with the expected revision.
@@ -152,6 +152,9 @@ func matchesRevision(actual, expected record.Position) bool {
 
 func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
 	source, view := s.engine.cachedSource, s.getView(write.Account)
+	if !write.IfUnchangedAfter.IsZero() && !s.isUnchanged(write, view.Memtables) {
+		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
+	}
 	hasLookup := lookup != nil && lookup.coveredIndex == s.getCoveredIndex()
 	if hasLookup {
 		// What the memtables do not decide has not changed since the lookup.

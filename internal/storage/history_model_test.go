@@ -114,9 +114,6 @@ func (r *modelRun) listDifferences(account []byte, index int) (rows []record.Row
 	past, current, changed := r.states[index][string(account)], r.getState()[string(account)], map[string]record.Row{}
 	for _, entry := range listWrites(r.log[index:], account) {
 		write := entry.Write()
-		if write.DeleteAccount {
-			past, changed = modelAccount{}, map[string]record.Row{}
-		}
 		for _, operation := range write.Operations() {
 			changed[joinKey(operation.Collection, operation.Key)] = record.Row{Collection: operation.Collection, Key: operation.Key, Revision: entry.Position()}
 		}
@@ -171,12 +168,7 @@ func (r *modelRun) checkPastPages(interleave func()) {
 	if index < 0 {
 		index = len(r.log)
 	}
-	// A deletion after startIndex ends the read.
-	startIndex := index
-	if query.Kind == record.QueryDifference {
-		startIndex = len(r.log)
-	}
-	for r.checkPastPage(&query, index, startIndex) {
+	for r.checkPastPage(&query, index) {
 		// An owner replies only once its log is committed, so no takeover drops what a page has shown.
 		r.markDurable()
 		interleave()
@@ -184,7 +176,7 @@ func (r *modelRun) checkPastPages(interleave func()) {
 }
 
 // checkPastPage reports whether query has another page that can be checked.
-func (r *modelRun) checkPastPage(query *record.Query, index, startIndex int) bool {
+func (r *modelRun) checkPastPage(query *record.Query, index int) bool {
 	query.Limit = pick(r.random, 1+r.keyCount/10, r.keyCount)
 	current, exists := r.getState()[string(query.Account)]
 	past := r.states[index][string(query.Account)]
@@ -195,7 +187,7 @@ func (r *modelRun) checkPastPage(query *record.Query, index, startIndex int) boo
 	expected.Rows = slices.DeleteFunc(expected.Rows, func(next record.Row) bool {
 		return joinKey(next.Collection, next.Key) <= joinKey(query.Collection, query.Key)
 	})
-	isDeleted, entryCount := !exists || hasDeletion(r.log[startIndex:], query.Account), len(r.log)
+	isDeleted, entryCount := !exists || hasDeletion(r.log[index:], query.Account), len(r.log)
 	switch actual, failure := r.readPastPage(query); {
 	case len(r.log) != entryCount:
 		// A write that was being evaluated has changed the expected result.

@@ -24,11 +24,12 @@ type pastRead struct {
 	page  []byte
 }
 
-// ReadPast answers a QueryExport or QueryDifference as of query.AtUs, and calls done later. It holds
-// nothing between pages, so another owner can continue an export.
+// ReadPast answers a QueryExport, QueryDifference or QueryChangedKeys as of query.AtUs, and calls done later.
+// It holds nothing between pages, so another owner can continue an export.
 func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []byte, failure *record.Error)) {
 	r := &pastRead{shard: s, query: *query}
 	r.query.Account, r.query.Collection, r.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
+	r.query.End = bytes.Clone(query.End)
 	r.task = pendingTask{shard: s, caller: caller, needsOwnManifest: true, prepare: r.prepare, done: func(failure *record.Error) {
 		if failure != nil {
 			r.page = nil
@@ -58,9 +59,9 @@ func (r *pastRead) prepare() (tableRead, *record.Error) {
 	if index < retained.StartIndex {
 		return nil, s.newExpiredError()
 	}
-	view := s.getDetachedView(query.Account)
+	view, logEnd := s.getDetachedView(query.Account), s.getLogEnd()
 	return func(source *reader.Source) (err error) {
-		r.page, err = view.AppendPastPage(nil, source, query, index)
+		r.page, err = view.AppendPastPage(nil, source, query, index, logEnd)
 		return err
 	}, nil
 }

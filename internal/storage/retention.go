@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
 const (
@@ -39,6 +40,29 @@ func (e *Engine) GetCheckpointAge() time.Duration { return e.config.CheckpointAg
 // getHistoryStartTimeUs returns a time after which every write is retained. It needs the manifest.
 func (s *Shard) getHistoryStartTimeUs() int64 {
 	return max(s.manifest.History.StartTimeUs, s.history.minStartTimeUs)
+}
+
+// GetHistoryRange returns the ends of the history that need no manifest.
+func (s *Shard) GetHistoryRange() record.HistoryRange {
+	nowUs := s.engine.getTimeUs()
+	// Commit times never fall, so they can be ahead of a clock that was set back.
+	retained := record.HistoryRange{NowUs: max(nowUs, s.timeUs)}
+	if retention := s.engine.config.HistoryRetention; retention > 0 {
+		retained.RetentionStartUs = max(nowUs-retention.Microseconds(), 0)
+	}
+	return retained
+}
+
+// ReadHistoryStart calls done later with HistoryRange.CompleteAfterUs.
+func (s *Shard) ReadHistoryStart(caller Caller, done func(timeUs int64, failure *record.Error)) {
+	var timeUs int64
+	p := &pendingTask{shard: s, caller: caller, needsOwnManifest: true}
+	p.prepare = func() (tableRead, *record.Error) {
+		timeUs = s.getHistoryStartTimeUs()
+		return func(*reader.Source) error { return nil }, nil
+	}
+	p.done = func(failure *record.Error) { done(timeUs, failure) }
+	p.start(record.DefaultQueryTimeout)
 }
 
 func (s *Shard) newExpiredError() *record.Error {

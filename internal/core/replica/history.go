@@ -41,23 +41,59 @@ func (s changeSource) RequestConfirmation() uint64 { return s.requestConfirmatio
 
 func (s changeSource) IsConfirmed(round uint64) bool { return round <= s.confirmedRound }
 
-// GetErasedIndex returns the log index through which a shard's tables have lost all deleted accounts.
-func (h *Host) GetErasedIndex(id record.ShardID) (index uint64, isOwner bool) {
-	if s := h.shards[id]; s != nil && s.owner != nil {
-		return s.owner.store.GetErasedIndex(), true
-	}
-	return 0, false
-}
-
-// maybeReadPast reports whether the query is about a past time, and then answers it like any pending read.
+// maybeReadPast reports whether the query is about the past, and then answers it like any pending read.
 func (h *Host) maybeReadPast(o *owner, call Call, query *record.Query) bool {
-	if query.Kind != record.QueryDifference && (query.Kind != record.QueryExport || query.AtUs == 0) {
+	switch query.Kind {
+	case record.QueryHistoryRange:
+		h.readHistoryRange(o, call)
+	case record.QueryDifference, record.QueryChangedKeys:
+		h.readPast(o, call, query)
+	case record.QueryExport:
+		if query.AtUs == 0 {
+			return false
+		}
+		h.readPast(o, call, query)
+	default:
 		return false
 	}
+	return true
+}
+
+func (o *owner) getHistoryRange() record.HistoryRange {
+	retained := o.store.GetHistoryRange()
+	retained.CreationUs = o.host.current.CreatedMs * 1000
+	return retained
+}
+
+func (h *Host) readHistoryRange(o *owner, call Call) {
+	caller := storage.Caller{Connection: call.Client, CallID: call.ID}
+	o.store.ReadHistoryStart(caller, func(timeUs int64, failure *record.Error) {
+		retained := o.getHistoryRange()
+		retained.CompleteAfterUs = timeUs
+		h.confirmRead(o, call, o.beginRequest(nil, 0), record.AppendHistoryRange(nil, retained), failure)
+	})
+}
+
+// checkTime lets a read that has begun go on for as long as the shard has its history.
+func (o *owner) checkTime(query *record.Query) *record.Error {
+	switch {
+	case query.Kind == record.QueryChangedKeys:
+		return o.getHistoryRange().CheckRetention(query.AtUs)
+	case len(query.Collection) == 0:
+		return o.getHistoryRange().CheckState(query.AtUs)
+	}
+	return nil
+}
+
+func (h *Host) readPast(o *owner, call Call, query *record.Query) {
+	if failure := o.checkTime(query); failure != nil {
+		h.responder.fail(call, failure)
+		return
+	}
 	account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
-	o.store.ReadPast(query, storage.Caller{Connection: call.Client, CallID: call.ID}, func(page []byte, failure *record.Error) {
+	caller := storage.Caller{Connection: call.Client, CallID: call.ID}
+	o.store.ReadPast(query, caller, func(page []byte, failure *record.Error) {
 		wait := h.Executor.Now() - startedAt
 		h.confirmRead(o, call.addWait(wait, wait), o.beginRequest(account, record.HashAccount(account)), page, failure)
 	})
-	return true
 }

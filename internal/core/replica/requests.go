@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 )
@@ -14,6 +15,10 @@ const maxReusedPageBytes = 256 << 10
 
 // A write needs a heap margin of heapMarginFactor times its account's usage, up to 1/maxHeapMarginDivisor of the buffer limit.
 const heapMarginFactor, maxHeapMarginDivisor = 8, 8
+
+// A write goes to the log as it is, and older nodes cannot decode IfUnchangedAfter.
+var errNeedsFinalization = record.Errorf(record.CodeInvalidArgument,
+	"a write that keeps newer changes needs 'qshard finalize-upgrade' first")
 
 // HandleRequest executes a write or a query, and replies to it now or later. payload is valid
 // only during the call.
@@ -30,7 +35,7 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 	var err error
 	query := &h.query
 	*query, err = record.ParseQuery(payload)
-	if query.Kind != record.QueryAccounts {
+	if !query.Kind.NamesShard() {
 		query.Shard = record.SelectShard(record.HashAccount(query.Account), len(h.shards))
 	} else if err == nil && int(query.Shard) >= len(h.shards) {
 		err = record.Errorf(record.CodeInvalidArgument, "shard is %d, expected less than %d", query.Shard, len(h.shards))
@@ -69,6 +74,10 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 	o.requestCount++
 	if failure := admission.CheckRequestID(write.ID, h.clusterTimeMs); failure != nil {
 		h.responder.fail(call, failure)
+		return
+	}
+	if !write.IfUnchangedAfter.IsZero() && h.current.ClusterVersion < clusterversion.V3 {
+		h.responder.fail(call, errNeedsFinalization)
 		return
 	}
 	request := o.beginRequest(write.Account, accountHash)

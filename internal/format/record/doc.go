@@ -9,7 +9,8 @@
 //	  kind 0, start of an epoch: no body
 //	  kind 1, write:             write
 //	  kind 2, rejection:         request_id 16 bytes, account_xxh64 u64, digest u32, operation_index i32
-//	write     = request_id 16 bytes, flags u8, account bytes, [if_account_revision position], list<operation>
+//	write     = request_id 16 bytes, flags u8, account bytes, [if_account_revision position],
+//	            [if_unchanged_after position], list<operation>
 //	operation = flags u8, collection bytes, key bytes, [if_revision position], [value bytes]
 //
 // The flags mean, in a write:
@@ -17,6 +18,7 @@
 //   - 1: delete the account; no operations. In an operation: delete; no value.
 //   - 2: if_account_revision is present. In an operation: if_revision is present.
 //   - 4: unused. In an operation: the record must be absent.
+//   - 8: if_unchanged_after follows. It needs cluster version 3.
 //
 // The commit time is present if 128 is added to the kind, as it is for every new write. A request ID
 // is a UUIDv7. A rejection records a failed condition, so that a delayed copy of the request cannot

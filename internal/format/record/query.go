@@ -36,7 +36,17 @@ const (
 	// QueryErasure asks any node about the deletion of Account at the position Deletion. Its reply is no
 	// page, but one byte: an ErasureState.
 	QueryErasure
+	// QueryHistoryRange asks about Shard. Its reply is no page, but a HistoryRange.
+	QueryHistoryRange
+	// QueryChangedKeys returns the keys of Account that were put or deleted after AtUs and after the account's
+	// last deletion, with their last revisions and no values. It covers (Collection, Key) through End, which
+	// is empty or a collection and a key with a zero byte between them. Page.Snapshot is the log index of that
+	// deletion if it followed AtUs, and Page.Revision is the end of the shard's log.
+	QueryChangedKeys
 )
+
+// NamesShard reports whether Query.Shard selects the shard, and not Query.Account.
+func (k QueryKind) NamesShard() bool { return k == QueryAccounts || k == QueryHistoryRange }
 
 // ErasureState is what one node knows about the bytes that precede an account's deletion.
 type ErasureState uint8
@@ -138,7 +148,9 @@ func (q *Query) Validate() error {
 			validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
 	case QueryAccount, QueryRelease, QueryErasure:
 		return ValidateAccount(q.Account)
-	case QueryCollections, QueryExport, QueryDifference:
+	case QueryHistoryRange:
+		return nil
+	case QueryCollections, QueryExport, QueryDifference, QueryChangedKeys:
 		return cmp.Or(ValidateAccount(q.Account), validateCursor(q.Collection, MaxCollectionBytes),
 			validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
 	case QueryAccounts:

@@ -36,7 +36,11 @@ type WriteHeader struct {
 	DeleteAccount        bool
 	HasIfAccountRevision bool
 	IfAccountRevision    Position
-	OperationCount       int
+	// IfUnchangedAfter, unless zero, is a recent position of the shard's log. It requires that no later write
+	// has put or deleted a key of this one, or deleted the account. For a deletion, every key counts. Unlike a
+	// revision it also protects absent keys. It may fail spuriously, and then needs a newer position.
+	IfUnchangedAfter Position
+	OperationCount   int
 }
 
 // Write is a view of an encoded write. The client encodes a write once, and the same bytes
@@ -52,6 +56,7 @@ const (
 	flagDelete = 1 << iota
 	flagIfRevision
 	flagIfAbsent
+	flagIfUnchanged
 )
 
 func encodeFlag(isSet bool, flag byte) byte {
@@ -73,10 +78,14 @@ func readFlags(d *codec.Decoder, knownFlags byte) byte {
 // AppendWriteHeader begins a write. The caller appends header.OperationCount operations.
 func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 	dst = append(dst, header.ID[:]...)
-	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|encodeFlag(header.HasIfAccountRevision, flagIfRevision))
+	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
+		encodeFlag(!header.IfUnchangedAfter.IsZero(), flagIfUnchanged))
 	dst = codec.AppendBytes(dst, header.Account)
 	if header.HasIfAccountRevision {
 		dst = AppendPosition(dst, header.IfAccountRevision)
+	}
+	if !header.IfUnchangedAfter.IsZero() {
+		dst = AppendPosition(dst, header.IfUnchangedAfter)
 	}
 	return codec.AppendUvarint(dst, uint64(header.OperationCount))
 }
@@ -115,11 +124,17 @@ func ViewWrite(encoded []byte) Write {
 	d := codec.NewDecoder(encoded)
 	write := Write{Encoded: encoded}
 	copy(write.ID[:], d.ReadFixed(len(write.ID)))
-	flags := readFlags(&d, flagDelete|flagIfRevision)
+	flags := readFlags(&d, flagDelete|flagIfRevision|flagIfUnchanged)
 	write.DeleteAccount, write.HasIfAccountRevision = flags&flagDelete != 0, flags&flagIfRevision != 0
 	write.Account = d.ReadBytes()
 	if write.HasIfAccountRevision {
 		write.IfAccountRevision = ReadPosition(&d)
+	}
+	if flags&flagIfUnchanged != 0 {
+		write.IfUnchangedAfter = ReadPosition(&d)
+		if write.IfUnchangedAfter.IsZero() {
+			d.Fail()
+		}
 	}
 	write.OperationCount = d.ReadCount()
 	write.operations = d.ReadRest()

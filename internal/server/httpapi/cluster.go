@@ -68,12 +68,10 @@ func (s *server) declareNodeDead(x *exchange) error {
 	return x.replyWithJSON(s.Client.DeclareDead(x.startTimeout(), x.node, dryRun))
 }
 
-func (s *server) acknowledgeLosses(x *exchange) (err error) {
-	var through time.Time
-	if x.query.Has("through") {
-		if through, err = time.Parse(time.RFC3339, x.query.Get("through")); err != nil {
-			return newInvalidArgumentError("through is %.64q, expected an RFC 3339 time", x.query.Get("through"))
-		}
+func (s *server) acknowledgeLosses(x *exchange) error {
+	through, err := x.parseTime("through")
+	if err != nil {
+		return err
 	}
 	return x.replyWithJSON(s.Client.AcknowledgeLosses(x.startTimeout(), through))
 }

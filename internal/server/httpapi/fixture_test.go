@@ -145,7 +145,8 @@ func (e endpoint) send(method, target, body string, headers ...string) reply {
 		return e.sendOnce(method, target, body, headers...)
 	}
 	const keyPrefix = "Idempotency-Key: "
-	if !slices.ContainsFunc(headers, func(header string) bool { return strings.HasPrefix(header, keyPrefix) }) {
+	hasKey := slices.ContainsFunc(headers, func(header string) bool { return strings.HasPrefix(header, keyPrefix) })
+	if !hasKey && clustertest.AcceptsIdempotencyKey(method, target) {
 		headers = append(headers, keyPrefix+client.NewRequestID().String())
 	}
 	return e.resendWhile(func(r reply) bool { return clustertest.IsTransientStatus(r.status) }, method, target, body, headers...)

@@ -110,6 +110,13 @@ func measureChanges(changes []client.Change) (sizeBytes int) {
 	return sizeBytes
 }
 
+// partialRollback is an error with what was written before it.
+type partialRollback struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	client.RollbackResult
+}
+
 // rollBackAccount answers a conflict with 409, so that a caller who checks only the status notices it.
 func (s *server) rollBackAccount(x *exchange) error {
 	headers, err := parseWriteHeaders(x.request.Header)
@@ -127,6 +134,11 @@ func (s *server) rollBackAccount(x *exchange) error {
 		return err
 	}
 	result, err := s.Client.RollBackAccount(x.startTimeout(), x.account, options)
+	if err != nil && !options.DryRun && result.Restored.Count+result.Deleted.Count > 0 {
+		failure := s.classifyError(err)
+		partial := partialRollback{Code: failure.Code.String(), Message: failure.Message, RollbackResult: result}
+		return x.replyWithStatusAndJSON(errorStatuses[failure.Code], partial)
+	}
 	if err != nil || result.Conflicts.Count == 0 {
 		return x.replyWithJSON(result, err)
 	}

@@ -164,6 +164,21 @@ func parseWriteHeaders(header http.Header) (parsed writeHeaders, err error) {
 	return parsed, nil
 }
 
+// withoutIdempotencyKey marks a change that is not recorded under a request ID. A repeat acts anew, on
+// whatever has happened since, so it refuses the header that promises otherwise.
+func withoutIdempotencyKey(handle func(*exchange) error) func(*exchange) error {
+	return func(x *exchange) error {
+		isDryRun, err := x.parseBoolean("dry_run")
+		if err != nil {
+			return err
+		}
+		if x.request.Header["Idempotency-Key"] != nil && !isDryRun {
+			return newInvalidArgumentError("this request takes no Idempotency-Key, because a repeat would apply again")
+		}
+		return handle(x)
+	}
+}
+
 // isUnsupportedWriteHeader reports whether the sender of a header expects it to change what is written.
 func isUnsupportedWriteHeader(canonicalName string) bool {
 	switch canonicalName {

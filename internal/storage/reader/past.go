@@ -15,6 +15,8 @@ const (
 	lookupParallelism    = 32
 )
 
+var errDeletedSince = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
+
 // keyHistory is what the rows and versions of one key say about a past log index.
 type keyHistory struct {
 	key row.Key
@@ -107,14 +109,17 @@ type pastWriter struct {
 	scan pastScan
 }
 
-// AppendPastPage appends the result of a QueryExport or QueryDifference as of the log index, which
+// AppendPastPage appends the result of a query about the past as of the log index, which
 // must be within the manifest's history. An export's page names index+1 as its snapshot. An account has
 // no past before its last deletion, as if its next write had first created it.
-func (v *View) AppendPastPage(dst []byte, s *Source, query *record.Query, index uint64) ([]byte, error) {
+func (v *View) AppendPastPage(dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position) ([]byte, error) {
 	w := pastWriter{pageWriter{Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit}, pastScan{index: index}}
 	layers, err := w.listLayers()
 	switch {
 	case err != nil:
+	case query.Kind == record.QueryChangedKeys:
+		w.revision = logEnd
+		err = w.writeChangedKeys(layers)
 	case w.scan.deletionIndex == w.revision.Index:
 		err = errAccountNotFound
 	case query.Kind == record.QueryDifference:
@@ -149,8 +154,17 @@ func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
 	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
 }
 
-// openScan starts after the query's cursor.
-func (w *pastWriter) openScan(layers []layer) error {
+// openScanAfterCursor includes the rows that were replaced within the memtables.
+func (w *pastWriter) openScanAfterCursor(layers []layer) error {
+	err := w.openScan(layers, w.view.listReplacedRows())
+	if err != nil || len(w.Query.Collection) == 0 {
+		return err
+	}
+	return w.skipCursor()
+}
+
+// openScan starts at the query's cursor.
+func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
 	query := w.Query
 	firstVersion := (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
 	newScan := func(bounds row.Range) *scan {
@@ -161,7 +175,7 @@ func (w *pastWriter) openScan(layers []layer) error {
 	for index := range w.view.Memtables {
 		inputs = append(inputs, w.view.Memtables[index].IterateRows(&rows.bounds, false, 0))
 	}
-	inputs = append(inputs, row.IterateSlice(w.view.listReplacedRows(), &rows.bounds))
+	inputs = append(inputs, row.IterateSlice(replaced, &rows.bounds))
 	for index := range layers {
 		inputs = append(inputs, &layerIterator{scan: rows, cursor: newBlockCursor(w.source, &layers[index], &rows.bounds, false)})
 	}
@@ -170,10 +184,7 @@ func (w *pastWriter) openScan(layers []layer) error {
 	if err := w.scan.advanceRows(); err != nil {
 		return err
 	}
-	if err := w.scan.advanceVersions(); err != nil || len(query.Collection) == 0 {
-		return err
-	}
-	return w.skipCursor()
+	return w.scan.advanceVersions()
 }
 
 // skipCursor fails if the write that the previous page showed for its last key is gone. That reveals a
@@ -215,7 +226,7 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 // do not show an earlier one, because the last write before the index may have left none.
 func (w *pastWriter) writePastRecords(layers []layer) error {
 	hasExisted := false
-	err := w.openScan(layers)
+	err := w.openScanAfterCursor(layers)
 	for err == nil && !w.hasMore {
 		var h *keyHistory
 		if h, err = w.readNextKey(); h == nil {
@@ -237,16 +248,19 @@ func (w *pastWriter) writePastRecords(layers []layer) error {
 
 // writeDifferences scans only the layers with writes after the index, and looks their keys up in the others.
 func (w *pastWriter) writeDifferences(layers []layer) error {
-	olderRuns, count := w.view.Manifest.Runs, len(layers)
-	for count > 0 && layers[count-1].account.Revision.Index <= w.scan.index {
-		count--
+	deletionIndex, err := w.findLaterDeletion()
+	if err != nil {
+		return err
+	} else if deletionIndex != 0 {
+		return errDeletedSince
 	}
+	olderRuns, count := w.view.Manifest.Runs, w.countChangedLayers(layers)
 	if count == len(layers) {
 		olderRuns = nil
 	} else if count > 0 {
 		olderRuns = w.listRunsAfter(layers[count-1])
 	}
-	err := w.openScan(layers[:count])
+	err = w.openScanAfterCursor(layers[:count])
 	for isAtEnd := false; err == nil && !isAtEnd && !w.hasMore; {
 		var batch []*keyHistory
 		if batch, isAtEnd, err = w.readChangedKeys(); err == nil && len(olderRuns) > 0 {

@@ -35,7 +35,9 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 		}
 		version = s.findVersion(query.Account, entry.previous)
 	}
-	past.deletion = version.position
+	if entry := s.entries[version.position]; entry != nil && entry.TimeUs() > query.AtUs {
+		past.deletion = version.position
+	}
 	return past
 }
 
@@ -45,10 +47,8 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 		return current.matchesReply(query, reply)
 	}
 	past := s.findPast(current, query)
-	// A later page of a difference must notice a deletion after its cursor, unless a loss has removed the cursor.
-	hasCursor := !query.CursorRevision.IsZero()
-	isCursorLost := hasCursor && !s.contains(current.position, query.CursorRevision)
-	isDeleted := !current.exists || hasCursor && !isCursorLost && past.deletion.IsAfter(query.CursorRevision)
+	isCursorLost := !query.CursorRevision.IsZero() && !s.contains(current.position, query.CursorRevision)
+	isDeleted := !current.exists || !past.deletion.IsZero()
 	if _, hasCursorRow := searchRows(past.rows, query.Collection, query.Key); query.Snapshot != 0 && !hasCursorRow {
 		// An export must end once a deletion or a loss has removed the last row of its previous page.
 		isDeleted = true
@@ -97,6 +97,11 @@ func (p *accountPast) listDifferences(current accountVersion) (rows []record.Row
 
 // mayExpireHistory reports whether the retention is shorter than a run and its clock faults.
 func (c *Cluster) mayExpireHistory() bool { return c.Settings.Storage.HistoryRetention < time.Hour }
+
+// mayPrecedeHistory also allows for an owner whose clock gave commit times before the cluster's creation.
+func (c *Cluster) mayPrecedeHistory(query *record.Query) bool {
+	return c.mayExpireHistory() || query.AtUs != 0 && query.AtUs < c.GetMap().CreatedMs*1000
+}
 
 // drawPastTime returns the commit time of one of the shard's writes, or a microsecond beside it.
 func (w *workload) drawPastTime(shard record.ShardID) int64 {

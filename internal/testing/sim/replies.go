@@ -65,7 +65,7 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 	}
 	k.coverReply(code)
 	switch {
-	case code == record.CodeDataCorrupt && !k.mayReportCorruption(), code == record.CodeCursorExpired && !k.mayExpireHistory():
+	case code == record.CodeDataCorrupt && !k.mayReportCorruption(), code == record.CodeCursorExpired && !k.mayPrecedeHistory(&call.query):
 		k.failf("P4", "%v replied %v", p, reply.Failure)
 	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/wuhollow/qshard/client"
@@ -15,10 +16,18 @@ func IsTransientStatus(statusCode int) bool {
 	return statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable || statusCode == http.StatusGatewayTimeout
 }
 
-// SendWithRetries repeats request, with one Idempotency-Key, while the connection fails or the status is transient.
+// AcceptsIdempotencyKey is false for the requests that may refuse the header.
+func AcceptsIdempotencyKey(method, target string) bool {
+	return method != http.MethodPost || strings.Contains(target, "/writes")
+}
+
+// SendWithRetries repeats request while the connection fails or the status is transient. A write gets one
+// Idempotency-Key for all attempts.
 func SendWithRetries(t testing.TB, transport http.RoundTripper, request *http.Request) (statusCode int, header http.Header, body string) {
 	t.Helper()
-	request.Header.Set("Idempotency-Key", client.NewRequestID().String())
+	if AcceptsIdempotencyKey(request.Method, request.URL.Path) {
+		request.Header.Set("Idempotency-Key", client.NewRequestID().String())
+	}
 	WaitUntil(t, func() (err error) {
 		attempt := request.Clone(request.Context())
 		if request.GetBody != nil {

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// rangeStragglerTimeout after the last reply, a check of a time goes on without the shards that have not answered.
+const rangeStragglerTimeout = time.Second
+
+// CheckPastTime tells whether all shards have a state as of a time. It returns ErrCursorExpired for one that
+// precedes the retained history or the cluster's creation, and ErrInvalidArgument for one in the future.
+func (c *Client) CheckPastTime(ctx context.Context, at time.Time) error {
+	shards, err := c.resolveCursor(ctx, &ChangeOptions{})
+	if err != nil {
+		return err
+	}
+	return c.checkTime(ctx, shards, convertTime(at), record.HistoryRange.CheckState)
+}
+
+// checkSince checks the starting time of a cursor that no node has answered yet.
+func (c *Client) checkSince(ctx context.Context, cursor *change.Cursor) error {
+	if cursor.IsPresent || cursor.IssuedUs != 0 {
+		return nil
+	}
+	return c.checkTime(ctx, cursor, cursor.SinceUs, record.HistoryRange.CheckChanges)
+}
+
+// checkTime applies check to the history that the shards of a cursor have in common. It leaves out those that
+// cannot answer, so that they hold up no other. Each of them refuses an expired time itself when it is read.
+func (c *Client) checkTime(
+	ctx context.Context, shards *change.Cursor, timeUs int64, check func(record.HistoryRange, int64) *Error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ranges := make(chan record.HistoryRange, len(shards.Positions))
+	var readers sync.WaitGroup
+	for _, position := range shards.Positions {
+		readers.Go(func() { ranges <- c.readHistoryRange(ctx, position.Shard) })
+	}
+	common := mergeRanges(ranges, len(shards.Positions))
+	cancel()
+	readers.Wait()
+	if common.NowUs == 0 {
+		return nil
+	}
+	if failure := check(common, timeUs); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+func mergeRanges(ranges <-chan record.HistoryRange, count int) (common record.HistoryRange) {
+	var timeout <-chan time.Time
+	for range count {
+		select {
+		case next := <-ranges:
+			common, timeout = common.Merge(next), time.After(rangeStragglerTimeout)
+		case <-timeout:
+			return common
+		}
+	}
+	return common
+}
+
+// readHistoryRange returns the zero range if the shard fails, or its owner is too old to know the query.
+func (c *Client) readHistoryRange(ctx context.Context, shard record.ShardID) record.HistoryRange {
+	k, err := newQueryCall(&record.Query{Kind: record.QueryHistoryRange, Shard: shard}, getDeadline(ctx))
+	if err != nil {
+		return record.HistoryRange{}
+	}
+	body, err := c.execute(ctx, k, nil)
+	retained, parseErr := record.ParseHistoryRange(body)
+	if err != nil || parseErr != nil {
+		return record.HistoryRange{}
+	}
+	return retained
+}
+
+// selectPartition returns the options for the stream of an account's shard alone.
+func (c *Client) selectPartition(ctx context.Context, account []byte) (ChangeOptions, error) {
+	table, err := c.waitForRoutes(ctx)
+	if err != nil {
+		return ChangeOptions{}, err
+	}
+	shard := table.selectShard(record.HashAccount(account))
+	return ChangeOptions{Partition: int(shard), PartitionCount: len(table.owners)}, nil
+}
+
+// waitForPresent returns the commit points of a partition. After partialTime it stops asking the shards that
+// have not answered, which then have no position.
+func (c *Client) waitForPresent(
+	ctx context.Context, partition ChangeOptions, partialTime time.Time,
+) (*change.Cursor, error) {
+	present, err := c.resolveCursor(ctx, &partition)
+	for err == nil {
+		present, err = c.openPresent(ctx, present, present)
+		if err == nil && (present.IsResolved() || time.Now().After(partialTime)) {
+			return present, nil
+		}
+		sleep(ctx, fetchRetryDelay)
+	}
+	return nil, err
+}
+
+// readPresent returns the commit point and the last loss report of an account's shard.
+func (c *Client) readPresent(ctx context.Context, account []byte) (change.Position, error) {
+	partition, err := c.selectPartition(ctx, account)
+	if err != nil {
+		return change.Position{}, err
+	}
+	present, err := c.waitForPresent(ctx, partition, noDeadline)
+	if err != nil {
+		return change.Position{}, err
+	}
+	return present.Positions[0], nil
+}
+
+// getCommitPoint returns the last log entry before a position that was opened at the present.
+func getCommitPoint(present change.Position) record.Position {
+	return record.Position{Epoch: present.OpeningEpoch, Index: present.NextIndex - 1}
+}

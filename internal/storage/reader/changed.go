@@ -1,0 +1,75 @@
+package reader
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// findLaterDeletion returns the log index of the account's last deletion if that follows the scan's index,
+// and otherwise 0. Merges and erasures remove a deletion from the runs, but never from the history.
+func (w *pastWriter) findLaterDeletion() (uint64, error) {
+	deletionIndex := max(w.scan.deletionIndex, w.scan.index)
+	retained, key := &w.view.Manifest.History, &row.Key{Account: w.Query.Account}
+	var tables []*table.Info
+	for _, interval := range retained.Intervals[retained.FindIndex(deletionIndex):] {
+		for _, run := range interval.Runs {
+			info := run.FindTable(key)
+			if info != nil && info.MaxDeletionIndex > deletionIndex {
+				tables = append(tables, info)
+			}
+		}
+	}
+	for batch := range slices.Chunk(tables, lookupParallelism) {
+		for index, info := range batch {
+			partition, err := w.source.loadKeyPartition(info, key, func() []*table.Info { return batch[index+1:] })
+			if err != nil {
+				return 0, err
+			}
+			var account table.Account
+			if partition.FindAccount(key.Account, &account) {
+				deletionIndex = max(deletionIndex, account.DeletionIndex)
+			}
+		}
+	}
+	if deletionIndex == w.scan.index {
+		return 0, nil
+	}
+	return deletionIndex, nil
+}
+
+// writeChangedKeys answers a QueryChangedKeys.
+func (w *pastWriter) writeChangedKeys(layers []layer) (err error) {
+	w.Snapshot, err = w.findLaterDeletion()
+	if err != nil {
+		return err
+	}
+	last := row.Key{Account: w.Query.Account, Collection: row.MaxName}
+	if len(w.Query.End) > 0 {
+		last.Collection, last.Name, _ = bytes.Cut(w.Query.End, []byte{0})
+	}
+	err = w.openScan(layers[:w.countChangedLayers(layers)], nil)
+	for err == nil && !w.hasMore {
+		var h *keyHistory
+		h, err = w.readNextKey()
+		if h == nil || h.key.Compare(&last) > 0 {
+			break
+		}
+		if h.last.Index > w.scan.index {
+			err = w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last})
+		}
+	}
+	return err
+}
+
+// countChangedLayers returns how many of the newest layers hold all writes after the scan's index.
+func (w *pastWriter) countChangedLayers(layers []layer) int {
+	count := len(layers)
+	for count > 0 && layers[count-1].account.Revision.Index <= w.scan.index {
+		count--
+	}
+	return count
+}

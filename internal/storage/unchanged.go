@@ -1,0 +1,44 @@
+package storage
+
+import (
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// getLogEnd returns a position for IfUnchangedAfter. Even that of an empty log is not zero, which is no condition.
+func (s *Shard) getLogEnd() record.Position {
+	return record.MaxPosition(s.applied, record.Position{Epoch: 1})
+}
+
+// isUnchanged evaluates write.IfUnchangedAfter, given the account's parts of the memtables. Tables forget
+// deletes and a loss reuses indexes, so it fails for a position before the checkpoint or of another epoch.
+func (s *Shard) isUnchanged(write *record.Write, parts []memtable.Account) bool {
+	after := write.IfUnchangedAfter
+	if after.Epoch != s.getLogEnd().Epoch || after.Index < s.getCoveredIndex() {
+		return false
+	}
+	for index := range parts {
+		if hasChangeAfter(&parts[index], write, after.Index) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasChangeAfter(part *memtable.Account, write *record.Write, logIndex uint64) bool {
+	if part.Revision.Index <= logIndex {
+		return false
+	}
+	if write.DeleteAccount || part.DeletionIndex > logIndex {
+		return true
+	}
+	for _, operation := range write.Operations() {
+		var found row.Row
+		key := row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}
+		if part.FindRow(&key, &found) && found.Revision.Index > logIndex {
+			return true
+		}
+	}
+	return false
+}
