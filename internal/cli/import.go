@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -21,6 +22,9 @@ type ImportCommand struct {
 
 	KeepDeletedAccounts bool `help:"Skip the Jetstream events that delete an account."`
 
+	KeepChangesSince TimeFlag `placeholder:"TIME" help:"Backfill beside live traffic: skip a line if its record was written or deleted, or its account deleted, after this RFC 3339 time."`
+	StateFile        string   `placeholder:"FILE" help:"With --keep-changes-since, record the import's own writes here, so that a resumed or further import can overwrite them."`
+
 	File string `arg:"" help:"JSON Lines file of records or Jetstream events, or - for standard input."`
 }
 
@@ -28,6 +32,9 @@ type ImportCommand struct {
 func (c *ImportCommand) Validate() error {
 	if !(c.Rate >= 0) {
 		return fmt.Errorf("--rate is %v, but must not be negative", c.Rate)
+	}
+	if c.StateFile != "" && c.KeepChangesSince.time.IsZero() {
+		return errors.New("--state-file needs --keep-changes-since")
 	}
 	return validateConcurrency(c.Concurrency)
 }
@@ -44,13 +51,38 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	defer cluster.Close()
+	config := importer.Config{
+		Writer: cluster, Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout,
+		KeepDeletedAccounts: c.KeepDeletedAccounts,
+	}
+	if c.KeepChangesSince.time.IsZero() {
+		return c.importFile(ctx, streams, config)
+	}
+	backfillOptions := client.BackfillOptions{Since: c.KeepChangesSince.time}
+	if c.StateFile != "" {
+		state, err := os.OpenFile(c.StateFile, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		defer state.Close()
+		backfillOptions.State = state
+	}
+	beginContext, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	config.Backfill, err = cluster.BeginBackfill(beginContext, backfillOptions)
+	if err != nil {
+		return err
+	}
+	return c.importFile(ctx, streams, config)
+}
+
+func (c *ImportCommand) importFile(ctx context.Context, streams *Streams, config importer.Config) error {
 	input, err := openInput(ctx, streams, c.File)
 	if err != nil {
 		return err
 	}
 
 	progress := newProgressLine(streams.Error)
-	config := importer.Config{Writer: cluster, Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout, KeepDeletedAccounts: c.KeepDeletedAccounts}
 	if c.KeepGoing {
 		config.OnBadLine = func(err *importer.LineError) { progress.printAbove("qshard: " + escapeText(err.Error())) }
 	}
@@ -60,6 +92,9 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 	stopProgress()
 
 	counts := job.GetCounts()
+	if err != nil && config.Backfill != nil && c.StateFile == "" && counts.Put+counts.Deleted+counts.AccountsDeleted > 0 {
+		progress.printAbove("qshard: without --state-file, another run keeps what this one wrote, even against a later line")
+	}
 	if err == nil && counts.Bad > 0 {
 		err = fmt.Errorf("bad lines that were not imported: %d", counts.Bad)
 	}
@@ -67,7 +102,12 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 }
 
 func formatImportCounts(counts importer.Counts, elapsed time.Duration) string {
-	return fmt.Sprintf("%s put, %s deleted, %s accounts deleted, %s skipped, %s bad in %.1fs (%s/s)",
-		humanize.Comma(counts.Put), humanize.Comma(counts.Deleted), humanize.Comma(counts.AccountsDeleted), humanize.Comma(counts.Skipped), humanize.Comma(counts.Bad),
+	skipped := humanize.Comma(counts.Skipped) + " skipped"
+	if counts.Kept > 0 {
+		skipped += fmt.Sprintf(" (%s to keep newer changes)", humanize.Comma(counts.Kept))
+	}
+	return fmt.Sprintf("%s put, %s deleted, %s accounts deleted, %s, %s bad in %.1fs (%s/s)",
+		humanize.Comma(counts.Put), humanize.Comma(counts.Deleted), humanize.Comma(counts.AccountsDeleted),
+		skipped, humanize.Comma(counts.Bad),
 		elapsed.Seconds(), humanize.Comma(int64(float64(counts.Put+counts.Deleted)/elapsed.Seconds())))
 }

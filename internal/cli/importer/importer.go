@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type Writer interface {
 // Config configures an import. Zero values select the defaults.
 type Config struct {
 	Writer Writer
+	// Backfill, unless nil, takes the writes instead of Writer.
+	Backfill *client.Backfill
 	// Concurrency is the most writes in flight.
 	Concurrency int
 	// Rate is the most lines written in a second. The default is no limit.
@@ -54,9 +57,11 @@ type Counts struct {
 	Put             int64 `json:"put"`
 	Deleted         int64 `json:"deleted"`
 	AccountsDeleted int64 `json:"accounts_deleted"`
-	// Skipped counts the Jetstream events that change nothing.
+	// Skipped counts the Jetstream events that change nothing, and the lines in Kept.
 	Skipped int64 `json:"skipped"`
-	Bad     int64 `json:"bad"`
+	// Kept counts the lines that a backfill has skipped to keep a newer change.
+	Kept int64 `json:"kept,omitzero"`
+	Bad  int64 `json:"bad"`
 }
 
 // LineError reports a line that cannot be imported. Lines are numbered from 1.
@@ -89,7 +94,7 @@ type Importer struct {
 	// lineNumber is the line being queued. All earlier lines are queued or counted.
 	lineNumber int64
 
-	putCount, deleteCount, accountDeletionCount, skipCount, badCount atomic.Int64
+	putCount, deleteCount, accountDeletionCount, skipCount, keptCount, badCount atomic.Int64
 }
 
 // New returns an Importer that has not started.
@@ -104,7 +109,7 @@ func New(config Config) *Importer {
 func (i *Importer) GetCounts() Counts {
 	return Counts{
 		Put: i.putCount.Load(), Deleted: i.deleteCount.Load(), AccountsDeleted: i.accountDeletionCount.Load(),
-		Skipped: i.skipCount.Load(), Bad: i.badCount.Load(),
+		Skipped: i.skipCount.Load(), Kept: i.keptCount.Load(), Bad: i.badCount.Load(),
 	}
 }
 
@@ -184,12 +189,6 @@ func (i *Importer) writeBatches(ctx context.Context) error {
 		if err := i.writeBatch(ctx, b); err != nil {
 			return fmt.Errorf("write account %q from line %d: %w", b.account, b.firstLine, err)
 		}
-		if b.isAccountDeletion {
-			i.accountDeletionCount.Add(1)
-		} else {
-			i.putCount.Add(b.lineCount - b.deleteCount)
-			i.deleteCount.Add(b.deleteCount)
-		}
 		i.queue.complete(b)
 	}
 	return nil
@@ -203,9 +202,10 @@ func (i *Importer) writeBatch(ctx context.Context, b *batch) error {
 	}
 	deadline := time.Now().Add(maxBackpressure)
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		attemptContext, cancel := context.WithTimeout(ctx, i.config.Timeout)
-		_, err := i.config.Writer.Write(attemptContext, client.Write{Account: b.account, Operations: b.operations, DeleteAccount: b.isAccountDeletion})
-		cancel()
+		result, err := i.attemptWrite(ctx, b)
+		if err == nil {
+			i.countBatch(b, result)
+		}
 		if !errors.Is(err, client.ErrBufferFull) || time.Now().After(deadline) {
 			return err
 		}
@@ -215,4 +215,37 @@ func (i *Importer) writeBatch(ctx context.Context, b *batch) error {
 			return err
 		}
 	}
+}
+
+func (i *Importer) attemptWrite(ctx context.Context, b *batch) (client.BackfillResult, error) {
+	write := client.Write{Account: b.account, Operations: b.operations, DeleteAccount: b.isAccountDeletion}
+	if i.config.Backfill != nil {
+		// A write that is abandoned would be missing from the state that lets another run continue.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.config.Timeout)
+		defer cancel()
+		return i.config.Backfill.Write(ctx, write)
+	}
+	ctx, cancel := context.WithTimeout(ctx, i.config.Timeout)
+	defer cancel()
+	_, err := i.config.Writer.Write(ctx, write)
+	return client.BackfillResult{}, err
+}
+
+func (i *Importer) countBatch(b *batch, result client.BackfillResult) {
+	var applied Counts
+	if b.isAccountDeletion && !result.IsAccountKept {
+		applied.AccountsDeleted = 1
+	}
+	for index, lines := range b.operationLines {
+		if !slices.Contains(result.KeptIndexes, index) {
+			applied.Put += lines.putCount
+			applied.Deleted += lines.deleteCount
+		}
+	}
+	keptCount := b.lineCount - applied.Put - applied.Deleted - applied.AccountsDeleted
+	i.putCount.Add(applied.Put)
+	i.deleteCount.Add(applied.Deleted)
+	i.accountDeletionCount.Add(applied.AccountsDeleted)
+	i.skipCount.Add(keptCount)
+	i.keptCount.Add(keptCount)
 }

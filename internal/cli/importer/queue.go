@@ -30,13 +30,17 @@ type batch struct {
 	account    string
 	operations []client.Operation
 	firstLine  int64
-	// deleteCount and lineCount include the changes that a later one has replaced.
-	lineCount, deleteCount int64
-	memoryBytes            int64
-	isTaken                bool
+	// operationLines, for each operation, and lineCount include the changes that a later one has replaced.
+	operationLines []keyLines
+	lineCount      int64
+	memoryBytes    int64
+	isTaken        bool
 	// isAccountDeletion marks a batch of one line and no operations.
 	isAccountDeletion bool
 }
+
+// keyLines counts the lines of one key.
+type keyLines struct{ putCount, deleteCount int64 }
 
 // add replaces an earlier operation on the same key. The write is atomic, so no reader could have
 // seen that operation's effect.
@@ -51,12 +55,15 @@ func (b *batch) add(c change, memoryBytes int64) {
 		return earlier.Key == operation.Key && earlier.Collection == operation.Collection
 	})
 	if index < 0 {
-		b.operations = append(b.operations, operation)
+		index = len(b.operations)
+		b.operations, b.operationLines = append(b.operations, operation), append(b.operationLines, keyLines{})
 	} else {
 		b.operations[index] = operation
 	}
 	if operation.Delete {
-		b.deleteCount++
+		b.operationLines[index].deleteCount++
+	} else {
+		b.operationLines[index].putCount++
 	}
 }
 

@@ -1,0 +1,242 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// BackfillOptions configures a Backfill.
+type BackfillOptions struct {
+	// Since is the time after which other writers' changes are kept. It must stay within the history's retention.
+	Since time.Time
+	// State, unless nil, lets a later Backfill continue this one. It is read to its end, and then gets 16 bytes
+	// for each write. Without it, the later one takes this one's writes for changes that it must keep.
+	State io.ReadWriter
+}
+
+// BackfillResult says which parts of a write were left out.
+type BackfillResult struct {
+	// KeptIndexes has the indexes of the operations that were not applied, in ascending order.
+	KeptIndexes []int
+	// IsAccountKept says that an account deletion removed at most the records that have not changed.
+	IsAccountKept bool
+}
+
+// Backfill writes old data beside live traffic, as if it had been written before all changes since a time. It
+// reads which keys have changed, and writes the others on the condition that they still have not.
+// It is safe for concurrent use, with one Write at a time for each account.
+type Backfill struct {
+	client     *Client
+	sinceUs    int64
+	shardCount int
+	own        *ownWrites
+}
+
+// BeginBackfill returns ErrCursorExpired for a time before the retention, and ErrInvalidArgument for one in the future.
+func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*Backfill, error) {
+	if options.Since.IsZero() {
+		return nil, record.Errorf(record.CodeInvalidArgument, "the time of a backfill must be given")
+	}
+	shards, err := c.resolveCursor(ctx, &ChangeOptions{})
+	if err != nil {
+		return nil, err
+	}
+	sinceUs := convertTime(options.Since)
+	if err := c.checkTime(ctx, shards, sinceUs, record.HistoryRange.CheckRetention); err != nil {
+		return nil, err
+	}
+	own, err := loadOwnWrites(options.State, shards.ClusterHash, sinceUs)
+	if err != nil {
+		return nil, record.Errorf(record.CodeInvalidArgument, "the state of the backfill: %v", err)
+	}
+	return &Backfill{client: c, sinceUs: sinceUs, shardCount: len(shards.Positions), own: own}, nil
+}
+
+// Write applies the operations whose record no one else has put or deleted since the time, unless someone else
+// has deleted the account since. The write must have no ID and no condition. Once the time has left the
+// history, Write gives ErrCursorExpired.
+func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResult, err error) {
+	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool { return o.IfAbsent || o.IfRevision != "" })
+	if hasCondition || write.IfAccountRevision != "" || write.ID != (RequestID{}) {
+		return result, record.Errorf(record.CodeInvalidArgument, "a write of a backfill takes no ID and no condition")
+	}
+	if write.DeleteAccount == (len(write.Operations) > 0) {
+		return result, record.Errorf(record.CodeInvalidArgument, "expected either operations or an account deletion")
+	}
+	if write.DeleteAccount {
+		result.IsAccountKept, err = b.deleteAccount(ctx, write.Account)
+	} else {
+		result.KeptIndexes, err = b.writeUnchanged(ctx, write.Account, write.Operations)
+	}
+	return result, err
+}
+
+func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) ([]int, error) {
+	names := make([]RecordName, len(operations))
+	for index, operation := range operations {
+		names[index] = RecordName{operation.Collection, operation.Key}
+	}
+	for {
+		changes, err := b.readChangesOf(ctx, account, slices.SortedFunc(slices.Values(names), compareNames))
+		if err != nil {
+			return nil, err
+		}
+		var keptIndexes []int
+		write := Write{Account: account, ifUnchangedAfter: changes.logEnd}
+		for index, name := range names {
+			if changes.isAccountDeleted || changes.names[name] {
+				keptIndexes = append(keptIndexes, index)
+			} else {
+				write.Operations = append(write.Operations, operations[index])
+			}
+		}
+		if len(write.Operations) > 0 {
+			err = b.apply(ctx, write)
+		}
+		if !errors.Is(err, ErrConditionFailed) {
+			return keptIndexes, err
+		}
+	}
+}
+
+// deleteAccount deletes the records one by one if someone else has changed any. A deletion of the account would
+// take those too, and with them the evidence of their deletes.
+func (b *Backfill) deleteAccount(ctx context.Context, account string) (isKept bool, _ error) {
+	for {
+		changes, err := b.readAnyChange(ctx, account)
+		switch {
+		case err != nil:
+			return false, err
+		case changes.isAccountDeleted:
+			return true, nil
+		case len(changes.names) > 0:
+			return true, b.deleteUnchangedRecords(ctx, account)
+		}
+		err = b.apply(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: changes.logEnd})
+		if !errors.Is(err, ErrConditionFailed) {
+			return false, err
+		}
+	}
+}
+
+func (b *Backfill) deleteUnchangedRecords(ctx context.Context, account string) error {
+	for collection, err := range b.client.Collections(ctx, account) {
+		if err == nil {
+			err = b.deleteUnchangedIn(ctx, account, collection)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection string) error {
+	for options := (ListOptions{Limit: record.MaxOperationCount, KeysOnly: true}); ; {
+		page, err := b.client.List(ctx, account, collection, options)
+		if err != nil {
+			return err
+		}
+		deletes := make([]Operation, len(page.Records))
+		for index, stored := range page.Records {
+			deletes[index] = Operation{Collection: collection, Key: stored.Key, Delete: true}
+		}
+		_, err = b.writeUnchanged(ctx, account, deletes)
+		if err != nil || page.Cursor == "" {
+			return err
+		}
+		options.Cursor = page.Cursor
+	}
+}
+
+func (b *Backfill) selectShard(account string) record.ShardID {
+	return record.SelectShard(record.HashAccount([]byte(account)), b.shardCount)
+}
+
+// apply sends a write, and remembers it as the backfill's own.
+func (b *Backfill) apply(ctx context.Context, write Write) error {
+	revision, err := b.client.Write(ctx, write)
+	if err != nil {
+		return err
+	}
+	position, err := record.ParseRevision(string(revision))
+	if err != nil {
+		return err
+	}
+	if write.DeleteAccount {
+		// A node knows only the log index of a deletion.
+		position.Epoch = 0
+	}
+	if err := b.own.add(b.selectShard(write.Account), position); err != nil {
+		return record.Errorf(record.CodeOutcomeUnknown, "the write is missing from the state of the backfill: %v", err)
+	}
+	return nil
+}
+
+// liveChanges is what other writers have done to an account since the backfill's time.
+type liveChanges struct {
+	names            map[RecordName]bool
+	isAccountDeleted bool
+	// logEnd is the shard's position at the first read. Later changes may be missing.
+	logEnd record.Position
+}
+
+func compareNames(a, b RecordName) int {
+	return cmp.Or(strings.Compare(a.Collection, b.Collection), strings.Compare(a.Key, b.Key))
+}
+
+// readChangesOf covers the sorted names. Each page starts at the first name that the previous has not reached.
+func (b *Backfill) readChangesOf(ctx context.Context, account string, names []RecordName) (*liveChanges, error) {
+	changes := &liveChanges{names: map[RecordName]bool{}}
+	for len(names) > 0 {
+		last := names[len(names)-1]
+		reached, hasMore, err := b.readChangePage(ctx, changes, account, names[0], last.Collection+"\x00"+last.Key)
+		if err != nil || !hasMore {
+			return changes, err
+		}
+		names = slices.DeleteFunc(names, func(name RecordName) bool { return compareNames(name, reached) <= 0 })
+	}
+	return changes, nil
+}
+
+// readAnyChange covers the whole account, but stops at the first page with another writer's change.
+func (b *Backfill) readAnyChange(ctx context.Context, account string) (changes *liveChanges, err error) {
+	changes = &liveChanges{names: map[RecordName]bool{}}
+	var reached RecordName
+	for hasMore := true; hasMore && len(changes.names) == 0; {
+		reached, hasMore, err = b.readChangePage(ctx, changes, account, reached, "")
+	}
+	return changes, err
+}
+
+// readChangePage adds one page of a record.QueryChangedKeys to changes.
+func (b *Backfill) readChangePage(
+	ctx context.Context, changes *liveChanges, account string, first RecordName, end string,
+) (reached RecordName, hasMore bool, _ error) {
+	page, err := b.client.query(ctx, &record.Query{
+		Kind: record.QueryChangedKeys, Account: []byte(account), AtUs: b.sinceUs, Limit: record.MaxPageLimit,
+		Collection: []byte(first.Collection), Key: []byte(first.Key), End: []byte(end),
+	})
+	if err != nil {
+		return reached, false, err
+	}
+	shard := b.selectShard(account)
+	changes.logEnd = cmp.Or(changes.logEnd, page.Revision)
+	if page.Snapshot != 0 && !b.own.contains(shard, record.Position{Index: page.Snapshot}) {
+		changes.isAccountDeleted = true
+	}
+	for _, row := range page.Rows {
+		reached = RecordName{string(row.Collection), string(row.Key)}
+		if !b.own.contains(shard, row.Revision) {
+			changes.names[reached] = true
+		}
+	}
+	return reached, page.HasMore, nil
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// A backfill's state has entries of stateEntryBytes. The first is the cluster's hash and the backfill's
+	// time, and each other is the shard and the position of a write.
+	stateEntryBytes = 16
+	// blockIndexCount consecutive log indexes share a bitmap.
+	blockIndexCount = 512
+)
+
+// ownWrites is the set of a backfill's writes. It takes about one bit for each entry that the shards' logs
+// gain meanwhile, however many keys those have.
+type ownWrites struct {
+	mutex   sync.RWMutex
+	bitmaps map[logBlock]*[blockIndexCount / 8]byte
+	state   io.Writer
+}
+
+type logBlock struct {
+	shard  record.ShardID
+	epoch  record.Epoch
+	number uint64
+}
+
+func findBit(shard record.ShardID, position record.Position) (block logBlock, offset uint64, mask byte) {
+	block = logBlock{shard, position.Epoch, position.Index / blockIndexCount}
+	return block, position.Index % blockIndexCount / 8, 1 << (position.Index % 8)
+}
+
+// loadOwnWrites continues state, which may be empty or nil.
+func loadOwnWrites(state io.ReadWriter, clusterHash uint64, sinceUs int64) (*ownWrites, error) {
+	own := &ownWrites{bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, state: io.Discard}
+	if state == nil {
+		return own, nil
+	}
+	own.state = state
+	header := codec.AppendUint64(codec.AppendUint64(nil, clusterHash), uint64(sinceUs))
+	input, entry := bufio.NewReader(state), make([]byte, stateEntryBytes)
+	_, err := io.ReadFull(input, entry)
+	switch {
+	case errors.Is(err, io.EOF):
+		_, err = state.Write(header)
+		return own, err
+	case errors.Is(err, io.ErrUnexpectedEOF) || err == nil && !bytes.Equal(entry, header):
+		return nil, errors.New("it does not come from a backfill of this cluster with this time")
+	case err != nil:
+		return nil, err
+	}
+	return own, own.loadEntries(input)
+}
+
+func (o *ownWrites) loadEntries(input io.Reader) error {
+	for entry := make([]byte, stateEntryBytes); ; {
+		sizeBytes, err := io.ReadFull(input, entry)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			// This completes a torn entry with a log index that no write has.
+			_, err = o.state.Write(bytes.Repeat([]byte{0xff}, stateEntryBytes-sizeBytes))
+			return err
+		case err != nil:
+			return err
+		}
+		d := codec.NewDecoder(entry)
+		o.setBit(record.ShardID(d.ReadUint32()), record.ReadPosition(&d))
+	}
+}
+
+func (o *ownWrites) setBit(shard record.ShardID, position record.Position) {
+	block, offset, mask := findBit(shard, position)
+	if o.bitmaps[block] == nil {
+		o.bitmaps[block] = new([blockIndexCount / 8]byte)
+	}
+	o.bitmaps[block][offset] |= mask
+}
+
+func (o *ownWrites) add(shard record.ShardID, position record.Position) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.setBit(shard, position)
+	_, err := o.state.Write(record.AppendPosition(codec.AppendUint32(nil, uint32(shard)), position))
+	return err
+}
+
+func (o *ownWrites) contains(shard record.ShardID, position record.Position) bool {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	block, offset, mask := findBit(shard, position)
+	bitmap := o.bitmaps[block]
+	return bitmap != nil && bitmap[offset]&mask != 0
+}

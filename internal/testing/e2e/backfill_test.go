@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/cli/importer"
+)
+
+var frequentCheckpoints = []string{"--checkpoint-age=1s", "--erasure-delay=4s"}
+
+func formatAccountDeletionLine(account string) string {
+	return fmt.Sprintf(`{"did":%q,"kind":"account","account":{"active":false,"status":"deleted"}}`+"\n", account)
+}
+
+func (f *fixture) expectValues(account string, expected map[string]string) {
+	f.t.Helper()
+	actual := map[string]string{}
+	for stored, err := range f.client.Records(clustertest.NewContext(f.t), account, "c", client.ListOptions{}) {
+		requireSuccess(f.t, err)
+		actual[stored.Key] = string(stored.Value)
+	}
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(actual)), maps.Keys(expected)) {
+		if actual[key] != expected[key] {
+			f.t.Errorf("key %s of account %s has %q, expected %q", key, account, actual[key], expected[key])
+		}
+	}
+}
+
+func TestImportKeepsChangesSince(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2, NodeArguments: frequentCheckpoints})
+	put, remove := formatImportLine, formatDeleteLine
+	f.runCommand(put("alice", "before", "stale")+put("alice", "same", "live"), "import", "-").expectSuccess()
+	since := formatTime(f.findTimeOfLastWrite())
+	f.runCommand(put("alice", "edited", "live")+put("alice", "same", "live")+remove("alice", "deleted")+
+		put("carol", "new", "live")+remove("carol", "deleted"), "import", "-").expectSuccess()
+	deletion, err := f.client.DeleteAccount(clustertest.NewContext(t), "bob")
+	requireSuccess(t, err)
+	f.waitUntilErased("bob", deletion)
+	f.restartAllNodes()
+
+	stateFile := filepath.Join(t.TempDir(), "state")
+	expectCounts := func(input string, expected importer.Counts) {
+		t.Helper()
+		var counts importer.Counts
+		result := f.runCommand(input, "import", "--json", "--keep-changes-since", since, "--state-file", stateFile, "-")
+		requireSuccess(t, json.Unmarshal([]byte(result.expectSuccess()), &counts))
+		if counts != expected {
+			t.Errorf("the counts are %+v, expected %+v", counts, expected)
+		}
+	}
+	expectCounts(put("alice", "before", "1")+put("alice", "same", "1")+put("alice", "edited", "1")+
+		remove("alice", "edited")+put("alice", "deleted", "1")+put("alice", "twice", "1")+put("alice", "gone", "1")+
+		put("bob", "k", "1")+put("carol", "old", "1")+put("dave", "old", "1"),
+		importer.Counts{Put: 5, Skipped: 5, Kept: 5})
+	expectCounts(put("alice", "twice", "2")+remove("alice", "gone")+
+		formatAccountDeletionLine("carol")+put("carol", "deleted", "2")+
+		formatAccountDeletionLine("dave")+put("dave", "new", "2"),
+		importer.Counts{Put: 2, Deleted: 1, AccountsDeleted: 1, Skipped: 2, Kept: 2})
+	f.expectValues("alice", map[string]string{"before": "1", "same": "live", "edited": "live", "twice": "2"})
+	f.expectValues("bob", nil)
+	f.expectValues("carol", map[string]string{"new": "live"})
+	f.expectValues("dave", map[string]string{"new": "2"})
+
+	for offset, cause := range map[time.Duration]string{
+		-100 * time.Hour: "cursor_expired", time.Hour: "in the future", 0: "with this time",
+	} {
+		f.runCommand(put("erin", "k", "1"), "import", "--state-file", stateFile,
+			"--keep-changes-since", formatTime(time.Now().Add(offset)), "-").expectFailure(cause)
+	}
+	f.expectValues("erin", nil)
+}
+
+// Whichever of a live write and a backfill's write of a key comes first, the live one must remain.
+func TestBackfillLosesEveryRace(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2, NodeArguments: frequentCheckpoints})
+	ctx, random := clustertest.NewContext(t), rand.New(rand.NewPCG(1, 1))
+	backfill, err := f.client.BeginBackfill(ctx, client.BackfillOptions{Since: time.Now()})
+	requireSuccess(t, err)
+	expected := map[string]string{}
+	for range 600 {
+		old := client.Write{Account: "alice"}
+		for range 5 {
+			key := fmt.Sprint(random.Uint64())
+			old.Operations = append(old.Operations, client.Operation{Collection: "c", Key: key, Value: []byte("old")})
+			expected[key] = "old"
+		}
+		live := client.Operation{Collection: "c", Key: old.Operations[0].Key, Delete: random.IntN(2) == 0}
+		delete(expected, live.Key)
+		if !live.Delete {
+			live.Value, expected[live.Key] = []byte("live"), "live"
+		}
+		var racer sync.WaitGroup
+		var liveErr error
+		racer.Go(func() {
+			_, liveErr = f.client.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{live}})
+		})
+		_, err := backfill.Write(ctx, old)
+		racer.Wait()
+		requireSuccess(t, errors.Join(err, liveErr))
+	}
+	f.expectValues("alice", expected)
+}
+
+func TestBackfillResumesFromTornStateAndEndsWithRetention(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2, NodeArguments: []string{"--history-retention=15s"}})
+	ctx, state := clustertest.NewContext(t), new(bytes.Buffer)
+	options := client.BackfillOptions{Since: time.Now(), State: state}
+	write := client.Write{Account: "alice", Operations: []client.Operation{{Collection: "c", Key: "k"}}}
+	var backfill *client.Backfill
+	for _, value := range []string{"first", "second"} {
+		var err error
+		backfill, err = f.client.BeginBackfill(ctx, options)
+		requireSuccess(t, err)
+		write.Operations[0].Value = []byte(value)
+		_, err = backfill.Write(ctx, write)
+		requireSuccess(t, err)
+		state.WriteString("torn")
+	}
+	f.expectValues("alice", map[string]string{"k": "second"})
+	clustertest.WaitUntil(t, func() error {
+		_, err := backfill.Write(ctx, write)
+		if !errors.Is(err, client.ErrCursorExpired) {
+			return errors.Join(errors.New("the backfill goes on"), err)
+		}
+		return nil
+	})
+}
