@@ -17,7 +17,8 @@ const NoNode = -1
 type Target struct {
 	// Nodes is sorted by ID.
 	Nodes []Node
-	// Copysets has one entry for each node, which is its first replica.
+	// Copysets has one entry for each node, which is its first replica. From cluster version 3 on,
+	// variants of those may follow.
 	Copysets []Copyset
 	Shards   []Assignment
 }
@@ -52,18 +53,26 @@ func (t Target) GetOwnerID(shard record.ShardID) string {
 	return t.Nodes[t.Shards[shard].Owner].ID
 }
 
-// appendTarget writes each slot of a copyset as its index in Nodes plus 1.
+// appendCopyset writes each slot as its index in Target.Nodes plus 1.
+func appendCopyset(dst []byte, copyset Copyset) []byte {
+	for slot, replica := range copyset.Replicas {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(replica+1)), uint64(copyset.Witnesses[slot]+1))
+	}
+	return dst
+}
+
+// appendTarget writes the last part of a body. The variants extend to its end.
 func appendTarget(dst []byte, target Target) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(target.Nodes)))
 	for index, node := range target.Nodes {
 		dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, node.ID), node.Rack), node.Feed)
-		copyset := &target.Copysets[index]
-		for slot := range copyset.Replicas {
-			dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(copyset.Replicas[slot]+1)), uint64(copyset.Witnesses[slot]+1))
-		}
+		dst = appendCopyset(dst, target.Copysets[index])
 	}
 	for _, assignment := range target.Shards {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(assignment.Copyset)), uint64(assignment.Owner))
+	}
+	for _, variant := range target.Copysets[len(target.Nodes):] {
+		dst = appendCopyset(dst, variant)
 	}
 	return dst
 }
@@ -77,18 +86,26 @@ func readTarget(d *codec.Decoder, shardCount int) (target Target) {
 		}
 		return int(index)
 	}
+	readCopyset := func() (copyset Copyset) {
+		for slot := range copyset.Replicas {
+			copyset.Replicas[slot], copyset.Witnesses[slot] = readIndex(nodeCount+1)-1, readIndex(nodeCount+1)-1
+		}
+		return copyset
+	}
 	capacity := min(nodeCount, maxPreallocatedCount)
 	target.Nodes, target.Copysets = slices.Grow(target.Nodes, capacity), slices.Grow(target.Copysets, capacity)
 	for len(target.Nodes) < nodeCount && !d.Failed() {
 		target.Nodes = append(target.Nodes, Node{ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString()})
-		var copyset Copyset
-		for slot := range copyset.Replicas {
-			copyset.Replicas[slot], copyset.Witnesses[slot] = readIndex(nodeCount+1)-1, readIndex(nodeCount+1)-1
-		}
-		target.Copysets = append(target.Copysets, copyset)
+		target.Copysets = append(target.Copysets, readCopyset())
 	}
 	for nodeCount > 0 && len(target.Shards) < shardCount {
-		target.Shards = append(target.Shards, Assignment{Copyset: readIndex(nodeCount), Owner: readIndex(nodeCount)})
+		target.Shards = append(target.Shards, Assignment{Copyset: readIndex(2 * nodeCount), Owner: readIndex(nodeCount)})
+	}
+	for len(target.Copysets) < 2*nodeCount && d.Len() > 0 && !d.Failed() {
+		target.Copysets = append(target.Copysets, readCopyset())
+	}
+	if slices.ContainsFunc(target.Shards, func(a Assignment) bool { return a.Copyset >= len(target.Copysets) }) {
+		d.Fail()
 	}
 	return target
 }

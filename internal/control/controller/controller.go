@@ -63,6 +63,7 @@ type Controller struct {
 	streamTrimCount int
 	sweep           streamJob
 	liveness        liveness
+	batch           batch
 	// loads has each shard's average requests a second.
 	loads []float64
 
@@ -100,7 +101,7 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 		c.target.lastArrivalAt = now
 	}
 	c.target.recordDepartures(now, current.Map)
-	c.current, c.isDue = current, true
+	c.current, c.isDue, c.batch = current, true, batch{}
 	c.forgetStreams()
 	c.updateRegistrations()
 	c.endPending()

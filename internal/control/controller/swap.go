@@ -46,9 +46,12 @@ func (c *Controller) startUpdate(u *update) {
 			if u.shouldPropose {
 				c.target.proposal = u.proposal
 			}
+			if c.pending == u {
+				c.batch.recordPlan(c.executor.Now(), u.readyCount)
+			}
 			switch {
 			case c.pending != u:
-			case u.hasChanges:
+			case u.hasChanges || c.isBatchDue(u):
 				c.startSwaps(u)
 			default:
 				c.endPending()

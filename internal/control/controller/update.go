@@ -37,9 +37,12 @@ type update struct {
 	// An urgent update races several swaps, and waits for no routine update.
 	isUrgent bool
 
-	hasChanges    bool
-	newEpochCount int
-	proposal      clustermap.Target
+	// hasChanges says that next must be stored. readyCount counts the changes that may wait for a batch:
+	// planned moves and durable epochs. pendingCount more of those are expected.
+	hasChanges               bool
+	readyCount, pendingCount int
+	newEpochCount            int
+	proposal                 clustermap.Target
 	// coldStartEpoch is 0 until a shard needs it. See getMinEpoch.
 	coldStartEpoch     record.Epoch
 	isClockImplausible bool
@@ -58,16 +61,28 @@ func (u *update) plan() {
 	u.next.TrimLossReports(max(baseLossReportLimit, lossReportsPerShard*len(u.next.Shards)))
 	// A failover does not wait for a new target.
 	if !slices.Equal(u.targetNodes, u.next.Target.Nodes) && (!u.isUrgent || len(u.next.Target.Nodes) == 0) {
-		u.next.Target, u.hasNewTarget = placement.PlanTarget(u.next.Target, u.targetNodes, u.loads), true
+		u.next.Target, u.hasNewTarget = placement.PlanTarget(u.next, u.targetNodes, u.loads), true
 	} else if u.shouldPropose && len(u.targetNodes) > 0 {
-		u.proposal = placement.PlanTarget(u.next.Target, u.targetNodes, u.loads)
+		u.proposal = placement.PlanTarget(u.next, u.targetNodes, u.loads)
 	}
 	u.hasChanges = u.hasChanges || u.hasNewTarget
 	input := placement.Input{
 		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads, IsAwaitingNodes: u.isAwaitingNodes, HasNewInput: u.isUrgent || u.hasNewTarget,
 	}
-	for _, change := range placement.PlanConfigs(input) {
+	for index := range u.next.Shards {
+		if shard := &u.next.Shards[index]; shard.DurableEpoch < shard.Current().Epoch {
+			u.pendingCount++
+		}
+	}
+	plan := placement.PlanConfigs(input)
+	u.pendingCount += plan.PendingCount
+	for _, change := range plan.Changes {
 		u.applyChange(&u.next.Shards[change.Shard], change.Config)
+		if change.IsDeferrable {
+			u.readyCount++
+		} else {
+			u.hasChanges = true
+		}
 	}
 }
 
@@ -82,7 +97,8 @@ func (u *update) acknowledgeLosses(losses []nodereport.LossID) {
 func (u *update) applyShardReport(report *nodereport.Shard) {
 	shard := &u.next.Shards[report.Shard]
 	if report.DurableEpoch > shard.DurableEpoch && report.DurableEpoch <= report.Epoch {
-		shard.DurableEpoch, u.hasChanges = report.DurableEpoch, true
+		shard.DurableEpoch = report.DurableEpoch
+		u.readyCount++
 	}
 	for len(shard.Configs) > 1 && shard.Configs[1].Epoch <= min(report.CheckpointEpoch, shard.DurableEpoch) {
 		shard.Configs, u.hasChanges = shard.Configs[1:], u.hasChanges || u.mayTrim
@@ -111,7 +127,7 @@ func (u *update) applyChange(shard *clustermap.Shard, config clustermap.Config) 
 		u.beginEpoch(shard, config)
 		return
 	}
-	shard.Configs, u.hasChanges = slices.Clone(shard.Configs), true
+	shard.Configs = slices.Clone(shard.Configs)
 	shard.Current().Learners, shard.Current().NextOwner = config.Learners, config.NextOwner
 }
 
@@ -136,7 +152,7 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 	for index := range configs {
 		configs[index].Learners, configs[index].NextOwner = [3]clustermap.Incarnation{}, 0
 	}
-	shard.Configs, u.hasChanges = append(configs, config), true
+	shard.Configs = append(configs, config)
 	u.newEpochCount++
 }
 

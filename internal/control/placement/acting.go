@@ -8,9 +8,14 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// handoffRoundCount spreads the planned takeover of a node's share over that many maps, because a
-// new owner indexes each log before it serves.
-const handoffRoundCount = 4
+const (
+	// handoffRoundCount spreads the unprepared takeovers of a node's share over that many maps, because
+	// the new owner indexes each log before it serves.
+	handoffRoundCount = 4
+	// maxActingShare bounds the shards that a member owns at any time, relative to the mean. It
+	// outranks a complete log and a warm cache, because an overloaded owner fails too.
+	maxActingShare = 2
+)
 
 // Input is everything that PlanConfigs knows about the cluster.
 type Input struct {
@@ -31,6 +36,15 @@ type Input struct {
 type Change struct {
 	Shard  record.ShardID
 	Config clustermap.Config
+	// IsDeferrable says that the change is a planned move which may wait for others.
+	IsDeferrable bool
+}
+
+// Plan is the result of PlanConfigs.
+type Plan struct {
+	Changes []Change
+	// PendingCount shards have a further move, which is not ready.
+	PendingCount int
 }
 
 // roles is a configuration in indexes of Map.Members.
@@ -46,7 +60,7 @@ type shardState struct {
 	copyset int
 	// report is nil if the owner has nothing to say. recentReport may be from an owner that has failed.
 	report, recentReport *nodereport.Shard
-	// target has noNode for each node that is away.
+	// target has the successor second, and noNode for each node that is away.
 	current, target roles
 }
 
@@ -54,26 +68,27 @@ type shardState struct {
 type configPlanner struct {
 	Input
 	selector
-	// handoffCounts counts, for each member, the planned takeovers in this call.
-	// inheritedWeights sums its takeovers from failed owners, whatever their goal.
-	handoffCounts, inheritedWeights []int
-	initialOwnedCounts              []int
+	// handoffCounts counts, for each member, the unprepared takeovers in this call.
+	// actingCounts counts the shards that it owns, whatever their goal.
+	handoffCounts, actingCounts []int
+	initialOwnedCounts          []int
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
 // replaces failed participants at once. Any other move first names its new replicas as learners and
 // its next owner, and starts an epoch only once they are ready.
-func PlanConfigs(input Input) (changes []Change) {
+func PlanConfigs(input Input) (plan Plan) {
 	m := input.Map
 	p := configPlanner{input, newSelector(m, input.Loads), make([]int, len(m.Members)), make([]int, len(m.Members)), nil}
-	if len(m.Target.Shards) == 0 || len(p.available) == 0 {
-		return nil
+	if len(m.Target.Shards) == 0 {
+		return plan
 	}
 	reports, recentReports := input.Reports.IndexShards(m), input.RecentReports.IndexShards(m)
 	var departed []shardState
 	for id := range record.ShardID(len(m.Shards)) {
 		s := shardState{&m.Shards[id], id, m.Target.Shards[id].Copyset, reports[id], recentReports[id], toRoles(m, m.Shards[id].Current()), p.resolveTarget(id)}
 		p.addUsage(id, s.current, 1)
+		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
 		if !s.current.isSameAs(s.target) || !p.isComplete(s.current) {
 			departed = append(departed, s)
 		}
@@ -82,13 +97,17 @@ func PlanConfigs(input Input) (changes []Change) {
 	for _, s := range departed {
 		previous := s.current
 		p.addUsage(s.id, s.current, -1)
+		emptySet.withSlot(0, previous.replicas[0]).addTo(p.actingCounts, -1)
 		next, goal, isPlanned := p.planShard(&s)
-		p.addUsage(s.id, goal, 1)
 		if next != previous {
-			changes = append(changes, Change{s.id, toConfig(m, next, isPlanned)})
+			isDeferrable := isPlanned && !p.isHandoffUrgent(&s)
+			plan.Changes = append(plan.Changes, Change{s.id, toConfig(m, next, isPlanned), isDeferrable})
 		}
+		plan.PendingCount += toPenalty(!next.isSameAs(goal))
+		p.addUsage(s.id, goal, 1)
+		emptySet.withSlot(0, next.replicas[0]).addTo(p.actingCounts, 1)
 	}
-	return changes
+	return plan
 }
 
 // planShard returns the shard's next roles, and the goal that it is moving to.
@@ -151,6 +170,8 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 	switch {
 	case replicas[0] == noNode || slices.ContainsFunc(replicas[:], func(node int) bool { return node != noNode && !p.isServing(node) }):
 		return true
+	case p.isStuck(s) && p.relieveOwner(s, replicas) != replicas[0]:
+		return true
 	case !s.Current().IsActive:
 		// A new epoch starts a recovery again from nothing, which pays only if it waits behind many others.
 		isDelayed := s.report != nil && s.report.IsQueued || p.initialOwnedCounts[replicas[0]] > p.ownedLimits.excess+1
@@ -180,13 +201,49 @@ func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
 	case slices.ContainsFunc(survivors[:], func(node int) bool { return p.holdsLog(s, node) }):
 		next = s.current
 		next.replicas = p.fillReplicas(s, survivors.withFirst(p.chooseSuccessor(s, survivors)), p.listCandidates(s, sampleCount))
+		next.replicas = next.replicas.withFirst(p.relieveOwner(s, next.replicas))
 		next.witnesses = p.chooseWitnesses(s, next.replicas)
 	case p.IsAwaitingNodes && s.Current().Epoch > 0 && s.target.replicas.countNodes() < min(len(survivors), len(p.Map.Target.Nodes)):
 		return next, false
 	default:
 		next = p.chooseGoal(s)
 	}
+	next.replicas = p.addDrainingMembers(next.replicas)
 	return next, next.replicas.countNodes() >= MinReplicaCount
+}
+
+// addDrainingMembers gives a shard that would otherwise wait its replicas from the members that
+// drain, but do not stop.
+func (p *configPlanner) addDrainingMembers(replicas nodeSet) nodeSet {
+	for node := 0; node < len(p.Map.Members) && replicas.countNodes() < MinReplicaCount; node++ {
+		report := p.findReport(node)
+		if report != nil && !report.IsStopping && p.isServing(node) && !replicas.contains(node) {
+			replicas[replicas.countNodes()] = node
+		}
+	}
+	return replicas
+}
+
+// isOverloaded reports whether one more shard would take node beyond maxActingShare.
+func (p *configPlanner) isOverloaded(node int) bool {
+	return p.actingCounts[node] >= max(maxActingShare*len(p.Map.Shards)/p.stableCount, p.ownedLimits.overload)
+}
+
+// isStuck reports whether the shard's recovery waits for the memory of an owner that is above its share.
+func (p *configPlanner) isStuck(s *shardState) bool {
+	return s.report != nil && s.report.IsQueued && p.isOverloaded(s.current.replicas[0])
+}
+
+// relieveOwner returns the first of replicas, unless it is overloaded and has yet to take over. It
+// then returns the one with the fewest shards, which may have to fetch the whole log.
+func (p *configPlanner) relieveOwner(s *shardState, replicas nodeSet) int {
+	if !p.isOverloaded(replicas[0]) || replicas[0] == s.current.replicas[0] && !p.isStuck(s) {
+		return replicas[0]
+	}
+	return chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
+		isUnfit := p.isOverloaded(node) || !p.Map.Members[node].IsAvailable() || p.Map.Members[node].IsQuarantined
+		return rank{toPenalty(isUnfit), toPenalty(isUnfit && node != replicas[0]), p.actingCounts[node]}
+	})
 }
 
 // mayStartEpoch keeps a controller on the small side of a partition from disturbing the shards that
@@ -195,19 +252,18 @@ func (p *configPlanner) mayStartEpoch(s *shardState) bool {
 	return 2*len(p.Reports) > len(p.Map.Target.Nodes) || p.Reports.CanRecover(p.Map, s.LastActive())
 }
 
-// chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve soonest.
+// chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve
+// soonest. Among those with the whole log, that is the target's successor, whose cache is warm.
 func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	if survivors[0] != noNode {
 		return survivors[0]
 	}
-	successor := chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
+	return chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
 		return rank{
-			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), p.rankGap(s, node),
-			toPenalty(node != s.target.replicas[0]), p.ownedWeights[node] + p.inheritedWeights[node],
+			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), toPenalty(p.isOverloaded(node)), p.rankGap(s, node),
+			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.actingCounts[node],
 		}
 	})
-	p.inheritedWeights[successor] += p.weights[s.id]
-	return successor
 }
 
 // rankGap is 0 for a follower that has the whole log, and rises with what it would have to fetch
@@ -245,10 +301,18 @@ func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
 	})
 }
 
-// admitHandoff lets nextOwner take over once its cache is warm, or sooner if the shard is on one feed until then.
+// isHandoffUrgent reports whether the shard is on one feed, or on an overloaded owner, until another takes over.
+func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
+	owner := s.current.replicas[0]
+	return !p.mayOwn(s.current.replicas, owner) || p.isOverloaded(owner)
+}
+
+// admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
-	isDue := slices.Contains(p.findReport(nextOwner).WarmShards, s.id) || !p.mayOwn(s.current.replicas, s.current.replicas[0])
-	if !isDue || p.handoffCounts[nextOwner] > p.ownedLimits.excess/handoffRoundCount {
+	if slices.Contains(p.findReport(nextOwner).WarmShards, s.id) {
+		return true
+	}
+	if !p.isHandoffUrgent(s) || p.handoffCounts[nextOwner] > p.ownedLimits.excess/handoffRoundCount {
 		return false
 	}
 	p.handoffCounts[nextOwner]++

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -44,7 +45,7 @@ func TestSubstitutesAreSpreadAndReturningNodesGetTheirShardsBack(t *testing.T) {
 			for _, node := range absent {
 				c.restartNode(node)
 			}
-			requireAtMost(t, "maps", c.converge(c.requireNoneMisplaced), 2+handoffRoundCount)
+			requireAtMost(t, "maps", c.converge(c.requireNoneMisplaced), 2)
 			t.Logf("%d return: %d copies, %d handoffs, %d epochs", len(absent), c.copyCount, c.handoffCount, c.epochCount)
 			requireAtMost(t, "copies", c.copyCount, 225*len(absent))
 			c.requireTarget()
@@ -57,15 +58,46 @@ func TestFailedOwnerIsSucceededBySeveralPeers(t *testing.T) {
 	for node := range 60 {
 		failed, counts := c.getMember(node), map[clustermap.Incarnation]int{}
 		failed.State = clustermap.Down
-		for _, change := range PlanConfigs(c.Input) {
+		for _, change := range PlanConfigs(c.Input).Changes {
 			if c.Map.Shards[change.Shard].Current().Owner() == failed.Incarnation {
 				counts[change.Config.Owner()]++
+				c.requireSuccessor(change.Shard, change.Config.Owner())
 			}
 		}
 		for _, count := range counts {
 			requireAtMost(t, "inherited share", float64(count)*60/productionShardCount, 0.3)
 		}
 		failed.State = clustermap.Up
+	}
+}
+
+func (c *cluster) requireSuccessor(shard record.ShardID, owner clustermap.Incarnation) {
+	c.Helper()
+	if id, expected := c.Map.FindMember(owner).ID, c.Map.Target.GetSuccessorID(shard); id != expected {
+		c.Fatalf("shard %d went to %s, expected its successor %s", shard, id, expected)
+	}
+}
+
+func TestSoleSurvivorOwnsAtMostTwiceItsShare(t *testing.T) {
+	c := newCluster(t, newNodes(6, 6, 3), 600)
+	for node := 1; node < 6; node++ {
+		c.restartNode(node)
+	}
+	c.applyPlan()
+	requireAtMost(t, "peak share of owned shards", c.getPeakShare(0, 1), 2)
+}
+
+func TestOlderClusterVersionHasNoCopysetVariant(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]bool{clusterversion.V2: false, clusterversion.V3: true} {
+		m := &clustermap.Map{ClusterVersion: version, Shards: make([]clustermap.Shard, productionShardCount)}
+		m.Target = PlanTarget(m, newNodes(59, 6, 3), noLoads)
+		if hasVariant := len(m.Target.Copysets) > 59; hasVariant != expected {
+			t.Errorf("version %d has %d copysets for 59 nodes", version, len(m.Target.Copysets))
+		}
+		decoded, err := clustermap.Decode(clustermap.Encode(m))
+		if err != nil || !decoded.Target.Equal(m.Target) {
+			t.Errorf("the target of version %d differs after its encoding: %v", version, err)
+		}
 	}
 }
 
@@ -248,7 +280,7 @@ var seedCount = flag.Uint64("seeds", 200, "number of random histories")
 
 func listConfigs(m *clustermap.Map) (configs []Change) {
 	for id := range record.ShardID(len(m.Shards)) {
-		configs = append(configs, Change{id, *m.Shards[id].Current()})
+		configs = append(configs, Change{Shard: id, Config: *m.Shards[id].Current()})
 	}
 	return configs
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -19,6 +20,10 @@ func newNodes(nodeCount, rackCount, feedCount int) (nodes []clustermap.Node) {
 		nodes = append(nodes, clustermap.Node{ID: fmt.Sprintf("n%03d", index), Rack: fmt.Sprint("r", rack), Feed: fmt.Sprint("f", rack*feedCount/rackCount)})
 	}
 	return nodes
+}
+
+func planTarget(previous clustermap.Target, nodes []clustermap.Node, loads []float64) clustermap.Target {
+	return PlanTarget(&clustermap.Map{ClusterVersion: clusterversion.Newest, Target: previous}, nodes, loads)
 }
 
 func requireAtMost[T int | float64](tb testing.TB, name string, actual, limit T) {
@@ -60,7 +65,7 @@ func (c *cluster) setTargetNodes(nodes []clustermap.Node) {
 			c.startProcess(node)
 		}
 	}
-	c.Map.Target, c.HasNewInput = PlanTarget(c.Map.Target, nodes, c.Loads), true
+	c.Map.Target, c.HasNewInput = planTarget(c.Map.Target, nodes, c.Loads), true
 }
 
 func (c *cluster) startProcess(node clustermap.Node) {
@@ -110,7 +115,7 @@ func (c *cluster) catchUp() {
 func (c *cluster) applyPlan() []Change {
 	c.Helper()
 	c.HasNewInput = c.HasNewInput || !slices.Equal(c.plannedMembers, c.Map.Members)
-	changes := PlanConfigs(c.Input)
+	changes := PlanConfigs(c.Input).Changes
 	c.HasNewInput, c.plannedMembers = false, slices.Clone(c.Map.Members)
 	for _, change := range changes {
 		shard, next := &c.Map.Shards[change.Shard], change.Config
@@ -142,7 +147,7 @@ func (c *cluster) checkEpoch(shard *clustermap.Shard, next *clustermap.Config) (
 		case member == nil:
 		case slices.Contains(participants[:slot], participant):
 			return "a member has two roles"
-		case member.State != clustermap.Up || member.IsDraining && !previous.HasReplica(participant):
+		case member.State != clustermap.Up || member.IsDraining && !previous.HasReplica(participant) && next.Replicas[2] != 0:
 			return "a participant is unavailable"
 		case next.IsActive && next.HasReplica(participant) && !previous.HasReplica(participant) && !slices.Contains(previous.Learners[:], participant):
 			return "a planned replica was no learner"
@@ -172,7 +177,7 @@ func (c *cluster) converge(checks ...func()) (mapCount int) {
 		}
 	}
 	c.catchUp()
-	for _, change := range PlanConfigs(c.Input) {
+	for _, change := range PlanConfigs(c.Input).Changes {
 		c.Logf("shard %d goes from %v to %v", change.Shard, toRoles(c.Map, c.Map.Shards[change.Shard].Current()), toRoles(c.Map, &change.Config))
 	}
 	c.Fatalf("no convergence after %d maps", mapCount)

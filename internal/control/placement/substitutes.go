@@ -18,9 +18,10 @@ type selector struct {
 	current *clustermap.Map
 	// available lists the members that may be given roles, shuffled. byTargetNode has, for each node of the
 	// target, its member that is available and not quarantined, or noNode.
-	available, byTargetNode    []int
-	candidates                 []int
-	witnessCount               int
+	available, byTargetNode []int
+	candidates              []int
+	// stableCount, which is at least 1, counts the available members that are not quarantined.
+	witnessCount, stableCount  int
 	ownedLimits, replicaLimits roleLimits
 	// weights is indexed by shard, and the slices below it by node. They count each shard's goal.
 	weights                                                 []int
@@ -49,14 +50,14 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 		p.witnessCount = max(GetWitnessCount(stableCount), min(GetWitnessCount(len(p.available)), 1))
 	}
 	stableCount = max(stableCount, 1)
+	p.stableCount = stableCount
 	p.topology, p.weights = newTopology(nodes), getWeights(loads, stableCount)
 	p.ownedLimits, p.replicaLimits = newRoleLimits(len(m.Shards), stableCount), newRoleLimits(len(emptySet)*len(m.Shards), stableCount)
 	return p
 }
 
 func (p *selector) resolveTarget(shard record.ShardID) roles {
-	assignment := p.current.Target.Shards[shard]
-	copyset := p.current.Target.Copysets[assignment.Copyset]
+	copyset := p.current.Target.Copysets[p.current.Target.Shards[shard].Copyset]
 	resolve := func(set nodeSet) nodeSet {
 		for slot, node := range set {
 			if node != noNode {
@@ -66,7 +67,7 @@ func (p *selector) resolveTarget(shard record.ShardID) roles {
 		return set
 	}
 	copy(copyset.Witnesses[p.witnessCount:], emptySet[:])
-	return roles{resolve(nodeSet(copyset.Replicas).withFirst(assignment.Owner)), resolve(copyset.Witnesses), emptySet, noNode}
+	return roles{resolve(p.current.Target.ListReplicas(shard)), resolve(copyset.Witnesses), emptySet, noNode}
 }
 
 func (p *selector) isComplete(r roles) bool {
@@ -112,7 +113,8 @@ func (p *selector) chooseGoal(s *shardState) roles {
 		isTarget, usage := node == s.target.replicas[0], p.ownedLimits.classify(p.ownedCounts[node])
 		return rank{
 			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), toPenalty(p.sharesFeed(replicas, node)), toPenalty(!isTarget),
-			usage.excess, toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]), p.ownedWeights[node],
+			usage.excess, toPenalty(node != s.target.replicas[1]),
+			toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]), p.ownedWeights[node],
 		}
 	}))
 	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}

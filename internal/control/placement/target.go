@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 	// ownerCost makes a relative imbalance of owners cost as much as that of replicas, which are three times as many.
 	ownerCost = 9
 	// copyCostPercent is the imbalance of replicas, relative to the mean, that justifies copying one.
-	copyCostPercent = 6
+	copyCostPercent = 10
 	// maxPassCount bounds the time of a plan. Later passes move only a few shards each.
 	maxPassCount = 8
 )
@@ -31,20 +33,15 @@ type targetPlanner struct {
 	choiceCounts [][3]int
 }
 
-// origin is where a shard is in the previous target, in the indexes of the next one.
-type origin struct {
-	replicas nodeSet
-	owner    int
-}
-
-// PlanTarget returns a balanced target on nodes that differs little from previous. nodes is sorted
+// PlanTarget returns a balanced target on nodes that differs little from that of m. nodes is sorted
 // by ID and has at least MinReplicaCount entries. loads has each shard's requests a second.
 //
-// There are only as many copysets as nodes, which makes it unlikely that a few deaths take all replicas of a shard.
-func PlanTarget(previous clustermap.Target, nodes []clustermap.Node, loads []float64) clustermap.Target {
+// There are about as many copysets as nodes, which makes it unlikely that a few deaths take all replicas of a shard.
+func PlanTarget(m *clustermap.Map, nodes []clustermap.Node, loads []float64) clustermap.Target {
+	previous := m.Target
 	newCounts := func() []int { return make([]int, len(nodes)) }
 	p := targetPlanner{
-		Target: clustermap.Target{Nodes: nodes}, topology: newTopology(nodes), choiceCounts: make([][3]int, len(nodes)),
+		Target: clustermap.Target{Nodes: nodes}, topology: newTopology(nodes),
 		followerCounts: newCounts(), witnessCounts: newCounts(), replicaCounts: newCounts(), ownedCounts: newCounts(), ownedWeights: newCounts(),
 	}
 	renumber := func(set nodeSet) nodeSet {
@@ -66,16 +63,25 @@ func PlanTarget(previous clustermap.Target, nodes []clustermap.Node, loads []flo
 	}
 	repeatUntilStable(p.candidates, p.improveFollowers)
 	repeatUntilStable(p.candidates, p.improveWitnesses)
+	if m.ClusterVersion >= clusterversion.V3 {
+		var previousSets []nodeSet
+		for _, copyset := range previous.Copysets {
+			previousSets = append(previousSets, renumber(copyset.Replicas))
+		}
+		p.splitCopysets(previousSets)
+	}
+	p.choiceCounts = make([][3]int, len(p.Copysets))
 
-	weights, origins, order := getWeights(loads, len(nodes)), make([]origin, len(loads)), make([]int, len(loads))
+	weights, origins, order := getWeights(loads, len(nodes)), make([]nodeSet, len(loads)), make([]int, len(loads))
 	for shard := range loads {
 		assignment := clustermap.Assignment{Owner: noNode}
-		origins[shard], order[shard] = origin{emptySet, noNode}, shard
+		origins[shard], order[shard] = emptySet, shard
 		if len(previous.Shards) > 0 {
-			earlier := previous.Shards[shard]
-			from := origin{renumber(previous.Copysets[earlier.Copyset].Replicas), p.FindNode(previous.Nodes[earlier.Owner].ID)}
-			if origins[shard] = from; from.replicas[0] != noNode && p.mayOwn(p.Copysets[from.replicas[0]].Replicas, from.owner) {
-				assignment = clustermap.Assignment{Copyset: from.replicas[0], Owner: from.owner}
+			earlier := previous.Copysets[previous.Shards[shard].Copyset]
+			origins[shard] = renumber(previous.ListReplicas(record.ShardID(shard)))
+			copyset, owner := p.findCopyset(renumber(earlier.Replicas)), origins[shard][0]
+			if copyset != noNode && p.mayOwn(p.Copysets[copyset].Replicas, owner) {
+				assignment = clustermap.Assignment{Copyset: copyset, Owner: owner}
 			}
 		}
 		p.Shards = append(p.Shards, assignment)
@@ -165,20 +171,25 @@ func (p *targetPlanner) addUsage(assignment clustermap.Assignment, weight, delta
 	}
 }
 
-// improveAssignment moves a shard to the choice whose nodes are least used, after the cost of getting there from its origin.
-func (p *targetPlanner) improveAssignment(shard, weight int, from origin, choices []clustermap.Assignment) bool {
+// improveAssignment moves a shard to the choice whose nodes are least used, after the cost of getting there.
+// from has its owner, successor and other follower in the previous target.
+func (p *targetPlanner) improveAssignment(shard, weight int, from nodeSet, choices []clustermap.Assignment) bool {
 	ownedLimit := newRoleLimits(len(p.Shards), len(p.Nodes)).excess
 	copyCost := len(emptySet) * len(p.Shards) * copyCostPercent / (100 * len(p.Nodes))
 	getCost := func(choice clustermap.Assignment) (excess, cost int) {
 		if choice.Owner == noNode {
 			return math.MaxInt, 0
 		}
-		cost = ownerCost*weight*p.ownedWeights[choice.Owner] + ownerCost/2*toPenalty(choice.Owner != from.owner)
+		cost = ownerCost * weight * p.ownedWeights[choice.Owner]
+		if choice.Owner != from[0] {
+			// Any new owner but the successor must also warm its cache.
+			cost += ownerCost/2 + ownerCost*toPenalty(choice.Owner != from[1])
+		}
 		for slot, node := range &p.Copysets[choice.Copyset].Replicas {
 			// A node that owns shards in each of its copysets has the most successors.
 			cost += p.choiceCounts[choice.Copyset][slot] * toPenalty(node == choice.Owner)
 			if node != noNode {
-				cost += p.replicaCounts[node] + copyCost*toPenalty(!from.replicas.contains(node))
+				cost += p.replicaCounts[node] + copyCost*toPenalty(!from.contains(node))
 			}
 		}
 		return getExcess(p.ownedCounts[choice.Owner], ownedLimit), cost

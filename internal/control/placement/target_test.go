@@ -74,8 +74,7 @@ func (c *cluster) requireBalance(event string) {
 		slices.Min(owned), slices.Max(owned), slices.Min(replicas), slices.Max(replicas), slices.Min(witnessed), slices.Max(witnessed))
 	c.requireNoneMisplaced()
 	requireAtMost(c, event+": deviation of owned shards", getDeviation(owned), 0.15)
-	// Racks and feeds can leave a node in four copysets instead of three.
-	requireAtMost(c, event+": peak share of replicas", c.getPeakShare(0, 3), 4.0/3)
+	requireAtMost(c, event+": peak share of replicas", c.getPeakShare(0, 3), 1.2)
 	requireAtMost(c, event+": peak share of witness duty", c.getPeakShare(3, 6), 1.6)
 	if len(owned) == 60 {
 		risk := c.estimateRisk()
@@ -93,7 +92,7 @@ func TestNewTargetIsBalanced(t *testing.T) {
 }
 
 func TestParticipantsAreOnSixRacks(t *testing.T) {
-	target := PlanTarget(clustermap.Target{}, newNodes(60, 6, 3), noLoads)
+	target := planTarget(clustermap.Target{}, newNodes(60, 6, 3), noLoads)
 	for _, copyset := range target.Copysets {
 		racks := map[string]bool{}
 		for _, node := range slices.Concat(copyset.Replicas[:], copyset.Witnesses[:]) {
@@ -129,7 +128,7 @@ func TestChangeOfNodesMovesAboutTheirShare(t *testing.T) {
 			c := newCluster(t, nodes[:counts[0]], productionShardCount)
 			c.setTargetNodes(nodes[:counts[1]])
 			c.requireBalance(fmt.Sprint("nodes ", counts))
-			requireAtMost(t, "copies", c.copyCount, max(counts[1]-counts[0], counts[0]-counts[1])*replicaShare*21/10)
+			requireAtMost(t, "copies", c.copyCount, max(counts[1]-counts[0], counts[0]-counts[1])*replicaShare*16/10)
 		}
 	})
 }
@@ -171,14 +170,14 @@ func getZipfLoads(random *rand.Rand, shardCount int, totalLoad float64) []float6
 func TestHottestShardGetsOwnerToItself(t *testing.T) {
 	runWithEachFeedCount(t, func(t *testing.T, feedCount int) {
 		nodes, random := newNodes(60, 6, feedCount), rand.New(rand.NewPCG(1, 2))
-		target := PlanTarget(clustermap.Target{}, nodes, noLoads)
+		target := planTarget(clustermap.Target{}, nodes, noLoads)
 		// Each distribution moves the hot spots.
 		for range 3 {
 			loads := getZipfLoads(random, productionShardCount, 180_000)
-			target = PlanTarget(target, nodes, loads)
+			target = planTarget(target, nodes, loads)
 			requireAtMost(t, "highest node load", GetPeakLoad(target, loads), 1.1*slices.Max(loads))
 		}
-		owned, _, _ := countRoles(PlanTarget(target, nodes, noLoads))
+		owned, _, _ := countRoles(planTarget(target, nodes, noLoads))
 		requireAtMost(t, "deviation of owned shards after the load", getDeviation(owned), 0.15)
 	})
 }
@@ -186,31 +185,31 @@ func TestHottestShardGetsOwnerToItself(t *testing.T) {
 func TestHotShardsOnOneOwnerAreSeparated(t *testing.T) {
 	runWithEachFeedCount(t, func(t *testing.T, feedCount int) {
 		nodes := newNodes(60, 6, feedCount)
-		target, loads, hotCount := PlanTarget(clustermap.Target{}, nodes, noLoads), slices.Repeat([]float64{15}, productionShardCount), 0
+		target, loads, hotCount := planTarget(clustermap.Target{}, nodes, noLoads), slices.Repeat([]float64{15}, productionShardCount), 0
 		for shard, assignment := range target.Shards {
 			if assignment.Owner == 0 && hotCount < 3 {
 				loads[shard] = 20_000
 				hotCount++
 			}
 		}
-		requireAtMost(t, "highest node load", GetPeakLoad(PlanTarget(target, nodes, loads), loads), 21_000)
+		requireAtMost(t, "highest node load", GetPeakLoad(planTarget(target, nodes, loads), loads), 21_000)
 	})
 }
 
 func TestOneHotShardKeepsOthersWithinTheirLimit(t *testing.T) {
 	loads := slices.Concat([]float64{50_000}, noLoads[1:])
-	owned, _, _ := countRoles(PlanTarget(clustermap.Target{}, newNodes(3, 3, 3), loads))
+	owned, _, _ := countRoles(planTarget(clustermap.Target{}, newNodes(3, 3, 3), loads))
 	requireAtMost(t, "most owned shards", slices.Max(owned), productionShardCount*13/30)
 }
 
 func TestLowOrEvenLoadMovesNothing(t *testing.T) {
 	nodes, random := newNodes(60, 6, 3), rand.New(rand.NewPCG(3, 4))
-	target, evenLoads := PlanTarget(clustermap.Target{}, nodes, noLoads), make([]float64, productionShardCount)
+	target, evenLoads := planTarget(clustermap.Target{}, nodes, noLoads), make([]float64, productionShardCount)
 	for shard := range evenLoads {
 		evenLoads[shard] = 100 + 200*random.Float64()
 	}
 	for _, loads := range [][]float64{getZipfLoads(random, productionShardCount, 20_000), evenLoads} {
-		if !PlanTarget(target, nodes, loads).Equal(target) {
+		if !planTarget(target, nodes, loads).Equal(target) {
 			t.Errorf("the target changed for loads of up to %.0f requests a second", slices.Max(loads))
 		}
 	}
@@ -241,10 +240,10 @@ func TestCountMisplaced(t *testing.T) {
 func BenchmarkPlanTarget(b *testing.B) {
 	for _, nodeCount := range []int{60, 600} {
 		nodes := newNodes(nodeCount, 6, 3)
-		for name, previous := range map[string]clustermap.Target{"new": {}, "added": PlanTarget(clustermap.Target{}, nodes[1:], noLoads)} {
+		for name, previous := range map[string]clustermap.Target{"new": {}, "added": planTarget(clustermap.Target{}, nodes[1:], noLoads)} {
 			b.Run(fmt.Sprintf("nodes=%d/%s", nodeCount, name), func(b *testing.B) {
 				for b.Loop() {
-					PlanTarget(previous, nodes, noLoads)
+					planTarget(previous, nodes, noLoads)
 				}
 			})
 		}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// startClusterWithLogs returns a cluster whose logs take many round trips to copy.
+func startClusterWithLogs(t *testing.T, nodeCount, shardCount int) *Cluster {
+	t.Parallel()
+	settings := NewSettings(nodeCount)
+	settings.RackCount, settings.ShardCount, settings.NetworkDelay = 6, shardCount, 10*time.Millisecond
+	settings.Storage.CheckpointAge, settings.Storage.IdleDelay = time.Hour, time.Hour
+	settings.Limits.TransferBytes, settings.Limits.MaxResendBytes = 4<<10, 1<<10
+	c := startCluster(t, settings)
+	for range 20 {
+		for _, shard := range c.listShards() {
+			c.Send(c.GetOwner(shard), c.NewPut(c.FindAccount(shard, 0), "key", strings.Repeat("v", 1000)))
+		}
+		c.RunFor(pollInterval)
+	}
+	c.RunFor(5 * time.Second)
+	return c
+}
+
+func (c *Cluster) listOwnedShards(p *Process) []record.ShardID {
+	return slices.DeleteFunc(c.listShards(), func(shard record.ShardID) bool { return c.GetOwner(shard) != p })
+}
+
+func TestSuccessorsTakeOver(t *testing.T) {
+	for name, remove := range map[string]func(*Process){
+		"crash": (*Process).CrashSilently, "stop": (*Process).Stop, "drain": func(p *Process) { p.Node.cluster.Drain(p.Node) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithLogs(t, 12, 240)
+			owner, target := c.findPlainOwner(), c.GetMap().Target
+			shards := c.listOwnedShards(owner)
+			remove(owner)
+			waitUntil(t, c, "new owners", func() bool { return len(c.listOwnedShards(owner)) == 0 })
+			others := slices.DeleteFunc(slices.Clone(shards), func(shard record.ShardID) bool {
+				return c.GetOwner(shard).Node.ID == target.GetSuccessorID(shard)
+			})
+			// A drain is permanent, so its shards must also spread over the nodes that are no peers of the owner.
+			if name != "drain" && len(others) > 0 || len(others) >= len(shards)/2 {
+				t.Errorf("of %d shards, %v did not go to their successors", len(shards), others)
+			}
+			c.RequireWritable()
+		})
+	}
+}
+
+// No backfill completes, so the oldest process always has the most complete logs.
+func TestRollingKillsGiveNoNodeTwiceItsShare(t *testing.T) {
+	c := startClusterWithLogs(t, 6, 120)
+	backfill := c.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type == wire.FrameBackfillReply {
+			return Drop
+		}
+		return Pass
+	})
+	for _, n := range c.Nodes {
+		n.Restart()
+		for range 3 * time.Second / pollInterval {
+			c.RunFor(pollInterval)
+			for _, other := range c.Nodes {
+				if count, limit := len(c.listOwnedShards(other.Process)), 2*120/6; count > limit {
+					t.Fatalf("after the kill of %s, %s owns %d shards, expected at most %d", n.ID, other.ID, count, limit)
+				}
+			}
+		}
+	}
+	c.RequireWritable()
+	backfill.Remove()
+	c.RequireReady()
+	c.RequireBalance()
+}
+
+func TestShardsReturnInFewMapUpdates(t *testing.T) {
+	c := startClusterWithLogs(t, 6, 240)
+	owner := c.findPlainOwner()
+	shards := c.listOwnedShards(owner)
+	owner.Pause()
+	c.RunFor(FailoverDeadline)
+	firstVersion, resumedAt := c.GetMap().Version, c.Now()
+	owner.Resume()
+	waitUntil(t, c, "the return of the shards", func() bool { return slices.Equal(c.listOwnedShards(owner), shards) })
+	elapsed := c.Now() - resumedAt
+	c.RunFor(FailoverDeadline)
+	count := c.GetMap().Version - firstVersion
+	t.Logf("the return took %v and %d map updates", elapsed, count)
+	if count > 5 {
+		t.Errorf("the return took %d map updates, expected at most 5", count)
+	}
+}
+
+func TestDrainedNodeFollowsRatherThanLetShardsWait(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{4, 5} {
+		settings := NewSettings(nodeCount)
+		settings.ShardCount = 8
+		c := startCluster(t, settings)
+		drained, paused := c.Nodes[0].Process, c.Nodes[2:]
+		isDrained := func() bool { return !c.GetMap().IsNeeded(drained.Incarnation) }
+		c.Drain(drained.Node)
+		waitUntil(t, c, "the drain", isDrained)
+		for _, n := range paused {
+			n.Process.Pause()
+			c.RequireWritable()
+			c.RunFor(5 * time.Second)
+		}
+		for _, n := range paused {
+			n.Process.Resume()
+		}
+		waitUntil(t, c, "the second drain", isDrained)
+	}
+}
