@@ -530,6 +530,18 @@ paths:
             text/plain:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      tags: [cluster]
+      summary: Read one of Go's standard profiles of this node
+      description: Needs the admin role. It takes the parameters of net/http/pprof, and `/debug/pprof/` lists the profiles.
+      parameters:
+        - {name: profile, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The profile, for `go tool pprof`.
+        default: {$ref: "#/components/responses/Error"}
   /openapi.yaml:
     get:
       operationId: getOpenAPI

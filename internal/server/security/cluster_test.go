@@ -146,6 +146,7 @@ var operations = []operation{
 	{"admin", "POST", "/v1/nodes/absent/declare-dead", "", func(ctx context.Context, c *client.Client) error {
 		return getError(c.DeclareDead(ctx, "absent", false))
 	}},
+	{"admin", "GET", "/debug/pprof/absent", "", nil},
 	{everyone, "GET", "/v1/status", "", func(ctx context.Context, c *client.Client) error { return getError(c.GetStatus(ctx)) }},
 	{everyone, "GET", "/v1/shards", "", func(ctx context.Context, c *client.Client) error { return getError(c.GetShards(ctx)) }},
 	{everyone, "GET", "/v1/accounts/seed/placement", "", func(ctx context.Context, c *client.Client) error {
