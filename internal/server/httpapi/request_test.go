@@ -223,7 +223,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 	node.SetHandler(func(request *wiretest.Request) { request.Refuse(record.CodeNotFound) })
 	getAllowedRoles := func(method, path string) string {
 		switch {
-		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"):
+		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"), strings.HasPrefix(path, "/debug/"):
 			return "admin"
 		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top":
 			return "read write"
