@@ -162,7 +162,7 @@ func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []storage.Evid
 		return nil, err
 	}
 	for index, shard := range current.Shards {
-		known := storage.Evidence{Shard: record.ShardID(index), Epoch: shard.Current().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		known := storage.Evidence{Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
 		for _, stream := range c.streams.Streams {
 			// The map's floor covers the stream of a member that it has dropped.
 			if current.FindMember(stream.ID) != nil {
@@ -173,7 +173,7 @@ func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []storage.Evid
 	}
 	for _, stream := range c.streams.Streams {
 		for _, extent := range stream.Extents {
-			if int(extent.Shard) >= len(evidence) || extent.End.Epoch > evidence[extent.Shard].Epoch {
+			if int(extent.Shard) >= len(evidence) || extent.End.Epoch > current.Shards[extent.Shard].Current().Epoch {
 				c.streams.Problems = append(c.streams.Problems, record.NewCorruptionError(clustermap.Key,
 					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v", extent.End.Epoch, extent.Shard, logstream.KeyPrefix, stream.ID)))
 				break

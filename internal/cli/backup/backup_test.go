@@ -94,7 +94,7 @@ func TestTailIsTheHighestChainAndNeverALowerOne(t *testing.T) {
 }
 
 func TestEpochExceedsThoseOfTheSourceAndOfEarlierRestores(t *testing.T) {
-	startTime := epochOrigin.AddDate(1, 0, 0)
+	startTime := clustermap.EpochOrigin.AddDate(1, 0, 0)
 	// The second belongs to a cluster that was itself restored.
 	for _, maxEpoch := range []record.Epoch{9, 1 << 30} {
 		g := &generation{startTimeMs: startTime.UnixMilli(), maxEpoch: maxEpoch}

@@ -16,16 +16,10 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-const (
-	// See chooseEpoch. A shard's epochs each take a map update, so they rise far slower than epochsPerSecond.
-	minEpochGap     = 1 << 20
-	epochsPerSecond = 2
-)
+// minEpochGap is the least by which chooseEpoch raises the epochs.
+const minEpochGap = 1 << 20
 
-var (
-	errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' again")
-	epochOrigin   = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-)
+var errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' again")
 
 // restoreRun is the state of Restore. It builds what a cluster leaves after a clean stop, so that the
 // first start is an ordinary one: manifests, tables, and the rest of the logs in a cleanly sealed stream.
@@ -237,7 +231,7 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
 	m := &clustermap.Map{ClusterID: r.founder.String(), Version: 1, Shards: make([]clustermap.Shard, len(r.shards))}
 	// CreatedMs stays unknown, because the history reaches back before the restore.
-	m.ClusterVersion = clusterversion.Newest
+	m.ClusterVersion, m.EpochTimeMs = clusterversion.Newest, time.Now().UnixMilli()
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{
@@ -256,8 +250,8 @@ func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
 // chooseEpoch returns an epoch above those that the source has used since g, whatever the clock says.
 // It also follows the clock, so that it is above those of a cluster that an earlier restore made.
 func chooseEpoch(g *generation, now time.Time) (record.Epoch, error) {
-	countSince := func(start time.Time) int64 { return max(now.Sub(start).Milliseconds(), 0) * epochsPerSecond / 1000 }
-	epoch := max(int64(g.maxEpoch)+minEpochGap+countSince(g.getStartTime()), countSince(epochOrigin))
+	epoch := int64(g.maxEpoch) + minEpochGap + clustermap.CountEpochs(g.getStartTime(), now)
+	epoch = max(epoch, clustermap.CountEpochs(clustermap.EpochOrigin, now))
 	if epoch > math.MaxUint32-minEpochGap {
 		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock", epoch, math.MaxUint32-minEpochGap)
 	}
