@@ -5,6 +5,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,8 +15,9 @@ var (
 	// ErrPreconditionFailed reports that the condition of a PUT did not hold. The object may still
 	// be the caller's own, written by an earlier or hedged attempt.
 	ErrPreconditionFailed = errors.New("precondition failed")
-	// ErrOverloaded reports that a request could not be sent within its queue timeout. Client does not retry it.
-	ErrOverloaded = errors.New("the bucket's request rate is exhausted")
+	// ErrOverloaded reports that a request with a Requester would wait too long for the rate limit or for a
+	// connection. Client does not retry it.
+	ErrOverloaded = errors.New("too many reads wait for the bucket")
 )
 
 // Range selects bytes of an object. The zero Range is the whole object. A range that extends
@@ -81,18 +83,28 @@ func GetPriority(ctx context.Context) Priority {
 	return PriorityRead
 }
 
-type queueTimeoutKey struct{}
+// RequesterTimeout is how long a request with a Requester may be queued or throttled.
+const RequesterTimeout = time.Second
 
-// WithQueueTimeout returns a context whose requests fail with ErrOverloaded after being queued or
-// throttled for timeout, and at once if a request of their priority has been queued for half of that.
-func WithQueueTimeout(ctx context.Context, timeout time.Duration) context.Context {
-	return context.WithValue(ctx, queueTimeoutKey{}, timeout)
+// Requester is a client's call that needs GETs. While the bucket limits those, accounts take turns, and the
+// calls of one that asks for more than its share fail with ErrOverloaded.
+type Requester struct {
+	AccountHash uint64
+	// IsAccepted is set by the Store at the call's first GET. Refusing a later one would waste the others.
+	IsAccepted atomic.Bool
 }
 
-// GetQueueTimeout returns the queue timeout of ctx, or 0.
-func GetQueueTimeout(ctx context.Context) time.Duration {
-	timeout, _ := ctx.Value(queueTimeoutKey{}).(time.Duration)
-	return timeout
+type requesterKey struct{}
+
+// WithRequester returns a context whose requests belong to a new Requester.
+func WithRequester(ctx context.Context, accountHash uint64) context.Context {
+	return context.WithValue(ctx, requesterKey{}, &Requester{AccountHash: accountHash})
+}
+
+// GetRequester returns the Requester of ctx, or nil.
+func GetRequester(ctx context.Context) *Requester {
+	requester, _ := ctx.Value(requesterKey{}).(*Requester)
+	return requester
 }
 
 type allocatorKey struct{}

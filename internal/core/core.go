@@ -58,8 +58,6 @@ type Config struct {
 	Store         bucket.Store
 	Network       peer.Network
 	GetWallTimeMs func() int64
-	// See replica.Config.
-	HasHeapRoom func(sizeBytes int) bool
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
 	// OnRoutesChanged receives the version of each map that clients should hear of.
@@ -118,7 +116,6 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
-		HasHeapRoom: config.HasHeapRoom,
 	}, shardCount)
 	c.history = c.newHistory()
 	c.controller = controller.New(controller.Config{

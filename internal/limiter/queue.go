@@ -50,3 +50,6 @@ func (q *Queue) startWaiting() {
 		next.start()
 	}
 }
+
+// GetUsedBytes returns the size of the requests that have started and not ended.
+func (q *Queue) GetUsedBytes() int64 { return q.usedBytes }

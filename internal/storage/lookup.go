@@ -52,7 +52,7 @@ func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error))
 			done(lookup, nil)
 		}
 	}
-	p.start(record.DefaultQueryTimeout)
+	p.start(write.Account, record.DefaultQueryTimeout)
 }
 
 func (l *Lookup) prepare() (tableRead, *record.Error) {

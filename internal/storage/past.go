@@ -36,7 +36,7 @@ func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []by
 		}
 		done(r.page, failure)
 	}}
-	r.task.start(cmp.Or(query.Timeout, record.DefaultQueryTimeout))
+	r.task.start(query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
 }
 
 func (r *pastRead) prepare() (tableRead, *record.Error) {

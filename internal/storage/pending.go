@@ -11,12 +11,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-const (
-	// readQueueTimeout is how long a read's GET may wait for the bucket's rate limit.
-	readQueueTimeout = time.Second
-	// readFailureLifetime is how long a failed read is reported if no other uses the bucket.
-	readFailureLifetime = 15 * time.Second
-)
+// readFailureLifetime is how long a failed read is reported if no other uses the bucket.
+const readFailureLifetime = 15 * time.Second
 
 var errReadEnded = record.Errorf(record.CodeUnavailable, "the read was cancelled or has passed its timeout")
 
@@ -71,9 +67,10 @@ type pendingTask struct {
 	restartCount         int
 }
 
-func (p *pendingTask) start(timeout time.Duration) {
+// start charges the GETs of the task to account.
+func (p *pendingTask) start(account []byte, timeout time.Duration) {
 	s, e := p.shard, p.shard.engine
-	p.ctx, p.cancel = context.WithCancel(bucket.WithQueueTimeout(context.Background(), readQueueTimeout))
+	p.ctx, p.cancel = context.WithCancel(bucket.WithRequester(context.Background(), record.HashAccount(account)))
 	p.deadline, e.pending[p] = e.executor.Now()+timeout, struct{}{}
 	if p.caller.Connection != nil {
 		e.callers[p.caller] = p
@@ -165,6 +162,8 @@ func (p *pendingTask) endAttempt(err error) {
 		s.resolveMissingTable(missing.ID, p.attempt)
 	case err != nil && p.ctx.Err() != nil && !isCorruption(err):
 		p.finish(errReadEnded)
+	case errors.Is(err, bucket.ErrOverloaded):
+		p.finish(record.NewRefusal(record.CodeUnavailable, record.CauseBucket, bucket.RequesterTimeout/2, err.Error()))
 	default:
 		p.finish(s.describeFailure(err))
 	}

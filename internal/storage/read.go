@@ -104,7 +104,7 @@ func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 			done(r.page, failure)
 		},
 	}
-	r.task.start(cmp.Or(r.query.Timeout, record.DefaultQueryTimeout))
+	r.task.start(r.query.Account, cmp.Or(r.query.Timeout, record.DefaultQueryTimeout))
 }
 
 // GetBucketWait returns the duration of the read's attempts that made GETs.

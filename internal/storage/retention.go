@@ -62,7 +62,7 @@ func (s *Shard) ReadHistoryStart(caller Caller, done func(timeUs int64, failure 
 		return func(*reader.Source) error { return nil }, nil
 	}
 	p.done = func(failure *record.Error) { done(timeUs, failure) }
-	p.start(record.DefaultQueryTimeout)
+	p.start(nil, record.DefaultQueryTimeout)
 }
 
 func (s *Shard) newExpiredError() *record.Error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,11 +87,12 @@ func TestFailingBackgroundRequestsDoNotDelayFlushes(t *testing.T) {
 
 func TestQueueTimeoutRefusesMostReadsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node, ctx := newModelNode(newReadBucket(100)), bucket.WithQueueTimeout(t.Context(), time.Second)
+		node := newModelNode(newReadBucket(100))
 		var reads sync.WaitGroup
 		var refusals latencyLog
-		for range 10_000 {
+		for account := range uint64(10_000) {
 			time.Sleep(2 * time.Millisecond)
+			ctx := bucket.WithRequester(t.Context(), account)
 			reads.Go(func() {
 				if start := time.Now(); errors.Is(node.request(ctx, bucket.PriorityRead), bucket.ErrOverloaded) {
 					refusals.mutex.Lock()
@@ -104,6 +106,32 @@ func TestQueueTimeoutRefusesMostReadsAtOnce(t *testing.T) {
 		t.Logf("%d reads served; refusals took %v at the median and %v at most", servedCount, refusals.getQuantile(0.5), refusals.getQuantile(1))
 		if servedCount < 1500 || refusals.getQuantile(0.5) > 0 || refusals.getQuantile(1) > 1100*time.Millisecond {
 			t.Error("expected 1500 reads served, most refusals at once, and none much after the timeout")
+		}
+	})
+}
+
+func TestFloodingAccountLeavesOthersTheirShareOfGets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const floodAccount, readCount, floodRatio = 0, 20_000, 50
+		node := newModelNode(newReadBucket(100))
+		var reads sync.WaitGroup
+		var floodCount, otherCount atomic.Int64
+		for index := range uint64(readCount) {
+			time.Sleep(time.Millisecond)
+			account, servedCount := uint64(floodAccount), &floodCount
+			if index%floodRatio == 1 {
+				account, servedCount = index, &otherCount
+			}
+			reads.Go(func() {
+				if node.request(bucket.WithRequester(t.Context(), account), bucket.PriorityRead) == nil {
+					servedCount.Add(1)
+				}
+			})
+		}
+		reads.Wait()
+		if expected := int64(readCount / floodRatio); otherCount.Load() < expected*97/100 || floodCount.Load() < 1000 {
+			t.Errorf("served %d of the other accounts' %d reads, and %d of the flood's; expected nearly all, and 1000",
+				otherCount.Load(), expected, floodCount.Load())
 		}
 	})
 }

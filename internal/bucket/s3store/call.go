@@ -46,8 +46,8 @@ type call[Result any] struct {
 func run[Result any](ctx context.Context, s *Store, c call[Result]) (result Result, err error) {
 	needed := demand{priority: bucket.GetPriority(ctx), requestCount: c.requestCount}
 	timeout, timeoutErr := admissionTimeout, errAdmissionTimeout
-	if queueTimeout := bucket.GetQueueTimeout(ctx); queueTimeout > 0 {
-		timeout, timeoutErr = queueTimeout, bucket.ErrOverloaded
+	if bucket.GetRequester(ctx) != nil {
+		timeout, timeoutErr = bucket.RequesterTimeout, bucket.ErrOverloaded
 	}
 	admissionContext, cancel := context.WithTimeoutCause(ctx, timeout, timeoutErr)
 	defer cancel()

@@ -13,7 +13,10 @@
 //   - Map and flush requests have 128 reserved slots in each class. After a 503 they are sent again
 //     within 10 to 200 ms.
 //   - Recoveries, user reads, checkpoints and background jobs, in that order, share 512 slots. A 503
-//     limits their rate for about 2 s, or 8 s for compaction and other background jobs.
+//     limits their rate for about 2 s, or 8 s for compaction and other background jobs, which also
+//     get only half of the slots.
+//   - User reads take turns by account. Under a lasting backlog, one whose account would wait over half a
+//     second is refused at once.
 //   - Map, flush, recovery and user read requests get a second attempt above the measured tail. The
 //     first three also get one every 2 s, or 1.25 times the tail.
 //

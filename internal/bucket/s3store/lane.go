@@ -1,14 +1,16 @@
 package s3store
 
 import (
-	"container/list"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/limiter"
 )
 
 const (
@@ -29,7 +31,11 @@ const (
 	writeFairnessGain = 0
 )
 
-var errQueueFull = errors.New("too many bucket requests are queued")
+var (
+	errQueueFull = errors.New("too many bucket requests are queued")
+	errNoSlot    = fmt.Errorf("%w: all connections that the memory limit permits are in use", bucket.ErrOverloaded)
+	errRateLimit = fmt.Errorf("%w: its request rate is exhausted", bucket.ErrOverloaded)
+)
 
 // tier is a rate limit on the requests of firstPriority and all less urgent ones.
 type tier struct {
@@ -51,22 +57,28 @@ type demand struct {
 type waiter struct {
 	demand
 	admitted chan struct{}
-	queuedAt time.Time
+	// hasLeft says that the caller no longer waits.
+	hasLeft bool
 }
 
-// lane admits the requests of one class in strict order of priority. It has no goroutine, and a
-// timer only while requests wait for the rate limit.
+// lane admits the requests of one class in strict order of priority, and within a priority the accounts
+// in turn. It has no goroutine, and a timer only while requests wait for the rate limit.
 type lane struct {
 	latency         latencyTracker
 	deferrableLimit int
 	// breaker is nil in the read lane, whose callers bound their own attempts.
 	breaker *breaker
+	// ownRequester stands for the node's own work, which is never refused.
+	ownRequester bucket.Requester
 
-	mutex                              sync.Mutex
-	queues                             [bucket.PriorityCount]list.List // Of *waiter.
-	urgentInFlight, deferrableInFlight int
-	tiers                              []tier
-	timer                              *time.Timer
+	mutex sync.Mutex
+	// queues are keyed by account, and count time from createdAt. Each waiter has a size and a cost of 1.
+	queues    [bucket.PriorityCount]limiter.FairQueue[uint64, *waiter]
+	createdAt time.Time
+	// backgroundInFlight is part of deferrableInFlight.
+	urgentInFlight, deferrableInFlight, backgroundInFlight int
+	tiers                                                  []tier
+	timer                                                  *time.Timer
 }
 
 func newWriteLane(deferrableLimit int) *lane {
@@ -80,6 +92,13 @@ func newLane(fairnessGain float64, deferrableLimit int) *lane {
 		{bucket.PriorityRecovery, rateLimit{meanDoublingTime: foregroundDoublingTime, fairnessGain: fairnessGain}},
 		{bucket.PriorityCompaction, rateLimit{meanDoublingTime: backgroundDoublingTime}},
 	}}
+	l.createdAt = time.Now()
+	l.ownRequester.IsAccepted.Store(true)
+	for priority := range l.queues {
+		l.queues[priority] = limiter.FairQueue[uint64, *waiter]{
+			Quantum: 1, TargetDelay: bucket.RequesterTimeout / 2, BurstDuration: bucket.RequesterTimeout / 2,
+		}
+	}
 	l.timer = time.AfterFunc(maxDispatchDelay, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -93,34 +112,47 @@ func newLane(fairnessGain float64, deferrableLimit int) *lane {
 func (l *lane) acquire(ctx context.Context, needed demand) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	w := &waiter{demand: needed}
+	requester := cmp.Or(bucket.GetRequester(ctx), &l.ownRequester)
 	if l.admitFirst(needed) {
+		requester.IsAccepted.Store(true)
 		return nil
 	}
-	queue := &l.queues[needed.priority]
-	if queue.Len() >= maxWaitersPerPriority {
-		return errQueueFull
+	if err := l.enqueue(w, requester); err != nil {
+		return err
 	}
-	if timeout := bucket.GetQueueTimeout(ctx); timeout > 0 && queue.Len() > 0 && time.Since(queue.Front().Value.(*waiter).queuedAt) > timeout/2 {
-		return bucket.ErrOverloaded
-	}
-	admitted := make(chan struct{})
-	element := queue.PushBack(&waiter{demand: needed, admitted: admitted, queuedAt: time.Now()})
 	l.dispatch()
 
 	l.mutex.Unlock()
 	select {
-	case <-admitted:
+	case <-w.admitted:
 	case <-ctx.Done():
 	}
 	l.mutex.Lock()
 
 	select {
-	case <-admitted:
+	case <-w.admitted:
 		return nil
 	default:
-		queue.Remove(element)
+		w.hasLeft = true
 		return context.Cause(ctx)
 	}
+}
+
+func (l *lane) enqueue(w *waiter, requester *bucket.Requester) error {
+	queue, now := &l.queues[w.priority], time.Since(l.createdAt)
+	switch {
+	case queue.GetSize() >= maxWaitersPerPriority:
+		return errQueueFull
+	case requester.IsAccepted.Load() || queue.Check(requester.AccountHash, now) == limiter.NoExcess:
+		requester.IsAccepted.Store(true)
+		w.admitted = make(chan struct{})
+		queue.Push(requester.AccountHash, w, 1, now)
+		return nil
+	case l.deferrableInFlight == l.deferrableLimit:
+		return errNoSlot
+	}
+	return errRateLimit
 }
 
 // tryAcquire is acquire without waiting.
@@ -133,37 +165,54 @@ func (l *lane) tryAcquire(needed demand) bool {
 // admitFirst admits needed if no waiter is ahead of it.
 func (l *lane) admitFirst(needed demand) bool {
 	for priority := range needed.priority + 1 {
-		if l.queues[priority].Len() > 0 {
+		if !l.queues[priority].IsEmpty() {
 			return false
 		}
 	}
-	isAdmitted, _ := l.admit(needed)
-	return isAdmitted
+	hasRoom, _ := l.checkRoom(needed.priority)
+	if hasRoom {
+		l.admit(needed)
+	}
+	return hasRoom
 }
 
-// admit takes capacity for needed. If the rate limit prevents that, it returns the time to wait.
-func (l *lane) admit(needed demand) (isAdmitted bool, wait time.Duration) {
-	if isUrgent(needed.priority) {
-		if l.urgentInFlight == maxUrgentInFlight {
-			return false, 0
-		}
-		l.urgentInFlight++
-		return true, 0
-	}
-	if l.deferrableInFlight == l.deferrableLimit {
+// checkRoom reports whether a request may start. If the rate limit prevents that, it returns the time to wait.
+func (l *lane) checkRoom(priority bucket.Priority) (hasRoom bool, wait time.Duration) {
+	switch {
+	case isUrgent(priority):
+		return l.urgentInFlight < maxUrgentInFlight, 0
+	case l.deferrableInFlight == l.deferrableLimit:
+		return false, 0
+	case priority >= bucket.PriorityCompaction && 2*l.backgroundInFlight >= l.deferrableLimit:
 		return false, 0
 	}
-	now, tiers := time.Now(), l.getTiers(needed.priority)
+	now, tiers := time.Now(), l.getTiers(priority)
 	for index := range tiers {
-		if wait = tiers[index].getWait(now); wait > 0 {
+		if wait := tiers[index].getWait(now); wait > 0 {
 			return false, wait
 		}
 	}
+	return true, 0
+}
+
+// admit follows a checkRoom that has found room.
+func (l *lane) admit(needed demand) {
+	tiers := l.getTiers(needed.priority)
 	for index := range tiers {
 		tiers[index].charge(float64(needed.requestCount))
 	}
-	l.deferrableInFlight++
-	return true, 0
+	l.addInFlight(needed.priority, 1)
+}
+
+func (l *lane) addInFlight(priority bucket.Priority, count int) {
+	if isUrgent(priority) {
+		l.urgentInFlight += count
+		return
+	}
+	l.deferrableInFlight += count
+	if priority >= bucket.PriorityCompaction {
+		l.backgroundInFlight += count
+	}
 }
 
 // getTiers returns the tiers that limit priority.
@@ -177,30 +226,34 @@ func (l *lane) getTiers(priority bucket.Priority) []tier {
 
 // dispatch admits waiters until one does not fit.
 func (l *lane) dispatch() {
-	for priority := range l.queues {
-		for queue := &l.queues[priority]; queue.Len() > 0; queue.Remove(queue.Front()) {
-			first := queue.Front().Value.(*waiter)
-			isAdmitted, wait := l.admit(first.demand)
+	for priority := range bucket.PriorityCount {
+		for queue := &l.queues[priority]; !queue.IsEmpty(); {
+			hasRoom, wait := l.checkRoom(priority)
 			if wait > 0 {
 				l.timer.Reset(min(wait, maxDispatchDelay))
 			}
-			if !isAdmitted {
+			if !hasRoom {
 				return
 			}
-			close(first.admitted)
+			queue.Serve(time.Since(l.createdAt), 1, l.admitWaiter)
 		}
 	}
+}
+
+func (l *lane) admitWaiter(w *waiter) (cost int, isTaken bool) {
+	if w.hasLeft {
+		return 0, true
+	}
+	l.admit(w.demand)
+	close(w.admitted)
+	return 1, true
 }
 
 // release ends an attempt of which throttledCount requests got 503.
 func (l *lane) release(held demand, sendTime time.Time, throttledCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isUrgent(held.priority) {
-		l.urgentInFlight--
-	} else {
-		l.deferrableInFlight--
-	}
+	l.addInFlight(held.priority, -1)
 	for index := 0; throttledCount > 0 && index < len(l.tiers); index++ {
 		chargedCount := 0
 		if l.tiers[index].firstPriority <= held.priority {

@@ -320,6 +320,11 @@ func TestLaneAdmitsByPriority(t *testing.T) {
 		for range maxDeferrableInFlight {
 			l.tryAcquire(background)
 		}
+		for range maxDeferrableInFlight / 2 {
+			if !l.tryAcquire(demand{bucket.PriorityRead, 1}) {
+				t.Fatal("background requests must leave half of the slots")
+			}
+		}
 		if l.tryAcquire(demand{bucket.PriorityRecovery, 1}) || !l.tryAcquire(demand{bucket.PriorityFlush, 1}) {
 			t.Fatal("a full lane must refuse recovery and admit flush")
 		}

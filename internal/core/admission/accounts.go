@@ -8,15 +8,8 @@ import (
 )
 
 const (
-	// Usage decays exponentially. usagePeriod is the time constant for bytes and counts, about as long
-	// as a write stays in the buffer. costPeriod is that for cost, and bounds the bursts that a share permits.
+	// Usage decays exponentially. Its time constant is about as long as a write stays in the buffer.
 	usagePeriod = 2 * time.Second
-	costPeriod  = usagePeriod / 8
-
-	// RequestCostBytes stands for a request's processor time. The rest of its cost is the bytes that the
-	// node sends for it. A write goes to two followers and the bucket.
-	RequestCostBytes = 1 << 10
-	writeCopyCount   = 3
 
 	setCount, accountsPerSet = 256, 4
 	// Usage below minRequestCount is forgotten, which takes about 5 s after a single request.
@@ -26,7 +19,6 @@ const (
 // usage is what an account, a shard or a node has used recently.
 type usage struct {
 	updatedAt time.Duration
-	cost      float32
 
 	writeCount, readCount, refusalCount float32
 	writtenBytes, readBytes             float32
@@ -42,16 +34,13 @@ func (u *usage) decay(now time.Duration) {
 		*u = usage{updatedAt: now}
 		return
 	}
-	for range usagePeriod / costPeriod {
-		u.cost *= factor
-	}
 	u.writeCount, u.readCount, u.refusalCount = u.writeCount*factor, u.readCount*factor, u.refusalCount*factor
 	u.writtenBytes, u.readBytes, u.updatedAt = u.writtenBytes*factor, u.readBytes*factor, now
 }
 
 func (u *usage) add(other *usage) {
 	u.writeCount, u.readCount, u.refusalCount = u.writeCount+other.writeCount, u.readCount+other.readCount, u.refusalCount+other.refusalCount
-	u.writtenBytes, u.readBytes, u.cost = u.writtenBytes+other.writtenBytes, u.readBytes+other.readBytes, u.cost+other.cost
+	u.writtenBytes, u.readBytes = u.writtenBytes+other.writtenBytes, u.readBytes+other.readBytes
 }
 
 func (u *usage) countRequests() float32 { return u.writeCount + u.readCount + u.refusalCount }
@@ -59,7 +48,7 @@ func (u *usage) countRequests() float32 { return u.writeCount + u.readCount + u.
 // estimateWeight ranks accounts for eviction, with a cheap approximation of their decay.
 func (u *usage) estimateWeight(now time.Duration) float32 {
 	age := 1 + float32(now-u.updatedAt)/float32(2*usagePeriod)
-	return (u.writtenBytes + u.readBytes + u.countRequests()*RequestCostBytes) / (age * age * age)
+	return (u.writtenBytes + u.readBytes + u.countRequests()*RequestCost) / (age * age * age)
 }
 
 func (u *usage) getRates(now time.Duration) status.Rates {
@@ -82,22 +71,37 @@ type account struct {
 // counter, so none is refused for another's usage.
 type accountTable [setCount][accountsPerSet]account
 
-func (t *accountTable) findUsage(name []byte, hash uint64, now time.Duration) *usage {
-	// The low bits of the hash select the shard, and so vary little on one node.
-	set := &t[hash>>32%setCount]
+// The low bits of the hash select the shard, and so vary little on one node.
+func (t *accountTable) getSet(hash uint64) *[accountsPerSet]account { return &t[hash>>32%setCount] }
+
+// findAccount adds the account if the table lacks it.
+func (t *accountTable) findAccount(name []byte, hash uint64, now time.Duration) *account {
+	set := t.getSet(hash)
 	lightest, lightestWeight := &set[0], float32(math.MaxFloat32)
 	for index := range set {
 		entry := &set[index]
 		if entry.hash == hash {
 			entry.decay(now)
-			return &entry.usage
+			return entry
 		}
 		if weight := entry.estimateWeight(now); weight < lightestWeight {
 			lightest, lightestWeight = entry, weight
 		}
 	}
 	*lightest = account{hash, usage{updatedAt: now}, append(lightest.name[:0], name...)}
-	return &lightest.usage
+	return lightest
+}
+
+// GetReadBytes returns how much an account has read recently.
+func (c *Controller) GetReadBytes(accountHash uint64, now time.Duration) int {
+	set := c.accounts.getSet(accountHash)
+	for index := range set {
+		if entry := &set[index]; entry.hash == accountHash {
+			entry.decay(now)
+			return int(entry.readBytes)
+		}
+	}
+	return 0
 }
 
 // ListAccountLoads returns the rates of the accounts in the table.

@@ -1,87 +1,86 @@
-// Package admission decides which requests a node takes on, by the recent usage of their account.
+// Package admission has a node's rules for taking on requests: what each costs, and what share of a
+// resource an account gets. The requests that must wait are in package replica's admission queue.
 //
-// The buffer and the memtables each set a share, which shrinks with their free bytes, and an account is
-// refused while its usage exceeds a share. Links and processors have no count of free bytes, so heavy
-// accounts wait for their shard's Window instead. Either way the heaviest accounts are slowed first, and
-// only as far as needed. See journal/admission.md.
+// There is one rule of fairness: an account may hold only as much of a resource as is still free. The
+// heaviest accounts therefore stop first, and always leave room for the others. See journal/flow-control.md.
 package admission
 
 import (
 	"time"
 
-	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 const (
-	// MaxCommitDelay is the age of an uncommitted entry beyond which its shard refuses all writes. They
-	// would otherwise queue for as long as the buffer lasts, and all time out.
-	MaxCommitDelay = time.Second
-	// An account is heavy while its cost exceeds heavyCostPerSecond. No other waits for a Window.
-	heavyCostPerSecond = 4 << 20
-	heavyCost          = heavyCostPerSecond * float32(costPeriod) / float32(time.Second)
-	// An account's share of a resource's reserve is 1/reserveShareDivisor of what is left of it.
-	reserveShareDivisor = 16
-	// inheritancePeriod is long enough to checkpoint an inherited log on a slow bucket. That takes a
-	// flush and two more PUTs in sequence, and a quarter of the memtable limit is written at a time.
-	inheritancePeriod = 30 * time.Second
+	// MaxDelay is the longest that a request waits for admission. It is also the age of an uncommitted
+	// entry beyond which its shard refuses all writes, which would otherwise all time out.
+	MaxDelay = time.Second
+	// TargetDelay is the wait for admission under a lasting overload.
+	TargetDelay = 100 * time.Millisecond
+
+	// RequestCost stands for a request's processor time. The rest of its cost is the bytes that the node
+	// sends for it. A write goes to two followers and the bucket.
+	RequestCost    = 1 << 10
+	writeCopyCount = 3
+	// maxShardCost bounds the requests of one shard that wait for its followers, and so the queue that
+	// they cause on a link.
+	maxShardCost = 4 << 20
+	// An account's share of a reserve of memory is 1/reserveShareDivisor of what is left of it. Memory
+	// drains for seconds at a time, during which the account's usage decays.
+	reserveShareDivisor = 32
 )
-
-// ErrCongested refuses a request of a heavy account that would wait too long.
-var ErrCongested = record.Errorf(record.CodeUnavailable, "the account has used its share of a congested node's links and processors")
-
-var (
-	errCommitLate = record.Errorf(record.CodeUnavailable, "the shard's followers are more than %v behind", MaxCommitDelay)
-	errBufferFull = record.Errorf(record.CodeBufferFull, "the node's unflushed buffer is full")
-	errMemoryFull = record.Errorf(record.CodeBufferFull, "the node's memory is full until checkpoints catch up")
-	errOverShare  = record.Errorf(record.CodeBufferFull, "the account has used its share of the node's unflushed buffer or memory")
-	errBufferOld  = record.Errorf(record.CodeBufferFull, "the bucket is too slow to flush a write within %v", logstream.FlushDeadline)
-)
-
-// Load is the state of the resources that a write needs.
-type Load struct {
-	BufferBytes, FreeBufferBytes int64
-	// FreeMemtableBytes may fall to -OverdraftBytes, which followers' logs give up.
-	FreeMemtableBytes, OverdraftBytes int64
-	IsBucketSlow, IsHeapFull          bool
-	// CommitDelay is the age of the shard's oldest uncommitted entry.
-	CommitDelay time.Duration
-}
 
 // Controller holds the usage of a node's busiest accounts. The zero value is ready for use.
-type Controller struct {
-	accounts accountTable
-	// inheritedBytes of logs became memtables in takeovers, the last at inheritedAt.
-	inheritedBytes int64
-	inheritedAt    time.Duration
+type Controller struct{ accounts accountTable }
+
+// Shard is the usage of one shard. The zero value is ready for use.
+type Shard struct {
+	usage usage
+	// pendingCost sums the unreleased Grants, and pendingByAccount those that are tracked.
+	pendingCost      int
+	pendingByAccount map[uint64]int
 }
 
-// Shard is the usage and the window of one shard. The zero value is ready for use.
-type Shard struct {
-	Window
-	usage usage
+// Grant is the cost of a request that waits for followers.
+type Grant struct {
+	Cost        int
+	accountHash uint64
+	isTracked   bool
 }
 
 // Tick must be called about every 50 ms.
-func (s *Shard) Tick(now time.Duration) {
-	s.usage.decay(now)
-	s.tick(now)
-}
+func (s *Shard) Tick(now time.Duration) { s.usage.decay(now) }
 
 // GetRates returns the shard's recent traffic.
 func (s *Shard) GetRates(now time.Duration) status.Rates { return s.usage.getRates(now) }
 
+// HasRoom reports whether a request of the account may start.
+func (s *Shard) HasRoom(accountHash uint64) bool {
+	return s.pendingByAccount[accountHash] < maxShardCost-s.pendingCost
+}
+
+// Release ends a Grant. The zero Grant has no effect.
+func (s *Shard) Release(grant Grant) {
+	s.pendingCost -= grant.Cost
+	if !grant.isTracked {
+		return
+	}
+	s.pendingByAccount[grant.accountHash] -= grant.Cost
+	if s.pendingByAccount[grant.accountHash] == 0 {
+		delete(s.pendingByAccount, grant.accountHash)
+	}
+}
+
 // Request is one request of an account to a shard.
 type Request struct {
-	controller *Controller
-	shard      *Shard
-	account    *usage
+	shard   *Shard
+	account *account
 }
 
 // BeginRequest returns a Request that is valid until the next call.
 func (c *Controller) BeginRequest(shard *Shard, account []byte, accountHash uint64, now time.Duration) Request {
-	return Request{c, shard, c.accounts.findUsage(account, accountHash, now)}
+	return Request{shard, c.accounts.findAccount(account, accountHash, now)}
 }
 
 func (r Request) charge(used usage) {
@@ -89,77 +88,66 @@ func (r Request) charge(used usage) {
 	r.shard.usage.add(&used)
 }
 
-func (r Request) refuse(failure *record.Error) *record.Error {
+// GetAccountHash returns the argument of BeginRequest.
+func (r Request) GetAccountHash() uint64 { return r.account.hash }
+
+// Refuse counts a refusal, and returns failure.
+func (r Request) Refuse(failure *record.Error) *record.Error {
 	r.charge(usage{refusalCount: 1})
 	return failure
 }
 
-// IsHeavy reports whether the request needs room in its shard's Window.
-func (r Request) IsHeavy() bool { return r.account.cost > heavyCost }
-
-// KeepHeavy is for a request that waits. Later ones of its account would pass it once the usage had decayed.
-func (r Request) KeepHeavy() { r.account.cost = max(r.account.cost, 2*heavyCost) }
-
-// RefuseAsCongested counts a refusal, and returns ErrCongested.
-func (r Request) RefuseAsCongested() *record.Error { return r.refuse(ErrCongested) }
-
-// Start adds a request that begins to wait for followers to its shard's Window, if its account is heavy.
-// Unless the result is 0, the caller must pass it to Window.Complete.
-func (r Request) Start(writeBytes, replyBytes int) (cost int) {
-	if r.IsHeavy() {
-		cost = RequestCostBytes + writeCopyCount*writeBytes + replyBytes
-		r.shard.start(cost)
+// Start charges the shard for a request that begins to wait for followers. The caller must release the result.
+func (r Request) Start(writeBytes, replyBytes int) Grant {
+	s := r.shard
+	grant := Grant{Cost: RequestCost + writeCopyCount*writeBytes + replyBytes, accountHash: r.account.hash}
+	s.pendingCost += grant.Cost
+	// A shard that is far from its limit spares its requests the map.
+	grant.isTracked = s.pendingCost > maxShardCost/16
+	if grant.isTracked {
+		if s.pendingByAccount == nil {
+			s.pendingByAccount = map[uint64]int{}
+		}
+		s.pendingByAccount[grant.accountHash] += grant.Cost
 	}
-	return cost
+	return grant
 }
 
-// getShareBytes lets an account use as much as is free, but only a small part of the reserve. Heavy
-// accounts thus leave the reserve to the others, also while nothing drains for seconds.
-func getShareBytes(freeBytes, reserveBytes int64) int64 {
-	return max(freeBytes-reserveBytes, 0) + min(freeBytes, reserveBytes)/reserveShareDivisor
+// Memory is a kind of memory that writes take. Its last ReserveBytes are for the lighter accounts.
+type Memory struct{ FreeBytes, ReserveBytes int64 }
+
+func (m Memory) getShareBytes() int64 {
+	return max(m.FreeBytes-m.ReserveBytes, 0) + min(m.FreeBytes, m.ReserveBytes)/reserveShareDivisor
 }
 
-// GetWrittenBytes returns how much the account has written recently.
-func (r Request) GetWrittenBytes() int { return int(r.account.writtenBytes) }
+// Load is the state of the resources that a write needs.
+type Load struct {
+	Buffer, Memtables Memory
+	IsBucketSlow      bool
+	// CommitDelay is the age of the shard's oldest uncommitted entry.
+	CommitDelay time.Duration
+}
 
 // AdmitWrite charges the account for a write, or returns why it is refused.
 func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
-	// Inherited logs only moved from the followers' limit to the memtables'. Half of the rest is the reserve.
-	inheritedBytes := min(r.controller.getInheritedBytes(r.account.updatedAt), load.OverdraftBytes)
-	reserveBytes := (load.OverdraftBytes - inheritedBytes) / 2
-	freeMemoryBytes := load.FreeMemtableBytes + inheritedBytes + reserveBytes
 	switch {
-	case load.CommitDelay > MaxCommitDelay:
-		return r.refuse(errCommitLate)
+	case load.CommitDelay > MaxDelay:
+		return r.Refuse(ErrFollowersLate)
 	case load.IsBucketSlow:
-		return r.refuse(errBufferOld)
-	case load.FreeBufferBytes <= 0:
-		return r.refuse(errBufferFull)
-	case freeMemoryBytes <= 0 || load.IsHeapFull:
-		return r.refuse(errMemoryFull)
-	case int64(r.account.writtenBytes) > min(getShareBytes(load.FreeBufferBytes, load.BufferBytes/4), getShareBytes(freeMemoryBytes, reserveBytes)):
-		return r.refuse(errOverShare)
+		return r.Refuse(errBufferOld)
+	case load.Buffer.FreeBytes <= 0:
+		return r.Refuse(errBufferFull)
+	case load.Memtables.FreeBytes <= 0:
+		return r.Refuse(errMemoryFull)
+	case int64(r.account.writtenBytes) > min(load.Buffer.getShareBytes(), load.Memtables.getShareBytes()):
+		return r.Refuse(errOverShare)
 	}
-	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes), cost: float32(RequestCostBytes + writeCopyCount*sizeBytes)})
+	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes)})
 	return nil
 }
 
 // ChargeRead charges the account for a read.
-func (r Request) ChargeRead() { r.charge(usage{readCount: 1, cost: RequestCostBytes}) }
+func (r Request) ChargeRead() { r.charge(usage{readCount: 1}) }
 
 // ChargeReply charges the account for the result of a read.
-func (r Request) ChargeReply(sizeBytes int) {
-	r.charge(usage{readBytes: float32(sizeBytes), cost: float32(sizeBytes)})
-}
-
-// AddInherited keeps a takeover of sizeBytes from refusing writes for lack of memory.
-func (c *Controller) AddInherited(sizeBytes int64, now time.Duration) {
-	c.inheritedBytes, c.inheritedAt = c.getInheritedBytes(now)+sizeBytes, now
-}
-
-func (c *Controller) getInheritedBytes(now time.Duration) int64 {
-	if now-c.inheritedAt > inheritancePeriod {
-		return 0
-	}
-	return c.inheritedBytes
-}
+func (r Request) ChargeReply(sizeBytes int) { r.charge(usage{readBytes: float32(sizeBytes)}) }

@@ -33,31 +33,40 @@ func beginTestRequest(c *Controller, shard *Shard, account string, now time.Dura
 	return c.BeginRequest(shard, []byte(account), record.HashAccount([]byte(account)), now)
 }
 
-func TestInheritedBytesAreBoundedAndExpire(t *testing.T) {
+func TestAccountsLeaveRoomInTheirShard(t *testing.T) {
 	var c Controller
-	c.AddInherited(120, time.Second)
-	for _, test := range []struct {
-		now       time.Duration
-		freeBytes int64
-		expected  *record.Error
-	}{{inheritancePeriod, -99, nil}, {inheritancePeriod, -100, errMemoryFull}, {2 * inheritancePeriod, -50, errMemoryFull}} {
-		load := Load{BufferBytes: 1000, FreeBufferBytes: 1000, FreeMemtableBytes: test.freeBytes, OverdraftBytes: 100}
-		if actual := beginTestRequest(&c, new(Shard), "a", test.now).AdmitWrite(0, &load); actual != test.expected {
-			t.Errorf("%+v: got %v", test, actual)
+	var shard Shard
+	var grants []Grant
+	for _, account := range []string{"a", "b", "c"} {
+		request, freeCost := beginTestRequest(&c, &shard, account, 0), maxShardCost-shard.pendingCost
+		for shard.HasRoom(request.GetAccountHash()) {
+			grants = append(grants, request.Start(1000, 0))
 		}
+		if left := float64(maxShardCost-shard.pendingCost) / float64(freeCost); left < 0.45 || left > 0.5 {
+			t.Errorf("account %s left %.2f of what was free, expected about half", account, left)
+		}
+	}
+	for _, grant := range grants {
+		shard.Release(grant)
+	}
+	if shard.pendingCost != 0 || len(shard.pendingByAccount) != 0 {
+		t.Errorf("%+v is left after all requests have ended", shard)
 	}
 }
 
 // A checkpoint frees memory only 7 s after the write, as with PUTs of 2 s.
 func TestImportsLeaveMemoryForOtherAccounts(t *testing.T) {
-	const limitBytes, importerCount, checkpointMs = 40 << 20, 5, 7000
+	const limitBytes, reserveBytes, importerCount, checkpointMs = 40 << 20, 15 << 20, 5, 7000
 	var c Controller
 	var shard Shard
 	var usedBytes, importedBytes int64
 	writtenBytes := make([]int64, 60_000)
 	for ms := range writtenBytes {
 		write := func(account string, sizeBytes int64) bool {
-			load := Load{BufferBytes: 1 << 30, FreeBufferBytes: 1 << 30, FreeMemtableBytes: limitBytes - usedBytes, OverdraftBytes: limitBytes * 3 / 2}
+			load := Load{
+				Buffer:    Memory{FreeBytes: 1 << 30},
+				Memtables: Memory{FreeBytes: limitBytes + reserveBytes - usedBytes, ReserveBytes: reserveBytes},
+			}
 			if beginTestRequest(&c, &shard, account, time.Duration(ms)*time.Millisecond).AdmitWrite(int(sizeBytes), &load) != nil {
 				return false
 			}

@@ -125,4 +125,14 @@ func (m *Manager) CountLoadedBytes() int64 {
 	return m.memory.reservedBytes
 }
 
+// CountAwaitedBytes returns the memory for which recoveries are queued.
+func (m *Manager) CountAwaitedBytes() (sizeBytes int64) {
+	for _, r := range m.recoveries {
+		if r.phase == phaseQueued {
+			sizeBytes += r.neededBytes
+		}
+	}
+	return sizeBytes
+}
+
 func (m *Manager) refreshMemoryLimit() { m.memory.setLimit(m.config.GetMemoryLimit()) }

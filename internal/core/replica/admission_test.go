@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
@@ -22,6 +23,18 @@ func (f *fixture) fillBuffer(getAccount func(index int) string) float64 {
 	f.expectReplies(record.CodeBufferFull)
 	unflushedBytes, _ := f.host.GetUnflushed()
 	return float64(unflushedBytes) / testBufferBytes
+}
+
+func (f *fixture) liftMemoryLimits() {
+	limits := &f.host.Limits
+	limits.BufferBytes, limits.RequestBytes, limits.TransferBytes = 1<<30, 1<<30, 1<<30
+}
+
+func (f *fixture) expectEmptyQueue() {
+	f.Helper()
+	if waiting := &f.host.queue.waiting; !waiting.IsEmpty() || waiting.GetSize() != 0 {
+		f.Errorf("the admission queue still has a flow or %d bytes", waiting.GetSize())
+	}
 }
 
 func TestFloodingAccountLeavesBufferForOthers(t *testing.T) {
@@ -63,7 +76,7 @@ func TestSlowBucketRefusesWritesUntilProbeSucceeds(t *testing.T) {
 
 // One read from a socket holds thousands of queries. Copying a large value for each, only to refuse
 // it, would stall the event loop until peers suspect the node.
-func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
+func TestQueriesBeyondMemoryForResultsWaitUnread(t *testing.T) {
 	const queryCount, valueBytes = 200, testBufferBytes / 2
 	f := newFixture(t, processes{1, 2, 3}, processes{})
 	f.sendWrite(f.encodeWrite("a", valueBytes))
@@ -79,51 +92,49 @@ func TestQueriesBeyondHeldLimitAreRefusedBeforeTheyAreRead(t *testing.T) {
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 10*testBufferBytes {
 		t.Errorf("%d queries allocated %d bytes, expected at most %d", queryCount, allocatedBytes, 10*testBufferBytes)
 	}
-	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-2)...)
+	f.advance(admission.MaxDelay + time.Millisecond)
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queryCount-1)...)
 }
 
 func TestCongestedShardDelaysAndRefusesOnlyHeavyAccount(t *testing.T) {
-	const valueBytes, startedCount, parkedCount = 512 << 10, 2, 5
+	const valueBytes, startedCount, queuedCount = 512 << 10, 2, 5
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1000*valueBytes, 1000*valueBytes
-	for range startedCount + parkedCount {
+	f.liftMemoryLimits()
+	for range startedCount + queuedCount {
 		f.sendWrite(f.encodeWrite("heavy", valueBytes))
-		f.advance(maxPacingDelay/parkedCount + time.Millisecond)
+		f.advance(admission.MaxDelay/2/queuedCount + time.Millisecond)
 	}
 	f.expectLogEnd(at(1, startedCount))
 	f.sendWrite(f.encodeWrite("heavy", 1))
-	f.sendRead("heavy")
 	f.sendWrite(f.encodeWrite("light", 1))
-	f.expectReplies(record.CodeUnavailable, record.CodeUnavailable)
+	f.expectReplies(record.CodeUnavailable)
 	f.expectLogEnd(at(1, startedCount+1))
 	if top := f.host.GetTop(1); top.Accounts[0].Account != "heavy" || top.Accounts[0].RefusalsPerSecond == 0 || top.Shards[0].RefusalsPerSecond == 0 {
 		t.Errorf("got %+v, expected the refusals of the heavy account", top)
 	}
-	for range parkedCount + 1 {
+	for range queuedCount + 1 {
 		f.acknowledge(2)
 	}
-	f.expectReplies(slices.Repeat([]record.Code{record.CodeOK}, startedCount+1+parkedCount)...)
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeOK}, startedCount+1+queuedCount)...)
 }
 
-func TestPacedRequestIsRefusedAfterParkTimeout(t *testing.T) {
+func TestQueuedRequestIsRefusedAfterMaxDelay(t *testing.T) {
 	const valueBytes = 1 << 20
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1000*valueBytes, 1000*valueBytes
+	f.liftMemoryLimits()
 	f.sendWrite(f.encodeWrite("heavy", valueBytes))
 	f.sendWrite(f.encodeWrite("heavy", valueBytes))
-	f.advance(parkTimeout + time.Millisecond)
+	f.advance(admission.MaxDelay + time.Millisecond)
 	f.acknowledge(2)
 	f.expectReplies(record.CodeUnavailable, record.CodeOK)
 	f.expectLogEnd(at(1, 1))
-	if f.host.responder.heldBytes != 0 {
-		t.Errorf("%d bytes are still held", f.host.responder.heldBytes)
-	}
+	f.expectEmptyQueue()
 }
 
 func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
 	const queryCount, valueBytes = 200, 512 << 10
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.Limits.BufferBytes = 100 * valueBytes
+	f.liftMemoryLimits()
 	f.sendWrite(f.encodeWrite("flood", valueBytes))
 	f.acknowledge(2)
 	f.takeReplies()
@@ -151,7 +162,7 @@ func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
 func TestSlowReaderOfHeavyAccountDelaysNoOtherConnection(t *testing.T) {
 	const queryCount, valueBytes = 20, 512 << 10
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.Limits.BufferBytes = 100 * valueBytes
+	f.liftMemoryLimits()
 	f.sendWrite(f.encodeWrite("heavy", valueBytes))
 	f.acknowledge(2)
 	f.takeReplies()
@@ -167,4 +178,82 @@ func TestSlowReaderOfHeavyAccountDelaysNoOtherConnection(t *testing.T) {
 	if count := len(slowReader.TakeFrames()); count != maxUnsentReplyBytes/valueBytes {
 		t.Errorf("the slow reader has %d unread replies, expected %d", count, maxUnsentReplyBytes/valueBytes)
 	}
+}
+
+func TestRecoveringShardQueuesBoundedBytes(t *testing.T) {
+	const queuedCount = 4
+	const valueBytes = testBufferBytes / 4 / queuedCount
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	for range 2 {
+		for range queuedCount + 1 {
+			f.sendWrite(f.encodeWrite("a", valueBytes))
+		}
+		f.expectReplies(record.CodeUnavailable)
+		f.advance(admission.MaxDelay + time.Millisecond)
+		f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, queuedCount)...)
+	}
+	for range queuedCount {
+		f.sendWrite(f.encodeWrite("a", valueBytes))
+	}
+	f.beginEpoch(processes{3, 1, 4}, processes{})
+	f.expectReplies(slices.Repeat([]record.Code{record.CodeNotOwner}, queuedCount)...)
+	f.expectEmptyQueue()
+}
+
+// Each step takes 10 ms, ends two iterations, and brings half as many reads again as it can start.
+func TestClientThatIgnoresCreditsIsRefusedAtOnce(t *testing.T) {
+	const startedCount = 3 * maxIterationCost / admission.RequestCost
+	f := newShardedFixture(t, 8, processes{1, 2, 3}, processes{})
+	f.liftMemoryLimits()
+	var refusedCount, servedCount int
+	for step := range 200 {
+		if step == 150 {
+			refusedCount, servedCount = 0, 0
+		}
+		for index := range 3 * startedCount / 2 {
+			query := record.Query{Kind: record.QueryAccount, Account: fmt.Append(nil, step, index)}
+			f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &query))
+		}
+		refusedCount += len(f.takeReplies())
+		f.advance(10 * time.Millisecond)
+		f.confirm(2)
+		replies := f.takeReplies()
+		if slices.Contains(replies, record.CodeUnavailable) {
+			t.Fatalf("step %d refused a read that had waited", step)
+		}
+		servedCount += len(replies)
+	}
+	if servedCount != 50*startedCount || refusedCount < servedCount*45/100 || f.host.GetCreditFactor() != 0 {
+		t.Errorf("%d reads were served and %d refused, with a credit factor of %v; expected %d, half as many, and 0",
+			servedCount, refusedCount, f.host.GetCreditFactor(), 50*startedCount)
+	}
+	for range 2 * admission.TargetDelay / (10 * time.Millisecond) {
+		f.advance(10 * time.Millisecond)
+	}
+	f.expectEmptyQueue()
+	if factor := f.host.GetCreditFactor(); factor != 1 {
+		t.Errorf("the credit factor is %v after the overload, expected 1", factor)
+	}
+}
+
+func TestInheritedLogLeavesWritesTheirMemoryUntilItsCheckpoint(t *testing.T) {
+	f := inheritLogs(t, 0)
+	idle := f.host.memory.getWriteMemory().FreeBytes
+	f = inheritLogs(t, 10_000)
+	f.advance(time.Minute)
+	inheritedBytes := f.host.shards[0].log.SizeBytes()
+	if free := f.host.memory.getWriteMemory().FreeBytes; free < idle-inheritedBytes/2 {
+		t.Errorf("inheriting %d bytes took %d from new writes", inheritedBytes, idle-free)
+	}
+}
+
+func TestQueuedRecoveryGetsMemoryBeforeNewWrites(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.memory.enforceLimit(0, f.host.Limits.FollowerLogBytes+f.host.Engine.FreeBytes())
+	f.host.HandleRequest(Call{Client: &f.client, IsWrite: true}, f.encodeWrite("a", 1))
+	f.expectReplies(record.CodeBufferFull)
+	f.advance(0)
+	f.sendWrite(f.encodeWrite("a", 1))
+	f.expectLogEnd(at(1, 1))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/limiter"
 )
 
 // promptFlushDelay is the longest that inherited entries and a new epoch's start entry wait for
@@ -40,7 +41,7 @@ type flusher struct {
 	lookahead time.Duration
 	ages      flushAges
 	// flushed lists the owners whose durable point a segment may have moved.
-	flushed queue[*owner]
+	flushed limiter.FIFO[*owner]
 }
 
 // flushAges has the ages of the oldest entries of the owned shards that a sweep has visited, and the
@@ -195,7 +196,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	batch.OnFlushed = func() {
 		for _, flushed := range owners {
 			flushed.flushedIndex = flushed.index
-			f.flushed.push(flushed.owner)
+			f.flushed.Push(flushed.owner)
 		}
 		f.advanceDurable(durableBatchCount)
 		if onFlushed != nil {
@@ -208,11 +209,11 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 
 // advanceDurable moves and announces the durable points of up to maxCount owners, and reports whether any is left.
 func (f *flusher) advanceDurable(maxCount int) (hasMore bool) {
-	for count := 0; count < maxCount && f.flushed.peek() != nil; count++ {
-		o := *f.flushed.peek()
-		if f.flushed.pop(); !o.isEnded {
+	for count := 0; count < maxCount && f.flushed.Peek() != nil; count++ {
+		o := *f.flushed.Peek()
+		if f.flushed.Pop(); !o.isEnded {
 			o.advanceDurable()
 		}
 	}
-	return f.flushed.peek() != nil
+	return f.flushed.Peek() != nil
 }

@@ -149,7 +149,7 @@ func (o *owner) maybeHedgeAtOnce() {
 // findSlowerFollower returns the follower that alone delays the next commit or confirmation, or nil, the other
 // follower, and when both were asked.
 func (o *owner) findSlowerFollower() (slower, other *channel, askedAt time.Duration) {
-	index, w := max(o.commitIndex+1, o.startIndex), o.waiters.peek()
+	index, w := max(o.commitIndex+1, o.startIndex), o.waiters.Peek()
 	for slot, r := range o.recipients[:firstWitnessSlot] {
 		switch slower = o.recipients[1-slot].channel; {
 		case r.matchIndex >= index:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -24,10 +25,11 @@ type Limits struct {
 	// BufferBytes bounds the unflushed entries of owned shards. Those of followed shards may take
 	// twice as much, and those held as a witness as much again.
 	BufferBytes int64
-	// FollowerLogBytes bounds the entries outside memtables, together with what the memtables hold
-	// beyond their own limit. Followers drop durable entries to stay within it. A takeover is then
-	// slower, because it must fetch them.
+	// FollowerLogBytes is the memory for entries beyond the memtables' limit; see logMemory.
 	FollowerLogBytes int64
+	// RequestBytes bounds each of three kinds: the requests that wait for admission, the writes that wait
+	// for tables, and the results that wait for followers. The default is BufferBytes.
+	RequestBytes int64
 	// SegmentBytes is the amount of new entries that triggers a flush early.
 	SegmentBytes int64
 	// MaxResendBytes is how much of the durable log a follower is sent in order. One that lacks more
@@ -49,9 +51,7 @@ type Config struct {
 	Peers  *peer.Table
 	Stream *logstream.Writer
 	Engine *storage.Engine
-	// HasHeapRoom, unless nil, reports whether the process has the memory for a write.
-	HasHeapRoom func(sizeBytes int) bool
-	Logger      *slog.Logger
+	Logger *slog.Logger
 }
 
 // Stats are a Host's cumulative measurements.
@@ -88,7 +88,7 @@ type Host struct {
 
 	admission    admission.Controller
 	responder    responder
-	pacer        pacer
+	queue        admissionQueue
 	transmitter  transmitter
 	flusher      flusher
 	memory       logMemory
@@ -109,10 +109,11 @@ type Host struct {
 
 // NewHost returns a Host that holds nothing. The caller then passes it the map with AdoptMap.
 func NewHost(config Config, shardCount int) *Host {
+	config.Limits.RequestBytes = cmp.Or(config.Limits.RequestBytes, config.Limits.BufferBytes)
 	h := &Host{environment: environment{Config: config}, shards: make([]*shard, shardCount)}
 	shared := &h.environment
 	h.responder, h.flusher = responder{environment: shared}, flusher{environment: shared}
-	h.pacer = pacer{environment: shared, responder: &h.responder, flows: map[flowKey]*flow{}}
+	h.queue = newAdmissionQueue(h)
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
 	h.backfiller = backfiller{environment: shared, memory: &h.memory, indexer: &h.indexer}
@@ -174,7 +175,6 @@ func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 	s.dropSuperseded(entry, h.Self)
 	switch {
 	case !isOwner:
-		h.dispatchParked(s)
 	case s.owner != nil:
 		s.owner.updateLearners()
 	case s.recovery == nil:
@@ -241,7 +241,7 @@ func (h *Host) Advance(limit time.Duration) time.Duration {
 	if h.indexer.applyBatch(h.Executor.Now()) {
 		limit = h.Executor.Now()
 	}
-	if h.pacer.advance() {
+	if h.queue.advance() {
 		limit = h.Executor.Now()
 	}
 	limit = h.backfiller.advance(h.transmitter.advance(limit))
@@ -258,7 +258,6 @@ func (h *Host) Stop() {
 		if s.owner != nil {
 			s.owner.end()
 		}
-		h.dispatchParked(s)
 	}
 }
 

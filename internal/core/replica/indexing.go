@@ -56,7 +56,6 @@ func (x *indexer) applyBatch(now time.Duration) bool {
 			break
 		}
 		o.store.SetDurable(o.durable)
-		o.host.dispatchParked(o.shard)
 	}
 	return len(x.owners) > 0
 }

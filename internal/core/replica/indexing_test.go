@@ -44,26 +44,3 @@ func TestShortLogIsIndexedBeforeLongOne(t *testing.T) {
 		t.Errorf("%d and %d entries remain, expected some of only the long log", long.countUnindexed(), short.countUnindexed())
 	}
 }
-
-func TestRecoveringShardParksBoundedBytes(t *testing.T) {
-	const valueBytes = maxParkedBytes / 4
-	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.host.Limits.BufferBytes = 100 * maxParkedBytes
-	f.beginEpoch(processes{1, 3, 4}, processes{})
-	for range 2 {
-		for range 5 {
-			f.sendWrite(f.encodeWrite("a", valueBytes))
-		}
-		f.expectReplies(record.CodeUnavailable)
-		f.advance(parkTimeout + time.Millisecond)
-		f.expectReplies(slices.Repeat([]record.Code{record.CodeUnavailable}, 4)...)
-	}
-	for range 4 {
-		f.sendWrite(f.encodeWrite("a", valueBytes))
-	}
-	f.beginEpoch(processes{3, 1, 4}, processes{})
-	f.expectReplies(slices.Repeat([]record.Code{record.CodeNotOwner}, 4)...)
-	if parkedBytes := f.host.shards[0].parkedBytes; f.host.responder.heldBytes != 0 || parkedBytes != 0 {
-		t.Errorf("%d bytes are held and %d parked after all requests were answered", f.host.responder.heldBytes, parkedBytes)
-	}
-}

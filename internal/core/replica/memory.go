@@ -4,31 +4,35 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 )
 
-const (
-	// Backfill leaves 1/backfillMarginDivisor of the limit for the growth of the logs.
-	backfillMarginDivisor = 8
-	// The logs are measured before the next tick once 1/unmeasuredDivisor of the limit has arrived.
-	unmeasuredDivisor = 8
-)
+// marginDivisor of Limits.FollowerLogBytes may arrive before the logs are measured again, and backfill
+// leaves as much for their growth.
+const marginDivisor = 8
 
-// logMemory divides Limits.FollowerLogBytes. Unflushed entries, witness runs and memtables come
-// first, then recoveries, and followers' durable entries get what is left.
+// logMemory is the one budget of log entries: the memtables' limit plus Limits.FollowerLogBytes. It goes,
+// in this order, to:
+//
+//  1. what cannot be dropped: memtables, unflushed entries, witness runs and the engine's buffers;
+//  2. recoveries, including those that still wait for it;
+//  3. new writes, up to the memtables' limit and a reserve for light accounts, so that the rest is always
+//     there for a takeover. Inherited entries stay in that rest until their checkpoint;
+//  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room.
 type logMemory struct {
 	*environment
 	chunks       shardlog.ChunkPool
 	witnessBytes int64
-	// unindexedBytes of recovered logs have yet to enter a memtable.
-	unindexedBytes int64
+	// inheritedBytes of recovered logs await their checkpoint, and unindexedBytes have yet to enter a memtable.
+	inheritedBytes, unindexedBytes int64
 	// unmeasuredBytes have arrived from owners since the last complete sweep began.
 	unmeasuredBytes int64
 	sizes           logSizes
 
-	// The remaining fields are as of that sweep. pinnedBytes cannot be evicted. unpinnedBytes is what
-	// they and the recoveries leave of the limit, and freeBytes what all leave.
-	pinnedBytes, unpinnedBytes, freeBytes int64
+	// The remaining fields are as of that sweep. pinnedBytes are outside the memtables and cannot be dropped.
+	// Recoveries hold or await recoveryBytes. freeBytes is what all leave.
+	pinnedBytes, recoveryBytes, freeBytes int64
 	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
 	hasRoomToOwn         bool
 	isFollowerBufferFull bool
@@ -36,27 +40,47 @@ type logMemory struct {
 
 // logSizes sums the shards that a sweep has visited.
 type logSizes struct {
-	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes int64
+	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes, inheritedBytes int64
 	// arrivedBytes is the part of unmeasuredBytes that preceded the sweep.
 	arrivedBytes int64
 }
 
-func (m *logMemory) hasHeapRoom(sizeBytes int) bool {
-	return m.HasHeapRoom == nil || m.HasHeapRoom(sizeBytes)
+// addInherited moves the log of a new owner from the recoveries' memory to the memtables'.
+func (m *logMemory) addInherited(o *owner) {
+	o.inheritedIndex = o.log.End().Index
+	m.recoveryBytes = max(m.recoveryBytes-o.log.SizeBytes(), 0)
+	m.inheritedBytes += o.log.SizeBytes()
+	// A running sweep may have passed the shard.
+	m.sizes.inheritedBytes += o.log.SizeBytes()
+}
+
+// getWriteMemory returns what new writes may take.
+func (m *logMemory) getWriteMemory() admission.Memory {
+	reserveBytes := m.Limits.FollowerLogBytes / 4
+	unusedBytes := m.Limits.FollowerLogBytes - m.pinnedBytes - m.recoveryBytes
+	if m.recoveryBytes > 0 {
+		unusedBytes -= m.getDownloadBytes()
+	}
+	freeBytes := m.getFreeMemtableBytes() + min(m.inheritedBytes+reserveBytes, unusedBytes)
+	return admission.Memory{FreeBytes: freeBytes, ReserveBytes: reserveBytes}
+}
+
+// getDownloadBytes returns the room that recoveries leave for their segments in flight.
+func (m *logMemory) getDownloadBytes() int64 {
+	return min(m.Limits.StreamReadBytes, m.Limits.FollowerLogBytes/2)
 }
 
 // getFreeMemtableBytes is negative while the memtables hold more than their own limit, or are about to.
 func (m *logMemory) getFreeMemtableBytes() int64 { return m.Engine.FreeBytes() - m.unindexedBytes }
 
-// getRecoveryLimit includes the memtables' limit, because recovered logs become memtables. It leaves
-// room for the segments in flight.
+// getRecoveryLimit includes the memtables' limit, because recovered logs become memtables.
 func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
-	freeBytes, windowBytes := m.getFreeMemtableBytes(), min(m.Limits.StreamReadBytes, m.Limits.FollowerLogBytes/2)
-	return m.Limits.FollowerLogBytes - windowBytes - m.pinnedBytes + freeBytes, freeBytes < 0
+	freeBytes := m.getFreeMemtableBytes()
+	return m.Limits.FollowerLogBytes - m.getDownloadBytes() - m.pinnedBytes + freeBytes, freeBytes < 0
 }
 
 func (m *logMemory) canBackfill(s *shard) bool {
-	return s.config.NextOwner == m.Self && m.hasRoomToOwn || !s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/backfillMarginDivisor
+	return s.config.NextOwner == m.Self && m.hasRoomToOwn || !s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/marginDivisor
 }
 
 func (m *logMemory) trimLog(s *shard, index uint64) {
@@ -74,7 +98,7 @@ func (s *shard) countCachedBytes() int64 {
 
 // isStale reports whether so much has arrived that enforceLimit cannot wait for the next tick.
 func (m *logMemory) isStale() bool {
-	return m.unmeasuredBytes > m.Limits.FollowerLogBytes/unmeasuredDivisor
+	return m.unmeasuredBytes > m.Limits.FollowerLogBytes/marginDivisor
 }
 
 func (m *logMemory) beginSweep() { m.sizes = logSizes{arrivedBytes: m.unmeasuredBytes} }
@@ -86,6 +110,9 @@ func (m *logMemory) visitShards(shards []*shard) {
 			sizes.witnessBytes += run.SizeBytes()
 		}
 		if s.owner != nil {
+			sizes.inheritedBytes += s.log.CountBytes(0, s.owner.inheritedIndex)
+			// The segments in flight are a second copy.
+			sizes.pinnedBytes += s.log.CountBytes(s.owner.flushedIndex, s.submittedIndex)
 			continue
 		}
 		cachedBytes := s.countCachedBytes()
@@ -101,17 +128,14 @@ func (m *logMemory) visitShards(shards []*shard) {
 }
 
 // enforceLimit adopts the sizes of all held shards, and drops durable entries until they fit beside recoveringBytes.
-func (m *logMemory) enforceLimit(recoveringBytes int64) {
+func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes int64) {
 	cachedBytes, incomingBytes := m.sizes.cachedBytes, m.sizes.incomingBytes
-	m.witnessBytes, m.pinnedBytes = m.sizes.witnessBytes, m.sizes.pinnedBytes+m.sizes.witnessBytes
+	m.witnessBytes, m.inheritedBytes = m.sizes.witnessBytes, m.sizes.inheritedBytes
+	m.pinnedBytes = m.sizes.pinnedBytes + m.sizes.witnessBytes + m.Engine.CountExcessBufferBytes()
+	m.recoveryBytes = recoveringBytes + awaitedBytes
 	m.unmeasuredBytes -= m.sizes.arrivedBytes
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
 	m.isFollowerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
-	m.unpinnedBytes = limitBytes - m.pinnedBytes - recoveringBytes
-	if !m.hasHeapRoom(0) {
-		// These entries are the only large part of the heap that can be freed without the bucket.
-		limitBytes, m.hasRoomToOwn = limitBytes/2, false
-	}
 	// The logs of the shards that are moving here count against the memtables' limit, as far as they fit.
 	m.freeBytes = limitBytes - m.pinnedBytes - cachedBytes + min(spareBytes, incomingBytes)
 	if m.freeBytes < 0 && cachedBytes > 0 {

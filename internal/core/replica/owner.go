@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
@@ -34,11 +35,13 @@ type owner struct {
 	startIndex   uint64
 	commitIndex  uint64
 	appliedIndex uint64
+	// inheritedIndex is the end of the log at the takeover.
+	inheritedIndex uint64
 	// flushedIndex is the last index that is durable or in this process's gap-free stream prefix.
 	flushedIndex uint64
 	// awaitedRound is the last confirmation round that a reply waits for.
 	awaitedRound, confirmedRound uint64
-	waiters                      queue[waiter]
+	waiters                      limiter.FIFO[waiter]
 
 	// isDirty and isWatched say that the transmitter lists this owner.
 	isDirty, isWatched bool
@@ -76,7 +79,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	h.indexer.standbys.openStore(o)
 	h.flusher.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
 	h.memory.unindexedBytes += s.log.CountBytesAfter(o.appliedIndex)
-	h.admission.AddInherited(s.log.SizeBytes(), now)
+	h.memory.addInherited(o)
 	h.indexer.enqueue(o, now)
 	o.startEpoch()
 }
@@ -129,15 +132,15 @@ func (o *owner) end() {
 	h.flusher.unflushedBytes -= o.log.CountBytesAfter(o.durable.Index)
 	h.memory.unindexedBytes -= o.log.CountBytesAfter(o.appliedIndex)
 	h.memory.trimLog(o.shard, o.checkpoint.Position.Index)
-	for ; o.waiters.peek() != nil; o.popWaiter() {
-		h.responder.abandon(o, o.waiters.peek())
+	for ; o.waiters.Peek() != nil; o.popWaiter() {
+		h.responder.abandon(o, o.waiters.Peek())
 	}
 }
 
 func (o *owner) tick() {
 	o.load.Tick(o.getNow())
 	o.probeRecipients()
-	for w := o.waiters.peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.peek() {
+	for w := o.waiters.Peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.Peek() {
 		o.host.responder.abandon(o, w)
 		o.popWaiter()
 	}
@@ -201,15 +204,13 @@ func (o *owner) advanceCommit() {
 }
 
 func (o *owner) popWaiter() {
-	if w := o.waiters.peek(); w.windowCost > 0 {
-		o.load.Complete(w.windowCost, o.getNow()-w.createdAt)
-	}
-	o.waiters.pop()
+	o.load.Release(o.waiters.Peek().grant)
+	o.waiters.Pop()
 }
 
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
-	for w := o.waiters.peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.peek() {
+	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.Peek() {
 		o.host.responder.complete(w)
 		o.popWaiter()
 	}

@@ -47,8 +47,8 @@ func TestAppendedWriteIsNeverReportedAsRefused(t *testing.T) {
 			f.sendWrite(f.encodeWrite("a", 1))
 			f.sendRead("a")
 			test.interrupt(f)
-			if f.expectReplies(record.CodeOutcomeUnknown, test.readCode); f.host.responder.heldBytes != 0 {
-				t.Errorf("%d bytes of requests are still held", f.host.responder.heldBytes)
+			if f.expectReplies(record.CodeOutcomeUnknown, test.readCode); f.host.responder.resultBytes != 0 {
+				t.Errorf("%d bytes of requests are still held", f.host.responder.resultBytes)
 			}
 		})
 	}

@@ -190,12 +190,12 @@ func (r *recipient) probe() {
 
 // probeRecipients probes those that are overdue, and those whose backfill may have ended.
 func (o *owner) probeRecipients() {
-	isCommitLate := o.getDelayAfter(o.commitIndex) > admission.MaxCommitDelay
+	isCommitLate := o.getDelayAfter(o.commitIndex) > admission.MaxDelay
 	for slot, r := range o.recipients {
 		if !r.isReachable() {
 			continue
 		}
-		if isCommitLate && slot < firstWitnessSlot && o.getDelayAfter(r.matchIndex) > admission.MaxCommitDelay {
+		if isCommitLate && slot < firstWitnessSlot && o.getDelayAfter(r.matchIndex) > admission.MaxDelay {
 			o.host.Peers.RecordLateEntries(r.channel.Link)
 		}
 		if (r.owesReply() || r.hasGap()) && r.channel.IsConnected() && !r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {

@@ -39,7 +39,7 @@ func TestBusyShardDoesNotStarveOthersOnFullLink(t *testing.T) {
 func TestWritesAreRefusedWhileCommitIsLate(t *testing.T) {
 	f := newFixture(t, processes{1, 2, 3}, processes{})
 	f.sendWrite(f.encodeWrite("a", 1))
-	f.advance(admission.MaxCommitDelay + time.Millisecond)
+	f.advance(admission.MaxDelay + time.Millisecond)
 	f.sendWrite(f.encodeWrite("a", 1))
 	f.expectReplies(record.CodeUnavailable)
 	f.expectLogEnd(at(1, 1))

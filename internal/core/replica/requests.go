@@ -13,8 +13,11 @@ import (
 // maxReusedPageBytes keeps one large page from pinning its buffer.
 const maxReusedPageBytes = 256 << 10
 
-// A write needs a heap margin of heapMarginFactor times its account's usage, up to 1/maxHeapMarginDivisor of the buffer limit.
-const heapMarginFactor, maxHeapMarginDivisor = 8, 8
+var (
+	errResultsFull = record.Errorf(record.CodeUnavailable, "too many results of reads wait for followers")
+	errLookupsFull = record.NewRefusal(record.CodeUnavailable, record.CauseBucket, admission.TargetDelay,
+		"too many writes wait for the records that their conditions name")
+)
 
 // A write goes to the log as it is, and older nodes cannot decode IfUnchangedAfter.
 var errNeedsFinalization = record.Errorf(record.CodeInvalidArgument,
@@ -47,7 +50,7 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 	}
 }
 
-// findOwner returns the shard if it can serve. Otherwise it parks or refuses the request.
+// findOwner returns the shard if it can serve. Otherwise it queues or refuses the request.
 func (h *Host) findOwner(call Call, id record.ShardID, payload []byte) *owner {
 	s := h.shards[id]
 	switch {
@@ -56,7 +59,7 @@ func (h *Host) findOwner(call Call, id record.ShardID, payload []byte) *owner {
 	case s.recovery != nil && s.recovery.GetRefusal() != nil:
 		h.responder.fail(call, s.recovery.GetRefusal())
 	case s.recovery != nil || !s.owner.isIndexed():
-		h.park(s, call, payload)
+		h.queue.awaitRecovery(s, call, payload)
 	case !s.owner.recipients[0].isReachable() && !s.owner.recipients[1].isReachable():
 		h.responder.fail(call, record.Errorf(record.CodeUnavailable, "shard %d has fewer than two reachable replicas", id))
 	default:
@@ -81,7 +84,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		return
 	}
 	request := o.beginRequest(write.Account, accountHash)
-	if h.pacer.maybeHold(o, &call, request, write.Encoded) {
+	if !h.queue.admit(o, &call, request, write.Encoded) {
 		return
 	}
 	switch verdict := o.store.Evaluate(write, lookup); verdict.Kind {
@@ -94,13 +97,13 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		if verdict.IsRejection {
 			reply.failure = record.NewConditionError(verdict.OperationIndex)
 		}
-		o.waiters.push(reply)
+		o.waiters.Push(reply)
 	case storage.VerdictAccept, storage.VerdictConditionFailed:
 		if failure := h.admitWrite(o, write, request); failure != nil {
 			h.responder.fail(call, failure)
 			return
 		}
-		reply := waiter{Call: call, createdAt: h.Executor.Now(), windowCost: request.Start(len(write.Encoded), 0)}
+		reply := waiter{Call: call, createdAt: h.Executor.Now(), grant: h.queue.start(request, len(write.Encoded), 0)}
 		if verdict.Kind == storage.VerdictAccept {
 			reply.revision = o.appendWrite(write)
 		} else {
@@ -108,7 +111,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 			reply.failure = record.NewConditionError(verdict.OperationIndex)
 		}
 		reply.index = o.log.End().Index
-		o.waiters.push(reply)
+		o.waiters.Push(reply)
 	}
 }
 
@@ -120,24 +123,26 @@ func (h *Host) admitWrite(o *owner, write *record.Write, request admission.Reque
 	if failure := cmp.Or(h.writeRefusal, o.store.CheckWritable()); failure != nil {
 		return failure
 	}
-	// An account needs a margin that grows with what it has just written, so that the heaviest stop first.
-	hasHeapRoom := h.memory.hasHeapRoom(len(write.Encoded) + min(heapMarginFactor*request.GetWrittenBytes(), int(h.Limits.BufferBytes/maxHeapMarginDivisor)))
+	freeBufferBytes := h.Limits.BufferBytes - h.flusher.unflushedBytes
 	return request.AdmitWrite(len(write.Encoded), &admission.Load{
-		BufferBytes: h.Limits.BufferBytes, FreeBufferBytes: h.Limits.BufferBytes - h.flusher.unflushedBytes,
-		FreeMemtableBytes: h.Engine.FreeBytes() + min(h.memory.unpinnedBytes, 0), OverdraftBytes: max(h.memory.unpinnedBytes, 0),
-		IsBucketSlow: h.flusher.isBucketSlow(), IsHeapFull: !hasHeapRoom, CommitDelay: o.getDelayAfter(o.commitIndex),
+		Buffer:       admission.Memory{FreeBytes: freeBufferBytes, ReserveBytes: h.Limits.BufferBytes / 4},
+		Memtables:    h.memory.getWriteMemory(),
+		IsBucketSlow: h.flusher.isBucketSlow(),
+		CommitDelay:  o.getDelayAfter(o.commitIndex),
 	})
 }
 
 // prefetch loads what the write's conditions need and then handles the write again. Other writes
 // go on meanwhile.
 func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
-	if !h.responder.reserve(call, len(write.Encoded)) {
+	if h.responder.lookupBytes > h.Limits.RequestBytes {
+		h.responder.fail(call, errLookupsFull)
 		return
 	}
+	h.responder.lookupBytes += countHeldBytes(write.Encoded)
 	retained, startedAt := record.ViewWrite(bytes.Clone(write.Encoded)), h.Executor.Now()
 	o.store.Prefetch(&retained, func(lookup *storage.Lookup, failure *record.Error) {
-		h.responder.release(len(retained.Encoded))
+		h.responder.lookupBytes -= countHeldBytes(retained.Encoded)
 		switch elapsed := h.Executor.Now() - startedAt; {
 		case o.isEnded:
 			h.handleWrite(call.addWait(elapsed, 0), &retained, nil)
@@ -151,12 +156,8 @@ func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
 
 func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []byte) {
 	o.requestCount++
-	// Refusing only after the read would copy a page for each of thousands of pipelined queries.
-	if !h.responder.checkRoom(call) {
-		return
-	}
 	request := o.beginRequest(query.Account, record.HashAccount(query.Account))
-	if h.pacer.maybeHold(o, &call, request, payload) {
+	if !h.queue.admit(o, &call, request, payload) {
 		return
 	}
 	request.ChargeRead()
@@ -195,11 +196,13 @@ func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page 
 		h.responder.fail(call, record.Errorf(record.CodeNotOwner, "shard %d has moved", o.id))
 	case failure != nil && failure.Code != record.CodeNotFound:
 		h.responder.fail(call, failure)
-	case h.responder.reserve(call, len(page)):
-		reply.index, reply.round, reply.windowCost = o.log.End().Index, o.requestConfirmation(), request.Start(0, len(page))
-		if reply.page = h.responder.retainPage(page); call.flow != nil {
-			call.flow.unconfirmedBytes += len(page)
-		}
-		o.waiters.push(reply)
+	case h.responder.resultBytes > h.Limits.RequestBytes:
+		// Admission keeps half of that free, but cannot know the results of the reads that run in tasks.
+		h.responder.fail(call, errResultsFull)
+	default:
+		h.responder.resultBytes += countHeldBytes(page)
+		reply.index, reply.round = o.log.End().Index, o.requestConfirmation()
+		reply.page, reply.grant = h.responder.retainPage(page), h.queue.start(request, 0, len(page))
+		o.waiters.Push(reply)
 	}
 }

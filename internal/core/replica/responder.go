@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -26,9 +27,9 @@ type Call struct {
 	// IsWrite distinguishes a FrameWrite from a FrameQuery.
 	IsWrite bool
 
-	// flow is set once the pacer has seen the request of a heavy account.
-	flow   *flow
-	timing wire.Timing
+	// isAdmitted says that the request has had its turn.
+	isAdmitted bool
+	timing     wire.Timing
 }
 
 // addWait returns c after a wait of elapsed, of which bucketWait was for the bucket.
@@ -44,8 +45,7 @@ type waiter struct {
 	Call
 	index, round uint64
 	createdAt    time.Duration
-	// windowCost is its part of the shard's admission.Window.
-	windowCost int
+	grant        admission.Grant
 
 	revision record.Position
 	page     []byte
@@ -55,7 +55,8 @@ type waiter struct {
 // responder sends and counts the replies to clients, and bounds the memory of those that wait.
 type responder struct {
 	*environment
-	heldBytes int64
+	// resultBytes of reads wait for followers, and lookupBytes of writes for tables.
+	resultBytes, lookupBytes int64
 	// freePages have a capacity of freePageBytes in all. Without them, pages would be most of a node's garbage.
 	freePages     [][]byte
 	freePageBytes int
@@ -76,9 +77,7 @@ func (r *responder) retainPage(page []byte) []byte {
 
 // releasePage ends the use of a read's result.
 func (r *responder) releasePage(w *waiter) {
-	if r.release(len(w.page)); w.flow != nil {
-		w.flow.unconfirmedBytes -= len(w.page)
-	}
+	r.resultBytes -= countHeldBytes(w.page)
 	if w.page != nil && len(w.page) <= maxPooledPageBytes && r.freePageBytes < maxFreePageBytes {
 		r.freePages, r.freePageBytes = append(r.freePages, w.page), r.freePageBytes+cap(w.page)
 	}
@@ -134,24 +133,4 @@ func (r *responder) beginReply(call *Call, code record.Code) []byte {
 	return wire.AppendTiming(call.Client.Buffer(), call.ID, call.timing)
 }
 
-// checkRoom reports whether another request may be held, and refuses it if not.
-func (r *responder) checkRoom(call Call) bool {
-	if r.heldBytes > r.Limits.BufferBytes {
-		r.fail(call, record.Errorf(record.CodeUnavailable, "the node holds %d bytes of waiting requests, the limit is %d", r.heldBytes, r.Limits.BufferBytes))
-		return false
-	}
-	return true
-}
-
-// reserve accounts for a request or a result that outlives the loop iteration, or refuses it.
-func (r *responder) reserve(call Call, sizeBytes int) bool {
-	if !r.checkRoom(call) {
-		return false
-	}
-	r.heldBytes += int64(sizeBytes) + heldRequestOverheadBytes
-	return true
-}
-
-func (r *responder) release(sizeBytes int) {
-	r.heldBytes -= int64(sizeBytes) + heldRequestOverheadBytes
-}
+func countHeldBytes(payload []byte) int64 { return int64(len(payload)) + heldRequestOverheadBytes }

@@ -36,9 +36,6 @@ type shard struct {
 	// At most one of owner and recovery is set.
 	owner    *owner
 	recovery *recovery.Recovery
-	parked   []parkedRequest
-	// parkedBytes sums the payloads of parked.
-	parkedBytes int64
 }
 
 func (s *shard) getHeader() protocol.Header {

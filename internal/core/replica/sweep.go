@@ -27,14 +27,14 @@ func (h *Host) advanceSweep(maxCount int) (isRunning bool) {
 	batch := h.held[h.sweep.nextIndex:min(h.sweep.nextIndex+maxCount, len(h.held))]
 	h.sweep.nextIndex += len(batch)
 	h.sweep.isRunning = h.sweep.nextIndex < len(h.held)
-	if h.memory.visitShards(batch); !h.sweep.isRunning {
-		h.memory.enforceLimit(h.recoveries.CountLoadedBytes())
+	h.memory.visitShards(batch)
+	if !h.sweep.isRunning {
+		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes())
 	}
 	for _, s := range batch {
 		if s.owner != nil {
 			s.owner.tick()
 		}
-		h.expireParked(s)
 	}
 	h.backfiller.visitShards(batch)
 	h.flusher.visitShards(batch)

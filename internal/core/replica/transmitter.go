@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/limiter"
 )
 
 // channel is what the owners of all shards share of the link to one peer.
@@ -15,7 +16,7 @@ type channel struct {
 	roundTripEstimate
 	confirmations
 	// blocked lists the recipients that wait for the link's backlog to drain.
-	blocked queue[*recipient]
+	blocked limiter.FIFO[*recipient]
 }
 
 // transmitter sends what all owners have produced in an iteration of the event loop.
@@ -116,26 +117,26 @@ func (t *transmitter) sendPending(r *recipient) {
 			r.sendMessage()
 			continue
 		}
-		if c.blocked.peek() == nil {
+		if c.blocked.Peek() == nil {
 			t.congested = append(t.congested, c)
 		}
 		r.isBlocked = true
-		c.blocked.push(r)
+		c.blocked.Push(r)
 	}
 }
 
 // serveBlocked sends one message for each waiting recipient, round-robin, so that neither a busy shard
 // nor hedges can starve the others on a link. It reports whether none is left.
 func (t *transmitter) serveBlocked(c *channel) (isEmpty bool) {
-	for c.blocked.peek() != nil && !t.isFull(c) {
-		r := *c.blocked.peek()
-		c.blocked.pop()
+	for c.blocked.Peek() != nil && !t.isFull(c) {
+		r := *c.blocked.Peek()
+		c.blocked.Pop()
 		if r.isCurrent() && r.hasUnsent() {
 			r.sendMessage()
 		}
 		if r.isBlocked = r.isCurrent() && r.hasUnsent(); r.isBlocked {
-			c.blocked.push(r)
+			c.blocked.Push(r)
 		}
 	}
-	return c.blocked.peek() == nil
+	return c.blocked.Peek() == nil
 }

@@ -35,6 +35,10 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if err != nil {
 		return err
 	}
+	if len(head) <= memoryPerConnectionBytes/smallBodyDivisor {
+		// That much is the connection's own, so no request that waits for a shard or the bucket can hold it.
+		return consume(head)
+	}
 	if len(head) <= smallBodyBytes {
 		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
 		if !s.smallBodyBudget.TryAcquire(int64(len(head))) && s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {

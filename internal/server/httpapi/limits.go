@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// memoryPerConnectionBytes of the node's limit permit one connection. It typically holds 40 KiB,
+	// memoryPerConnectionBytes of the node's limit permit one connection. It holds typicalConnectionBytes,
 	// and about 150 KiB with the longest header and the largest reply that needs no budget.
 	memoryPerConnectionBytes = 512 << 10
+	typicalConnectionBytes   = 40 << 10
 	maxConnectionCount       = 8192
 
 	// budgetDivisor gives each of the three byte budgets its share of the node's limit. A body is held
@@ -59,6 +60,13 @@ func newLimits(memoryBytes int64) limits {
 		readAheadBudget: newBudget(budgetBytes),
 		exportSlots:     newBudget(listingCount), accountListSlots: newBudget(listingCount), shardListSlots: newBudget(listingCount),
 	}
+}
+
+// GetMemoryBytes returns what the server of a node with memoryLimitBytes holds when all its limits are reached.
+func GetMemoryBytes(memoryLimitBytes int64) int64 {
+	l := newLimits(memoryLimitBytes)
+	return l.connectionLimit*typicalConnectionBytes +
+		l.smallBodyBudget.size + l.bodyBudget.size + l.resultBudget.size + l.readAheadBudget.size
 }
 
 // newRefusal counts and returns the error of a request for which a budget has no room.

@@ -6,78 +6,91 @@ import (
 	"runtime"
 
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/sysinfo"
+	"github.com/wuhollow/qshard/internal/storage"
 )
 
 const (
 	minMemoryLimitBytes = 96 << 20
 	minBufferLimitBytes = 64 << 10
-	// unmanagedBytes covers what the Go runtime does not count: the binary's pages, mainly.
-	unmanagedBytes = 28 << 20
-	// overshootBytes covers the largest frames that are allocated past the runtime's limit before
-	// the collector reacts.
-	overshootBytes = 12 << 20
+	// unmanagedBytes covers the binary's pages, and the frames that are allocated past the Go runtime's
+	// limit before the collector reacts.
+	unmanagedBytes = 40 << 20
 	// fixedBytes covers the heap of an idle node.
 	fixedBytes = 16 << 20
 
 	// memoryPerBucketRequestBytes of the limit permit one bucket request of each class at a time.
 	// Its connection and stacks take up to 100 KiB.
 	memoryPerBucketRequestBytes = 2 << 20
-	// minClientBacklogBytes fits the largest frame twice.
-	minClientBacklogBytes = 16 << 20
-	maxSegmentBytes       = 16 << 20
-	// smallStreamReadBytes, within streamReadPercent, lets a node with a small buffer read in parallel
-	// the segments that a larger one has written.
-	smallStreamReadBytes = 2 * maxSegmentBytes
-	// streamReadBytesPerProcessor downloads about 50 MB/s a processor if a GET takes 300 ms.
-	streamReadBytesPerProcessor = 16 << 20
+	// minRequestBytes fits the largest frame twice. No kind of request gets less, even on a node whose
+	// reservation for it is smaller.
+	minRequestBytes = 16 << 20
+	// maxSegmentBytes for each processor also download about 50 MB/s if a GET takes 300 ms.
+	maxSegmentBytes = 16 << 20
 )
 
-// Shares of the heap beyond fixedBytes. The first three are full under any lasting load, and take
-// 64%. The other 36% hold garbage and the buffers of requests in progress. Each kind of buffer has
-// a limit, here or in packages storage and httpapi, but those limits add up to more than 36%, on
-// the assumption that they are not all reached at once. See journal/storage-targets.md.
-const (
-	memtablePercent    = 22
-	followerLogPercent = 32
-	cachePercent       = 10
+// reservations divide the heap, and sum to it. See journal/flow-control.md.
+type reservations struct {
+	httpBytes, memtableBytes, tableBufferBytes, followerLogBytes, cacheBytes int64
+	// requestBytes is for the three kinds of replica.Limits.RequestBytes, and connectionBytes for incomplete
+	// requests and unread replies.
+	requestBytes, connectionBytes int64
+	// garbageBytes is what the collector has when all others are used in full.
+	garbageBytes int64
+}
 
-	// Unflushed entries are within the first two shares. The requests that wait take as much again.
-	defaultBufferPercent, maxBufferPercent = 10, 12
-	clientBacklogPercent                   = 10
-	// Recoveries leave this much of the first two shares to their downloads.
-	streamReadPercent = 14
-)
+func divideHeap(heapBytes, httpBytes int64) reservations {
+	percentBytes := (heapBytes - httpBytes) / 100
+	r := reservations{
+		httpBytes:        httpBytes,
+		memtableBytes:    24 * percentBytes,
+		followerLogBytes: 37 * percentBytes,
+		cacheBytes:       12 * percentBytes,
+		requestBytes:     3 * percentBytes,
+		connectionBytes:  4 * percentBytes,
+		garbageBytes:     8 * percentBytes,
+	}
+	r.tableBufferBytes = storage.GetBufferReservation(r.memtableBytes)
+	return r
+}
 
 // memoryBudget divides the memory limit.
 type memoryBudget struct {
-	totalBytes, runtimeBytes  int64
-	memtableBytes, cacheBytes int64
-	clientBacklogBytes        int64
-	limits                    replica.Limits
+	totalBytes, runtimeBytes int64
+	reservations
+	limits replica.Limits
 }
 
 func divideMemory(config *Config) (memoryBudget, error) {
 	totalBytes := cmp.Or(config.MemoryLimitBytes, sysinfo.GetMemoryBytes()/4*3)
 	if totalBytes < minMemoryLimitBytes {
-		return memoryBudget{}, fmt.Errorf("the memory limit is %d bytes, expected at least %d", totalBytes, minMemoryLimitBytes)
+		return memoryBudget{}, fmt.Errorf("the memory limit is %d bytes, expected at least %d",
+			totalBytes, minMemoryLimitBytes)
 	}
-	runtimeBytes := (totalBytes - unmanagedBytes - overshootBytes) / 100 * 94
-	percentBytes := (runtimeBytes - fixedBytes) / 100
-	bufferBytes := cmp.Or(config.BufferLimitBytes, defaultBufferPercent*percentBytes)
+	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * 94
+	heapBytes := runtimeBytes - fixedBytes
+	// Like minRequestBytes, the least limits of the HTTP API exceed what a very small node can reserve.
+	r := divideHeap(heapBytes, min(httpapi.GetMemoryBytes(totalBytes), heapBytes/5))
+
+	// Unflushed entries are within the memtables and the followers' logs.
+	bufferBytes := cmp.Or(config.BufferLimitBytes, heapBytes/100*10)
 	if bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes {
-		return memoryBudget{}, fmt.Errorf("the buffer limit is %d bytes, expected %d to the memory limit of %d", bufferBytes, minBufferLimitBytes, totalBytes)
+		return memoryBudget{}, fmt.Errorf("the buffer limit is %d bytes, expected %d to the memory limit of %d",
+			bufferBytes, minBufferLimitBytes, totalBytes)
 	}
-	bufferBytes = min(bufferBytes, maxBufferPercent*percentBytes)
+	bufferBytes = min(bufferBytes, heapBytes/100*12)
 	// tuneRuntime has yet to raise GOMAXPROCS, which therefore reflects a CPU quota.
 	processorCount := int64(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)))
+	// Even with a small buffer, a node reads in parallel the segments that a larger one has written.
+	streamReadBytes := max(bufferBytes/2, min(2*maxSegmentBytes, r.followerLogBytes/2))
 	return memoryBudget{
-		totalBytes: totalBytes, runtimeBytes: runtimeBytes, memtableBytes: memtablePercent * percentBytes, cacheBytes: cachePercent * percentBytes,
-		clientBacklogBytes: max(clientBacklogPercent*percentBytes, minClientBacklogBytes),
+		totalBytes: totalBytes, runtimeBytes: runtimeBytes, reservations: r,
 		limits: replica.Limits{
-			BufferBytes: bufferBytes, FollowerLogBytes: followerLogPercent * percentBytes,
+			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes,
+			RequestBytes: max(r.requestBytes/3, minRequestBytes),
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
-			StreamReadBytes: min(max(bufferBytes/2, min(smallStreamReadBytes, streamReadPercent*percentBytes)), processorCount*streamReadBytesPerProcessor),
+			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
 		},
 	}, nil
 }

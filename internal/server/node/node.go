@@ -215,7 +215,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	if err != nil {
 		return err
 	}
-	if n.loop, err = transport.NewLoop(int(n.budget.clientBacklogBytes)); err != nil {
+	if n.loop, err = transport.NewLoop(int(max(n.budget.connectionBytes, minRequestBytes))); err != nil {
 		return err
 	}
 	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
@@ -254,8 +254,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
 		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
-		HasHeapRoom: newHeapGuard(n.loop, n.budget).hasRoom,
-		AddFigures:  n.addFigures, OnRoutesChanged: n.announceMapVersion, Logger: config.Logger,
+		AddFigures: n.addFigures, OnRoutesChanged: n.announceMapVersion, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err
 			n.loop.Stop()

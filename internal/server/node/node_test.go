@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -15,19 +16,24 @@ func TestMemoryBudgetFitsLimit(t *testing.T) {
 		for _, bufferBytes := range []int64{0, minBufferLimitBytes, totalBytes} {
 			budget, err := divideMemory(&Config{MemoryLimitBytes: totalBytes, BufferLimitBytes: bufferBytes})
 			limits := budget.limits
-			// Unflushed entries are in the memtables or the follower logs, and held requests take BufferBytes.
-			heapBytes := budget.memtableBytes + budget.cacheBytes + limits.FollowerLogBytes + limits.BufferBytes
+			r := budget.reservations
+			reservedBytes := fixedBytes + r.httpBytes + r.memtableBytes + r.tableBufferBytes + r.followerLogBytes +
+				r.cacheBytes + r.requestBytes + r.connectionBytes + r.garbageBytes
 			switch {
 			case err != nil:
 				t.Fatal(err)
-			case budget.runtimeBytes+unmanagedBytes > totalBytes || fixedBytes+heapBytes > budget.runtimeBytes:
+			case budget.runtimeBytes+unmanagedBytes > totalBytes || reservedBytes > budget.runtimeBytes:
 				t.Fatalf("budget %+v exceeds its limit", budget)
+			case reservedBytes < budget.runtimeBytes-100:
+				t.Fatalf("budget %+v leaves memory unused", budget)
+			case totalBytes > 3<<30 && (3*limits.RequestBytes > r.requestBytes || httpapi.GetMemoryBytes(totalBytes) > r.httpBytes):
+				t.Fatalf("budget %+v has limits above their reservations", budget)
 			case limits.BufferBytes > budget.memtableBytes || 2*limits.BufferBytes > limits.FollowerLogBytes:
 				t.Fatalf("budget %+v has no room for a full buffer", budget)
 			case limits.SegmentBytes <= 0 || limits.SegmentBytes >= limits.BufferBytes:
 				t.Fatalf("budget %+v fills its buffer before it flushes", budget)
-			case budget.clientBacklogBytes <= wire.MaxPayloadBytes:
-				t.Fatalf("budget %+v would close a client for one frame", budget)
+			case limits.RequestBytes <= wire.MaxPayloadBytes:
+				t.Fatalf("budget %+v has no room for the largest request", budget)
 			}
 		}
 	}

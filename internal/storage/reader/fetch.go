@@ -68,7 +68,7 @@ func (s *Source) getSharedExtent(ctx context.Context, e extent) ([]byte, error) 
 func (s *Source) waitForBucket(block func() error) error {
 	if !s.isCold {
 		if s.isCold = true; s.pool.coldCount.Add(1) > s.pool.limits.ColdCount {
-			return errColdCountLimit
+			return errColdLimit
 		}
 	}
 	s.hasUsedBucket = true

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+
+	"github.com/wuhollow/qshard/internal/bucket"
 )
 
 // maxDiskAccessCount bounds the threads that a slow disk can block.
@@ -17,8 +19,8 @@ var (
 	// ErrOverloaded reports that a read was refused because of other reads.
 	ErrOverloaded = errors.New("the node is overloaded")
 
-	errMemoryLimit    = fmt.Errorf("%w: reads from tables have reached their memory limit", ErrOverloaded)
-	errColdCountLimit = fmt.Errorf("%w: too many reads wait for the bucket", ErrOverloaded)
+	errMemoryLimit = fmt.Errorf("%w: reads from tables have reached their memory limit", ErrOverloaded)
+	errColdLimit   = fmt.Errorf("%w: %w", ErrOverloaded, bucket.ErrOverloaded)
 )
 
 // Limits bound what the reads of a node's clients take together. Reads that wait for the bucket
@@ -51,6 +53,9 @@ func NewPool(limits Limits) *Pool {
 	}
 	return p
 }
+
+// GetUsedBytes returns what counts against Limits.MemoryBytes.
+func (p *Pool) GetUsedBytes() int64 { return p.usedBytes.Load() }
 
 // gate is a first-in, first-out semaphore. The zero gate is unlimited.
 type gate struct{ slots *semaphore.Weighted }

@@ -126,6 +126,9 @@ func (s *Source) reserve(counter *int64, sizeBytes, limitBytes int64) error {
 	ownBytes := s.decodedBytes + s.fetchedBytes + s.pageBytes + sizeBytes
 	if s.pool.usedBytes.Add(sizeBytes) > max(ownBytes, limitBytes) {
 		s.pool.usedBytes.Add(-sizeBytes)
+		if limitBytes < s.pool.limits.MemoryBytes {
+			return errColdLimit
+		}
 		return errMemoryLimit
 	}
 	*counter += sizeBytes

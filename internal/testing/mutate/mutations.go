@@ -86,8 +86,8 @@ var commitMutations = []mutation{
 }
 
 var requestMutations = []mutation{
-	replace("read_without_confirmation", requestsFile, "o.requestConfirmation(), request.Start(0, len(page))", "0, request.Start(0, len(page))\ndefer o.releaseWaiters()"),
-	replace("read_reuses_earlier_round", requestsFile, "o.requestConfirmation(), request.Start(0, len(page))", "o.requestConfirmation()-1, request.Start(0, len(page))\ndefer o.releaseWaiters()"),
+	replace("read_without_confirmation", requestsFile, "Index, o.requestConfirmation()", "Index, 0\ndefer o.releaseWaiters()"),
+	replace("read_reuses_earlier_round", requestsFile, "Index, o.requestConfirmation()", "Index, o.requestConfirmation()-1\ndefer o.releaseWaiters()"),
 	replace("read_before_commit", requestsFile, "= o.log.End().Index, o.requestConfirmation()", "= 0, o.requestConfirmation()"),
 	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.End().Index, round:", "round:"),
 	replace("duplicate_reply_without_confirmation", requestsFile, ", round: o.requestConfirmation()", ""),

@@ -118,7 +118,7 @@ var pathNames = [PathCount]string{
 	PathCopiedBucket:           "nodes start on a copy of the bucket",
 	PathChange:                 "checked change",
 	PathLossChange:             "loss report in the change stream",
-	PathCongestion:             "call of a flood waits for the window and expires",
+	PathCongestion:             "call of a flood is refused by the admission queue",
 	PathPastExport:             "export of a past state in several pages",
 	PathDifference:             "difference from a past state in several pages",
 	PathPendingErasure:         "bucket still has values of a deleted account",

@@ -29,9 +29,9 @@
 //   - Isolated minority: It reaches only the bucket. What must hold: P5 on every shard.
 //   - Restarts: A rolling restart, rolling kills or a crash loop. What must hold: P5 from each step,
 //     no loss, and then no node owns over 1.3 times its share, rounded up.
-//   - Flood: One account exceeds its shard's admission window, first while a replica fails and then
-//     without a fault. What must hold: Every call gets a reply, and none of the second flood expires
-//     while it waits.
+//   - Flood: One account exceeds its share of its shard, first while a replica fails and then
+//     without a fault. What must hold: Every call gets a reply, and none of the second flood is refused
+//     by the admission queue, at once or later.
 //   - Erasure: An account is deleted, and sometimes a replica of its shard ends. What must hold: The
 //     values of all deleted accounts leave the tables, and then the log, within their delays.
 //   - Quiet: No load. What must hold: Old segments, configurations and members go, and only the

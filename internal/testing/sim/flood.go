@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
-	// A flood costs several MiB, so its account is heavy and exceeds the shard's admission window.
+	// A flood costs several MiB, which is more than its account may have in flight.
 	floodCallCount     = 200
 	floodMaxValueBytes = 16 << 10
 	maxFloodDuration   = 300 * time.Millisecond
@@ -17,7 +18,7 @@ const (
 )
 
 // maybeFloodAccount sends one account more than its owner admits at once, while a replica fails. A second
-// flood without a fault shows whether the first has leaked a part of the window.
+// flood without a fault shows whether the first has leaked a part of the account's share.
 func (r *run) maybeFloodAccount() {
 	// With a table for each value, one page of an export would take dozens of sequential GETs.
 	config := &r.Settings.Storage
@@ -40,30 +41,33 @@ func (r *run) maybeFloodAccount() {
 		return
 	}
 	version := r.GetMap().Version
-	if expiredCount := r.sendFlood(account, r.GetOwner(shard)); expiredCount > 0 && r.GetMap().Version == version {
-		r.failf("admission", "%d of %d calls expired while they waited for the window of a healthy shard", expiredCount, floodCallCount)
+	refusals := r.sendFlood(account, r.GetOwner(shard))
+	if len(refusals) > 0 && r.GetMap().Version == version {
+		r.failf("admission", "%d of %d calls on a healthy shard were refused: %v", len(refusals), floodCallCount, refusals[0])
 	}
 }
 
-// sendFlood requires a reply to each call unless p ends. It counts those that wait and are then refused.
-func (r *run) sendFlood(account []byte, p *Process) (expiredCount int) {
+func isQueueRefusal(failure *record.Error) bool {
+	refusals := []*record.Error{admission.ErrAccountBacklog, admission.ErrNodeBacklog, admission.ErrFollowersLate}
+	return slices.ContainsFunc(refusals, func(refusal *record.Error) bool { return refusal.Message == failure.Message })
+}
+
+// sendFlood requires a reply to each call unless p ends. It returns the refusals of the admission queue.
+func (r *run) sendFlood(account []byte, p *Process) (refusals []*record.Error) {
 	var calls []*Call
 	interval := drawOne(r.random, 0, r.drawSkewedDuration(maxFloodDuration)) / floodCallCount
 	for range floodCallCount {
 		calls = append(calls, r.Send(p, r.load.drawAccountCall(account, floodMaxValueBytes)))
 		r.RunFor(interval)
 	}
-	// An immediate refusal arrives within this time.
-	r.RunFor(maxFloodDuration)
-	waiting := slices.DeleteFunc(calls, func(call *Call) bool { return call.IsDone })
-	for _, call := range waiting {
+	for _, call := range calls {
 		if !r.RunUntil(readyTimeout, func() bool { return call.IsDone || p.isEnded }) {
 			r.failf("admission", "%v has not answered the flood's %v after %v", p, call, readyTimeout)
 		}
-		if call.Failure != nil && call.Failure.Message == admission.ErrCongested.Message {
-			expiredCount++
+		if call.Failure != nil && isQueueRefusal(call.Failure) {
+			refusals = append(refusals, call.Failure)
 		}
 	}
-	r.Coverage.countIf(PathCongestion, expiredCount > 0)
-	return expiredCount
+	r.Coverage.countIf(PathCongestion, len(refusals) > 0)
+	return refusals
 }

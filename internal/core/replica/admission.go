@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/admission"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/limiter"
+)
+
+const (
+	// An iteration of the event loop starts new requests up to maxIterationCost, and as much again of
+	// waiting ones. That bounds the delay of replication, heartbeats and other accounts.
+	maxIterationCost = 1 << 20
+	// turnCost is what an account may start before the next one does.
+	turnCost = 16 << 10
+	// A connection that is maxUnsentReplyBytes behind gets no more reads of the accounts that have recently
+	// read as much. With far more, it would no longer be read, for any account.
+	maxUnsentReplyBytes = 1 << 20
+)
+
+// admissionQueue holds the requests that cannot start on arrival: their shard is recovering, their account
+// has its share in flight, their connection is behind, or the iteration has done enough. Flows take turns,
+// and one that waits delays no other. A node that keeps up leaves it empty. See journal/flow-control.md.
+type admissionQueue struct {
+	host    *Host
+	waiting limiter.FairQueue[flowKey, waitingRequest]
+	// iterationCost is that of the requests that have started since advance began or ended.
+	iterationCost int
+}
+
+// flowKey identifies an account's writes, its reads from one connection, or a recovering shard's requests.
+type flowKey struct {
+	shard        *shard
+	isRecovering bool
+	accountHash  uint64
+	reader       wire.Sender
+}
+
+type waitingRequest struct {
+	Call
+	flow     flowKey
+	payload  []byte
+	queuedAt time.Duration
+}
+
+func newAdmissionQueue(h *Host) admissionQueue {
+	return admissionQueue{host: h, waiting: limiter.FairQueue[flowKey, waitingRequest]{
+		Quantum: turnCost, TargetDelay: admission.TargetDelay, BurstDuration: admission.MaxDelay / 2,
+	}}
+}
+
+// admit reports whether a request starts now. Otherwise it has queued or refused the request.
+func (q *admissionQueue) admit(o *owner, call *Call, request admission.Request, payload []byte) bool {
+	flow := flowKey{shard: o.shard, accountHash: request.GetAccountHash()}
+	if !call.IsWrite {
+		flow.reader = call.Client
+	}
+	// Copying a large write into the queue would take about as long as starting it.
+	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost
+	if call.isAdmitted || hasBudget && q.canStart(flow) && !q.waiting.HasFlow(flow) {
+		call.isAdmitted = true
+		q.iterationCost += admission.RequestCost
+		return true
+	}
+	excess := q.waiting.Check(flow, o.getNow())
+	if excess == limiter.NoExcess {
+		excess = q.enqueue(flow, *call, payload)
+	}
+	if excess != limiter.NoExcess {
+		q.host.responder.fail(*call, request.Refuse(describeExcess(flow, excess)))
+	}
+	return false
+}
+
+// awaitRecovery queues or refuses a request whose shard does not serve yet.
+func (q *admissionQueue) awaitRecovery(s *shard, call Call, payload []byte) {
+	if q.enqueue(flowKey{shard: s, isRecovering: true}, call, payload) != limiter.NoExcess {
+		q.host.responder.fail(call, admission.ErrRecovering)
+	}
+}
+
+func (q *admissionQueue) enqueue(flow flowKey, call Call, payload []byte) limiter.Excess {
+	limitBytes := q.host.Limits.RequestBytes
+	if flow.isRecovering {
+		// Hundreds of shards may recover at once, and together must leave room for those that serve.
+		limitBytes /= 2
+	}
+	excess := q.waiting.CheckSize(flow, limitBytes)
+	if excess == limiter.NoExcess {
+		now := q.host.Executor.Now()
+		q.waiting.Push(flow, waitingRequest{call, flow, bytes.Clone(payload), now}, countHeldBytes(payload), now)
+	}
+	return excess
+}
+
+// start charges an admitted request for its bytes, as it begins to wait for followers.
+func (q *admissionQueue) start(request admission.Request, writeBytes, replyBytes int) admission.Grant {
+	grant := request.Start(writeBytes, replyBytes)
+	q.iterationCost += grant.Cost - admission.RequestCost
+	return grant
+}
+
+// canStart is also true if the request would now be refused or redirected.
+func (q *admissionQueue) canStart(flow flowKey) bool {
+	switch s := flow.shard; {
+	case s.recovery != nil:
+		return s.recovery.IsBlocked()
+	case s.owner == nil:
+		return true
+	case flow.isRecovering:
+		return s.owner.isIndexed()
+	case flow.reader != nil && !q.hasRoomForReply(flow):
+		return false
+	default:
+		return s.owner.load.HasRoom(flow.accountHash)
+	}
+}
+
+// hasRoomForReply judges an account by what it has read recently, since a reply's size is not yet known.
+func (q *admissionQueue) hasRoomForReply(flow flowKey) bool {
+	h := q.host
+	freeBytes := h.Limits.RequestBytes/2 - h.responder.resultBytes
+	if freeBytes > h.responder.resultBytes && flow.reader.Backlog() < maxUnsentReplyBytes {
+		return true
+	}
+	return freeBytes > 0 && h.admission.GetReadBytes(flow.accountHash, h.Executor.Now()) < maxUnsentReplyBytes
+}
+
+func describeExcess(flow flowKey, excess limiter.Excess) *record.Error {
+	switch o := flow.shard.owner; {
+	case o == nil || flow.isRecovering:
+		return admission.ErrRecovering
+	case excess == limiter.QueueExcess:
+		return admission.ErrNodeBacklog
+	case o.waiters.Len() > 0 && o.getNow()-o.waiters.Peek().createdAt > admission.MaxDelay/2:
+		return admission.ErrFollowersLate
+	}
+	return admission.ErrAccountBacklog
+}
+
+// advance gives the flows their turns, and reports whether more requests could start at once.
+func (q *admissionQueue) advance() (isBusy bool) {
+	q.iterationCost = 0
+	if q.waiting.IsEmpty() {
+		return false
+	}
+	isBusy = q.waiting.Serve(q.host.Executor.Now(), maxIterationCost, q.maybeResume)
+	q.iterationCost = 0
+	return isBusy
+}
+
+// maybeResume starts or expires a request, unless it must go on waiting.
+func (q *admissionQueue) maybeResume(request waitingRequest) (cost int, isTaken bool) {
+	call, canStart := request.addWait(q.host.Executor.Now()-request.queuedAt, 0), q.canStart(request.flow)
+	if call.timing.Queued > admission.MaxDelay {
+		excess := limiter.FlowExcess
+		if canStart {
+			excess = limiter.QueueExcess
+		}
+		q.host.responder.fail(call, describeExcess(request.flow, excess))
+		return 0, true
+	}
+	if !canStart {
+		return 0, false
+	}
+	// The end of a recovery admits no account beyond its share.
+	call.isAdmitted = !request.flow.isRecovering
+	previousCost := q.iterationCost
+	q.host.HandleRequest(call, request.payload)
+	return max(q.iterationCost-previousCost, admission.RequestCost), true
+}
+
+// GetCreditFactor returns the part of their usual credit that clients should get, from 0 to 1. It falls
+// when so many accounts wait that all are delayed. Their excess then stays with the clients, where it
+// costs the node nothing.
+func (h *Host) GetCreditFactor() float64 {
+	roundDelay := h.queue.waiting.EstimateRoundDelay(h.Executor.Now())
+	return max(1-float64(roundDelay)/float64(admission.TargetDelay/2), 0)
+}

@@ -1,0 +1,16 @@
+package storage
+
+// GetBufferReservation returns the memory that an engine needs beside its memtables, for the tables that
+// it writes, merges, downloads and reads.
+func GetBufferReservation(memtableLimitBytes int64) int64 { return memtableLimitBytes / 2 }
+
+// CountExcessBufferBytes returns by how much the buffers exceed their reservation. Each kind has its own
+// limit, so that none waits for another. When many are near theirs, the caller must make room.
+func (e *Engine) CountExcessBufferBytes() int64 {
+	usedBytes := e.checkpointMemory.GetUsedBytes() + e.compactionMemory.GetUsedBytes() + e.readPool.GetUsedBytes() +
+		e.warming.downloadBytes + e.warming.writeBytes + e.tailBytes
+	for _, loaded := range e.intervals {
+		usedBytes += loaded.sizeBytes
+	}
+	return max(usedBytes-GetBufferReservation(e.config.MemtableLimitBytes), 0)
+}
