@@ -1,0 +1,54 @@
+import { isUtf8 } from "node:buffer";
+import type { Limits } from "./call.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { QshardError, requireInteger } from "./errors.js";
+import { selectShard } from "./hash.js";
+import { DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
+import { readPage } from "./requests.js";
+import type { Account, AccountPage, CallOptions, PageOptions } from "./types.js";
+
+// A listing queries a window of consecutive shards at once. The window starts at one shard, which fills the page in
+// a large cluster, and grows while shards turn out to be sparse.
+const WINDOW_GROWTH_FACTOR = 8;
+const MAX_WINDOW_SHARD_COUNT = 512;
+
+export async function listAccounts(dispatcher: Dispatcher, options: PageOptions & CallOptions): Promise<AccountPage> {
+  const limit = requireInteger("limit", options.limit ?? DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
+  const { cursor = "" } = options;
+  const after = Buffer.from(cursor, "base64url");
+  if (after.toString("base64url") !== cursor || !isUtf8(after)) {
+    throw new QshardError("invalid_argument", "the cursor does not come from a list of accounts");
+  }
+  // One account beyond the page tells whether it is the last.
+  const accounts = await collectAccounts(dispatcher, after.toString(), limit + 1, dispatcher.createLimits(options));
+  const last = accounts.length > limit ? accounts[limit - 1] : undefined;
+  return { accounts: accounts.slice(0, limit), cursor: last && Buffer.from(last.name).toString("base64url") };
+}
+
+async function collectAccounts(
+  dispatcher: Dispatcher,
+  after: string,
+  count: number,
+  limits: Limits,
+): Promise<Account[]> {
+  const shardCount = (await dispatcher.waitForRoutes(limits)).owners.length;
+  const accounts: Account[] = [];
+  let next = { shard: after ? selectShard(after, shardCount) : 0, account: after };
+  for (let width = 1; next.shard < shardCount && accounts.length < count;) {
+    const query = { kind: QueryKind.accounts, limit: Math.min(count - accounts.length, MAX_PAGE_LIMIT) };
+    const reads = Array.from({ length: Math.min(width, shardCount - next.shard) }, (_, offset) =>
+      readPage(dispatcher, { ...query, shard: next.shard + offset, account: offset === 0 ? next.account : "" }, limits),
+    );
+    width = Math.min(width * WINDOW_GROWTH_FACTOR, MAX_WINDOW_SHARD_COUNT);
+    for (const { rows, continuation } of await Promise.all(reads)) {
+      accounts.push(...rows.map(({ key, revision }) => ({ name: key, revision })));
+      if (continuation) {
+        next.account = continuation.key;
+        width = 1;
+        break;
+      }
+      next = { shard: next.shard + 1, account: "" };
+    }
+  }
+  return accounts;
+}

@@ -1,0 +1,100 @@
+import type { Limits } from "./call.js";
+import { Decoder } from "./codec.js";
+import { type Cursor, createCursor, parseCursor, type ShardPosition } from "./cursor.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { QshardError, requireInteger, requireText } from "./errors.js";
+import { Gathering } from "./gathering.js";
+import { selectShard } from "./hash.js";
+import { convertTime, QueryKind } from "./query.js";
+import { retryRead, sendQuery } from "./requests.js";
+import type { ChangeOptions, ChangePage } from "./types.js";
+
+const DEFAULT_CHANGE_LIMIT = 1000;
+const MAX_CHANGE_LIMIT = 10_000;
+const MAX_TIME_LEAD_US = 2_000_000;
+/** This long after the last reply, a check of a time goes on without the shards that have not answered. */
+const STRAGGLER_TIMEOUT_MS = 1000;
+
+export async function readChanges(dispatcher: Dispatcher, options: ChangeOptions): Promise<ChangePage> {
+  const limit = requireInteger("limit", options.limit ?? DEFAULT_CHANGE_LIMIT, 1, MAX_CHANGE_LIMIT);
+  const waitMs = requireInteger("waitMs", options.waitMs ?? 0, 0, Number.MAX_SAFE_INTEGER);
+  const limits = dispatcher.createLimits(options);
+  limits.deadline += waitMs;
+  const { owners } = await dispatcher.waitForRoutes(limits);
+  const cursor = resolveCursor(options, dispatcher.clusterId, owners.length);
+  if (cursor.sinceUs === 0) {
+    const opened = await new Gathering(dispatcher, cursor, limits).gatherPage();
+    if (waitMs === 0) {
+      return opened;
+    }
+  } else if (cursor.issuedUs === 0) {
+    await checkSince(dispatcher, cursor, limits);
+  }
+  return new Gathering(dispatcher, cursor, limits, limit, waitMs).gatherPage();
+}
+
+function resolveCursor(options: ChangeOptions, clusterId: string, shardCount: number): Cursor {
+  const { partition = 0, partitionCount = 1, since } = options;
+  if (options.cursor === undefined) {
+    return createCursor(shardCount, partition, partitionCount, since === undefined ? 0 : convertTime("since", since));
+  }
+  const cursor = parseCursor(options.cursor, clusterId, shardCount);
+  const isPartitionGiven = options.partition !== undefined || options.partitionCount !== undefined;
+  if (isPartitionGiven && (cursor.partition !== partition || cursor.partitionCount !== partitionCount)) {
+    const message = `the cursor belongs to partition ${cursor.partition} of ${cursor.partitionCount}`;
+    throw new QshardError("invalid_argument", `${message}, not to partition ${partition} of ${partitionCount}`);
+  }
+  return cursor;
+}
+
+/** Leaves out the shards that cannot answer. Each of them refuses an expired time itself when it is read. */
+async function checkSince(dispatcher: Dispatcher, cursor: Cursor, { deadline, signal }: Limits): Promise<void> {
+  const stragglers = new AbortController();
+  const limits = { deadline, signal: signal ? AbortSignal.any([signal, stragglers.signal]) : stragglers.signal };
+  let timer: NodeJS.Timeout | undefined;
+  const checkShard = async (shard: number): Promise<void> => {
+    const range = await sendQuery(dispatcher, { kind: QueryKind.historyRange, shard }, limits).catch(() => undefined);
+    if (range) {
+      timer = timer?.refresh() ?? setTimeout(() => stragglers.abort(), STRAGGLER_TIMEOUT_MS);
+      checkHistoryRange(range, cursor.sinceUs);
+    }
+  };
+  try {
+    await Promise.all([...cursor.positions.keys()].map(checkShard));
+  } finally {
+    clearTimeout(timer);
+    stragglers.abort();
+  }
+}
+
+function checkHistoryRange(range: Buffer, sinceUs: number): void {
+  const input = new Decoder(range);
+  const completeAfterUs = Number(input.readUint64());
+  input.skip(16); // The retention and the cluster's creation bound only past states.
+  const nowUs = Number(input.readUint64());
+  const formatTime = (timeUs: number): string => new Date(timeUs / 1000).toISOString();
+  if (sinceUs > nowUs + MAX_TIME_LEAD_US) {
+    throw new QshardError("invalid_argument", `since is in the future: the cluster's time is ${formatTime(nowUs)}`);
+  }
+  if (sinceUs <= completeAfterUs) {
+    throw new QshardError(
+      "cursor_expired",
+      `since precedes the history, which starts at ${formatTime(completeAfterUs)}`,
+    );
+  }
+}
+
+/** Returns the commit point and the last loss report of an account's shard. */
+export async function readPresent(dispatcher: Dispatcher, account: string, limits: Limits): Promise<ShardPosition> {
+  const shardCount = (await dispatcher.waitForRoutes(limits)).owners.length;
+  const shard = selectShard(requireText("account", account), shardCount);
+  return retryRead(dispatcher, limits, async () => {
+    const cursor = createCursor(shardCount, shard, shardCount, 0);
+    await new Gathering(dispatcher, cursor, limits).gatherPage();
+    const position = cursor.positions.get(shard);
+    if (!position?.nextIndex) {
+      throw new QshardError("unavailable", `shard ${shard} is not serving`);
+    }
+    return position;
+  });
+}

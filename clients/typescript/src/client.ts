@@ -1,0 +1,220 @@
+import { listAccounts } from "./accounts.js";
+import type { Limits } from "./call.js";
+import { readChanges } from "./changes.js";
+import { Dispatcher } from "./dispatcher.js";
+import { askAboutErasure } from "./erasure.js";
+import type { QshardError } from "./errors.js";
+import { createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
+import { readPage, retryRead, sendWrite } from "./requests.js";
+import { Rollback } from "./rollback.js";
+import { openSnapshot } from "./snapshot.js";
+import type {
+  Account,
+  AccountPage,
+  CallOptions,
+  ChangeOptions,
+  ChangePage,
+  Conditions,
+  ExportOptions,
+  ListOptions,
+  Page,
+  PageOptions,
+  Read,
+  ReadResult,
+  RecordName,
+  Revision,
+  RollbackOptions,
+  RollbackResult,
+  Snapshot,
+  StoredRecord,
+  Write,
+} from "./types.js";
+
+const DEFAULT_FOLLOW_WAIT_MS = 1000;
+
+type WriteOptions = CallOptions & Pick<Write, "requestId" | "ifAccountRevision">;
+
+/**
+ * A handle on one cluster, to be shared by a whole process. It connects at its first call.
+ *
+ * Each call goes straight to the owner of the account's shard, and is retried until it has a result or its timeout or
+ * signal ends it. All attempts of a write carry one request ID, so it applies once. Calls that are pending at the
+ * same time may apply in any order. They reject with a `QshardError`.
+ */
+export class Client {
+  readonly #dispatcher: Dispatcher;
+
+  constructor(options: ClientOptions) {
+    this.#dispatcher = new Dispatcher(options);
+  }
+
+  /** Fails all pending calls and closes the connections. An idle client does not keep the process running. */
+  close(): void {
+    this.#dispatcher.close();
+  }
+
+  /** Applies all operations, or none. */
+  async write(write: Write, options: CallOptions = {}): Promise<Revision> {
+    return await sendWrite(this.#dispatcher, write, this.#dispatcher.createLimits(options));
+  }
+
+  put(
+    account: string,
+    collection: string,
+    key: string,
+    value: string | Uint8Array,
+    options: WriteOptions & Conditions = {},
+  ): Promise<Revision> {
+    const { ifAbsent, ifRevision, ifAccountRevision, requestId } = options;
+    const operations = [{ collection, key, value, ifAbsent, ifRevision }];
+    return this.write({ account, operations, ifAccountRevision, requestId }, options);
+  }
+
+  /** Succeeds if the record is absent. */
+  delete(account: string, collection: string, key: string, options: WriteOptions & Conditions = {}): Promise<Revision> {
+    const { ifAbsent, ifRevision, ifAccountRevision, requestId } = options;
+    const operations = [{ collection, key, delete: true, ifAbsent, ifRevision } as const];
+    return this.write({ account, operations, ifAccountRevision, requestId }, options);
+  }
+
+  deleteAccount(account: string, options: WriteOptions = {}): Promise<Revision> {
+    const { ifAccountRevision, requestId } = options;
+    return this.write({ account, deleteAccount: true, ifAccountRevision, requestId }, options);
+  }
+
+  /** Rejects with `not_found` for an absent record. */
+  async get(account: string, collection: string, key: string, options: CallOptions = {}): Promise<StoredRecord> {
+    return await this.#getRecord(account, { collection, key }, this.#dispatcher.createLimits(options));
+  }
+
+  /** Returns undefined, and transfers no value, if the record still has the known revision. */
+  async getIfChanged(
+    account: string,
+    collection: string,
+    key: string,
+    known: Revision,
+    options: CallOptions = {},
+  ): Promise<StoredRecord | undefined> {
+    const stored = await this.#getRecord(account, { collection, key }, this.#dispatcher.createLimits(options), known);
+    return stored.revision === known.toLowerCase() ? undefined : stored;
+  }
+
+  /** Returns the revision of the account's last write. Rejects with `not_found` for an absent account. */
+  async getAccountRevision(account: string, options: CallOptions = {}): Promise<Revision> {
+    const limits = this.#dispatcher.createLimits(options);
+    return (await readPage(this.#dispatcher, { kind: QueryKind.account, account }, limits)).revision;
+  }
+
+  /** Returns one page in bytewise key order. An absent account or collection gives an empty page. */
+  async list(account: string, collection: string, options: ListOptions & CallOptions = {}): Promise<Page> {
+    return await this.#listRecords(account, collection, options, this.#dispatcher.createLimits(options));
+  }
+
+  /** Runs reads of any accounts concurrently. Each succeeds or fails by itself. */
+  async readMany(reads: readonly Read[], options: CallOptions = {}): Promise<ReadResult[]> {
+    const limits = this.#dispatcher.createLimits(options);
+    const runRead = async (read: Read): Promise<ReadResult> =>
+      read.key === undefined
+        ? { page: await this.#listRecords(read.account, read.collection, read, limits) }
+        : { record: await this.#getRecord(read.account, read, limits) };
+    return Promise.all(reads.map((read) => runRead(read).catch((error: QshardError) => ({ error }))));
+  }
+
+  /** Iterates over a collection to its end. Each page is read at its own revision. */
+  async *iterateRecords(
+    account: string,
+    collection: string,
+    options: ListOptions & CallOptions = {},
+  ): AsyncGenerator<StoredRecord> {
+    let { cursor } = options;
+    do {
+      const page = await this.list(account, collection, { ...options, cursor });
+      yield* page.records;
+      cursor = page.cursor;
+    } while (cursor !== undefined);
+  }
+
+  /** Iterates over an account's non-empty collections. */
+  async *iterateCollections(account: string, options: CallOptions = {}): AsyncGenerator<string> {
+    const query = { kind: QueryKind.collections, account, collection: "", limit: MAX_PAGE_LIMIT };
+    do {
+      const page = await readPage(this.#dispatcher, query, this.#dispatcher.createLimits(options));
+      yield* page.rows.map((row) => row.collection);
+      query.collection = page.continuation?.collection ?? "";
+    } while (query.collection);
+  }
+
+  /** Returns one page of all accounts, which are ordered by shard and then by name. */
+  listAccounts(options: PageOptions & CallOptions = {}): Promise<AccountPage> {
+    return listAccounts(this.#dispatcher, options);
+  }
+
+  /** Yields exactly once each account that exists throughout the iteration. */
+  async *iterateAccounts(options: PageOptions & CallOptions = {}): AsyncGenerator<Account> {
+    let { cursor } = options;
+    do {
+      const page = await this.listAccounts({ limit: MAX_PAGE_LIMIT, ...options, cursor });
+      yield* page.accounts;
+      cursor = page.cursor;
+    } while (cursor !== undefined);
+  }
+
+  /** Rejects with `not_found` for an account that did not exist at the time, or was deleted since. */
+  openSnapshot(account: string, options: ExportOptions = {}): Promise<Snapshot> {
+    return openSnapshot(this.#dispatcher, account, options);
+  }
+
+  /** Iterates over an account at one revision. After an error, the records so far are incomplete. */
+  async *exportAccount(account: string, options: ExportOptions = {}): AsyncGenerator<StoredRecord> {
+    yield* await this.openSnapshot(account, options);
+  }
+
+  /** Returns the next durable changes. A consumer that stores each cursor with its results gets every write once. */
+  readChanges(options: ChangeOptions = {}): Promise<ChangePage> {
+    return readChanges(this.#dispatcher, options);
+  }
+
+  /** Iterates over pages without end. An idle stream gives an empty one after each `waitMs`, 1,000 by default. */
+  async *followChanges(options: ChangeOptions = {}): AsyncGenerator<ChangePage> {
+    const waitMs = options.waitMs || DEFAULT_FOLLOW_WAIT_MS;
+    // The first page comes at once, so that a new consumer can store its starting point.
+    let page = await this.readChanges({ ...options, waitMs: 0 });
+    for (;;) {
+      yield page;
+      page = await this.readChanges({ ...options, cursor: page.cursor, waitMs });
+    }
+  }
+
+  /**
+   * Writes the difference from a past state, and keeps what others write meanwhile. An account that was deleted since
+   * gives `not_found`, even if it exists again. A failure after the first write gives `outcome_unknown`.
+   */
+  rollBackAccount(account: string, options: RollbackOptions): Promise<RollbackResult> {
+    return new Rollback(this.#dispatcher, account, options).apply();
+  }
+
+  /** Tells whether the cluster holds no more bytes from before a deletion, whose revision `deleteAccount` returned. */
+  async isErased(account: string, deletion: Revision, options: CallOptions = {}): Promise<boolean> {
+    const limits = this.#dispatcher.createLimits(options);
+    return retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits));
+  }
+
+  async #getRecord(
+    account: string,
+    { collection, key }: RecordName,
+    limits: Limits,
+    ifNotRevision?: Revision,
+  ): Promise<StoredRecord> {
+    const query = { kind: QueryKind.record, account, collection, key, ifNotRevision };
+    const { revision, value } = getLastRow((await readPage(this.#dispatcher, query, limits)).rows);
+    return { collection, key, revision, value };
+  }
+
+  async #listRecords(account: string, collection: string, options: ListOptions, limits: Limits): Promise<Page> {
+    const page = await readPage(this.#dispatcher, createListQuery(account, collection, options), limits);
+    for (const row of page.rows) {
+      row.collection = collection;
+    }
+    return { records: page.rows, cursor: page.continuation?.key };
+  }
+}

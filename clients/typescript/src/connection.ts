@@ -1,0 +1,130 @@
+import { Encoder } from "./codec.js";
+import type { Session } from "./dial.js";
+import { describeError } from "./errors.js";
+import { addRequest, type Frame, getCreditCost, type Message } from "./frames.js";
+
+/** How far a client runs ahead of the replies of a node that grants no credit. */
+const FIXED_WINDOW_BYTES = 2 << 20;
+const BATCH_INTERVAL_MS = 1;
+/** Up to this size, Node.js allocates from its pool. */
+const INITIAL_OUTPUT_BYTES = 2048;
+
+/** A transmission. The totals are those of its connection, and include it. */
+export interface Attempt {
+  totalCount: number;
+  totalCost: number;
+}
+
+export interface ConnectionListener {
+  handleFrame(frame: Frame): void;
+  /** Follows each read, also of a part of a frame. */
+  handleProgress(): void;
+  handleClose(reason: string): void;
+}
+
+/** One socket with its credit. It writes the frames of a turn of the event loop together. */
+export class Connection {
+  readonly isLegacy: boolean;
+  creditLimit: number;
+  readonly #session: Session;
+  readonly #listener: ConnectionListener;
+  #last: Attempt = { totalCount: 0, totalCost: 0 };
+  #answered: Attempt = this.#last;
+  #writtenCount = 0;
+  #output: Encoder | undefined;
+  #batchTimer: NodeJS.Timeout | undefined;
+  #isFlushDue = false;
+  #isClosed = false;
+
+  constructor(session: Session, listener: ConnectionListener) {
+    this.#session = session;
+    this.#listener = listener;
+    this.isLegacy = session.isLegacy;
+    this.creditLimit = session.isLegacy ? FIXED_WINDOW_BYTES : 0;
+  }
+
+  get hasCredit(): boolean {
+    return this.#last.totalCost < this.creditLimit;
+  }
+
+  get unansweredCost(): number {
+    return this.#last.totalCost - this.#answered.totalCost;
+  }
+
+  start(): void {
+    const { socket, frames } = this.#session;
+    socket.on("error", (error: Error) => this.close(error.message));
+    socket.on("close", () => this.close("the node has closed it"));
+    socket.on("data", (chunk: Buffer) => {
+      frames.addChunk(chunk);
+      this.#deliverFrames();
+    });
+    // Pending calls keep the process running, through the dispatcher's timer. An idle client does not.
+    socket.unref().resume();
+    this.#deliverFrames();
+  }
+
+  close(reason: string): void {
+    if (!this.#isClosed) {
+      this.#isClosed = true;
+      this.#session.socket.destroy();
+      this.#listener.handleClose(reason);
+    }
+  }
+
+  send(message: Message, callId: number): Attempt {
+    this.#output = addRequest(this.#output ?? new Encoder(INITIAL_OUTPUT_BYTES), message, callId);
+    this.#last = { totalCount: this.#last.totalCount + 1, totalCost: this.#last.totalCost + getCreditCost(message) };
+    this.#scheduleFlush();
+    return this.#last;
+  }
+
+  /** The node reads frames in order, so it has read all up to one that it answers. */
+  recordAnswer(attempt: Attempt): void {
+    if (attempt.totalCount > this.#answered.totalCount) {
+      this.#answered = attempt;
+    }
+    if (this.isLegacy) {
+      this.creditLimit = this.#answered.totalCost + FIXED_WINDOW_BYTES;
+    }
+  }
+
+  #deliverFrames(): void {
+    const { frames } = this.#session;
+    try {
+      for (let frame = frames.readFrame(); frame && !this.#isClosed; frame = frames.readFrame()) {
+        this.#listener.handleFrame(frame);
+      }
+    } catch (error) {
+      this.close(describeError(error));
+    }
+    if (!this.#isClosed) {
+      this.#listener.handleProgress();
+      this.#scheduleFlush();
+    }
+  }
+
+  /** Holds a batch while it has fewer calls than the node has yet to reach, so a lone call never waits. */
+  #scheduleFlush(): void {
+    if (!this.#output || this.#isFlushDue) {
+      return;
+    }
+    if (this.#last.totalCount - this.#writtenCount >= this.#writtenCount - this.#answered.totalCount) {
+      this.#isFlushDue = true;
+      setImmediate(() => this.#flush());
+    } else {
+      this.#batchTimer ??= setTimeout(() => this.#flush(), BATCH_INTERVAL_MS);
+    }
+  }
+
+  #flush(): void {
+    if (this.#output && !this.#isClosed) {
+      this.#session.socket.write(this.#output.getBytes());
+    }
+    clearTimeout(this.#batchTimer);
+    this.#batchTimer = undefined;
+    this.#output = undefined;
+    this.#isFlushDue = false;
+    this.#writtenCount = this.#last.totalCount;
+  }
+}

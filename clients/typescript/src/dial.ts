@@ -1,0 +1,135 @@
+import { once } from "node:events";
+import http from "node:http";
+import https from "node:https";
+import net from "node:net";
+import { json } from "node:stream/consumers";
+import tls from "node:tls";
+import { Encoder } from "./codec.js";
+import { convertToError, decodeCode, describeError, type Failure, hasCode, QshardError } from "./errors.js";
+import { type Frame, FrameReader, FrameType } from "./frames.js";
+import { loadHasher } from "./hash.js";
+import type { ClientOptions } from "./types.js";
+
+const PROTOCOL_VERSION = 2;
+const MINOR_VERSION = 1;
+const HOST_AND_PORT = /^\[?([^\s/[\]]+?)\]?:(\d{1,5})$/;
+const CERTIFICATE_ERROR_CODE = /CERT|UNABLE_TO_VERIFY/;
+const WRONG_PROTOCOL = "the other side does not speak the qshard protocol, or only one side uses TLS";
+
+/** A paused socket that has completed the handshake. Its next frames may be in the reader already. */
+export interface Session {
+  socket: net.Socket;
+  frames: FrameReader;
+  clusterId: string;
+  /** Marks minor version 0, which has no credits, subscriptions or pings. */
+  isLegacy: boolean;
+}
+
+interface Welcome {
+  code?: number;
+  message?: string;
+  cluster_id?: string;
+  minor_version?: number;
+}
+
+export function validateEndpoints({ endpoints, token, tls }: ClientOptions): void {
+  if (!Array.isArray(endpoints) || endpoints.length === 0) {
+    throw new QshardError("invalid_argument", "endpoints must be a non-empty array");
+  }
+  if (token && !tls) {
+    throw new QshardError("invalid_argument", "token is set without tls, and would be sent in plaintext");
+  }
+  const scheme = tls ? "https://" : "http://";
+  for (const endpoint of endpoints) {
+    if (!HOST_AND_PORT.test(endpoint) && !(URL.canParse(endpoint) && endpoint.startsWith(scheme))) {
+      const expected = `host:port or, ${tls ? "with" : "without"} tls, a URL that starts with ${scheme}`;
+      throw new QshardError("invalid_argument", `endpoint is ${JSON.stringify(endpoint)}, expected ${expected}`);
+    }
+  }
+}
+
+export async function dial(endpoint: string, options: ClientOptions, signal: AbortSignal): Promise<Session> {
+  await loadHasher();
+  const address = HOST_AND_PORT.test(endpoint) ? endpoint : await discoverAddress(endpoint, options, signal);
+  signal.throwIfAborted();
+  const [, host, port] = HOST_AND_PORT.exec(address) ?? [];
+  const target = { host, port: Number(port) };
+  const socket = options.tls ? tls.connect({ ...options.tls, ...target }) : net.connect(target);
+  // An error between the handshake and the next listener must not end the process. A close event follows it.
+  socket.setNoDelay().on("error", () => {});
+  try {
+    return await greet(socket, options.token, signal);
+  } catch (error) {
+    socket.destroy();
+    throw error;
+  }
+}
+
+async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
+  // The token is written only once the certificate is verified.
+  await once(socket, socket instanceof tls.TLSSocket ? "secureConnect" : "connect", { signal });
+  const hello = Buffer.from(
+    JSON.stringify({ protocol_version: PROTOCOL_VERSION, minor_version: MINOR_VERSION, token }),
+  );
+  socket.write(new Encoder().addUint32(hello.length).addUint8(FrameType.hello).addFixed(hello).getBytes());
+  const frames = new FrameReader();
+  const welcome = await new Promise<Frame>((resolve, reject) => {
+    const handleData = (chunk: Buffer): void => {
+      frames.addChunk(chunk);
+      try {
+        const frame = frames.readFrame();
+        if (frame) {
+          socket.pause().off("data", handleData);
+          resolve(frame);
+        }
+      } catch {
+        reject(new Error(WRONG_PROTOCOL));
+      }
+    };
+    socket
+      .on("data", handleData)
+      .once("error", reject)
+      .once("close", () => reject(new Error(WRONG_PROTOCOL)));
+    signal.addEventListener("abort", () => reject(signal.reason));
+  });
+  return { socket, frames, ...parseWelcome(welcome) };
+}
+
+function parseWelcome({ type, payload }: Frame): Pick<Session, "clusterId" | "isLegacy"> {
+  if (type !== FrameType.welcome) {
+    throw new Error(WRONG_PROTOCOL);
+  }
+  const welcome: Welcome = JSON.parse(payload.toString());
+  if (welcome.code) {
+    throw convertToError({ code: decodeCode(welcome.code), message: welcome.message ?? "" });
+  }
+  return { clusterId: welcome.cluster_id ?? "", isLegacy: !welcome.minor_version };
+}
+
+async function discoverAddress(baseUrl: string, options: ClientOptions, signal: AbortSignal): Promise<string> {
+  const headers = options.token ? { Authorization: `Bearer ${options.token}` } : {};
+  const url = `${baseUrl.replace(/\/$/, "")}/v1/discovery`;
+  const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+    (options.tls ? https : http)
+      .get(url, { ...options.tls, headers, signal, agent: false }, resolve)
+      .on("error", reject);
+  });
+  const reply = (await json(response).catch(() => ({}))) as { address?: string; message?: string };
+  if (response.statusCode === 401 || response.statusCode === 403) {
+    throw new QshardError(response.statusCode === 401 ? "unauthenticated" : "permission_denied", reply.message ?? "");
+  }
+  if (!reply.address) {
+    throw new Error(`GET /v1/discovery returned status ${response.statusCode} and no node address`);
+  }
+  return reply.address;
+}
+
+/** Only a credential failure lasts. Any other refusal may come from a process that has taken a node's address. */
+export function describeDialFailure(endpoint: string, error: unknown): Failure {
+  const message = `connect to ${endpoint}: ${describeError(error)}`;
+  if (hasCode(error, "unauthenticated", "permission_denied")) {
+    return { code: error.code, message };
+  }
+  const isUntrusted = CERTIFICATE_ERROR_CODE.test((error as NodeJS.ErrnoException).code ?? "");
+  return { code: isUntrusted ? "unauthenticated" : "unavailable", message };
+}

@@ -1,0 +1,284 @@
+import { Call, type Limits, TIMEOUT } from "./call.js";
+import { EMPTY } from "./codec.js";
+import { dial, type Session, validateEndpoints } from "./dial.js";
+import { type Failure, QshardError, requireInteger } from "./errors.js";
+import { FailureReporter } from "./failure-report.js";
+import { FrameType, type Message } from "./frames.js";
+import { selectShard } from "./hash.js";
+import { Link, type LinkOwner } from "./link.js";
+import { MIN_BACKOFF_MS } from "./retry.js";
+import { applyRouteUpdate, NO_ROUTES, type Routes } from "./routes.js";
+import { RouteSubscription } from "./subscription.js";
+import type { CallOptions, ClientOptions } from "./types.js";
+
+const DEFAULT_TIMEOUT_MS = 20_000;
+const DEFAULT_MAX_PENDING_BYTES = 256 << 20;
+/** A call with this message is never sent. It succeeds as soon as it could be routed. */
+const ROUTE_WAIT: Message = { type: FrameType.routes, body: EMPTY };
+
+/** Holds the pending calls of a client, each on the link of its shard's owner, or on none while there is no owner. */
+export class Dispatcher implements LinkOwner {
+  routes: Routes = NO_ROUTES;
+  /** That of the first node. Nodes of any other cluster are refused. */
+  clusterId = "";
+  /** Set from a handshake with another cluster until the next one with this cluster. */
+  otherClusterId: string | undefined;
+  closeCause: Error | undefined;
+
+  readonly #options: ClientOptions;
+  readonly #maxPendingBytes: number;
+  readonly #links = new Map<string, Link>();
+  /** In the order of submission. */
+  readonly #calls = new Set<Call>();
+  /** Calls that share a signal share a listener, since an EventTarget is slow with many. */
+  readonly #callsBySignal = new Map<AbortSignal, Set<Call>>();
+  readonly #subscription = new RouteSubscription(this);
+  readonly #failures = new FailureReporter(this);
+  readonly #unroutedCalls = new Set<Call>();
+  #unroutedCost = 0;
+  /** Runs while any call is pending. */
+  #timer: NodeJS.Timeout | undefined;
+  /** A lower bound of all calls' deadline and retryAt. */
+  #sweepAt = Number.POSITIVE_INFINITY;
+
+  constructor(options: ClientOptions) {
+    validateEndpoints(options);
+    const { maxPendingBytes = DEFAULT_MAX_PENDING_BYTES } = options;
+    this.#options = { ...options, token: options.token?.trim() };
+    this.#maxPendingBytes = requireInteger("maxPendingBytes", maxPendingBytes, 1, Number.MAX_SAFE_INTEGER);
+    this.#addLinks(options.endpoints);
+  }
+
+  createLimits({ signal, timeoutMs = this.#options.timeoutMs ?? DEFAULT_TIMEOUT_MS }: CallOptions): Limits {
+    if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) {
+      throw new QshardError("invalid_argument", `timeoutMs is ${timeoutMs}, expected a positive number`);
+    }
+    return { deadline: performance.now() + timeoutMs, signal };
+  }
+
+  submit(call: Call): Promise<Buffer> {
+    const { signal, deadline } = call.limits;
+    const link = this.#findLink(call);
+    if (this.closeCause || signal?.aborted) {
+      call.fail({ code: "unavailable", message: "the call was not sent" }, this.closeCause ?? signal?.reason);
+    } else if (call.isRouted && (link?.pendingCost ?? this.#unroutedCost) >= this.#maxPendingBytes) {
+      const message = `the calls that wait for one node exceed maxPendingBytes (${this.#maxPendingBytes})`;
+      call.onFinish = this.#forgetCall;
+      call.fail({ code: "buffer_full", message });
+    } else {
+      this.#trackCall(call);
+      this.#assignCall(call, link);
+      this.scheduleSweep(deadline);
+    }
+    return call.result;
+  }
+
+  async waitForRoutes(limits: Limits): Promise<Routes> {
+    if (this.routes === NO_ROUTES) {
+      await this.submit(new Call(ROUTE_WAIT, 0, limits));
+    }
+    return this.routes;
+  }
+
+  close(): void {
+    this.closeCause ??= new Error("the client is closed");
+    for (const call of this.#calls) {
+      call.fail({ code: "unavailable", message: this.closeCause.message }, this.closeCause);
+    }
+    for (const link of this.#links.values()) {
+      link.close(this.closeCause.message);
+    }
+    this.#failures.stop();
+  }
+
+  getLink(endpoint: string | undefined): Link | undefined {
+    return endpoint === undefined ? undefined : this.#links.get(endpoint);
+  }
+
+  listLinks(): Link[] {
+    return [...this.#links.values()];
+  }
+
+  listCalls(link: Link | undefined): Call[] {
+    return [...this.#calls].filter((call) => call.link === link);
+  }
+
+  async dial(endpoint: string, signal: AbortSignal): Promise<Session> {
+    const session = await dial(endpoint, this.#options, signal);
+    this.clusterId ||= session.clusterId;
+    this.otherClusterId = session.clusterId === this.clusterId ? undefined : session.clusterId;
+    if (this.otherClusterId !== undefined) {
+      session.socket.destroy();
+      throw new Error(`the node belongs to cluster ${session.clusterId}, expected ${this.clusterId}`);
+    }
+    return session;
+  }
+
+  scheduleSweep(at: number): void {
+    this.#sweepAt = Math.min(this.#sweepAt, at);
+    this.#timer ??= setInterval(() => this.#advance(), MIN_BACKOFF_MS);
+  }
+
+  doubtRoutes(): void {
+    this.#subscription.doubtRoutes();
+  }
+
+  /** Is for a caller whose calls to chosen nodes have failed, and so may have none pending. */
+  refreshRoutes(): void {
+    this.doubtRoutes();
+    this.#subscription.advance(performance.now());
+  }
+
+  handleAnnouncement(link: Link, mapVersion: number): void {
+    this.#subscription.handleAnnouncement(link, mapVersion);
+  }
+
+  handleRouteUpdate(link: Link, update: Buffer): void {
+    const routes = applyRouteUpdate(this.routes, update);
+    if (typeof routes === "number") {
+      // Another node's update came between. A new request names the right base.
+      this.handleAnnouncement(link, routes);
+    } else {
+      this.adoptRoutes(routes);
+    }
+  }
+
+  /** Moves every call whose owner has changed, in order and with no backoff. */
+  adoptRoutes(routes: Routes): void {
+    if (routes.mapVersion <= this.routes.mapVersion) {
+      return;
+    }
+    this.routes = routes;
+    this.#addLinks(routes.nodes);
+    for (const call of this.#calls) {
+      const link = this.#findLink(call);
+      if (call.message === ROUTE_WAIT) {
+        call.succeed(EMPTY);
+      } else if (link !== call.link) {
+        this.#unassignCall(call);
+        this.#assignCall(call, link);
+      }
+    }
+    for (const link of this.#links.values()) {
+      if (!routes.nodes.includes(link.endpoint) && !this.#options.endpoints.includes(link.endpoint)) {
+        this.#retireLink(link);
+      }
+    }
+  }
+
+  #addLinks(endpoints: readonly string[]): void {
+    for (const endpoint of endpoints) {
+      this.#links.set(endpoint, this.#links.get(endpoint) ?? new Link(endpoint, this));
+    }
+  }
+
+  #retireLink(link: Link): void {
+    const message = `${link.endpoint} has left the cluster`;
+    this.#links.delete(link.endpoint);
+    for (const call of this.listCalls(link)) {
+      call.fail({ code: "unavailable", message });
+    }
+    link.close(message);
+  }
+
+  #findLink({ target }: Call): Link | undefined {
+    const { owners } = this.routes;
+    if (typeof target === "object") {
+      return target;
+    }
+    if (owners.length === 0) {
+      return undefined;
+    }
+    return this.getLink(owners[typeof target === "number" ? target : selectShard(target, owners.length)]);
+  }
+
+  #assignCall(call: Call, link: Link | undefined): void {
+    if (link) {
+      link.attach(call);
+    } else {
+      this.#unroutedCalls.add(call);
+      this.#unroutedCost += call.cost;
+    }
+  }
+
+  #unassignCall(call: Call): void {
+    call.link?.detach(call);
+    if (this.#unroutedCalls.has(call)) {
+      this.#unroutedCalls.delete(call);
+      this.#unroutedCost -= call.cost;
+    }
+  }
+
+  #trackCall(call: Call): void {
+    const { signal } = call.limits;
+    call.onFinish = this.#forgetCall;
+    this.#calls.add(call);
+    if (signal) {
+      this.#callsBySignal.set(signal, (this.#callsBySignal.get(signal) ?? new Set<Call>()).add(call));
+      signal.addEventListener("abort", this.#handleAbort);
+    }
+  }
+
+  readonly #forgetCall = (call: Call, error?: QshardError): void => {
+    const { signal } = call.limits;
+    const siblings = signal && this.#callsBySignal.get(signal);
+    this.#calls.delete(call);
+    this.#unassignCall(call);
+    siblings?.delete(call);
+    if (signal && siblings?.size === 0) {
+      this.#callsBySignal.delete(signal);
+      signal.removeEventListener("abort", this.#handleAbort);
+    }
+    if (error) {
+      this.#failures.countFailure(call, error);
+    }
+  };
+
+  readonly #handleAbort = (event: Event): void => {
+    const signal = event.target as AbortSignal;
+    for (const call of this.#callsBySignal.get(signal) ?? []) {
+      call.fail(this.#explainDelay(call), signal.reason);
+    }
+  };
+
+  #explainDelay({ lastFailure, link }: Call): Failure {
+    const fallback = link ? `${link.endpoint} has not replied` : "no owner of the shard is known";
+    return lastFailure ?? { code: "unavailable", message: (link ?? this.#subscription).failure?.message ?? fallback };
+  }
+
+  #advance(): void {
+    const now = performance.now();
+    if (now >= this.#sweepAt) {
+      this.#sweepCalls(now);
+    }
+    for (const link of this.#links.values()) {
+      link.advance(now);
+    }
+    if (this.#unroutedCalls.size > 0) {
+      this.doubtRoutes();
+    }
+    // Requests for routes alone lead to no further ones, so an idle client falls silent.
+    if (this.#calls.size > this.#subscription.requestCount) {
+      this.#subscription.advance(now);
+    } else if (this.#calls.size === 0) {
+      clearInterval(this.#timer);
+      this.#timer = undefined;
+    }
+  }
+
+  /** Expires calls and ends backoffs. One pass costs less than a timer for each call. */
+  #sweepCalls(now: number): void {
+    this.#sweepAt = Number.POSITIVE_INFINITY;
+    for (const call of this.#calls) {
+      if (now >= call.limits.deadline) {
+        call.fail(this.#explainDelay(call), TIMEOUT);
+        continue;
+      }
+      if (now >= call.retryAt) {
+        call.retryAt = Number.POSITIVE_INFINITY;
+        call.budget?.calls.add(call);
+      }
+      this.#sweepAt = Math.min(this.#sweepAt, call.limits.deadline, call.retryAt);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+import { createMalformedError, Decoder, type Encoder } from "./codec.js";
+import { decodeCode, type Failure } from "./errors.js";
+
+export const FrameType = {
+  hello: 1,
+  welcome: 2,
+  write: 3,
+  query: 4,
+  routes: 5,
+  admin: 6,
+  reply: 7,
+  mapVersion: 8,
+  cancel: 9,
+  changes: 10,
+  credit: 12,
+  subscribe: 13,
+  routeUpdate: 14,
+  ping: 15,
+} as const;
+
+export const HEADER_BYTES = 5;
+export const CALL_ID_BYTES = 8;
+export const MAX_PAYLOAD_BYTES = 8 << 20;
+/** In the upper half of a call ID, this asks for the cause of a refusal. */
+const CAUSE_CALL_FLAG = 1 << 30;
+const CAUSE_CODE_FLAG = 0x80;
+const CALL_COST_BYTES = 1024;
+const NO_OPERATION = 0xffff_ffff;
+
+export interface Frame {
+  type: number;
+  payload: Buffer;
+}
+
+/** A request without its call ID. */
+export interface Message {
+  type: number;
+  body: Buffer;
+}
+
+export interface Reply {
+  callId: number;
+  body: Buffer;
+  failure: Failure | undefined;
+}
+
+export function addRequest(output: Encoder, { type, body }: Message, callId: number): Encoder {
+  output.addUint32(CALL_ID_BYTES + body.length).addUint8(type);
+  return output.addUint32(callId).addUint32(CAUSE_CALL_FLAG).addFixed(body);
+}
+
+export function getCreditCost({ type, body }: Message): number {
+  return type === FrameType.write || type === FrameType.query ? CALL_ID_BYTES + body.length + CALL_COST_BYTES : 0;
+}
+
+export function decodeReply(payload: Buffer): Reply {
+  const input = new Decoder(payload);
+  const callId = input.readUint32();
+  input.skip(4);
+  const code = input.readUint8();
+  if (code === 0) {
+    return { callId, body: input.readRest(), failure: undefined };
+  }
+  const failure: Failure = { code: decodeCode(code & ~CAUSE_CODE_FLAG), message: "" };
+  if (code & CAUSE_CODE_FLAG) {
+    failure.overloadCause = input.readUint8();
+    failure.retryAfterMs = input.readUint32();
+  } else {
+    const operationIndex = input.readUint32();
+    failure.operationIndex = operationIndex === NO_OPERATION ? undefined : operationIndex;
+  }
+  const body = input.readRest();
+  failure.message = body.toString();
+  return { callId, body, failure };
+}
+
+/** Splits a byte stream into frames. It joins the chunks of a large frame only once all have arrived. */
+export class FrameReader {
+  #input: Buffer = Buffer.alloc(0);
+  #offset = 0;
+  #chunks: Buffer[] = [];
+  #unreadBytes = 0;
+
+  addChunk(chunk: Buffer): void {
+    this.#chunks.push(chunk);
+    this.#unreadBytes += chunk.length;
+  }
+
+  readFrame(): Frame | undefined {
+    if (!this.#makeContiguous(HEADER_BYTES)) {
+      return undefined;
+    }
+    const frameBytes = HEADER_BYTES + this.#input.readUInt32LE(this.#offset);
+    if (frameBytes > HEADER_BYTES + MAX_PAYLOAD_BYTES) {
+      throw createMalformedError();
+    }
+    if (!this.#makeContiguous(frameBytes)) {
+      return undefined;
+    }
+    const start = this.#offset + HEADER_BYTES;
+    this.#offset += frameBytes;
+    this.#unreadBytes -= frameBytes;
+    return { type: this.#input.readUInt8(start - 1), payload: this.#input.subarray(start, this.#offset) };
+  }
+
+  #makeContiguous(sizeBytes: number): boolean {
+    if (this.#unreadBytes < sizeBytes) {
+      return false;
+    }
+    if (this.#input.length - this.#offset < sizeBytes) {
+      this.#input = Buffer.concat([this.#input.subarray(this.#offset), ...this.#chunks]);
+      this.#offset = 0;
+      this.#chunks = [];
+    }
+    return true;
+  }
+}

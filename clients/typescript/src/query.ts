@@ -1,0 +1,131 @@
+import { isDate } from "node:util/types";
+import { createMalformedError, Decoder, EMPTY, Encoder, ZERO_REVISION } from "./codec.js";
+import { QshardError, requireInteger, requireText } from "./errors.js";
+import type { ListOptions, Revision, StoredRecord, Time } from "./types.js";
+
+export const QueryKind = {
+  record: 0,
+  records: 1,
+  account: 2,
+  collections: 3,
+  accounts: 4,
+  export: 5,
+  release: 6,
+  difference: 7,
+  erasure: 8,
+  historyRange: 9,
+} as const;
+
+export const DEFAULT_PAGE_LIMIT = 100;
+export const MAX_PAGE_LIMIT = 1000;
+export const MAX_PAGE_BYTES = 4 << 20;
+const PAGE_TRAILER_BYTES = 21;
+/** Every valid query is far shorter. */
+const MAX_QUERY_BYTES = 64 << 10;
+
+export interface Query {
+  kind: number;
+  account?: string;
+  collection?: string;
+  key?: string;
+  limit?: number;
+  reverse?: boolean;
+  /** If defined, this selects the shard instead of the account. */
+  shard?: number;
+  snapshot?: bigint;
+  erasure?: { mapVersion: number; deletion: Revision };
+  start?: Buffer;
+  end?: Buffer;
+  keysOnly?: boolean;
+  ifNotRevision?: Revision;
+  atUs?: number;
+  cursorRevision?: Revision;
+}
+
+export interface RowPage {
+  rows: StoredRecord[];
+  revision: Revision;
+  snapshot: bigint;
+  /** The last row, if more follow it. */
+  continuation: StoredRecord | undefined;
+}
+
+export function encodeQuery(query: Query): Buffer {
+  const output = new Encoder(128).addUint8(query.kind).addBytes(requireText("account", query.account ?? ""));
+  output.addBytes(requireText("collection", query.collection ?? "")).addBytes(requireText("key", query.key ?? ""));
+  output.addVarint(query.limit ?? 0).addBoolean(query.reverse);
+  output.addVarint(query.shard ?? 0).addBigVarint(query.snapshot ?? 0n);
+  if (query.erasure) {
+    output.addVarint(query.erasure.mapVersion).addRevision(query.erasure.deletion);
+  }
+  if (query.start || query.end || query.keysOnly || query.ifNotRevision || query.atUs) {
+    output
+      .addBytes(query.start ?? EMPTY)
+      .addBytes(query.end ?? EMPTY)
+      .addBoolean(query.keysOnly);
+    output.addRevision(query.ifNotRevision ?? ZERO_REVISION).addVarint(query.atUs ?? 0);
+    if (query.atUs) {
+      output.addRevision(query.cursorRevision ?? ZERO_REVISION);
+    }
+    // The owner's default timeout will do, since a call that is given up is canceled.
+    output.addVarint(0);
+  }
+  const encoded = output.getBytes();
+  if (encoded.length > MAX_QUERY_BYTES) {
+    throw new QshardError("too_large", `the names of the read have ${encoded.length} bytes`);
+  }
+  return encoded;
+}
+
+export function decodePage(body: Buffer): RowPage {
+  const input = new Decoder(body);
+  const rows: StoredRecord[] = [];
+  while (input.remainingBytes > PAGE_TRAILER_BYTES) {
+    rows.push({
+      collection: input.readString(),
+      key: input.readString(),
+      revision: input.readRevision(),
+      value: input.readBytes(),
+    });
+  }
+  const revision = input.readRevision();
+  const snapshot = input.readUint64();
+  return { rows, revision, snapshot, continuation: input.readBoolean() ? getLastRow(rows) : undefined };
+}
+
+export function getLastRow(rows: StoredRecord[]): StoredRecord {
+  const last = rows.at(-1);
+  if (!last) {
+    throw createMalformedError();
+  }
+  return last;
+}
+
+export function createListQuery(account: string, collection: string, options: ListOptions): Query {
+  let start = encodeBound("start", options.start);
+  let end = encodeBound("end", options.end);
+  const prefix = encodeBound("prefix", options.prefix);
+  if (prefix) {
+    // UTF-8 has no byte 0xff, so this cannot overflow.
+    const successor = Buffer.from(prefix);
+    successor.writeUInt8(prefix.readUInt8(prefix.length - 1) + 1, prefix.length - 1);
+    start = start && start.compare(prefix) > 0 ? start : prefix;
+    end = end && end.compare(successor) < 0 ? end : successor;
+  }
+  const limit = requireInteger("limit", options.limit ?? DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
+  const { cursor: key, reverse, keysOnly } = options;
+  return { kind: QueryKind.records, account, collection, key, limit, reverse, start, end, keysOnly };
+}
+
+function encodeBound(field: string, bound: string | undefined): Buffer | undefined {
+  return bound ? Buffer.from(requireText(field, bound)) : undefined;
+}
+
+/** Returns Unix microseconds, and never 0, which stands for now. */
+export function convertTime(field: string, time: Time): number {
+  const timeUs = isDate(time) ? time.getTime() * 1000 : typeof time === "bigint" ? Number(time) : Number.NaN;
+  if (Number.isNaN(timeUs)) {
+    throw new QshardError("invalid_argument", `${field} is ${time}, expected a Date or a bigint of Unix microseconds`);
+  }
+  return Math.min(Math.max(timeUs, 1), Number.MAX_SAFE_INTEGER);
+}

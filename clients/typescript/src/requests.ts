@@ -1,0 +1,66 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { Call, type Limits, type Target, TIMEOUT } from "./call.js";
+import { Decoder } from "./codec.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { isTransient, QshardError } from "./errors.js";
+import { FrameType } from "./frames.js";
+import { decodePage, encodeQuery, type Query, type RowPage } from "./query.js";
+import type { Revision, Write } from "./types.js";
+import { encodeWrite } from "./write.js";
+
+/** Separates the requests to a chosen node that has failed one. */
+export const RETRY_DELAY_MS = 50;
+const REVISION_BYTES = 12;
+
+export async function sendWrite(
+  dispatcher: Dispatcher,
+  write: Write,
+  limits: Limits,
+  ifUnchangedAfter?: Revision,
+): Promise<Revision> {
+  const call = new Call({ type: FrameType.write, body: encodeWrite(write, ifUnchangedAfter) }, write.account, limits);
+  call.hasGeneratedId = write.requestId === undefined;
+  const body = await dispatcher.submit(call);
+  if (body.length !== REVISION_BYTES) {
+    throw new QshardError("outcome_unknown", "the revision in the node's reply is malformed");
+  }
+  return new Decoder(body).readRevision();
+}
+
+export function sendQuery(
+  dispatcher: Dispatcher,
+  query: Query,
+  limits: Limits,
+  target: Target = query.shard ?? query.account ?? "",
+): Promise<Buffer> {
+  return dispatcher.submit(new Call({ type: FrameType.query, body: encodeQuery(query) }, target, limits));
+}
+
+export async function readPage(dispatcher: Dispatcher, query: Query, limits: Limits): Promise<RowPage> {
+  return decodePage(await sendQuery(dispatcher, query, limits));
+}
+
+/** Returns what has ended a sequence of calls, if anything has. */
+export function findInterruption(dispatcher: Dispatcher, { signal, deadline }: Limits): { cause: unknown } | undefined {
+  const isOver = dispatcher.closeCause || signal?.aborted || performance.now() >= deadline;
+  return isOver ? { cause: dispatcher.closeCause ?? signal?.reason ?? TIMEOUT } : undefined;
+}
+
+/** Repeats a read from chosen nodes, which the dispatcher does not retry. */
+export async function retryRead<Result>(
+  dispatcher: Dispatcher,
+  limits: Limits,
+  read: () => Promise<Result>,
+): Promise<Result> {
+  for (;;) {
+    try {
+      return await read();
+    } catch (error) {
+      if (!(error instanceof QshardError) || !isTransient(error) || findInterruption(dispatcher, limits)) {
+        throw error;
+      }
+    }
+    dispatcher.refreshRoutes();
+    await sleep(RETRY_DELAY_MS);
+  }
+}

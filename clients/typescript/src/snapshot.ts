@@ -1,0 +1,60 @@
+import type { Limits } from "./call.js";
+import { readPresent } from "./changes.js";
+import { ZERO_REVISION } from "./codec.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { hasCode, QshardError } from "./errors.js";
+import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind, type RowPage } from "./query.js";
+import { readPage } from "./requests.js";
+import type { ExportOptions, Snapshot, StoredRecord } from "./types.js";
+
+const RELEASE_TIMEOUT_MS = 1000;
+
+export async function openSnapshot(dispatcher: Dispatcher, account: string, options: ExportOptions): Promise<Snapshot> {
+  const atUs = options.at === undefined ? 0 : convertTime("at", options.at);
+  const query: Query = { kind: QueryKind.export, account, limit: MAX_PAGE_LIMIT, atUs };
+  // The owner holds nothing for a past time, so a loss can change that past between two pages.
+  const readLossEpoch = async (limits: Limits): Promise<number> =>
+    atUs && (await readPresent(dispatcher, account, limits)).lossEpoch;
+  const firstLimits = dispatcher.createLimits(options);
+  const lossEpoch = await readLossEpoch(firstLimits);
+  let page = await readPage(dispatcher, query, firstLimits);
+  const { revision } = page;
+
+  async function* iterateRecords(): AsyncGenerator<StoredRecord> {
+    try {
+      yield* page.rows;
+      while (page.continuation) {
+        const limits = dispatcher.createLimits(options);
+        const { collection, key } = page.continuation;
+        page = await readLaterPage(dispatcher, { ...query, collection, key, snapshot: page.snapshot }, limits);
+        if (atUs ? !page.continuation && (await readLossEpoch(limits)) !== lossEpoch : page.revision !== revision) {
+          throw createLostError();
+        }
+        yield* page.rows;
+      }
+    } finally {
+      if (page.continuation && !atUs) {
+        const release = { kind: QueryKind.release, account, snapshot: page.snapshot };
+        // A snapshot that is not released expires on its owner.
+        readPage(dispatcher, release, dispatcher.createLimits({ timeoutMs: RELEASE_TIMEOUT_MS })).catch(() => {});
+      }
+    }
+  }
+  return Object.assign(iterateRecords(), { revision: revision === ZERO_REVISION ? undefined : revision });
+}
+
+/** A revision determines an account's content, so a new snapshot can replace one that a failover has discarded. */
+async function readLaterPage(dispatcher: Dispatcher, query: Query, limits: Limits): Promise<RowPage> {
+  try {
+    return await readPage(dispatcher, query, limits);
+  } catch (error) {
+    if (hasCode(error, "request_expired") && query.snapshot) {
+      return readLaterPage(dispatcher, { ...query, snapshot: 0n }, limits);
+    }
+    throw hasCode(error, "not_found", "request_expired") ? createLostError() : error;
+  }
+}
+
+function createLostError(): QshardError {
+  return new QshardError("unavailable", "the owner no longer has the snapshot, so the export must start again");
+}

@@ -1,0 +1,147 @@
+import { Call } from "./call.js";
+import { EMPTY, Encoder } from "./codec.js";
+import type { Connection } from "./connection.js";
+import type { Dispatcher } from "./dispatcher.js";
+import { type Failure, isCredentialFailure, type QshardError } from "./errors.js";
+import { FrameType } from "./frames.js";
+import { DOUBT_DELAY_MS, type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
+import { drawBackoffMs, MAX_BACKOFF_MS } from "./retry.js";
+import { decodeRoutes } from "./routes.js";
+
+/** The interval of searches while there is no source, or it is silent. */
+const URGENT_INTERVAL_MS = 100;
+const NEVER = Number.POSITIVE_INFINITY;
+
+/** From the best node to ask to the worst. Nodes of one rank take turns, so a search escapes those with an old map. */
+const Rank = { announcer: 0, fallback: 1, member: 2, endpoint: 3, suspect: 4 } as const;
+
+/**
+ * Keeps the client subscribed to the routes of one node, the source. When that or the routes are in doubt, a search
+ * asks further nodes until one answers, which becomes the source.
+ */
+export class RouteSubscription {
+  /** Why the last request failed. */
+  failure: Failure | undefined;
+  readonly #dispatcher: Dispatcher;
+  readonly #askedAt = new WeakMap<Link, number>();
+  readonly #unanswered = new Set<Link>();
+  #source: { link: Link; connection: Connection; callId: number } | undefined;
+  /** The newest version that a node has announced. The source has until the deadline to push it. */
+  #announcement: { link: Link; mapVersion: number; deadline: number } | undefined;
+  #isInDoubt = false;
+  #searchStartedAt = NEVER;
+  #askAt = 0;
+  #answeredAt = -NEVER;
+
+  constructor(dispatcher: Dispatcher) {
+    this.#dispatcher = dispatcher;
+  }
+
+  get requestCount(): number {
+    return this.#unanswered.size;
+  }
+
+  doubtRoutes(): void {
+    this.#isInDoubt = true;
+  }
+
+  handleAnnouncement(link: Link, mapVersion: number): void {
+    if (mapVersion > Math.max(this.#dispatcher.routes.mapVersion, this.#announcement?.mapVersion ?? 0)) {
+      const willBePushed = this.#source && this.#source.link !== link && !this.#source.connection.isLegacy;
+      this.#announcement = { link, mapVersion, deadline: performance.now() + (willBePushed ? DOUBT_DELAY_MS : 0) };
+    }
+  }
+
+  advance(now: number): void {
+    if (this.#searchStartedAt === NEVER && this.#isSearchDue(now)) {
+      this.#searchStartedAt = now;
+      this.#askAt = now;
+    }
+    if (this.#searchStartedAt === NEVER || now < this.#askAt) {
+      return;
+    }
+    this.#askAt = now + DOUBT_DELAY_MS + Math.min(now - this.#searchStartedAt, MAX_BACKOFF_MS);
+    const [best] = this.#dispatcher
+      .listLinks()
+      .filter((link) => !this.#unanswered.has(link))
+      .map((link) => ({ link, rank: this.#rankLink(link, now), askedAt: this.#askedAt.get(link) ?? -Math.random() }))
+      .sort((a, b) => a.rank - b.rank || a.askedAt - b.askedAt);
+    if (best) {
+      void this.#askNode(best.link, now);
+    }
+  }
+
+  #isSearchDue(now: number): boolean {
+    const source = this.#source;
+    if (this.#announcement && this.#announcement.mapVersion <= this.#dispatcher.routes.mapVersion) {
+      this.#announcement = undefined;
+    }
+    if (this.#announcement && now >= this.#announcement.deadline) {
+      return true;
+    }
+    if (!source || source.link.connection !== source.connection || source.link.isSuspect(now, DOUBT_DELAY_MS)) {
+      return now >= this.#answeredAt + URGENT_INTERVAL_MS;
+    }
+    return this.#isInDoubt && now >= this.#answeredAt + MAX_BACKOFF_MS;
+  }
+
+  #rankLink(link: Link, now: number): number {
+    if (link.isSuspect(now, DOUBT_DELAY_MS)) {
+      return Rank.suspect;
+    }
+    if (link === this.#announcement?.link) {
+      return Rank.announcer;
+    }
+    if (this.#dispatcher.routes.nodes.includes(link.endpoint)) {
+      return Rank.member;
+    }
+    // Once the known nodes have kept failing, an endpoint may lead to their successors.
+    const unaskedMs = now - Math.max(this.#searchStartedAt, this.#askedAt.get(link) ?? 0);
+    return unaskedMs > PING_DELAY_MS ? Rank.fallback : Rank.endpoint;
+  }
+
+  async #askNode(link: Link, now: number): Promise<void> {
+    const { mapVersion, digest } = this.#dispatcher.routes;
+    const body = new Encoder().addUint64(BigInt(mapVersion)).addUint64(digest).getBytes();
+    const call = new Call({ type: FrameType.subscribe, body }, link, { deadline: now + SILENCE_TIMEOUT_MS });
+    call.legacyMessage = { type: FrameType.routes, body: EMPTY };
+    this.#announcement = undefined;
+    this.#askedAt.set(link, now);
+    this.#unanswered.add(link);
+    try {
+      this.#handleReply(link, call, await this.#dispatcher.submit(call));
+    } catch (error) {
+      this.#handleFailure(error as QshardError);
+    } finally {
+      this.#unanswered.delete(link);
+    }
+  }
+
+  #handleReply(link: Link, call: Call, body: Buffer): void {
+    const previous = this.#source;
+    if (previous && previous.link !== link && !previous.connection.isLegacy) {
+      previous.connection.send({ type: FrameType.cancel, body: EMPTY }, previous.callId);
+    }
+    this.#source = link.connection && { link, connection: link.connection, callId: call.callId };
+    if (call.message === call.legacyMessage) {
+      this.#dispatcher.adoptRoutes(decodeRoutes(body));
+    } else {
+      this.#dispatcher.handleRouteUpdate(link, body);
+    }
+    this.failure = undefined;
+    this.#isInDoubt = false;
+    this.#searchStartedAt = NEVER;
+    this.#answeredAt = performance.now();
+  }
+
+  #handleFailure(failure: Failure): void {
+    const now = performance.now();
+    this.failure = { code: failure.code, message: failure.message };
+    this.#askAt = Math.min(this.#askAt, now + drawBackoffMs(now - this.#searchStartedAt));
+    if (isCredentialFailure(failure)) {
+      for (const call of this.#dispatcher.listCalls(undefined)) {
+        call.fail(this.failure);
+      }
+    }
+  }
+}

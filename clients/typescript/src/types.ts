@@ -1,0 +1,163 @@
+import type { ConnectionOptions } from "node:tls";
+import type { QshardError } from "./errors.js";
+
+export interface ClientOptions {
+  /** One or more nodes, each by its HTTP URL or by the host:port of its binary protocol. */
+  endpoints: readonly string[];
+  /** Secures all connections, as in `{ ca: readFileSync("ca.crt") }`. */
+  tls?: ConnectionOptions;
+  /** The bearer token. It requires `tls`. */
+  token?: string;
+  /** The default of `CallOptions.timeoutMs`. It is 20,000, which outlasts a failover. */
+  timeoutMs?: number;
+  /** Bounds the calls that wait for one node: 256 MiB by default. A call beyond it fails with `buffer_full`. */
+  maxPendingBytes?: number;
+}
+
+export interface CallOptions {
+  signal?: AbortSignal;
+  /** Bounds a call with all its retries, or each page of an iteration. */
+  timeoutMs?: number;
+}
+
+/** Identifies a write. The revisions of one account sort as strings in write order. */
+export type Revision = string;
+
+/** A Date, or Unix microseconds such as `Change.timeUs`. */
+export type Time = Date | bigint;
+
+export interface RecordName {
+  collection: string;
+  key: string;
+}
+
+export interface StoredRecord extends RecordName {
+  revision: Revision;
+  value: Buffer;
+}
+
+export interface Conditions {
+  /** Requires that the record does not exist. */
+  ifAbsent?: boolean;
+  /** Requires that the record exists with this revision. */
+  ifRevision?: Revision;
+}
+
+/** A put or a delete. A string is stored as UTF-8. */
+export type Operation<Value = string | Uint8Array> = RecordName &
+  Conditions &
+  ({ value: Value; delete?: false } | { value?: undefined; delete: true });
+
+/** An atomic change to one account: operations, or the deletion of the account. */
+export interface Write {
+  account: string;
+  operations?: readonly Operation[];
+  deleteAccount?: boolean;
+  ifAccountRevision?: Revision;
+  /** A UUIDv7 from `generateRequestId`. Repeating a write with it, within 60 s, returns the first result. */
+  requestId?: string;
+}
+
+export interface PageOptions {
+  /** The most elements in a page: 100 by default, and at most 1,000. */
+  limit?: number;
+  /** The exclusive start, from the previous page. */
+  cursor?: string;
+}
+
+export interface ListOptions extends PageOptions {
+  reverse?: boolean;
+  /** The lowest key to list, in either direction. */
+  start?: string;
+  /** The lowest key not to list, in either direction. */
+  end?: string;
+  prefix?: string;
+  /** Leaves the values empty. */
+  keysOnly?: boolean;
+}
+
+export interface Page {
+  records: StoredRecord[];
+  /** Undefined on the last page. */
+  cursor: string | undefined;
+}
+
+export interface Account {
+  name: string;
+  revision: Revision;
+}
+
+export interface AccountPage {
+  accounts: Account[];
+  /** Undefined on the last page. */
+  cursor: string | undefined;
+}
+
+/** A get if it has a key, and otherwise a list. */
+export type Read = { account: string; collection: string } & ({ key: string } | ({ key?: undefined } & ListOptions));
+
+/** Has exactly one of its members. */
+export interface ReadResult {
+  record?: StoredRecord;
+  page?: Page;
+  error?: QshardError;
+}
+
+export interface ExportOptions extends CallOptions {
+  /** A time within the history. The default is now. */
+  at?: Time;
+}
+
+/** An account at one revision, ordered by collection and key. It can be iterated once. */
+export interface Snapshot extends AsyncIterable<StoredRecord> {
+  /** Undefined for a past time after which the account has changed. */
+  revision: Revision | undefined;
+}
+
+export type Change = { shard: number; revision: Revision; timeUs: bigint } & (
+  | { kind: "write"; account: string; operations: Operation<Buffer>[] }
+  | { kind: "account_deleted"; account: string }
+  /** Acknowledged writes of the shard after the revision may have been lost. */
+  | { kind: "loss" }
+);
+
+export interface ChangeOptions extends CallOptions {
+  /** From an earlier page of any client of the cluster. */
+  cursor?: string;
+  /** The commit time to start from if there is no cursor. The default is now. */
+  since?: Time;
+  /** One of `partitionCount` disjoint sets of accounts, from 0. The cursor remembers both. */
+  partition?: number;
+  partitionCount?: number;
+  /** The most changes in a page: 1,000 by default, and at most 10,000. */
+  limit?: number;
+  /** How long to wait for a first change. It is added to the timeout. */
+  waitMs?: number;
+}
+
+export interface ChangePage {
+  changes: Change[];
+  cursor: string;
+  /** False once the consumer has caught up on all shards that are not stalled. */
+  hasMore: boolean;
+  /** The shards that could not be read. Their changes come in later pages. */
+  stalledShardCount: number;
+}
+
+export interface RollbackOptions extends CallOptions {
+  at: Time;
+  dryRun?: boolean;
+}
+
+/** A number of records, with the names of the first 1,000. */
+export interface RecordNames {
+  count: number;
+  records: RecordName[];
+}
+
+export interface RollbackResult {
+  restored: RecordNames;
+  deleted: RecordNames;
+  /** Written by someone else after the rollback began, and left as they are. */
+  conflicts: RecordNames;
+}
