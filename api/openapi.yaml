@@ -266,7 +266,10 @@ paths:
       operationId: rollBackAccount
       tags: [data]
       summary: Return an account to its state at a past time
-      description: It writes the difference under new revisions. Repeating it after an error resumes it.
+      description: |
+        It writes the difference under new revisions. An error after the first write also says what was written, and
+        repeating the request resumes it. A repeat is a new rollback, so `Idempotency-Key` is refused. An account that
+        was deleted after the time gives 404, even if it exists again.
       parameters:
         - $ref: "#/components/parameters/Account"
         - {name: at, in: query, required: true, description: A time within the history's retention., schema: {type: string, format: date-time}}
@@ -689,6 +692,10 @@ components:
         operation_index:
           type: integer
           description: The zero-based operation whose condition failed. Absent if the account's condition failed.
+        account: {type: string, description: Only a partly applied rollback has this and the following members.}
+        restored: {$ref: "#/components/schemas/RecordNames"}
+        deleted: {$ref: "#/components/schemas/RecordNames"}
+        conflicts: {$ref: "#/components/schemas/RecordNames"}
     Batch:
       type: object
       additionalProperties: false
