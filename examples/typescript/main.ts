@@ -1,57 +1,67 @@
-// Writes and reads records through a client whose types are generated from api/openapi.yaml.
+// Runs the backend under the load of simulated users, and fails at the first failed request or wrong answer.
+// The argument is a node's URL, or the cluster.json of a `qshard dev` cluster, which then also gets faults.
 import assert from "node:assert/strict";
-import createClient from "openapi-fetch";
-import { v7 as generateRequestID } from "uuid";
-import type { components, paths } from "./generated/schema.js";
-import { createOwnerRouting } from "./routing.js";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, generateRequestId } from "@wuhollow/qshard";
+import { DevCluster } from "./faults.js";
+import { createBackend } from "./server.js";
+import { type Post, type Profile, Store } from "./store.js";
 
-const MAX_ATTEMPT_COUNT = 10;
-const RETRY_DELAY_MS = 1000;
-const TRANSIENT_CODES: components["schemas"]["Error"]["code"][] = ["outcome_unknown", "unavailable", "buffer_full"];
+const AUTHOR_COUNT = 40;
+const POST_INTERVAL_MS = 100;
 
-const token: string | undefined = process.env.QSHARD_TOKEN;
-const client = createClient<paths>({
-  baseUrl: process.argv[2] ?? "http://127.0.0.1:7401",
-  headers: token ? { Authorization: `Bearer ${token}` } : {},
-});
+const target: string = process.argv[2] ?? "http://127.0.0.1:7401";
+const cluster = target.endsWith(".json") ? new DevCluster(target) : undefined;
+const client = new Client({ endpoints: [cluster?.nodes[0].http_url ?? target] });
+const backend = createBackend(new Store(client)).listen(0, "127.0.0.1");
+await once(backend, "listening");
+const baseUrl = `http://127.0.0.1:${(backend.address() as AddressInfo).port}`;
+const latenciesMs: number[] = [];
 
-const routes = await client.GET("/v1/routes");
-assert(routes.data, routes.error?.message);
-client.use(await createOwnerRouting(routes.data));
+async function sendRequest<Result>(path: string, body?: string): Promise<Result> {
+  const startedAt = performance.now();
+  const response = await fetch(`${baseUrl}/${path}`, { method: body === undefined ? "GET" : "POST", body });
+  const result = await response.json();
+  latenciesMs.push(performance.now() - startedAt);
+  assert(response.ok, `${path} gave ${JSON.stringify(result)}`);
+  return result as Result;
+}
 
-/** Applies a batch at most once: all attempts carry the same Idempotency-Key. */
-async function applyBatch(account: string, body: components["schemas"]["Batch"]): Promise<string> {
-  const params = { path: { account }, header: { "Idempotency-Key": generateRequestID() } };
-  for (let attempt = 1; ; attempt++) {
-    const { data, error } = await client.POST("/v1/accounts/{account}/writes", { params, body });
-    if (data) {
-      return data.revision;
-    }
-    if (attempt === MAX_ATTEMPT_COUNT || !TRANSIENT_CODES.includes(error.code)) {
-      throw new Error(`attempt ${attempt} failed with ${error.code}: ${error.message}`);
-    }
-    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+/** An author posts, and a follower must see each post at once. */
+async function simulateUsers(isRunning: () => boolean): Promise<void> {
+  const [author, follower] = [generateRequestId(), generateRequestId()];
+  await sendRequest(`${follower}/follows`, author);
+  for (let postCount = 1; isRunning(); postCount++) {
+    const post = await sendRequest<Post>(`${author}/posts`, `post ${postCount}`);
+    assert.deepEqual((await sendRequest<Post[]>(`${follower}/timeline`))[0], post);
+    assert.deepEqual(await sendRequest<Profile>(`${author}/profile`), { postCount });
+    await sleep(POST_INTERVAL_MS);
   }
 }
 
-const account = "did:web:localhost%3A1234";
-const collection = "app.bsky.feed.post";
-const key: string = generateRequestID();
-const value: string = JSON.stringify({ text: "Hello from TypeScript" });
+async function runPhase(name: string, injectFault: () => Promise<void>): Promise<void> {
+  let isRunning = true;
+  const fault = injectFault().finally(() => {
+    isRunning = false;
+  });
+  const users = Array.from({ length: AUTHOR_COUNT }, () => simulateUsers(() => isRunning));
+  const failure = (await Promise.allSettled([fault, ...users])).find((result) => result.status === "rejected");
+  assert.ifError(failure?.reason);
+  const longestMs = Math.round(latenciesMs.reduce((a, b) => Math.max(a, b)));
+  console.log(`${name}: ${latenciesMs.splice(0).length} requests, none failed, the longest took ${longestMs} ms`);
+}
 
-const revision: string = await applyBatch(account, { operations: [{ op: "put", collection, key, value, if_absent: true }] });
-
-const stored = await client.GET("/v1/accounts/{account}/records/{collection}/{key}", {
-  params: { path: { account, collection, key } },
-  parseAs: "text",
-});
-assert.equal(stored.data, value);
-assert.equal(stored.response.headers.get("ETag"), `"${revision}"`);
-assert.equal(stored.response.headers.get("Qshard-Owner"), null, "the request went to the owner");
-
-const newest = await client.GET("/v1/accounts/{account}/records/{collection}", {
-  params: { path: { account, collection }, query: { limit: 1, reverse: true } },
-});
-assert.deepEqual(newest.data?.records, [{ key, revision, value }]);
-
-console.log(`wrote and read back ${value} at revision ${revision}`);
+try {
+  await runPhase("no fault", () => sleep(1000));
+  if (cluster) {
+    await runPhase("kill -9 of the only endpoint", () => cluster.killNode(cluster.nodes[0]));
+    await runPhase("pause of 30 s", () => cluster.pauseNode(cluster.nodes[1]));
+    await runPhase("rolling restart", () => cluster.restartAllNodes());
+  }
+} finally {
+  await cluster?.stopRestartedNodes();
+  backend.close();
+  client.close();
+}

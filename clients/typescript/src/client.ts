@@ -14,6 +14,7 @@ import type {
   CallOptions,
   ChangeOptions,
   ChangePage,
+  ClientOptions,
   Conditions,
   ExportOptions,
   ListOptions,

@@ -34,17 +34,17 @@ export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
 }
 
 function addOperation(output: Encoder, operation: Operation): void {
-  const { value, ifRevision } = operation;
+  const { key, value, ifRevision } = operation;
   const conditionFlags = (ifRevision === undefined ? 0 : IF_REVISION) | (operation.ifAbsent ? IF_ABSENT : 0);
   output.addUint8((operation.delete ? DELETE : 0) | conditionFlags);
-  output.addBytes(requireText("collection", operation.collection)).addBytes(requireText("key", operation.key));
+  output.addBytes(requireText("collection", operation.collection)).addBytes(requireText("key", key));
   if (ifRevision !== undefined) {
     output.addRevision(ifRevision);
   }
   if (!operation.delete) {
     output.addBytes(isUint8Array(value) ? value : requireText("value", value as string));
   } else if (value !== undefined) {
-    throw new QshardError("invalid_argument", `the delete of key ${JSON.stringify(operation.key)} has a value`);
+    throw new QshardError("invalid_argument", `the delete of key ${JSON.stringify(key)} has a value`);
   }
 }
 

@@ -1,0 +1,216 @@
+// Runs every call against `qshard dev`, with TLS and tokens, on the ports from QSHARD_BASE_PORT.
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { type Change, Client, generateRequestId, type Operation, type StoredRecord } from "../src/index.js";
+import { collectElements, listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
+
+interface NodeDescription {
+  http_url: string;
+  address: string;
+  pid: number;
+}
+
+const directory = mkdtempSync(join(tmpdir(), "qshard-"));
+const binary = join(directory, "qshard");
+const credentials = join(directory, "credentials");
+execFileSync("go", ["build", "-o", binary, "../../cmd/qshard"]);
+execFileSync(binary, ["credentials", "--dir", credentials]);
+const cluster = spawn(
+  binary,
+  [
+    "dev",
+    "--shards=16",
+    `--dir=${directory}/cluster`,
+    `--credentials-dir=${credentials}`,
+    `--base-port=${process.env.QSHARD_BASE_PORT ?? 17400}`,
+    "--bucket-flag=--put-latency-ms=5,20",
+    "--",
+    "--checkpoint-age=2s",
+    "--erasure-delay=4s",
+    "--memory-limit=512MiB",
+  ],
+  { stdio: ["ignore", "pipe", "inherit"] },
+);
+const exit = once(cluster, "exit");
+process.on("exit", () => cluster.kill());
+let output = "";
+cluster.stdout.on("data", (chunk: Buffer) => {
+  output += chunk;
+});
+await waitUntil(() => /^ready$/m.test(output) || cluster.exitCode !== null);
+
+const [firstNode]: [NodeDescription] = JSON.parse(readFileSync(`${directory}/cluster/cluster.json`, "utf8")).nodes;
+const readToken = (role: string): string => readFileSync(`${credentials}/client/${role}.token`, "utf8");
+const options = {
+  endpoints: [firstNode.http_url],
+  tls: { ca: readFileSync(`${credentials}/client/ca.crt`) },
+  token: readToken("write"),
+  timeoutMs: TIMEOUT_MS,
+};
+const client = new Client(options);
+
+after(async () => {
+  client.close();
+  cluster.kill();
+  await exit;
+  rmSync(directory, { recursive: true });
+});
+
+const describeRecords = (records: StoredRecord[]): string[] => records.map(({ key, value }) => `${key}=${value}`);
+
+async function putAll(account: string, keys: string[], value: string): Promise<void> {
+  for (let offset = 0; offset < keys.length; offset += 1000) {
+    await client.write({
+      account,
+      operations: keys.slice(offset, offset + 1000).map((key) => ({ collection: "c", key, value })),
+    });
+  }
+}
+
+async function takeChanges(cursor: string, count: number, limit?: number): Promise<Change[]> {
+  const changes: Change[] = [];
+  for await (const page of client.followChanges({ cursor, limit, signal: AbortSignal.timeout(TIMEOUT_MS) })) {
+    changes.push(...page.changes);
+    if (changes.length >= count) {
+      break;
+    }
+  }
+  return changes;
+}
+
+test("records, conditions and request IDs", async () => {
+  const [account, value, requestId] = ["did:web:é", Buffer.alloc(1 << 20, 0xfe), generateRequestId()];
+  const revision = await client.put(account, "c", "😀", value, { ifAbsent: true, requestId });
+  assert.equal(await client.put(account, "c", "😀", value, { ifAbsent: true, requestId }), revision);
+  assert.deepEqual(await client.get(account, "c", "😀"), { collection: "c", key: "😀", revision, value });
+  assert.equal(await client.getIfChanged(account, "c", "😀", revision), undefined);
+  assert.equal(await client.getAccountRevision(account), revision);
+  const operations: Operation[] = [
+    { collection: "c", key: "other", value: "" },
+    { collection: "c", key: "😀", delete: true, ifAbsent: true },
+  ];
+  await assert.rejects(client.write({ account, operations }), { code: "condition_failed", operationIndex: 1 });
+  assert((await client.delete(account, "c", "😀", { ifRevision: revision })) > revision);
+  await assert.rejects(client.get(account, "c", "😀"), { code: "not_found" });
+  await assert.rejects(client.deleteAccount(account, { ifAccountRevision: revision }), {
+    code: "condition_failed",
+    operationIndex: undefined,
+  });
+});
+
+test("bad input is refused, and nothing is written", async () => {
+  for (const call of [
+    () => client.put("bad", "c", "", "v"),
+    () => client.put("bad", "c", "\ud800", "v"),
+    () => client.put("bad", "c", "k", {} as string),
+    () => client.put("bad", "c", "k", "v", { ifRevision: "" }),
+    () => client.put("bad", "c", "k", "v", { requestId: "" }),
+    () => client.put("bad", "c", "k", "v", { timeoutMs: Number.NaN }),
+    () => client.write({ account: "bad" }),
+    () => client.list("bad", "c", { limit: 1.5 }),
+    () => client.listAccounts({ cursor: "?" }),
+    () => client.readChanges({ cursor: "" }),
+    () => client.readChanges({ since: new Date("yesterday") }),
+    () => client.readChanges({ since: new Date(Date.now() + 3_600_000) }),
+  ]) {
+    await assert.rejects(call(), { code: "invalid_argument" }, String(call));
+  }
+  for (const sizeBytes of [(1 << 20) + 1, 9 << 20]) {
+    await assert.rejects(client.put("bad", "c", "k", Buffer.alloc(sizeBytes)), { code: "too_large" });
+  }
+  await assert.rejects(client.getAccountRevision("bad"), { code: "not_found" });
+});
+
+test("wrong credentials fail with their cause", async () => {
+  for (const endpoint of [firstNode.http_url, firstNode.address]) {
+    for (const [override, code] of [
+      [{ token: "wrong" }, "unauthenticated"],
+      [{ tls: {} }, "unauthenticated"],
+      [{ token: readToken("read") }, "permission_denied"],
+    ] as const) {
+      const other = new Client({ ...options, ...override, endpoints: [endpoint] });
+      await assert.rejects(other.put("bad", "c", "k", "v"), { code });
+      other.close();
+    }
+  }
+});
+
+test("lists and multiple reads", async () => {
+  await putAll("lists", ["a", "b/1", "b/2", "b/3", "c"], "v");
+  const newest = client.iterateRecords("lists", "c", { prefix: "b/", reverse: true, limit: 2 });
+  assert.deepEqual(describeRecords(await collectElements(newest)), ["b/3=v", "b/2=v", "b/1=v"]);
+  assert.deepEqual(await collectElements(client.iterateCollections("lists")), ["c"]);
+  const target = { account: "lists", collection: "c" };
+  const [found, absent, range] = await client.readMany([
+    { ...target, key: "a" },
+    { ...target, key: "z" },
+    { ...target, start: "b/2", end: "c", keysOnly: true },
+  ]);
+  assert.deepEqual([String(found?.record?.value), absent?.error?.code], ["v", "not_found"]);
+  assert.deepEqual(describeRecords(range?.page?.records ?? []), ["b/2=", "b/3="]);
+
+  const names = listIndexes(150).map((index) => `listed${index}`);
+  await Promise.all(names.map((name) => client.put(name, "c", "k", "v")));
+  for (const limit of [1, 7, 1000]) {
+    const listed = (await collectElements(client.iterateAccounts({ limit }))).map(({ name }) => name);
+    assert.deepEqual(listed.filter((name) => name.startsWith("listed")).sort(), names.sort());
+  }
+});
+
+test("snapshots and rollbacks span several pages", async () => {
+  const keys = listIndexes(2500).map((index) => String(index).padStart(4, "0"));
+  const expected = keys.map((key) => `${key}=good`);
+  const { cursor } = await client.readChanges();
+  await putAll("large", keys, "good");
+  const at = (await takeChanges(cursor, 3)).at(-1)?.timeUs ?? assert.fail();
+  const snapshot = await client.openSnapshot("large");
+  await putAll("large", [...keys, "added"], "bad");
+  await client.delete("large", "c", "0007");
+  assert.deepEqual(describeRecords(await collectElements(snapshot)), expected);
+  assert.deepEqual(describeRecords(await collectElements(client.exportAccount("large", { at }))), expected);
+  await assert.rejects(client.rollBackAccount("large", { at: new Date(0) }), { code: "cursor_expired" });
+  for (const dryRun of [true, false]) {
+    const { restored, deleted, conflicts } = await client.rollBackAccount("large", { at, dryRun });
+    assert.deepEqual([restored.count, restored.records.length, deleted.count, conflicts.count], [2500, 1000, 1, 0]);
+  }
+  assert.deepEqual(describeRecords(await collectElements(client.exportAccount("large"))), expected);
+});
+
+test("a deletion appears in the stream, and is erased", async () => {
+  await client.put("deleted", "c", "k", "v");
+  const { cursor } = await client.readChanges();
+  const revision = await client.deleteAccount("deleted");
+  const [change] = await takeChanges(cursor, 1);
+  assert.deepEqual(change, { ...change, kind: "account_deleted", account: "deleted", revision });
+  assert.deepEqual((await client.readChanges({ since: change?.timeUs, waitMs: TIMEOUT_MS })).changes, [change]);
+  await waitUntil(() => client.isErased("deleted", revision));
+});
+
+test("each write applies and appears once across the death of the only endpoint", async () => {
+  const [accountCount, roundCount] = [50, 20];
+  const streamed = takeChanges((await client.readChanges()).cursor, accountCount * roundCount, 37);
+  const writeAll = async (index: number): Promise<string[]> => {
+    const revisions: string[] = [];
+    for (const round of listIndexes(roundCount)) {
+      if (index === 0 && round === roundCount / 2) {
+        process.kill(firstNode.pid, "SIGKILL");
+      }
+      revisions.push(await client.put(`user${index}`, "c", "k", "v", { ifRevision: revisions.at(-1) }));
+    }
+    return revisions;
+  };
+  const written = await Promise.all(listIndexes(accountCount).map(writeAll));
+  const changes = await streamed;
+  for (const [index, revisions] of written.entries()) {
+    const own = changes.filter((change) => change.kind === "write" && change.account === `user${index}`);
+    assert.deepEqual(
+      own.map(({ revision }) => revision),
+      revisions,
+    );
+  }
+});

@@ -1,0 +1,141 @@
+import { once } from "node:events";
+import net from "node:net";
+import type { TestContext } from "node:test";
+import { EMPTY, Encoder } from "../src/codec.js";
+import { CALL_ID_BYTES, type Frame, FrameReader, FrameType } from "../src/frames.js";
+import { waitUntil } from "./support.js";
+
+export const Code = {
+  invalidArgument: 1,
+  conditionFailed: 6,
+  bufferFull: 7,
+  outcomeUnknown: 9,
+  requestExpired: 10,
+  notOwner: 12,
+} as const;
+
+function sendFrame(socket: net.Socket, type: number, payload: Buffer): void {
+  socket.write(new Encoder().addUint32(payload.length).addUint8(type).addFixed(payload).getBytes());
+}
+
+function encodeNumber(value: number): Buffer {
+  return new Encoder().addUint64(BigInt(value)).getBytes();
+}
+
+export class Request {
+  readonly type: number;
+  readonly callId: Buffer;
+  readonly body: Buffer;
+  readonly socket: net.Socket;
+
+  constructor({ type, payload }: Frame, socket: net.Socket) {
+    this.type = type;
+    this.callId = payload.subarray(0, CALL_ID_BYTES);
+    this.body = payload.subarray(CALL_ID_BYTES);
+    this.socket = socket;
+  }
+
+  reply(body: Buffer, code = 0): void {
+    sendFrame(this.socket, FrameType.reply, Buffer.concat([this.callId, Buffer.of(code), body]));
+  }
+
+  refuse(code: number): void {
+    this.reply(Buffer.alloc(4, 0xff), code);
+  }
+}
+
+/** A node of a cluster with one shard. It answers handshakes and routes, and leaves the rest to the test. */
+export class ScriptedNode {
+  address = "";
+  clusterId = "scripted";
+  minorVersion = 1;
+  connectionCount = 0;
+  /** A paused node ignores every frame. */
+  isPaused = false;
+  readonly requests: Request[] = [];
+  readonly canceledIds: Buffer[] = [];
+  readonly reports: unknown[] = [];
+  #creditLimit = Number.MAX_SAFE_INTEGER;
+  #mapVersion = 0;
+  #routes = EMPTY;
+  readonly #sockets = new Set<net.Socket>();
+
+  static async start(context: TestContext): Promise<ScriptedNode> {
+    const node = new ScriptedNode();
+    const server = net.createServer((socket) => node.#serve(socket)).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    node.address = `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
+    context.after(() => server.close());
+    return node;
+  }
+
+  async receiveRequest(): Promise<Request> {
+    await waitUntil(() => this.requests.length > 0);
+    return this.requests.shift() as Request;
+  }
+
+  grantCredit(limit: number): void {
+    this.#creditLimit = limit;
+    this.#broadcast(FrameType.credit, encodeNumber(limit));
+  }
+
+  /** The first of the nodes owns the shard. */
+  publishRoutes(nodes: ScriptedNode[]): void {
+    this.#mapVersion++;
+    const output = new Encoder().addUint64(BigInt(this.#mapVersion));
+    if (this.minorVersion > 0) {
+      output.addUint64(BigInt(this.#mapVersion)).addUint64(0n);
+    }
+    output.addVarint(nodes.length);
+    for (const { address } of nodes) {
+      output
+        .addFixed(this.minorVersion > 0 ? Buffer.of(0) : EMPTY)
+        .addBytes("id")
+        .addBytes(address);
+    }
+    this.#routes = output.addVarint(1).addVarint(1).addVarint(1).getBytes();
+    this.#broadcast(FrameType.mapVersion, encodeNumber(this.#mapVersion));
+  }
+
+  #broadcast(type: number, payload: Buffer): void {
+    for (const socket of this.#sockets) {
+      sendFrame(socket, type, payload);
+    }
+  }
+
+  #serve(socket: net.Socket): void {
+    const frames = new FrameReader();
+    this.connectionCount++;
+    socket.on("error", () => {}).on("close", () => this.#sockets.delete(socket));
+    socket.on("data", (chunk: Buffer) => {
+      frames.addChunk(chunk);
+      for (let frame = frames.readFrame(); frame && !this.isPaused; frame = frames.readFrame()) {
+        this.#handleRequest(new Request(frame, socket));
+      }
+    });
+  }
+
+  #handleRequest(request: Request): void {
+    if (request.type === FrameType.hello) {
+      const welcome = { cluster_id: this.clusterId, minor_version: this.minorVersion };
+      sendFrame(request.socket, FrameType.welcome, Buffer.from(JSON.stringify(welcome)));
+      this.#sockets.add(request.socket);
+      if (this.minorVersion > 0) {
+        this.grantCredit(this.#creditLimit);
+      }
+    } else if (request.type > FrameType.changes && this.minorVersion === 0) {
+      throw new Error(`a node with minor version 0 got frame type ${request.type}`);
+    } else if (request.type === FrameType.routes || request.type === FrameType.subscribe) {
+      request.reply(this.#routes);
+    } else if (request.type === FrameType.ping) {
+      request.reply(EMPTY);
+    } else if (request.type === FrameType.cancel) {
+      this.canceledIds.push(request.callId);
+    } else if (request.type === FrameType.admin) {
+      this.reports.push(JSON.parse(request.body.toString()));
+      request.reply(Buffer.from("{}"));
+    } else {
+      this.requests.push(request);
+    }
+  }
+}
