@@ -7,36 +7,49 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Above minBusyFrameRate a second, a loop spends half its time in system calls with a few frames each, and
-// the kernel tends to move it to the CPU of the sender that wakes it. The batch delay rises linearly from
-// there, to maxBatchDelay at maxBusyFrameRate. See journal/loop-stalls.md.
+// A request costs a node mostly system calls and wake-ups. So a busy loop starts an iteration only once in each
+// batch delay: senders then wake nobody, and one send to each peer carries the appends, acknowledgements and
+// confirmations of that time. An idle loop never waits. See journal/coalescing.md.
 const (
-	minBusyFrameRate, maxBusyFrameRate = 120_000, 200_000
-	maxBatchDelay                      = 500 * time.Microsecond
-	rateWindow                         = 20 * time.Millisecond
+	// The delay rises linearly between these rates of received frames. One caller that awaits each reply stays below
+	// the first, and a node's share of the spike is above the second.
+	minBusyFrameRate, maxBusyFrameRate = 10_000, 24_000
+	// The full delay is the network's round trip, within these bounds.
+	minFullBatchDelay, maxFullBatchDelay = 500 * time.Microsecond, 2 * time.Millisecond
+	rateWindow                           = 10 * time.Millisecond
+	// A sample moves an average by 1/smoothingDivisor of their difference.
+	smoothingDivisor = 4
 )
 
-// frameRate derives the batch delay from the frames received in the last window.
-type frameRate struct {
-	count                 int
-	startedAt, batchDelay time.Duration
+// batchPolicy derives the batch delay from the load and the network.
+type batchPolicy struct {
+	// frameCount counts the frames since windowStartedAt.
+	frameCount      int
+	windowStartedAt time.Duration
+	framesPerSecond float64
+	// roundTrip is measured when peers connect. Later samples would include the delay itself.
+	roundTrip time.Duration
 }
 
-func (r *frameRate) getBatchDelay(now time.Duration) time.Duration {
-	if elapsed := now - r.startedAt; elapsed >= rateWindow {
-		fraction := (float64(r.count)/elapsed.Seconds() - minBusyFrameRate) / (maxBusyFrameRate - minBusyFrameRate)
-		*r = frameRate{startedAt: now, batchDelay: time.Duration(min(max(fraction, 0), 1) * float64(maxBatchDelay))}
+func (p *batchPolicy) recordRoundTrip(sample time.Duration) {
+	p.roundTrip += (sample - p.roundTrip) / smoothingDivisor
+}
+
+// updateDelay returns the batch delay for the iteration that began at now.
+func (p *batchPolicy) updateDelay(now time.Duration) time.Duration {
+	if elapsed := now - p.windowStartedAt; elapsed >= rateWindow {
+		weight := min(float64(elapsed)/float64(smoothingDivisor*rateWindow), 1)
+		p.framesPerSecond += weight * (float64(p.frameCount)/elapsed.Seconds() - p.framesPerSecond)
+		p.frameCount, p.windowStartedAt = 0, now
 	}
-	return r.batchDelay
+	fraction := (p.framesPerSecond - minBusyFrameRate) / (maxBusyFrameRate - minBusyFrameRate)
+	fullDelay := min(max(p.roundTrip, minFullBatchDelay), maxFullBatchDelay)
+	return time.Duration(min(max(fraction, 0), 1) * float64(fullDelay))
 }
 
-// IsBusy reports whether the frame rate in the last window was above minBusyFrameRate.
-func (l *Loop) IsBusy() bool { return l.frameRate.batchDelay > 0 }
-
-// collectBatch sleeps until the batch delay after the iteration began. Senders then wake nobody,
-// and the next iteration has more to do with each system call.
+// collectBatch sleeps until the batch delay after the iteration began.
 func (l *Loop) collectBatch() {
-	delay := max(l.BatchDelay, l.frameRate.getBatchDelay(l.now))
+	delay := max(l.BatchDelay, l.batchPolicy.updateDelay(l.now))
 	if delay == 0 {
 		return
 	}
@@ -46,3 +59,6 @@ func (l *Loop) collectBatch() {
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
 	}
 }
+
+// IsBusy reports whether the loop is near saturation.
+func (l *Loop) IsBusy() bool { return l.batchPolicy.framesPerSecond > 5*maxBusyFrameRate }

@@ -5,20 +5,32 @@ import (
 	"time"
 )
 
-func TestBatchDelayFollowsFrameRate(t *testing.T) {
-	var rate frameRate
-	var now time.Duration
+func TestBatchDelayFollowsFrameRateAndRoundTrip(t *testing.T) {
+	var policy batchPolicy
+	var now, actual time.Duration
 	for _, step := range []struct {
-		elapsed    time.Duration
-		frameCount int
-		expected   time.Duration
+		framesPerSecond     int
+		roundTrip, expected time.Duration
 	}{
-		{rateWindow, 100, 0}, {rateWindow, 10_000, maxBatchDelay}, {rateWindow / 2, 0, maxBatchDelay}, {rateWindow, 100, 0}, {time.Second, 10_000, 0},
-		{time.Second, minBusyFrameRate, 0}, {time.Second, (minBusyFrameRate + maxBusyFrameRate) / 2, maxBatchDelay / 2},
+		{100, 0, 0},
+		{1_000_000, 50 * time.Microsecond, 500 * time.Microsecond},
+		{minBusyFrameRate, 0, 0},
+		{(minBusyFrameRate + maxBusyFrameRate) / 2, 0, 250 * time.Microsecond},
+		{maxBusyFrameRate, 1500 * time.Microsecond, 1500 * time.Microsecond},
+		{maxBusyFrameRate, 80 * time.Millisecond, 2 * time.Millisecond},
 	} {
-		now, rate.count = now+step.elapsed, rate.count+step.frameCount
-		if actual := rate.getBatchDelay(now); actual != step.expected {
-			t.Errorf("at %v the delay is %v, expected %v", now, actual, step.expected)
+		for range time.Second / rateWindow {
+			now += rateWindow
+			policy.frameCount += step.framesPerSecond / int(time.Second/rateWindow)
+			policy.recordRoundTrip(step.roundTrip)
+			actual = policy.updateDelay(now)
 		}
+		if actual.Round(time.Microsecond) != step.expected {
+			t.Errorf("after a second of %+v the delay is %v", step, actual)
+		}
+	}
+	policy.frameCount++
+	if actual = policy.updateDelay(now + 50*time.Millisecond); actual != 0 {
+		t.Errorf("the first frame after 50 ms of silence is delayed by %v, expected 0", actual)
 	}
 }

@@ -59,6 +59,9 @@ func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 		return nil, fmt.Errorf("register socket: %w", err)
 	}
 	l.connections[int32(socket.fd)] = c
+	if !isClient {
+		l.batchPolicy.recordRoundTrip(socket.getMinRoundTrip())
+	}
 	return c, nil
 }
 
@@ -131,7 +134,10 @@ func (c *Connection) read() {
 		// One allocation holds the frame and the excess of its last read.
 		buffer = slices.Grow(buffer, c.getPartialFrameBytes()+readBytes-len(buffer))
 	}
-	buffer, readErr := c.socket.read(buffer, c.getReadBytes(), &c.loop.cipherBuffer)
+	maxBytes := c.getReadBytes()
+	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
+	// TLS yields less than it has read.
+	c.loop.hasFullRead = c.loop.hasFullRead || len(buffer)-len(c.partial) > maxBytes/2
 	rest, err := c.deliverFrames(buffer)
 	if len(c.partial) == 0 || len(rest) < len(buffer) {
 		c.progressAt = c.loop.now
@@ -157,7 +163,7 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 		if err != nil || len(buffer) < end {
 			return buffer, err
 		}
-		c.loop.frameRate.count++
+		c.loop.batchPolicy.frameCount++
 		if err := c.handler.HandleFrame(frameType, buffer[wire.HeaderBytes:end:end]); err != nil {
 			return nil, err
 		}

@@ -37,7 +37,9 @@ type Loop struct {
 	now, yieldAt time.Duration
 	isStopping   bool
 	stopped      chan struct{}
-	frameRate    frameRate
+	batchPolicy  batchPolicy
+	// hasFullRead says that a read of this iteration has probably left data in its socket.
+	hasFullRead bool
 
 	connections map[int32]*Connection
 	// dirty connections have output to write in this iteration. holding lists the clients with
@@ -139,7 +141,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if err != nil {
 			return fmt.Errorf("wait for events: %w", err)
 		}
-		l.now, l.readyClientCount = l.readClock(), l.countClients(events[:count])
+		l.now, l.readyClientCount, l.hasFullRead = l.readClock(), l.countClients(events[:count]), false
 		l.renewTimeSlice()
 		for _, event := range events[:count] {
 			l.dispatch(event)
@@ -151,7 +153,8 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 			deadline = advance()
 		}
 		l.writeDirty()
-		if count > 0 {
+		hasWorkLeft := deadline <= l.now || l.hasFullRead || count == maxEventCount
+		if count > 0 && !hasWorkLeft {
 			l.collectBatch()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -84,6 +85,16 @@ func (s *Socket) Detach() error {
 		s.cipher.isDetached = true
 	}
 	return errors.Join(err, duplicateErr, s.tcp.Close())
+}
+
+// getMinRoundTrip returns the kernel's measurement for a detached socket, or 0.
+func (s *Socket) getMinRoundTrip() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	// Before the first sample, Min_rtt is the highest value and Rtt is 0.
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }
 
 // Close releases the socket in either state.
