@@ -85,6 +85,7 @@ type Core struct {
 	controller *controller.Controller
 
 	succession succession
+	warming    warming
 	reporter   reporter
 	monitor    monitor
 	shutdown   shutdown
@@ -163,12 +164,14 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	}
 	c.controller.SetMap(next)
 	c.updateSuccession()
+	c.updateWarming()
 	c.host.AdoptMap(next.Map)
 }
 
 // HandleConnected installs the connection on which frames to a peer are sent from now on.
 func (c *Core) HandleConnected(from clustermap.Incarnation, sender wire.Sender) {
 	c.guard.RecordConnection(from)
+	c.repeatCacheHints(from)
 	c.host.HandleConnected(c.peers.HandleConnected(from, sender))
 }
 
@@ -194,6 +197,8 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 			c.adoptMap(newer)
 		}
 		return err
+	case wire.FrameCacheHint:
+		return c.engine.HandleCacheHint(payload)
 	case wire.FrameReport:
 		report, err := nodereport.Decode(payload)
 		if err != nil {
@@ -270,6 +275,7 @@ func (c *Core) tick() {
 	c.peers.Tick()
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)
+	c.tickWarming()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
 	c.history.Tick()

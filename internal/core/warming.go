@@ -3,22 +3,106 @@ package core
 import (
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 )
+
+// warming keeps the disks of a shard's owner and of its successor alike.
+type warming struct {
+	followed []storage.FollowedShard
+	// recipients has, for each owned shard, the processes that get its hints.
+	recipients map[record.ShardID][]clustermap.Incarnation
+}
+
+// updateWarming follows updateSuccession.
+func (c *Core) updateWarming() {
+	previous := c.warming.recipients
+	c.warming = warming{c.listFollowedShards(), map[record.ShardID][]clustermap.Incarnation{}}
+	for _, shard := range c.warming.followed {
+		if shard.Role == cache.RoleOwner {
+			c.warming.recipients[shard.ID] = c.listHintRecipients(shard.ID)
+		}
+		if !slices.Equal(c.warming.recipients[shard.ID], previous[shard.ID]) {
+			c.engine.RequestCacheHint(shard.ID)
+		}
+	}
+	member := c.current.FindMember(c.self)
+	c.engine.SetDecommissioned(member != nil && member.IsDecommissioned)
+	c.engine.FollowShards(c.warming.followed)
+}
+
+// listFollowedShards returns the shards whose tables the current map wants on this node's disk. The target names
+// nodes rather than processes, so a restart changes nothing.
+func (c *Core) listFollowedShards() (followed []storage.FollowedShard) {
+	m, nodeID, member := c.current.Map, c.config.Identity.ID, c.current.FindMember(c.self)
+	for id := range record.ShardID(len(m.Shards)) {
+		_, isIncoming := slices.BinarySearch(c.succession.incoming, id)
+		config := m.Shards[id].Current()
+		isReplica := slices.Contains(config.Replicas[:], c.self)
+		shard := storage.FollowedShard{ID: id, IsReplica: isReplica, IsEmpty: isReplica && config.Epoch == 1}
+		switch {
+		case config.Owner() == c.self:
+			shard.Role = cache.RoleOwner
+		case member != nil && member.IsDecommissioned:
+			continue
+		case isIncoming && (member == nil || member.IsAvailable()):
+			shard.Role = cache.RoleIncoming
+		case isIncoming || m.Target.GetSuccessorID(id) == nodeID:
+			shard.Role = cache.RoleSuccessor
+		default:
+			continue
+		}
+		followed = append(followed, shard)
+	}
+	return followed
+}
+
+// tickWarming passes the followed shards to the engine, with what replication has told of their checkpoints.
+func (c *Core) tickWarming() {
+	for index := range c.warming.followed {
+		shard := &c.warming.followed[index]
+		shard.Checkpoint = c.host.GetCheckpoint(shard.ID)
+		shard.IsEmpty = shard.IsEmpty && shard.Checkpoint.IsZero()
+	}
+	c.engine.FollowShards(c.warming.followed)
+	if c.current.ClusterVersion >= clusterversion.V3 {
+		c.engine.SendCacheHints(func(hint *storage.CacheHint) {
+			for _, recipient := range c.warming.recipients[hint.Shard] {
+				c.peers.Get(recipient).Send(wire.FrameCacheHint, hint.AppendTo)
+			}
+		})
+	}
+}
+
+// listHintRecipients returns the followers and learners of an owned shard that keep its tables.
+func (c *Core) listHintRecipients(id record.ShardID) []clustermap.Incarnation {
+	m, config := c.current.Map, c.current.Shards[id].Current()
+	return slices.DeleteFunc(slices.Concat(config.Replicas[1:], config.Learners[:]), func(process clustermap.Incarnation) bool {
+		member := m.FindMember(process)
+		return member == nil ||
+			process != config.NextOwner && member.ID != m.Target.GetOwnerID(id) && member.ID != m.Target.GetSuccessorID(id)
+	})
+}
+
+// repeatCacheHints makes up for the hints that a peer has missed without a connection.
+func (c *Core) repeatCacheHints(process clustermap.Incarnation) {
+	for id, recipients := range c.warming.recipients {
+		if slices.Contains(recipients, process) {
+			c.engine.RequestCacheHint(id)
+		}
+	}
+}
 
 // warmIncomingShards prepares the cache and the memtables of the shards that planned moves will give this process,
 // and returns those that are ready.
-func (c *Core) warmIncomingShards() (warm []record.ShardID) {
-	member := c.current.FindMember(c.self)
-	c.engine.SetDecommissioned(member != nil && member.IsDecommissioned)
-	if member != nil && !member.IsAvailable() {
+func (c *Core) warmIncomingShards() []record.ShardID {
+	if member := c.current.FindMember(c.self); member != nil && !member.IsAvailable() {
 		return c.host.PrepareTakeovers(nil)
 	}
 	prepared := c.host.PrepareTakeovers(c.succession.incoming)
-	for _, shard := range c.succession.incoming {
-		if _, isPrepared := slices.BinarySearch(prepared, shard); c.engine.WarmShard(shard, c.host.GetCheckpoint(shard)) && isPrepared {
-			warm = append(warm, shard)
-		}
-	}
-	return warm
+	return slices.DeleteFunc(prepared, func(shard record.ShardID) bool { return !c.engine.IsWarm(shard) })
 }

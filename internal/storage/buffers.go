@@ -8,7 +8,7 @@ func GetBufferReservation(memtableLimitBytes int64) int64 { return memtableLimit
 // limit, so that none waits for another. When many are near theirs, the caller must make room.
 func (e *Engine) CountExcessBufferBytes() int64 {
 	usedBytes := e.checkpointMemory.GetUsedBytes() + e.compactionMemory.GetUsedBytes() + e.readPool.GetUsedBytes() +
-		e.warming.downloadBytes + e.warming.writeBytes + e.tailBytes
+		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.tailBytes
 	for _, loaded := range e.intervals {
 		usedBytes += loaded.sizeBytes
 	}

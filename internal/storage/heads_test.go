@@ -26,7 +26,9 @@ func TestNewOwnerListsNewestRecordsFromSmallDisk(t *testing.T) {
 	if err != nil || len(m.Heads) == 0 || len(m.Heads) > 4 {
 		t.Fatalf("loading the manifest returned %v and %+v, expected heads in 1 to 4 tables", err, m)
 	}
-	f.config.Cache = newCache(t, cache.Config{DiskLimitBytes: m.ComputeTotals().SizeBytes / 10, FileSystem: new(cachetest.FileSystem)})
+	f.config.Cache = newCache(t, cache.Config{
+		DiskLimitBytes: m.ComputeTotals().SizeBytes / 10, ChunkBytes: cachetest.HoleBytes, FileSystem: new(cachetest.FileSystem),
+	})
 	f.takeOver()
 	f.advance(2 * time.Second)
 	f.bucket.isDown = true

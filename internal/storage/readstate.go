@@ -39,6 +39,7 @@ type shardReadState struct {
 	gaps        map[string]*accountGaps
 	gapUseCount uint64
 	lookups     []*Lookup
+	hints       hintState
 	// readFailureEndsAt is 0 unless a failed read is being reported.
 	readFailureEndsAt time.Duration
 }
@@ -62,8 +63,7 @@ func (e *Engine) tickReads(now time.Duration) {
 			s.clearReadFailure()
 		}
 	}
-	e.expireExpectedShards(now)
-	e.maybeUpdateCache()
+	e.tickCache(now)
 }
 
 // stopReads ends the reads of a shard whose failure was just set.
@@ -71,7 +71,7 @@ func (s *Shard) stopReads() {
 	e := s.engine
 	e.releaseSnapshots(func(held *snapshot) bool { return held.shard == s })
 	e.cancelPending(func(p *pendingTask) bool { return p.shard == s })
-	e.maybeReleaseCache(s.id)
+	e.noteChangedShard(s.id)
 }
 
 func (e *Engine) getReadStats() ReadStats {

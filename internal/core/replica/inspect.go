@@ -23,6 +23,9 @@ type Message struct {
 
 // InspectFrame decodes a frame that Host.HandleFrame accepts, for traces and checkers.
 func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
+	if frameType == wire.FrameCacheHint {
+		return Message{}, nil
+	}
 	d := codec.NewDecoder(payload)
 	if frameType == wire.FrameConfirm || frameType == wire.FrameConfirmReply {
 		return Message{Round: protocol.ReadConfirmation(&d).Round}, d.Finish()

@@ -29,4 +29,6 @@ const (
 	FrameBackfillReply
 	FrameConfirm
 	FrameConfirmReply
+	// FrameCacheHint is a storage.CacheHint. It needs cluster version 3.
+	FrameCacheHint
 )

@@ -2,75 +2,92 @@ package cache
 
 import (
 	"context"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// growthDelay is how long the cache does not grow after a failed write.
-const growthDelay = time.Minute
-
-// findTable requires the mutex.
-func (d *diskCache) findTable(info *table.Info) *cachedTable {
-	if t := d.tables[info.ID]; t != nil && t.checksum == info.MetadataChecksum {
-		return t
+// findPart returns a table and its chunks that overlap part, or nil. It requires the mutex.
+func (d *diskCache) findPart(info *table.Info, part table.Location) (*cachedTable, chunkRange) {
+	t := d.findTable(info)
+	if t == nil || part.Offset < 0 || part.StoredBytes <= 0 || part.End() > t.sizeBytes {
+		return nil, chunkRange{}
 	}
-	return nil
+	return t, d.getOverlappingChunks(part)
 }
 
-// findFile returns the file that may hold part, or nil.
-func (d *diskCache) findFile(info *table.Info, part table.Location) *cacheFile {
-	d.mutex.Lock()
+// findFile returns the name of the file that holds part, or "". It requires the mutex, and releases it.
+func (d *diskCache) findFile(info *table.Info, part table.Location, addsHeat bool) string {
 	defer d.mutex.Unlock()
-	t := d.findTable(info)
-	if t == nil {
-		return nil
+	t, chunks := d.findPart(info, part)
+	if t == nil || !t.isStored(chunks) {
+		return ""
 	}
-	for _, file := range t.files {
-		if file != nil && file.lengthBytes > 0 && file.kind.getSection(info).Contains(part) {
-			d.queues[file.priority].MoveToBack(file.element)
-			return file
+	if addsHeat {
+		d.recordRead(t, chunks)
+	}
+	return t.fileName
+}
+
+// HasOnDisk reports, without I/O, whether the disk should hold part.
+func (c *Cache) HasOnDisk(info *table.Info, part table.Location) bool {
+	if !c.HasDisk() {
+		return false
+	}
+	c.disk.mutex.Lock()
+	return c.disk.findFile(info, part, false) != ""
+}
+
+// TryReadDisk is ReadDisk into dst, for the event loop. It returns false if that would have to wait.
+func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) bool {
+	// Most holders of the mutex need it for less time than these attempts take.
+	const maxAttemptCount = 1000
+	for attempt := 0; attempt < maxAttemptCount && c.HasDisk(); attempt++ {
+		if c.disk.mutex.TryLock() {
+			name := c.disk.findFile(info, part, true)
+			return name != "" && c.disk.files.TryReadAt(name, dst[:part.StoredBytes], part.Offset)
 		}
 	}
-	return nil
+	return false
 }
 
 // ReadDisk returns a part of a table from disk, or nil. The caller must verify the bytes, and call
 // Reject if they are wrong. ctx only selects their allocator.
 func (c *Cache) ReadDisk(ctx context.Context, info *table.Info, part table.Location) []byte {
+	return c.readDisk(ctx, info, part, true)
+}
+
+// ScanDisk is ReadDisk for a pass over a table, which says nothing about later reads.
+func (c *Cache) ScanDisk(ctx context.Context, info *table.Info, part table.Location) []byte {
+	return c.readDisk(ctx, info, part, false)
+}
+
+func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Location, addsHeat bool) []byte {
 	if !c.HasDisk() {
 		return nil
 	}
-	file := c.disk.findFile(info, part)
-	if file == nil {
+	c.disk.mutex.Lock()
+	name := c.disk.findFile(info, part, addsHeat)
+	if name == "" {
 		return nil
 	}
 	data := bucket.Allocate(ctx, part.StoredBytes)
-	if c.disk.files.ReadAt(file.name, data, part.Offset-file.kind.getSection(info).Offset) != nil {
+	if c.disk.files.ReadAt(name, data, part.Offset) != nil {
 		c.Reject(info, part)
 		return nil
 	}
 	return data
 }
 
-// Reject discards the file in which part is damaged, so that it is downloaded again. A sparse file
-// stays: it most likely never held the part, and the next write repairs it.
+// Reject discards the file in which part is damaged, so that it is downloaded again. A part that was
+// evicted during its read is no sign of damage.
 func (c *Cache) Reject(info *table.Info, part table.Location) {
-	if file := c.disk.findFile(info, part); file != nil && file.kind != kindSparse {
-		c.disk.discard(file)
-	}
-}
-
-// discard evicts a file that is damaged or could not be filled. Repeated failures delay its next
-// download ever longer, because the object itself may be damaged.
-func (d *diskCache) discard(file *cacheFile) {
-	const maxDoublingCount = 8
+	d := c.disk
 	d.mutex.Lock()
 	defer d.unlock()
-	if t := file.owner; file.isCurrent() {
-		d.evict(file)
-		t.retryAt, t.failureCount = d.now+time.Second<<t.failureCount-time.Second, min(t.failureCount+1, maxDoublingCount)
+	if t, chunks := d.findPart(info, part); t != nil && t.isStored(chunks) {
+		d.clearFile(t)
+		d.delayDownloads(t)
 	}
 }
 
@@ -82,70 +99,57 @@ func (c *Cache) CanStoreMetadata(info *table.Info) bool {
 	c.disk.mutex.Lock()
 	defer c.disk.mutex.Unlock()
 	t := c.disk.findTable(info)
-	return t != nil && c.disk.hasRoom(t.getPriority(kindMetadata), roundToPages(int(info.MetadataBytes)))
+	return t != nil && info.MetadataBytes <= c.disk.getFillRoom(t.getPriority(classIndex))
 }
 
-// WriteDisk stores blocks of a table, or all of its metadata, if there is room.
+// AlignFetch widens part to whole chunks, so that WriteDisk can keep all of it. The event loop may call it.
+func (c *Cache) AlignFetch(info *table.Info, part table.Location) table.Location {
+	if !c.HasDisk() || part.End() > getFileBytes(info) {
+		return part
+	}
+	return c.disk.getLocation(c.disk.getOverlappingChunks(part), getFileBytes(info))
+}
+
+// WriteDisk stores the chunks within a part that a read has fetched, if they outrank others.
 func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
-	kind := kindSparse
-	if part.Contains(info.GetMetadataLocation()) {
-		kind = kindMetadata
-	}
-	section := kind.getSection(info)
-	if !c.HasDisk() || !section.Contains(part) || len(data) != part.StoredBytes {
+	if !c.HasDisk() || len(data) != part.StoredBytes {
 		return
 	}
-	var file *cacheFile
-	c.disk.mutex.Lock()
-	if t := c.disk.findTable(info); t != nil {
-		file = c.disk.reserve(t, kind, len(data))
-	}
-	if c.disk.unlock(); file != nil {
-		c.disk.write(file, data, part.Offset-section.Offset)
-	}
-}
-
-// write fills a reservation.
-func (d *diskCache) write(file *cacheFile, data []byte, offset int64) {
-	d.mutex.Lock()
-	if !file.isCurrent() {
-		d.mutex.Unlock()
-		return
-	}
-	file.userCount++
-	d.mutex.Unlock()
-	err := d.files.WriteAt(file.name, data, offset)
-	d.lastErr.Store(&err)
-	d.mutex.Lock()
-	defer d.unlock()
-	file.userCount--
-	switch {
-	case !file.isCurrent():
-	case err != nil:
-		if d.now >= d.growsAt {
-			d.logger.Warn("a write to the disk cache failed", "error", err)
-		}
-		d.evict(file)
-		d.growsAt, d.loweredLimitBytes = d.now+growthDelay, d.totalBytes.Load()
-	default:
-		file.lengthBytes = int64(len(data))
-	}
-}
-
-// AddTable stores a table that was just written, and that a manifest is about to name.
-func (c *Cache) AddTable(info *table.Info, object []byte, isResident bool) {
 	d := c.disk
-	download := Download{Info: info, Range: table.Location{StoredBytes: len(object)}, disk: d}
+	var reserved reservation
 	d.mutex.Lock()
-	t := d.addTable(info.ID, info.MetadataChecksum)
-	if t.shard == nil {
-		t.isNew, t.isResident = true, isResident
-	}
-	download.files[kindMetadata] = d.reserve(t, kindMetadata, int(info.MetadataBytes))
-	// A merge of history must not displace the blocks that reads have asked for.
-	if t.isResident || d.totalBytes.Load()+info.DataBytes <= d.getLimitBytes() {
-		download.files[kindData] = d.reserve(t, kindData, int(info.DataBytes))
+	if t, _ := d.findPart(info, part); t != nil {
+		chunks := d.getContainedChunks(t, part)
+		d.recordRead(t, chunks)
+		d.missedBytes += int64(len(data))
+		reserved = d.reserve(t, chunks, d.getReplacementRoom)
 	}
 	d.unlock()
-	download.Finish(object)
+	d.write(reserved, part, data)
+}
+
+// NewTable is a table that was just written, and that a manifest is about to name.
+type NewTable struct {
+	Info   *table.Info
+	Object []byte
+	// IsNewest is true for the output of a checkpoint.
+	IsNewest bool
+}
+
+// AddTable stores as much of a new table as its priorities allow.
+func (c *Cache) AddTable(added NewTable) {
+	d := c.disk
+	d.mutex.Lock()
+	t := d.findOrAddTable(added.Info)
+	if t.shard == nil && added.IsNewest {
+		d.setRank(t, RoleOwner, ageNewest)
+	} else if t.shard == nil {
+		d.setRank(t, RoleOwner, ageOld)
+	}
+	index := d.reserve(t, chunkRange{t.indexStart, len(t.chunks)}, d.getReplacementRoom)
+	values := d.reserve(t, chunkRange{0, t.indexStart}, d.getReplacementRoom)
+	d.unlock()
+	whole := table.Location{StoredBytes: len(added.Object)}
+	d.write(index, whole, added.Object)
+	d.write(values, whole, added.Object)
 }

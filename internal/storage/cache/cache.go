@@ -5,14 +5,19 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // Config configures a Cache.
 type Config struct {
 	MemoryLimitBytes int64
-	// DiskLimitBytes defaults to an eighth of the file system's free space, and at most 32 GiB.
+	// DiskLimitBytes defaults to half of the file system's free space.
 	DiskLimitBytes int64
+	// ChunkBytes is the unit in which the disk holds tables. The default is 32 KiB.
+	ChunkBytes int64
 	// Directory holds the disk cache, unless FileSystem does. With neither, there is none.
 	Directory  string
 	FileSystem FileSystem
@@ -41,13 +46,18 @@ func New(config Config) (*Cache, error) {
 		return nil, fmt.Errorf("the cache limits are %d bytes of memory and %d bytes of disk, expected neither to be negative",
 			config.MemoryLimitBytes, config.DiskLimitBytes)
 	}
-	c := &Cache{disk: newDiskCache(config.ClusterID, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))}
+	c := &Cache{disk: &diskCache{
+		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, defaultChunkBytes),
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		shards: map[record.ShardID]*Claim{}, tables: map[table.ID]*cachedTable{},
+		space: space{configuredLimitBytes: config.DiskLimitBytes},
+	}}
 	c.memory.limitBytes = config.MemoryLimitBytes
 	if config.FileSystem == nil && config.Directory != "" {
-		config.FileSystem = directory(config.Directory)
+		config.FileSystem = newDirectory(config.Directory)
 	}
 	if config.FileSystem != nil {
-		if err := c.disk.open(config.FileSystem, config.DiskLimitBytes); err != nil {
+		if err := c.disk.open(config.FileSystem); err != nil {
 			c.disk.logger.Warn("the disk cache is off", "directory", config.Directory, "error", err)
 			c.disk.lastErr.Store(&err)
 		}
@@ -65,22 +75,4 @@ func (c *Cache) GetDiskError() error {
 		return nil
 	}
 	return *cmp.Or(c.disk.lastErr.Load(), new(error))
-}
-
-// Stats is a snapshot of a Cache's gauges and cumulative counters.
-type Stats struct {
-	// MemoryHits and MemoryMisses count the calls of Get.
-	MemoryHits, MemoryMisses  int64
-	DiskBytes, DiskLimitBytes int64
-	// ResidentBytes is the size of the tables that the newest records are read from. Reads of those
-	// need the bucket while it exceeds DiskLimitBytes.
-	ResidentBytes int64
-}
-
-// GetStats returns the current statistics. The event loop may call it.
-func (c *Cache) GetStats() Stats {
-	if c == nil {
-		return Stats{}
-	}
-	return Stats{c.memory.hitCount.Load(), c.memory.missCount.Load(), c.disk.totalBytes.Load(), c.disk.limitBytes, c.disk.residentBytes.Load()}
 }

@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"cmp"
-	"container/list"
 	"fmt"
 	"log/slog"
 	"path"
@@ -11,246 +9,185 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const (
 	// filePattern also matches the files of earlier versions.
 	filePattern = "qshard-*.cache"
-	// fileNameFormat has the hash of the cluster's ID, the table's ID and checksum, and the fileKind.
-	fileNameFormat = "qshard-%x-%d-%d-%d-%x-%d.cache"
-
-	defaultLimitDivisor  = 8
-	maxDefaultLimitBytes = 32 << 30
-	// pageBytes is the unit in which a file system allocates space.
-	pageBytes = 4 << 10
+	// fileNameFormat has the hash of the cluster's ID, and the table's ID, checksum and size.
+	fileNameFormat = "qshard-%x-%d-%d-%d-%x-%db.cache"
+	// maxFileBytes exceeds any table that a manifest can name.
+	maxFileBytes = 1 << 31
 )
 
-// fileKind selects one of a table's files. The values are part of their names.
-type fileKind uint8
-
-const (
-	// kindMetadata and kindData hold all of the table's metadata, and all of its blocks.
-	kindMetadata fileKind = iota
-	kindData
-	// kindSparse holds some blocks, at their offsets in the table.
-	kindSparse
-	kindCount
-)
-
-func (k fileKind) getSection(info *table.Info) table.Location {
-	if k == kindMetadata {
-		return info.GetMetadataLocation()
-	}
-	return info.GetDataLocation()
-}
-
-// priority orders the files. One is evicted only for a file of a higher priority, or within
-// priorityHistoryData, so the others never displace each other in turn.
-type priority uint8
-
-const (
-	priorityHistoryData priority = iota
-	// priorityUnclaimed is for shards that the node may own again soon, as after a restart.
-	priorityUnclaimed
-	priorityHistoryMetadata
-	priorityResidentData
-	priorityResidentMetadata
-	priorityCount
-)
-
-type cacheFile struct {
-	owner     *cachedTable
-	kind      fileKind
-	name      string
-	priority  priority
-	element   *list.Element
-	usedBytes int64
-	// lengthBytes is 0 until the file is written. It does not apply to kindSparse.
-	lengthBytes int64
-	// userCount counts the writes and the removal in progress. A write would create a removed file again.
-	userCount int
-}
-
-// diskCache is the catalog of tables and their files. No file is read, written or removed under
-// its mutex.
+// diskCache is the catalog of tables and their files. No file is accessed under its mutex.
 type diskCache struct {
-	files                     FileSystem
-	clusterHash               uint64
-	limitBytes                int64
-	logger                    *slog.Logger
-	totalBytes, residentBytes atomic.Int64
-	lastErr                   atomic.Pointer[error]
+	files       FileSystem
+	clusterHash uint64
+	chunkBytes  int64
+	logger      *slog.Logger
+	lastErr     atomic.Pointer[error]
+	stats       atomic.Pointer[DiskStats]
 
 	mutex  sync.Mutex
+	shards map[record.ShardID]*Claim
 	tables map[table.ID]*cachedTable
-	// unclaimed has the tables that no manifest in shards names.
-	unclaimed map[table.ID]*cachedTable
-	// shards is in the order of arrival.
-	shards []*cachedShard
-	// The front of a queue is its least recently used file.
-	queues    [priorityCount]list.List
-	usedBytes [priorityCount]int64
-	// evicted has the files that unlock has yet to remove.
-	evicted []*cacheFile
+	// order has the tables in the order of arrival, which keeps every choice deterministic.
+	order []*cachedTable
+	// holes and removals are the work that unlock does.
+	holes    []reservation
+	removals []*cachedTable
 	// now is the time of the last Update.
 	now time.Duration
-	// Until growsAt, which follows a failed write, the cache is limited to loweredLimitBytes.
-	growsAt           time.Duration
-	loweredLimitBytes int64
-}
-
-func newDiskCache(clusterID string, logger *slog.Logger) *diskCache {
-	return &diskCache{clusterHash: xxhash.Sum64String(clusterID), logger: logger, tables: map[table.ID]*cachedTable{}, unclaimed: map[table.ID]*cachedTable{}}
+	space
+	heatDecay
+	// nextScatteredAt paces the downloads of single chunks for successors.
+	nextScatteredAt time.Duration
 }
 
 // open adopts the cluster's files, and removes any other cache file.
-func (d *diskCache) open(files FileSystem, limitBytes int64) error {
-	listed, freeBytes, err := files.List()
+func (d *diskCache) open(files FileSystem) error {
+	listed, err := files.List()
 	if err != nil {
 		return err
 	}
 	d.files = files
 	d.mutex.Lock()
-	defer d.unlock()
 	for _, info := range listed {
-		if isCacheFile, _ := path.Match(filePattern, info.Name); isCacheFile && !d.adoptFile(info) {
-			d.evicted = append(d.evicted, &cacheFile{owner: new(cachedTable), name: info.Name})
+		isCacheFile, _ := path.Match(filePattern, info.Name)
+		if isCacheFile && !d.adoptFile(info) {
+			d.removals = append(d.removals, &cachedTable{fileName: info.Name, needsRemoval: true})
 		}
 	}
-	d.limitBytes = cmp.Or(limitBytes, min((freeBytes+d.totalBytes.Load())/defaultLimitDivisor, maxDefaultLimitBytes))
-	d.makeRoom(0)
+	d.unlock()
+	d.updateLimit()
 	return nil
 }
 
-func (d *diskCache) formatFileName(t *cachedTable, kind fileKind) string {
-	return fmt.Sprintf(fileNameFormat, d.clusterHash, t.id.Shard, t.id.Epoch, t.id.Number, t.checksum, kind)
+func (d *diskCache) formatFileName(id table.ID, checksum uint32, sizeBytes int64) string {
+	return fmt.Sprintf(fileNameFormat, d.clusterHash, id.Shard, id.Epoch, id.Number, checksum, sizeBytes)
 }
 
 func (d *diskCache) adoptFile(info FileInfo) bool {
-	var parsed cachedTable
-	var kind fileKind
-	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64), &parsed.id.Shard, &parsed.id.Epoch, &parsed.id.Number, &parsed.checksum, &kind)
-	if err != nil || kind >= kindCount || d.formatFileName(&parsed, kind) != info.Name || info.SizeBytes == 0 {
+	var id table.ID
+	var checksum uint32
+	var sizeBytes int64
+	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64), &id.Shard, &id.Epoch, &id.Number, &checksum, &sizeBytes)
+	isValid := err == nil && d.formatFileName(id, checksum, sizeBytes) == info.Name
+	if !isValid || sizeBytes <= 0 || sizeBytes > maxFileBytes || d.tables[id] != nil {
 		return false
 	}
-	file := d.addFile(d.addTable(parsed.id, parsed.checksum), kind)
-	file.lengthBytes = info.SizeBytes
-	d.addUsedBytes(file, info.AllocatedBytes)
+	t := d.addTable(id, checksum, sizeBytes)
+	t.hasFile = true
+	d.setRank(t, roleAdopted, ageOld)
+	for _, extent := range info.Extents {
+		chunks := d.getContainedChunks(t, extent)
+		d.setState(t, chunks, chunkStored)
+		// The fill leaves at most a prefix and the index, so reads have chosen the chunks between holes.
+		if chunks.start > 0 && chunks.end < len(t.chunks) {
+			d.addHeat(t, chunks)
+		}
+	}
 	return true
 }
 
-// unlock releases the mutex, and then removes the evicted files. If one was written again
-// meanwhile, its next read fails and discards it.
+// clearFile drops all chunks of a table, and has unlock remove its file.
+func (d *diskCache) clearFile(t *cachedTable) {
+	d.setState(t, chunkRange{0, len(t.chunks)}, chunkAbsent)
+	t.generation++
+	if t.hasFile && !t.needsRemoval {
+		t.needsRemoval, d.removals = true, append(d.removals, t)
+	}
+}
+
+// unlock frees the space of evicted chunks and cleared files, and releases the mutex.
 func (d *diskCache) unlock() {
-	unused := slices.DeleteFunc(slices.Clone(d.evicted), func(file *cacheFile) bool { return file.userCount > 0 })
-	for _, file := range unused {
-		file.userCount++
-	}
-	d.mutex.Unlock()
-	if len(unused) == 0 {
-		return
-	}
-	isRemoved := map[*cacheFile]bool{}
-	for _, file := range unused {
-		err := d.files.Remove(file.name)
-		isRemoved[file] = err == nil
-		if err != nil {
-			d.lastErr.Store(&err)
-		}
-	}
-	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, file := range unused {
-		file.userCount--
+	for len(d.holes) > 0 {
+		hole := d.holes[len(d.holes)-1]
+		d.holes = d.holes[:len(d.holes)-1]
+		d.punchHoles(hole)
 	}
-	d.evicted = slices.DeleteFunc(d.evicted, func(file *cacheFile) bool { return isRemoved[file] })
-}
-
-func (d *diskCache) addFile(t *cachedTable, kind fileKind) *cacheFile {
-	file := &cacheFile{owner: t, kind: kind, name: d.formatFileName(t, kind), priority: t.getPriority(kind)}
-	t.files[kind], file.element = file, d.queues[file.priority].PushBack(file)
-	return file
-}
-
-func (d *diskCache) addUsedBytes(file *cacheFile, sizeBytes int64) {
-	file.usedBytes += sizeBytes
-	d.usedBytes[file.priority] += sizeBytes
-	d.totalBytes.Add(sizeBytes)
-}
-
-// updatePriorities follows a change of the table's role.
-func (d *diskCache) updatePriorities(t *cachedTable) {
-	for _, file := range t.files {
-		if file == nil || file.priority == t.getPriority(file.kind) {
-			continue
+	for _, t := range slices.Clone(d.removals) {
+		if t.needsRemoval && t.userCount == 0 && d.now >= t.removalRetryAt {
+			d.removeFile(t)
 		}
-		d.queues[file.priority].Remove(file.element)
-		d.usedBytes[file.priority] -= file.usedBytes
-		file.priority = t.getPriority(file.kind)
-		file.element = d.queues[file.priority].PushBack(file)
-		d.usedBytes[file.priority] += file.usedBytes
 	}
 }
 
-func (f *cacheFile) isCurrent() bool { return f != nil && f.owner.files[f.kind] == f }
+// changeFile releases the mutex while it calls change.
+func (d *diskCache) changeFile(t *cachedTable, change func() error) error {
+	t.userCount++
+	d.mutex.Unlock()
+	err := change()
+	d.mutex.Lock()
+	t.userCount--
+	return err
+}
 
-// evict accepts nil, and a file that was evicted before.
-func (d *diskCache) evict(file *cacheFile) {
-	if !file.isCurrent() {
+func (d *diskCache) removeFile(t *cachedTable) {
+	err := d.changeFile(t, func() error { return d.files.Remove(t.fileName) })
+	if err != nil {
+		d.lastErr.Store(&err)
+		t.removalRetryAt = d.now + growthDelay
 		return
 	}
-	d.queues[file.priority].Remove(file.element)
-	d.addUsedBytes(file, -file.usedBytes)
-	file.owner.files[file.kind], d.evicted = nil, append(d.evicted, file)
-	if shard := file.owner.shard; shard != nil && file.priority != priorityHistoryData {
-		shard.isComplete = false
-	}
+	t.hasFile, t.needsRemoval = false, false
+	d.removals = slices.DeleteFunc(d.removals, func(other *cachedTable) bool { return other == t })
 }
 
-func (d *diskCache) getLimitBytes() int64 {
-	if d.now < d.growsAt {
-		return d.loweredLimitBytes
-	}
-	return d.limitBytes
+func (d *diskCache) punchHoles(evicted reservation) {
+	t := evicted.table
+	// A file system without holes can free only whole files.
+	_ = d.changeChunks(evicted, chunkAbsent, func(part table.Location) error {
+		// The last page of the file is freed only by a hole that covers all of it.
+		return d.files.PunchHole(t.fileName, part.Offset, divideRoundingUp(int64(part.StoredBytes), d.chunkBytes)*d.chunkBytes)
+	})
 }
 
-func roundToPages(sizeBytes int) int64 { return int64(sizeBytes+pageBytes-1) / pageBytes * pageBytes }
-
-func (d *diskCache) hasRoom(needed priority, sizeBytes int64) bool {
-	for _, usedBytes := range d.usedBytes[max(needed, priorityHistoryData+1):] {
-		sizeBytes += usedBytes
-	}
-	return sizeBytes <= d.getLimitBytes()
+// reservation is chunks of a table that only their holder may change.
+type reservation struct {
+	table      *cachedTable
+	generation int
+	ranges     []chunkRange
 }
 
-func (d *diskCache) makeRoom(sizeBytes int64) {
-	for index := range d.queues {
-		for queue := &d.queues[index]; queue.Len() > 0 && d.totalBytes.Load()+sizeBytes > d.getLimitBytes(); {
-			d.evict(queue.Front().Value.(*cacheFile))
+func (r reservation) isValid() bool { return len(r.ranges) > 0 && r.table.generation == r.generation }
+
+// changeChunks calls change for each range of r without the mutex, and then sets their state. After an
+// error it clears the file instead.
+func (d *diskCache) changeChunks(r reservation, state chunk, change func(table.Location) error) error {
+	for _, chunks := range r.ranges {
+		if !r.isValid() {
+			break
+		}
+		r.table.hasFile = true
+		err := d.changeFile(r.table, func() error { return change(d.getLocation(chunks, r.table.sizeBytes)) })
+		if err != nil {
+			d.clearFile(r.table)
+			return err
+		}
+		if r.isValid() {
+			d.setState(r.table, chunks, state)
 		}
 	}
+	return nil
 }
 
-// reserve returns the file to which the caller must write lengthBytes, or nil if there is no room
-// or no need.
-func (d *diskCache) reserve(t *cachedTable, kind fileKind, lengthBytes int) *cacheFile {
-	sizeBytes, isStored := roundToPages(lengthBytes), t.files[kind] != nil
-	if kind == kindSparse {
-		// An unaligned range touches one more page.
-		sizeBytes, isStored = sizeBytes+pageBytes, t.files[kindData] != nil
+// write fills a reservation from data, which has the bytes of part.
+func (d *diskCache) write(r reservation, part table.Location, data []byte) {
+	d.mutex.Lock()
+	defer d.unlock()
+	if !r.isValid() {
+		return
 	}
-	if isStored || lengthBytes == 0 || !d.hasRoom(t.getPriority(kind), sizeBytes) {
-		return nil
+	err := d.changeChunks(r, chunkStored, func(chunks table.Location) error {
+		return d.files.WriteAt(r.table.fileName, part.Slice(data, chunks), chunks.Offset)
+	})
+	d.lastErr.Store(&err)
+	if err != nil {
+		d.stopGrowth(err)
 	}
-	if kind == kindData {
-		d.evict(t.files[kindSparse])
-	}
-	if d.makeRoom(sizeBytes); t.files[kind] == nil {
-		d.addFile(t, kind)
-	}
-	d.addUsedBytes(t.files[kind], sizeBytes)
-	return t.files[kind]
 }

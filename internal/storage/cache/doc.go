@@ -4,18 +4,18 @@
 // for the tables that its manifest names. It verifies what it gets from the disk against that
 // manifest, so the files need no index, checksum or fsync of their own.
 //
+// The disk holds tables in chunks. One order of priorities (priority.go) decides which: the fill works
+// down it (fill.go), and eviction works up it (space.go). Claims (catalog.go) say which tables count.
+//
 // The package has no goroutine, clock or randomness, so the simulator runs it unchanged. The event
-// loop may call only the methods that say so, which take no lock. A nil *Cache stores nothing.
+// loop may call only the methods that say so, which never wait. A nil *Cache stores nothing.
 //
 // # Cache files
 //
-// --cache-dir holds files named qshard-CLUSTER-SHARD-EPOCH-NUMBER-CHECKSUM-KIND.cache. CLUSTER is the
-// xxHash64 of the cluster's ID and CHECKSUM is the table's in the manifest, both in hexadecimal. The
-// files have no framing. KIND is:
-//
-//   - 0: the table's metadata.
-//   - 1: all of its blocks.
-//   - 2: some of its blocks, at their offsets in a sparse file.
+// --cache-dir holds one file for each table, named qshard-CLUSTER-SHARD-EPOCH-NUMBER-CHECKSUM-SIZEb.cache.
+// CLUSTER is the xxHash64 of the cluster's ID and CHECKSUM is the table's in the manifest, both in
+// hexadecimal. A file is the table's object without its footer, with holes for the absent chunks, so the
+// file system's own map of holes is the only index that a restart needs.
 //
 // Every read is checked against the located checksums, and goes to the bucket if it fails. A starting
 // node removes any other file that matches qshard-*.cache, and leaves the rest alone.

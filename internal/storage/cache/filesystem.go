@@ -2,93 +2,219 @@ package cache
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // FileSystem is one directory. It must be safe for concurrent use.
 type FileSystem interface {
-	// List returns the files in the order of their names, and the free space.
-	List() (files []FileInfo, freeBytes int64, err error)
+	// List returns the files in the order of their names.
+	List() ([]FileInfo, error)
+	// GetFreeBytes returns the space that the cache may still take. It is negative if the cache must shrink.
+	GetFreeBytes() (int64, error)
 	// ReadAt fills data, or returns an error.
 	ReadAt(name string, data []byte, offset int64) error
+	// TryReadAt is ReadAt if that need not wait.
+	TryReadAt(name string, data []byte, offset int64) bool
 	// WriteAt creates the file if needed. What lies between writes reads as zeros, and takes no space.
 	WriteAt(name string, data []byte, offset int64) error
+	// PunchHole frees a range of a file.
+	PunchHole(name string, offset, sizeBytes int64) error
 	// Remove succeeds if the file does not exist.
 	Remove(name string) error
 }
 
-// FileInfo describes a file. AllocatedBytes excludes its holes.
+// FileInfo describes a file. Extents are its ranges between holes.
 type FileInfo struct {
-	Name                      string
-	SizeBytes, AllocatedBytes int64
+	Name    string
+	Extents []table.Location
 }
 
-// The cache leaves a twentieth of the file system to other programs, but at most maxReservedBytes.
 const (
+	// The cache leaves a twentieth of the file system to other programs, but at most maxReservedBytes.
 	reservedDivisor  = 20
 	maxReservedBytes = 2 << 30
+	// The cache keeps open a quarter of the files that the process may, but at most maxOpenCount.
+	openDivisor  = 4
+	maxOpenCount = 1 << 16
 )
 
-// directory is the FileSystem of a real process.
-type directory string
+// directory is the FileSystem of a real process. It keeps files open, because the event loop cannot open one.
+type directory struct {
+	path         string
+	maxOpenCount int
 
-// prepare creates the directory, which an operator may delete at any time, and returns the space
-// that the cache may still take.
-func (d directory) prepare() (freeBytes int64, err error) {
-	var stat syscall.Statfs_t
-	if err := errors.Join(os.MkdirAll(string(d), 0o700), syscall.Statfs(string(d), &stat)); err != nil {
+	// namesMutex orders opening and unlinking, so that no removed file stays open.
+	namesMutex sync.Mutex
+	// files maps a name to its *os.File. A load takes no lock.
+	files     sync.Map
+	openCount int
+}
+
+func newDirectory(path string) *directory {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // After a failure, one file stays open.
+	return &directory{path: path, maxOpenCount: int(min(limit.Cur/openDivisor, maxOpenCount))}
+}
+
+// GetFreeBytes also notices that an operator has deleted the directory or its files.
+func (d *directory) GetFreeBytes() (int64, error) {
+	d.namesMutex.Lock()
+	d.closeFilesWhile(func(name string) bool { return unix.Access(filepath.Join(d.path, name), unix.F_OK) != nil })
+	d.namesMutex.Unlock()
+	var stat unix.Statfs_t
+	if err := errors.Join(os.MkdirAll(d.path, 0o700), unix.Statfs(d.path, &stat)); err != nil {
 		return 0, err
 	}
 	blockBytes := uint64(stat.Bsize)
 	return int64(stat.Bavail*blockBytes) - int64(min(stat.Blocks*blockBytes/reservedDivisor, maxReservedBytes)), nil
 }
 
-func (d directory) List() (files []FileInfo, freeBytes int64, err error) {
-	const statBlockBytes = 512
-	if freeBytes, err = d.prepare(); err != nil {
-		return nil, 0, err
+func (d *directory) List() (files []FileInfo, err error) {
+	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		return nil, err
 	}
-	entries, err := os.ReadDir(string(d))
+	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
-			files = append(files, FileInfo{info.Name(), info.Size(), info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes})
+		if entry.Type().IsRegular() {
+			files = append(files, FileInfo{entry.Name(), listExtents(filepath.Join(d.path, entry.Name()))})
 		}
 	}
-	return files, max(freeBytes, 0), err
+	return files, err
 }
 
-func (d directory) ReadAt(name string, data []byte, offset int64) error {
-	// O_NONBLOCK has no effect on a regular file, but spares package os four system calls.
-	file, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+// listExtents takes what it cannot read for a hole.
+func listExtents(path string) (extents []table.Location) {
+	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil
 	}
 	defer file.Close()
-	_, err = file.ReadAt(data, offset)
-	return err
+	for end := int64(0); ; {
+		start, err := file.Seek(end, unix.SEEK_DATA)
+		if err == nil {
+			end, err = file.Seek(start, unix.SEEK_HOLE)
+		}
+		if err != nil {
+			return extents
+		}
+		extents = append(extents, table.Location{Offset: start, StoredBytes: int(end - start)})
+	}
 }
 
-func (d directory) WriteAt(name string, data []byte, offset int64) error {
-	freeBytes, err := d.prepare()
-	if err != nil {
-		return err
-	}
-	if int64(len(data)) > freeBytes {
-		return fmt.Errorf("the file system of %s is nearly full", d)
-	}
-	file, err := os.OpenFile(filepath.Join(string(d), name), os.O_WRONLY|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(data, offset)
-	return errors.Join(err, file.Close())
+func (d *directory) findOpenFile(name string) *os.File {
+	found, _ := d.files.Load(name)
+	file, _ := found.(*os.File)
+	return file
 }
 
-func (d directory) Remove(name string) error {
-	if err := os.Remove(filepath.Join(string(d), name)); !errors.Is(err, os.ErrNotExist) {
+// closeFile requires namesMutex.
+func (d *directory) closeFile(name string) {
+	if file := d.findOpenFile(name); file != nil {
+		d.files.Delete(name)
+		d.openCount--
+		_ = file.Close() // A lost write fails the checksum of its next read.
+	}
+}
+
+// closeFilesWhile closes files in an arbitrary order. It requires namesMutex.
+func (d *directory) closeFilesWhile(shouldClose func(name string) bool) {
+	for name := range d.files.Range {
+		if !shouldClose(name.(string)) {
+			return
+		}
+		d.closeFile(name.(string))
+	}
+}
+
+func (d *directory) openFile(name string, flags int) (*os.File, error) {
+	if file := d.findOpenFile(name); file != nil {
+		return file, nil
+	}
+	d.namesMutex.Lock()
+	defer d.namesMutex.Unlock()
+	if file := d.findOpenFile(name); file != nil {
+		return file, nil
+	}
+	d.closeFilesWhile(func(string) bool { return d.openCount >= d.maxOpenCount })
+	file, err := os.OpenFile(filepath.Join(d.path, name), flags|os.O_RDWR|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// The kernel's read-ahead would spend the disk and the page cache on other accounts' records.
+	_ = controlFile(file, func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) })
+	d.files.Store(name, file)
+	d.openCount++
+	return file, nil
+}
+
+// useFile repeats use if the file was closed to make room for another.
+func (d *directory) useFile(name string, flags int, use func(*os.File) error) error {
+	for {
+		file, err := d.openFile(name, flags)
+		if err != nil {
+			return err
+		}
+		err = use(file)
+		if err == nil || d.findOpenFile(name) == file {
+			return err
+		}
+	}
+}
+
+// controlFile keeps the descriptor from being closed during use.
+func controlFile(file *os.File, use func(descriptor int) error) (useErr error) {
+	connection, err := file.SyscallConn()
+	if err == nil {
+		err = connection.Control(func(descriptor uintptr) { useErr = use(int(descriptor)) })
+	}
+	return errors.Join(err, useErr)
+}
+
+func (d *directory) ReadAt(name string, data []byte, offset int64) error {
+	return d.useFile(name, 0, func(file *os.File) error {
+		_, err := file.ReadAt(data, offset)
+		return err
+	})
+}
+
+func (d *directory) TryReadAt(name string, data []byte, offset int64) bool {
+	file, readBytes := d.findOpenFile(name), 0
+	if file == nil {
+		return false
+	}
+	err := controlFile(file, func(descriptor int) (err error) {
+		readBytes, err = unix.Preadv2(descriptor, [][]byte{data}, offset, unix.RWF_NOWAIT)
+		return err
+	})
+	return err == nil && readBytes == len(data)
+}
+
+func (d *directory) WriteAt(name string, data []byte, offset int64) error {
+	return d.useFile(name, os.O_CREATE, func(file *os.File) error {
+		_, err := file.WriteAt(data, offset)
+		return err
+	})
+}
+
+func (d *directory) PunchHole(name string, offset, sizeBytes int64) error {
+	return d.useFile(name, 0, func(file *os.File) error {
+		return controlFile(file, func(descriptor int) error {
+			return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, sizeBytes)
+		})
+	})
+}
+
+func (d *directory) Remove(name string) error {
+	d.namesMutex.Lock()
+	defer d.namesMutex.Unlock()
+	d.closeFile(name)
+	if err := os.Remove(filepath.Join(d.path, name)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil

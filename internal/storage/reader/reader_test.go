@@ -242,11 +242,18 @@ func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 		}
 	}
 	s.refreshHeads()
-	c, err := cache.New(cache.Config{MemoryLimitBytes: 64 << 20, FileSystem: new(cachetest.FileSystem)})
+	// The disk has room for the metadata and the heads, but for no other block.
+	limitBytes := s.manifest.Heads.SizeBytes()
+	for info := range s.manifest.Tables() {
+		limitBytes += info.MetadataBytes + 2*cachetest.HoleBytes
+	}
+	c, err := cache.New(cache.Config{
+		MemoryLimitBytes: 64 << 20, DiskLimitBytes: limitBytes * 32 / 31, ChunkBytes: cachetest.HoleBytes, FileSystem: new(cachetest.FileSystem),
+	})
 	s.check(err)
-	c.Update(0, []cache.Claim{{Resident: s.manifest.Heads, History: slices.Concat(s.manifest.Runs...)}}, time.Minute)
-	for _, download := range c.ReserveDownloads(100, 1<<30) {
-		object, _ := s.store.Get(t.Context(), download.Info.ID.ObjectKey(), bucket.Range{})
+	c.Update(0, []cache.Claim{{Role: cache.RoleOwner, Manifest: &s.manifest}}, time.Minute)
+	for download := c.ReserveDownload(1 << 30); download != nil; download = c.ReserveDownload(1 << 30) {
+		object, _ := s.store.Get(t.Context(), download.Table.ObjectKey(), bucket.Range{})
 		download.Finish(object.Data[download.Range.Offset:])
 	}
 	return s, c

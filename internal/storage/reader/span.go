@@ -15,7 +15,7 @@ import (
 // readExtent passes an extent to verify: the copy on disk, or the bucket's if verify rejects that.
 // Unlike the Source's other methods, it may run in parallel.
 func (s *Source) readExtent(ctx context.Context, e extent, verify func(stored []byte) error) error {
-	if stored := s.cache.ReadDisk(ctx, e.info, e.Location); stored != nil {
+	if stored := s.cache.ScanDisk(ctx, e.info, e.Location); stored != nil {
 		if verify(stored) == nil {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
 
 // openCache returns the cache of a new process, on the disk that its predecessors used, or nil.
@@ -16,6 +17,8 @@ func (p *Process) openCache(clusterID string) (*cache.Cache, error) {
 	config := cache.Config{MemoryLimitBytes: settings.CacheMemoryBytes, ClusterID: clusterID, Logger: p.cluster.newLogger(p)}
 	if settings.CacheDiskBytes > 0 {
 		config.DiskLimitBytes, config.FileSystem = settings.CacheDiskBytes, p.disk
+		config.ChunkBytes = cachetest.HoleBytes
+		p.disk.WouldBlock = func() bool { return p.cluster.drawChance(0.2) }
 	}
 	return cache.New(config)
 }

@@ -18,6 +18,7 @@ var frameNames = map[wire.FrameType]string{
 	wire.FrameAppend: "append", wire.FrameAppendReply: "append-reply", wire.FrameLogQuery: "log-query", wire.FrameLogAnswer: "log-answer",
 	wire.FrameFetch: "fetch", wire.FrameFetchReply: "fetch-reply", wire.FrameHedge: "hedge", wire.FrameHedgeReply: "hedge-reply",
 	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply", wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
+	wire.FrameCacheHint: "cache-hint",
 }
 
 type trace struct {

@@ -9,9 +9,14 @@ import (
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-const freeBytes = 1 << 40
+const (
+	freeBytes = 1 << 40
+	// HoleBytes is the unit in which a FileSystem allocates space.
+	HoleBytes = 256
+)
 
 // FileSystem outlives the caches that use it, as a disk does. The zero FileSystem is empty.
 type FileSystem struct {
@@ -20,6 +25,8 @@ type FileSystem struct {
 	Files map[string][]byte
 	// IsFull fails every write.
 	IsFull bool
+	// WouldBlock, unless nil, decides whether a TryReadAt fails.
+	WouldBlock func() bool
 	// WasDamaged is for a test to record that it has changed Files.
 	WasDamaged bool
 }
@@ -33,15 +40,46 @@ func (f *FileSystem) Clone() *FileSystem {
 	return clone
 }
 
-// List implements cache.FileSystem.
-func (f *FileSystem) List() (files []cache.FileInfo, _ int64, _ error) {
+// List implements cache.FileSystem. It takes every aligned run of HoleBytes zeros for a hole.
+func (f *FileSystem) List() (files []cache.FileInfo, _ error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(f.Files)) {
-		sizeBytes := int64(len(f.Files[name]))
-		files = append(files, cache.FileInfo{Name: name, SizeBytes: sizeBytes, AllocatedBytes: sizeBytes})
+		files = append(files, cache.FileInfo{Name: name, Extents: listExtents(f.Files[name])})
 	}
-	return files, freeBytes, nil
+	return files, nil
+}
+
+func listExtents(content []byte) (extents []table.Location) {
+	var offset int64
+	for page := range slices.Chunk(content, HoleBytes) {
+		switch last := len(extents) - 1; {
+		case slices.Max(page) == 0:
+		case last >= 0 && extents[last].End() == offset:
+			extents[last].StoredBytes += len(page)
+		default:
+			extents = append(extents, table.Location{Offset: offset, StoredBytes: len(page)})
+		}
+		offset += HoleBytes
+	}
+	return extents
+}
+
+// GetFreeBytes implements cache.FileSystem.
+func (f *FileSystem) GetFreeBytes() (int64, error) { return freeBytes, nil }
+
+// TryReadAt implements cache.FileSystem.
+func (f *FileSystem) TryReadAt(name string, data []byte, offset int64) bool {
+	return (f.WouldBlock == nil || !f.WouldBlock()) && f.ReadAt(name, data, offset) == nil
+}
+
+// PunchHole implements cache.FileSystem.
+func (f *FileSystem) PunchHole(name string, offset, sizeBytes int64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	content := f.Files[name]
+	clear(content[min(int(offset), len(content)):min(int(offset+sizeBytes), len(content))])
+	return nil
 }
 
 // ReadAt implements cache.FileSystem.

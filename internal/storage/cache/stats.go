@@ -1,0 +1,60 @@
+package cache
+
+import "cmp"
+
+// Warmth is the size of some tables, and the part of it that is on disk.
+type Warmth struct{ TotalBytes, StoredBytes int64 }
+
+// DiskStats describes the disk as of the last Update.
+type DiskStats struct {
+	DiskBytes, DiskLimitBytes int64
+	// Successor also covers the shards that are moving to the node.
+	Owned, Successor Warmth
+	// IndexBytes is the size of the owned shards' keys and metadata.
+	IndexBytes int64
+	// ResidentBytes is the size of the owned shards' heads and later tables, and of those that have no heads.
+	ResidentBytes int64
+	// IsFilling says that the fill has more to store.
+	IsFilling bool
+}
+
+// Stats is a snapshot of a Cache's gauges and cumulative counters.
+type Stats struct {
+	// MemoryHits and MemoryMisses count the calls of Get.
+	MemoryHits, MemoryMisses int64
+	DiskStats
+}
+
+// GetStats returns the current statistics. The event loop may call it.
+func (c *Cache) GetStats() Stats {
+	if c == nil {
+		return Stats{}
+	}
+	return Stats{c.memory.hitCount.Load(), c.memory.missCount.Load(), *cmp.Or(c.disk.stats.Load(), &DiskStats{})}
+}
+
+// publishStats requires the mutex.
+func (d *diskCache) publishStats() {
+	stats, room := &DiskStats{DiskBytes: d.sumUsedBytes(0), DiskLimitBytes: d.limitBytes}, d.measureFillRoom()
+	for _, t := range d.order {
+		if t.shard == nil {
+			continue
+		}
+		warmth := &stats.Successor
+		if t.role == RoleOwner {
+			warmth = &stats.Owned
+			stats.IndexBytes += t.usedBytes[classIndex] + t.missingBytes[classIndex]
+			if t.age == ageHeads || t.shard.Manifest.HeadsIndex == 0 {
+				stats.ResidentBytes += t.sizeBytes
+			}
+		}
+		for class := range chunkClassCount {
+			warmth.TotalBytes += t.usedBytes[class] + t.missingBytes[class]
+			warmth.StoredBytes += t.usedBytes[class]
+		}
+		warmth.StoredBytes -= t.reservedBytes
+		_, isMissing := d.findFillClass(t, &room)
+		stats.IsFilling = stats.IsFilling || isMissing
+	}
+	d.stats.Store(stats)
+}

@@ -1,0 +1,196 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+const (
+	// maxFollowerLoadCount bounds the GETs of followed shards' manifests in flight.
+	maxFollowerLoadCount = 16
+	// pollInterval after a change, a manifest is read again unless its owner sends hints, because merges
+	// follow checkpoints.
+	pollInterval = 20 * time.Second
+	never        = time.Duration(math.MaxInt64)
+	// A shard whose tables change faster than a GET takes is never complete on disk. It counts as warm once
+	// the disk has been at most maxWarmLag behind for twice that time.
+	maxWarmLag = 4 * time.Second
+)
+
+// FollowedShard is a shard whose tables the node keeps on disk also while it does not own it.
+type FollowedShard struct {
+	ID record.ShardID
+	// Role is cache.RoleOwner for a shard that is open, or that a recovery is about to open.
+	Role cache.Role
+	// Checkpoint is the latest that the caller knows.
+	Checkpoint record.Position
+	// IsReplica says that the caller hears of each checkpoint, and IsEmpty that there has been none.
+	IsReplica, IsEmpty bool
+}
+
+// followedShard tracks the manifest of a FollowedShard. While the shard is open, it does nothing.
+type followedShard struct {
+	FollowedShard
+	// manifest is nil until one that is usable is loaded.
+	manifest *manifest.Manifest
+	// loaded is what was known of the shard when the last finished load began, and hinted is the newest sequence
+	// that an owner has announced.
+	loaded               manifestVersion
+	hintedSequence       uint64
+	isLoading, hasLoaded bool
+	pollAt               time.Duration
+	// heat is the owner's last hint that the cache has yet to get.
+	heat []byte
+
+	// isFilled says that the disk has all of manifest that it can hold. It was last too far behind at laggedAt.
+	isFilled bool
+	laggedAt time.Duration
+}
+
+// manifestVersion is a lower bound of a shard's stored manifest.
+type manifestVersion struct {
+	checkpoint record.Position
+	sequence   uint64
+}
+
+func (f *followedShard) isOutdated() bool {
+	return !f.hasLoaded && !f.IsEmpty || f.Checkpoint.IsAfter(f.loaded.checkpoint) || f.hintedSequence > f.loaded.sequence
+}
+
+// FollowShards replaces the set of followed shards. They must be in the order of their IDs.
+func (e *Engine) FollowShards(shards []FollowedShard) {
+	if !e.config.Cache.HasDisk() {
+		return
+	}
+	now, previous := e.executor.Now(), e.warming.followed
+	next := make([]*followedShard, len(shards))
+	for index, shard := range shards {
+		f := e.findFollowedShard(shard.ID)
+		if f == nil {
+			f = &followedShard{pollAt: e.drawPollTime()}
+		}
+		if f.Role != shard.Role {
+			f.isFilled, f.laggedAt = false, now
+			e.noteChangedShard(shard.ID)
+		}
+		if f.pollAt == never && !shard.IsReplica {
+			f.pollAt = e.drawPollTime()
+		}
+		f.FollowedShard, next[index] = shard, f
+	}
+	e.warming.followed = next
+	for _, f := range previous {
+		if e.findFollowedShard(f.ID) == nil {
+			e.noteChangedShard(f.ID)
+		}
+	}
+}
+
+// IsWarm reports whether a followed shard's reads would be as local on this node as its disk allows.
+func (e *Engine) IsWarm(id record.ShardID) bool {
+	f := e.findFollowedShard(id)
+	switch {
+	case f == nil:
+		return !e.config.Cache.HasDisk()
+	case f.manifest == nil:
+		// The owner reports a manifest that is unreadable or foreign, so a move need not wait for one.
+		return f.hasLoaded || !f.isOutdated()
+	default:
+		return f.isFilled && !f.isOutdated() || e.executor.Now()-f.laggedAt > 2*maxWarmLag
+	}
+}
+
+func (e *Engine) findFollowedShard(id record.ShardID) *followedShard {
+	index, isFound := slices.BinarySearchFunc(e.warming.followed, id, func(f *followedShard, id record.ShardID) int {
+		return cmp.Compare(f.ID, id)
+	})
+	if !isFound {
+		return nil
+	}
+	return e.warming.followed[index]
+}
+
+// drawPollTime keeps a node that hears of no erasure from holding its bytes for long.
+func (e *Engine) drawPollTime() time.Duration {
+	return e.executor.Now() + e.executor.Jitter(min(pollInterval, e.config.ErasureDelay/8))
+}
+
+// loadFollowedManifests starts the loads that are due, first for the shards that are moving to this node.
+func (e *Engine) loadFollowedManifests(now time.Duration) {
+	for _, role := range [...]cache.Role{cache.RoleIncoming, cache.RoleSuccessor, cache.RoleOwner} {
+		for _, f := range e.warming.followed {
+			// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
+			isDue := now >= f.pollAt && !f.IsEmpty || f.isOutdated() && role != cache.RoleOwner
+			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount == maxFollowerLoadCount {
+				continue
+			}
+			if e.FindShard(f.ID) == nil {
+				e.loadFollowedManifest(f)
+			} else {
+				f.pollAt = e.drawPollTime()
+			}
+		}
+	}
+}
+
+func (e *Engine) loadFollowedManifest(f *followedShard) {
+	f.isLoading = true
+	e.warming.loadCount++
+	id, known := f.ID, manifestVersion{f.Checkpoint, f.hintedSequence}
+	e.executor.Spawn(func(ctx context.Context) func() {
+		m, err := manifest.Load(ctx, e.client.WithMaxAttempts(maxAttemptCount), id)
+		awaitsChange := err != nil || m.ComputeTotals().HasUnerasedDeletion
+		return func() {
+			e.warming.loadCount--
+			f.isLoading, f.hasLoaded, f.loaded, f.pollAt = false, true, known, never
+			if err == nil && (m.ClusterID == "" || m.ClusterID == e.config.ClusterID) {
+				e.adoptFollowedManifest(f, m)
+			}
+			if awaitsChange {
+				f.pollAt = e.drawPollTime()
+			}
+		}
+	})
+}
+
+func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
+	f.loaded = manifestVersion{record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position), max(f.loaded.sequence, m.Sequence)}
+	if f.manifest == nil || m.Sequence > f.manifest.Sequence {
+		if f.manifest == nil {
+			f.laggedAt = e.executor.Now()
+		}
+		f.manifest, f.hasLoaded, f.isFilled = m, true, false
+		if f.hintedSequence < m.Sequence {
+			f.pollAt = e.drawPollTime()
+		}
+		e.noteChangedShard(f.ID)
+	}
+}
+
+// getReadManifest returns the shard's manifest or, until that is loaded, the one that the node has
+// followed if it ends where the memtables begin. It returns nil if there is neither.
+func (s *Shard) getReadManifest() *manifest.Manifest {
+	if s.manifest != nil || s.getQuarantine() != nil {
+		return s.manifest
+	}
+	f := s.engine.findFollowedShard(s.id)
+	if f != nil && f.manifest != nil && f.manifest.Checkpoint.Position == s.base.Position {
+		return f.manifest
+	}
+	return nil
+}
+
+// noteManifest follows the installation of a stored manifest. The node goes on from it once the shard closes.
+func (s *Shard) noteManifest() {
+	if f := s.engine.findFollowedShard(s.id); f != nil {
+		s.engine.adoptFollowedManifest(f, s.manifest)
+	}
+	s.engine.noteChangedShard(s.id)
+}
