@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -119,6 +120,13 @@ func Check(ctx context.Context, client bucket.Client, known *Map) error {
 // creates one with self as its controller. The process must already hold its endpoint, which is
 // the proof that its predecessors are dead.
 func LoadOrCreate(ctx context.Context, client bucket.Client, self Identity, shardCount int) (Stored, error) {
+	return LoadOrCreateVersion(ctx, client, self, shardCount, self.GetSupportedVersion())
+}
+
+// LoadOrCreateVersion is LoadOrCreate with the cluster version of a new cluster.
+func LoadOrCreateVersion(
+	ctx context.Context, client bucket.Client, self Identity, shardCount int, version clusterversion.Version,
+) (Stored, error) {
 	if shardCount < 1 || shardCount > MaxShardCount {
 		return Stored{}, fmt.Errorf("the shard count is %d, expected 1 to %d", shardCount, MaxShardCount)
 	}
@@ -130,7 +138,7 @@ func LoadOrCreate(ctx context.Context, client bucket.Client, self Identity, shar
 	}
 	stored, err := Load(ctx, client)
 	if errors.Is(err, bucket.ErrNotFound) {
-		stored, err = create(ctx, client, self, shardCount, copies)
+		stored, err = create(ctx, client, newFirstMap(self, shardCount, version), copies)
 	}
 	if err == nil {
 		err = checkCopies(stored.Map, copies)
@@ -144,7 +152,7 @@ func LoadOrCreate(ctx context.Context, client bucket.Client, self Identity, shar
 	return stored, register(ctx, client, self.Incarnation)
 }
 
-func create(ctx context.Context, client bucket.Client, creator Identity, shardCount int, remains []bucket.ObjectInfo) (_ Stored, err error) {
+func create(ctx context.Context, client bucket.Client, first *Map, remains []bucket.ObjectInfo) (_ Stored, err error) {
 	// A new cluster over the remains of an old one would answer "not found" for stored records.
 	for _, prefix := range []string{"streams/", "shards/"} {
 		if len(remains) > 0 {
@@ -161,11 +169,15 @@ func create(ctx context.Context, client bucket.Client, creator Identity, shardCo
 		}
 		return stored, err
 	}
+	return Swap(ctx, client, first, "")
+}
+
+func newFirstMap(creator Identity, shardCount int, version clusterversion.Version) *Map {
 	first := &Map{
 		ClusterID: creator.Incarnation.String(), Version: 1, Controller: creator.Incarnation,
 		Members: []Member{{Identity: creator}}, Shards: make([]Shard, shardCount),
-		ClusterVersion: creator.GetSupportedVersion(),
+		ClusterVersion: version,
 	}
 	first.IndexMembers()
-	return Swap(ctx, client, first, "")
+	return first
 }

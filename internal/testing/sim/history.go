@@ -113,6 +113,16 @@ func (s *shardHistory) countEpochsBefore(epoch record.Epoch) int {
 	return sort.Search(len(s.epochs), func(index int) bool { return s.epochs[index].number >= epoch })
 }
 
+// listStartedEpochs returns those from first on.
+func (s *shardHistory) listStartedEpochs(first record.Epoch) (numbers []record.Epoch) {
+	for _, epoch := range s.epochs[s.countEpochsBefore(first):] {
+		if epoch.isStarted {
+			numbers = append(numbers, epoch.number)
+		}
+	}
+	return numbers
+}
+
 // findAncestor returns the last position of the log that ends at end whose epoch is at most epoch.
 // It fails if an owner has not yet revealed the start of an epoch on the way.
 func (s *shardHistory) findAncestor(end record.Position, epoch record.Epoch) (_ record.Position, isKnown bool) {
@@ -135,6 +145,7 @@ func (s *shardHistory) isStored(position record.Position) bool {
 }
 
 func (k *checker) observeSent(frame *Frame) {
+	k.checkFrameVersion(frame)
 	if frame.Type < wire.FrameAppend {
 		return
 	}
@@ -215,7 +226,7 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	}
 	epoch.base, epoch.isStarted, s.startedEpoch = entry.previous, true, max(s.startedEpoch, position.Epoch)
 	k.coverStart(s, epoch)
-	for earlier := record.Epoch(1); earlier < s.startedEpoch; earlier++ {
+	for _, earlier := range s.listStartedEpochs(1) {
 		k.checkRetained(s, earlier, position.Epoch)
 	}
 	k.checkCheckpointRetained(s)
@@ -271,7 +282,10 @@ func (k *checker) listHolders(participants []clustermap.Incarnation, reachedInde
 // checkRetained checks that each started epoch from firstLater on inherits what epoch committed.
 func (k *checker) checkRetained(s *shardHistory, epoch, firstLater record.Epoch) {
 	history := s.getEpoch(epoch)
-	for later := max(firstLater, epoch+1); later <= s.startedEpoch && history.committedIndex > 0; later++ {
+	if history.committedIndex == 0 {
+		return
+	}
+	for _, later := range s.listStartedEpochs(max(firstLater, epoch+1)) {
 		kept, isKnown := s.findAncestor(record.Position{Epoch: later}, epoch)
 		if !isKnown {
 			continue

@@ -85,6 +85,7 @@ func (k *checker) observeStored(request *BucketRequest) {
 	} else if strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix) {
 		k.newestCopyKey = max(k.newestCopyKey, request.Key)
 	}
+	k.checkObjectVersion(request)
 	k.orphans[request.Key] = k.isOrphan(request)
 	k.Coverage.countIf(PathStoredAnswer, isAnswersKey(request.Key))
 	if err != nil {
@@ -287,11 +288,7 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 // checkCheckpointRetained checks that every epoch after the manifest's inherits its checkpoint.
 func (k *checker) checkCheckpointRetained(s *shardHistory) {
 	position := s.manifest.Checkpoint.Position
-	for _, epoch := range s.epochs {
-		later := epoch.number
-		if later <= s.manifest.Epoch || later > s.startedEpoch {
-			continue
-		}
+	for _, later := range s.listStartedEpochs(s.manifest.Epoch + 1) {
 		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, position.Epoch); isKnown && !s.contains(kept, position) {
 			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v", later, s.id, tracePosition(position))
 		}

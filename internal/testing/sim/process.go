@@ -130,7 +130,8 @@ func (n *Node) startProcess() *Process {
 	c.listen(p)
 	config := p.getCoreConfig()
 	executor{p}.Spawn(func(ctx context.Context) func() {
-		initial, err := clustermap.LoadOrCreate(ctx, bucket.Client{Store: config.Store, Runtime: config.Executor}, config.Identity, c.Settings.ShardCount)
+		client := bucket.Client{Store: config.Store, Runtime: config.Executor}
+		initial, err := clustermap.LoadOrCreateVersion(ctx, client, config.Identity, c.Settings.ShardCount, c.Settings.ClusterVersion)
 		if err == nil {
 			config.Storage.Cache, err = p.openCache(initial.ClusterID)
 		}

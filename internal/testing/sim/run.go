@@ -65,6 +65,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	c.tracef("settings %+v", c.Settings)
 	r := &run{Cluster: c, load: startWorkload(c), probes: make([]*availabilityProbe, c.Settings.ShardCount)}
 	c.WatchMemory(memoryCheckInterval)
+	r.scheduleFinalization()
 	var err error
 	for _, phase := range phases {
 		c.tracef("phase: %s", phase.name)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
@@ -18,6 +19,8 @@ type Settings struct {
 	NodeCount, RackCount, FeedCount, ShardCount int
 	// InSyncRatio is the probability that a node's commit policy is in-sync.
 	InSyncRatio float64
+	// ClusterVersion is that of the first map.
+	ClusterVersion clusterversion.Version
 
 	// See core.Config. Storage.Cache must be nil.
 	Limits           replica.Limits
@@ -52,7 +55,7 @@ func NewSettings(nodeCount int) Settings {
 		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, MaxResendBytes: 1 << 18, TransferBytes: 1 << 19, StreamReadBytes: 1 << 22},
 		Storage:      storage.Config{MemtableLimitBytes: 1 << 26, CheckpointAge: time.Minute, BackgroundParallelism: 2},
 		TrimInterval: time.Second, NetworkDelay: 500 * time.Microsecond, BucketLatency: 50 * time.Millisecond, TaskDelay: 50 * time.Microsecond,
-		SocketBufferBytes: 1 << 20,
+		SocketBufferBytes: 1 << 20, ClusterVersion: clusterversion.Newest,
 	}
 }
 
@@ -95,6 +98,7 @@ func drawSettings(seed uint64) Settings {
 	}
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
+	s.ClusterVersion = drawOne(random, clusterversion.V2, clusterversion.Newest, clusterversion.Newest)
 	return s
 }
 

@@ -1,0 +1,192 @@
+package upgrade
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/task/tasktest"
+)
+
+var shouldGenerate = flag.Bool("generate", false, "write the golden frames of the newest cluster version")
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fillValue derives every exported field from its name, so a new field changes no other, and shows in any
+// encoding that has it.
+func fillValue(value reflect.Value, path string) {
+	number := uint64(codec.Checksum([]byte(path))%100 + 1)
+	switch kind := value.Kind(); {
+	case !value.CanSet():
+	case value.Type() == reflect.TypeFor[record.Run]():
+		value.Set(reflect.ValueOf(newRun()))
+	case kind == reflect.Struct:
+		for index := range value.NumField() {
+			fillValue(value.Field(index), path+"."+value.Type().Field(index).Name)
+		}
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillValue(value.Elem(), path)
+	case kind == reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fillValue(value.Index(0), path)
+	case kind == reflect.Array:
+		for index := range value.Len() {
+			fillValue(value.Index(index), fmt.Sprint(path, index))
+		}
+	case kind == reflect.Bool:
+		value.SetBool(true)
+	case kind == reflect.String:
+		value.SetString(path)
+	default:
+		value.Set(reflect.ValueOf(number).Convert(value.Type()))
+	}
+}
+
+func newFilled[T any]() *T {
+	filled := new(T)
+	fillValue(reflect.ValueOf(filled).Elem(), "")
+	return filled
+}
+
+// newRun returns an entry of each kind.
+func newRun() record.Run {
+	getPosition := func(index uint64) record.Position { return record.Position{Epoch: 3, Index: index} }
+	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{
+		ID: record.RequestID{1, 2}, Account: []byte("alice"), OperationCount: 3,
+		HasIfAccountRevision: true, IfAccountRevision: getPosition(1),
+	})
+	for _, operation := range []record.Operation{
+		{Collection: []byte("posts"), Key: []byte("1"), Value: []byte("text"), IfAbsent: true},
+		{Collection: []byte("posts"), Key: []byte("2"), HasIfRevision: true, IfRevision: getPosition(2)},
+		{Collection: []byte("posts"), Key: []byte("3"), Delete: true},
+	} {
+		encoded = record.AppendOperation(encoded, &operation)
+	}
+	write := record.ViewWrite(encoded)
+	return record.Run{Previous: record.Position{Epoch: 2, Index: 6}, Entries: []record.Entry{
+		record.NewEntry(getPosition(7), record.EntryStart, nil),
+		record.NewWriteEntry(nil, getPosition(8), 1234, encoded),
+		record.NewEntry(getPosition(9), record.EntryRejection, record.EncodeRejection(&write, 1)),
+	}}
+}
+
+// newMap returns a filled map whose references are valid.
+func newMap(version clusterversion.Version) *clustermap.Map {
+	m := newFilled[clustermap.Map]()
+	m.ClusterVersion = version
+	m.Members = slices.Repeat(m.Members, 9)
+	for index := range m.Members {
+		m.Members[index].Incarnation = clustermap.Incarnation(index + 1)
+	}
+	m.IndexMembers()
+	type processes = [3]clustermap.Incarnation
+	config := m.Shards[0].Current()
+	config.Replicas, config.Witnesses, config.Learners = processes{1, 2, 3}, processes{4, 5, 6}, processes{7, 8, 9}
+	config.NextOwner = 7
+	m.Target.Copysets[0].Replicas, m.Target.Copysets[0].Witnesses = [3]int{0, 0, -1}, [3]int{0, -1, -1}
+	m.Target.Shards[0] = clustermap.Assignment{}
+	return m
+}
+
+func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Frame {
+	next := newMap(version)
+	first := next.Clone()
+	first.Version, first.Members, first.Shards = next.Version-1, next.Members[:2], make([]clustermap.Shard, 1)
+	first.LossReports, first.Target = nil, clustermap.Target{}
+	first.IndexMembers()
+	config := peer.Config{GetWallTimeMs: func() int64 { return 1234 }, Logger: slog.New(slog.DiscardHandler)}
+	table := peer.NewTable(config, &tasktest.Executor{Time: time.Second}, clustermap.Stored{Map: first, ETag: "first"})
+
+	var recorder wiretest.Recorder
+	link := table.HandleConnected(2, &recorder)
+	table.SetMap(clustermap.Stored{Map: next, ETag: "next"})
+	table.IsBucketStalled = true
+	table.HandleConnected(3, &recorder)
+	report, err := nodereport.Encode(newFilled[nodereport.Report](), version)
+	requireSuccess(t, err)
+	link.Send(wire.FrameReport, func(dst []byte) []byte { return append(dst, report...) })
+
+	link = table.HandleConnected(4, &wire.ChecksumSender{Sender: &recorder})
+	frames := recorder.TakeFrames()
+	link.Send(wire.FrameAppend, newFilled[protocol.Append]().AppendTo)
+	link.Send(wire.FrameHedge, newFilled[protocol.Hedge]().AppendTo)
+	link.Send(wire.FrameAppendReply, newFilled[protocol.AppendReply]().AppendTo)
+	link.Send(wire.FrameHedgeReply, (&protocol.AppendReply{IsAccepted: true}).AppendTo)
+	link.Send(wire.FrameLogQuery, newFilled[protocol.Header]().AppendTo)
+	link.Send(wire.FrameLogAnswer, newFilled[protocol.LogAnswer]().AppendTo)
+	link.Send(wire.FrameFetch, new(protocol.Fetch).AppendTo)
+	link.Send(wire.FrameFetchReply, newFilled[protocol.Fetch]().AppendTo)
+	link.Send(wire.FrameBackfill, new(protocol.Fetch).AppendTo)
+	link.Send(wire.FrameBackfillReply, new(protocol.Fetch).AppendTo)
+	link.Send(wire.FrameConfirm, new(protocol.Confirmation).AppendTo)
+	link.Send(wire.FrameConfirmReply, newFilled[protocol.Confirmation]().AppendTo)
+	// The last two of frames are the map and the heartbeat again, with a checksum that depends on the compressor.
+	return append(frames[:len(frames)-2], recorder.TakeFrames()...)
+}
+
+// formatFrame shows a map decompressed, because another version of the compressor may choose other bytes.
+func formatFrame(t *testing.T, frame wiretest.Frame) string {
+	switch frame.Type {
+	case wire.FrameReport:
+		return fmt.Sprintf("%d %s\n", frame.Type, frame.Payload)
+	case wire.FrameMap:
+		const zstdMagic, checksumBytes = "\x28\xb5\x2f\xfd", 4
+		start := bytes.Index(frame.Payload, []byte(zstdMagic))
+		decompressor, err := zstd.NewReader(nil)
+		requireSuccess(t, err)
+		defer decompressor.Close()
+		body, err := decompressor.DecodeAll(frame.Payload[start:len(frame.Payload)-checksumBytes], nil)
+		requireSuccess(t, err)
+		return fmt.Sprintf("%d %x %x\n", frame.Type, frame.Payload[:start], body)
+	default:
+		return fmt.Sprintf("%d %x\n", frame.Type, frame.Payload)
+	}
+}
+
+func TestPeerFramesMatchGolden(t *testing.T) {
+	for version := clusterversion.V2; version <= clusterversion.Newest; version++ {
+		var actual []string
+		for _, frame := range listPeerFrames(t, version) {
+			actual = append(actual, formatFrame(t, frame))
+		}
+		path := fmt.Sprintf("testdata/peer-frames-v%d.txt", version)
+		if *shouldGenerate && version == clusterversion.Newest {
+			requireSuccess(t, os.WriteFile(path, []byte(strings.Join(actual, "")), 0o644))
+		}
+		content, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		expected := slices.Collect(strings.Lines(strings.ReplaceAll(string(content), "\r", "")))
+		if len(actual) != len(expected) {
+			t.Fatalf("%s has %d frames, but %d were sent", path, len(expected), len(actual))
+		}
+		for index := range actual {
+			if actual[index] != expected[index] {
+				t.Errorf("line %d of %s is\n%sbut this build sends\n%s", index+1, path, expected[index], actual[index])
+			}
+		}
+	}
+}
