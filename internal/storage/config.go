@@ -72,8 +72,12 @@ func (c Config) withDefaults() Config {
 }
 
 // getErasurePhase divides ErasureDelay among gathering deletions, ending the running ranges of merges,
-// rewriting tables, and waiting for exports and the DELETE.
-func (c Config) getErasurePhase() time.Duration { return c.ErasureDelay / 4 }
+// rewriting tables, and waiting for exports and the DELETE. It first reserves the time that even the
+// smallest erasure needs: for a flush, and for dozens of sequential requests to the bucket.
+func (c Config) getErasurePhase() time.Duration {
+	const phaseCount, reserve = 4, 20 * time.Second
+	return max(c.ErasureDelay-reserve, c.ErasureDelay/phaseCount) / phaseCount
+}
 
 // getMaxPendingCount bounds the reads and lookups that wait for tables.
 func (c Config) getMaxPendingCount() int64 {

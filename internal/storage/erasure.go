@@ -57,8 +57,11 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 	e, state := s.engine, &s.compactions.erasure
 	s.updateUnerased()
 	if state.waitingIndex != 0 && (now >= state.dueAt || s.isQuiet(now)) {
-		state.dueIndex, state.waitingIndex = state.waitingIndex, 0
-		s.RequestCheckpoint(state.dueIndex)
+		s.RequestCheckpoint(state.waitingIndex)
+		// Raising dueIndex before its checkpoint would let a series of deletions postpone the first for ever.
+		if state.coveredIndex >= state.dueIndex {
+			state.dueIndex, state.waitingIndex = state.waitingIndex, 0
+		}
 	}
 	if state.coveredIndex < state.dueIndex && state.dueIndex <= s.getCoveredIndex() {
 		state.coveredIndex = state.dueIndex

@@ -12,4 +12,9 @@ var availabilityMutations = []mutation{
 		andReplace(requestsFile, "\n// HandleRequest ", "\nvar attemptCount int\n\n// HandleRequest ").
 		withTest("server/httpapi", "TestRealCluster").
 		withTest("testing/e2e", "TestRecordCommands"),
+	replace("availability_erasure_late", "storage/erasure.go",
+		"e.executor.Now() + e.config.getErasurePhase()", "e.executor.Now() + e.config.ErasureDelay*3/2").
+		withTest("testing/sim", "TestErasureKeepsItsDeadlineUnderLoad"),
+	replace("availability_erasure_postponed", "storage/erasure.go", "state.coveredIndex >= state.dueIndex", "true").
+		withTest("testing/sim", "TestErasureKeepsItsDeadlineUnderLoad"),
 }

@@ -25,8 +25,7 @@ const (
 	markerPrefix     = "<w"
 	markerDigitCount = 6
 	zstdMagic        = "\x28\xb5\x2f\xfd"
-	// erasureRequestCount bounds the sequential bucket requests of an erasure, except those that rewrite
-	// tables. A seed's delays of a few seconds do not cover their time, as the real delays do.
+	// erasureRequestCount bounds the sequential bucket requests of an erasure, at the highest latency.
 	erasureRequestCount = 40
 	// stoppedStreamTrimInterval is the controller's, which a seed's shorter TrimInterval does not lower.
 	stoppedStreamTrimInterval = 4 * time.Second
@@ -182,13 +181,18 @@ func (k *checker) isOrphan(request *BucketRequest) bool {
 	return isLate || k.shards[id.Shard].startedEpoch > id.Epoch
 }
 
-// countErasureRequests bounds the sequential requests until a deletion is erased. Tables pass through
-// the memory for merges, which sets the rate that the guarantees name: first for a rewrite that is
-// already running, and then for the deletion's own.
-func (r *run) countErasureRequests() int {
+// getMinErasureDelay returns the least ErasureDelay that leaves time for a flush and the erasure's requests.
+func (s *Settings) getMinErasureDelay() time.Duration {
+	return logstream.FlushDeadline + erasureRequestCount*s.BucketLatency
+}
+
+// getRewriteAllowance is 0 unless an owner has more tables than it can rewrite in a quarter of ErasureDelay,
+// which the guarantees exclude. Tables pass through the memory for merges, which sets that rate: first
+// for a rewrite that is already running, and then for the deletion's own.
+func (r *run) getRewriteAllowance() time.Duration {
 	const rewriteCount, requestsPerStep = 2, 3
-	keys, bytesByOwner, maxOwnedBytes := r.ListKeys("shards/"), map[*Process]int{}, 0
-	for _, key := range keys {
+	bytesByOwner, maxOwnedBytes := map[*Process]int{}, 0
+	for _, key := range r.ListKeys("shards/") {
 		if id, isTable := table.ParseObjectKey(key); isTable {
 			owner := r.GetOwner(id.Shard)
 			bytesByOwner[owner] += len(r.bucket.objects[key].data)
@@ -196,7 +200,11 @@ func (r *run) countErasureRequests() int {
 		}
 	}
 	mergeMemoryBytes := int(r.Settings.Storage.MemtableLimitBytes / 3)
-	return erasureRequestCount + max(len(keys), rewriteCount*requestsPerStep*maxOwnedBytes/mergeMemoryBytes)
+	rewriteTime := time.Duration(requestsPerStep*maxOwnedBytes/mergeMemoryBytes) * r.Settings.BucketLatency
+	if rewriteTime <= r.Settings.Storage.ErasureDelay/4 {
+		return 0
+	}
+	return rewriteCount * rewriteTime
 }
 
 // maybeRequireErasure deletes an account, and sometimes ends a replica of its shard meanwhile. The values
@@ -205,15 +213,20 @@ func (r *run) maybeRequireErasure() {
 	if !r.drawPhase(0.1) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
+	r.requireErasure(r.drawChance(0.3), r.drawChance(0.5))
+}
+
+// requireErasure allows the tables no time beyond ErasureDelay, except for a failover that it causes.
+func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 	call := r.Execute(r.NewWrite(record.WriteHeader{Account: drawOne(r.random, r.load.accounts...), DeleteAccount: true}))
 	deletions, startedAt, config := r.load.listLastDeletions(), r.now, &r.Settings.Storage
-	allowance := time.Duration(r.countErasureRequests())*r.Settings.BucketLatency + logstream.FlushDeadline
-	r.load.isPaused = r.drawChance(0.3)
-	if r.drawChance(0.5) {
+	allowance := r.getRewriteAllowance()
+	r.load.isPaused = pausesLoad
+	if endsReplica {
 		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
 		target := drawOne(r.random, append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
 		drawOne(r.random, target.Stop, func() { target.Node.Restart() }, func() { r.silence(PathSilentNode, target) })()
-		allowance += FailoverDeadline
+		allowance = FailoverDeadline
 	}
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error
@@ -232,7 +245,8 @@ func (r *run) maybeRequireErasure() {
 		}
 	}
 	requireErasure("shards/", config.ErasureDelay+allowance)
-	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+max(r.Settings.TrimInterval, stoppedStreamTrimInterval))+allowance)
+	trimDelay := max(r.Settings.TrimInterval, stoppedStreamTrimInterval) + r.Settings.getMinErasureDelay()
+	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+logstream.FlushDeadline+trimDelay)+allowance)
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()

@@ -96,6 +96,7 @@ func drawSettings(seed uint64) Settings {
 		// The logs soon exceed these limits together, which the check of memory needs.
 		s.Limits.BufferBytes, s.Limits.FollowerLogBytes, s.Storage.MemtableLimitBytes, s.Storage.CheckpointAge = 10_000, 20_000, 30_000, 20*time.Second
 	}
+	s.Storage.ErasureDelay = max(s.Storage.ErasureDelay, s.getMinErasureDelay())
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	s.ClusterVersion = drawOne(random, clusterversion.V2, clusterversion.Newest, clusterversion.Newest)
