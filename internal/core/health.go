@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/control/health"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -156,6 +157,7 @@ type Snapshot struct {
 	FlushLatency histogram.Histogram
 	View         health.View
 	Failures     []status.Failure
+	Failovers    controller.FailoverStats
 
 	OwnedShards, RecoveringShards, WaitingShards, SuspectedPeers int
 	MapVersion                                                   uint64
@@ -169,7 +171,7 @@ func (c *Core) GetSnapshot() Snapshot {
 	snapshot := Snapshot{
 		Figures: c.getFigures(), Replication: c.host.Stats, Storage: c.engine.GetStats(), FlushLatency: c.stream.PutLatency,
 		View: c.getView(), Failures: c.listFailures(), SuspectedPeers: len(suspected),
-		MapVersion: c.current.Version, IsController: c.controller.IsActing(),
+		MapVersion: c.current.Version, IsController: c.controller.IsActing(), Failovers: c.controller.GetFailoverStats(),
 	}
 	snapshot.OwnedShards, snapshot.RecoveringShards, snapshot.WaitingShards = c.host.CountShards()
 	return snapshot

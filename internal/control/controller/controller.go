@@ -65,7 +65,8 @@ type Controller struct {
 	liveness        liveness
 	batch           batch
 	// loads has each shard's average requests a second.
-	loads []float64
+	loads         []float64
+	failoverCount uint64
 
 	// finalizeUntil is when the last RequestFinalization expires.
 	finalizeUntil time.Duration
@@ -100,6 +101,7 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	if c.members.RecordArrivals(now, c.current.Map, current.Map) {
 		c.target.lastArrivalAt = now
 	}
+	c.failoverCount += countFailovers(c.current.Map, current.Map)
 	c.target.recordDepartures(now, current.Map)
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.forgetStreams()
@@ -143,7 +145,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	c.isDue = false
 	view := membership.View{
 		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
-		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence,
+		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
 	}
 	if !isCandidate && (c.IsActing() || !view.HasMajority()) {
 		c.members.ResetTimers()

@@ -61,6 +61,7 @@ func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.
 // sides, the compare-and-swap decides.
 func (t *Tracker) MayAct(view View) bool {
 	lead := len(view.Supporters) - view.countNonSupporters()
+	t.updateSilences(view)
 	t.inMinority.Update(view.Now, lead <= 0)
 	isExcluded := view.Map.GetState(t.self) == clustermap.Down && !view.hasEnded(view.Map.Controller, view.listEnded())
 	isElected := lead > 0 || !isExcluded && (lead == 0 || t.inMinority.HasLasted(view.Now, minorityDelay))
@@ -97,14 +98,15 @@ func (v View) hasEnded(member clustermap.Incarnation, ended []clustermap.Incarna
 	return v.Map.GetState(member) == clustermap.Dead || slices.Contains(ended, member)
 }
 
-// isOutageGrowing delays updates briefly while a member is not heard, but most of its peers do not
-// suspect it yet. Nodes that fail together are suspected up to a heartbeat interval apart, and an
+// isOutageGrowing delays updates briefly while a member is not heard, but would not yet be
+// marked down. Nodes that fail together are suspected up to a heartbeat interval apart, and an
 // update between them would give shards to nodes that have failed.
 func (t *Tracker) isOutageGrowing(view View) bool {
 	votes := t.countSuspicions(view)
 	isGrowing := slices.ContainsFunc(view.Map.Members, func(member clustermap.Member) bool {
 		id := member.Incarnation
-		return member.State == clustermap.Up && id != t.self && !view.IsHeard(id) && votes[id] <= 0
+		isFailing := member.State == clustermap.Up && id != t.self && (t.isSilent(id) || !view.IsHeard(id))
+		return isFailing && votes[id] <= 0 && !t.hasTimedOut(view, id)
 	})
 	t.growingOutage.Update(view.Now, isGrowing)
 	return isGrowing && !t.growingOutage.HasLasted(view.Now, maxOutageGrowthDelay)

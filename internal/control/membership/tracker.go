@@ -46,6 +46,8 @@ type View struct {
 	Supporters nodereport.Set
 	// IsHeard reports whether a process is well within the silence timeout.
 	IsHeard func(clustermap.Incarnation) bool
+	// LateTimeout is for how long, at least, a member has failed to send once all its peers report it as late.
+	LateTimeout time.Duration
 	// GetStream returns what is known of the log stream of a member that is not up.
 	GetStream func(clustermap.Incarnation) StreamState
 	// GetBucketSilence returns for how long a member that is down has not renewed its registration,
@@ -72,6 +74,7 @@ type Tracker struct {
 	// returnTimes has, by node ID, when a node that had failed or stopped last came up again.
 	returnTimes               map[string]time.Duration
 	inMinority, growingOutage Timer
+	silences                  silences
 	stallsIgnoredUntil        time.Duration
 }
 
@@ -84,13 +87,17 @@ type history struct {
 // NewTracker returns the Tracker of the process self. declareDeadAfter, unless 0, declares a member
 // dead once it has been silent that long, both on the network and in the bucket.
 func NewTracker(self clustermap.Incarnation, declareDeadAfter time.Duration) *Tracker {
-	return &Tracker{self: self, declareDeadAfter: declareDeadAfter, histories: map[clustermap.Incarnation]*history{}, returnTimes: map[string]time.Duration{}}
+	return &Tracker{
+		self: self, declareDeadAfter: declareDeadAfter, histories: map[clustermap.Incarnation]*history{},
+		returnTimes: map[string]time.Duration{}, silences: silences{startTimes: map[clustermap.Incarnation]time.Duration{}},
+	}
 }
 
 // ResetTimers is for a process that is no longer a candidate, and so stops observing.
 func (t *Tracker) ResetTimers() {
 	t.inMinority, t.growingOutage = Timer{}, Timer{}
 	clear(t.histories)
+	clear(t.silences.startTimes)
 }
 
 // RecordArrivals notes the members that are up in next but not in previous. It reports whether any of them is not quarantined.
@@ -186,6 +193,11 @@ func (d *decider) evictSuspected() {
 	for member, votes := range d.countSuspicions(d.View) {
 		if votes > 0 && member != d.self {
 			d.setState(member, clustermap.Down, "most of its peers suspect it")
+		}
+	}
+	for member := range d.silences.startTimes {
+		if d.hasTimedOut(d.View, member) {
+			d.setState(member, clustermap.Down, "none of its peers hears it")
 		}
 	}
 }

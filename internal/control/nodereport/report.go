@@ -24,6 +24,8 @@ type Report struct {
 	MapController clustermap.Incarnation
 
 	Reachable, Suspected []clustermap.Incarnation `json:",omitzero"`
+	// Late names the peers, in either list or none, that have been silent for peer.LateTimeout.
+	Late []clustermap.Incarnation `json:",omitzero"`
 	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
 	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
 	// Redirected names the processes that report to the sender because they cannot reach the controller.

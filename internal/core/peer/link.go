@@ -23,6 +23,7 @@ type Link struct {
 	isDialing     bool
 	isRefused     bool
 	isSuspected   bool
+	isLate        bool
 	lastHeardAt   time.Duration
 	lastWatchedAt time.Duration
 	nextDialAt    time.Duration

@@ -12,6 +12,10 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
+	// LateTimeout is how long a peer may be silent before the controller hears of it. Of that,
+	// IdleLateTimeout is unexpected on a link that carries only heartbeats.
+	LateTimeout     = 300 * time.Millisecond
+	IdleLateTimeout = LateTimeout - heartbeatInterval
 	// SilenceTimeout is how long a peer may be silent before it is suspected.
 	SilenceTimeout = time.Second
 	// reconnectTimeout ends a silent connection, because TCP's own retransmission timer can take
@@ -95,7 +99,7 @@ func (t *Table) Watch(peer clustermap.Incarnation, address string) *Link {
 func (t *Table) Unwatch(isUnneeded func(*Link) bool) {
 	for _, link := range t.links {
 		if link.isWatched && isUnneeded(link) {
-			link.isWatched, link.isSuspected, link.isRefused = false, false, false
+			link.isWatched, link.isSuspected, link.isRefused, link.isLate = false, false, false, false
 		}
 	}
 }
@@ -111,6 +115,16 @@ func (t *Table) ListWatched() (reachable, suspected []clustermap.Incarnation) {
 		}
 	}
 	return reachable, suspected
+}
+
+// ListLate returns the watched peers that have been silent for LateTimeout.
+func (t *Table) ListLate() (late []clustermap.Incarnation) {
+	for _, link := range t.links {
+		if link.isLate {
+			late = append(late, link.Incarnation)
+		}
+	}
+	return late
 }
 
 // TakeChange reports whether any peer's reachability has changed since the last call.
@@ -186,6 +200,9 @@ func (t *Table) isBroken(link *Link) bool {
 }
 
 func (t *Table) updateSuspicion(link *Link) {
+	if isLate := link.isWatched && t.executor.Now()-link.lastHeardAt > LateTimeout; isLate != link.isLate {
+		link.isLate, t.hasChanged = isLate, true
+	}
 	isSuspected := link.isWatched && (link.isRefused || link.remote.isSilent || t.isSilent(link))
 	if isSuspected != link.isSuspected {
 		link.isSuspected, t.hasChanged = isSuspected, true

@@ -26,6 +26,11 @@ func (e exporter) exportNode(s *Snapshot) {
 	e.sendGauge("controller", "1 if this node is the controller.", convertBool(s.IsController))
 	e.sendGauge("map_version", "Version of the node's cluster map.", float64(s.MapVersion))
 	e.sendGauge("suspected_peers", "Peers that this node does not hear from.", float64(s.SuspectedPeers))
+	e.sendCounter("failovers_total", "Failures of any node that this node's maps have shown.", float64(s.FailoverCount))
+	if s.IsController {
+		e.sendHistogram("node_stall_duration_seconds", "Times of up to 2 s in which no peer heard a node.", &s.StallDuration)
+		e.sendGauge("silence_timeout_seconds", "Silence after which a node is marked down.", s.SilenceTimeout.Seconds())
+	}
 	e.sendGauge("connections", "Open connections of peers and Go clients.", float64(s.ConnectionCount))
 	e.sendGauge("memory_limit_bytes", "Memory limit of the process.", float64(s.MemoryLimitBytes))
 	for state, count := range map[string]int{

@@ -44,6 +44,11 @@ type Snapshot struct {
 	ConnectionCount                              int
 	MapVersion                                   uint64
 
+	// See controller.FailoverStats.
+	FailoverCount  uint64
+	StallDuration  Histogram
+	SilenceTimeout time.Duration
+
 	IsController bool
 	// Cluster is set only on the node that collects the reports, so that each figure has one source.
 	Cluster *status.Cluster

@@ -106,6 +106,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes, FollowerFlushCount: s.Replication.FollowerFlushCount,
 		BackfillBytes: s.Replication.BackfillBytes, BucketAnswerCount: s.Replication.BucketAnswerCount, Failures: s.Failures,
 		OwnedShards: s.OwnedShards, RecoveringShards: s.RecoveringShards, WaitingShards: s.WaitingShards,
+		FailoverCount: s.Failovers.Count, StallDuration: s.Failovers.Stalls, SilenceTimeout: s.Failovers.SilenceTimeout,
 		SuspectedPeers: s.SuspectedPeers, ConnectionCount: connectionCount, MapVersion: s.MapVersion, IsController: s.IsController,
 		Bucket:        metrics.BucketCounts(n.store.GetCounts()),
 		MemtableBytes: s.Storage.MemtableBytes, TableCount: int(s.Storage.TableCount),
