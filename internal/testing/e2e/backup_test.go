@@ -97,7 +97,7 @@ func (f *fixture) startRestored(url string) *fixture {
 	cluster := clustertest.Start(f.t, devcluster.Config{
 		NodeCount: 3, RackCount: 3, ShardCount: backupSourceConfig.ShardCount, NodeArguments: []string{"--bucket", url, "--bucket-endpoint", f.Bucket.URL},
 	})
-	restored := &fixture{Cluster: cluster, t: f.t, client: newClient(f.t, cluster.GetEndpoints())}
+	restored := newFixture(f.t, cluster)
 	restored.waitUntilHealthy()
 	if report := restored.getStatus(); report.ClusterID == f.getStatus().ClusterID || len(report.Nodes) != 3 || len(report.LossReports) > 0 {
 		f.t.Errorf("the restored cluster is %+v", report)

@@ -30,7 +30,10 @@ type fixture struct {
 
 func startFixture(t *testing.T, config devcluster.Config) *fixture {
 	t.Parallel()
-	cluster := clustertest.Start(t, config)
+	return newFixture(t, clustertest.Start(t, config))
+}
+
+func newFixture(t *testing.T, cluster *devcluster.Cluster) *fixture {
 	refusals := clustertest.MonitorRefusals(t, cluster)
 	return &fixture{Cluster: cluster, t: t, client: newClient(t, cluster.GetEndpoints()), refusals: refusals}
 }
@@ -109,6 +112,8 @@ func (f *fixture) waitUntilFlushed(writeCount int) {
 
 func (f *fixture) signalNode(id string, signal syscall.Signal) {
 	f.t.Helper()
+	endFault := f.refusals.BeginFault() // A stopping node moves its shards long before it exits.
+	defer endFault()
 	requireSuccess(f.t, f.Signal(f.FindNode(id), signal))
 }
 
