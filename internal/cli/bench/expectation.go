@@ -24,6 +24,8 @@ type Mismatch struct {
 	// IsMissing distinguishes a lost write or a stale read from wrong content.
 	IsMissing bool
 	Cause     string
+	// Code is that of an error which was the wrong answer.
+	Code record.Code
 }
 
 func (m Mismatch) String() string {
@@ -52,7 +54,10 @@ func newExpectation(shape Shape, receipt Receipt) expectation {
 func isAnswer(err error) bool { return err == nil || errors.Is(err, client.ErrNotFound) }
 
 func (e *expectation) newMismatch(isMissing bool, format string, arguments ...any) *Mismatch {
-	return &Mismatch{e.account, e.key, e.Position, time.Unix(0, int64(e.Version)), isMissing, fmt.Sprintf(format, arguments...)}
+	return &Mismatch{
+		Account: e.account, Key: e.key, Position: e.Position, Scheduled: time.Unix(0, int64(e.Version)),
+		IsMissing: isMissing, Cause: fmt.Sprintf(format, arguments...),
+	}
 }
 
 // checkGet checks the answer to a point read.

@@ -2,7 +2,6 @@ package aged
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -30,12 +29,11 @@ type traffic struct {
 	isUniform bool
 }
 
-// generator sends an open-loop load to a range of shards, and checks every answer. Like an application, it
+// Load sends open-loop traffic, and checks every answer. Like an application, it
 // makes each call on a goroutine of its own, through one client with default options.
-type generator struct {
+type Load struct {
 	client *client.Client
-	shape  dataset.Shape
-	part   dataset.Part
+	config Config
 	// ledgers is indexed by shard.
 	ledgers []*ledger
 
@@ -46,113 +44,94 @@ type generator struct {
 
 	pending                             sync.WaitGroup
 	pendingReadCount, pendingWriteCount atomic.Int64
-	wrongAnswerCount                    atomic.Int64
-}
-
-func newGenerator(ctx context.Context, cluster *client.Client, o *LoadOptions, part dataset.Part) (*generator, error) {
-	revisions, err := dataset.ComputeRevisions(ctx, o.Shape, part)
-	now := time.Now().Truncate(time.Microsecond)
-	g := &generator{
-		client: cluster, shape: o.Shape, part: part,
-		random: rand.New(rand.NewPCG(rand.Uint64(), 0)), firstKeyAt: now, latestKeyAt: now,
-	}
-	for range o.Shape.CountShards() {
-		g.ledgers = append(g.ledgers, newLedger(revisions, o.Used))
-	}
-	return g, err
+	failureCount                        atomic.Int64
 }
 
 // sendLoad sends the part of t that belongs to its shards until ctx ends, and waits for the replies.
-func (g *generator) sendLoad(ctx context.Context, t traffic, results *recorder) {
-	drawAccount := bench.NewZipfSampler(g.shape.CountAccounts(), zipfExponent)
+func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
+	drawAccount := bench.NewZipfSampler(l.config.Shape.CountAccounts(), zipfExponent)
 	if t.isUniform {
-		drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(g.shape.CountAccounts())) }
+		drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(l.config.Shape.CountAccounts())) }
 	}
 	meanGap := float64(time.Second) / (t.rate * t.kinds.sumWeights())
 	for scheduledAt := results.startedAt; ctx.Err() == nil; {
-		scheduledAt = scheduledAt.Add(time.Duration(g.random.ExpFloat64() * meanGap))
-		kind, accountIndex := t.kinds.draw(g.random), drawAccount(g.random)
+		scheduledAt = scheduledAt.Add(time.Duration(l.random.ExpFloat64() * meanGap))
+		kind, accountIndex := t.kinds.draw(l.random), drawAccount(l.random)
 		if kind == kindHistoryList || kind == kindHistoryGet {
-			accountIndex = g.drawAccountBySize()
+			accountIndex = l.drawAccountBySize()
 		}
-		shard := g.shape.GetShard(accountIndex)
-		if !g.part.Contains(shard, len(g.ledgers)) {
+		shard := l.config.Shape.GetShard(accountIndex)
+		if !l.config.Part.Contains(shard) {
 			continue
 		}
-		r := &request{generator: g, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard}
-		g.chooseTarget(r, &t.mix, g.shape.GetAccount(accountIndex))
+		r := &request{Load: l, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard}
+		l.chooseTarget(r, &t.mix, l.config.Shape.GetAccount(accountIndex))
 		// time.Sleep rounds up to a millisecond, which would count as latency.
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
 		r.interval = results.beginRequest(scheduledAt)
-		g.pending.Go(r.run)
+		l.pending.Go(r.run)
 	}
-	g.pending.Wait()
+	l.pending.Wait()
 }
 
-func (g *generator) chooseTarget(r *request, m *mix, account dataset.Account) {
-	kind := dataset.DrawKind(g.random)
+func (l *Load) chooseTarget(r *request, m *mix, account dataset.Account) {
+	kind := dataset.DrawKind(l.random)
 	switch r.kind {
 	case kindList:
-		kind = m.listCollections.draw(g.random)
+		kind = m.listCollections.draw(l.random)
 	case kindRecentGet:
-		kind = m.recentCollections.draw(g.random)
+		kind = m.recentCollections.draw(l.random)
 	case kindAbsentGet:
-		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[g.random.IntN(2)]
+		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[l.random.IntN(2)]
 	}
-	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), g.ledgers[r.shard]
+	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), l.ledgers[r.shard]
 	c := &r.collection
-	r.key = c.GetKey(g.random.IntN(c.RecordCount))
-	if r.kind == kindDelete && !g.chooseDeletion(r) {
+	r.key = c.GetKey(l.random.IntN(c.RecordCount))
+	if r.kind == kindDelete && !l.chooseDeletion(r) {
 		r.kind = kindCreate
 	}
 	switch r.kind {
 	case kindPut, kindCreate:
-		r.written = r.ledger.beginCreate(c, g.drawNewKey(r))
+		r.written = r.ledger.beginCreate(c, l.drawNewKey(r))
 	case kindList:
-		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(g.random)
-		r.hasNextPage = g.random.Float64() < m.nextPageRatio
+		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(l.random)
+		r.hasNextPage = l.random.Float64() < m.nextPageRatio
 	case kindHistoryList:
-		r.pageLimit = m.pageLimits.draw(g.random)
+		r.pageLimit = m.pageLimits.draw(l.random)
 	case kindRecentGet:
-		r.key = r.ledger.drawHighKey(c, recentCount, g.random)
+		r.key = r.ledger.drawHighKey(c, recentCount, l.random)
 	case kindAbsentGet:
-		r.key = g.drawNewKey(r)
+		r.key = l.drawNewKey(r)
 	}
 }
 
 // chooseDeletion falls back on this load's own records, since a busy account soon has no aged one left to delete.
-func (g *generator) chooseDeletion(r *request) (isFound bool) {
+func (l *Load) chooseDeletion(r *request) (isFound bool) {
 	r.written, isFound = r.ledger.beginDelete(&r.collection, r.key)
 	if !isFound {
-		age := time.Duration(g.random.Int64N(int64(g.latestKeyAt.Sub(g.firstKeyAt)) + 1))
-		r.written, isFound = r.ledger.beginDelete(&r.collection, r.collection.NewKey(g.latestKeyAt.Add(-age)))
+		age := time.Duration(l.random.Int64N(int64(l.latestKeyAt.Sub(l.firstKeyAt)) + 1))
+		r.written, isFound = r.ledger.beginDelete(&r.collection, r.collection.NewKey(l.latestKeyAt.Add(-age)))
 	}
+	r.written.DeleteScheduledUs = r.scheduledAt.UnixMicro()
 	return isFound
 }
 
 // drawNewKey never returns a key twice.
-func (g *generator) drawNewKey(r *request) dataset.Key {
-	g.latestKeyAt = time.UnixMicro(max(g.latestKeyAt.UnixMicro()+1, r.scheduledAt.UnixMicro()))
-	return r.collection.NewKey(g.latestKeyAt)
+func (l *Load) drawNewKey(r *request) dataset.Key {
+	l.latestKeyAt = time.UnixMicro(max(l.latestKeyAt.UnixMicro()+1, r.scheduledAt.UnixMicro()))
+	return r.collection.NewKey(l.latestKeyAt)
 }
 
 // drawAccountBySize makes all records about equally likely.
-func (g *generator) drawAccountBySize() uint32 {
+func (l *Load) drawAccountBySize() uint32 {
 	// maxWeight bounds the mean number of draws, to about 25.
-	maxWeight := 20 * float64(g.shape.Records)
+	maxWeight := 20 * float64(l.config.Shape.Records)
 	for {
-		index := g.random.Uint32N(uint32(g.shape.CountAccounts()))
-		if g.random.Float64()*maxWeight < g.shape.GetAccount(index).Weight {
+		index := l.random.Uint32N(uint32(l.config.Shape.CountAccounts()))
+		if l.random.Float64()*maxWeight < l.config.Shape.GetAccount(index).Weight {
 			return index
 		}
 	}
-}
-
-func (g *generator) checkAnswers() error {
-	if count := g.wrongAnswerCount.Load(); count > 0 {
-		return fmt.Errorf("%d wrong answers", count)
-	}
-	return nil
 }

@@ -2,9 +2,12 @@ package aged
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 )
 
 // The groups of calls, besides one for each requestKind.
@@ -34,8 +37,8 @@ type interval struct {
 	Time   time.Time             `json:"time"`
 	Groups map[string]*latencies `json:"groups,omitempty"`
 	// Failure is the error of one of the failed calls.
-	Failure string       `json:"failure,omitempty"`
-	Bucket  *bucketStats `json:"bucket,omitempty"`
+	Failure string              `json:"failure,omitempty"`
+	Bucket  *bucketserver.Stats `json:"bucket,omitempty"`
 
 	pendingCount int
 }
@@ -67,23 +70,23 @@ func (i *interval) addRequests(other *interval) {
 	}
 }
 
-func (i *interval) printSummary() {
-	report(latenciesHeader)
+func (i *interval) printSummary(w io.Writer) {
+	printLine(w, latenciesHeader)
 	for _, name := range summaryGroups {
 		if group := i.getGroup(name); group.Count > 0 {
-			report("%s", group.formatRow(name))
+			printLine(w, "%s", group.formatRow(name))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(i.Groups)) {
 		if !slices.Contains(summaryGroups, name) {
-			report("%s", i.getGroup(name).formatRow("- "+name))
+			printLine(w, "%s", i.getGroup(name).formatRow("- "+name))
 		}
 	}
 	if i.Failure != "" {
-		report("  first failure: %s", i.Failure)
+		printLine(w, "  first failure: %s", i.Failure)
 	}
 	if writeMs := i.getGroup(groupWrites).getPercentileMs(99); writeMs > 0 {
-		report("  read p99: %.2f times the write p99", i.getGroup(groupReads).getPercentileMs(99)/writeMs)
+		printLine(w, "  read p99: %.2f times the write p99", i.getGroup(groupReads).getPercentileMs(99)/writeMs)
 	}
 }
 

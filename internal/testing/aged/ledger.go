@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -24,21 +25,50 @@ type span struct{ start, end logicalTime }
 
 // entry is what is known of a record. A key is created at most once, and deleted at most once.
 type entry struct {
-	key dataset.Key
-	// revision is zero until the creation is acknowledged.
-	revision     record.Position
-	collectionID uint32
-	// createdAt and deletedAt are the times of acknowledgements. A refused creation counts as deleted at 0.
-	createdAt, deleteSentAt, deletedAt logicalTime
+	Key dataset.Key
+	// Revision is zero until the creation is acknowledged, and DeleteRevision until the deletion is.
+	Revision, DeleteRevision record.Position
+	// DeleteScheduledUs is the Unix time of the deletion.
+	DeleteScheduledUs int64
+	CollectionID      uint32
+	// CreatedAt and DeletedAt are the times of acknowledgements. A refused creation counts as deleted at 0.
+	CreatedAt, DeleteSentAt, DeletedAt logicalTime
 }
 
 func (e *entry) mustExist(read span) bool {
-	return e.createdAt <= read.start && read.end < e.deleteSentAt
+	return e.CreatedAt <= read.start && read.end < e.DeleteSentAt
 }
 
-func (e *entry) mayExist(read span) bool { return read.start < e.deletedAt }
+func (e *entry) isLive() bool { return e.CreatedAt != never && e.DeleteSentAt == never }
 
-func (e *entry) isLive() bool { return e.createdAt != never && e.deleteSentAt == never }
+// missingWriteError reports an acknowledged write that has no effect.
+type missingWriteError struct {
+	key       string
+	revision  record.Position
+	scheduled time.Time
+}
+
+func (*missingWriteError) Error() string {
+	return "the acknowledged creation or deletion has no effect"
+}
+
+func (e *entry) newMissingCreation(c *dataset.Collection) error {
+	key := c.FormatKey(e.Key)
+	return &missingWriteError{key, e.Revision, dataset.ParseWriteTime(key)}
+}
+
+// checkFound requires that a read may return the record with revision.
+func (e *entry) checkFound(c *dataset.Collection, read span, revision record.Position) error {
+	switch {
+	case e.DeletedAt == 0:
+		return fmt.Errorf("the creation of the record %s was refused", c.FormatKey(e.Key))
+	case e.DeletedAt <= read.start:
+		return &missingWriteError{c.FormatKey(e.Key), e.DeleteRevision, time.UnixMicro(e.DeleteScheduledUs)}
+	case !e.Revision.IsZero() && revision != e.Revision:
+		return fmt.Errorf("the record %s has revision %v, expected %v", c.FormatKey(e.Key), revision, e.Revision)
+	}
+	return nil
+}
 
 // isDeletable leaves half of the data set for later loads to require.
 func isDeletable(key dataset.Key) bool { return key%2 == 0 }
@@ -50,7 +80,7 @@ type observation struct {
 }
 
 // ledger is the expected content of one shard: the data set, and the writes of its only writer. It takes about
-// 80 bytes for each write, and is safe for concurrent use.
+// 120 bytes for each write, and is safe for concurrent use.
 type ledger struct {
 	revisions dataset.Revisions
 	// isUsed says that earlier loads have created and deleted records.
@@ -64,7 +94,7 @@ type ledger struct {
 
 func newLedger(revisions dataset.Revisions, isUsed bool) *ledger {
 	isLess := func(a, b entry) bool {
-		return a.collectionID < b.collectionID || a.collectionID == b.collectionID && a.key < b.key
+		return a.CollectionID < b.CollectionID || a.CollectionID == b.CollectionID && a.Key < b.Key
 	}
 	written := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
 	return &ledger{revisions: revisions, isUsed: isUsed, written: written}
@@ -75,9 +105,12 @@ func (l *ledger) getTime() logicalTime { return logicalTime(l.clock.Load()) }
 func (l *ledger) advanceTime() logicalTime { return logicalTime(l.clock.Add(1)) }
 
 func (l *ledger) getAgedEntry(c *dataset.Collection, rank int) entry {
-	e := entry{c.GetKey(rank), l.revisions.Get(c, rank), c.GetID(), 0, never, never}
-	if l.isUsed && isDeletable(e.key) {
-		e.createdAt = never
+	e := entry{
+		Key: c.GetKey(rank), Revision: l.revisions.Get(c, rank), CollectionID: c.GetID(),
+		DeleteSentAt: never, DeletedAt: never,
+	}
+	if l.isUsed && isDeletable(e.Key) {
+		e.CreatedAt = never
 	}
 	return e
 }
@@ -86,12 +119,12 @@ func (l *ledger) getAgedEntry(c *dataset.Collection, rank int) entry {
 func (l *ledger) descend(c *dataset.Collection, highest dataset.Key) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		rank, isOpen := c.FindRank(highest), true
-		l.written.Descend(entry{collectionID: c.GetID(), key: highest}, func(written entry) bool {
-			if written.collectionID != c.GetID() {
+		l.written.Descend(entry{CollectionID: c.GetID(), Key: highest}, func(written entry) bool {
+			if written.CollectionID != c.GetID() {
 				return false
 			}
-			for ; isOpen && rank >= 0 && c.GetKey(rank) >= written.key; rank-- {
-				isOpen = c.GetKey(rank) == written.key || yield(l.getAgedEntry(c, rank))
+			for ; isOpen && rank >= 0 && c.GetKey(rank) >= written.Key; rank-- {
+				isOpen = c.GetKey(rank) == written.Key || yield(l.getAgedEntry(c, rank))
 			}
 			isOpen = isOpen && yield(written)
 			return isOpen
@@ -113,7 +146,7 @@ func (l *ledger) drawHighKey(c *dataset.Collection, count int, random *rand.Rand
 		}
 		liveCount++
 		if random.IntN(liveCount) == 0 {
-			key = e.key
+			key = e.Key
 		}
 		if liveCount == count {
 			break
@@ -126,7 +159,7 @@ func (l *ledger) drawHighKey(c *dataset.Collection, count int, random *rand.Rand
 func (l *ledger) beginCreate(c *dataset.Collection, key dataset.Key) entry {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	e := entry{key: key, collectionID: c.GetID(), createdAt: never, deleteSentAt: never, deletedAt: never}
+	e := entry{Key: key, CollectionID: c.GetID(), CreatedAt: never, DeleteSentAt: never, DeletedAt: never}
 	l.written.Set(e)
 	return e
 }
@@ -139,7 +172,7 @@ func (l *ledger) beginDelete(c *dataset.Collection, highest dataset.Key) (entry,
 	var target entry
 	skipCount := 0
 	for e := range l.descend(c, highest) {
-		if !e.revision.IsZero() && e.deleteSentAt == never && isDeletable(e.key) {
+		if !e.Revision.IsZero() && e.DeleteSentAt == never && isDeletable(e.Key) {
 			target = e
 			break
 		}
@@ -148,10 +181,10 @@ func (l *ledger) beginDelete(c *dataset.Collection, highest dataset.Key) (entry,
 			break
 		}
 	}
-	if target.revision.IsZero() {
+	if target.Revision.IsZero() {
 		return target, false
 	}
-	target.deleteSentAt = l.advanceTime()
+	target.DeleteSentAt = l.advanceTime()
 	l.written.Set(target)
 	return target, true
 }
@@ -161,15 +194,15 @@ func (l *ledger) beginDelete(c *dataset.Collection, highest dataset.Key) (entry,
 func (l *ledger) resolveWrite(e entry, revision record.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch isDelete := e.deleteSentAt != never; {
+	switch isDelete := e.DeleteSentAt != never; {
 	case isDelete && revision.IsZero():
-		e.deleteSentAt = never
+		e.DeleteSentAt = never
 	case isDelete:
-		e.deletedAt = l.advanceTime()
+		e.DeletedAt, e.DeleteRevision = l.advanceTime(), revision
 	case revision.IsZero():
-		e.deletedAt = 0
+		e.DeletedAt = 0
 	default:
-		e.createdAt, e.revision = l.advanceTime(), revision
+		e.CreatedAt, e.Revision = l.advanceTime(), revision
 	}
 	l.written.Set(e)
 }
@@ -179,25 +212,23 @@ func (l *ledger) checkRange(c *dataset.Collection, read span, lowest, highest da
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for e := range l.descend(c, highest) {
-		for l.isUsed && len(found) > 0 && found[0].key > e.key {
+		for l.isUsed && len(found) > 0 && found[0].key > e.Key {
 			found = found[1:]
 		}
-		if e.key < lowest || len(found) > 0 && found[0].key > e.key {
+		if e.Key < lowest || len(found) > 0 && found[0].key > e.Key {
 			break
 		}
-		isFound := len(found) > 0 && found[0].key == e.key
-		switch {
-		case !isFound && e.mustExist(read):
-			return fmt.Errorf("the record %s of revision %v is missing", c.FormatKey(e.key), e.revision)
-		case !isFound:
-			continue
-		case !e.mayExist(read):
-			return fmt.Errorf("the record %s was refused or deleted", c.FormatKey(e.key))
-		case !e.revision.IsZero() && found[0].revision != e.revision:
-			return fmt.Errorf("the record %s has revision %v, expected %v",
-				c.FormatKey(e.key), found[0].revision, e.revision)
+		if len(found) > 0 && found[0].key == e.Key {
+			if err := e.checkFound(c, read, found[0].revision); err != nil {
+				return err
+			}
+			found = found[1:]
+		} else if e.mustExist(read) {
+			return e.newMissingCreation(c)
 		}
-		found = found[1:]
+		if e.Key == lowest {
+			break
+		}
 	}
 	if len(found) > 0 && !l.isUsed {
 		return fmt.Errorf("the record %s was never written", c.FormatKey(found[0].key))

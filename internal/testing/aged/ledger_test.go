@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
-	shape := dataset.Shape{Nodes: 1, Shards: 1, AccountsPerNode: 1, Records: 100_000}
+	shape := dataset.Accounts{AccountsPerNode: 1, Records: 100_000}.GetShape(1, 1)
 	revisions, err := dataset.ComputeRevisions(t.Context(), shape, dataset.Whole)
 	requireSuccess(t, err)
 	account, l := shape.GetAccount(0), newLedger(revisions, false)
@@ -23,7 +23,7 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 	}
 	const acknowledged, refused, unresolved, concurrent, deleted, beingDeleted, kept, deletedLater = 0, 1, 2, 3, 4, 5, 6, 7
 	beginDelete := func(index int) entry {
-		e, _ := l.beginDelete(&c, written[index].key)
+		e, _ := l.beginDelete(&c, written[index].Key)
 		return e
 	}
 	for _, index := range []int{acknowledged, deleted, beingDeleted, kept, deletedLater} {
@@ -41,7 +41,7 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 	// newPage returns the written records with these indexes, and then two aged ones.
 	newPage := func(indexes ...int) (page []entry) {
 		for _, index := range indexes {
-			page = append(page, entry{key: written[index].key, revision: revision})
+			page = append(page, entry{Key: written[index].Key, Revision: revision})
 		}
 		return append(page, getAged(0), getAged(1))
 	}
@@ -58,18 +58,18 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 		"refused creation":     {page: newPage(deletedLater, kept, refused, acknowledged)},
 		"deleted record":       {page: newPage(deletedLater, kept, deleted, acknowledged)},
 		"out of order":         {page: newPage(deletedLater, acknowledged, kept)},
-		"unknown record":       {page: slices.Concat([]entry{{key: dataset.EndUs + 99, revision: revision}}, required)},
+		"unknown record":       {page: slices.Concat([]entry{{Key: dataset.EndUs + 99, Revision: revision}}, required)},
 		"ends early":           {page: required, isLast: true},
 		"skips an aged record": {page: slices.Concat(required, []entry{getAged(3)})},
-		"wrong revision":       {page: slices.Concat(required, []entry{{key: getAged(2).key, revision: revision}})},
+		"wrong revision":       {page: slices.Concat(required, []entry{{Key: getAged(2).Key, Revision: revision}})},
 	} {
 		var page client.Page
 		for _, e := range test.page {
 			page.Records = append(page.Records, client.Record{
-				Key: c.FormatKey(e.key), Revision: client.Revision(e.revision.String()), Value: c.AppendValue(nil, e.key),
+				Key: c.FormatKey(e.Key), Revision: client.Revision(e.Revision.String()), Value: c.AppendValue(nil, e.Key),
 			})
 			if !test.isLast {
-				page.Cursor = c.FormatKey(e.key)
+				page.Cursor = c.FormatKey(e.Key)
 			}
 		}
 		r.pageLimit = len(page.Records)

@@ -1,6 +1,7 @@
 package aged
 
 import (
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -102,8 +103,8 @@ func (r *recorder) takeFinished(isSending bool) []*interval {
 	return finished
 }
 
-func (r *recorder) printSummary() {
-	report("%s, %.0f s: the read p99 was within %v after %.1f s",
+func (r *recorder) printSummary(w io.Writer) {
+	printLine(w, "%s, %.0f s: the read p99 was within %v after %.1f s",
 		r.phaseName, time.Since(r.startedAt).Seconds(), latencyTarget, r.readsSlowUntil.Seconds())
-	r.total.printSummary()
+	r.total.printSummary(w)
 }

@@ -10,7 +10,8 @@ import (
 	"time"
 )
 
-type reportCommand struct {
+// ReportCommand merges the output of a run's generators into a timeline, latencies and the bucket's bill.
+type ReportCommand struct {
 	From  time.Time     `placeholder:"RFC3339" help:"Leave out the intervals that start before this time."`
 	To    time.Time     `placeholder:"RFC3339" help:"Leave out the intervals that start at this time or later."`
 	Step  time.Duration `default:"1m" help:"Length of a row, a multiple of the load's --interval."`
@@ -29,24 +30,26 @@ func (p *period) add(line *interval) {
 	}
 }
 
-func (c *reportCommand) Run() error {
+// Run implements the command.
+func (c *ReportCommand) Run() error {
+	w := os.Stdout
 	total, rows, err := c.mergeFiles()
 	if err != nil {
 		return err
 	}
-	report("%s write-class/s GETs/s", rowHeader)
+	printLine(w, "%s write-class/s GETs/s", rowHeader)
 	for _, row := range rows {
 		if rates, _ := row.bucket.computeRates(); row.requests.countCalls() > 0 {
-			report("%s %13.1f %6.0f", row.requests.formatRow(), rates.countWriteClass(), rates.gets)
+			printLine(w, "%s %13.1f %6.0f", row.requests.formatRow(), rates.countWriteClass(), rates.gets)
 		}
 	}
-	total.requests.printSummary()
-	total.bucket.printSummary(total.requests.getGroup(groupReads).Count)
+	total.requests.printSummary(w)
+	total.bucket.printSummary(w, total.requests.getGroup(groupReads).Count)
 	return nil
 }
 
 // mergeFiles returns the whole range of time, and its steps in order.
-func (c *reportCommand) mergeFiles() (total period, rows []*period, err error) {
+func (c *ReportCommand) mergeFiles() (total period, rows []*period, err error) {
 	if c.Step <= 0 {
 		return total, nil, fmt.Errorf("--step is %v, expected a positive duration", c.Step)
 	}

@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
-
-// maxPrintedCount bounds the wrong answers that are described.
-const maxPrintedCount = 100
 
 var errUnsent = fmt.Errorf("%d requests are pending: %w", maxPendingCount, client.ErrBufferFull)
 
@@ -24,7 +22,7 @@ func isFailure(err error) bool {
 }
 
 type request struct {
-	*generator
+	*Load
 	results     *recorder
 	interval    *interval
 	kind        requestKind
@@ -81,20 +79,27 @@ func (r *request) measureCall(call func(context.Context) error) {
 	result := outcome{latency: r.repliedAt.Sub(r.scheduledAt), bucketWait: timing.GetLongest().Bucket}
 	if isFailure(err) {
 		result.failure = err
+		r.failureCount.Add(1)
 	} else if err != nil {
-		r.reportWrongAnswer(err)
+		r.config.OnMismatch(r.newMismatch(err))
 	}
 	r.results.recordCall(r, sendDelay, result)
 }
 
 func (r *request) noteReply() { r.repliedAt, r.span.end = time.Now(), r.ledger.getTime() }
 
-func (r *request) reportWrongAnswer(err error) {
-	count := r.wrongAnswerCount.Add(1)
-	if count <= maxPrintedCount {
-		report("wrong answer to one of the %s of %s in %v, shard %d, sent at %s: %v",
-			r.kind, r.account, r.collection.Kind, r.shard, r.scheduledAt.UTC().Format(time.StampMicro), err)
+func (r *request) newMismatch(err error) bench.Mismatch {
+	m := bench.Mismatch{
+		Account: r.account, Key: r.collection.FormatKey(r.key), Scheduled: r.scheduledAt,
+		Cause: fmt.Sprintf("%s in %v at %s: %v", r.kind, r.collection.Kind, r.scheduledAt.UTC().Format(time.StampMicro), err),
 	}
+	if missing, ok := errors.AsType[*missingWriteError](err); ok {
+		m.IsMissing, m.Key, m.Position, m.Scheduled = true, missing.key, missing.revision, missing.scheduled
+	}
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		m.Code = failure.Code
+	}
+	return m
 }
 
 func (r *request) refuse(context.Context) error {
@@ -107,11 +112,11 @@ func (r *request) refuse(context.Context) error {
 
 func (r *request) write(ctx context.Context) error {
 	c := &r.collection
-	operation := client.Operation{Collection: c.Kind.String(), Key: c.FormatKey(r.written.key)}
+	operation := client.Operation{Collection: c.Kind.String(), Key: c.FormatKey(r.written.Key)}
 	if r.kind == kindDelete {
-		operation.Delete, operation.IfRevision = true, client.Revision(r.written.revision.String())
+		operation.Delete, operation.IfRevision = true, client.Revision(r.written.Revision.String())
 	} else {
-		operation.Value, operation.IfAbsent = c.AppendValue(make([]byte, 0, 256), r.written.key), r.kind == kindCreate
+		operation.Value, operation.IfAbsent = c.AppendValue(make([]byte, 0, 256), r.written.Key), r.kind == kindCreate
 	}
 	text, err := r.client.Write(ctx, client.Write{Account: r.account, Operations: []client.Operation{operation}})
 	r.noteReply()
@@ -122,10 +127,18 @@ func (r *request) write(ctx context.Context) error {
 	if !errors.Is(err, client.ErrOutcomeUnknown) {
 		r.ledger.resolveWrite(r.written, revision)
 	}
-	if errors.Is(err, client.ErrConditionFailed) && r.kind == kindDelete && r.written.createdAt == never {
+	if r.config.OnWrite != nil {
+		r.config.OnWrite(bench.WriteOutcome{
+			Shard: r.shard, Scheduled: r.scheduledAt, Completed: r.repliedAt, Position: revision, Err: err,
+		})
+	}
+	switch {
+	case r.kind != kindDelete || !errors.Is(err, client.ErrConditionFailed):
+		return err
+	case r.written.CreatedAt == never:
 		return nil // An earlier load has deleted the record.
 	}
-	return err
+	return r.written.newMissingCreation(c)
 }
 
 func (r *request) get(ctx context.Context) error {

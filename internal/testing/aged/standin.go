@@ -1,16 +1,6 @@
 package aged
 
-import (
-	"context"
-	"encoding/json"
-	"fmt"
-	"net/http"
-	"time"
-
-	"github.com/wuhollow/qshard/internal/cli/bucketserver"
-)
-
-const statsTimeout = 5 * time.Second
+import "io"
 
 // The prices of S3 Standard.
 const (
@@ -19,27 +9,6 @@ const (
 	dollarsPerGiBMonth = 0.023
 	secondsPerMonth    = 730 * 3600
 )
-
-type bucketStats = bucketserver.Stats
-
-func fetchBucketStats(ctx context.Context, standInURL string) (*bucketStats, error) {
-	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, standInURL+"/_admin/stats", nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
-	var stats bucketStats
-	return &stats, json.NewDecoder(response.Body).Decode(&stats)
-}
 
 // bucketUsage keeps the first and the last of some samples of the stand-in's counts.
 type bucketUsage struct{ first, last *interval }
@@ -74,15 +43,15 @@ func (u *bucketUsage) computeRates() (rates bucketRates, seconds float64) {
 }
 
 // printSummary takes the number of reads that all generators have sent between the samples.
-func (u *bucketUsage) printSummary(readCount int64) {
+func (u *bucketUsage) printSummary(w io.Writer, readCount int64) {
 	r, seconds := u.computeRates()
 	if seconds == 0 {
 		return
 	}
-	report("  write-class: %.1f requests/s (%.1f PUT, %.1f LIST, %.1f DELETE), %.1f MB/s, $%.0f a month",
+	printLine(w, "  write-class: %.1f requests/s (%.1f PUT, %.1f LIST, %.1f DELETE), %.1f MB/s, $%.0f a month",
 		r.countWriteClass(), r.puts, r.lists, r.deletes, r.writtenBytes/1e6, r.countWriteClass()*secondsPerMonth*dollarsPerWrite)
-	report("  GETs: %.0f/s, %.3f for 100 reads, %.0f MB/s, $%.0f a month; %.1f requests/s were throttled",
+	printLine(w, "  GETs: %.0f/s, %.3f for 100 reads, %.0f MB/s, $%.0f a month; %.1f requests/s were throttled",
 		r.gets, 100*r.gets*seconds/float64(readCount), r.readBytes/1e6, r.gets*secondsPerMonth*dollarsPerRead, r.throttled)
-	report("  stored: %.1f GB, growing by %.2f MB/s; a month of that growth costs $%.0f a month to keep",
+	printLine(w, "  stored: %.1f GB, growing by %.2f MB/s; a month of that growth costs $%.0f a month to keep",
 		float64(u.last.Bucket.StoredBytes)/1e9, r.storedBytes/1e6, r.storedBytes*secondsPerMonth/(1<<30)*dollarsPerGiBMonth)
 }

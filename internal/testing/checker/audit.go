@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,59 +18,113 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
-	// recoveryTimeout detects a cluster that will never recover. It is no measure of speed.
-	recoveryTimeout      = 90 * time.Second
 	searchTimeout        = time.Minute
 	finalReadConcurrency = 256
 	maxSavedHistories    = 10
+	// A quick audit reads back one of quickStride background writes.
+	quickStride = 20
 )
 
 // auditor compares a recording with itself and with what a cluster now holds.
 type auditor struct {
-	*reporter
+	*verdict.Reporter
 	cluster *client.Client
-	losses  *lossPolicy
-	// changes is nil if the change stream was not followed.
-	changes *changeMonitor
+	*allowances
+	maxOutage, erasureDeadline time.Duration
+	isQuick                    bool
 	// directory receives the histories that fail.
 	directory  string
 	savedCount atomic.Int64
 }
 
 func (a *auditor) audit(ctx context.Context, recording *Recording) {
-	a.checkRoutes(recording.Accounts)
+	a.AddFigure("loss reports", "%d", len(a.losses.reports))
+	a.checkRoutes(recording.Accounts, recording.Routes)
 	a.auditHistories(ctx, recording.Accounts)
-	lossCount := 0
+	a.checkBackgroundOutages(recording)
+	a.auditBackground(ctx, recording)
+	if recording.Changes != nil {
+		a.auditChanges(ctx, recording)
+	}
+	if err := recording.Sequential.Audit(ctx, a.Reporter, a.cluster); err != nil {
+		a.AddViolation(verdict.Safety, "the final exports failed: %v", err)
+		return
+	}
+	a.checkSequential(recording)
+}
+
+// listLossReports returns all that were made since the recording began.
+func (a *auditor) listLossReports(ctx context.Context, recording *Recording) []status.LossReport {
+	ctx, cancel := context.WithTimeout(ctx, testcluster.RecoveryTimeout)
+	defer cancel()
+	cluster, err := a.cluster.GetStatus(ctx)
+	if err != nil {
+		a.AddViolation(verdict.Safety, "the loss reports are unknown: %v", err)
+	}
+	return recording.addLossReports(cluster.LossReports)
+}
+
+func (a *auditor) auditBackground(ctx context.Context, recording *Recording) {
+	var lossCount int64
 	checkMismatch := func(mismatch bench.Mismatch, phase string) {
 		shard := bench.SelectShard(mismatch.Account, recording.ShardCount)
-		if mismatch.IsMissing && a.losses.permitsLoss(shard, mismatch.Position, mismatch.Scheduled) {
+		switch {
+		case mismatch.IsMissing && a.losses.permitsLoss(shard, mismatch.Position, mismatch.Scheduled):
 			lossCount++
-		} else {
-			a.addViolation(Safety, "wrong answer "+phase+": shard %d, write scheduled at %s: %v", shard, mismatch.Scheduled.UTC().Format(time.StampMilli), mismatch)
+		case mismatch.Code != record.CodeDataCorrupt || !a.isDamaged(shard, mismatch.Scheduled):
+			a.AddViolation(verdict.Safety, "wrong answer "+phase+": shard %d, scheduled at %s: %v",
+				shard, mismatch.Scheduled.UTC().Format(time.StampMilli), mismatch)
 		}
 	}
 	for _, mismatch := range recording.Mismatches {
 		checkMismatch(mismatch, "under load")
 	}
 	lossCount = 0
-	counts := recording.Ledger.ReadBack(ctx, a.cluster, recoveryTimeout, func(mismatch bench.Mismatch) { checkMismatch(mismatch, "in the audit") })
-	a.addFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported", counts.Verified, counts.Wrong-int64(lossCount), lossCount)
-	if counts.Unverified > 0 {
-		a.addViolation(Safety, "%d background writes could not be read back", counts.Unverified)
+	ledger, agedWrites := &recording.Ledger, &recording.AgedWrites
+	if a.isQuick {
+		agedWrites.Entries = sampleWrites(agedWrites.Entries)
+		for index, chunk := range ledger.Chunks {
+			ledger.Chunks[index] = sampleWrites(chunk)
+		}
 	}
-	if a.changes != nil {
-		a.changes.auditChanges(ctx, a, recording.Accounts)
+	onMismatch := func(mismatch bench.Mismatch) { checkMismatch(mismatch, "in the audit") }
+	counts := ledger.ReadBack(ctx, a.cluster, testcluster.RecoveryTimeout, onMismatch)
+	if len(agedWrites.Entries) > 0 {
+		counts = agedWrites.ReadBack(ctx, a.cluster, testcluster.RecoveryTimeout, onMismatch)
+	}
+	a.AddFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported",
+		counts.Verified, counts.Wrong-lossCount, lossCount)
+	if counts.Unverified > 0 {
+		a.AddViolation(verdict.Safety, "%d background writes could not be read back", counts.Unverified)
+	}
+}
+
+func sampleWrites[T any](writes []T) []T {
+	return slices.DeleteFunc(writes, func(T) bool { return rand.IntN(quickStride) > 0 })
+}
+
+// excuseDamage turns each permitted data_corrupt into a plain refusal.
+func (a *auditor) excuseDamage(account *history.Account) {
+	for _, operation := range account.Operations {
+		for index, attempt := range operation.Attempts {
+			if attempt.Code == record.CodeDataCorrupt && a.isDamaged(account.Shard, attempt.Return) {
+				operation.Attempts[index].Code = record.CodeUnavailable
+			}
+		}
 	}
 }
 
 // checkRoutes fails a run in which an interface never worked. Its attempts would all be refusals or
 // unknown outcomes, which every store can explain.
-func (a *auditor) checkRoutes(accounts []*history.Account) {
+func (a *auditor) checkRoutes(accounts []*history.Account, routes []string) {
 	type usage struct {
 		route   string
 		isWrite bool
@@ -83,9 +139,9 @@ func (a *auditor) checkRoutes(accounts []*history.Account) {
 			}
 		}
 	}
-	for _, route := range []string{workload.RouteGo, workload.RouteHTTP} {
+	for _, route := range routes {
 		if hasWrite, hasRead := hasSucceeded[usage{route, true}], hasSucceeded[usage{route, false}]; !hasWrite || !hasRead {
-			a.addViolation(Safety, "the histories prove nothing about the route %q: a write succeeded: %t, a read: %t", route, hasWrite, hasRead)
+			a.AddViolation(verdict.Safety, "the histories prove nothing about the route %q: a write succeeded: %t, a read: %t", route, hasWrite, hasRead)
 		}
 	}
 }
@@ -95,26 +151,29 @@ func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Accoun
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(finalReadConcurrency)
 	for _, account := range accounts {
-		reads.Go(func() error { return workload.AppendFinalReads(readCtx, a.cluster, account, recoveryTimeout) })
+		reads.Go(func() error {
+			return workload.AppendFinalReads(readCtx, a.cluster, account, testcluster.RecoveryTimeout)
+		})
 	}
 	if err := reads.Wait(); err != nil {
-		a.addViolation(Safety, "the final reads failed: %v", err)
+		a.AddViolation(verdict.Safety, "the final reads failed: %v", err)
 	}
 	var lossCount atomic.Int64
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, account := range accounts {
 		checks.Go(func() error {
+			a.excuseDamage(account)
 			if hasLoss, err := a.losses.checkHistory(account); hasLoss {
 				lossCount.Add(1)
 			} else if err != nil {
-				a.addViolation(Safety, "account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
+				a.AddViolation(verdict.Safety, "account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
 			}
 			return nil
 		})
 	}
 	_ = checks.Wait() // No check returns an error.
-	a.addFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount.Load())
+	a.AddFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount.Load())
 }
 
 // summarizeHistories shows how much of the model a run exercised.

@@ -13,136 +13,162 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
+	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 // maxConsumerPause lets checkpoints and failovers pass a consumer, which then returns from old to live data.
 const maxConsumerPause = 15 * time.Second
 
 // changeLog is what the consumers of all partitions have received in one pass over the change stream.
-type changeLog struct {
-	*reporter
-	shards []shardChanges
-}
+// It is indexed by shard.
+type changeLog []shardChanges
 
 type shardChanges struct {
 	mutex sync.Mutex
-	last  record.Position
-	// unemitted has the acknowledged writes that were not emitted yet, and unacknowledged the reverse.
-	unemitted      map[record.Position]time.Time
-	unacknowledged map[record.Position]bool
-	// emissions has the changes of each recorded account. count and digest cover the other accounts,
-	// which are never deleted.
-	emissions map[string][]history.Emission
-	count     int
-	digest    uint64
+	Last  record.Position
+	// Unemitted has the acknowledged writes that were not emitted yet, and Unacknowledged the reverse.
+	Unemitted      map[record.Position]time.Time
+	Unacknowledged map[record.Position]bool
+	// Emissions has the changes of each account of package workload, and Entries those of package sequential.
+	Emissions map[string][]history.Emission
+	Entries   map[string][]sequential.Entry
+	// Losses has the last recovered revision of each loss.
+	Losses []string
+	// Count and Digest cover the accounts that are never deleted.
+	Count  int
+	Digest uint64
 }
 
-func newChangeLog(r *reporter, shardCount int) *changeLog {
-	log := &changeLog{r, make([]shardChanges, shardCount)}
-	for index := range log.shards {
-		s := &log.shards[index]
-		s.unemitted, s.unacknowledged, s.emissions = map[record.Position]time.Time{}, map[record.Position]bool{}, map[string][]history.Emission{}
+func newChangeLog(shardCount int) changeLog {
+	log := make(changeLog, shardCount)
+	for shard := range log {
+		log[shard] = shardChanges{
+			Unemitted: map[record.Position]time.Time{}, Unacknowledged: map[record.Position]bool{},
+			Emissions: map[string][]history.Emission{}, Entries: map[string][]sequential.Entry{},
+		}
 	}
 	return log
 }
 
-func (l *changeLog) recordAcknowledgement(shard int, position record.Position, scheduled time.Time) {
-	s := &l.shards[shard]
+func (l changeLog) recordAcknowledgement(shard int, position record.Position, scheduled time.Time) {
+	s := &l[shard]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.unacknowledged[position] {
-		s.unemitted[position] = scheduled
+	if !s.Unacknowledged[position] {
+		s.Unemitted[position] = scheduled
 	}
-	delete(s.unacknowledged, position)
+	delete(s.Unacknowledged, position)
 }
 
-func (l *changeLog) recordChange(change *client.Change) {
-	s, position := &l.shards[change.Shard], workload.ParseRevision(change.Revision)
+func (l changeLog) recordChange(r *verdict.Reporter, change *client.Change) {
+	s, position := &l[change.Shard], workload.ParseRevision(change.Revision)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A loss has the last revision that was recovered, so no emitted write may follow that either.
-	if s.last.IsAfter(position) || s.last == position && change.Kind != client.ChangeLoss {
-		l.addViolation(Safety, "shard %d emitted the %s at revision %v after revision %v", change.Shard, change.Kind, position, s.last)
+	if s.Last.IsAfter(position) || s.Last == position && change.Kind != client.ChangeLoss {
+		r.AddViolation(verdict.Safety, "shard %d emitted the %s at revision %v after revision %v",
+			change.Shard, change.Kind, position, s.Last)
 	}
-	s.last = position
-	switch _, isAcknowledged := s.unemitted[position]; {
+	s.Last = position
+	switch _, isAcknowledged := s.Unemitted[position]; {
 	case change.Kind == client.ChangeLoss:
+		s.Losses = append(s.Losses, string(change.Revision))
+		return
+	case sequential.IsProbe(change.Account):
 		return
 	case workload.IsRecordedAccount(change.Account):
-		s.emissions[change.Account] = append(s.emissions[change.Account], workload.ParseEmission(change))
+		s.Emissions[change.Account] = append(s.Emissions[change.Account], workload.ParseEmission(change))
 		return
+	case sequential.IsAccount(change.Account):
+		s.Entries[change.Account] = append(s.Entries[change.Account], sequential.ParseChange(change))
 	case isAcknowledged:
-		delete(s.unemitted, position)
+		delete(s.Unemitted, position)
 	default:
-		s.unacknowledged[position] = true
+		s.Unacknowledged[position] = true
 	}
-	s.count++
+	s.Count++
 	for _, operation := range change.Operations {
-		s.digest += xxhash.Sum64String(change.Account+string(change.Revision)+operation.Collection+operation.Key) ^ xxhash.Sum64(operation.Value)
+		s.Digest += xxhash.Sum64String(change.Account+string(change.Revision)+operation.Collection+operation.Key) ^ xxhash.Sum64(operation.Value)
 	}
 }
 
 // changeMonitor follows the change stream under load, with one consumer for each partition.
 type changeMonitor struct {
-	live *changeLog
-	// firstCursors were opened before the first write. cursors are those of the live consumers.
-	firstCursors, cursors []string
-	cancel                context.CancelFunc
-	consumers             sync.WaitGroup
+	Live changeLog
+	// FirstCursors were opened before the first write. Cursors are those of the live consumers.
+	FirstCursors, Cursors []string
+	// CorruptTimes has, for each consumer, the times at which it got data_corrupt.
+	CorruptTimes [][]time.Time
+
+	cancel    context.CancelFunc
+	consumers sync.WaitGroup
 }
 
-func startChangeMonitor(ctx context.Context, r *reporter, options client.Options, shardCount int, load Load) (*changeMonitor, error) {
+func startChangeMonitor(
+	ctx context.Context, r *verdict.Reporter, options client.Options, recording *Recording, load Load,
+) (*changeMonitor, error) {
 	cluster, err := client.New(options)
 	if err != nil {
 		return nil, err
 	}
-	m := &changeMonitor{live: newChangeLog(r, shardCount)}
+	m := &changeMonitor{Live: newChangeLog(recording.ShardCount), CorruptTimes: make([][]time.Time, load.ConsumerCount)}
 	ctx, m.cancel = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { cluster.Close() })
-	for partition := range load.ConsumerCount {
-		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{Partition: partition, PartitionCount: load.ConsumerCount})
+	partitionCount := recording.Part.PartCount * load.ConsumerCount
+	for _, partition := range recording.Part.ListShards(partitionCount) {
+		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{Partition: partition, PartitionCount: partitionCount})
 		if err != nil {
 			m.cancel()
 			return nil, fmt.Errorf("open a cursor: %w", err)
 		}
-		m.firstCursors = append(m.firstCursors, page.Cursor)
+		m.FirstCursors = append(m.FirstCursors, page.Cursor)
 	}
-	m.cursors = slices.Clone(m.firstCursors)
-	for partition := range m.cursors {
+	m.Cursors = slices.Clone(m.FirstCursors)
+	for partition := range m.Cursors {
 		m.consumers.Go(func() {
-			m.consumePartition(ctx, cluster, &m.cursors[partition], rand.New(rand.NewPCG(load.Seed, uint64(partition))))
+			m.consumePartition(ctx, r, cluster, partition, rand.New(rand.NewPCG(load.Seed, uint64(partition))))
 		})
 	}
 	return m, nil
 }
 
 // consumePartition discards some pages, as a consumer does that crashes before it stores its cursor.
-func (m *changeMonitor) consumePartition(ctx context.Context, cluster *client.Client, cursor *string, random *rand.Rand) {
+func (m *changeMonitor) consumePartition(
+	ctx context.Context, r *verdict.Reporter, cluster *client.Client, index int, random *rand.Rand,
+) {
+	cursor := &m.Cursors[index]
 	drawPause := func() time.Duration { return time.Duration(random.Int64N(int64(maxConsumerPause))) }
 	for pauseAt := time.Now().Add(2 * drawPause()); ctx.Err() == nil; {
 		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{Cursor: *cursor, Limit: 1 << random.IntN(14), Wait: time.Second})
 		switch {
-		case errors.Is(err, client.ErrCursorExpired), errors.Is(err, client.ErrDataCorrupt), errors.Is(err, client.ErrInvalidArgument):
-			m.live.addViolation(Safety, "reading changes failed: %v", err)
+		case errors.Is(err, client.ErrDataCorrupt):
+			m.CorruptTimes[index] = append(m.CorruptTimes[index], time.Now())
+			r.LogEvent("reading changes failed: %v", err)
+			testcluster.SleepFor(ctx, time.Second)
+		case errors.Is(err, client.ErrCursorExpired), errors.Is(err, client.ErrInvalidArgument):
+			r.AddViolation(verdict.Safety, "reading changes failed: %v", err)
 			return
 		case err != nil:
-			sleepUntil(ctx, time.Now().Add(pollInterval))
+			testcluster.SleepFor(ctx, testcluster.PollInterval)
 		case random.IntN(8) > 0:
-			m.live.recordPage(&page)
+			m.Live.recordPage(r, &page)
 			*cursor = page.Cursor
 		}
 		if time.Now().After(pauseAt) {
-			sleepUntil(ctx, time.Now().Add(drawPause()))
+			testcluster.SleepFor(ctx, drawPause())
 			pauseAt = time.Now().Add(4 * drawPause())
 		}
 	}
 }
 
-func (l *changeLog) recordPage(page *client.ChangePage) {
+func (l changeLog) recordPage(r *verdict.Reporter, page *client.ChangePage) {
 	for index := range page.Changes {
-		l.recordChange(&page.Changes[index])
+		l.recordChange(r, &page.Changes[index])
 	}
 }
 
@@ -152,13 +178,15 @@ func (m *changeMonitor) stopConsumers() {
 }
 
 // catchUp reads each partition from its cursor to the present, and checks the recorded accounts.
-func (l *changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, accounts []*history.Account) {
+func (l changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, accounts []*history.Account) {
 	var consumers sync.WaitGroup
 	for _, cursor := range cursors {
 		consumers.Go(func() {
-			for page, err := range a.cluster.CatchUpChanges(ctx, client.ChangeOptions{Cursor: cursor}, recoveryTimeout) {
-				if l.recordPage(&page); err != nil {
-					l.addViolation(Safety, "catching up on changes failed: %v", err)
+			options := client.ChangeOptions{Cursor: cursor, Limit: client.MaxChangeLimit}
+			for page, err := range a.cluster.CatchUpChanges(ctx, options, testcluster.RecoveryTimeout) {
+				l.recordPage(a.Reporter, &page)
+				if err != nil {
+					a.AddViolation(verdict.Safety, "catching up on changes failed: %v", err)
 				}
 			}
 		})
@@ -166,28 +194,59 @@ func (l *changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, a
 	consumers.Wait()
 	for _, account := range accounts {
 		isLost := func(position record.Position) bool { return a.losses.isReported(account.Shard, position) }
-		if err := account.CheckEmissions(l.shards[account.Shard].emissions[account.Name], isLost); err != nil {
-			l.addViolation(Safety, "changes of account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
+		if err := account.CheckEmissions(l[account.Shard].Emissions[account.Name], isLost); err != nil {
+			a.AddViolation(verdict.Safety, "changes of account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
 		}
 	}
 }
 
 // auditChanges resumes the live consumers, then reads the whole history again and compares the two.
-func (m *changeMonitor) auditChanges(ctx context.Context, a *auditor, accounts []*history.Account) {
-	replayed := newChangeLog(a.reporter, len(m.live.shards))
-	m.live.catchUp(ctx, a, m.cursors, accounts)
-	start, totalCount := time.Now(), 0
-	replayed.catchUp(ctx, a, m.firstCursors, accounts)
-	for shard := range m.live.shards {
-		first, second := &m.live.shards[shard], &replayed.shards[shard]
-		if totalCount += second.count; first.digest != second.digest {
-			a.addViolation(Safety, "shard %d emitted %d background writes under load, and %d different ones from its history", shard, first.count, second.count)
+func (a *auditor) auditChanges(ctx context.Context, recording *Recording) {
+	m, shards := recording.Changes, recording.Part.ListShards(recording.ShardCount)
+	for _, at := range slices.Concat(m.CorruptTimes...) {
+		if !slices.ContainsFunc(shards, func(shard int) bool { return a.isDamaged(shard, at) }) {
+			a.AddViolation(verdict.Safety, "reading changes gave data_corrupt at %s", at.UTC().Format(time.StampMilli))
 		}
-		for position, scheduled := range first.unemitted {
+	}
+	m.Live.catchUp(ctx, a, m.Cursors, recording.Accounts)
+	for _, account := range recording.Sequential.Accounts {
+		account.Emitted = m.Live[account.Shard].Entries[account.Name]
+	}
+	a.checkEmittedLosses(m.Live, shards, a.listLossReports(ctx, recording))
+	for _, shard := range shards {
+		for position, scheduled := range m.Live[shard].Unemitted {
 			if !a.losses.permitsLoss(shard, position, scheduled) {
-				a.addViolation(Safety, "shard %d did not emit the acknowledged revision %v", shard, position)
+				a.AddViolation(verdict.Safety, "shard %d did not emit the acknowledged revision %v", shard, position)
 			}
 		}
 	}
-	a.addFigure("change stream", "%d background writes, read again in %v", totalCount, roundDuration(time.Since(start)))
+	if a.isQuick {
+		return
+	}
+	replayed, start, totalCount := newChangeLog(recording.ShardCount), time.Now(), 0
+	replayed.catchUp(ctx, a, m.FirstCursors, recording.Accounts)
+	for _, shard := range shards {
+		first, second := &m.Live[shard], &replayed[shard]
+		totalCount += second.Count
+		if first.Digest != second.Digest {
+			a.AddViolation(verdict.Safety, "shard %d emitted %d writes under load, and %d different ones from its history",
+				shard, first.Count, second.Count)
+		}
+	}
+	a.AddFigure("change stream", "%d writes, read again in %v", totalCount, verdict.RoundDuration(time.Since(start)))
+}
+
+// checkEmittedLosses requires one loss in the change stream for each report.
+func (a *auditor) checkEmittedLosses(log changeLog, shards []int, reports []status.LossReport) {
+	expected := map[int][]string{}
+	for _, report := range reports {
+		expected[report.Shard] = append(expected[report.Shard], report.LastRevision)
+	}
+	for _, shard := range shards {
+		slices.Sort(expected[shard])
+		if !slices.Equal(log[shard].Losses, expected[shard]) {
+			a.AddViolation(verdict.Safety, "changes: shard %d emitted losses after the revisions %v, expected %v",
+				shard, log[shard].Losses, expected[shard])
+		}
+	}
 }

@@ -12,7 +12,11 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
+	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 func getSecond(second int64) time.Time { return time.Unix(second, 0) }
@@ -102,14 +106,14 @@ func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
 }
 
 func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
-	shards := placement{
+	shards := testcluster.Placement{
 		{Owner: "a", Followers: []string{"b", "c"}, Witnesses: []string{"d", "e", "f"}},
 		{Owner: "a", Followers: []string{"b", "c"}},
 		{Owner: "a", Followers: []string{"c", "d"}},
 		{Owner: "f", Followers: []string{"a", "d"}},
 		{Owner: "c", Followers: []string{"a", "b"}},
 	}
-	waiting, unflushable := shards.selectExempt(map[impairment][]string{silencesNode: {"a", "b"}, blocksNodeFlushes: {"f"}, impairsNothing: {"c"}})
+	waiting, unflushable := selectExempt(shards, map[impairment][]string{silencesNode: {"a", "b"}, blocksNodeFlushes: {"f"}, impairsNothing: {"c"}})
 	if !slices.Equal(waiting, []int{1}) || !slices.Equal(unflushable, []int{0, 1, 3}) {
 		t.Errorf("shards %v may wait and %v may flush late, expected [1] and [0 1 3]", waiting, unflushable)
 	}
@@ -127,13 +131,13 @@ func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 		"late":                 {first, 94, 1},
 		"replaced by an epoch": {record.Position{Epoch: 1, Index: 8}, 99, 1},
 	} {
-		monitor, r := newFlushMonitor(""), newReporter(io.Discard)
+		monitor, r := newFlushMonitor("", ""), verdict.NewReporter(io.Discard)
 		monitor.recordAcknowledgement(0, c.position, getSecond(c.second))
 		monitor.addRun(0, entries, getSecond(150))
 		monitor.addRun(0, entries, getSecond(100))
 		monitor.settleShard(0, getSecond(200))
 		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
-		if result := r.getResult(); result.ViolationCount != c.violationCount {
+		if result := r.GetResult(); result.ViolationCount != c.violationCount {
 			t.Errorf("%s: violations are %v, expected %d", name, result.Violations, c.violationCount)
 		}
 	}
@@ -145,9 +149,9 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 	for name, c := range map[string]struct {
 		// gapEndSecond is 0 if the first slot stays free.
 		gapEndSecond int64
-		expected     []Class
-	}{"filled in time": {104, nil}, "filled late": {106, []Class{Timing}}, "never filled": {0, []Class{Safety}}} {
-		monitor, r := newFlushMonitor(""), newReporter(io.Discard)
+		expected     []verdict.Class
+	}{"filled in time": {104, nil}, "filled late": {106, []verdict.Class{verdict.Timing}}, "never filled": {0, []verdict.Class{verdict.Safety}}} {
+		monitor, r := newFlushMonitor("", ""), verdict.NewReporter(io.Discard)
 		monitor.recordAcknowledgement(0, position, getSecond(100))
 		monitor.addSegment(1, 1, storedSegment{runs, getSecond(101)})
 		if c.gapEndSecond != 0 {
@@ -155,7 +159,7 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 		}
 		monitor.settleShard(0, getSecond(200))
 		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
-		if violations := r.getResult().Violations; !slices.EqualFunc(violations, c.expected, func(v Violation, class Class) bool { return v.Class == class }) {
+		if violations := r.GetResult().Violations; !slices.EqualFunc(violations, c.expected, func(v verdict.Violation, class verdict.Class) bool { return v.Class == class }) {
 			t.Errorf("%s: violations are %v, expected the classes %v", name, violations, c.expected)
 		}
 	}
@@ -168,9 +172,9 @@ func TestRouteWithoutAnswerIsReported(t *testing.T) {
 			account.Operations = append(account.Operations, history.Operation{Kind: kind, Attempts: []history.Attempt{{Route: route, Code: code}}})
 		}
 	}
-	a := &auditor{reporter: newReporter(io.Discard)}
-	a.checkRoutes([]*history.Account{account})
-	if violations := a.getResult().Violations; len(violations) != 1 || !strings.Contains(violations[0].Text, `"http"`) {
+	a := &auditor{Reporter: verdict.NewReporter(io.Discard)}
+	a.checkRoutes([]*history.Account{account}, []string{workload.RouteGo, workload.RouteHTTP})
+	if violations := a.GetResult().Violations; len(violations) != 1 || !strings.Contains(violations[0].Text, `"http"`) {
 		t.Errorf("violations are %v, expected one for the HTTP route", violations)
 	}
 }
@@ -178,7 +182,11 @@ func TestRouteWithoutAnswerIsReported(t *testing.T) {
 func FuzzDecodeRecording(f *testing.F) {
 	write := history.Operation{ID: 1, Changes: []history.Change{{Key: 1}}, Attempts: []history.Attempt{{Call: getSecond(1), Return: getSecond(2)}}}
 	var encoded bytes.Buffer
-	if err := (&Recording{ShardCount: 1, Accounts: []*history.Account{{Operations: []history.Operation{write}}}}).encode(&encoded); err != nil {
+	recording := &Recording{
+		ShardCount: 1, Part: dataset.Whole, Sequential: &sequential.Recording{},
+		Accounts: []*history.Account{{Operations: []history.Operation{write}}},
+	}
+	if err := recording.encode(&encoded); err != nil {
 		f.Fatal(err)
 	}
 	if _, err := decodeRecording(bytes.NewReader(encoded.Bytes())); err != nil {

@@ -32,6 +32,13 @@ type exemptions struct {
 	stalls *stallLog
 }
 
+// add grants a period that has ended.
+func (x *exemptions) add(start, end time.Time, shards []int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.periods = append(x.periods, &exemption{shards, start, end})
+}
+
 // begin opens a period, possibly in the past, and returns the function that ends it.
 func (x *exemptions) begin(start time.Time, shards []int) (end func()) {
 	period := &exemption{shards: shards, start: start}
@@ -69,6 +76,18 @@ func (x *exemptions) measureLongestPart(shard int, start, end time.Time) time.Du
 	}
 	return max(longest, x.stalls.measureRunningTime(start, end))
 }
+
+// allowances is what the injected faults permit. A scenario fills it as it runs, and an audit from a list of faults.
+type allowances struct {
+	outageExempt, flushExempt exemptions
+	// damage holds the periods in which a shard may answer data_corrupt.
+	damage exemptions
+	losses lossPolicy
+	// faults is empty in a scenario.
+	faults []fault
+}
+
+func (a *allowances) isDamaged(shard int, at time.Time) bool { return a.damage.overlaps(shard, at, at) }
 
 // lossPolicy decides which missing writes lie outside the durability promise. Both must hold: the
 // injected faults destroyed every holder of the write before its flush was due, and the cluster

@@ -19,6 +19,8 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
@@ -76,9 +78,9 @@ type flushMonitor struct {
 	slowest map[[2]int64]shardInterval
 }
 
-func newFlushMonitor(directory string) *flushMonitor {
+func newFlushMonitor(directory, trashDirectory string) *flushMonitor {
 	return &flushMonitor{
-		directory: directory, trashDirectory: directory + "-trash", pending: map[int][]acknowledgement{},
+		directory: directory, trashDirectory: trashDirectory, pending: map[int][]acknowledgement{},
 		streams: map[clustermap.Incarnation]*streamPrefix{}, runs: map[int][]storedRun{},
 		ages: bench.NewHistogram(), slowest: map[[2]int64]shardInterval{},
 	}
@@ -220,7 +222,7 @@ func (m *flushMonitor) settleShard(shard int, horizon time.Time) {
 		interval := shardInterval{shard, write.time, flushTime}
 		m.ages.Record(interval.getDuration(), false)
 		// Keeping only ages near the limit bounds the memory of a long run.
-		if key := [2]int64{int64(shard), write.time.Unix()}; interval.getDuration() > max(flushDeadline/2, m.slowest[key].getDuration()) {
+		if key := [2]int64{int64(shard), write.time.Unix()}; interval.getDuration() > max(guarantee.FlushDeadline/2, m.slowest[key].getDuration()) {
 			m.slowest[key] = interval
 		}
 		return true
@@ -246,15 +248,15 @@ func (m *flushMonitor) listUnflushed(losses *lossPolicy) map[int][]acknowledgeme
 }
 
 // checkAges requires that scans and acknowledgements have ended.
-func (m *flushMonitor) checkAges(r *reporter, exempt *exemptions, losses *lossPolicy) {
+func (m *flushMonitor) checkAges(r *verdict.Reporter, exempt *exemptions, losses *lossPolicy) {
 	ages := m.ages.Summarize()
-	r.addFigure("unflushed age", "%v, of %d writes", ages, ages.Count)
-	if slowest, age := findLongest(maps.Values(m.slowest), exempt); age > flushDeadline {
-		r.addViolation(Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v", roundDuration(age), flushDeadline, slowest)
+	r.AddFigure("unflushed age", "%v, of %d writes", ages, ages.Count)
+	if slowest, age := findLongest(maps.Values(m.slowest), exempt); age > guarantee.FlushDeadline {
+		r.AddViolation(verdict.Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v", verdict.RoundDuration(age), guarantee.FlushDeadline, slowest)
 	}
 	for shard, writes := range m.listUnflushed(losses) {
 		for _, write := range writes {
-			r.addViolation(Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
+			r.AddViolation(verdict.Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 // minKeptOutage bounds the outages kept for the final check to one a second for each shard.
@@ -16,11 +17,11 @@ const minKeptOutage = time.Second
 
 // shardInterval is a period in which something was overdue on a shard.
 type shardInterval struct {
-	shard      int
-	start, end time.Time
+	Shard      int
+	Start, End time.Time
 }
 
-func (i shardInterval) getDuration() time.Duration { return i.end.Sub(i.start) }
+func (i shardInterval) getDuration() time.Duration { return i.End.Sub(i.Start) }
 
 // window measures the background writes that complete while it is open.
 type window struct {
@@ -99,7 +100,7 @@ func findLongest(intervals iter.Seq[shardInterval], exempt *exemptions) (longest
 		if interval.getDuration() <= duration {
 			continue
 		}
-		if part := exempt.measureLongestPart(interval.shard, interval.start, interval.end); part > duration {
+		if part := exempt.measureLongestPart(interval.Shard, interval.Start, interval.End); part > duration {
 			longest, duration = interval, part
 		}
 	}
@@ -107,5 +108,5 @@ func findLongest(intervals iter.Seq[shardInterval], exempt *exemptions) (longest
 }
 
 func (i shardInterval) String() string {
-	return fmt.Sprintf("shard %d, for %v from %s", i.shard, roundDuration(i.getDuration()), i.start.UTC().Format("15:04:05.000"))
+	return fmt.Sprintf("shard %d, for %v from %s", i.Shard, verdict.RoundDuration(i.getDuration()), i.Start.UTC().Format("15:04:05.000"))
 }

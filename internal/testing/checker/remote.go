@@ -1,148 +1,156 @@
 package checker
 
 import (
-	"bufio"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/cli"
 	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/testing/checker/history"
-	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
-const recordingHeader = "qshard-check recording 1\n"
-
-// Recording is everything that the clients of a run sent and received.
-type Recording struct {
-	ShardCount int
-	Accounts   []*history.Account
-	Ledger     bench.Ledger
-	// Mismatches are the wrong answers to the background load.
-	Mismatches []bench.Mismatch
-	// LossReports are those made while recording. Later ones permit no loss.
-	LossReports []status.LossReport
+// RecordOptions describe one recording process of a cluster whose faults someone else injects.
+type RecordOptions struct {
+	Connection cli.ClientFlags `embed:""`
+	Load       Load            `embed:"" group:"Load" set:"probes=16"`
+	Part       dataset.Part    `embed:"" group:"Load"`
+	Shape      dataset.Shape   `embed:"" group:"Aged data"`
+	Duration   time.Duration   `default:"1m" help:"Length of the recording. SIGINT or SIGTERM ends it early."`
+	File       string          `arg:"" help:"The recording to write."`
 }
 
-func (r *Recording) encode(w io.Writer) error {
-	buffered := bufio.NewWriter(w)
-	_, err := buffered.WriteString(recordingHeader)
-	return errors.Join(err, gob.NewEncoder(buffered).Encode(r), buffered.Flush())
+// Record sends load until o.Duration or ctx ends, and saves the recording. Its verdict is left to Audit.
+func (o *RecordOptions) Record(ctx context.Context, output io.Writer) (verdict.Result, error) {
+	interrupted, ctx, r := ctx.Done(), context.WithoutCancel(ctx), verdict.NewReporter(output)
+	file, err := os.Create(o.File)
+	if err != nil {
+		return verdict.Result{}, err
+	}
+	defer file.Close()
+	t, err := startTraffic(ctx, r, o.Load, trafficTarget{connection: o.Connection, part: o.Part, shape: o.Shape}, output)
+	if err != nil {
+		return verdict.Result{}, err
+	}
+	r.LogEvent("recording for %v", o.Duration)
+	select {
+	case <-time.After(o.Duration):
+	case <-interrupted:
+	case <-t.finished:
+	}
+	recording, err := t.finish()
+	if err != nil {
+		return r.GetResult(), err
+	}
+	// The recording is saved even if the cluster is down now.
+	after, err := fetchStatus(ctx, o.Connection, o.Connection.Timeout)
+	if err != nil {
+		r.LogEvent("the loss reports so far are unknown: %v", err)
+	}
+	recording.LossReports, recording.Result = recording.addLossReports(after.LossReports), r.GetResult()
+	return recording.Result, errors.Join(recording.encode(file), file.Sync())
 }
 
-func decodeRecording(reader io.Reader) (*Recording, error) {
-	header := make([]byte, len(recordingHeader))
-	if _, err := io.ReadFull(reader, header); err != nil || string(header) != recordingHeader {
-		return nil, fmt.Errorf("the file does not begin with %q", recordingHeader)
+// AuditOptions describe the check of a saved recording. No load may run meanwhile.
+type AuditOptions struct {
+	Connection cli.ClientFlags `embed:""`
+	File       string          `arg:"" help:"The recording. Failed histories are saved beside it."`
+
+	Faults            []byte        `type:"filecontent" placeholder:"FILE" help:"JSON array of the injected faults."`
+	AllowReportedLoss bool          `help:"Accept missing writes that a loss report made during the recording covers."`
+	MaxOutage         time.Duration `default:"15s" help:"Longest time that a shard may be unwritable."`
+	ErasureDeadline   time.Duration `default:"30m" help:"The nodes' --erasure-delay."`
+	Quick             bool          `help:"Read back 5% of the background's writes, and replay only the probes' shards."`
+
+	RestoredEndpoint []string  `and:"restore" placeholder:"URL" help:"Also check this restored copy of the cluster."`
+	BackupStart      time.Time `and:"restore" placeholder:"TIME" help:"RFC 3339 time at which its backup began."`
+}
+
+// Audit checks the recording against itself and against what the cluster now holds.
+func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Result, error) {
+	faults, err := decodeFaults(o.Faults)
+	if err != nil {
+		return verdict.Result{}, err
 	}
-	var r Recording
-	if err := gob.NewDecoder(reader).Decode(&r); err != nil {
-		return nil, err
+	if len(faults) > 0 && o.AllowReportedLoss {
+		return verdict.Result{}, errors.New("--faults decides which losses are allowed, so it excludes --allow-reported-loss")
 	}
-	if r.ShardCount < 1 {
-		return nil, fmt.Errorf("the shard count is %d", r.ShardCount)
+	recording, err := loadRecording(o.File)
+	if err != nil {
+		return verdict.Result{}, fmt.Errorf("read %s: %w", o.File, err)
 	}
-	for _, account := range r.Accounts {
-		if err := account.Validate(); err != nil {
-			return nil, err
+	cluster, err := connect(o.Connection)
+	if err != nil {
+		return verdict.Result{}, err
+	}
+	defer cluster.Close()
+	a := &auditor{
+		Reporter: verdict.NewReporter(output), allowances: &allowances{}, cluster: cluster,
+		directory: filepath.Dir(o.File), maxOutage: o.MaxOutage, erasureDeadline: o.ErasureDeadline, isQuick: o.Quick,
+	}
+	a.AddResult(recording.Result)
+	a.addFaults(faults, recording.Placements)
+	a.losses.reports = a.listLossReports(ctx, recording)
+	if o.AllowReportedLoss {
+		a.losses.reports = recording.LossReports
+		a.losses.allowed.begin(time.Time{}, nil)
+	}
+	a.audit(ctx, recording)
+	if len(o.RestoredEndpoint) > 0 {
+		err = o.auditRestored(ctx, a.Reporter, recording)
+	}
+	return a.GetResult(), errors.Join(err, ctx.Err())
+}
+
+func (o *AuditOptions) auditRestored(ctx context.Context, r *verdict.Reporter, recording *Recording) error {
+	connection := o.Connection
+	connection.Endpoint = o.RestoredEndpoint
+	restored, err := connect(connection)
+	if err != nil {
+		return err
+	}
+	defer restored.Close()
+	if err := recording.Sequential.AuditRestored(ctx, r, restored); err != nil {
+		return err
+	}
+	recording.Sequential.CheckRestored(r, o.BackupStart)
+	ctx, cancel := context.WithTimeout(ctx, testcluster.RecoveryTimeout)
+	defer cancel()
+	if recording.Changes != nil {
+		_, err := restored.ReadChanges(ctx, client.ChangeOptions{Cursor: recording.Changes.Cursors[0]})
+		if !errors.Is(err, client.ErrCursorExpired) {
+			r.AddViolation(verdict.Safety, "restore: a cursor of the source gave the error %v, expected its expiry", err)
 		}
 	}
-	return &r, nil
+	cluster, err := restored.GetStatus(ctx)
+	if len(cluster.LossReports) > 0 {
+		r.AddViolation(verdict.Safety, "restore: the restored cluster has %d loss reports", len(cluster.LossReports))
+	}
+	return err
 }
 
-// RemoteConfig describes a check of an existing cluster, whose faults someone else injects.
-type RemoteConfig struct {
-	// Client must list HTTP URLs.
-	Client client.Options
-	// Path is the recording's file. Failed histories are saved beside it.
-	Path string
-	// AllowReportedLoss accepts missing writes that a loss report made while recording covers.
-	AllowReportedLoss bool
-	Output            io.Writer
-
-	// The rest applies only to Record.
-	Load                Load
-	Duration, MaxOutage time.Duration
-}
-
-// Record sends load for config.Duration, saves the recording, and audits it.
-func Record(ctx context.Context, config RemoteConfig) (Result, error) {
-	cluster, err := client.New(config.Client)
+func connect(connection cli.ClientFlags) (*client.Client, error) {
+	options, err := connection.Options()
 	if err != nil {
-		return Result{}, err
+		return nil, err
+	}
+	return client.New(options)
+}
+
+func fetchStatus(ctx context.Context, connection cli.ClientFlags, timeout time.Duration) (status.Cluster, error) {
+	cluster, err := connect(connection)
+	if err != nil {
+		return status.Cluster{}, err
 	}
 	defer cluster.Close()
-	before, err := getStatus(ctx, cluster)
-	if err != nil {
-		return Result{}, err
-	}
-	if before.Shards.Total == 0 {
-		return Result{}, errors.New("the cluster has no shards yet")
-	}
-	file, err := os.Create(config.Path)
-	if err != nil {
-		return Result{}, err
-	}
-	defer file.Close()
-	r := newReporter(config.Output)
-	load, err := startTraffic(ctx, r, config.Load, workload.Config{Client: config.Client, ShardCount: before.Shards.Total})
-	if err != nil {
-		return Result{}, err
-	}
-	r.logEvent("recording for %v", config.Duration)
-	select {
-	case <-time.After(config.Duration):
-	case <-load.finished:
-	}
-	recording, err := load.finish(r, &exemptions{}, config.MaxOutage)
-	if err != nil {
-		return Result{}, err
-	}
-	// The recording is saved even if the cluster is down now, for a later Audit.
-	after, statusErr := getStatus(ctx, cluster)
-	recording.LossReports = slices.DeleteFunc(after.LossReports, func(report status.LossReport) bool {
-		return slices.Contains(before.LossReports, report)
-	})
-	if err := errors.Join(recording.encode(file), file.Sync(), statusErr); err != nil {
-		return r.getResult(), err
-	}
-	r.logEvent("saved %s", config.Path)
-	return config.auditRecording(ctx, r, cluster, recording, load.changes)
-}
-
-// Audit checks a saved recording against what the cluster now holds.
-func Audit(ctx context.Context, config RemoteConfig) (Result, error) {
-	file, err := os.Open(config.Path)
-	if err != nil {
-		return Result{}, err
-	}
-	defer file.Close()
-	recording, err := decodeRecording(file)
-	if err != nil {
-		return Result{}, fmt.Errorf("read %s: %w", config.Path, err)
-	}
-	cluster, err := client.New(config.Client)
-	if err != nil {
-		return Result{}, err
-	}
-	defer cluster.Close()
-	return config.auditRecording(ctx, newReporter(config.Output), cluster, recording, nil)
-}
-
-func (c *RemoteConfig) auditRecording(ctx context.Context, r *reporter, cluster *client.Client, recording *Recording, changes *changeMonitor) (Result, error) {
-	losses := &lossPolicy{reports: recording.LossReports}
-	if c.AllowReportedLoss {
-		losses.allowed.begin(time.Time{}, nil)
-	}
-	r.addFigure("loss reports", "%d", len(losses.reports))
-	(&auditor{reporter: r, cluster: cluster, losses: losses, changes: changes, directory: filepath.Dir(c.Path)}).audit(ctx, recording)
-	return r.getResult(), ctx.Err()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return cluster.GetStatus(ctx)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/guarantee"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
@@ -23,7 +25,7 @@ type deathTrial struct {
 	*harness
 	name        string
 	failedNodes []string
-	before      placement
+	before      testcluster.Placement
 	faultTime   time.Time
 	// waiting holds the shards that the design allows to wait for a failed node.
 	waiting       []int
@@ -33,14 +35,14 @@ type deathTrial struct {
 
 // beginDeathTrial calls inject, which must make the failed nodes silent.
 func (h *harness) beginDeathTrial(name string, failedNodes []int, inject func() time.Time) *deathTrial {
-	t := &deathTrial{harness: h, name: name, failedNodes: h.getNodeIDs(failedNodes), before: h.getShards(), waiting: []int{}}
+	t := &deathTrial{harness: h, name: name, failedNodes: h.GetNodeIDs(failedNodes), before: h.GetShards(), waiting: []int{}}
 	t.closeWindow = h.traffic.openWindow(nil)
 	t.faultTime = inject()
 	return t
 }
 
 func (h *harness) silenceNodes(name string, failedNodes []int) *deathTrial {
-	return h.beginDeathTrial(name, failedNodes, func() time.Time { return h.signalNodes(syscall.SIGSTOP, failedNodes...) })
+	return h.beginDeathTrial(name, failedNodes, func() time.Time { return h.SignalNodes(syscall.SIGSTOP, failedNodes...) })
 }
 
 // explainWait returns why shard may wait for the silent nodes, or "" if it must recover.
@@ -51,13 +53,13 @@ func explainWait(shard status.Shard, silentIDs []string) string {
 // checkTakeover requires that every shard is writable within limit or has a reason to wait.
 func (t *deathTrial) checkTakeover(limit time.Duration) {
 	slowest, unwritable := t.probeShards(t.faultTime, limit, nil)
-	now := t.getShards()
+	now := t.GetShards()
 	late, reasonCounts := []int{}, map[string]int{}
 	for _, shard := range unwritable {
 		reason := explainWait(t.before[shard], t.failedNodes)
 		if reason == "" {
 			late = append(late, shard)
-			t.addViolation(Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.failedNodes, t.before[shard], now[shard])
+			t.AddViolation(verdict.Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.failedNodes, t.before[shard], now[shard])
 			continue
 		}
 		t.waiting = append(t.waiting, shard)
@@ -65,14 +67,14 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 	}
 	t.endExemptions = []func(){t.exemptShards(t.faultTime, t.waiting)}
 	if len(late) > 0 {
-		slowest, _ = t.probeShards(t.faultTime, limit+failoverDeadline, late)
+		slowest, _ = t.probeShards(t.faultTime, limit+guarantee.FailoverDeadline, late)
 	}
-	t.addFigure(t.name, "writable after %v (limit %v); %d shards late, %d waiting", roundDuration(slowest), limit, len(late), len(t.waiting))
+	t.AddFigure(t.name, "writable after %v (limit %v); %d shards late, %d waiting", verdict.RoundDuration(slowest), limit, len(late), len(t.waiting))
 	for _, reason := range slices.Sorted(maps.Keys(reasonCounts)) {
-		t.addFigure(t.name+": waiting", "%d shards %s", reasonCounts[reason], reason)
+		t.AddFigure(t.name+": waiting", "%d shards %s", reasonCounts[reason], reason)
 	}
 	if outage := t.closeWindow().getLongestOutage(unwritable); outage > limit {
-		t.addViolation(Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v", t.name, roundDuration(outage), limit)
+		t.AddViolation(verdict.Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v", t.name, verdict.RoundDuration(outage), limit)
 	}
 	t.checkWaitingStatus()
 }
@@ -80,14 +82,14 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 // checkTakeoverOfAllShards is checkTakeover for faults after which no shard may wait.
 func (t *deathTrial) checkTakeoverOfAllShards(limit time.Duration) {
 	if t.checkTakeover(limit); len(t.waiting) > 0 {
-		t.addViolation(Safety, "%s: %d shards wait for %v, such as %+v", t.name, len(t.waiting), t.failedNodes, t.before[t.waiting[0]])
+		t.AddViolation(verdict.Safety, "%s: %d shards wait for %v, such as %+v", t.name, len(t.waiting), t.failedNodes, t.before[t.waiting[0]])
 	}
 }
 
 // checkWaitingStatus requires that the waiting shards name the failed nodes that they wait for.
 func (t *deathTrial) checkWaitingStatus() {
-	t.waitUntil("see for whom shards wait", func(ctx context.Context) error {
-		shards, err := t.client.GetShards(ctx)
+	t.WaitUntil("see for whom shards wait", func(ctx context.Context) error {
+		shards, err := t.Client.GetShards(ctx)
 		for _, shard := range shards {
 			isNamed := shard.State == status.ShardWaiting && len(shard.WaitingFor) > 0 && len(removeIDs(shard.WaitingFor, t.failedNodes)) == 0
 			if _, isWaiting := slices.BinarySearch(t.waiting, shard.Shard); isWaiting && !isNamed && shard.State != status.ShardServing {
@@ -110,7 +112,7 @@ func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
 		end()
 	}
 	if len(t.waiting) > 0 {
-		t.checkBound(t.name+": waiting shards resume", t.waitUntilWritable(time.Now(), t.waiting), failoverDeadline)
+		t.CheckBound(t.name+": waiting shards resume", t.waitUntilWritable(time.Now(), t.waiting), guarantee.FailoverDeadline)
 		t.collectLossReports()
 	}
 }
@@ -119,24 +121,24 @@ func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
 func (h *harness) runDeathTrial(name string, failedNodes []int, limit time.Duration) {
 	t := h.silenceNodes(name, failedNodes)
 	t.checkTakeover(limit)
-	h.sleep(time.Second)
-	t.resolve(flushDeadline, func() { h.restartNodes(failedNodes...) })
+	h.Sleep(time.Second)
+	t.resolve(guarantee.FlushDeadline, func() { h.RestartNodes(failedNodes...) })
 }
 
 // repeatTrials stops early only if the scenario is aborted.
 func (h *harness) repeatTrials(run func(name string, index int)) {
-	for index := 0; index < h.config.TrialCount && h.isRunning(); index++ {
+	for index := 0; index < h.config.TrialCount && h.IsRunning(); index++ {
 		run(fmt.Sprint("trial ", index+1), index)
 	}
-	h.waitUntilReady()
+	h.WaitUntilReady()
 }
 
-func playCorrelatedLoss(h *harness) {
-	shards := h.waitUntilSettled()
-	feed := h.cluster.Nodes[h.random.IntN(h.config.NodeCount)].Feed
+func runCorrelatedLoss(h *harness) {
+	shards := h.WaitUntilSettled()
+	feed := h.Processes.Nodes[h.random.IntN(h.config.NodeCount)].Feed
 	var racks []string
 	var failedNodes []int
-	for index, node := range h.cluster.Nodes {
+	for index, node := range h.Processes.Nodes {
 		if node.Feed == feed && len(racks) < 2 && !slices.Contains(racks, node.Rack) {
 			racks = append(racks, node.Rack)
 		}
@@ -145,14 +147,14 @@ func playCorrelatedLoss(h *harness) {
 		}
 	}
 	if len(racks) < 2 {
-		h.abortOnError("choose two racks", fmt.Errorf("feed %s has only the racks %v", feed, racks))
+		h.AbortOnError("choose two racks", fmt.Errorf("feed %s has only the racks %v", feed, racks))
 	}
-	h.focusOn(shards.selectOwnedBy(h.getNodeIDs(failedNodes)))
+	h.focusOn(shards.SelectOwnedBy(h.GetNodeIDs(failedNodes)))
 	t := h.silenceNodes(fmt.Sprintf("racks %v of feed %s", racks, feed), failedNodes)
-	t.checkTakeoverOfAllShards(failoverDeadline)
-	h.sleep(flushDeadline)
-	t.resolve(0, func() { h.restartNodes(failedNodes...) })
-	h.waitUntilReady()
+	t.checkTakeoverOfAllShards(guarantee.FailoverDeadline)
+	h.Sleep(guarantee.FlushDeadline)
+	t.resolve(0, func() { h.RestartNodes(failedNodes...) })
+	h.WaitUntilReady()
 }
 
 // chooseFailedNodes adds random nodes to chosen until there are five, or fewer in a small cluster.
@@ -166,35 +168,35 @@ func (h *harness) chooseFailedNodes(chosen []int, spared ...int) []int {
 	return chosen
 }
 
-func playRecoveryStorm(h *harness) {
+func runRecoveryStorm(h *harness) {
 	_, replicas := h.chooseShard()
 	oldOwner := replicas[0]
-	h.waitUntilRepaired(h.signalNodes(syscall.SIGSTOP, oldOwner), []int{oldOwner}, nil)
-	h.impairBucket("300 writes and 500 reads a second", setLowLimits)
-	h.sleep(time.Second)
-	failedNodes := h.chooseFailedNodes(h.findNodes(h.getStatus().Controller), oldOwner)
+	h.waitUntilRepaired(h.SignalNodes(syscall.SIGSTOP, oldOwner), []int{oldOwner}, nil)
+	h.ImpairBucket("300 writes and 500 reads a second", setLowLimits)
+	h.Sleep(time.Second)
+	failedNodes := h.chooseFailedNodes(h.FindNodes(h.GetStatus().Controller), oldOwner)
 	t := h.silenceNodes("storm", failedNodes)
-	h.sleep(500 * time.Millisecond)
-	h.signalNodes(syscall.SIGCONT, oldOwner)
+	h.Sleep(500 * time.Millisecond)
+	h.SignalNodes(syscall.SIGCONT, oldOwner)
 	t.checkTakeover(takeoverDeadline)
-	h.checkBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, failedNodes, t.waiting), repairDeadline)
-	t.resolve(flushDeadline, func() {
+	h.CheckBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, failedNodes, t.waiting), repairDeadline)
+	t.resolve(guarantee.FlushDeadline, func() {
 		returning, declared := failedNodes[:len(failedNodes)/2], failedNodes[len(failedNodes)/2:]
-		h.signalNodes(syscall.SIGKILL, declared...)
-		h.restartNodes(returning...)
-		h.declareDead(declared...)
+		h.SignalNodes(syscall.SIGKILL, declared...)
+		h.RestartNodes(returning...)
+		h.DeclareDead(declared...)
 	})
-	h.healLinksAndBucket()
-	h.restartNodes(failedNodes[len(failedNodes)/2:]...)
-	h.waitUntilReady()
+	h.HealLinksAndBucket()
+	h.RestartNodes(failedNodes[len(failedNodes)/2:]...)
+	h.WaitUntilReady()
 }
 
 // waitUntilRepaired returns the time from faultTime until all but the waiting shards have three
 // current replicas outside the failed nodes.
 func (h *harness) waitUntilRepaired(faultTime time.Time, failedNodes, waiting []int) time.Duration {
-	ids := h.getNodeIDs(failedNodes)
-	h.waitUntil("restore three replicas", func(ctx context.Context) error {
-		shards, err := h.client.GetShards(ctx)
+	ids := h.GetNodeIDs(failedNodes)
+	h.WaitUntil("restore three replicas", func(ctx context.Context) error {
+		shards, err := h.Client.GetShards(ctx)
 		if err != nil {
 			return err
 		}
@@ -204,7 +206,7 @@ func (h *harness) waitUntilRepaired(faultTime time.Time, failedNodes, waiting []
 				return fmt.Errorf("a shard is %+v", shard)
 			}
 		}
-		cluster, err := h.client.GetStatus(ctx)
+		cluster, err := h.Client.GetStatus(ctx)
 		if cluster.Shards.UnderReplicated > len(waiting) {
 			return fmt.Errorf("shards are %+v", cluster.Shards)
 		}
@@ -213,34 +215,34 @@ func (h *harness) waitUntilRepaired(faultTime time.Time, failedNodes, waiting []
 	return time.Since(faultTime)
 }
 
-func playLastHolder(h *harness) {
+func runLastHolder(h *harness) {
 	// A waiting shard may lose only writes that had not reached the third replica. That replica is
 	// healthy, so those are the last few, well inside the owner's flush interval.
 	const lossWindow = 250 * time.Millisecond
 	_, replicas := h.chooseShard()
 	t := h.silenceNodes("owner and follower", replicas[:2])
 	// The kill is on time even if checkTakeover waits for late shards.
-	timer := time.AfterFunc(flushDeadline, func() { _ = h.cluster.Signal(replicas[2], syscall.SIGKILL) })
+	timer := time.AfterFunc(guarantee.FlushDeadline, func() { _ = h.Processes.Signal(replicas[2], syscall.SIGKILL) })
 	defer timer.Stop()
 	t.checkTakeover(takeoverDeadline)
-	h.sleepUntil(t.faultTime.Add(flushDeadline))
-	h.signalNodes(syscall.SIGKILL, replicas[2])
-	h.sleep(2 * time.Second)
-	t.resolve(lossWindow, func() { h.restartNodes(replicas...) })
-	h.waitUntilReady()
+	h.SleepUntil(t.faultTime.Add(guarantee.FlushDeadline))
+	h.SignalNodes(syscall.SIGKILL, replicas[2])
+	h.Sleep(2 * time.Second)
+	t.resolve(lossWindow, func() { h.RestartNodes(replicas...) })
+	h.WaitUntilReady()
 }
 
-func playPairDeath(h *harness) {
+func runPairDeath(h *harness) {
 	h.repeatTrials(func(name string, _ int) {
 		_, replicas := h.chooseShard()
 		h.runDeathTrial(name, replicas[:2], takeoverDeadline)
 	})
 }
 
-func playFiveDeaths(h *harness) {
+func runFiveDeaths(h *harness) {
 	h.repeatTrials(func(name string, _ int) {
-		shards, failedNodes := h.waitUntilSettled(), h.chooseFailedNodes(nil)
-		h.focusOn(shards.selectOwnedBy(h.getNodeIDs(failedNodes)))
+		shards, failedNodes := h.WaitUntilSettled(), h.chooseFailedNodes(nil)
+		h.focusOn(shards.SelectOwnedBy(h.GetNodeIDs(failedNodes)))
 		h.runDeathTrial(name, failedNodes, takeoverDeadline)
 	})
 }

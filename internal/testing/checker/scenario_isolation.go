@@ -2,13 +2,17 @@ package checker
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/testing/checker/partition"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/testcluster/partition"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
@@ -21,12 +25,12 @@ const (
 func (h *harness) holdFault(name string, inject func(), heal func()) {
 	closeWindow := h.traffic.openWindow(nil)
 	inject()
-	h.sleep(faultHoldDuration)
+	h.Sleep(faultHoldDuration)
 	// The fault stays until every shard is writable, so that healing cannot hide a missed takeover.
 	h.waitUntilWritable(time.Now(), nil)
 	heal()
-	h.waitUntilReady()
-	h.checkBound(name+": longest outage", closeWindow().getLongestOutage(nil), failoverDeadline)
+	h.WaitUntilReady()
+	h.CheckBound(name+": longest outage", closeWindow().getLongestOutage(nil), guarantee.FailoverDeadline)
 }
 
 // separate returns the rule that cuts, both ways, the links between node and others.
@@ -40,171 +44,183 @@ func separate(node int, others []int) partition.Rule {
 func (h *harness) chooseOwner() (owner int, controller []int) {
 	for {
 		_, replicas := h.chooseShard()
-		if controller = h.findNodes(h.getStatus().Controller); !slices.Contains(controller, replicas[0]) {
+		if controller = h.FindNodes(h.GetStatus().Controller); !slices.Contains(controller, replicas[0]) {
 			return replicas[0], controller
 		}
 	}
 }
 
-func playIsolatedOwner(h *harness) {
-	heal := func() { h.healLinksAndBucket() }
+func runIsolatedOwner(h *harness) {
+	heal := func() { h.HealLinksAndBucket() }
 	owner, _ := h.chooseOwner()
-	h.holdFault("cut off from the bucket", func() { h.cutOffBucket(owner) }, heal)
+	h.holdFault("cut off from the bucket", func() { h.CutOffBucket(owner) }, heal)
 
 	owner, _ = h.chooseOwner()
-	id := h.cluster.Nodes[owner].ID
+	id := h.Processes.Nodes[owner].ID
 	var followers []string
-	for _, shard := range h.getShards() {
+	for _, shard := range h.GetShards() {
 		if shard.Owner == id {
 			followers = append(followers, shard.Followers...)
 		}
 	}
 	followers = slices.Compact(slices.Sorted(slices.Values(followers)))
 	h.holdFault("cut off from its followers", func() {
-		h.cutLinks(fmt.Sprint(id, " from ", followers), separate(owner, h.findNodes(followers...)))
+		h.CutLinks(fmt.Sprint(id, " from ", followers), separate(owner, h.FindNodes(followers...)))
 	}, heal)
 
 	owner, controller := h.chooseOwner()
 	h.holdFault("cut off from the controller", func() {
-		h.cutLinks(fmt.Sprint(h.cluster.Nodes[owner].ID, " from ", h.getNodeIDs(controller)), separate(owner, controller))
+		h.CutLinks(fmt.Sprint(h.Processes.Nodes[owner].ID, " from ", h.GetNodeIDs(controller)), separate(owner, controller))
 	}, heal)
 }
 
-func playCacheFaults(h *harness) {
+func runCacheFaults(h *harness) {
 	// The first checkpoints give the caches something to hold.
-	h.sleep(15 * time.Second)
+	h.Sleep(15 * time.Second)
 	node, _ := h.chooseOwner()
 	var fileCount int
 	h.holdFault("corrupt cache", func() {
-		fileCount = h.corruptCache(node)
-		h.sleep(faultHoldDuration / 2)
+		fileCount = h.CorruptCache(node)
+		h.Sleep(faultHoldDuration / 2)
 		// A new process has nothing in memory to hide the damage.
-		h.signalNodes(syscall.SIGKILL, node)
-		fileCount += h.corruptCache(node)
-		h.restartNodes(node)
+		h.SignalNodes(syscall.SIGKILL, node)
+		fileCount += h.CorruptCache(node)
+		h.RestartNodes(node)
 	}, func() {})
-	h.addFigure("corrupt cache: damaged files", "%d", fileCount)
+	h.AddFigure("corrupt cache: damaged files", "%d", fileCount)
 
 	node, _ = h.chooseOwner()
 	var restore func()
-	h.holdFault("full disk", func() { restore = h.fillDisk(node) }, func() { restore() })
+	h.holdFault("full disk", func() { restore = h.FillDisk(node) }, func() { restore() })
 
 	node, _ = h.chooseOwner()
 	h.holdFault("unwritable cache", func() {
-		restore = h.blockCache(node)
-		h.sleep(faultHoldDuration / 2)
-		h.restartNodes(node)
+		restore = h.BlockCache(node)
+		h.Sleep(faultHoldDuration / 2)
+		h.RestartNodes(node)
 	}, func() { restore() })
 }
 
-// playFalseDeath first declares one paused owner dead, which may lose nothing. It then declares
+// runFalseDeath first declares one paused owner dead, which may lose nothing. It then declares
 // all three replicas of a shard dead, which may lose what was not yet flushed.
-func playFalseDeath(h *harness) {
+func runFalseDeath(h *harness) {
 	for _, failureCount := range []int{1, 3} {
 		_, replicas := h.chooseShard()
 		failedNodes := replicas[:failureCount]
 		t := h.silenceNodes(fmt.Sprintf("%d paused", failureCount), failedNodes)
 		t.checkTakeover(takeoverDeadline)
-		t.resolve(flushDeadline, func() { h.declareDeadWrongly(4*time.Second, t.waiting, failedNodes...) })
-		h.restartNodes(failedNodes...)
+		t.resolve(guarantee.FlushDeadline, func() { h.declareDeadWrongly(4*time.Second, t.waiting, failedNodes...) })
+		h.RestartNodes(failedNodes...)
 	}
-	h.waitUntilReady()
+	h.WaitUntilReady()
 }
 
-// playPairReturn relies on the recorded workload's direct requests, which reach the pair without a
+// runPairReturn relies on the recorded workload's direct requests, which reach the pair without a
 // proxy and so play the clients that are cut off with it.
-func playPairReturn(h *harness) {
+func runPairReturn(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		_, replicas := h.chooseShard()
 		pair := replicas[:2]
 		t := h.beginDeathTrial(name, pair, func() time.Time {
 			if index%3 == 0 {
-				return h.signalNodes(syscall.SIGSTOP, pair...)
+				return h.SignalNodes(syscall.SIGSTOP, pair...)
 			}
 			if index%3 == 2 {
-				h.cutOffBucket(pair...)
+				h.CutOffBucket(pair...)
 			}
-			return h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(pair)), partition.Isolate(pair...))
+			return h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(pair)), partition.Isolate(pair...))
 		})
 		t.checkTakeover(takeoverDeadline)
-		h.sleep(faultHoldDuration / 2)
+		h.Sleep(faultHoldDuration / 2)
 		t.resolve(0, func() {
-			h.signalNodes(syscall.SIGCONT, pair...)
-			h.healLinksAndBucket()
+			h.SignalNodes(syscall.SIGCONT, pair...)
+			h.HealLinksAndBucket()
 		})
-		h.sleep(time.Second)
+		h.Sleep(time.Second)
 	})
 }
 
-func playFollowerFault(h *harness) {
+func runFollowerFault(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		_, replicas := h.chooseShard()
 		follower, signal := replicas[1], []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL}[index%2]
-		before := h.getShards()
-		followed := before.selectShards(func(shard status.Shard) bool {
-			return slices.Contains(shard.Followers, h.cluster.Nodes[follower].ID)
+		before := h.GetShards()
+		followed := before.SelectShards(func(shard status.Shard) bool {
+			return slices.Contains(shard.Followers, h.Processes.Nodes[follower].ID)
 		})
 		closeWindow := h.traffic.openWindow(followed)
-		h.signalNodes(signal, follower)
-		h.sleep(faultHoldDuration)
+		h.SignalNodes(signal, follower)
+		h.Sleep(faultHoldDuration)
 		h.waitUntilWritable(time.Now(), followed)
 		w := closeWindow()
 		latency := w.latency.Summarize()
-		h.addFigure(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes", latency, latency.Count)
+		h.AddFigure(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes", latency, latency.Count)
 		if latency.P999 > maxFollowerFaultMs {
 			slowest := slices.MaxFunc(followed, func(a, b int) int { return cmp.Compare(w.outages[a], w.outages[b]) })
-			h.addViolation(Timing, "%s: p99.9 is %.2f ms while a follower is %v, the limit is %d ms; the slowest shard was %+v and is %+v",
-				name, latency.P999, signal, maxFollowerFaultMs, before[slowest], h.getShards()[slowest])
+			h.AddViolation(verdict.Timing, "%s: p99.9 is %.2f ms while a follower is %v, the limit is %d ms; the slowest shard was %+v and is %+v",
+				name, latency.P999, signal, maxFollowerFaultMs, before[slowest], h.GetShards()[slowest])
 		}
 		if signal == syscall.SIGSTOP {
-			h.signalNodes(syscall.SIGCONT, follower)
+			h.SignalNodes(syscall.SIGCONT, follower)
 		} else {
-			h.restartNodes(follower)
+			h.RestartNodes(follower)
 		}
 	})
 }
 
-// playDeadWitnesses makes an owner need a hedge when too few witnesses can accept it.
-func playDeadWitnesses(h *harness) {
+// runDeadWitnesses makes an owner need a hedge when too few witnesses can accept it.
+func runDeadWitnesses(h *harness) {
 	h.repeatTrials(func(name string, _ int) {
 		shard, replicas := h.chooseShard()
-		witnesses := h.findNodes(shard.Witnesses[:min(len(shard.Witnesses), 2)]...)
+		witnesses := h.FindNodes(shard.Witnesses[:min(len(shard.Witnesses), 2)]...)
 		t := h.silenceNodes(name, append(witnesses, replicas[1]))
-		t.checkTakeover(failoverDeadline)
-		t.resolve(flushDeadline, func() {
-			h.signalNodes(syscall.SIGCONT, replicas[1])
-			h.restartNodes(witnesses...)
+		t.checkTakeover(guarantee.FailoverDeadline)
+		t.resolve(guarantee.FlushDeadline, func() {
+			h.SignalNodes(syscall.SIGCONT, replicas[1])
+			h.RestartNodes(witnesses...)
 		})
 	})
 }
 
-func playPolicyChange(h *harness) {
+func runPolicyChange(h *harness) {
 	for range 2 {
 		policy := h.switchCommitPolicy()
 		closeWindow := h.traffic.openWindow(nil)
-		for _, node := range h.listNodes() {
-			h.stopGracefully(node)
-			h.restartNodes(node)
-			h.waitUntilReady()
-		}
+		h.RestartEachNode()
 		w := closeWindow()
-		h.addFigure("rolling restart to "+policy, "%d writes failed; %v", w.failureCount, w.latency.Summarize())
-		if actual := h.getStatus().CommitPolicy; actual != policy && h.isRunning() {
-			h.addViolation(Safety, "the commit policy is %q after every node restarted with %q", actual, policy)
+		h.AddFigure("rolling restart to "+policy, "%d writes failed; %v", w.failureCount, w.latency.Summarize())
+		if actual := h.GetStatus().CommitPolicy; actual != policy && h.IsRunning() {
+			h.AddViolation(verdict.Safety, "the commit policy is %q after every node restarted with %q", actual, policy)
 		}
 		_, replicas := h.chooseShard()
 		h.runDeathTrial("owner and follower under "+policy, replicas[:2], takeoverDeadline)
-		h.waitUntilReady()
+		h.WaitUntilReady()
 	}
 }
 
 // switchCommitPolicy selects the other policy for the nodes that start from now on.
 func (h *harness) switchCommitPolicy() string {
-	policy := PolicyInSync
-	if h.config.CommitPolicy == PolicyInSync {
-		policy = PolicyQuorum
+	policy := testcluster.PolicyInSync
+	if h.config.CommitPolicy == testcluster.PolicyInSync {
+		policy = testcluster.PolicyQuorum
 	}
-	h.logEvent("nodes now start with the commit policy %s", policy)
-	h.setCommitPolicy(policy)
+	h.LogEvent("nodes now start with the commit policy %s", policy)
+	h.SetCommitPolicy(policy)
 	return policy
+}
+
+// declareDeadWrongly declares paused nodes dead and resumes them after hold. They must then exit.
+// Until they do, they may serve staleShards, which is sorted and not nil.
+func (h *harness) declareDeadWrongly(hold time.Duration, staleShards []int, nodes ...int) {
+	h.ExpectExit(nodes...)
+	h.DeclareDead(nodes...)
+	h.Sleep(hold)
+	defer h.losses.staleService.begin(time.Now(), staleShards)()
+	h.SignalNodes(syscall.SIGCONT, nodes...)
+	ctx, cancel := context.WithTimeout(h.Context, testcluster.RecoveryTimeout)
+	defer cancel()
+	for _, node := range nodes {
+		_ = h.Processes.WaitForExit(ctx, node) // Any exit code will do.
+	}
+	h.AbortOnError("wait for the exit of nodes that were declared dead", ctx.Err())
 }

@@ -8,7 +8,9 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/testing/checker/partition"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/testcluster/partition"
 )
 
 const (
@@ -42,73 +44,73 @@ var randomFaults = [][]randomFault{processFaults, pauseFaults, linkFaults, bucke
 
 var processFaults = []randomFault{
 	{impairment: silencesNode, inject: func(h *harness, node int) func() {
-		h.signalNodes(syscall.SIGKILL, node)
-		return func() { h.restartNodes(node) }
+		h.SignalNodes(syscall.SIGKILL, node)
+		return func() { h.RestartNodes(node) }
 	}},
 	{impairment: silencesNode, inject: func(h *harness, node int) func() {
-		h.signalNodes(syscall.SIGSTOP, node)
-		return func() { h.restartNodes(node) }
+		h.SignalNodes(syscall.SIGSTOP, node)
+		return func() { h.RestartNodes(node) }
 	}},
 	{impairment: silencesNode, inject: func(h *harness, node int) func() {
-		h.restartNodes(node)
+		h.RestartNodes(node)
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.signalNodes(syscall.SIGTERM, node)
+		h.SignalNodes(syscall.SIGTERM, node)
 		return func() {
-			h.stopGracefully(node)
-			h.restartNodes(node)
+			h.StopGracefully(node)
+			h.RestartNodes(node)
 		}
 	}},
 	{impairment: silencesNode, inject: func(h *harness, node int) func() {
-		h.signalNodes(syscall.SIGSTOP, node)
+		h.SignalNodes(syscall.SIGSTOP, node)
 		return func() {
 			h.declareDeadWrongly(time.Second, []int{}, node)
-			h.restartNodes(node)
+			h.RestartNodes(node)
 		}
 	}},
 }
 
 var pauseFaults = []randomFault{
 	{impairment: silencesNode, inject: func(h *harness, node int) func() {
-		h.signalNodes(syscall.SIGSTOP, node)
-		return func() { h.signalNodes(syscall.SIGCONT, node) }
+		h.SignalNodes(syscall.SIGSTOP, node)
+		return func() { h.SignalNodes(syscall.SIGCONT, node) }
 	}},
 }
 
 var linkFaults = []randomFault{
 	{inject: func(h *harness, node int) func() {
-		h.cutLinks("isolate "+h.cluster.Nodes[node].ID, partition.Isolate(node))
+		h.CutLinks("isolate "+h.Processes.Nodes[node].ID, partition.Isolate(node))
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.cutLinks("nodes do not hear "+h.cluster.Nodes[node].ID, func(from, to int) bool { return from == node && to != partition.Clients })
+		h.CutLinks("nodes do not hear "+h.Processes.Nodes[node].ID, func(from, to int) bool { return from == node && to != partition.Clients })
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.cutLinks(h.cluster.Nodes[node].ID+" hears no node", func(from, to int) bool { return to == node && from != partition.Clients })
+		h.CutLinks(h.Processes.Nodes[node].ID+" hears no node", func(from, to int) bool { return to == node && from != partition.Clients })
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
 		others := h.random.Perm(h.config.NodeCount)[:1+h.random.IntN(h.config.NodeCount/2)]
-		h.cutLinks(fmt.Sprint(h.cluster.Nodes[node].ID, " from ", h.getNodeIDs(others)), separate(node, others))
+		h.CutLinks(fmt.Sprint(h.Processes.Nodes[node].ID, " from ", h.GetNodeIDs(others)), separate(node, others))
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.identifyNodes()
-		h.throttleLinks(h.cluster.Nodes[node].ID+" and its peers", separate(node, h.listNodes()), h.config.getSlowLinkRate())
+		h.IdentifyNodes()
+		h.ThrottleLinks(h.Processes.Nodes[node].ID+" and its peers", separate(node, h.ListNodes()), h.config.getSlowLinkRate())
 		return nil
 	}},
 	{inject: func(h *harness, _ int) func() {
 		side := h.random.Perm(h.config.NodeCount)[:h.config.NodeCount/2]
-		h.cutLinks(fmt.Sprint(h.getNodeIDs(side), " from the other nodes"), splitNodes(side))
+		h.CutLinks(fmt.Sprint(h.GetNodeIDs(side), " from the other nodes"), splitNodes(side))
 		return nil
 	}},
 }
 
 func newBucketFault(impairment impairment, description string, change func(*bucketserver.Settings)) randomFault {
 	return randomFault{impairment: impairment, inject: func(h *harness, _ int) func() {
-		h.impairBucket(description, change)
+		h.ImpairBucket(description, change)
 		return nil
 	}}
 }
@@ -125,46 +127,46 @@ var bucketFaults = []randomFault{
 	newBucketFault(disablesBucket, "every reply to a PUT is lost", func(s *bucketserver.Settings) { s.PutLostResponseRatio = 1 }),
 	newBucketFault(disablesBucket, "every request fails", setAllFailing),
 	{impairment: blocksNodeFlushes, inject: func(h *harness, node int) func() {
-		h.cutOffBucket(node)
+		h.CutOffBucket(node)
 		return nil
 	}},
 }
 
 var diskFaults = []randomFault{
-	{inject: (*harness).fillDisk},
-	{inject: (*harness).blockCache},
+	{inject: (*harness).FillDisk},
+	{inject: (*harness).BlockCache},
 	{inject: func(h *harness, node int) func() {
-		h.corruptCache(node)
+		h.CorruptCache(node)
 		return nil
 	}},
 }
 
-func playRandom(h *harness) {
+func runRandom(h *harness) {
 	roundCount := 0
-	for end := time.Now().Add(h.config.Duration); h.isRunning() && time.Now().Before(end); roundCount++ {
+	for end := time.Now().Add(h.config.Duration); h.IsRunning() && time.Now().Before(end); roundCount++ {
 		switch h.random.IntN(16) {
 		case 0:
 			// Later restarts spread the change, so the two policies coexist for a while.
 			h.switchCommitPolicy()
-			h.restartNodes(h.findNodes(h.getStatus().Controller)...)
+			h.RestartNodes(h.FindNodes(h.GetStatus().Controller)...)
 		case 1, 2:
 			_, replicas := h.chooseShard()
-			h.runDeathTrial(fmt.Sprint("round ", roundCount+1), replicas[:2], failoverDeadline/2)
+			h.runDeathTrial(fmt.Sprint("round ", roundCount+1), replicas[:2], guarantee.FailoverDeadline/2)
 		default:
-			h.playRandomRound()
+			h.runRandomRound()
 		}
-		h.waitUntilReady()
+		h.WaitUntilReady()
 	}
-	h.addFigure("rounds", "%d", roundCount)
+	h.AddFigure("rounds", "%d", roundCount)
 }
 
-// playRandomRound aims up to three overlapping faults at the replicas of one shard.
-func (h *harness) playRandomRound() {
-	shards := h.getShards()
+// runRandomRound aims up to three overlapping faults at the replicas of one shard.
+func (h *harness) runRandomRound() {
+	shards := h.GetShards()
 	shard := shards[h.random.IntN(len(shards))]
-	nodes := h.findNodes(listReplicas(shard)...)
+	nodes := h.FindNodes(listReplicas(shard)...)
 	h.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	h.traffic.recorder.Focus(shards.selectOwnedBy(listReplicas(shard)))
+	h.traffic.recorder.Focus(shards.SelectOwnedBy(listReplicas(shard)))
 	// Disk faults come last in the list, and are drawn less often.
 	kinds := h.random.Perm(len(randomFaults) - h.random.IntN(2))[:min(len(nodes), max(1, h.random.IntN(4)))]
 
@@ -173,18 +175,18 @@ func (h *harness) playRandomRound() {
 	endBucketExemptions := func() {}
 	for index, kind := range kinds {
 		fault := randomFaults[kind][h.random.IntN(len(randomFaults[kind]))]
-		h.sleep(h.drawHold() / 8)
-		impaired[fault.impairment] = append(impaired[fault.impairment], h.cluster.Nodes[nodes[index]].ID)
+		h.Sleep(h.drawHold() / 8)
+		impaired[fault.impairment] = append(impaired[fault.impairment], h.Processes.Nodes[nodes[index]].ID)
 		if fault.impairment == disablesBucket {
 			endBucketExemptions = h.exemptShards(time.Now(), nil)
 		}
-		waiting, unflushable := shards.selectExempt(impaired)
+		waiting, unflushable := selectExempt(shards, impaired)
 		defer h.outageExempt.begin(time.Now(), waiting)()
 		defer h.flushExempt.begin(time.Now(), unflushable)()
 		undoes[kind] = fault.inject(h, nodes[index])
 	}
-	h.sleep(h.drawHold())
-	h.healLinksAndBucket()
+	h.Sleep(h.drawHold())
+	h.HealLinksAndBucket()
 	endBucketExemptions()
 	// The undoing of a process fault may need the other nodes, so it comes last.
 	for _, undo := range slices.Backward(undoes) {
@@ -196,10 +198,10 @@ func (h *harness) playRandomRound() {
 
 // selectExempt returns the shards that may wait for the impaired nodes, and those on which a write
 // may have no holder that can flush it.
-func (p placement) selectExempt(impaired map[impairment][]string) (waiting, unflushable []int) {
+func selectExempt(p testcluster.Placement, impaired map[impairment][]string) (waiting, unflushable []int) {
 	notFlushing := slices.Concat(impaired[silencesNode], impaired[blocksNodeFlushes])
-	waiting = p.selectShards(func(shard status.Shard) bool { return explainWait(shard, impaired[silencesNode]) != "" })
-	return waiting, p.selectShards(func(shard status.Shard) bool {
+	waiting = p.SelectShards(func(shard status.Shard) bool { return explainWait(shard, impaired[silencesNode]) != "" })
+	return waiting, p.SelectShards(func(shard status.Shard) bool {
 		return slices.Contains(notFlushing, shard.Owner) && len(removeIDs(shard.Followers, notFlushing)) < len(shard.Followers)
 	})
 }

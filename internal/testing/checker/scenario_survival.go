@@ -7,7 +7,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/testing/checker/partition"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/testcluster/partition"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 // No shard may wait in the scenarios of this file.
@@ -21,8 +24,8 @@ const (
 // deathIntervals separate the deaths of a shard's replicas, in the order of the trials.
 var deathIntervals = []time.Duration{2 * time.Second, 20 * time.Second, 5 * time.Second, 10 * time.Second, 3 * time.Second}
 
-// playLaggingSurvivor kills an owner and a follower that have just acknowledged writes without the other follower.
-func playLaggingSurvivor(h *harness) {
+// runLaggingSurvivor kills an owner and a follower that have just acknowledged writes without the other follower.
+func runLaggingSurvivor(h *harness) {
 	h.repeatOnTargets(nil, func(t *target) {
 		cause := []string{"slowed", "newly added", "paused"}[t.trialIndex%3]
 		failedNodes := t.selectNodes(roleOwner, rolePartner)
@@ -35,22 +38,22 @@ func playLaggingSurvivor(h *harness) {
 		trial.checkTakeoverOfAllShards(takeoverDeadline)
 		t.requireRead()
 		trial.resolve(0, func() {
-			h.restartNodes(restarted...)
-			h.healLinksAndBucket()
+			h.RestartNodes(restarted...)
+			h.HealLinksAndBucket()
 		})
 	})
 }
 
 // replaceSurvivor kills the follower in that role, and gives the role to its successor.
 func (t *target) replaceSurvivor() {
-	previous := t.getNodeIDs(t.selectNodes(rolePartner, roleSurvivor))
-	for start := t.signalNodes(syscall.SIGKILL, t.nodes[roleSurvivor]); t.isRunning(); t.sleep(pollInterval / 10) {
-		shard := t.getShards()[t.shard]
-		if added := t.findNodes(removeIDs(shard.Followers, previous)...); len(added) > 0 {
+	previous := t.GetNodeIDs(t.selectNodes(rolePartner, roleSurvivor))
+	for start := t.SignalNodes(syscall.SIGKILL, t.nodes[roleSurvivor]); t.IsRunning(); t.Sleep(testcluster.PollInterval / 10) {
+		shard := t.GetShards()[t.shard]
+		if added := t.FindNodes(removeIDs(shard.Followers, previous)...); len(added) > 0 {
 			t.nodes[roleSurvivor] = added[0]
 			break
 		} else if time.Since(start) > repairDeadline {
-			t.abortOnError("replace a follower", fmt.Errorf("the shard is still %+v after %v", shard, repairDeadline))
+			t.AbortOnError("replace a follower", fmt.Errorf("the shard is still %+v after %v", shard, repairDeadline))
 		}
 	}
 	// A shard whose new epoch had not started would lose all three replicas.
@@ -60,36 +63,36 @@ func (t *target) replaceSurvivor() {
 // killPairAheadOfSurvivor returns the time from which the survivor can act.
 func (t *target) killPairAheadOfSurvivor(isSlowed, isPaused bool) time.Time {
 	pair, survivor := t.selectNodes(roleOwner, rolePartner), t.nodes[roleSurvivor]
-	description := fmt.Sprint(t.getNodeIDs(pair[:1]), " to ", t.cluster.Nodes[survivor].ID)
+	description := fmt.Sprint(t.GetNodeIDs(pair[:1]), " to ", t.Processes.Nodes[survivor].ID)
 	isLagging := func(from, to int) bool { return from == pair[0] && to == survivor }
 	if isSlowed {
-		t.identifyNodes()
-		t.throttleLinks(description, isLagging, t.config.getSlowLinkRate())
+		t.IdentifyNodes()
+		t.ThrottleLinks(description, isLagging, t.config.getSlowLinkRate())
 	} else {
 		// The kernel of a paused process would otherwise receive the entries for it.
-		t.cutLinks(description, isLagging)
+		t.CutLinks(description, isLagging)
 	}
 	if isPaused {
-		t.signalNodes(syscall.SIGSTOP, survivor)
+		t.SignalNodes(syscall.SIGSTOP, survivor)
 	}
-	t.sleep(lagDuration)
-	if !t.checkWrite(t.owner, lagDuration) && t.isRunning() {
-		t.addViolation(Timing, "%s: shard %d acknowledged no write within %v while one follower lagged", t.name, t.shard, lagDuration)
+	t.Sleep(lagDuration)
+	if !t.checkWrite(t.owner, lagDuration) && t.IsRunning() {
+		t.AddViolation(verdict.Timing, "%s: shard %d acknowledged no write within %v while one follower lagged", t.name, t.shard, lagDuration)
 	}
-	faultTime := t.signalNodes(syscall.SIGSTOP, pair...)
-	t.network.SetRule(isLagging)
+	faultTime := t.SignalNodes(syscall.SIGSTOP, pair...)
+	t.Network.SetRule(isLagging)
 	if isPaused {
-		return t.signalNodes(syscall.SIGCONT, survivor)
+		return t.SignalNodes(syscall.SIGCONT, survivor)
 	}
 	return faultTime
 }
 
-// playIsolatedMinority cuts off a shard's participants or random nodes, with or without their clients.
-func playIsolatedMinority(h *harness) {
+// runIsolatedMinority cuts off a shard's participants or random nodes, with or without their clients.
+func runIsolatedMinority(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		shard, replicas := h.chooseShard()
 		maxCount := (h.config.NodeCount - 1) / 2
-		preferred := [][]int{append(replicas, h.findNodes(shard.Witnesses...)...), append(h.findNodes(h.getStatus().Controller), replicas...), nil}[index%3]
+		preferred := [][]int{append(replicas, h.FindNodes(shard.Witnesses...)...), append(h.FindNodes(h.GetStatus().Controller), replicas...), nil}[index%3]
 		var minority []int
 		count := min(maxCount, 2+h.random.IntN(2*maxCount))
 		for _, node := range append(preferred, h.random.Perm(h.config.NodeCount)...) {
@@ -98,12 +101,12 @@ func playIsolatedMinority(h *harness) {
 			}
 		}
 		rule := []partition.Rule{partition.Isolate(minority...), splitNodes(minority)}[index%2]
-		t := h.beginDeathTrial(name, minority, func() time.Time { return h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(minority)), rule) })
+		t := h.beginDeathTrial(name, minority, func() time.Time { return h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(minority)), rule) })
 		// A client that reaches the minority can write there until the takeover.
-		h.sleep(time.Duration(index%2) * takeoverDeadline)
-		t.checkTakeoverOfAllShards(failoverDeadline)
-		h.sleep(flushDeadline)
-		t.resolve(0, func() { h.healLinksAndBucket() })
+		h.Sleep(time.Duration(index%2) * takeoverDeadline)
+		t.checkTakeoverOfAllShards(guarantee.FailoverDeadline)
+		h.Sleep(guarantee.FlushDeadline)
+		t.resolve(0, func() { h.HealLinksAndBucket() })
 	})
 }
 
@@ -115,8 +118,8 @@ func splitNodes(side []int) partition.Rule {
 	}
 }
 
-// playSuccessiveDeaths kills a shard's three replicas in turn. Every second trial first loses a feed.
-func playSuccessiveDeaths(h *harness) {
+// runSuccessiveDeaths kills a shard's three replicas in turn. Every second trial first loses a feed.
+func runSuccessiveDeaths(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		shard, replicas := h.chooseShard()
 		interval := deathIntervals[index/2%len(deathIntervals)]
@@ -125,22 +128,22 @@ func playSuccessiveDeaths(h *harness) {
 		var probes sync.WaitGroup
 		kill := func(description string, nodes ...int) {
 			failedNodes = append(failedNodes, nodes...)
-			faultTime := h.signalNodes(syscall.SIGSTOP, nodes...)
+			faultTime := h.SignalNodes(syscall.SIGSTOP, nodes...)
 			probes.Go(func() {
-				h.checkBound(name+": writable after "+description, h.waitUntilWritable(faultTime, nil), failoverDeadline)
+				h.CheckBound(name+": writable after "+description, h.waitUntilWritable(faultTime, nil), guarantee.FailoverDeadline)
 			})
 		}
 		if index%2 == 1 {
-			feed := h.cluster.Nodes[replicas[h.random.IntN(len(replicas))]].Feed
-			kill("the loss of a feed", slices.DeleteFunc(h.listNodes(), func(node int) bool { return h.cluster.Nodes[node].Feed != feed })...)
-			h.sleep(feedLossPeriod)
-			replicas = h.findNodes(listReplicas(h.getShards()[shard.Shard])...)
+			feed := h.Processes.Nodes[replicas[h.random.IntN(len(replicas))]].Feed
+			kill("the loss of a feed", slices.DeleteFunc(h.ListNodes(), func(node int) bool { return h.Processes.Nodes[node].Feed != feed })...)
+			h.Sleep(feedLossPeriod)
+			replicas = h.FindNodes(listReplicas(h.GetShards()[shard.Shard])...)
 		}
 		for number, replica := range replicas {
-			h.sleep(time.Duration(min(number, 1)) * interval)
+			h.Sleep(time.Duration(min(number, 1)) * interval)
 			kill(fmt.Sprint("death ", number+1), replica)
 		}
 		probes.Wait()
-		h.restartNodes(failedNodes...)
+		h.RestartNodes(failedNodes...)
 	})
 }

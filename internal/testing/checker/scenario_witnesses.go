@@ -12,8 +12,10 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/testing/checker/partition"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/testcluster/partition"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
@@ -53,12 +55,12 @@ type target struct {
 
 // chooseTarget returns a random shard on which the controller has none of excludedRoles, or nil after an abort.
 func (h *harness) chooseTarget(name string, excludedRoles []role) *target {
-	for h.isRunning() {
+	for h.IsRunning() {
 		shard, replicas := h.chooseShard()
 		t := &target{harness: h, name: name, shard: shard.Shard}
-		if copy(t.nodes[:], append(replicas, h.findNodes(shard.Witnesses...)...)) < len(t.nodes) {
-			h.abortOnError("choose a shard with three witnesses", fmt.Errorf("the ready cluster has the shard %+v", shard))
-		} else if !slices.Contains(h.getNodeIDs(t.selectNodes(excludedRoles...)), h.getStatus().Controller) {
+		if copy(t.nodes[:], append(replicas, h.FindNodes(shard.Witnesses...)...)) < len(t.nodes) {
+			h.AbortOnError("choose a shard with three witnesses", fmt.Errorf("the ready cluster has the shard %+v", shard))
+		} else if !slices.Contains(h.GetNodeIDs(t.selectNodes(excludedRoles...)), h.GetStatus().Controller) {
 			return t
 		}
 	}
@@ -72,10 +74,10 @@ func (h *harness) repeatOnTargets(excludedRoles []role, run func(*target)) {
 		if t == nil {
 			return
 		}
-		h.logEvent("shard %d has the owner, partner, survivor and witnesses %v", t.shard, h.getNodeIDs(t.nodes[:]))
+		h.LogEvent("shard %d has the owner, partner, survivor and witnesses %v", t.shard, h.GetNodeIDs(t.nodes[:]))
 		t.trialIndex = index
 		t.account = workload.FindAccount(fmt.Sprintf("target-%d-", index), t.shard, h.config.ShardCount)
-		t.owner = workload.NewDirectClient(h.cluster.Nodes[t.nodes[roleOwner]].Address, client.Options{})
+		t.owner = workload.NewDirectClient(h.Processes.Nodes[t.nodes[roleOwner]].Address, h.GetClientOptions())
 		defer t.owner.Close()
 		run(t)
 	})
@@ -90,7 +92,7 @@ func (t *target) selectNodes(roles ...role) (nodes []int) {
 
 // checkWrite reports whether a write is acknowledged within timeout. Its revision must be the highest.
 func (t *target) checkWrite(store workload.BasicStore, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	ctx, cancel := context.WithTimeout(t.Context, timeout)
 	defer cancel()
 	revision, err := store.Write(ctx, client.Write{
 		Account: t.account, ID: client.NewRequestID(), Operations: []client.Operation{{Collection: targetCollection, Key: "target"}},
@@ -101,14 +103,14 @@ func (t *target) checkWrite(store workload.BasicStore, timeout time.Duration) bo
 	if position := workload.ParseRevision(revision); position.IsAfter(t.acknowledged) {
 		t.acknowledged = position
 	} else {
-		t.addViolation(Safety, "%s: shard %d acknowledged revision %v after revision %v", t.name, t.shard, position, t.acknowledged)
+		t.AddViolation(verdict.Safety, "%s: shard %d acknowledged revision %v after revision %v", t.name, t.shard, position, t.acknowledged)
 	}
 	return true
 }
 
 // checkRead reports whether a read is answered within timeout. It must see the last acknowledged write.
 func (t *target) checkRead(store workload.BasicStore, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	ctx, cancel := context.WithTimeout(t.Context, timeout)
 	defer cancel()
 	page, err := store.List(ctx, t.account, targetCollection, client.ListOptions{Limit: 1})
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
@@ -119,7 +121,7 @@ func (t *target) checkRead(store workload.BasicStore, timeout time.Duration) boo
 		position = workload.ParseRevision(page.Records[0].Revision)
 	}
 	if t.acknowledged.IsAfter(position) {
-		t.addViolation(Safety, "%s: shard %d returned revision %v after it acknowledged revision %v", t.name, t.shard, position, t.acknowledged)
+		t.AddViolation(verdict.Safety, "%s: shard %d returned revision %v after it acknowledged revision %v", t.name, t.shard, position, t.acknowledged)
 	}
 	return true
 }
@@ -127,15 +129,15 @@ func (t *target) checkRead(store workload.BasicStore, timeout time.Duration) boo
 // resolveWithoutLoss ends every fault, and requires that the record is readable and current.
 func (t *target) resolveWithoutLoss(trial *deathTrial) {
 	trial.resolve(0, func() {
-		t.signalNodes(syscall.SIGCONT, t.selectNodes(roleOwner, rolePartner)...)
-		t.healLinksAndBucket()
+		t.SignalNodes(syscall.SIGCONT, t.selectNodes(roleOwner, rolePartner)...)
+		t.HealLinksAndBucket()
 	})
 	t.requireRead()
 }
 
 func (t *target) requireRead() {
-	if !t.checkRead(t.client, recoveryTimeout) {
-		t.abortOnError("read the target record", fmt.Errorf("shard %d gave no answer within %v", t.shard, recoveryTimeout))
+	if !t.checkRead(t.Client, testcluster.RecoveryTimeout) {
+		t.AbortOnError("read the target record", fmt.Errorf("shard %d gave no answer within %v", t.shard, testcluster.RecoveryTimeout))
 	}
 }
 
@@ -196,7 +198,7 @@ var (
 	}
 )
 
-func (s hedgeSequence) play(h *harness) {
+func (s hedgeSequence) run(h *harness) {
 	h.repeatOnTargets(s.nonControllers, func(t *target) {
 		failedNodes := t.selectNodes(append([]role{roleOwner, rolePartner}, s.pausedWitnesses...)...)
 		if s.prepare != nil {
@@ -205,40 +207,40 @@ func (s hedgeSequence) play(h *harness) {
 		var acknowledgements []bool
 		trial := h.beginDeathTrial(t.name, failedNodes, func() time.Time {
 			for _, step := range s.steps {
-				acknowledgements = append(acknowledgements, t.playStep(step))
+				acknowledgements = append(acknowledgements, t.runStep(step))
 			}
-			return h.signalNodes(syscall.SIGSTOP, failedNodes...)
+			return h.SignalNodes(syscall.SIGSTOP, failedNodes...)
 		})
 		trial.checkTakeover(takeoverDeadline)
-		h.signalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)
-		isReadable := t.checkRead(h.client, targetTimeout)
-		h.addFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v", acknowledgements, isReadable)
+		h.SignalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)
+		isReadable := t.checkRead(h.Client, targetTimeout)
+		h.AddFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v", acknowledgements, isReadable)
 		t.resolveWithoutLoss(trial)
 	})
 }
 
-// playStep reports whether the owner acknowledges a write during step.
-func (t *target) playStep(step linkStep) bool {
+// runStep reports whether the owner acknowledges a write during step.
+func (t *target) runStep(step linkStep) bool {
 	owner, outbound, inbound := t.nodes[roleOwner], t.selectNodes(step.outbound...), t.selectNodes(step.inbound...)
-	description := fmt.Sprint(t.cluster.Nodes[owner].ID, " to ", t.getNodeIDs(outbound), " and from ", t.getNodeIDs(inbound))
+	description := fmt.Sprint(t.Processes.Nodes[owner].ID, " to ", t.GetNodeIDs(outbound), " and from ", t.GetNodeIDs(inbound))
 	if step.copiesHedges {
-		t.frames.SetRule(func(from, _ int, frameType wire.FrameType) partition.FrameAction {
+		t.Frames.SetRule(func(from, _ int, frameType wire.FrameType) partition.FrameAction {
 			if from == owner && frameType == wire.FrameHedge {
 				return partition.Copy
 			}
 			return partition.Forward
 		})
-		defer t.frames.SetRule(nil)
+		defer t.Frames.SetRule(nil)
 	}
-	start := t.cutLinks(description, func(from, to int) bool {
+	start := t.CutLinks(description, func(from, to int) bool {
 		return from == owner && slices.Contains(outbound, to) || to == owner && slices.Contains(inbound, from)
 	})
 	isAcknowledged := t.checkWrite(t.owner, stepDuration)
 	if !step.endsAtAcknowledgement {
-		t.sleepUntil(start.Add(stepDuration))
+		t.SleepUntil(start.Add(stepDuration))
 	}
 	if step.replaysHedges {
-		t.addFigure(t.name+": replayed hedges", "%d", t.frames.Replay())
+		t.AddFigure(t.name+": replayed hedges", "%d", t.Frames.Replay())
 	}
 	return isAcknowledged
 }
@@ -246,13 +248,13 @@ func (t *target) playStep(step linkStep) bool {
 // hedgeAndChangeEpoch leaves a run on the witnesses, and has a paused witness replaced. The owner
 // cannot flush, so the new epoch supersedes nothing and the other witnesses keep the run's end.
 func (t *target) hedgeAndChangeEpoch() {
-	t.playStep(cutBothWays(roleSurvivor))
-	t.playStep(linkStep{})
-	epoch := t.getShards()[t.shard].Epoch
-	t.cutOffBucket(t.nodes[roleOwner])
-	t.signalNodes(syscall.SIGSTOP, t.nodes[roleWitness3])
-	t.waitUntil("replace a witness", func(ctx context.Context) error {
-		shards, err := t.client.GetShards(ctx)
+	t.runStep(cutBothWays(roleSurvivor))
+	t.runStep(linkStep{})
+	epoch := t.GetShards()[t.shard].Epoch
+	t.CutOffBucket(t.nodes[roleOwner])
+	t.SignalNodes(syscall.SIGSTOP, t.nodes[roleWitness3])
+	t.WaitUntil("replace a witness", func(ctx context.Context) error {
+		shards, err := t.Client.GetShards(ctx)
 		if err == nil && shards[t.shard].Epoch == epoch {
 			return fmt.Errorf("the shard is still %+v", shards[t.shard])
 		}
@@ -260,14 +262,14 @@ func (t *target) hedgeAndChangeEpoch() {
 	})
 }
 
-func playStalePair(h *harness) { h.runStalePairTrials(func([]int) {}) }
+func runStalePair(h *harness) { h.runStalePairTrials(func([]int) {}) }
 
-// playStalePairWithoutMap drops the map that a witness sends before its other frames, and which
+// runStalePairWithoutMap drops the map that a witness sends before its other frames, and which
 // would make the owner step down before it reads any reply to a hedge.
-func playStalePairWithoutMap(h *harness) {
+func runStalePairWithoutMap(h *harness) {
 	h.runStalePairTrials(func(pair []int) {
-		h.logEvent("drop maps to %v", h.getNodeIDs(pair))
-		h.frames.SetRule(func(_, to int, frameType wire.FrameType) partition.FrameAction {
+		h.LogEvent("drop maps to %v", h.GetNodeIDs(pair))
+		h.Frames.SetRule(func(_, to int, frameType wire.FrameType) partition.FrameAction {
 			if slices.Contains(pair, to) && frameType == wire.FrameMap {
 				return partition.Drop
 			}
@@ -286,24 +288,24 @@ func (h *harness) runStalePairTrials(addFault func(pair []int)) {
 		isIsolated := partition.Isolate(pair...)
 		trial := h.beginDeathTrial(t.name, pair, func() time.Time {
 			addFault(pair)
-			h.cutOffBucket(pair...)
-			return h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(pair)), isIsolated)
+			h.CutOffBucket(pair...)
+			return h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(pair)), isIsolated)
 		})
 		trial.checkTakeover(takeoverDeadline)
-		isReplaced := t.checkWrite(h.client, targetTimeout)
+		isReplaced := t.checkWrite(h.Client, targetTimeout)
 		isRead := t.checkRead(t.owner, targetTimeout)
 
 		// The write waits at the owner when the path opens.
 		var isWritten bool
 		var write sync.WaitGroup
 		write.Go(func() { isWritten = t.checkWrite(t.owner, targetTimeout) })
-		h.sleep(stepDuration)
-		h.cutLinks(fmt.Sprint("isolate ", h.getNodeIDs(pair), " from all but ", h.getNodeIDs(witnesses)), func(from, to int) bool {
+		h.Sleep(stepDuration)
+		h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(pair), " from all but ", h.GetNodeIDs(witnesses)), func(from, to int) bool {
 			return isIsolated(from, to) && !slices.Contains(witnesses, from) && !slices.Contains(witnesses, to)
 		})
 		write.Wait()
 		isRead = t.checkRead(t.owner, targetTimeout) || isRead
-		h.addFigure(t.name+": target", "a new owner took a write: %v; the old one answered a read: %v, a write: %v", isReplaced, isRead, isWritten)
+		h.AddFigure(t.name+": target", "a new owner took a write: %v; the old one answered a read: %v, a write: %v", isReplaced, isRead, isWritten)
 		t.resolveWithoutLoss(trial)
 	})
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
@@ -53,11 +56,11 @@ func (l *stallLog) measureRunningTime(start, end time.Time) time.Duration {
 
 // startStallProbes returns a function that stops them and reports the stalled time.
 func (h *harness) startStallProbes() (stop func()) {
-	start, url := time.Now(), h.cluster.Bucket.URL+"/_admin/config"
-	prober := &http.Client{Timeout: recoveryTimeout}
+	start, url := time.Now(), h.Processes.Bucket.URL+"/_admin/config"
+	prober := &http.Client{Timeout: testcluster.RecoveryTimeout}
 	stalls := &stallLog{lastProbeTime: start}
 	h.outageExempt.stalls, h.flushExempt.stalls = stalls, stalls
-	stopProbes := startPeriodic(stallProbeInterval, func() {
+	stopProbes := testcluster.StartPeriodic(stallProbeInterval, func() {
 		// A failure ends the stall too, so that a dead stand-in excuses nothing.
 		if response, err := prober.Head(url); err == nil {
 			response.Body.Close()
@@ -67,6 +70,6 @@ func (h *harness) startStallProbes() (stop func()) {
 	return func() {
 		stopProbes()
 		end := time.Now()
-		h.addFigure("discounted stalls", "%v", roundDuration(end.Sub(start)-stalls.measureRunningTime(start, end)))
+		h.AddFigure("discounted stalls", "%v", verdict.RoundDuration(end.Sub(start)-stalls.measureRunningTime(start, end)))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,20 @@ const (
 	// requestParallelism bounds the uploads of one shard, and the checks of manifests.
 	requestParallelism = 32
 )
+
+// BuildCommand is Build for any bucket.
+type BuildCommand struct {
+	Shape          Shape  `embed:""`
+	Part           Part   `embed:""`
+	Format         int    `default:"${newest_format}" help:"Format version of the data set, and so of the cluster."`
+	Bucket         string `required:"" placeholder:"s3://NAME/PREFIX" help:"A prefix with only other parts of this data."`
+	BucketEndpoint string `required:"" placeholder:"URL" help:"S3 endpoint."`
+}
+
+// Run implements the command.
+func (c *BuildCommand) Run(ctx context.Context) error {
+	return Build(ctx, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint}, c.Shape, c.Part, c.Format, os.Stdout)
+}
 
 // Build stores the shards of part that the bucket lacks. Whichever call finds all shards stored also
 // writes the map, so no node can start on a part of the data set.

@@ -35,18 +35,29 @@ const (
 
 // Shape defines a data set. The builder and the load must be given the same one.
 type Shape struct {
-	Nodes           int  `default:"6" help:"Number of nodes."`
-	Shards          int  `help:"Number of shards (default: 68 for each node)."`
-	AccountsPerNode int  `default:"30000" help:"Accounts for each node."`
+	Nodes    int `default:"6" help:"Number of nodes."`
+	Shards   int `help:"Number of shards (default: 68 for each node)."`
+	Accounts `embed:""`
+}
+
+// ShardsPerNode is that of 60 nodes with 4,096 shards.
+const ShardsPerNode = 68
+
+// Accounts is the part of a Shape that does not depend on the cluster.
+type Accounts struct {
+	AccountsPerNode int  `default:"${accounts_per_node=30000}" help:"Accounts for each node."`
 	Records         int  `default:"500" help:"Mean number of records of an account."`
 	TimeKeys        bool `help:"Key likes and follows by time, like posts, instead of by subject."`
 }
+
+// GetShape returns the data set of a cluster.
+func (a Accounts) GetShape(nodeCount, shardCount int) Shape { return Shape{nodeCount, shardCount, a} }
 
 // CountAccounts returns the number of accounts.
 func (s Shape) CountAccounts() int { return s.Nodes * s.AccountsPerNode }
 
 // CountShards returns the number of shards.
-func (s Shape) CountShards() int { return cmp.Or(s.Shards, 68*s.Nodes) }
+func (s Shape) CountShards() int { return cmp.Or(s.Shards, ShardsPerNode*s.Nodes) }
 
 // GetShard returns the shard of an account.
 func (s Shape) GetShard(accountIndex uint32) int {
@@ -54,17 +65,25 @@ func (s Shape) GetShard(accountIndex uint32) int {
 	return int(record.SelectShard(record.HashAccount(name), s.CountShards()))
 }
 
-// Part is one of several equal ranges of the shards.
+// Part is one of several equal sets of shards: a partition, as in the change stream.
 type Part struct {
-	Part      int `help:"Index of this process's range of shards, from 0."`
-	PartCount int `default:"1" help:"Number of equal ranges into which the shards are divided."`
+	Part      int `help:"Index of this process's part of the shards, from 0."`
+	PartCount int `default:"1" help:"Number of equal parts into which the shards are divided."`
 }
 
 // Whole has all shards.
 var Whole = Part{PartCount: 1}
 
-// Contains reports whether shard is in the range.
-func (p Part) Contains(shard, shardCount int) bool { return shard*p.PartCount/shardCount == p.Part }
+// Contains reports whether shard is in the part.
+func (p Part) Contains(shard int) bool { return shard%p.PartCount == p.Part }
+
+// ListShards returns its shards in order.
+func (p Part) ListShards(shardCount int) (shards []int) {
+	for shard := p.Part; shard < shardCount; shard += p.PartCount {
+		shards = append(shards, shard)
+	}
+	return shards
+}
 
 // Check validates p and shape.
 func (p Part) Check(shape Shape) error {
@@ -72,9 +91,14 @@ func (p Part) Check(shape Shape) error {
 	if !isPositive || shape.CountAccounts() > maxAccountCount {
 		return fmt.Errorf("the data set is %+v, expected positive numbers and at most 2^30 accounts", shape)
 	}
-	if p.Part < 0 || p.Part >= p.PartCount || p.PartCount > shape.CountShards() {
+	return p.CheckShards(shape.CountShards())
+}
+
+// CheckShards requires that p has at least one of shardCount shards.
+func (p Part) CheckShards(shardCount int) error {
+	if p.Part < 0 || p.Part >= p.PartCount || p.PartCount > shardCount {
 		return fmt.Errorf("--part is %d and --part-count is %d, expected 0 <= part < count <= %d",
-			p.Part, p.PartCount, shape.CountShards())
+			p.Part, p.PartCount, shardCount)
 	}
 	return nil
 }
@@ -157,6 +181,9 @@ type Collection struct {
 	keyOffset, keyStride uint64
 	startUs, durationUs  uint64
 }
+
+// GetAccountName returns the DID of its account.
+func (c *Collection) GetAccountName() string { return (&Account{Index: c.AccountIndex}).GetName() }
 
 // GetKey returns the key of a rank.
 func (c *Collection) GetKey(rank int) Key {

@@ -10,7 +10,7 @@ func TestDataSetHasItsStatedShape(t *testing.T) {
 	const accountCount = 100_000
 	var recordCount, valueBytes int
 	for index := range uint32(accountCount) {
-		account := Shape{Records: 500}.GetAccount(index)
+		account := Accounts{Records: 500}.GetShape(1, 1).GetAccount(index)
 		for kind := range KindCount {
 			c := account.GetCollection(kind)
 			key := c.GetKey(c.RecordCount - 1)
@@ -30,7 +30,7 @@ func TestDataSetHasItsStatedShape(t *testing.T) {
 func TestKeysSortByRankAndParse(t *testing.T) {
 	now := time.Now().Truncate(time.Microsecond)
 	for index := range uint32(300) {
-		account := Shape{Records: 100}.GetAccount(index)
+		account := Accounts{Records: 100}.GetShape(1, 1).GetAccount(index)
 		c, previous := account.GetCollection(Kind(index%uint32(KindCount))), ""
 		for rank := range c.RecordCount {
 			key := c.GetKey(rank)

@@ -16,30 +16,31 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 )
 
-// Cache keeps built data sets, each as the directory of a stand-in.
-type Cache struct {
-	DataDir string `default:"dist/aged" placeholder:"DIR" help:"Keeps each data set once it is built (default: ${default})."`
-	Format  int    `default:"${newest_format}" help:"Format version of the data set, and so of the cluster."`
+// Source keeps built data sets, each as the directory of a stand-in.
+type Source struct {
+	Accounts `embed:""`
+	DataDir  string `default:"dist/aged" placeholder:"DIR" help:"Keeps each data set once it is built (default: ${default})."`
+	Format   int    `default:"${newest_format}" help:"Format version of the data set, and so of the cluster."`
 }
 
-// Install builds the data set unless the cache has it, and makes it the content of a new directory on the
+// Install builds the data set unless it exists, and makes it the content of a new directory on the
 // same file system. It uses hard links, since a stand-in never changes a file.
-func (c Cache) Install(ctx context.Context, shape Shape, directory string, output io.Writer) (int64, error) {
+func (s *Source) Install(ctx context.Context, shape Shape, directory string, output io.Writer) (int64, error) {
 	name := fmt.Sprintf("format-%d-accounts-%d-records-%d-shards-%d",
-		c.Format, shape.CountAccounts(), shape.Records, shape.CountShards())
+		s.Format, shape.CountAccounts(), shape.Records, shape.CountShards())
 	if shape.TimeKeys {
 		name += "-time-keys"
 	}
-	source := filepath.Join(c.DataDir, name)
-	if err := c.buildOnce(ctx, shape, source, output); err != nil {
+	source := filepath.Join(s.DataDir, name)
+	if err := s.buildOnce(ctx, shape, source, output); err != nil {
 		return 0, err
 	}
 	return linkObjects(source, directory)
 }
 
 // buildOnce waits for a concurrent build, and resumes an interrupted one.
-func (c Cache) buildOnce(ctx context.Context, shape Shape, directory string, output io.Writer) error {
-	if err := os.MkdirAll(c.DataDir, 0o755); err != nil {
+func (s *Source) buildOnce(ctx context.Context, shape Shape, directory string, output io.Writer) error {
+	if err := os.MkdirAll(s.DataDir, 0o755); err != nil {
 		return err
 	}
 	lock, err := os.Create(directory + ".lock")
@@ -66,7 +67,7 @@ func (c Cache) buildOnce(ctx context.Context, shape Shape, directory string, out
 	err = Build(ctx, s3store.Config{
 		URL: devcluster.DefaultBucketURL, Endpoint: "http://" + listener.Addr().String(),
 		AccessKeyID: "builder", SecretAccessKey: "builder",
-	}, shape, Whole, c.Format, output)
+	}, shape, Whole, s.Format, output)
 	stop()
 	if err := errors.Join(<-serverErrs, err); err != nil {
 		return err

@@ -21,7 +21,7 @@ func (s Shape) visitShards(ctx context.Context, part Part, visit func(context.Co
 		accounts[shard] = append(accounts[shard], index)
 	}
 	visitIfContained := func(ctx context.Context, shard int) error {
-		if !part.Contains(shard, len(accounts)) {
+		if !part.Contains(shard) {
 			return nil
 		}
 		return visit(ctx, shard, accounts[shard])
@@ -57,6 +57,12 @@ func (s Shape) listRecords(accountIndexes []uint32) (records []recordID) {
 
 // GetID returns a number that no other collection of the data set has.
 func (c *Collection) GetID() uint32 { return c.AccountIndex*uint32(KindCount) + uint32(c.Kind) }
+
+// GetCollection is the inverse of Collection.GetID.
+func (s Shape) GetCollection(id uint32) Collection {
+	account := s.GetAccount(id / uint32(KindCount))
+	return account.GetCollection(Kind(id % uint32(KindCount)))
+}
 
 // Revisions has the revision of each record of a Part, in 4 bytes. With it a load can put a condition on a
 // record without a read, which would warm the caches.

@@ -2,7 +2,10 @@
 // checker. It shares no code with package quorum, so a change there cannot weaken the check.
 package guarantee
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // ExplainWait returns why a shard may wait for its silent participants, or "" if it must recover.
 // replicas has the owner, then the followers. A process that reaches the bucket is not silent.
@@ -27,3 +30,12 @@ func ExplainWait[Participant comparable](replicas, witnesses, silent []Participa
 	}
 	return ""
 }
+
+// The promised times from an acknowledgement to the flush, and from an owner's death to the next write.
+const (
+	FlushDeadline    = 5 * time.Second
+	FailoverDeadline = 15 * time.Second
+)
+
+// DefaultErasureDeadline is the default of the nodes' --erasure-delay.
+const DefaultErasureDeadline = 30 * time.Minute

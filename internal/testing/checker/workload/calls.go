@@ -17,12 +17,6 @@ import (
 
 const collection = "qshard.check"
 
-// The values of history.Attempt.Route for the public interfaces.
-const (
-	RouteGo   = "go"
-	RouteHTTP = "http"
-)
-
 var keyNames = [history.KeyCount]string{"k0", "k1", "k2", "k3"}
 
 // BasicStore is what every route can do.
@@ -37,13 +31,6 @@ type fullStore interface {
 	Get(ctx context.Context, account, collection, key string) (client.Record, error)
 	GetAccountRevision(ctx context.Context, account string) (client.Revision, error)
 	Export(ctx context.Context, account string) iter.Seq2[client.Record, error]
-}
-
-// route is a way to reach the cluster for one attempt.
-type route struct {
-	name    string
-	store   BasicStore
-	timeout time.Duration
 }
 
 // clockOrigin anchors timestamps, so that a step of the wall clock cannot reorder a saved history.
@@ -87,11 +74,11 @@ func buildWrite(account string, operation *history.Operation) client.Write {
 	return write
 }
 
-// recordAttempt times call and classifies its result.
-func (r route) recordAttempt(ctx context.Context, call func(context.Context) (client.Revision, error)) history.Attempt {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+// RecordAttempt times call and classifies its result.
+func (r Route) RecordAttempt(ctx context.Context, call func(context.Context) (client.Revision, error)) history.Attempt {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	attempt := history.Attempt{Route: r.name, Call: getTimestamp()}
+	attempt := history.Attempt{Route: r.Name, Call: getTimestamp()}
 	revision, err := call(ctx)
 	attempt.Return = getTimestamp()
 	if failure, ok := errors.AsType[*client.Error](err); ok {
@@ -107,18 +94,18 @@ func (r route) recordAttempt(ctx context.Context, call func(context.Context) (cl
 	return attempt
 }
 
-func (r route) sendWrite(ctx context.Context, write client.Write) history.Attempt {
-	return r.recordAttempt(ctx, func(ctx context.Context) (client.Revision, error) { return r.store.Write(ctx, write) })
+func (r Route) sendWrite(ctx context.Context, write client.Write) history.Attempt {
+	return r.RecordAttempt(ctx, func(ctx context.Context) (client.Revision, error) { return r.Store.Write(ctx, write) })
 }
 
 // sendRead sends a list instead if the route supports nothing else.
-func (r route) sendRead(ctx context.Context, account string, kind history.Kind, key int) history.Operation {
-	store, isFull := r.store.(fullStore)
+func (r Route) sendRead(ctx context.Context, account string, kind history.Kind, key int) history.Operation {
+	store, isFull := r.Store.(fullStore)
 	if !isFull {
 		kind = history.KindList
 	}
 	var records []client.Record
-	attempt := r.recordAttempt(ctx, func(ctx context.Context) (client.Revision, error) {
+	attempt := r.RecordAttempt(ctx, func(ctx context.Context) (client.Revision, error) {
 		switch kind {
 		case history.KindAccountRevision:
 			return store.GetAccountRevision(ctx, account)
@@ -135,7 +122,7 @@ func (r route) sendRead(ctx context.Context, account string, kind history.Kind, 
 			}
 			return "", nil
 		default:
-			page, err := r.store.List(ctx, account, collection, client.ListOptions{Limit: record.DefaultPageLimit})
+			page, err := r.Store.List(ctx, account, collection, client.ListOptions{Limit: record.DefaultPageLimit})
 			records = page.Records
 			return "", err
 		}
@@ -174,7 +161,7 @@ func AppendFinalReads(ctx context.Context, cluster *client.Client, account *hist
 		}
 	}
 	for _, kind := range []history.Kind{history.KindList, history.KindAccountRevision} {
-		operation := route{"audit", cluster, timeout}.sendRead(ctx, account.Name, kind, 0)
+		operation := Route{"audit", cluster, timeout}.sendRead(ctx, account.Name, kind, 0)
 		attempt := &operation.Attempts[0]
 		if attempt.Code != record.CodeOK && attempt.Code != record.CodeNotFound {
 			return fmt.Errorf("read account %s of shard %d: %s", account.Name, account.Shard, attempt.Message)

@@ -3,7 +3,6 @@ package workload
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -14,9 +13,10 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
 )
 
-// directIOTimeout bounds a handshake, and a send to a node whose socket buffer is full.
+// directIOTimeout bounds a send to a node whose socket buffer is full.
 const directIOTimeout = time.Second
 
 var errNoReply = errors.New("the connection closed before the reply")
@@ -46,27 +46,6 @@ func NewDirectClient(address string, options client.Options) *DirectClient {
 	return &DirectClient{address: address, options: options, sendSlot: make(chan struct{}, 1)}
 }
 
-// Greet connects to a node as a client.
-func Greet(ctx context.Context, address string, options client.Options) (net.Conn, wire.Welcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, directIOTimeout)
-	defer cancel()
-	dial := (&net.Dialer{}).DialContext
-	if options.TLS != nil {
-		dial = (&tls.Dialer{Config: options.TLS}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", address)
-	if err != nil {
-		return nil, wire.Welcome{}, err
-	}
-	deadline, _ := ctx.Deadline()
-	_ = connection.SetDeadline(deadline) // A closed connection fails the handshake too.
-	welcome, err := wire.Greet(connection, wire.Hello{Token: options.Token})
-	if err = errors.Join(err, connection.SetDeadline(time.Time{})); err != nil {
-		return nil, welcome, errors.Join(err, connection.Close())
-	}
-	return connection, welcome, nil
-}
-
 // connect requires sendSlot.
 func (d *DirectClient) connect(ctx context.Context) error {
 	if d.connection != nil {
@@ -76,7 +55,7 @@ func (d *DirectClient) connect(ctx context.Context) error {
 			return nil
 		}
 	}
-	socket, _, err := Greet(ctx, d.address, d.options)
+	socket, _, err := testcluster.Greet(ctx, d.address, d.options)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
 )
@@ -37,24 +36,25 @@ var attemptTimeouts = []time.Duration{500 * time.Microsecond, 300 * time.Millise
 
 // Config describes a recording.
 type Config struct {
-	// Client must list HTTP URLs.
-	Client     client.Options
+	Routes     *Routes
 	ShardCount int
+	// Shards are those that get accounts.
+	Shards []int
 	// Rate is in operations a second.
 	Rate float64
 	Seed uint64
 	// DirectAddresses maps node IDs to addresses that replace the advertised ones for direct requests.
 	DirectAddresses map[string]string
-	// OnAcknowledged is called concurrently, once for each acknowledged write.
+	// OnAcknowledged, unless nil, is called concurrently, once for each acknowledged write.
 	OnAcknowledged func(shard int, position record.Position, acknowledgedAt time.Time)
+	// OnShardStatus is called on one goroutine, about once a second for each of Shards.
+	OnShardStatus func(client.ShardStatus)
 }
 
 // Recorder is a running workload.
 type Recorder struct {
 	config     Config
 	runID      string
-	goClient   *client.Client
-	httpClient *httpclient.Client
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	slots      chan struct{}
@@ -76,16 +76,8 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	if isValid := config.Rate > 0 && config.Rate <= maxRate; !isValid {
 		return nil, fmt.Errorf("the history rate is %v, expected more than 0 and at most %d", config.Rate, maxRate)
 	}
-	httpClient, err := httpclient.New(config.Client)
-	if err != nil {
-		return nil, err
-	}
-	goClient, err := client.New(config.Client)
-	if err != nil {
-		return nil, err
-	}
 	r := &Recorder{
-		config: config, runID: strings.ToLower(cryptorand.Text()[:10]), goClient: goClient, httpClient: httpClient,
+		config: config, runID: strings.ToLower(cryptorand.Text()[:10]),
 		slots:  make(chan struct{}, maxPendingOperations),
 		owners: make([][2]string, config.ShardCount), directClients: map[string]*DirectClient{},
 	}
@@ -116,7 +108,6 @@ func (r *Recorder) SetDirectSuspended(isSuspended bool) {
 func (r *Recorder) Stop() []*history.Account {
 	r.cancel()
 	r.goroutines.Wait()
-	_, _ = r.goClient.Close(), r.httpClient.Close() // Neither can fail.
 	for _, direct := range r.directClients {
 		direct.Close()
 	}
@@ -170,7 +161,7 @@ func (r *Recorder) runLane(ctx context.Context, lane int) {
 }
 
 func (r *Recorder) openSession(focus []int, random *rand.Rand) *session {
-	shard := random.IntN(r.config.ShardCount)
+	shard := r.config.Shards[random.IntN(len(r.config.Shards))]
 	if len(focus) > 0 {
 		shard = focus[random.IntN(len(focus))]
 	}
@@ -194,7 +185,7 @@ func FindAccount(prefix string, shard, shardCount int) string {
 }
 
 // chooseRoute sends a fifth of the attempts straight to the shard's current or previous owner.
-func (r *Recorder) chooseRoute(shard int, random *rand.Rand) route {
+func (r *Recorder) chooseRoute(shard int, random *rand.Rand) Route {
 	timeout := attemptTimeouts[random.IntN(len(attemptTimeouts))]
 	switch choice := random.IntN(10); {
 	case choice < 2:
@@ -202,12 +193,14 @@ func (r *Recorder) chooseRoute(shard int, random *rand.Rand) route {
 		defer r.mutex.Unlock()
 		node := cmp.Or(r.owners[shard][choice], r.owners[shard][0])
 		if direct := r.directClients[node]; direct != nil && !r.isDirectSuspended {
-			return route{"direct to " + node, direct, directTimeout}
+			return Route{"direct to " + node, direct, directTimeout}
 		}
 	case choice < 5:
-		return route{RouteHTTP, r.httpClient, timeout}
+		return r.config.Routes.Get(RouteHTTP, timeout)
+	case choice < 7:
+		return r.config.Routes.Get(RouteBridge, timeout)
 	}
-	return route{RouteGo, r.goClient, timeout}
+	return r.config.Routes.Get(RouteGo, timeout)
 }
 
 func (r *Recorder) followOwners(ctx context.Context) {
@@ -221,16 +214,22 @@ func (r *Recorder) followOwners(ctx context.Context) {
 
 // updateOwners keeps the last known owners if the cluster does not answer.
 func (r *Recorder) updateOwners(ctx context.Context) {
-	cluster, _ := r.goClient.GetStatus(ctx)
-	shards, _ := r.goClient.GetShards(ctx)
+	cluster, _ := r.config.Routes.Go.GetStatus(ctx)
+	shards, _ := r.config.Routes.Go.GetShards(ctx)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, node := range cluster.Nodes {
 		if r.directClients[node.ID] == nil {
-			r.directClients[node.ID] = NewDirectClient(cmp.Or(r.config.DirectAddresses[node.ID], node.Address), r.config.Client)
+			address := cmp.Or(r.config.DirectAddresses[node.ID], node.Address)
+			r.directClients[node.ID] = NewDirectClient(address, r.config.Routes.options)
 		}
 	}
-	for index, shard := range shards[:min(len(shards), len(r.owners))] {
+	if len(shards) != len(r.owners) {
+		return
+	}
+	for _, index := range r.config.Shards {
+		shard := shards[index]
+		r.config.OnShardStatus(shard)
 		if owners := &r.owners[index]; shard.Owner != "" && shard.Owner != owners[0] {
 			*owners = [2]string{shard.Owner, owners[0]}
 		}

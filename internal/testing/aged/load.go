@@ -1,0 +1,189 @@
+package aged
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+)
+
+const (
+	// TrafficNames are the phases with traffic of their own. Any other has that of the first.
+	TrafficNames = "steady,spike,uniform,history-lists,history-gets"
+
+	spikeFactor = 3
+	// historyReadsPerNode a second stay within a node's share of the bucket's GETs.
+	historyReadsPerNode = 15
+)
+
+// Options are the flags of every command that sends this load.
+type Options struct {
+	Mix      string        `default:"social" enum:"social,newest" help:"social, or newest: plain writes and short pages."`
+	Uniform  bool          `help:"Draw aged accounts uniformly in all phases, instead of by Zipf."`
+	Used     bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
+	Interval time.Duration `default:"1s" help:"Resolution of --output."`
+	Output   string        `placeholder:"FILE" help:"Append each interval's latencies as JSON, for the report command."`
+}
+
+// Config describes the load of one process, which must be the only one that writes the aged accounts of Part.
+type Config struct {
+	Options
+	Client client.Options
+	Shape  dataset.Shape
+	Part   dataset.Part
+	// Rate is the whole cluster's writes a second, outside a spike.
+	Rate float64
+	// StandInURL, unless empty, adds the bucket's requests to the figures.
+	StandInURL string
+	// Summaries receives each phase's figures.
+	Summaries io.Writer
+	// OnWrite, which may be nil, and OnMismatch are called concurrently.
+	OnWrite    func(bench.WriteOutcome)
+	OnMismatch func(bench.Mismatch)
+}
+
+// NewLoad returns a load that sends nothing before RunPhase.
+func NewLoad(ctx context.Context, config Config) (*Load, error) {
+	if isValid := config.Rate > 0 && config.Interval > 0; !isValid {
+		return nil, fmt.Errorf("the rate is %v and --interval is %v, expected positive values", config.Rate, config.Interval)
+	}
+	if err := config.Part.Check(config.Shape); err != nil {
+		return nil, err
+	}
+	revisions, err := dataset.ComputeRevisions(ctx, config.Shape, config.Part)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now().Truncate(time.Microsecond)
+	l := &Load{config: config, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), firstKeyAt: now, latestKeyAt: now}
+	for range config.Shape.CountShards() {
+		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))
+	}
+	l.client, err = client.New(config.Client)
+	return l, err
+}
+
+// CountFailures returns the number of calls that were refused or timed out.
+func (l *Load) CountFailures() int64 { return l.failureCount.Load() }
+
+// Close requires that no phase runs.
+func (l *Load) Close() error { return l.client.Close() }
+
+func (l *Load) getTraffic(phaseName string) traffic {
+	t := traffic{mixes[l.config.Mix], l.config.Rate, l.config.Uniform}
+	historyRate := float64(historyReadsPerNode * l.config.Shape.Nodes)
+	switch phaseName {
+	case "spike", "uniform":
+		t.rate, t.isUniform = spikeFactor*t.rate, t.isUniform || phaseName == "uniform"
+	case "history-lists":
+		t.mix, t.rate = newShortPageMix(distribution[requestKind]{{kindHistoryList, 1}}), historyRate
+	case "history-gets":
+		t.mix, t.rate = newShortPageMix(distribution[requestKind]{{kindHistoryGet, 1}}), historyRate
+	}
+	return t
+}
+
+// RunPhase sends load until run returns, waits for the replies and prints the figures.
+func (l *Load) RunPhase(ctx context.Context, name string, run func()) error {
+	var usage bucketUsage
+	l.sampleBucket(ctx, time.Now(), usage.addSample)
+	nodesBefore := l.getNodes(ctx)
+	results, err := l.newRecorder(ctx, name)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	phaseContext, endPhase := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { l.sendLoad(phaseContext, l.getTraffic(name), results) })
+	tasks.Go(func() { err = l.outputIntervals(phaseContext, results) })
+	run()
+	nodeUsage := bench.ComputeUsage(nodesBefore, l.getNodes(ctx), time.Since(results.startedAt))
+	endPhase()
+	tasks.Wait()
+	err = errors.Join(err, l.writeOutput(results.takeFinished(false)))
+	l.sampleBucket(ctx, time.Now(), usage.addSample)
+	w := l.config.Summaries
+	results.printSummary(w)
+	if nodeUsage != nil {
+		printLine(w, "  nodes' CPU: %.0f µs for a write and its reads", nodeUsage.CPUMicrosecondsPerWrite)
+	}
+	// This assumes that each part has as many reads.
+	usage.printSummary(w, results.total.getGroup(groupReads).Count*int64(l.config.Part.PartCount))
+	return err
+}
+
+// newRecorder starts a phase with the present owners.
+func (l *Load) newRecorder(ctx context.Context, phaseName string) (*recorder, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	routes, err := l.client.GetRoutes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(routes.Owners) != len(l.ledgers) {
+		return nil, fmt.Errorf("the cluster has %d shards, and the data set %d", len(routes.Owners), len(l.ledgers))
+	}
+	owners := make([]shardOwner, len(routes.Owners))
+	for shard, node := range routes.Owners {
+		if node >= 0 {
+			owners[shard].address = routes.Nodes[node].Address
+		}
+	}
+	return &recorder{phaseName: phaseName, startedAt: time.Now(), intervalLength: l.config.Interval, owners: owners}, nil
+}
+
+// getNodes returns nil if the cluster does not answer.
+func (l *Load) getNodes(ctx context.Context) []client.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, testcluster.PollTimeout)
+	defer cancel()
+	cluster, _ := l.client.GetStatus(ctx)
+	return cluster.Nodes
+}
+
+// outputIntervals writes the stand-in's counts and the finished intervals at the start of each interval.
+func (l *Load) outputIntervals(ctx context.Context, results *recorder) (err error) {
+	for err == nil {
+		start := time.Now().Truncate(l.config.Interval).Add(l.config.Interval)
+		if !testcluster.SleepFor(ctx, time.Until(start)) {
+			break
+		}
+		lines := results.takeFinished(true)
+		l.sampleBucket(ctx, start, func(sample *interval) { lines = append(lines, sample) })
+		err = l.writeOutput(lines)
+	}
+	return err
+}
+
+// sampleBucket passes the stand-in's counts to add. A stand-in that does not answer costs only that sample.
+func (l *Load) sampleBucket(ctx context.Context, at time.Time, add func(*interval)) {
+	if l.config.StandInURL == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), testcluster.PollTimeout)
+	defer cancel()
+	stats, err := testcluster.FetchBucketStats(ctx, l.config.StandInURL)
+	if err != nil {
+		printLine(l.config.Summaries, "the stand-in's counts are unavailable: %v", err)
+		return
+	}
+	add(&interval{Time: at, Bucket: &stats})
+}
+
+func (l *Load) writeOutput(lines []*interval) error {
+	if l.config.Output == "" {
+		return nil
+	}
+	return appendIntervals(l.config.Output, lines)
+}
+
+func printLine(w io.Writer, format string, arguments ...any) {
+	fmt.Fprintf(w, format+"\n", arguments...)
+}

@@ -1,0 +1,66 @@
+package aged
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+)
+
+const readBackConcurrency = 1024
+
+// Writes has every record that a load has tried to create or delete. The zero value is empty.
+type Writes struct {
+	Shape   dataset.Shape
+	Entries []entry
+}
+
+// GetWrites requires that no phase runs.
+func (l *Load) GetWrites() Writes {
+	writes := Writes{Shape: l.config.Shape}
+	for _, shard := range l.ledgers {
+		writes.Entries = append(writes.Entries, shard.written.Items()...)
+	}
+	return writes
+}
+
+// ReadBack is like that of bench.Ledger, but stops at the first read that fails.
+func (w Writes) ReadBack(
+	ctx context.Context, cluster *client.Client, timeout time.Duration, onMismatch func(bench.Mismatch),
+) bench.Counts {
+	load, expected := &Load{client: cluster}, newLedger(dataset.Revisions{}, false)
+	for _, e := range w.Entries {
+		expected.written.Set(e)
+	}
+	expected.clock.Store(uint32(never - 1))
+	var mutex sync.Mutex
+	counts := bench.Counts{Unverified: int64(len(w.Entries))}
+	readRecord := func(ctx context.Context, index int) error {
+		e := &w.Entries[index]
+		c := w.Shape.GetCollection(e.CollectionID)
+		r := &request{Load: load, kind: kindOldGet, ledger: expected, account: c.GetAccountName(), collection: c, key: e.Key}
+		r.scheduledAt, r.span.start = time.Now(), expected.getTime()
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		err := r.get(ctx)
+		if isFailure(err) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts.Unverified--
+		if err != nil {
+			counts.Wrong++
+			onMismatch(r.newMismatch(err))
+		} else {
+			counts.Verified++
+		}
+		return nil
+	}
+	_ = task.Goroutines{}.RunParallel(ctx, len(w.Entries), readBackConcurrency, readRecord) // See counts.Unverified.
+	return counts
+}

@@ -1,0 +1,113 @@
+package testcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
+)
+
+// SignalNodes returns the time of the fault. SIGSTOP is also a silent death: peers see no reset,
+// and restartNodes later destroys the process's memory.
+func (c *Cluster) SignalNodes(signal syscall.Signal, nodes ...int) time.Time {
+	if c.IsRunning() && len(nodes) > 0 {
+		c.LogEvent("%s %v", unix.SignalName(signal), c.GetNodeIDs(nodes))
+		for _, node := range nodes {
+			c.AbortOnError("send a signal", c.Processes.Signal(node, signal))
+		}
+	}
+	return time.Now()
+}
+
+// RestartNodes kills the nodes that still run and starts new processes.
+func (c *Cluster) RestartNodes(nodes ...int) {
+	if !c.IsRunning() || len(nodes) == 0 {
+		return
+	}
+	c.LogEvent("restart %v", c.GetNodeIDs(nodes))
+	for _, node := range nodes {
+		c.Processes.Nodes[node].Argv = append(c.Processes.Nodes[node].Argv, c.Options.RestartFlag...)
+		c.AbortOnError("restart a node", c.Processes.Restart(node))
+	}
+}
+
+// StopGracefully requires that the nodes hand over and exit with code 0 within 30 s.
+func (c *Cluster) StopGracefully(nodes ...int) {
+	const stopDeadline = 30 * time.Second
+	start := c.SignalNodes(syscall.SIGTERM, nodes...)
+	ctx, cancel := context.WithTimeout(c.Context, RecoveryTimeout)
+	defer cancel()
+	for _, node := range nodes {
+		c.AbortOnError("stop a node", c.Processes.WaitForExit(ctx, node))
+	}
+	if elapsed := time.Since(start); elapsed > stopDeadline {
+		c.AddViolation(verdict.Timing, "%v took %v to stop, the limit is %v",
+			c.GetNodeIDs(nodes), verdict.RoundDuration(elapsed), stopDeadline)
+	}
+}
+
+// DeclareDead retries until the map shows each node as dead. A declaration that was only accepted
+// is dropped if the node returns first.
+func (c *Cluster) DeclareDead(nodes ...int) {
+	for _, id := range c.GetNodeIDs(nodes) {
+		c.LogEvent("declare %s dead", id)
+		c.WaitUntil("declare "+id+" dead", func(ctx context.Context) error {
+			if _, err := c.Client.DeclareDead(ctx, id, false); err != nil {
+				return err
+			}
+			cluster, err := c.Client.GetStatus(ctx)
+			if slices.ContainsFunc(cluster.Nodes, func(node client.NodeStatus) bool { return node.ID == id && node.State != status.NodeDead }) {
+				return errors.New("the map does not show it as dead yet")
+			}
+			return err
+		})
+	}
+}
+
+// SetCommitPolicy takes effect when the nodes next start.
+func (c *Cluster) SetCommitPolicy(policy string) {
+	c.Options.CommitPolicy = policy
+	for _, node := range c.Processes.Nodes {
+		for index, argument := range node.Argv {
+			if strings.HasPrefix(argument, "--commit-policy=") {
+				node.Argv[index] = "--commit-policy=" + policy
+			}
+		}
+	}
+}
+
+// RestartEachNode stops and starts the nodes in turn, each when the cluster is ready.
+func (c *Cluster) RestartEachNode() {
+	for _, node := range c.ListNodes() {
+		c.StopGracefully(node)
+		c.RestartNodes(node)
+		c.WaitUntilReady()
+	}
+}
+
+// AddNodes starts count spare nodes, and waits until each owns half of the mean share.
+func (c *Cluster) AddNodes(count int) {
+	c.LogEvent("add %d nodes", count)
+	for range count {
+		_, err := c.Processes.AddNode()
+		c.AbortOnError("add a node", err)
+	}
+	c.WaitUntilReady()
+	c.WaitUntilBalanced()
+}
+
+// DrainNode returns when the node has no replica left.
+func (c *Cluster) DrainNode(node int) {
+	c.LogEvent("drain %s", c.Processes.Nodes[node].ID)
+	output, err := c.NewCommand("drain", c.Processes.Nodes[node].ID).CombinedOutput()
+	c.AbortOnError(fmt.Sprintf("drain a node (%s)", output), err)
+}
