@@ -4,10 +4,11 @@
 //
 // # What every run checks
 //
-// Background load comes from the load generator. On top of it, --history-rate operations a second go
+// The background is the load of package bench or, with --aged, of package aged. Each shard has a client
+// of package sequential. On top of those, --history-rate operations a second go
 // to a few accounts of four keys each: batches, conditions, deletes, account deletions, gets, lists,
-// exports and account revisions. They travel through the Go client, through HTTP, and straight to a
-// shard's current or previous owner, whatever the map says. Writes are repeated under one request ID:
+// exports and account revisions. They travel through the Go client, through HTTP, through any --bridge,
+// and straight to a shard's current or previous owner, whatever the map says. Writes are repeated under one request ID:
 // concurrently, after unknown outcomes, and up to 8 s after success.
 //
 //   - Linearizability, atomic batches, conditions, rising revisions: Porcupine, for each account. A
@@ -22,9 +23,9 @@
 //   - The change stream: --consumers partitions are read under load, with pauses and discarded pages,
 //     resumed after the final restart, and then read again from the start. Each acknowledged write
 //     appears once, whole and in order, unless its account was deleted later; no refused or lost one
-//     does.
+//     does. Each loss report appears once.
 //   - The run proves something: The background load has an acknowledged write, and the histories a
-//     successful write and read through both the Go client and HTTP.
+//     successful write and read through each client.
 //   - No crash: Only a node that was declared dead may exit by itself.
 //   - Nothing is lost: 5 s after the last write all nodes are killed and restarted with empty disks.
 //     Every acknowledged write and every recorded account is read back.
@@ -78,6 +79,11 @@
 //   - dead-witnesses: Two witnesses and a follower of one shard fall silent.
 //   - policy-change: Rolling restarts to the other commit policy and back, each followed by a pair's
 //     death.
+//   - rolling-restart, drain, growth: Planned changes. Further bounds: No background call fails, and
+//     those of the next item.
+//   - rolling-kill, crash-loop, absence: Nodes are killed and return. Further bounds: No node owns over
+//     twice the mean, nor 1.5 times in the end, and none exceeds its memory limit of 512 MiB.
+//   - cold-start, swapped-addresses: All nodes stop or are killed. Further bounds: Writable in 30 s.
 //   - random: Up to three overlapping process, link, bucket and disk faults; pair deaths; policy
 //     changes.
 //

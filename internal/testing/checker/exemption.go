@@ -133,7 +133,9 @@ func (p *lossPolicy) describeLoss(shard int) history.Loss {
 // without the results that a permitted loss affects.
 func (p *lossPolicy) checkHistory(account *history.Account) (hasLoss bool, err error) {
 	// A lost write takes its request ID with it, so its retry may differ too.
-	if err = account.Check(searchTimeout); !errors.Is(err, history.ErrNotLinearizable) && !errors.Is(err, history.ErrRetryDiffers) {
+	err = account.Check(searchTimeout)
+	isSearchFailure := errors.Is(err, history.ErrNotLinearizable) || errors.Is(err, history.ErrUndecided)
+	if !isSearchFailure && !errors.Is(err, history.ErrRetryDiffers) {
 		return false, err
 	}
 	err = account.ExcludeLoss(p.describeLoss(account.Shard)).Check(searchTimeout)

@@ -86,7 +86,7 @@ func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Res
 	if err != nil {
 		return verdict.Result{}, fmt.Errorf("read %s: %w", o.File, err)
 	}
-	cluster, err := connect(o.Connection)
+	cluster, err := testcluster.Connect(o.Connection)
 	if err != nil {
 		return verdict.Result{}, err
 	}
@@ -112,7 +112,7 @@ func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Res
 func (o *AuditOptions) auditRestored(ctx context.Context, r *verdict.Reporter, recording *Recording) error {
 	connection := o.Connection
 	connection.Endpoint = o.RestoredEndpoint
-	restored, err := connect(connection)
+	restored, err := testcluster.Connect(connection)
 	if err != nil {
 		return err
 	}
@@ -136,16 +136,8 @@ func (o *AuditOptions) auditRestored(ctx context.Context, r *verdict.Reporter, r
 	return err
 }
 
-func connect(connection cli.ClientFlags) (*client.Client, error) {
-	options, err := connection.Options()
-	if err != nil {
-		return nil, err
-	}
-	return client.New(options)
-}
-
 func fetchStatus(ctx context.Context, connection cli.ClientFlags, timeout time.Duration) (status.Cluster, error) {
-	cluster, err := connect(connection)
+	cluster, err := testcluster.Connect(connection)
 	if err != nil {
 		return status.Cluster{}, err
 	}

@@ -116,7 +116,7 @@ func runFalseDeath(h *harness) {
 }
 
 // runPairReturn relies on the recorded workload's direct requests, which reach the pair without a
-// proxy and so play the clients that are cut off with it.
+// proxy and so stand for the clients that are cut off with it.
 func runPairReturn(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		_, replicas := h.chooseShard()

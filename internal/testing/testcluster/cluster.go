@@ -61,14 +61,16 @@ type Cluster struct {
 	Context   context.Context
 	Abort     context.CancelFunc
 	Processes *devcluster.Cluster
-	// Connection has the endpoints of the first nodes, and an admin token.
+	// Connection has the endpoints of the first nodes, and a write token.
 	Connection cli.ClientFlags
-	Client     *client.Client
+	// Admin has an admin token instead.
+	Client, Admin *client.Client
 	// Network is nil without Setup.CutsLinks, and Frames without Setup.FiltersFrames.
 	Network *partition.Network
 	Frames  *partition.FrameFilter
 
-	clientOptions client.Options
+	clientOptions  client.Options
+	adminTokenFile string
 	// mayExit holds the IDs of the nodes whose next exit is no crash.
 	mayExit sync.Map
 }
@@ -138,6 +140,7 @@ func (c *Cluster) runScenario(setup Setup, scenario func(*Cluster) error) error 
 		return err
 	}
 	defer c.Client.Close()
+	defer c.Admin.Close()
 	return scenario(c)
 }
 
@@ -157,7 +160,8 @@ func (c *Cluster) startProcesses(setup Setup) (err error) {
 	if o.TLS {
 		layout := security.Layout{Directory: filepath.Join(c.Directory, "credentials")}
 		config.CredentialsDirectory = layout.Directory
-		c.Connection.CAFile, c.Connection.TokenFile = layout.CAFile(), layout.TokenFile(security.RoleAdmin)
+		c.Connection.CAFile, c.Connection.TokenFile = layout.CAFile(), layout.TokenFile(security.RoleWrite)
+		c.adminTokenFile = layout.TokenFile(security.RoleAdmin)
 		if err := errors.Join(os.RemoveAll(layout.Directory), security.Generate(layout.Directory, nil)); err != nil {
 			return err
 		}
@@ -217,11 +221,22 @@ func (c *Cluster) connect() (err error) {
 		}
 	}
 	c.Connection.Endpoint, c.Connection.Timeout = c.Processes.GetEndpoints(), RecoveryTimeout
+	admin := c.Connection
+	admin.TokenFile = c.adminTokenFile
+	var clientErr, adminErr error
 	c.clientOptions, err = c.Connection.Options()
-	if err == nil {
-		c.Client, err = client.New(c.clientOptions)
+	c.Client, clientErr = Connect(c.Connection)
+	c.Admin, adminErr = Connect(admin)
+	return errors.Join(err, clientErr, adminErr)
+}
+
+// Connect returns a client of any cluster.
+func Connect(connection cli.ClientFlags) (*client.Client, error) {
+	options, err := connection.Options()
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return client.New(options)
 }
 
 // GetClientOptions returns the options of Client.
@@ -232,6 +247,11 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(c.Context, c.Options.Binary, arguments...)
 	command.Env = append(os.Environ(), FormatEnvironment(c.Connection)...)
 	return command
+}
+
+// NewAdminCommand is NewCommand with an admin token.
+func (c *Cluster) NewAdminCommand(arguments ...string) *exec.Cmd {
+	return c.NewCommand(append(arguments, "--token-file="+c.adminTokenFile)...)
 }
 
 // FormatEnvironment returns the variables that stand for connection.

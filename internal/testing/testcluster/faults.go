@@ -61,7 +61,7 @@ func (c *Cluster) DeclareDead(nodes ...int) {
 	for _, id := range c.GetNodeIDs(nodes) {
 		c.LogEvent("declare %s dead", id)
 		c.WaitUntil("declare "+id+" dead", func(ctx context.Context) error {
-			if _, err := c.Client.DeclareDead(ctx, id, false); err != nil {
+			if _, err := c.Admin.DeclareDead(ctx, id, false); err != nil {
 				return err
 			}
 			cluster, err := c.Client.GetStatus(ctx)
@@ -108,6 +108,6 @@ func (c *Cluster) AddNodes(count int) {
 // DrainNode returns when the node has no replica left.
 func (c *Cluster) DrainNode(node int) {
 	c.LogEvent("drain %s", c.Processes.Nodes[node].ID)
-	output, err := c.NewCommand("drain", c.Processes.Nodes[node].ID).CombinedOutput()
+	output, err := c.NewAdminCommand("drain", c.Processes.Nodes[node].ID).CombinedOutput()
 	c.AbortOnError(fmt.Sprintf("drain a node (%s)", output), err)
 }

@@ -91,7 +91,7 @@ func (r *runner) measureErasure(ctx context.Context) error {
 
 func (r *runner) openBucket(ctx context.Context) (*s3store.Store, error) {
 	return s3store.Open(ctx, s3store.Config{
-		URL: devcluster.DefaultBucketURL, Endpoint: r.Processes.Bucket.URL, AccessKeyID: "storage-check", SecretAccessKey: "storage-check",
+		URL: devcluster.DefaultBucketURL, Endpoint: r.Processes.Bucket.URL, AccessKeyID: "qshard", SecretAccessKey: "qshard",
 	})
 }
 

@@ -20,6 +20,12 @@ type Loss struct {
 // other results remain, so they must still be linearizable.
 func (a *Account) ExcludeLoss(loss Loss) *Account {
 	firstLossAt, hasLoss := a.findFirstLoss(loss)
+	isAcknowledged := map[record.Position]bool{}
+	for _, operation := range a.Operations {
+		for _, attempt := range operation.Attempts {
+			isAcknowledged[attempt.Revision] = isAcknowledged[attempt.Revision] || operation.Kind == KindWrite
+		}
+	}
 	kept := &Account{Name: a.Name, Shard: a.Shard}
 	for _, operation := range a.Operations {
 		operation.Attempts = slices.Clone(operation.Attempts)
@@ -34,6 +40,9 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 				// A rejection is a log entry too, but its reply has no revision.
 				isExcluded = loss.IsStale(attempt) || loss.PrecedesRecovery(attempt)
 			}
+			if isExcluded && operation.Kind != KindWrite && !loss.IsStale(attempt) {
+				kept.Operations = append(kept.Operations, operation.listRevealingReads(loss, isAcknowledged)...)
+			}
 			if isExcluded {
 				operation.Attempts[index].Code, operation.Attempts[index].Revision = record.CodeUnavailable, record.Position{}
 			}
@@ -41,6 +50,27 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 		kept.Operations = append(kept.Operations, operation)
 	}
 	return kept
+}
+
+// listRevealingReads returns a read of each revision that o saw of a surviving write with an unknown outcome. A
+// later condition may name that revision, which only a read reveals.
+func (o *Operation) listRevealingReads(loss Loss, isAcknowledged map[record.Position]bool) (reads []Operation) {
+	isRevealed := func(revision record.Position) bool {
+		attempt := o.Attempts[0]
+		attempt.Revision = revision
+		return !revision.IsZero() && !isAcknowledged[revision] && !loss.IsLost(attempt)
+	}
+	if isRevealed(o.Attempts[0].Revision) {
+		reads = append(reads, Operation{Kind: KindAccountRevision, Attempts: slices.Clone(o.Attempts)})
+	}
+	for key, cell := range o.Cells {
+		if isRevealed(cell.Revision) {
+			get := Operation{Kind: KindGet, Key: key, Attempts: slices.Clone(o.Attempts)}
+			get.Cells[key] = cell
+			reads = append(reads, get)
+		}
+	}
+	return reads
 }
 
 // findFirstLoss returns the call time of the first write that was lost, or may have been applied and lost.
