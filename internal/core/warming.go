@@ -97,12 +97,12 @@ func (c *Core) repeatCacheHints(process clustermap.Incarnation) {
 	}
 }
 
-// warmIncomingShards prepares the cache and the memtables of the shards that planned moves will give this process,
+// warmIncomingShards prepares the cache and the memtables of the shards that this process is about to own,
 // and returns those that are ready.
 func (c *Core) warmIncomingShards() []record.ShardID {
 	if member := c.current.FindMember(c.self); member != nil && !member.IsAvailable() {
 		return c.host.PrepareTakeovers(nil)
 	}
-	prepared := c.host.PrepareTakeovers(c.succession.incoming)
+	prepared := c.host.PrepareTakeovers(c.listExpectedTakeovers())
 	return slices.DeleteFunc(prepared, func(shard record.ShardID) bool { return !c.engine.IsWarm(shard) })
 }
