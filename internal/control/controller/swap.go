@@ -14,7 +14,7 @@ const (
 	maxAttemptCount = 3
 	// urgentSwapCount identical swaps run at once, so that a failover takes the shortest of their
 	// latencies. The others fail their condition, and then read back the same map.
-	urgentSwapCount = 3
+	urgentSwapCount = 5
 	// trimInterval delays an update that only drops old configurations.
 	trimInterval = 10 * time.Second
 )
