@@ -72,6 +72,7 @@ type configPlanner struct {
 	// actingCounts counts the shards that it owns, whatever their goal.
 	handoffCounts, actingCounts []int
 	initialOwnedCounts          []int
+	relief                      relief
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -79,25 +80,39 @@ type configPlanner struct {
 // its next owner, and starts an epoch only once they are ready.
 func PlanConfigs(input Input) (plan Plan) {
 	m := input.Map
-	p := configPlanner{input, newSelector(m, input.Loads), make([]int, len(m.Members)), make([]int, len(m.Members)), nil}
+	p := configPlanner{
+		Input: input, selector: newSelector(m, input.Loads),
+		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
+	}
+	p.relief = newRelief(input.Loads, len(m.Members), p.stableCount)
 	if len(m.Target.Shards) == 0 {
 		return plan
 	}
 	reports, recentReports := input.Reports.IndexShards(m), input.RecentReports.IndexShards(m)
-	var departed []shardState
-	for id := range record.ShardID(len(m.Shards)) {
-		s := shardState{&m.Shards[id], id, m.Target.Shards[id].Copyset, reports[id], recentReports[id], toRoles(m, m.Shards[id].Current()), p.resolveTarget(id)}
-		p.addUsage(id, s.current, 1)
-		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
-		if !s.current.isSameAs(s.target) || !p.isComplete(s.current) {
-			departed = append(departed, s)
+	getState := func(id record.ShardID) shardState {
+		return shardState{
+			Shard: &m.Shards[id], id: id, copyset: m.Target.Shards[id].Copyset, report: reports[id], recentReport: recentReports[id],
+			current: toRoles(m, m.Shards[id].Current()), target: p.resolveTarget(id),
 		}
 	}
+	isAtTarget := make([]bool, len(m.Shards))
+	for id := range record.ShardID(len(m.Shards)) {
+		s := getState(id)
+		p.addUsage(id, s.current, 1)
+		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
+		p.relief.addShard(&s, input.Loads[id])
+		isAtTarget[id] = s.current.isSameAs(s.target) && p.isComplete(s.current)
+	}
 	p.initialOwnedCounts = slices.Clone(p.ownedCounts)
-	for _, s := range departed {
+	for id := range record.ShardID(len(m.Shards)) {
+		if isAtTarget[id] && !p.relief.isCandidate(p.byTargetNode[m.Target.Shards[id].Owner], input.Loads[id]) {
+			continue
+		}
+		s := getState(id)
 		previous := s.current
 		p.addUsage(s.id, s.current, -1)
 		emptySet.withSlot(0, previous.replicas[0]).addTo(p.actingCounts, -1)
+		p.maybeRelieve(&s)
 		next, goal, isPlanned := p.planShard(&s)
 		if next != previous {
 			isDeferrable := isPlanned && !p.isHandoffUrgent(&s)
@@ -170,7 +185,7 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 	switch {
 	case replicas[0] == noNode || slices.ContainsFunc(replicas[:], func(node int) bool { return node != noNode && !p.isServing(node) }):
 		return true
-	case p.isStuck(s) && p.relieveOwner(s, replicas) != replicas[0]:
+	case p.isStuck(s) && p.avoidOverload(s, replicas) != replicas[0]:
 		return true
 	case !s.Current().IsActive:
 		// A new epoch starts a recovery again from nothing, which pays only if it waits behind many others.
@@ -201,7 +216,7 @@ func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
 	case slices.ContainsFunc(survivors[:], func(node int) bool { return p.holdsLog(s, node) }):
 		next = s.current
 		next.replicas = p.fillReplicas(s, survivors.withFirst(p.chooseSuccessor(s, survivors)), p.listCandidates(s, sampleCount))
-		next.replicas = next.replicas.withFirst(p.relieveOwner(s, next.replicas))
+		next.replicas = next.replicas.withFirst(p.avoidOverload(s, next.replicas))
 		next.witnesses = p.chooseWitnesses(s, next.replicas)
 	case p.IsAwaitingNodes && s.Current().Epoch > 0 && s.target.replicas.countNodes() < min(len(survivors), len(p.Map.Target.Nodes)):
 		return next, false
@@ -234,9 +249,9 @@ func (p *configPlanner) isStuck(s *shardState) bool {
 	return s.report != nil && s.report.IsQueued && p.isOverloaded(s.current.replicas[0])
 }
 
-// relieveOwner returns the first of replicas, unless it is overloaded and has yet to take over. It
+// avoidOverload returns the first of replicas, unless it is overloaded and has yet to take over. It
 // then returns the one with the fewest shards, which may have to fetch the whole log.
-func (p *configPlanner) relieveOwner(s *shardState, replicas nodeSet) int {
+func (p *configPlanner) avoidOverload(s *shardState, replicas nodeSet) int {
 	if !p.isOverloaded(replicas[0]) || replicas[0] == s.current.replicas[0] && !p.isStuck(s) {
 		return replicas[0]
 	}

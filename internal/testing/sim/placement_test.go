@@ -119,3 +119,30 @@ func TestDrainedNodeFollowsRatherThanLetShardsWait(t *testing.T) {
 		waitUntil(t, c, "the second drain", isDrained)
 	}
 }
+
+func TestHotOwnerIsRelievedWithinSeconds(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(6)
+	settings.ShardCount = 24
+	c := startCluster(t, settings)
+	owner, isHot := c.GetOwner(0), true
+	shards := c.listOwnedShards(owner)
+	c.writeRoundRobin(0)
+	c.writeRoundRobin(0)
+	c.RunFor(10 * time.Second)
+	var readHotAccount func()
+	readHotAccount = func() {
+		for range 100 {
+			c.Send(owner, c.NewGet(c.FindAccount(0, 0), "k0"))
+		}
+		if isHot {
+			c.After(25*time.Millisecond, readHotAccount)
+		}
+	}
+	readHotAccount()
+	if !c.pollUntil(5*time.Second, func() bool { return len(c.listOwnedShards(owner)) == 1 }) || c.GetOwner(0) != owner {
+		t.Errorf("the owner of the hot shard 0 has the shards %v, expected no other", c.listOwnedShards(owner))
+	}
+	isHot = false
+	waitUntil(t, c, "the return of the shards", func() bool { return slices.Equal(c.listOwnedShards(owner), shards) })
+}

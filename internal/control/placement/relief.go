@@ -1,0 +1,72 @@
+package placement
+
+// The replicas of a hot shard hand their other shards to the successors, which need neither a copy of
+// the log nor time to warm their caches. The target stays, so the shards return when the load ends.
+// See journal/hot-nodes.md.
+const (
+	// A replica that costs reliefShare of a node's mean requests starts the relief, and half of that sustains it.
+	reliefShare = 0.5
+	// followerCost is what a request costs a follower, relative to the owner.
+	followerCost = 0.25
+	// A successor takes a shard only if it stays below maxReliefRatio of the owner's load.
+	maxReliefRatio = 0.85
+)
+
+var slotCosts = [len(emptySet)]float64{1, followerCost, followerCost}
+
+// relief has the loads of the members, in requests a second.
+type relief struct {
+	hotLoad float64
+	// peakLoads has the load of each member's hottest replica in the target.
+	nodeLoads, peakLoads []float64
+}
+
+func newRelief(loads []float64, memberCount, stableCount int) relief {
+	total := 0.0
+	for _, load := range loads {
+		total += load
+	}
+	return relief{
+		hotLoad:   max(reliefShare*total/float64(stableCount), hotRequestsPerSecond),
+		nodeLoads: make([]float64, memberCount), peakLoads: make([]float64, memberCount),
+	}
+}
+
+func (r *relief) addShard(s *shardState, load float64) {
+	for slot, node := range s.current.replicas.withFirst(s.current.getFutureOwner()) {
+		if node != noNode {
+			r.nodeLoads[node] += slotCosts[slot] * load
+		}
+	}
+	for slot, node := range s.target.replicas {
+		if node != noNode {
+			r.peakLoads[node] = max(r.peakLoads[node], slotCosts[slot]*load)
+		}
+	}
+}
+
+// isCandidate reports whether a shard with load is not hot itself, but its owner in the target has a hot replica.
+func (r *relief) isCandidate(owner int, load float64) bool {
+	return owner != noNode && r.peakLoads[owner] >= r.hotLoad/2 && load < r.hotLoad/2
+}
+
+// maybeRelieve exchanges the owner and the successor in s.target. A shard that has moved stays while it
+// is a candidate, so that noise in the loads moves nothing back and forth.
+func (p *configPlanner) maybeRelieve(s *shardState) {
+	r, load := &p.relief, p.Loads[s.id]
+	owner, successor := s.target.replicas[0], s.target.replicas[1]
+	if !r.isCandidate(owner, load) || !p.mayOwn(s.target.replicas, successor) {
+		return
+	}
+	if futureOwner := s.current.getFutureOwner(); futureOwner != successor {
+		shiftedLoad := (1 - followerCost) * load
+		isGain := r.nodeLoads[successor]+shiftedLoad < maxReliefRatio*r.nodeLoads[owner]
+		hasRoom := p.ownedCounts[successor]+1 < p.ownedLimits.overload
+		if futureOwner != owner || r.peakLoads[owner] < r.hotLoad || load < 1 || !isGain || !hasRoom {
+			return
+		}
+		r.nodeLoads[owner] -= shiftedLoad
+		r.nodeLoads[successor] += shiftedLoad
+	}
+	s.target.replicas = s.target.replicas.withFirst(successor)
+}
