@@ -954,3 +954,11 @@ components:
         mark_count: {type: integer, format: int64}
         marked_follower_ms: {type: integer, format: int64}
         process_cpu_seconds: {type: number}
+        read_p99_ms: {type: number}
+        local_read_ratio: {type: number, description: "Share of the last second's reads that did not wait for the bucket."}
+        owned_warmth: {type: number, description: "Share of the owned shards' tables that is on disk."}
+        successor_warmth: {type: number, description: "The same for the shards that the node would take over."}
+        cache_bytes: {type: integer, format: int64}
+        cache_limit_bytes: {type: integer, format: int64}
+        cache_needed_bytes: {type: integer, format: int64, description: "The limit with which both warmths reach 1."}
+        cache_filling: {type: boolean}

@@ -110,6 +110,15 @@ groups:
           summary: "Deleted accounts are still stored after --erasure-delay."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharderasureoverdue
 
+      - alert: QshardReadsCold
+        expr: max by (job) (qshard_cluster_problem{kind="reads_cold"})
+        for: 15m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 1% of the reads of a node wait for the bucket."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardreadscold
+
       - alert: QshardWritesRefused
         expr: max by (job, severity) (qshard_cluster_problem{kind="writes_refused"})
         for: 30s

@@ -32,6 +32,7 @@ tests:
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="links_broken", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="job_failing", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="erasure_overdue", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="reads_cold", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="writes_refused", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="requests_failing", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_stopped", severity="warning"}', values: 1x31 stale }
@@ -138,6 +139,14 @@ tests:
               summary: "Deleted accounts are still stored after --erasure-delay."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qsharderasureoverdue
       - { alertname: QshardErasureOverdue, eval_time: 1m45s, exp_alerts: [] }
+      - alertname: QshardReadsCold
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "Over 1% of the reads of a node wait for the bucket."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardreadscold
+      - { alertname: QshardReadsCold, eval_time: 14m45s, exp_alerts: [] }
       - alertname: QshardWritesRefused
         eval_time: 31m
         exp_alerts:

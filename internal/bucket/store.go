@@ -18,7 +18,14 @@ var (
 	// ErrOverloaded reports that a request with a Requester would wait too long for the rate limit or for a
 	// connection. Client does not retry it.
 	ErrOverloaded = errors.New("too many reads wait for the bucket")
+	// ErrQueued reports that any other request has waited too long for the rate limit or for a connection.
+	ErrQueued = errors.New("the request was queued or throttled")
 )
+
+// IsQueueTimeout reports whether a request failed only because others took its turn.
+func IsQueueTimeout(err error) bool {
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrQueued)
+}
 
 // Range selects bytes of an object. The zero Range is the whole object. A range that extends
 // beyond the object's end is cut there, and is empty if it also starts there or later.

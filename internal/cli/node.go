@@ -39,7 +39,7 @@ type NodeCommand struct {
 
 	CacheDir    string        `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache, or 'none' (default: a directory for this node under the user's cache directory)."`
 	MemoryLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
-	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: an eighth of the free space, at most 32GiB)."`
+	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: half of the free space)."`
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
 	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`

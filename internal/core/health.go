@@ -33,6 +33,7 @@ type monitor struct {
 	pollingSince, pollingUntil time.Duration
 
 	failedCalls     status.FailedCalls
+	reads           recentReads
 	calls           health.CallWindow
 	acknowledgement lossAcknowledgement
 }
@@ -58,7 +59,9 @@ func (c *Core) addHealth(report *nodereport.Report) {
 	figures := c.getFigures()
 	report.Figures, report.PutLatency = figures, c.monitor.bucket.GetPutLatency()
 	report.IsFlushOverdue, report.IsFlushTooSlow = figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
+	attemptCount, coldCount := c.countReads()
 	report.Recent = c.monitor.calls.GetRecent(nodereport.Calls{
+		ReadAttemptCount: attemptCount, ColdReadCount: coldCount,
 		WriteCount: figures.WriteCount, FailedWriteCount: figures.RefusedCount + figures.UnknownOutcomeCount,
 		ReadCount: figures.ReadCount, FailedReadCount: figures.FailedReadCount, BufferFullCount: c.host.Stats.WriteResults[record.CodeBufferFull],
 	}, c.config.Executor.Now())
@@ -82,6 +85,7 @@ func (c *Core) getFigures() status.Figures {
 		WriteCount: stats.WriteResults[record.CodeOK], ReadCount: stats.ReadResults[record.CodeOK] + stats.ReadResults[record.CodeNotFound],
 		CommitP50Ms: m.commitP50Ms, CommitP99Ms: m.commitP99Ms, StoredBytes: c.engine.GetStats().StoredBytes,
 		HedgeCount: stats.HedgeCount, HedgeBytes: stats.HedgeBytes, AppendBytes: stats.AppendBytes,
+		ReadFigures: c.getReadFigures(),
 	}
 	if c.config.AddFigures != nil {
 		c.config.AddFigures(&figures)

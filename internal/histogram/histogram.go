@@ -63,6 +63,14 @@ func (h *Histogram) GetQuantile(quantile float64) time.Duration {
 	return 0
 }
 
+// Add records the observations of other.
+func (h *Histogram) Add(other *Histogram) {
+	h.count, h.sumSeconds = h.count+other.count, h.sumSeconds+other.sumSeconds
+	for index := range h.counts {
+		h.counts[index] += other.counts[index]
+	}
+}
+
 // Subtract returns the observations made since earlier, which must be a copy of h.
 func (h *Histogram) Subtract(earlier *Histogram) Histogram {
 	difference := Histogram{count: h.count - earlier.count, sumSeconds: h.sumSeconds - earlier.sumSeconds}

@@ -3,6 +3,7 @@ package storage
 import (
 	"time"
 
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
@@ -14,9 +15,9 @@ type ReadStats struct {
 	ColdReadCount int64
 	// CacheHits and CacheMisses count lookups in the memory cache.
 	CacheHits, CacheMisses int64
-	// ResidentBytes is the size of the heads and recent tables. Reads of the newest records need the
-	// bucket while it exceeds DiskCacheLimitBytes.
-	DiskCacheBytes, DiskCacheLimitBytes, ResidentBytes int64
+	cache.DiskStats
+	// FillCount and FillBytes count the GETs of the cache's fill.
+	FillCount, FillBytes int64
 }
 
 // readState is the part of an Engine that serves reads.
@@ -76,9 +77,12 @@ func (s *Shard) stopReads() {
 
 func (e *Engine) getReadStats() ReadStats {
 	cached := e.config.Cache.GetStats()
+	if !e.config.Cache.HasDisk() {
+		cached.Owned.TotalBytes = e.stats.StoredBytes
+	}
 	return ReadStats{
 		PendingReadCount: int64(len(e.pending)), SnapshotCount: int64(len(e.snapshots.all)), ColdReadCount: e.coldReadCount,
 		CacheHits: cached.MemoryHits, CacheMisses: cached.MemoryMisses,
-		DiskCacheBytes: cached.DiskBytes, DiskCacheLimitBytes: cached.DiskLimitBytes, ResidentBytes: cached.ResidentBytes,
+		DiskStats: cached.DiskStats, FillCount: e.warming.fillCount, FillBytes: e.warming.fillBytes,
 	}
 }

@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	errAdmissionTimeout = fmt.Errorf("the request was queued or throttled for %v", admissionTimeout)
+	errAdmissionTimeout = fmt.Errorf("%w for %v", bucket.ErrQueued, admissionTimeout)
 	errStalled          = errors.New("the bucket does not respond")
 )
 

@@ -134,6 +134,8 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 			m.putLatency, m.putEndedAt = m.now-sentAt, m.now
 		}
 	case ctx.Err() != nil:
+	case method == methodGet && priority >= bucket.PriorityRead && bucket.IsQueueTimeout(err):
+		// The node asks for more than the bucket's rate allows, which checkColdReads explains.
 	case failing == nil:
 		m.failing[method][priority] = &failingRequest{key: key, err: err, firstSentAt: sentAt, lastFailedAt: m.now}
 	case failing.key == key:

@@ -102,6 +102,9 @@ func TestProblemsAndReadiness(t *testing.T) {
 		},
 		"failing checkpoint": {func(v *View) { v.addFailure(status.Failure{Job: status.JobCheckpoint, Message: "cause"}) }, false, "job_failing", "cause"},
 		"overdue erasure":    {func(v *View) { v.addFailure(status.Failure{Job: status.JobErasure, Message: "shard 7"}) }, true, "erasure_overdue", "shard 7"},
+		"few cold reads":     {func(v *View) { v.addColdReads(10, 1<<30) }, true, "", ""},
+		"small disk":         {func(v *View) { v.addColdReads(11, 1<<30) }, true, "reads_cold", "local with 3.0 GiB"},
+		"filling disk":       {func(v *View) { v.addColdReads(900, 4<<30) }, true, "reads_cold", "still filling"},
 		"denied delete":      {func(v *View) { v.addFailure(status.Failure{Job: status.JobCollection, Method: "DELETE"}) }, true, "bucket_errors", "DELETE"},
 		"rare failed calls":  {func(v *View) { v.Reports[0].Recent.WriteCount, v.Reports[1].Recent.FailedWriteCount = 99, 1 }, true, "", ""},
 		"failed calls":       {func(v *View) { v.Reports[0].Recent.WriteCount, v.Reports[1].Recent.FailedWriteCount = 98, 2 }, true, "requests_failing", "2 of 100 writes"},
@@ -149,4 +152,9 @@ func TestCallWindowForgetsOldCalls(t *testing.T) {
 			t.Errorf("after %v the window has %d failures, expected %d", elapsed, recent.FailedWriteCount, expected)
 		}
 	}
+}
+
+func (v *View) addColdReads(coldCount uint64, limitBytes int64) {
+	v.Reports[0].Recent.ColdReadCount, v.Reports[0].Recent.ReadAttemptCount = coldCount, 1000
+	v.Reports[0].Figures.ReadFigures = status.ReadFigures{CacheLimitBytes: limitBytes, CacheNeededBytes: 3 << 30}
 }

@@ -41,6 +41,7 @@ func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []statu
 	d.checkJobs()
 	d.checkErasures()
 	d.checkRefusals()
+	d.checkColdReads()
 	d.checkCalls()
 	d.checkController()
 	d.checkAwaitedProcesses()

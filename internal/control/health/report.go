@@ -54,6 +54,8 @@ func (w *CallWindow) GetRecent(totals nodereport.Calls, now time.Duration) noder
 	return nodereport.Calls{
 		WriteCount: totals.WriteCount - oldest.WriteCount, ReadCount: totals.ReadCount - oldest.ReadCount,
 		FailedWriteCount: totals.FailedWriteCount - oldest.FailedWriteCount, FailedReadCount: totals.FailedReadCount - oldest.FailedReadCount,
-		BufferFullCount: totals.BufferFullCount - oldest.BufferFullCount,
+		ReadAttemptCount: totals.ReadAttemptCount - oldest.ReadAttemptCount,
+		ColdReadCount:    totals.ColdReadCount - oldest.ColdReadCount,
+		BufferFullCount:  totals.BufferFullCount - oldest.BufferFullCount,
 	}
 }

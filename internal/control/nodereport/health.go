@@ -26,6 +26,8 @@ type Health struct {
 type Calls struct {
 	WriteCount, ReadCount             uint64 `json:",omitzero"`
 	FailedWriteCount, FailedReadCount uint64 `json:",omitzero"`
+	// ReadAttemptCount counts the replies to reads, and ColdReadCount those that waited for the bucket.
+	ReadAttemptCount, ColdReadCount uint64 `json:",omitzero"`
 	// BufferFullCount counts attempts, which a client may retry without telling its caller.
 	BufferFullCount uint64 `json:",omitzero"`
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/task"
@@ -58,7 +59,9 @@ type Config struct {
 type Stats struct {
 	WriteResults, ReadResults   [record.CodeCount]uint64
 	CommitLatency, RecoveryTime histogram.Histogram
-	FollowerFlushCount          uint64
+	// ReadLatencies are from the arrival of a read that was run to its reply.
+	ReadLatencies      [status.ReadSourceCount]histogram.Histogram
+	FollowerFlushCount uint64
 	// HedgeCount counts the times that an owner turned to its witnesses.
 	HedgeCount uint64
 	// The bytes are those of the entries sent to followers, to witnesses, and to close followers' gaps.

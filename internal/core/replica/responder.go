@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -29,13 +30,25 @@ type Call struct {
 
 	// isAdmitted says that the request has had its turn.
 	isAdmitted bool
-	timing     wire.Timing
+	// hasReadDisk says that a query took bytes from the disk cache.
+	hasReadDisk bool
+	timing      wire.Timing
 }
 
 // addWait returns c after a wait of elapsed, of which bucketWait was for the bucket.
 func (c Call) addWait(elapsed, bucketWait time.Duration) Call {
 	c.timing.Bucket, c.timing.Queued = c.timing.Bucket+bucketWait, c.timing.Queued+elapsed-bucketWait
 	return c
+}
+
+func (c *Call) getReadSource() status.ReadSource {
+	switch {
+	case c.timing.Bucket > 0:
+		return status.SourceBucket
+	case c.hasReadDisk:
+		return status.SourceDisk
+	}
+	return status.SourceMemory
 }
 
 // waiter is a reply that may be sent once the log is committed through index and round is confirmed.
@@ -87,6 +100,7 @@ func (r *responder) complete(w *waiter) {
 	if w.timing.Replicating = r.Executor.Now() - w.createdAt; w.IsWrite {
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)
 	} else {
+		r.Stats.ReadLatencies[w.getReadSource()].Observe(w.timing.Queued + w.timing.Bucket + w.timing.Replicating)
 		defer r.releasePage(w)
 	}
 	if w.failure != nil {

@@ -42,6 +42,7 @@ const (
 	KindShardsExposed         Kind = "shards_exposed"
 	KindShardsMisplaced       Kind = "shards_misplaced"
 	KindShardsMoving          Kind = "shards_moving"
+	KindReadsCold             Kind = "reads_cold"
 	KindErasureOverdue        Kind = "erasure_overdue"
 	KindLossReported          Kind = "loss_reported"
 	KindUpgradeUnfinished     Kind = "upgrade_unfinished"
@@ -51,7 +52,8 @@ const (
 // problems of one severity.
 var Kinds = []Kind{
 	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow, KindDeclarationNeeded, KindShardsWaiting, KindNoController,
-	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused, KindRequestsFailing, KindNodeStopped,
+	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused,
+	KindReadsCold, KindRequestsFailing, KindNodeStopped,
 	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed, KindShardsMisplaced, KindShardsMoving, KindErasureOverdue, KindLossReported,
 	KindUpgradeUnfinished,
 }

@@ -190,6 +190,7 @@ type Figures struct {
 	MarkCount         uint64  `json:"mark_count"`
 	MarkedFollowerMs  int64   `json:"marked_follower_ms"`
 	ProcessCPUSeconds float64 `json:"process_cpu_seconds"`
+	ReadFigures
 }
 
 // LossReport records a recovery in which both holders of possibly acknowledged writes were dead.

@@ -13,6 +13,7 @@ func (e exporter) exportSnapshot(s *Snapshot) {
 	e.exportDurability(s)
 	e.exportBucket(&s.Bucket)
 	e.exportStorage(s)
+	e.exportReads(s)
 	e.exportReplication(s)
 	e.exportFailures(s.Failures)
 	if s.Cluster != nil {
@@ -116,12 +117,26 @@ func (e exporter) exportStorage(s *Snapshot) {
 	e.sendCounter("checkpoints_total", "Completed checkpoints.", float64(s.CheckpointCount))
 	e.sendCounter("compactions_total", "Completed compactions.", float64(s.CompactionCount))
 	e.sendCounter("cold_reads_total", "Attempts of reads and conditions that made a GET.", float64(s.ColdReadCount))
-	e.sendGauge("disk_cache_bytes", "Size of the disk cache.", float64(s.DiskCacheBytes))
-	e.sendGauge("disk_cache_limit_bytes", "Limit of the disk cache.", float64(s.DiskCacheLimitBytes))
-	e.sendGauge("disk_cache_needed_bytes", "Size of the tables that reads of the newest records need.", float64(s.ResidentBytes))
 	for result, count := range map[string]uint64{"hit": s.CacheHitCount, "miss": s.CacheMissCount} {
 		e.sendCounter("cache_lookups_total", "Lookups in the table cache, by result.", float64(count), "result", result)
 	}
+}
+
+func (e exporter) exportReads(s *Snapshot) {
+	for source := range status.ReadSourceCount {
+		e.sendHistogram("read_duration_seconds", "Time from a read's arrival at its owner to its reply, by its slowest source.",
+			&s.ReadLatencies[source], "source", source.String())
+	}
+	f := &s.Figures
+	for role, warmth := range map[string]float64{"owner": f.OwnedWarmth, "successor": f.SuccessorWarmth} {
+		e.sendGauge("disk_cache_warmth", "Share of the tables that is on disk, by the node's role.", warmth, "role", role)
+	}
+	e.sendGauge("disk_cache_bytes", "Size of the disk cache.", float64(f.CacheBytes))
+	e.sendGauge("disk_cache_limit_bytes", "Limit of the disk cache.", float64(f.CacheLimitBytes))
+	e.sendGauge("disk_cache_needed_bytes", "Limit with which all reads are local.", float64(f.CacheNeededBytes))
+	e.sendGauge("disk_cache_index_bytes", "Size of the owned shards' keys and metadata.", float64(s.IndexBytes))
+	e.sendCounter("disk_cache_fill_requests_total", "GETs that filled the disk cache.", float64(s.FillCount))
+	e.sendCounter("disk_cache_fill_bytes_total", "Size of those GETs.", float64(s.FillBytes))
 }
 
 func (e exporter) exportCluster(c *status.Cluster) {

@@ -66,12 +66,12 @@ func (e exporter) sendValue(kind prometheus.ValueType, name, help string, value 
 	e <- prometheus.MustNewConstMetric(newDescription(name, help, labels), kind, value)
 }
 
-func (e exporter) sendHistogram(name, help string, durations *Histogram) {
+func (e exporter) sendHistogram(name, help string, durations *Histogram, labels ...string) {
 	counts := make(map[float64]uint64, len(histogramBounds))
 	for _, bound := range histogramBounds {
 		counts[bound.Seconds()] = durations.CountAtMost(bound)
 	}
-	e <- prometheus.MustNewConstHistogram(newDescription(name, help, nil), durations.Count(), durations.SumSeconds(), counts)
+	e <- prometheus.MustNewConstHistogram(newDescription(name, help, labels), durations.Count(), durations.SumSeconds(), counts)
 }
 
 func newDescription(name, help string, labels []string) *prometheus.Desc {

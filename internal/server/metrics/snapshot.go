@@ -27,6 +27,8 @@ type Snapshot struct {
 	WriteCounts, ReadCounts [record.CodeCount]uint64
 	// CommitLatency is from a write's arrival at its owner to its commit.
 	CommitLatency Histogram
+	// ReadLatencies are from a read's arrival at its owner to its reply.
+	ReadLatencies [status.ReadSourceCount]Histogram
 	// FlushLatency is the duration of a log segment's PUT.
 	FlushLatency Histogram
 	// RecoveryDuration is from the node learning that it owns a shard to the shard serving.
@@ -60,7 +62,7 @@ type Snapshot struct {
 	CheckpointCount, CompactionCount uint64
 	CacheHitCount, CacheMissCount    uint64
 	// See storage.ReadStats.
-	ColdReadCount, DiskCacheBytes, DiskCacheLimitBytes, ResidentBytes int64
+	ColdReadCount, IndexBytes, FillCount, FillBytes int64
 }
 
 // BucketCounts has the fields of s3store.Counts, which converts to it.

@@ -5,6 +5,14 @@ import "cmp"
 // Warmth is the size of some tables, and the part of it that is on disk.
 type Warmth struct{ TotalBytes, StoredBytes int64 }
 
+// GetRatio returns the stored share, which is 1 without tables.
+func (w Warmth) GetRatio() float64 {
+	if w.TotalBytes == 0 {
+		return 1
+	}
+	return float64(w.StoredBytes) / float64(w.TotalBytes)
+}
+
 // DiskStats describes the disk as of the last Update.
 type DiskStats struct {
 	DiskBytes, DiskLimitBytes int64

@@ -7,10 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // putMarkedRecord stores a record that compression leaves as it is, and returns a part of its value.
@@ -49,6 +52,7 @@ func TestDrainAndErasurePurgeCaches(t *testing.T) {
 	f.runCommand("", "drain", owner).expectSuccess()
 	f.waitForCache(owner, marker, false)
 	f.waitForCache(f.getPlacement("alice").Owner, marker, true)
+	f.waitForSuccessor("alice", marker)
 
 	f.runCommand("", "delete-account", "alice", "--wait-erased").expectSuccess()
 	for _, node := range f.Nodes {
@@ -56,4 +60,38 @@ func TestDrainAndErasurePurgeCaches(t *testing.T) {
 			t.Errorf("%q have the erased record", paths)
 		}
 	}
+}
+
+// waitForSuccessor returns the follower of an account's shard that has marker on its disk.
+func (f *fixture) waitForSuccessor(account string, marker []byte) (id string) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, func() error {
+		for _, id = range f.getPlacement(account).Followers {
+			if len(f.listCacheFiles(id, marker)) > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("no follower has the record of %s on its disk", account)
+	})
+	return id
+}
+
+func TestSuccessorRepairsItsDamagedCacheAfterFailover(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeArguments: []string{"--checkpoint-age=2s"}})
+	marker := f.putMarkedRecord("alice")
+	successor := f.waitForSuccessor("alice", marker)
+	for _, path := range f.listCacheFiles(successor, marker) {
+		content, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		requireSuccess(t, os.WriteFile(path, bytes.ReplaceAll(content, marker, make([]byte, len(marker))), 0o600))
+	}
+	f.signalNode(f.getPlacement("alice").Owner, syscall.SIGKILL)
+	if value := f.runCommand("", "get", "alice", "c", "k").expectSuccess(); !strings.Contains(value, string(marker)) {
+		t.Error("the read returned the damaged value")
+	}
+	if owner := f.getPlacement("alice").Owner; owner != successor {
+		t.Fatalf("the owner is %s, expected the successor %s", owner, successor)
+	}
+	f.waitForCache(successor, marker, true)
+	f.waitForNode(successor, func(node status.Node) bool { return node.OwnedWarmth == 1 && node.CacheBytes > 0 })
 }

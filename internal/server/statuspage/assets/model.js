@@ -20,6 +20,11 @@
  * @property {number} unknown_outcome_count
  * @property {number} commit_p50_ms
  * @property {number} commit_p99_ms
+ * @property {number} read_p99_ms
+ * @property {number} local_read_ratio
+ * @property {number} owned_warmth
+ * @property {number} successor_warmth
+ * @property {number} cache_needed_bytes
  * @property {number} bucket_write_count
  * @property {number} bucket_read_count
  * @property {number} stored_bytes

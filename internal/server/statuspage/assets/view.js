@@ -163,6 +163,12 @@ function createDetailedTile(node, isController, style) {
   lines.push(!node.silent
     ? `p99 ${formatNumber(node.commit_p99_ms)} ms · ${formatBytes(node.unflushed_bytes)} unflushed for ${formatNumber(node.unflushed_age_ms / 1000)} s`
     : "silent, so its figures are unknown");
+  if (node.cache_needed_bytes > 0) {
+    const [local, owned, successor] = [node.local_read_ratio, node.owned_warmth, node.successor_warmth]
+      .map((ratio) => `${Math.floor(100 * ratio)}%`);
+    lines.push(`read p99 ${formatNumber(node.read_p99_ms)} ms · ${local} local`,
+      `on disk: ${owned} of its shards, ${successor} as successor`);
+  }
   const tile = createElement("div", `node detailed ${style}`,
     createElement("div", "heading",
       createElement("strong", "", node.id),
