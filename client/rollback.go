@@ -165,15 +165,17 @@ func (r *Rollback) applyStep(ctx context.Context, query *record.Query, start rec
 	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
 	defer cancel()
 	for beforeRead := start; ; {
+		var step rollbackStep
 		page, err := r.client.query(ctx, query)
-		if err != nil {
-			return rollbackStep{}, err
+		if err == nil {
+			step, err = planRollbackStep(string(query.Account), &page, start)
 		}
-		step, err := planRollbackStep(string(query.Account), &page, start)
 		if err == nil && len(step.write.Operations) > 0 && !r.options.DryRun {
 			err = r.writeStep(ctx, &step, beforeRead, page.Revision)
 		}
-		if !errors.Is(err, ErrConditionFailed) {
+		// A large rollback fills its account's share of the buffer by itself, so it does not fail fast.
+		isPushedBack := errors.Is(err, ErrBufferFull) && sleep(ctx, fetchRetryDelay)
+		if !isPushedBack && !errors.Is(err, ErrConditionFailed) {
 			return step, err
 		}
 		present, err := r.client.readPresent(ctx, query.Account)

@@ -51,3 +51,7 @@ the import's own writes are such changes, and a later line must still win. Only 
 | Write only each key's last line | Two passes and an external sort; no streaming input |
 | Take a record with a line's value for the import's own | Overwrites a user who wrote that value, or deleted it too |
 | **Remember the written log positions** | A bit for each log entry. A file of them lets a later run continue, and a missing one errs towards keeping |
+
+On six nodes of a shared machine, one run each with 400,000 lines of 300 bytes, a plain import wrote 223,000 lines a second and a
+backfill 150,000. Shuffled, they wrote 146,000 and 133,000. One account of 150,000 shuffled keys gets only 1,700 a second, because the
+query covers a range of keys and the import's own fill it. A query with a list of keys would fix that; sorting the input avoids it.

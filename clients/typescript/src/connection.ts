@@ -4,7 +4,7 @@ import { describeError } from "./errors.js";
 import { addRequest, type Frame, getCreditCost, type Message } from "./frames.js";
 
 /** How far a client runs ahead of the replies of a node that grants no credit. */
-const FIXED_WINDOW_BYTES = 2 << 20;
+const FIXED_WINDOW_BYTES = 1 << 20;
 const BATCH_INTERVAL_MS = 1;
 /** Up to this size, Node.js allocates from its pool. */
 const INITIAL_OUTPUT_BYTES = 2048;

@@ -174,6 +174,7 @@ func TestLargeRollbackReportsPartsAndIgnoresOtherKeys(t *testing.T) {
 
 	// The timeout grows until it cuts the rollback after some of its 30 writes.
 	var result client.RollbackResult
+	endTimeouts := f.refusals.BeginFault()
 	for timeout := time.Millisecond; result.Restored.Count == 0; timeout += timeout / 4 {
 		statusCode, body := f.postOnce(fmt.Sprintf("%s&timeout=%dus", path, timeout.Microseconds()), nil)
 		requireSuccess(t, json.Unmarshal([]byte(body), &result))
@@ -181,6 +182,7 @@ func TestLargeRollbackReportsPartsAndIgnoresOtherKeys(t *testing.T) {
 			t.Fatalf("a timeout of %v gave %d %.300s", timeout, statusCode, body)
 		}
 	}
+	endTimeouts()
 	if count := countRestored(); count < result.Restored.Count {
 		t.Errorf("%d records are restored, but the reply says %d", count, result.Restored.Count)
 	}
