@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/heads"
@@ -31,8 +32,9 @@ type compactionState struct {
 	retryAt      time.Duration
 	// mergeAt is the earliest merge after a takeover.
 	mergeAt time.Duration
-	// needsReview is true if the policy has not seen the current runs.
-	needsReview bool
+	// needsReview is true if the policy has not seen the current runs. reviewedVersion is the cluster's at the last review.
+	needsReview     bool
+	reviewedVersion clusterversion.Version
 
 	needsFullMerge, isEstimating bool
 	// hasRefreshed is true once the heads were refreshed for the full merge.
@@ -86,9 +88,9 @@ func (s *Shard) maybeCompact(now time.Duration) {
 		state.needsFullMerge, state.hasRefreshed = false, false
 		s.startMerge(manifest.Merge{Start: countRecentRuns(s.manifest), End: len(s.manifest.Runs)})
 	}
-	if state.needsReview {
+	if version := s.engine.GetClusterVersion(); state.needsReview || version != state.reviewedVersion {
 		start, end := s.selectRuns()
-		state.needsReview = start < end
+		state.needsReview, state.reviewedVersion = start < end, version
 		s.startMerge(manifest.Merge{Start: start, End: end})
 	}
 	if state.runningCount == 0 && !state.isEstimating {
@@ -100,7 +102,7 @@ func (s *Shard) isBeingMerged(run manifest.Run) bool {
 	return slices.Contains(s.compactions.busyRuns, run[0].ID)
 }
 
-// selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of format version 1.
+// selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of an earlier format.
 func (s *Shard) selectRuns() (start, end int) {
 	m, policy := s.manifest, s.engine.config.CompactionPolicy
 	runBytes := make([]int64, len(m.Runs))
@@ -119,8 +121,12 @@ func (s *Shard) selectRuns() (start, end int) {
 	if start, end = policy.SelectRuns(runBytes[recentCount:]); start < end {
 		return recentCount + start, recentCount + end
 	}
+	isOutdated := (*table.Info).IsVersion1
+	if s.engine.separatesKeys() {
+		isOutdated = (*table.Info).PrecedesVersion3
+	}
 	needsRewrite := func(index int) bool {
-		return runBytes[index] != compaction.Busy && slices.ContainsFunc(m.Runs[index], (*table.Info).IsVersion1)
+		return runBytes[index] != compaction.Busy && slices.ContainsFunc(m.Runs[index], isOutdated)
 	}
 	for start = recentCount; start < len(m.Runs) && !needsRewrite(start); {
 		start++

@@ -116,7 +116,7 @@ func (s *Shard) findRequest(key dedupe.Key, lookup *Lookup) (result requestResul
 	case s.getReadManifest() == nil:
 		return result, reader.ErrWouldBlock
 	}
-	return findStoredRequest(s.engine.cachedSource, s.getReadManifest(), key)
+	return findStoredRequest(s.engine.cachedSource.Begin(), s.getReadManifest(), key)
 }
 
 // mayPrecedeBase reports whether the request may be among the entries that were never applied here.
@@ -151,7 +151,7 @@ func matchesRevision(actual, expected record.Position) bool {
 }
 
 func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
-	source, view := s.engine.cachedSource, s.getView(write.Account)
+	source, view := s.engine.cachedSource.Begin(), s.getView(write.Account)
 	if !write.IfUnchangedAfter.IsZero() && !s.isUnchanged(write, view.Memtables) {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
@@ -182,13 +182,14 @@ func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
 		if conditionCount++; conditionCount > maxInlineConditionCount {
 			view.Manifest = withoutTables(view.Manifest)
 		}
-		found, err := view.FindRecord(source, &row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key})
+		key := row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}
+		revision, err := view.FindRecordRevision(source, &key)
 		if err != nil && !hasLookup {
 			return s.describeError(err)
 		} else if err != nil {
-			found.Revision = lookup.revisions[index]
+			revision = lookup.revisions[index]
 		}
-		if operation.IfAbsent && !found.Revision.IsZero() || operation.HasIfRevision && !matchesRevision(found.Revision, operation.IfRevision) {
+		if operation.IfAbsent && !revision.IsZero() || operation.HasIfRevision && !matchesRevision(revision, operation.IfRevision) {
 			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
@@ -36,6 +37,7 @@ type fixture struct {
 	requestLifetime time.Duration
 	// expectedInvalidCount is the number of invalid manifests that the test provokes.
 	expectedInvalidCount int64
+	clusterVersion       clusterversion.Version
 
 	nodes []*node
 	owner *node
@@ -56,11 +58,19 @@ func newFixture(tb testing.TB, seed uint64, config storage.Config) *fixture {
 	f := &fixture{
 		scheduler: &scheduler{random: rand.New(rand.NewPCG(seed, 0))}, tb: tb, config: config,
 		bucket:          &testBucket{objects: memstore.New(), maxLatency: 50 * time.Millisecond},
-		requestLifetime: record.RequestIDLifetime, checkpoints: []record.Checkpoint{{}},
+		requestLifetime: record.RequestIDLifetime, checkpoints: []record.Checkpoint{{}}, clusterVersion: clusterversion.Newest,
 	}
 	tb.Cleanup(f.stop)
 	f.open(f.startNode(), record.Checkpoint{})
 	return f
+}
+
+// setClusterVersion applies to all nodes, also later ones.
+func (f *fixture) setClusterVersion(version clusterversion.Version) {
+	f.clusterVersion = version
+	for _, n := range f.nodes {
+		n.engine.SetClusterVersion(version)
+	}
 }
 
 // stop ends all coroutines, and fails the test if validation has hidden a bug.
@@ -85,6 +95,7 @@ func (f *fixture) startNode() *node {
 		f.config.Cache = f.newCache()
 	}
 	n.engine = storage.NewEngine(f.config, n.process, bucket.Client{Store: store{f.bucket, n.process}, Runtime: n.process})
+	n.engine.SetClusterVersion(f.clusterVersion)
 	var tick func()
 	tick = func() {
 		if !n.isDead {

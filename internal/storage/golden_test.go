@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -104,6 +105,7 @@ func TestOpensGoldenBucket(t *testing.T) {
 
 func TestUpgradedShardWritesHeadsAtOnce(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10})
+	f.setClusterVersion(clusterversion.V2)
 	if err := f.loadGoldenBucket(); err != nil {
 		t.Fatal(err)
 	}

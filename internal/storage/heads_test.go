@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
@@ -15,6 +16,7 @@ import (
 func TestNewOwnerListsNewestRecordsFromSmallDisk(t *testing.T) {
 	const accountCount, runCount, recordCount, tableBytes = 20, 3, 100, 128 << 10
 	f := newFixture(t, 1, storage.Config{TableBytes: tableBytes})
+	f.setClusterVersion(clusterversion.V2)
 	for run := range runCount {
 		for account := range accountCount {
 			f.fill(fmt.Sprint("account-", account), recordCount*run, recordCount)
@@ -43,6 +45,7 @@ func TestNewOwnerListsNewestRecordsFromSmallDisk(t *testing.T) {
 func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
 	const accountCount, recordCount = 150, 60
 	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10, MergeRangeBytes: 128 << 10, BlockBytes: 2 << 10, CheckpointAge: time.Minute, ErasureDelay: 4 * time.Minute})
+	f.setClusterVersion(clusterversion.V2)
 	marker := generateBytes(f.random, 1000)
 	f.write("aaron", newPut("1", marker))
 	for account := range accountCount {
@@ -81,6 +84,7 @@ func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
 func TestResidentTablesOfBusyShardFitDiskCache(t *testing.T) {
 	const diskLimitBytes = 2 << 20
 	f := newFixture(t, 1, storage.Config{TableBytes: 128 << 10, Cache: newCache(t, cache.Config{DiskLimitBytes: diskLimitBytes, FileSystem: new(cachetest.FileSystem)})})
+	f.setClusterVersion(clusterversion.V2)
 	for round := range 50 {
 		f.fill("alice", 100*round, 100)
 		f.checkpoint()

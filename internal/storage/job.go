@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -217,6 +218,7 @@ func (j *job) buildTables(step *compaction.Step, main, overflow *tableOutput) er
 type tableOutput struct {
 	id            table.ID
 	blockBytes    int
+	separatesKeys bool
 	expectedBytes int64
 
 	builder *table.Builder
@@ -224,16 +226,25 @@ type tableOutput struct {
 	object  []byte
 }
 
+// separatesKeys reports whether new tables have format version 3.
+func (e *Engine) separatesKeys() bool { return e.GetClusterVersion() >= clusterversion.V3 }
+
 func (j *job) newTableOutput(expectedBytes int64) tableOutput {
 	s, e := j.shard, j.shard.engine
 	e.tableCount++
 	id := table.ID{Shard: s.id, Epoch: s.epoch, Number: e.tableCount}
-	return tableOutput{id: id, blockBytes: e.config.BlockBytes, expectedBytes: expectedBytes}
+	return tableOutput{
+		id: id, blockBytes: e.config.BlockBytes, expectedBytes: expectedBytes,
+		separatesKeys: e.separatesKeys(),
+	}
 }
 
 func (o *tableOutput) getBuilder() *table.Builder {
 	if o.builder == nil {
 		o.builder = table.NewBuilder(o.id, o.blockBytes, o.expectedBytes)
+		if o.separatesKeys {
+			o.builder.SeparateKeys()
+		}
 	}
 	return o.builder
 }

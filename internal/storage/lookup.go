@@ -97,11 +97,11 @@ func (l *Lookup) findRevisions(source *reader.Source, view *reader.View) error {
 	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
 	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) error {
 		for _, next := range groups[groupIndex] {
-			found, err := view.FindRecord(source, &next.key)
+			revision, err := view.FindRecordRevision(source, &next.key)
 			if err != nil {
 				return err
 			}
-			l.revisions[next.operationIndex] = found.Revision
+			l.revisions[next.operationIndex] = revision
 		}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -107,6 +108,7 @@ func TestErasureInterruptsMerge(t *testing.T) {
 func TestErasureKeepsFloorsOfHeads(t *testing.T) {
 	const accountCount = 200
 	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20, BlockBytes: 4096})
+	f.setClusterVersion(clusterversion.V2)
 	for account := range accountCount {
 		for key := range 40 {
 			f.write(fmt.Sprint(account), newPut(fmt.Sprint(key), generateBytes(f.random, f.random.IntN(40))))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
@@ -327,7 +328,13 @@ func (r *modelRun) checkQuiescence() {
 
 func runModel(t *testing.T, seed uint64) (traceHash uint64) {
 	r := newModelRun(t, seed)
+	// A quarter of the runs is finalized halfway, and a quarter never.
+	finalizationStep := [...]int{0, 350, 0, -1}[seed%4]
+	r.setClusterVersion(clusterversion.V2)
 	for step := range 700 {
+		if step == finalizationStep {
+			r.setClusterVersion(clusterversion.V3)
+		}
 		r.takeStep()
 		if r.consumeChanges(); step%30 == 29 && len(r.log) > 0 {
 			r.checkPast()

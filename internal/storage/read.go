@@ -58,7 +58,7 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 	if query.Kind != record.QueryAccounts && query.Kind != record.QueryExport {
 		// A local View would escape to the heap.
 		s.engine.view = s.getView(query.Account)
-		page, _, err = s.engine.view.AppendPage(dst, s.engine.cachedSource, reader.Request{Query: query})
+		page, _, err = s.engine.view.AppendPage(dst, s.engine.cachedSource.Begin(), reader.Request{Query: query})
 		s.engine.view = reader.View{}
 		s.releaseView()
 		if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownGap) {

@@ -25,6 +25,7 @@ type refreshState struct {
 	// isFragmented is true after a refresh from a large input, each of whose steps left a small table.
 	// A second one, of the heads alone, joins those, because every table costs the next owner a GET.
 	isFragmented bool
+	isRemoving   bool
 }
 
 // countRunsAfter returns how many of runs are newer than headsIndex, or 0 if that is 0. No merge mixes
@@ -55,11 +56,38 @@ func (s *Shard) findRefreshInput() (start, end int) {
 // maybeRefreshHeads starts a refresh or its next range. A merge of all runs needs one first.
 func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	state, m := &s.compactions.refresh, s.manifest
+	if s.engine.separatesKeys() {
+		s.maybeRemoveHeads()
+		return
+	}
 	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(m) > 0
 	isNeeded := s.isRefreshDue(now) || m.NextHeads.Index > 0 || state.isFragmented || precedesFullMerge
 	if isNeeded && state.runningIndex == 0 && len(s.failures.damagedTables) == 0 {
 		s.startRefresh()
 	}
+}
+
+// maybeRemoveHeads discards an unfinished refresh, which would keep merges from its input. The heads stay
+// until the runs that they stand for have format version 3.
+func (s *Shard) maybeRemoveHeads() {
+	state, m := &s.compactions.refresh, s.manifest
+	if max(m.HeadsIndex, m.NextHeads.Index) == 0 || state.isRemoving || state.runningIndex > 0 {
+		return
+	}
+	areNeeded := slices.ContainsFunc(slices.Concat(m.Runs[countRecentRuns(m):]...), (*table.Info).PrecedesVersion3)
+	if areNeeded && m.NextHeads.Index == 0 {
+		return
+	}
+	j := &job{shard: s, plan: func(*reader.Source) ([]*compaction.Step, error) { return nil, nil }}
+	j.edit = func(next *manifest.Manifest) bool {
+		next.NextHeads = manifest.NextHeads{}
+		if !areNeeded {
+			next.Heads, next.HeadsIndex = nil, 0
+		}
+		return true
+	}
+	state.isRemoving = true
+	s.startCompaction(j, func(error) { state.isRemoving = false })
 }
 
 func (s *Shard) isRefreshDue(now time.Duration) bool {

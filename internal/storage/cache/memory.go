@@ -79,12 +79,27 @@ func (c *Cache) Peek(key Key) any {
 
 // Put stores an immutable value in memory.
 func (c *Cache) Put(key Key, class Class, value any, sizeBytes int64) {
-	if sizeBytes += memoryEntryOverheadBytes; c == nil || sizeBytes > c.memory.limitBytes/4 {
+	if c != nil {
+		c.memory.mutex.Lock()
+		defer c.memory.mutex.Unlock()
+		c.memory.put(key, class, value, sizeBytes)
+	}
+}
+
+// TryPut is Put, unless that would wait for a lock. The event loop may call it.
+func (c *Cache) TryPut(key Key, class Class, value any, sizeBytes int64) {
+	if c != nil && c.memory.mutex.TryLock() {
+		defer c.memory.mutex.Unlock()
+		c.memory.put(key, class, value, sizeBytes)
+	}
+}
+
+func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
+	sizeBytes += memoryEntryOverheadBytes
+	if sizeBytes > m.limitBytes/4 {
 		return
 	}
-	m, entry := &c.memory, &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	entry := &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes}
 	if _, isPresent := m.entries.LoadOrStore(key, entry); isPresent {
 		return
 	}

@@ -122,7 +122,7 @@ func (s *sampler) appendSamples(keys []sample, run manifest.Run) ([]sample, erro
 		}
 		for index := range metadata.BlockCount() {
 			key := metadata.GetLastKey(index)
-			keys = s.appendSample(keys, &key, int64(weight*float64(metadata.GetLocation(index).StoredBytes)))
+			keys = s.appendSample(keys, &key, int64(weight*float64(metadata.GetStoredBytes(index))))
 		}
 	})
 	if err != nil {

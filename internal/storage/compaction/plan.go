@@ -71,7 +71,7 @@ func (p *partitioner) addTable(metadata *table.Metadata, bounds *row.Range) {
 	span := reader.NewSpan(metadata, bounds)
 	for index := span.Start; index < span.End; index++ {
 		key := metadata.GetLastKey(index)
-		p.add(&key, int64(metadata.GetLocation(index).StoredBytes))
+		p.add(&key, metadata.GetStoredBytes(index))
 	}
 }
 

@@ -13,10 +13,12 @@
 //	run      = list<table>
 //	table    = epoch varint, number varint, data_size varint, metadata_size varint, row_count varint,
 //	           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
-//	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*, head_row_count varint*
+//	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*, head_row_count varint*,
+//	           key_size varint**
 //	key      = account bytes, collection bytes, name bytes
 //
-// The fields follow these rules:
+// Fields with * exist from version 2 on, and those with ** in version 3, which a manifest has only if a
+// key_size is not 0. The fields follow these rules:
 //
 //   - epoch is the writer's, and no writer replaces a higher one. sequence rises with each version,
 //     and checkpoint never goes backward.

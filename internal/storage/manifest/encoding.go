@@ -2,37 +2,47 @@ package manifest
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-var format = codec.Format{Magic: "QMAN", Version: 2}
+var format = codec.Format{Magic: "QMAN", Version: 3}
 
-// Encode returns the stored form.
+// Encode returns the stored form. It has version 2 unless a table has version 3, so whoever can read the
+// tables can read the manifest.
 func (m *Manifest) Encode() []byte {
-	data := codec.AppendUint32(codec.AppendUint32(format.Begin(nil), uint32(m.Shard)), uint32(m.Epoch))
+	version, hasKeyBlocks := uint8(2), func(info *table.Info) bool { return info.KeyBytes > 0 }
+	if slices.ContainsFunc(append(m.ListCurrentTables(), m.History.ListTables()...), hasKeyBlocks) {
+		version = 3
+	}
+	data := codec.Format{Magic: format.Magic, Version: version}.Begin(nil)
+	data = codec.AppendUint32(codec.AppendUint32(data, uint32(m.Shard)), uint32(m.Epoch))
 	data = record.AppendCheckpoint(codec.AppendUint64(data, m.Sequence), m.Checkpoint)
 	data = codec.AppendUint64(codec.AppendUint64(data, uint64(m.HorizonMs)), m.ErasedIndex)
-	data = codec.AppendBytes(appendRuns(data, m.Runs), m.ClusterID)
-	data = appendRun(codec.AppendUint64(data, m.HeadsIndex), m.Heads)
+	data = codec.AppendBytes(appendRuns(data, m.Runs, version), m.ClusterID)
+	data = appendRun(codec.AppendUint64(data, m.HeadsIndex), m.Heads, version)
 
 	data = codec.AppendUvarint(data, uint64(len(m.Merges)))
 	for _, merge := range m.Merges {
 		data = codec.AppendUvarint(codec.AppendUvarint(data, uint64(merge.Start)), uint64(merge.End))
-		data = appendRun(appendRun(row.AppendKey(data, &merge.NextKey), merge.Output.Main), merge.Output.Overflow)
+		data = appendRun(row.AppendKey(data, &merge.NextKey), merge.Output.Main, version)
+		data = appendRun(data, merge.Output.Overflow, version)
 	}
 
 	data = codec.AppendUint64(codec.AppendUint64(data, m.History.StartIndex), uint64(m.History.StartTimeUs))
 	data = codec.AppendUvarint(data, uint64(len(m.History.Intervals)))
 	for _, interval := range m.History.Intervals {
-		data = appendRuns(codec.AppendUint64(codec.AppendUint64(data, interval.EndIndex), uint64(interval.EndTimeUs)), interval.Runs)
+		data = codec.AppendUint64(codec.AppendUint64(data, interval.EndIndex), uint64(interval.EndTimeUs))
+		data = appendRuns(data, interval.Runs, version)
 	}
 
 	if next := &m.NextHeads; next.Index > 0 {
-		data = appendRun(row.AppendKey(codec.AppendUint64(data, next.Index), &next.NextKey), next.Run)
+		data = appendRun(row.AppendKey(codec.AppendUint64(data, next.Index), &next.NextKey), next.Run, version)
 	}
 	return format.End(data, 0)
 }

@@ -18,7 +18,7 @@ func readRun(d *codec.Decoder, shard record.ShardID, version uint8) (run Run) {
 	for tableCount := d.ReadCount(); tableCount > 0 && !d.Failed(); tableCount-- {
 		info := table.ReadInfo(d, shard)
 		if version > 1 {
-			table.ReadInfoExtension(d, info)
+			table.ReadInfoExtension(d, info, version)
 		}
 		if len(run) > 0 && run[len(run)-1].Last.Compare(&info.First) >= 0 {
 			d.Fail()
@@ -38,18 +38,18 @@ func readRuns(d *codec.Decoder, shard record.ShardID, version uint8) (runs []Run
 	return runs
 }
 
-func appendRun(dst []byte, run Run) []byte {
+func appendRun(dst []byte, run Run, version uint8) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(run)))
 	for _, info := range run {
-		dst = table.AppendInfoExtension(table.AppendInfo(dst, info), info)
+		dst = table.AppendInfoExtension(table.AppendInfo(dst, info), info, version)
 	}
 	return dst
 }
 
-func appendRuns(dst []byte, runs []Run) []byte {
+func appendRuns(dst []byte, runs []Run, version uint8) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(runs)))
 	for _, run := range runs {
-		dst = appendRun(dst, run)
+		dst = appendRun(dst, run, version)
 	}
 	return dst
 }

@@ -67,7 +67,8 @@ func (m *Manifest) checkProgress(previous *Manifest) error {
 	return cmp.Or(
 		checkMonotonic("HorizonMs", m.HorizonMs, previous.HorizonMs),
 		checkMonotonic("ErasedIndex", m.ErasedIndex, previous.ErasedIndex),
-		checkMonotonic("HeadsIndex", m.HeadsIndex, previous.HeadsIndex),
+		// A HeadsIndex of 0 has removed the heads.
+		checkMonotonic("HeadsIndex", cmp.Or(m.HeadsIndex, previous.HeadsIndex), previous.HeadsIndex),
 		checkMonotonic("History.StartIndex", m.History.StartIndex, previous.History.StartIndex))
 }
 

@@ -88,9 +88,9 @@ func (c *blockCursor) narrowKeys(summary table.Summary) {
 }
 
 // takeNext returns the next block and its index in the partition. It requires hasNext.
-func (c *blockCursor) takeNext() (extent, int) {
+func (c *blockCursor) takeNext() (part, int) {
 	index := c.blockIndexes.TakeNext(c.isReverse)
-	return extent{c.info, c.partition.GetLocation(index)}, index
+	return newBlockPart(c.info, c.partition.GetEntry(index)), index
 }
 
 // getBlockKeys returns inclusive limits of the keys within bounds that a block of the partition holds.
@@ -106,7 +106,7 @@ func (c *blockCursor) getBlockKeys(index int) row.Range {
 
 // countRows returns how many more rows within bounds the blocks through the one that was just taken
 // certainly hold.
-func (c *blockCursor) countRows(block extent, index int) int {
+func (c *blockCursor) countRows(block *part, index int) int {
 	switch {
 	case c.blockIndexes.IsEmpty():
 		return max(c.rowCount, 0)

@@ -101,8 +101,9 @@ func (s *Source) fetchToDisk(extents ...extent) error {
 		s.dropFetched()
 	}
 	var sizeBytes int64
-	for _, e := range extents {
-		sizeBytes += int64(e.StoredBytes)
+	for index, e := range extents {
+		extents[index].Location = s.cache.AlignFetch(e.info, e.Location)
+		sizeBytes += int64(extents[index].StoredBytes)
 	}
 	if err := s.reserve(&s.fetchedBytes, sizeBytes, s.pool.limits.MemoryBytes/4*3); err != nil {
 		return err

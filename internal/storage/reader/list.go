@@ -76,6 +76,7 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 // under a floor that counts recordCount.
 func (w *pageWriter) hasRecordBelow(resident []layer, below row.Range, recordCount int) (bool, error) {
 	c := &scan{source: w.source, layers: resident[:len(resident)-1], bounds: below, isReverse: true, expectedRowCount: 1}
+	c.isKeysOnly = true
 	for rows := c.open(w.view.Memtables); recordCount > 0; {
 		next, err := rows.Next()
 		if next == nil || !next.IsTombstone {
@@ -116,6 +117,7 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 	c := &scan{
 		source: w.source, layers: layers, bounds: bounds, isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
+		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,
 	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
 	for err == nil && !w.hasMore {
@@ -153,7 +155,7 @@ func (w *pageWriter) writeCollections() error {
 	bounds := getAccountRange(w.Query.Account, w.Query.Collection, row.MaxName)
 	resident, err := w.view.appendLayers(nil, w.source, residentRuns, &bounds.Start)
 	for err == nil && !w.hasMore {
-		c := &scan{source: w.source, layers: resident, bounds: bounds, expectedRowCount: 1}
+		c := &scan{source: w.source, layers: resident, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
 		var first *row.Row
 		if first, err = c.open(w.view.Memtables).Next(); first == nil {
 			break

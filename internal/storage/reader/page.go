@@ -71,9 +71,19 @@ func (w *pageWriter) add(next *record.Row) error {
 	return nil
 }
 
+func (w *pageWriter) getValueFilter() valueFilter {
+	return valueFilter{w.Query.KeysOnly, w.Query.IfNotRevision}
+}
+
 func (w *pageWriter) addRecord(next *row.Row) error {
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
-	if !w.Query.KeysOnly && next.Revision != w.Query.IfNotRevision {
+	// The row after a full page only shows that there are more.
+	if w.rowCount < w.limit && w.getValueFilter().selects(next) {
+		if next.Loader != nil {
+			if err := next.Loader.LoadValue(); err != nil {
+				return err
+			}
+		}
 		result.Value = next.Value
 	}
 	return w.add(&result)
@@ -111,7 +121,8 @@ func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, 
 }
 
 func (w *pageWriter) writeRecord() error {
-	found, err := w.view.FindRecord(w.source, &row.Key{Account: w.Query.Account, Collection: w.Query.Collection, Name: w.Query.Key})
+	key := row.Key{Account: w.Query.Account, Collection: w.Query.Collection, Name: w.Query.Key}
+	found, err := w.view.findRecord(w.source, &key, w.getValueFilter())
 	if err != nil {
 		return err
 	}

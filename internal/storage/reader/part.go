@@ -12,39 +12,72 @@ import (
 // Beyond that it fetches the root and then one partition.
 const maxUncachedMetadataBytes = 256 << 10
 
-// partType describes one kind of part: a root, a partition or a block.
+// part is a root, a partition, a block or a value block.
+type part struct {
+	extent
+	// values is the BlockEntry's of a block.
+	values table.Location
+	// isTransient keeps a part that a task reads once out of the memory cache.
+	isTransient bool
+}
+
+func newBlockPart(info *table.Info, entry table.BlockEntry) part {
+	return part{extent: extent{info, entry.Location}, values: entry.Values}
+}
+
+// getMemoryBytes counts the stored bytes too, which a decoded part may alias.
+func (p *part) getMemoryBytes() int64 {
+	if p.values.StoredBytes == 0 && p.StoredBytes > p.DecodedBytes {
+		return int64(p.StoredBytes)
+	}
+	return int64(p.StoredBytes + p.DecodedBytes)
+}
+
+// partType describes one kind of part.
 type partType[T any] struct {
 	class cache.Class
-	// isTransient keeps a part that is read once out of the memory cache.
-	isTransient bool
-	// parse verifies stored, which the result may alias.
-	parse func(part extent, stored []byte) (*T, error)
+	// parse verifies stored, which dst may then alias.
+	parse func(p part, stored []byte, dst *T) error
+	// getScratch is nil for metadata.
+	getScratch func(*loopState) *scratchParts[T]
 }
 
 var (
-	roots = partType[table.Root]{class: cache.ClassMetadata, parse: func(part extent, stored []byte) (*table.Root, error) {
-		return table.ParseRoot(part.info, stored)
-	}}
-	partitions = partType[table.Partition]{class: cache.ClassMetadata, parse: func(part extent, stored []byte) (*table.Partition, error) {
-		return table.ParsePartition(part.info, part.Location, stored)
-	}}
-	blocks          = partType[table.Block]{class: cache.ClassData, parse: parseBlock}
-	transientBlocks = partType[table.Block]{isTransient: true, parse: parseBlock}
+	roots      = partType[table.Root]{class: cache.ClassMetadata, parse: parseRoot}
+	partitions = partType[table.Partition]{class: cache.ClassMetadata, parse: parsePartition}
+	blocks     = partType[table.Block]{
+		parse: parseBlock, getScratch: func(l *loopState) *scratchParts[table.Block] { return &l.blocks },
+	}
+	valueBlocks = partType[table.ValueBlock]{
+		parse: parseValueBlock, getScratch: func(l *loopState) *scratchParts[table.ValueBlock] { return &l.valueBlocks },
+	}
 )
 
-func parseBlock(part extent, stored []byte) (*table.Block, error) {
-	if err := table.VerifyBlock(part.info, part.Location, stored); err != nil {
-		return nil, err
+func parseRoot(p part, stored []byte, dst *table.Root) error { return dst.Parse(p.info, stored) }
+
+func parsePartition(p part, stored []byte, dst *table.Partition) error {
+	return dst.Parse(p.info, p.Location, stored)
+}
+
+func parseBlock(p part, stored []byte, dst *table.Block) error {
+	if err := table.VerifyBlock(p.info, p.Location, stored); err != nil {
+		return err
 	}
-	block, err := table.DecodeBlock(part.Location, stored, new([]byte))
-	return &block, err
+	return dst.Decode(&table.BlockEntry{Location: p.Location, Values: p.values}, stored)
+}
+
+func parseValueBlock(p part, stored []byte, dst *table.ValueBlock) error {
+	if err := table.VerifyBlock(p.info, p.Location, stored); err != nil {
+		return err
+	}
+	return dst.Decode(p.Location, stored)
 }
 
 func (e extent) getKey() cache.Key { return cache.Key{Table: e.info.ID, Offset: e.Offset} }
 
 // find returns a part if that takes no GET, or nil.
-func (t *partType[T]) find(s *Source, part extent) (*T, error) {
-	key := part.getKey()
+func (t *partType[T]) find(s *Source, p *part) (*T, error) {
+	key := p.getKey()
 	if value, isRetained := s.decoded[key].(*T); isRetained {
 		return value, nil
 	}
@@ -52,15 +85,14 @@ func (t *partType[T]) find(s *Source, part extent) (*T, error) {
 		return value, nil
 	}
 	if !s.canBlock() {
-		return nil, ErrWouldBlock
+		return t.readOnLoop(s, p)
 	}
-	value, err := t.readLocal(s, part)
+	value, err := t.readLocal(s, p)
 	if value == nil || err != nil {
 		return nil, err
 	}
-	sizeBytes := int64(max(part.StoredBytes, part.DecodedBytes))
-	if !t.isTransient {
-		s.cache.Put(key, t.class, value, sizeBytes)
+	if !p.isTransient {
+		s.cache.Put(key, t.class, value, p.getMemoryBytes())
 	}
 	if s.decoded == nil {
 		s.decoded = map[cache.Key]any{}
@@ -68,36 +100,35 @@ func (t *partType[T]) find(s *Source, part extent) (*T, error) {
 		s.dropDecoded()
 	}
 	s.decoded[key] = value
-	return value, s.reserve(&s.decodedBytes, sizeBytes, s.pool.limits.MemoryBytes)
+	return value, s.reserve(&s.decodedBytes, p.getMemoryBytes(), s.pool.limits.MemoryBytes)
 }
 
-func (t *partType[T]) readLocal(s *Source, part extent) (*T, error) {
-	if stored, isFetched := s.findFetched(part); isFetched {
+func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
+	value := new(T)
+	if stored, isFetched := s.findFetched(p.extent); isFetched {
 		// The copy keeps a cached part from pinning its extent.
-		value, err := t.parse(part, bytes.Clone(stored))
-		return value, part.describeCorruption(err)
+		return value, p.describeCorruption(t.parse(*p, bytes.Clone(stored), value))
 	}
-	if stored := s.findChunked(part); stored != nil {
-		if value, err := t.parse(part, stored); err == nil {
-			return value, nil
-		}
+	if stored := s.findChunked(p.extent); stored != nil && t.parse(*p, stored, value) == nil {
+		return value, nil
 	}
-	stored, err := s.readDisk(part)
+	stored, err := s.readDisk(p.extent)
 	if stored == nil || err != nil {
 		return nil, err
 	}
-	if value, err := t.parse(part, stored); err == nil {
+	if t.parse(*p, stored, value) == nil {
+		s.hasUsedDisk = true
 		return value, nil
 	}
-	s.cache.Reject(part.info, part.Location)
+	s.cache.Reject(p.info, p.Location)
 	return nil, nil
 }
 
 // load returns a part. If that takes a GET it calls fetch, which must retain the part, and may
 // fetch what the read needs next in the same round.
-func (t *partType[T]) load(s *Source, part extent, fetch func() error) (*T, error) {
+func (t *partType[T]) load(s *Source, p *part, fetch func() error) (*T, error) {
 	for {
-		if value, err := t.find(s, part); value != nil || err != nil {
+		if value, err := t.find(s, p); value != nil || err != nil {
 			return value, err
 		}
 		if err := fetch(); err != nil {
@@ -106,14 +137,15 @@ func (t *partType[T]) load(s *Source, part extent, fetch func() error) (*T, erro
 	}
 }
 
-// hasLocalBlock reports whether a block takes no GET, without decoding it.
-func (s *Source) hasLocalBlock(block extent) (bool, error) {
-	key := block.getKey()
-	if _, isFetched := s.findFetched(block); isFetched || s.decoded[key] != nil || s.cache.Peek(key) != nil || s.findChunked(block) != nil {
-		return true, nil
-	}
-	stored, err := s.readDisk(block)
-	return stored != nil && table.VerifyBlock(block.info, block.Location, stored) == nil, err
+// isLocal reports whether e is expected to take no GET, without reading it.
+func (s *Source) isLocal(e extent) bool {
+	_, isFetched := s.findFetched(e)
+	return isFetched || s.cache.HasOnDisk(e.info, e.Location) || s.findChunked(e) != nil
+}
+
+// isDecoded reports whether the part at e is in memory.
+func (s *Source) isDecoded(e extent) bool {
+	return s.decoded[e.getKey()] != nil || s.cache.Peek(e.getKey()) != nil
 }
 
 // widenMetadata returns the extent to fetch for a root or a partition.
@@ -127,22 +159,26 @@ func (s *Source) widenMetadata(part extent) extent {
 // loadRoot and loadPartition serve scans, which go on to the following partitions. They therefore
 // fetch all of the table's metadata.
 func (s *Source) loadRoot(info *table.Info) (*table.Root, error) {
-	return roots.load(s, extent{info, info.GetRootLocation()}, func() error { return s.fetchToDisk(extent{info, info.GetMetadataLocation()}) })
+	return roots.load(s, &part{extent: extent{info, info.GetRootLocation()}}, func() error { return s.fetchMetadata(info) })
 }
 
 func (s *Source) loadPartition(info *table.Info, location table.Location) (*table.Partition, error) {
-	return partitions.load(s, extent{info, location}, func() error { return s.fetchToDisk(extent{info, info.GetMetadataLocation()}) })
+	return partitions.load(s, &part{extent: extent{info, location}}, func() error { return s.fetchMetadata(info) })
+}
+
+func (s *Source) fetchMetadata(info *table.Info) error {
+	return s.fetchToDisk(extent{info, info.GetMetadataLocation()})
 }
 
 // findPartition returns the partition of key in a table, or else the part that takes a GET.
 func (s *Source) findPartition(info *table.Info, key *row.Key) (_ *table.Partition, missing extent, _ error) {
 	missing = extent{info, info.GetRootLocation()}
-	root, err := roots.find(s, missing)
+	root, err := roots.find(s, &part{extent: missing})
 	if root == nil || err != nil {
 		return nil, missing, err
 	}
 	missing.Location = root.GetLocation(root.FindPartition(key))
-	partition, err := partitions.find(s, missing)
+	partition, err := partitions.find(s, &part{extent: missing})
 	return partition, missing, err
 }
 

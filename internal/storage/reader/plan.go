@@ -1,26 +1,24 @@
 package reader
 
 import (
-	"slices"
-
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// plan collects the extents of one round, one for each table, until it has rowCount rows or sizeBytes.
+// plan adds the blocks of a scan to a round, until it has rowCount rows or sizeBytes.
 type plan struct {
 	*scan
 	readsAhead bool
 	rowCount   int
 	sizeBytes  int64
-	extents    []extent
+	round      round
 }
 
 // plannedLayer is a layer's next block, and the rows of the previous one that have yet to count.
 type plannedLayer struct {
 	cursor         blockCursor
 	hasNext        bool
-	next           extent
+	next           part
 	keys           row.Range
 	rowCount       int
 	pendingCount   int
@@ -32,7 +30,7 @@ func (l *plannedLayer) advance() (err error) {
 	if l.hasNext, err = l.cursor.hasNext(); l.hasNext {
 		var index int
 		l.next, index = l.cursor.takeNext()
-		l.keys, l.rowCount = l.cursor.getBlockKeys(index), l.cursor.countRows(l.next, index)
+		l.keys, l.rowCount = l.cursor.getBlockKeys(index), l.cursor.countRows(&l.next, index)
 	}
 	return err
 }
@@ -69,39 +67,22 @@ func (p *plan) addBlocks(rest *row.Range) error {
 		if first == nil || p.rowCount <= 0 || p.sizeBytes <= 0 {
 			return nil
 		}
-		if err := p.addBlock(first.next); err != nil {
-			return err
-		}
+		p.addBlock(first)
 		if err := first.advance(); err != nil {
 			return err
 		}
 	}
 }
 
-func (p *plan) addBlock(block extent) (err error) {
-	var isLocal bool
+func (p *plan) addBlock(l *plannedLayer) {
+	var values table.Location
+	if p.round.needsValues {
+		values = l.next.values
+	}
 	if p.readsAhead {
-		p.sizeBytes -= int64(block.StoredBytes)
-		isLocal, err = p.source.hasLocalBlock(block)
+		p.sizeBytes -= int64(l.next.StoredBytes + values.StoredBytes)
 	} else {
-		// Decoding retains the block, which storing this round on disk might otherwise evict.
-		var decoded *table.Block
-		decoded, err = blocks.find(p.source, block)
-		p.sizeBytes, isLocal = p.sizeBytes-int64(block.DecodedBytes), decoded != nil
+		p.sizeBytes -= int64(l.next.DecodedBytes + values.DecodedBytes)
 	}
-	if !isLocal {
-		p.addExtent(block)
-	}
-	return err
-}
-
-func (p *plan) addExtent(block extent) {
-	index := slices.IndexFunc(p.extents, func(e extent) bool { return e.info == block.info })
-	if index < 0 {
-		p.extents = append(p.extents, block)
-		return
-	}
-	e := &p.extents[index]
-	start, end := min(e.Offset, block.Offset), max(e.End(), block.End())
-	e.Location = table.Location{Offset: start, StoredBytes: int(end - start)}
+	p.round.addBlock(&l.next, l.cursor.partition)
 }

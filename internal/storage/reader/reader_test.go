@@ -37,6 +37,8 @@ type shard struct {
 	// records maps "account collection key" to a log index.
 	records                               map[string]uint64
 	tableCount, tableRowCount, blockBytes int
+	// version3Ratio of the tables have format version 3.
+	version3Ratio float64
 }
 
 type countingStore struct {
@@ -104,6 +106,9 @@ func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
 	for next, err := rows.Next(); next != nil; {
 		s.tableCount++
 		builder := table.NewBuilder(table.ID{Number: uint64(s.tableCount)}, s.blockBytes, 0)
+		if s.random.Float64() < s.version3Ratio {
+			builder.SeparateKeys()
+		}
 		target, finish := output(builder), func() {}
 		if isHeads {
 			writer := heads.NewWriter(builder)
@@ -206,6 +211,7 @@ func (s *shard) checkQuery(query record.Query) {
 func TestReadsThroughHeadsMatchModel(t *testing.T) {
 	for seed := range uint64(12) {
 		s := newShard(t, seed, 4<<(seed%6), 512)
+		s.version3Ratio = float64(seed/4) / 2
 		drawName := func(prefix string, count int) []byte { return fmt.Appendf(nil, "%s%02d", prefix, s.random.IntN(count)) }
 		// Odd seeds have keys that differ only beyond what a summary keeps.
 		keyPrefix := strings.Repeat("k", int(seed%2)*31)

@@ -29,6 +29,8 @@ type scan struct {
 	pageRowCount int
 	// plannedRowCount is that of the last round.
 	plannedRowCount int
+	// defersValues leaves values to row.Row.Loader. isKeysOnly says that the caller will load none.
+	defersValues, isKeysOnly bool
 }
 
 // open returns the records and tombstones within the bounds. Tombstones without a revision stand for
@@ -48,61 +50,110 @@ func (c *scan) open(memtables []memtable.Account) row.Iterator {
 }
 
 type layerIterator struct {
-	scan   *scan
-	cursor blockCursor
-	// placeholder precedes the layer's rows, so that a merge which ends before it loads no block.
-	placeholder row.Row
-	rows        row.Iterator
+	scan      *scan
+	cursor    blockCursor
+	isStarted bool
+	current   row.Row
+
+	// current is the row at rowIndex of block, which is at blockIndex of the cursor's partition.
+	block                *table.Block
+	blockIndex, rowIndex int
+	rows                 row.Interval
+	// valueBlock is the last that was loaded for block, from valueOffset.
+	valueBlock  *table.ValueBlock
+	valueOffset int64
 }
 
 func (i *layerIterator) Next() (*row.Row, error) {
-	if c := i.scan; i.rows == nil {
+	c := i.scan
+	for i.rows.IsEmpty() {
 		if hasNext, err := i.cursor.hasNext(); !hasNext {
 			return nil, err
 		}
-		if origin := i.cursor.keys.GetOrigin(c.isReverse); !i.placeholder.IsTombstone && origin.Compare(c.bounds.GetOrigin(c.isReverse)) != 0 {
-			i.placeholder.Key, i.placeholder.IsTombstone = *origin, true
-			return &i.placeholder, nil
+		isFirst, origin := !i.isStarted, i.cursor.keys.GetOrigin(c.isReverse)
+		i.isStarted = true
+		if isFirst && origin.Compare(c.bounds.GetOrigin(c.isReverse)) != 0 {
+			// A placeholder precedes the layer's rows, so that a merge which ends before it loads no block.
+			i.current = row.Row{Key: *origin, IsTombstone: true}
+			return &i.current, nil
 		}
-		i.rows = table.IterateRows(&c.bounds, c.isReverse, i.loadNextBlock)
+		if err := i.loadNextBlock(); err != nil {
+			return nil, err
+		}
 	}
-	return i.rows.Next()
-}
-
-func (i *layerIterator) loadNextBlock() (*table.Block, error) {
-	if hasNext, err := i.cursor.hasNext(); !hasNext {
+	i.rowIndex = i.rows.TakeNext(c.isReverse)
+	i.block.ReadRow(i.rowIndex, &i.current)
+	if c.defersValues || c.isKeysOnly {
+		i.current.Loader = i
+	} else if err := i.LoadValue(); err != nil {
 		return nil, err
 	}
-	c, blockType := i.scan, &blocks
-	if c.isSequential {
-		blockType = &transientBlocks
-	}
-	block, index := i.cursor.takeNext()
-	return blockType.load(c.source, block, func() error {
-		// The merge has returned every row before the block.
-		rest, keys := c.bounds, i.cursor.getBlockKeys(index)
-		*rest.GetOrigin(c.isReverse) = *keys.GetOrigin(c.isReverse)
-		return c.fetchRound(block, &rest)
-	})
+	return &i.current, nil
 }
 
-// fetchRound fetches the block missing, and those that hold the expected rows within rest.
-func (c *scan) fetchRound(missing extent, rest *row.Range) error {
-	p := plan{scan: c, rowCount: max(c.expectedRowCount, min(roundGrowthFactor*c.plannedRowCount, maxPlannedRowCount)), sizeBytes: maxPlannedBytes}
+func (i *layerIterator) loadNextBlock() (err error) {
+	c := i.scan
+	var block part
+	block, i.blockIndex = i.cursor.takeNext()
+	block.isTransient, i.valueBlock = c.isSequential, nil
+	i.block, err = blocks.load(c.source, &block, func() error {
+		// The merge has returned every row before the block.
+		rest, keys := c.bounds, i.cursor.getBlockKeys(i.blockIndex)
+		*rest.GetOrigin(c.isReverse) = *keys.GetOrigin(c.isReverse)
+		return c.fetchRound(block.extent, i.cursor.partition, &rest)
+	})
+	if err == nil {
+		i.rows = i.block.SearchRange(&c.bounds)
+	}
+	return err
+}
+
+// LoadValue implements row.ValueLoader.
+func (i *layerIterator) LoadValue() (err error) {
+	c, pointer := i.scan, i.block.LocateValue(i.rowIndex)
+	if pointer.IsZero() {
+		return nil
+	}
+	if i.valueBlock == nil || i.valueOffset != pointer.Block.Offset {
+		values := part{extent: extent{i.cursor.info, pointer.Block}, isTransient: c.isSequential}
+		i.valueOffset = values.Offset
+		i.valueBlock, err = valueBlocks.load(c.source, &values, func() error {
+			rest := c.bounds
+			*rest.GetOrigin(c.isReverse) = i.current.Key
+			if c.isReverse {
+				rest.End.Name = row.GetSuccessor(rest.End.Name)
+			}
+			return c.fetchRound(values.extent, i.cursor.partition, &rest)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	i.current.Value = i.valueBlock.GetValue(&pointer)
+	return nil
+}
+
+// fetchRound fetches missing, which partition covers, and the blocks that hold the expected rows within rest.
+func (c *scan) fetchRound(missing extent, partition *table.Partition, rest *row.Range) error {
+	p := plan{
+		scan: c, round: round{source: c.source, account: c.bounds.Start.Account, needsValues: !c.isKeysOnly},
+		rowCount:  max(c.expectedRowCount, min(roundGrowthFactor*c.plannedRowCount, maxPlannedRowCount)),
+		sizeBytes: maxPlannedBytes,
+	}
 	c.plannedRowCount, c.isSequential = p.rowCount, c.isSequential || p.rowCount > roundGrowthFactor*record.MaxPageLimit
 	if c.isSequential {
 		if windowBytes := c.source.reserveReadAhead(); windowBytes > 0 {
 			p.readsAhead, p.rowCount, p.sizeBytes = true, max(p.rowCount, readAheadPageCount*c.pageRowCount), windowBytes
 		}
 	}
-	p.addExtent(missing)
+	p.round.addExtent(missing, partition)
 	if err := p.addBlocks(rest); err != nil {
 		return err
 	}
 	if !p.readsAhead {
-		return c.source.fetchToDisk(p.extents...)
+		return c.source.fetchToDisk(p.round.listWidened()...)
 	}
-	err := c.source.fetchAhead(p.extents)
+	err := c.source.fetchAhead(p.round.extents)
 	if _, isRetained := c.source.findFetched(missing); err == nil && !isRetained {
 		// The block spans two of the GETs.
 		return c.source.fetchToDisk(missing)

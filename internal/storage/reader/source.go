@@ -1,8 +1,8 @@
 // Package reader answers queries from memtables and tables.
 //
-// Every read is written once, against a Source. On the event loop the Source only consults the
-// memory cache and fails with ErrWouldBlock; the caller then repeats the read in a task, with a
-// Source that also uses the disk cache and the bucket.
+// Every read is written once, against a Source. On the event loop the Source reads only the memory
+// cache and what the kernel has in memory of the disk cache, and otherwise fails with ErrWouldBlock. The
+// caller then repeats the read in a task, with a Source that also waits for the disk and the bucket.
 package reader
 
 import (
@@ -27,7 +27,8 @@ func (e *MissingTableError) Error() string { return "object " + e.ID.ObjectKey()
 // Source loads the parts of tables for one read. It is not safe for concurrent use.
 type Source struct {
 	cache *cache.Cache
-	// ctx is nil on the event loop.
+	// Only the event loop has loop, and only a task has ctx.
+	loop   *loopState
 	ctx    context.Context // A Source lives within one task, and iterators call it.
 	client bucket.Client
 	pool   *Pool
@@ -40,11 +41,13 @@ type Source struct {
 	decodedBytes, fetchedBytes, pageBytes, readAheadBytes int64
 	hasProcessor, isCold                                  bool
 
-	hasUsedBucket bool
+	hasUsedDisk, hasUsedBucket bool
 }
 
-// NewCachedSource returns a Source for the event loop. It may serve any number of reads.
-func NewCachedSource(c *cache.Cache) *Source { return &Source{cache: c} }
+// NewCachedSource returns a Source for the event loop. It may serve any number of reads; see Begin.
+func NewCachedSource(c *cache.Cache) *Source {
+	return (&Source{cache: c, loop: new(loopState)}).Begin()
+}
 
 // NewSource returns a Source for a task, whose reads end soon after ctx. A nil pool is unlimited;
 // otherwise the caller must read within Run, and then Close.
@@ -75,10 +78,14 @@ func (s *Source) RunParallel(count int, read func(source *Source, index int) err
 		})
 	})
 	for index := range sources {
+		s.hasUsedDisk = s.hasUsedDisk || sources[index].hasUsedDisk
 		s.hasUsedBucket = s.hasUsedBucket || sources[index].hasUsedBucket
 	}
 	return err
 }
+
+// HasUsedDisk reports whether the Source has read the disk cache.
+func (s *Source) HasUsedDisk() bool { return s.hasUsedDisk }
 
 // HasUsedBucket reports whether the Source has waited for a GET.
 func (s *Source) HasUsedBucket() bool { return s.hasUsedBucket }

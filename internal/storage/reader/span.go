@@ -53,7 +53,8 @@ func (s *Source) LoadMetadata(tables ...*table.Info) ([]*table.Metadata, error) 
 	return results, nil
 }
 
-// Span is the consecutive blocks [Start, End) of a table, which cost one GET.
+// Span is the consecutive blocks [Start, End) of a table, with their values. They cost one GET,
+// or two if the values are far from the keys.
 type Span struct {
 	Metadata   *table.Metadata
 	Start, End int
@@ -65,98 +66,167 @@ func NewSpan(metadata *table.Metadata, bounds *row.Range) Span {
 	return Span{metadata, start, end}
 }
 
-func (s Span) getExtent() extent {
-	e := extent{info: s.Metadata.Info}
-	if s.Start < s.End {
-		e.Offset = s.Metadata.GetLocation(s.Start).Offset
-		e.StoredBytes = int(s.Metadata.GetLocation(s.End-1).End() - e.Offset)
+// getLocations returns where the blocks and their values are stored. The values come first, if there are any.
+func (s Span) getLocations() (blocks, values table.Location) {
+	if s.Start == s.End {
+		return blocks, values
 	}
-	return e
+	first, last := s.Metadata.GetEntry(s.Start), s.Metadata.GetEntry(s.End-1)
+	return first.Cover(last.Location), first.Values.Cover(last.Values)
+}
+
+// listLocations returns the range of each GET.
+func (s Span) listLocations() []table.Location {
+	switch blocks, values := s.getLocations(); {
+	case blocks.StoredBytes == 0:
+		return nil
+	case values.StoredBytes == 0:
+		return []table.Location{blocks}
+	case blocks.Offset-values.End() <= maxGapBytes:
+		return []table.Location{values.Cover(blocks)}
+	default:
+		return []table.Location{values, blocks}
+	}
 }
 
 // StoredBytes returns the size of the span in its table.
-func (s Span) StoredBytes() int64 { return int64(s.getExtent().StoredBytes) }
+func (s Span) StoredBytes() int64 {
+	blocks, values := s.getLocations()
+	return int64(blocks.StoredBytes + values.StoredBytes)
+}
 
 // DecodedBytes returns the size of the span after decompression.
 func (s Span) DecodedBytes() (decodedBytes int64) {
 	for index := s.Start; index < s.End; index++ {
-		decodedBytes += int64(s.Metadata.GetLocation(index).DecodedBytes)
+		entry := s.Metadata.GetEntry(index)
+		decodedBytes += int64(entry.DecodedBytes + entry.Values.DecodedBytes)
 	}
 	return decodedBytes
+}
+
+// verify checks the blocks and values of the span that fetched has.
+func (s Span) verify(fetched *fetchedExtent) (err error) {
+	for index := s.Start; index < s.End && err == nil; index++ {
+		entry := s.Metadata.GetEntry(index)
+		if fetched.Contains(entry.Location) {
+			err = table.VerifyBlock(fetched.info, entry.Location, fetched.Slice(fetched.stored, entry.Location))
+		}
+		if err == nil && entry.Values.StoredBytes > 0 && fetched.Contains(entry.Values) {
+			err = table.VerifyValues(entry.Values, fetched.Slice(fetched.stored, entry.Values))
+		}
+	}
+	return err
 }
 
 // StoredSpan is a span with its stored bytes, for a single pass.
 type StoredSpan struct {
 	Span
-	extent          extent
-	stored, scratch []byte
+	// The first of fetched has the values, and the last the blocks.
+	fetched []*fetchedExtent
 }
 
 // FetchSpans reads spans in parallel and verifies their checksums.
 func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 	results := make([]StoredSpan, len(spans))
-	return results, s.readInParallel(len(spans), func(ctx context.Context, index int) error {
-		span := &results[index]
-		if span.Span, span.extent = spans[index], spans[index].getExtent(); span.Start == span.End {
-			return nil
+	var fetched []*fetchedExtent
+	var fetchedSpans []Span
+	for index, span := range spans {
+		start := len(fetched)
+		for _, location := range span.listLocations() {
+			fetched = append(fetched, &fetchedExtent{extent: extent{span.Metadata.Info, location}})
+			fetchedSpans = append(fetchedSpans, span)
 		}
-		return s.readExtent(bucket.WithAllocator(ctx, bufferpool.Get), span.extent, func(stored []byte) (err error) {
-			span.stored = stored
-			for blockIndex := span.Start; blockIndex < span.End && err == nil; blockIndex++ {
-				location := span.Metadata.GetLocation(blockIndex)
-				err = table.VerifyBlock(span.Metadata.Info, location, span.extent.Slice(stored, location))
-			}
-			return err
+		results[index] = StoredSpan{span, fetched[start:]}
+	}
+	return results, s.readInParallel(len(fetched), func(ctx context.Context, index int) error {
+		return s.readExtent(bucket.WithAllocator(ctx, bufferpool.Get), fetched[index].extent, func(stored []byte) error {
+			fetched[index].stored = stored
+			return fetchedSpans[index].verify(fetched[index])
 		})
 	})
 }
 
 // Release recycles the stored bytes, which the span's rows alias.
 func (s *StoredSpan) Release() {
-	bufferpool.Put(s.stored)
-	s.stored = nil
+	for _, fetched := range s.fetched {
+		bufferpool.Put(fetched.stored)
+		fetched.stored = nil
+	}
 }
 
-// IterateRows returns the rows within bounds, which must be those that the span was made from.
+// IterateRows returns the rows within bounds, which must be those that the span was made from. Account
+// rows are not among them.
 func (s *StoredSpan) IterateRows(bounds *row.Range) row.Iterator {
-	nextIndex := s.Start
-	return table.IterateRows(bounds, false, func() (*table.Block, error) {
-		if nextIndex++; nextIndex > s.End {
+	return &spanIterator{span: s, bounds: bounds, nextBlockIndex: s.Start}
+}
+
+type spanIterator struct {
+	span           *StoredSpan
+	bounds         *row.Range
+	nextBlockIndex int
+	block          table.Block
+	rows           row.Interval
+	current        row.Row
+	// valueBlock is the one that ends at valueEnd.
+	valueBlock table.ValueBlock
+	valueEnd   int64
+}
+
+func (i *spanIterator) Next() (*row.Row, error) {
+	for i.rows.IsEmpty() {
+		if i.nextBlockIndex == i.span.End {
 			return nil, nil
 		}
-		return s.decodeBlock(nextIndex - 1)
-	})
+		entry, fetched := i.span.Metadata.GetEntry(i.nextBlockIndex), i.span.fetched[len(i.span.fetched)-1]
+		if err := i.block.Decode(&entry, prefetchPart(fetched, entry.Location)); err != nil {
+			return nil, fetched.describeCorruption(err)
+		}
+		i.nextBlockIndex, i.rows = i.nextBlockIndex+1, i.block.SearchRange(i.bounds)
+	}
+	index := i.rows.TakeNext(false)
+	i.block.ReadRow(index, &i.current)
+	pointer := i.block.LocateValue(index)
+	if pointer.IsZero() {
+		return &i.current, nil
+	}
+	if fetched := i.span.fetched[0]; pointer.Block.End() != i.valueEnd {
+		if err := i.valueBlock.Decode(pointer.Block, prefetchPart(fetched, pointer.Block)); err != nil {
+			return nil, fetched.describeCorruption(err)
+		}
+		i.valueEnd = pointer.Block.End()
+	}
+	i.current.Value = i.valueBlock.GetValue(&pointer)
+	return &i.current, nil
 }
 
-// decodeBlock returns a block that is valid until the next call.
-func (s *StoredSpan) decodeBlock(blockIndex int) (*table.Block, error) {
-	location := s.Metadata.GetLocation(blockIndex)
-	stored := s.extent.Slice(s.stored, location)
-	// FetchSpans has verified the block, but that was many megabytes ago.
+// prefetchPart returns the bytes at location. FetchSpans has verified them, but that was many megabytes ago.
+func prefetchPart(fetched *fetchedExtent, location table.Location) []byte {
+	stored := fetched.Slice(fetched.stored, location)
 	prefetch.LoadBytes(stored, len(stored))
-	block, err := table.DecodeBlock(location, stored, &s.scratch)
-	return &block, s.extent.describeCorruption(err)
+	return stored
 }
 
 // StreamRows returns all rows of a table but its account rows, reading about chunkBytes at a time.
 func (s *Source) StreamRows(metadata *table.Metadata, chunkBytes int) row.Iterator {
-	chunk, nextIndex := StoredSpan{}, 0
-	return table.IterateRows(&row.Everything, false, func() (*table.Block, error) {
-		if nextIndex == chunk.End {
-			if chunk.Release(); nextIndex == metadata.BlockCount() {
-				return nil, nil
-			}
-			span := Span{metadata, nextIndex, nextIndex + 1}
-			for span.End < metadata.BlockCount() && span.StoredBytes() < int64(chunkBytes) {
-				span.End++
-			}
-			fetched, err := s.FetchSpans([]Span{span})
-			if err != nil {
-				return nil, err
-			}
-			chunk = fetched[0]
+	var spans []Span
+	for index := range metadata.BlockCount() {
+		if index == 0 || spans[len(spans)-1].StoredBytes() >= int64(chunkBytes) {
+			spans = append(spans, Span{metadata, index, index})
 		}
-		nextIndex++
-		return chunk.decodeBlock(nextIndex - 1)
+		spans[len(spans)-1].End++
+	}
+	chunk := new(StoredSpan)
+	// The last call only releases the last chunk.
+	return row.Concatenate(len(spans)+1, func(index int) (row.Iterator, error) {
+		chunk.Release()
+		if index == len(spans) {
+			return nil, nil
+		}
+		fetched, err := s.FetchSpans(spans[index : index+1])
+		if err != nil {
+			return nil, err
+		}
+		chunk = &fetched[0]
+		return chunk.IterateRows(&row.Everything), nil
 	})
 }

@@ -142,13 +142,33 @@ func (v *View) FindRevision(s *Source, account []byte) (record.Position, error) 
 }
 
 // FindRecord returns the record of key. Its revision is zero if there is none.
-func (v *View) FindRecord(s *Source, key *row.Key) (found row.Row, err error) {
+func (v *View) FindRecord(s *Source, key *row.Key) (row.Row, error) {
+	return v.findRecord(s, key, valueFilter{})
+}
+
+// FindRecordRevision returns the revision of FindRecord, and reads no value.
+func (v *View) FindRecordRevision(s *Source, key *row.Key) (record.Position, error) {
+	found, err := v.findRecord(s, key, valueFilter{isKeysOnly: true})
+	return found.Revision, err
+}
+
+// valueFilter selects the values that a read needs. The zero valueFilter selects all.
+type valueFilter struct {
+	isKeysOnly    bool
+	knownRevision record.Position
+}
+
+func (f valueFilter) selects(next *row.Row) bool {
+	return !f.isKeysOnly && next.Revision != f.knownRevision
+}
+
+func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found row.Row, err error) {
 	isFound := false
 	for index := 0; index < len(v.Memtables) && !isFound; index++ {
 		isFound = v.Memtables[index].FindRow(key, &found)
 	}
 	if !isFound {
-		isFound, err = v.findStoredRow(s, residentRuns, key, &found)
+		isFound, err = v.findStoredRow(s, residentRuns, key, values, &found)
 	}
 	if !isFound || found.IsTombstone {
 		return row.Row{}, err
@@ -156,31 +176,60 @@ func (v *View) FindRecord(s *Source, key *row.Key) (found row.Row, err error) {
 	return found, err
 }
 
-func (v *View) findStoredRow(s *Source, set runSet, key *row.Key, dst *row.Row) (isFound bool, err error) {
+func (v *View) findStoredRow(
+	s *Source, set runSet, key *row.Key, values valueFilter, dst *row.Row,
+) (isFound bool, err error) {
 	keyHash, lowest := key.Hash(), floor{}
 	err = v.visitLayers(s, set, key, &keyHash, func(l layer) (_ bool, err error) {
-		if isFound, err = s.findRow(l.info, l.partition, key, keyHash, dst); err == nil && !isFound && l.isHeads {
+		if l.partition.MayContain(keyHash) {
+			isFound, err = s.findRow(l.info, l.partition, key, values, dst)
+		}
+		if err == nil && !isFound && l.isHeads {
 			lowest, err = findFloor(s, l, row.Range{Start: *key, End: *key})
 		}
 		return isFound, err
 	})
 	if lowest.isPresent && err == nil {
-		return v.findStoredRow(s, allRuns, key, dst)
+		return v.findStoredRow(s, allRuns, key, values, dst)
 	}
 	return isFound, err
 }
 
-func (s *Source) findRow(info *table.Info, partition *table.Partition, key *row.Key, keyHash uint64, dst *row.Row) (bool, error) {
-	if !partition.MayContain(keyHash) {
+// findRow looks for a key that the filter of partition has passed.
+func (s *Source) findRow(
+	info *table.Info, partition *table.Partition, key *row.Key, values valueFilter, dst *row.Row,
+) (isFound bool, _ error) {
+	blockIndex := partition.Search(key)
+	if blockIndex == partition.Count() {
 		return false, nil
 	}
-	index := partition.Search(key)
-	if index == partition.Count() {
+	keys := newBlockPart(info, partition.GetEntry(blockIndex))
+	fetch := func(missing extent) error {
+		r := round{source: s, account: key.Account, needsValues: !values.isKeysOnly}
+		r.addExtent(missing, partition)
+		r.addBlock(&keys, partition)
+		return s.fetchToDisk(r.listWidened()...)
+	}
+	block, err := blocks.load(s, &keys, func() error { return fetch(keys.extent) })
+	if err != nil {
+		return false, err
+	}
+	index, isFound := block.FindRow(key)
+	if !isFound {
 		return false, nil
 	}
-	part := extent{info, partition.GetLocation(index)}
-	block, err := blocks.load(s, part, func() error { return s.fetchToDisk(part) })
-	return err == nil && block.FindRow(key, dst), err
+	block.ReadRow(index, dst)
+	pointer := block.LocateValue(index)
+	if pointer.IsZero() || !values.selects(dst) {
+		return true, nil
+	}
+	valuePart := part{extent: extent{info, pointer.Block}}
+	valueBlock, err := valueBlocks.load(s, &valuePart, func() error { return fetch(valuePart.extent) })
+	if err != nil {
+		return false, err
+	}
+	dst.Value = valueBlock.GetValue(&pointer)
+	return true, nil
 }
 
 // floor is the lowest key from which the heads lack no record.
@@ -223,8 +272,12 @@ func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (outcome d
 		if err != nil {
 			return outcome, false, err
 		}
+		if !partition.MayContain(key.Hash()) {
+			continue
+		}
 		var found row.Row
-		if isFound, err = s.findRow(info, partition, &key, key.Hash(), &found); err != nil {
+		isFound, err = s.findRow(info, partition, &key, valueFilter{}, &found)
+		if err != nil {
 			return outcome, false, err
 		}
 		if isFound {

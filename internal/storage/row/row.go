@@ -109,6 +109,14 @@ type Row struct {
 	// hides the account's rows with a lower index.
 	DeletionIndex uint64
 	IsTombstone   bool
+	// Loader, unless nil, has yet to set Value. Only an iterator that was asked to defer values sets it.
+	Loader ValueLoader
+}
+
+// ValueLoader is an iterator that reads a value only on request.
+type ValueLoader interface {
+	// LoadValue sets the Value of the row that Next has returned last.
+	LoadValue() error
 }
 
 // IsDeletedAccount reports whether the last write of an account row's account deleted it.

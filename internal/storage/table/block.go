@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -63,20 +64,58 @@ func (w *blockWriter) finish() {
 	w.offsets = w.offsets[:0]
 }
 
-// Block is a decoded sequence of rows. It is immutable.
-type Block struct{ rows offsetArray }
+// Block is a decoded sequence of rows. From format version 3 on, it lacks their values: see LocateValue.
+// Account rows are not in blocks.
+type Block struct {
+	rows offsetArray
+	// keys replaces rows if hasKeysOnly.
+	hasKeysOnly bool
+	keys        *keyBlock
+	buffer      []byte
+}
 
-// parseBlock checks that every row decodes, so that the methods of Block cannot fail.
-func parseBlock(encoded []byte) (Block, error) {
-	rows, err := parseOffsetArray(encoded)
-	block := Block{rows}
+// Decode takes the stored bytes that VerifyBlock has accepted. It reuses the memory of b, and may alias stored.
+func (b *Block) Decode(entry *BlockEntry, stored []byte) error {
+	b.hasKeysOnly = entry.Values.StoredBytes > 0
+	if b.hasKeysOnly {
+		if b.keys == nil {
+			b.keys = new(keyBlock)
+		}
+		return describeBlockError(entry.Location, b.keys.decode(stored, entry.Values))
+	}
+	content, err := decompressBlock(entry.Location, stored, &b.buffer)
+	if err == nil {
+		err = b.parseRows(content)
+	}
+	return describeBlockError(entry.Location, err)
+}
+
+// parseRows checks that every row decodes, so that the methods of Block cannot fail.
+func (b *Block) parseRows(encoded []byte) (err error) {
+	b.rows, err = parseOffsetArray(encoded)
 	var scratch row.Row
-	for index := range rows.getCount() {
-		if !block.readRow(index, &scratch) {
-			return Block{}, codec.ErrMalformed
+	for index := range b.rows.getCount() {
+		if !b.readRow(index, &scratch) {
+			return codec.ErrMalformed
 		}
 	}
-	return block, err
+	return err
+}
+
+func (b *Block) getRowCount() int {
+	if b.hasKeysOnly {
+		return b.keys.groupRows.getTotal()
+	}
+	return b.rows.getCount()
+}
+
+// ReadRow stores the row at index in dst.
+func (b *Block) ReadRow(index int, dst *row.Row) {
+	if b.hasKeysOnly {
+		b.keys.readRow(index, dst)
+	} else {
+		b.readRow(index, dst)
+	}
 }
 
 // readKey decodes a row's key and returns the decoder of the rest, which has failed if the key is malformed.
@@ -101,6 +140,9 @@ func (b *Block) readRow(index int, dst *row.Row) (isValid bool) {
 
 // compareKey compares a row's key with key, and decodes no more of it than that takes.
 func (b *Block) compareKey(index int, key *row.Key) int {
+	if b.hasKeysOnly {
+		return b.keys.compareKey(index, key)
+	}
 	d := b.rows.decodeElement(index)
 	for _, name := range [...][]byte{key.Account, key.Collection} {
 		stored := b.rows.decodeAt(d.ReadUvarint())
@@ -113,12 +155,12 @@ func (b *Block) compareKey(index int, key *row.Key) int {
 
 // search returns the index of the first row from start on that is at or after key.
 func (b *Block) search(start int, key *row.Key) int {
-	return b.rows.search(start, func(index int) bool { return b.compareKey(index, key) >= 0 })
+	return start + sort.Search(b.getRowCount()-start, func(offset int) bool { return b.compareKey(start+offset, key) >= 0 })
 }
 
-// searchRange returns the rows within bounds.
-func (b *Block) searchRange(bounds *row.Range) row.Interval {
-	start, count := 0, b.rows.getCount()
+// SearchRange returns the rows within bounds.
+func (b *Block) SearchRange(bounds *row.Range) row.Interval {
+	start, count := 0, b.getRowCount()
 	// Most ranges of a block index are empty, and most ranges of a merge cover a whole block.
 	if count > 0 && b.compareKey(0, &bounds.Start) < 0 {
 		start = b.search(0, &bounds.Start)
@@ -132,8 +174,8 @@ func (b *Block) searchRange(bounds *row.Range) row.Interval {
 	return row.Interval{Start: start, End: b.search(start+1, &bounds.End)}
 }
 
-// FindRow stores the row of key in dst, if there is one.
-func (b *Block) FindRow(key *row.Key, dst *row.Row) bool {
-	index := b.search(0, key)
-	return index < b.rows.getCount() && b.readRow(index, dst) && dst.Compare(key) == 0
+// FindRow returns the index of the row of key, if there is one.
+func (b *Block) FindRow(key *row.Key) (index int, isFound bool) {
+	index = b.search(0, key)
+	return index, index < b.getRowCount() && b.compareKey(index, key) == 0
 }

@@ -17,15 +17,30 @@ const (
 	partitionDivisor = 4
 	// headBlockDivisor of the block size is that of a table of heads, whose every read decodes a block.
 	headBlockDivisor = 2
+
+	// In format version 3, a value block ends at valueBlockDivisor of the block size. A key block ends with
+	// the value block in which it reaches keyBlockDivisor of that size, or its values reach maxValuesFactor
+	// times it. At twice its size it ends the value block. See journal/keys-and-values.md.
+	valueBlockDivisor = 4
+	keyBlockDivisor   = 12
+	maxValuesFactor   = 2
 )
 
 // Builder encodes one table. Rows are copied once, straight into the object's buffer.
 type Builder struct {
 	info                       Info
 	blockBytes, partitionBytes int
-	blocks                     blockWriter
-	metadata                   metadataWriter
-	compressor                 compressor
+	// blocks has the object's buffer. If separatesKeys, that gets only values, of which the open block
+	// has valueRowCount. Those of the open key block are at values, and keyData has the finished key blocks.
+	blocks        blockWriter
+	separatesKeys bool
+	valueRowCount int
+	values        Location
+	keys          keyBlockWriter
+	keyData       []byte
+
+	metadata   metadataWriter
+	compressor compressor
 	// tombstoneBytes and requestBytes count within the open block.
 	tombstoneBytes, requestBytes int
 	hasRows                      bool
@@ -45,21 +60,28 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 		info: Info{ID: id}, blockBytes: blockBytes, partitionBytes: blockBytes / partitionDivisor,
 		blocks:   blockWriter{data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0]},
 		metadata: b.metadata, compressor: compressor{buffer: b.compressor.buffer},
+		keys: b.keys, keyData: b.keyData[:0],
 	}
+	b.keys.compressor = compressor{buffer: b.keys.compressor.buffer}
 	return b
 }
 
-// UseHeadLayout selects small blocks, and omits the filters and summaries, which only save reads of
-// blocks from the bucket. It must precede the first row.
+// SeparateKeys selects format version 3. It must precede the first row.
+func (b *Builder) SeparateKeys() { b.separatesKeys = true }
+
+// UseHeadLayout selects format version 2 with small blocks, and omits the filters and summaries, which
+// only save reads of blocks from the bucket. It must precede the first row.
 func (b *Builder) UseHeadLayout() {
-	b.blockBytes, b.metadata.isMinimal = b.blockBytes/headBlockDivisor, true
+	b.blockBytes, b.metadata.isMinimal, b.separatesKeys = b.blockBytes/headBlockDivisor, true, false
 }
 
 // Release recycles the builder and the object that Finish returned.
 func (b *Builder) Release() {
 	bufferpool.Put(b.blocks.data)
 	b.blocks = blockWriter{offsets: b.blocks.offsets}
-	builders.Put(b)
+	if b.keys.getRowCount() == 0 {
+		builders.Put(b)
+	}
 }
 
 // Add appends a row, which must sort after all earlier ones. A record must follow its account row.
@@ -78,10 +100,8 @@ func (b *Builder) Add(next *row.Row) {
 		return
 	}
 	b.beginRow(next)
-	sizeBefore := b.blocks.getSizeBytes()
-	b.blocks.add(next)
+	rowBytes := b.appendRow(next)
 	b.metadata.addRow(next)
-	rowBytes := b.blocks.getSizeBytes() - sizeBefore + 4
 	if next.IsRequest() {
 		b.requestBytes += rowBytes
 		b.info.MaxRequestTimeMs = dedupe.GetRowTimeMs(&next.Key)
@@ -91,10 +111,41 @@ func (b *Builder) Add(next *row.Row) {
 	if next.IsTombstone {
 		b.tombstoneBytes += rowBytes
 	}
-	if b.blocks.getSizeBytes() >= b.blockBytes {
+	if b.separatesKeys && b.blocks.getSizeBytes() >= b.blockBytes/valueBlockDivisor {
+		b.finishValueBlock()
+	}
+	if b.isBlockFull() {
 		b.finishBlock()
 	}
 }
+
+// appendRow returns the size of next before compression.
+func (b *Builder) appendRow(next *row.Row) int {
+	sizeBefore := b.blocks.getSizeBytes() + b.keys.decodedBytes
+	if !b.separatesKeys {
+		b.blocks.add(next)
+		return b.blocks.getSizeBytes() - sizeBefore + 4
+	}
+	b.keys.add(next)
+	b.valueRowCount++
+	if !next.IsTombstone {
+		b.blocks.data = append(b.blocks.data, next.Value...)
+	}
+	return b.blocks.getSizeBytes() + b.keys.decodedBytes - sizeBefore
+}
+
+func (b *Builder) isBlockFull() bool {
+	if !b.separatesKeys {
+		return b.blocks.getSizeBytes() >= b.blockBytes
+	}
+	keyBlockBytes := b.blockBytes / keyBlockDivisor
+	if b.valueRowCount > 0 {
+		return b.keys.decodedBytes >= 2*keyBlockBytes
+	}
+	return b.keys.decodedBytes >= keyBlockBytes || b.values.DecodedBytes >= maxValuesFactor*b.blockBytes
+}
+
+func (b *Builder) hasOpenBlock() bool { return b.blocks.getRowCount()+b.keys.getRowCount() > 0 }
 
 // AddContinuedAccount takes the account row of an account that began in an earlier table, and appends it
 // only if the next row is of that account. Alone it would be outside the table's bounds, where no
@@ -115,10 +166,10 @@ func (b *Builder) addAccount(account *row.Row) {
 func (b *Builder) beginRow(next *row.Row) {
 	b.info.MaxIndex = max(b.info.MaxIndex, next.Revision.Index)
 	sizeBytes := b.metadata.getPartitionBytes()
-	if sizeBytes > 2*b.partitionBytes && b.blocks.getRowCount() > 0 {
+	if sizeBytes > 2*b.partitionBytes && b.hasOpenBlock() {
 		b.finishBlock()
 	}
-	if sizeBytes > b.partitionBytes && b.blocks.getRowCount() == 0 {
+	if sizeBytes > b.partitionBytes && !b.hasOpenBlock() {
 		b.finishPartition()
 	}
 }
@@ -130,31 +181,67 @@ func (b *Builder) finishPartition() {
 	b.metadata.finishPartition(&b.info.Last)
 }
 
-func (b *Builder) finishBlock() {
+// sealBlock compresses the open part of the object's buffer, and appends its trailer.
+func (b *Builder) sealBlock(rowCount int) Location {
 	w := &b.blocks
-	location := Location{Offset: int64(w.start), RowCount: w.getRowCount()}
-	b.info.Last.Set(&w.last)
-	w.finish()
-	location.DecodedBytes = w.getSizeBytes()
-	var compressed []byte
+	location := Location{Offset: int64(w.start), DecodedBytes: w.getSizeBytes(), RowCount: rowCount}
 	// Request rows are mostly random bytes, and the first merge after they expire drops them.
 	if b.requestBytes < location.DecodedBytes/2 {
-		compressed = b.compressor.compress(w.data[w.start:])
-	}
-	if compressed != nil {
-		w.data = append(append(w.data[:w.start], compressed...), encodingZstd)
+		w.data = b.compressor.compressTail(w.data, w.start)
 	} else {
 		w.data = append(w.data, encodingRaw)
 	}
 	location.Checksum = b.info.ID.computeChecksum(location.Offset, w.data[w.start:])
 	w.data = codec.AppendUint32(w.data, location.Checksum)
 	location.StoredBytes, w.start = w.getSizeBytes(), len(w.data)
-	b.metadata.index.addLocation(&b.info.Last, location)
+	return location
+}
 
-	// Rounding up keeps a share positive whenever the block has such rows.
-	scale := func(size int) int64 {
-		return int64((size*location.StoredBytes + location.DecodedBytes - 1) / location.DecodedBytes)
+func (b *Builder) finishValueBlock() {
+	location := b.sealBlock(b.valueRowCount)
+	b.keys.addValueBlock(location)
+	b.values.StoredBytes += location.StoredBytes
+	b.values.DecodedBytes += location.DecodedBytes
+	b.valueRowCount = 0
+}
+
+// finishKeyBlock gives the block its offset within the key blocks, since their start is not known yet.
+func (b *Builder) finishKeyBlock() BlockEntry {
+	if b.valueRowCount > 0 {
+		b.finishValueBlock()
 	}
+	values := b.values
+	values.Checksum = computeValuesChecksum(b.blocks.data[values.Offset:])
+	b.values = Location{Offset: values.End()}
+
+	keys := Location{Offset: int64(len(b.keyData)), DecodedBytes: b.keys.decodedBytes, RowCount: b.keys.getRowCount()}
+	b.info.Last.Set(new(b.keys.getLastKey()))
+	b.keyData = b.keys.finish(b.keyData)
+	keys.Checksum = b.info.ID.computeChecksum(^keys.Offset, b.keyData[keys.Offset:])
+	b.keyData = codec.AppendUint32(b.keyData, keys.Checksum)
+	keys.StoredBytes = len(b.keyData) - int(keys.Offset)
+	b.metadata.index.addLocations(&b.info.Last, keys, values)
+	return BlockEntry{keys, values}
+}
+
+func (b *Builder) finishRowBlock() BlockEntry {
+	rowCount := b.blocks.getRowCount()
+	b.info.Last.Set(&b.blocks.last)
+	b.blocks.finish()
+	location := b.sealBlock(rowCount)
+	b.metadata.index.addLocations(&b.info.Last, location)
+	return BlockEntry{Location: location}
+}
+
+func (b *Builder) finishBlock() {
+	finish := b.finishRowBlock
+	if b.separatesKeys {
+		finish = b.finishKeyBlock
+	}
+	entry := finish()
+	storedBytes, decodedBytes := entry.StoredBytes+entry.Values.StoredBytes, entry.DecodedBytes+entry.Values.DecodedBytes
+	// Rounding up keeps a share positive whenever the block has such rows.
+	scale := func(size int) int64 { return int64((size*storedBytes + decodedBytes - 1) / decodedBytes) }
 	b.info.TombstoneBytes += scale(b.tombstoneBytes)
 	b.info.RequestBytes += scale(b.requestBytes)
 	b.tombstoneBytes, b.requestBytes = 0, 0
@@ -165,11 +252,12 @@ func (b *Builder) Finish() (*Info, []byte) {
 	if !b.hasRows {
 		return nil, nil
 	}
-	if b.blocks.getRowCount() > 0 {
+	if b.hasOpenBlock() {
 		b.finishBlock()
 	}
 	b.finishPartition()
 	info := b.info
-	b.blocks.data = b.metadata.appendTo(b.blocks.data, &info)
+	info.KeyBytes = int64(len(b.keyData))
+	b.blocks.data = b.metadata.appendTo(append(b.blocks.data, b.keyData...), &info)
 	return &info, b.blocks.data
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
@@ -76,6 +77,14 @@ func (c *compressor) compress(block []byte) []byte {
 	return c.buffer
 }
 
+// compressTail compresses data[start:] in place if that pays, and appends its encoding.
+func (c *compressor) compressTail(data []byte, start int) []byte {
+	if compressed := c.compress(data[start:]); compressed != nil {
+		return append(append(data[:start], compressed...), encodingZstd)
+	}
+	return append(data, encodingRaw)
+}
+
 // encode compresses data into c.buffer, and reports whether that saves enough.
 func (c *compressor) encode(data []byte) bool {
 	encoder, _ := encoders.Get().(*zstd.Encoder)
@@ -107,12 +116,15 @@ func isRandom(block []byte) bool {
 
 // VerifyBlock checks the length and checksum of the stored bytes of the block at location.
 func VerifyBlock(info *Info, location Location, stored []byte) error {
-	if len(stored) != location.StoredBytes {
+	if len(stored) != location.StoredBytes || len(stored) < blockTrailerBytes {
 		return fmt.Errorf("%w: the block at offset %d has %d bytes, expected %d", codec.ErrMalformed, location.Offset, len(stored), location.StoredBytes)
 	}
-	end := len(stored) - 4
+	end, offset := len(stored)-4, location.Offset
+	if keyOffset := offset - info.GetKeyLocation().Offset; keyOffset >= 0 {
+		offset = ^keyOffset
+	}
 	switch checksum := binary.LittleEndian.Uint32(stored[end:]); {
-	case checksum != info.ID.computeChecksum(location.Offset, stored[:end]):
+	case checksum != info.ID.computeChecksum(offset, stored[:end]):
 		return fmt.Errorf("%w: the block at offset %d fails its checksum", codec.ErrMalformed, location.Offset)
 	case checksum != location.Checksum && !info.IsVersion1():
 		return fmt.Errorf("%w: the block at offset %d belongs to another table than the manifest names", codec.ErrMalformed, location.Offset)
@@ -120,23 +132,48 @@ func VerifyBlock(info *Info, location Location, stored []byte) error {
 	return nil
 }
 
-// DecodeBlock decodes the stored bytes of a block that VerifyBlock has accepted. The result aliases
-// *scratch, which grows as needed, if the block was compressed, and otherwise stored.
-func DecodeBlock(location Location, stored []byte, scratch *[]byte) (Block, error) {
+// computeValuesChecksum is no CRC, because the CRC of blocks that each end with their own does not depend
+// on their content.
+func computeValuesChecksum(stored []byte) uint32 { return uint32(xxhash.Sum64(stored)) }
+
+// VerifyValues checks the stored bytes of all value blocks at a BlockEntry's Values.
+func VerifyValues(location Location, stored []byte) error {
+	if len(stored) != location.StoredBytes || computeValuesChecksum(stored) != location.Checksum {
+		return fmt.Errorf("%w: the values at offset %d fail their checksum", codec.ErrMalformed, location.Offset)
+	}
+	return nil
+}
+
+func describeBlockError(location Location, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the block at offset %d: %w", location.Offset, err)
+}
+
+func decompressBlock(location Location, stored []byte, buffer *[]byte) ([]byte, error) {
 	end := len(stored) - blockTrailerBytes
-	switch stored[end] {
+	if end < 0 {
+		return nil, codec.ErrMalformed
+	}
+	return decompress(stored[:end], stored[end], location.DecodedBytes, buffer)
+}
+
+// decompress returns encoded if it is raw, and otherwise its content in *buffer, which grows as needed.
+func decompress(encoded []byte, encoding byte, expectedBytes int, buffer *[]byte) ([]byte, error) {
+	switch encoding {
 	case encodingRaw:
-		return parseBlock(stored[:end])
+		return encoded, nil
 	case encodingZstd:
 		decoder, _ := decoders.Get().(*zstd.Decoder)
 		defer decoders.Put(decoder)
 		// The decoder's fast path writes up to 16 bytes beyond the content.
-		content, err := decoder.DecodeAll(stored[:end], slices.Grow((*scratch)[:0], location.DecodedBytes+16))
+		content, err := decoder.DecodeAll(encoded, slices.Grow((*buffer)[:0], expectedBytes+16))
 		if err != nil {
-			return Block{}, fmt.Errorf("%w: the block at offset %d: %w", codec.ErrMalformed, location.Offset, err)
+			return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 		}
-		*scratch = content
-		return parseBlock(content)
+		*buffer = content
+		return content, nil
 	}
-	return Block{}, fmt.Errorf("%w: the block at offset %d has the unknown encoding %d", codec.ErrMalformed, location.Offset, stored[end])
+	return nil, fmt.Errorf("%w: the unknown encoding %d", codec.ErrMalformed, encoding)
 }

@@ -1,8 +1,9 @@
-// Package table encodes the immutable sorted objects that hold a shard's rows. A table is a
-// sequence of data blocks followed by its metadata: partitions of a few kilobytes, each with a block
-// index, an account directory and a row filter, and a root that indexes the partitions. The manifest
-// has the root's checksum, the root those of the partitions, and they those of the blocks, so every
-// byte that is read is tied to the manifest. The package performs no I/O.
+// Package table encodes the immutable sorted objects that hold a shard's rows. A table has three
+// contiguous sections: value blocks, key blocks and metadata. The metadata is partitions of a few
+// kilobytes, each with a block index, an account directory and a row filter, and a root that indexes
+// the partitions. The manifest has the root's checksum, the root those of the partitions, they those of
+// the key blocks, and these those of the value blocks, so every byte that is read is tied to the
+// manifest. The package performs no I/O.
 // docs/formats.md defines the notation below.
 //
 // # Rows
@@ -21,20 +22,41 @@
 //
 // # Table
 //
-// Data blocks, then the metadata (the partitions and the root), then the root's size as a u32. A block
-// ends once it has 32 KiB before compression, and a partition once it has 8 KiB. A table has up to
-// about a twelfth of the node's memtable limit, between 1 and 64 MiB.
+// Value blocks, key blocks, the partitions, the root, and the root's size as a u32. A partition ends once
+// it has 8 KiB. A table has up to about a twelfth of the node's memtable limit, between 1 and 64 MiB.
 //
 // A located checksum is the CRC-32C of the bytes, XORed with the upper 32 bits of (((shard << 32 |
 // epoch) * K + number) * K + offset) * K modulo 2^64, where K is 0x9e3779b97f4a7c15 and offset is
 // where the part starts. The manifest has the root's, the root those of the partitions, and a
 // partition those of its blocks. Intact bytes from another offset, table or cluster therefore fail.
 //
-// # Data block
+// Every block ends with one byte, 0 for raw or 1 for a zstd frame, and the located checksum of all
+// before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows.
 //
-// The content; one byte, 0 for raw or 1 for a zstd frame; and the located checksum of both. A block is
-// compressed if that saves an eighth of it, unless it is mostly request rows. The content is its rows,
-// a u32 offset for each, and their count as a u32. A row is:
+// # Value block
+//
+// The values of consecutive rows, with no framing. A block ends once it has 8 KiB before compression.
+//
+// # Key block
+//
+// All else of the rows of whole value blocks. It ends with the value block in which it reaches 2.7 KiB
+// in memory, or its values 64 KiB. Its offset counts from the first key block, and is inverted bitwise
+// for its checksum. A group is consecutive rows with one account and collection.
+//
+//	key block = row count, group count, value block count: varint each
+//	            for the rows: epoch, index, is tombstone, value length: column each
+//	            for the groups: row count column
+//	            for the value blocks: row count, stored size, checksum: column each
+//	            for the groups' accounts, their collections and the rows' names: names each
+//	            text: the suffixes of those three, and the only part that may be compressed
+//	names     = length of the prefix shared with the previous name, length: column each
+//	column    = lowest number varint, width u8 (0 to 56, or 64), and each number's difference from the
+//	            lowest in that many bits, from the least significant bit on, padded to a byte
+//
+// # Row block
+//
+// Versions 1 and 2 have these in place of both, and end one at 32 KiB. The content is its rows, a u32
+// offset for each, and their count as a u32. A row is:
 //
 //   - offset of the account, and of the collection: varint each; a field earlier in the block, shared
 //     by consecutive rows.
@@ -45,14 +67,16 @@
 //
 // # Root and partitions
 //
-// An index is block content with a row for each of several consecutive parts. The row's key is the
+// An index is row block content with a row for each of consecutive parts. The row's key is the
 // part's last. Its value is four varints (offset, stored size, decoded size and row count; the last
-// two are 0 for a partition) and the located checksum as a u32.
+// two are 0 for a partition) and the located checksum as a u32. That of a key block repeats
+// those fields for all its value blocks together, with the low 32 bits of their xxHash64 as checksum.
 //
-// The root is an envelope with the magic QTBL, version 2, around an index of the partitions. A
-// partition is one byte, 1 if it has summaries, and three fields of type bytes:
+// The root is an envelope with the magic QTBL, around an index of the partitions. Its version
+// is 3 if the table has a key block, and otherwise 2. A partition is one byte, 1 if it has summaries,
+// and three fields of type bytes:
 //
-//   - index: its data blocks.
+//   - index: its key or row blocks.
 //   - directory: the account rows, a u32 offset for every 16th, and the count of those as a u32. A row
 //     is the length of the prefix shared with its predecessor (varint, 0 at each offset), the rest of
 //     the name (bytes), epoch, index and deletion index (varint each), and the summaries (bytes).
@@ -72,7 +96,7 @@
 //
 // # Heads
 //
-// A shard's heads are one more run, with 16 KiB blocks and no filters or summaries. As of the
+// A shard's heads are one more run, of version 2 with 16 KiB blocks and no filters or summaries. As of the
 // manifest's heads index it repeats the row of every live account and, of each collection, the 10
 // highest records, or as many as fit in 64 KiB. A table is recent if it has a row after that index.
 //

@@ -21,48 +21,93 @@ func (l Location) Contains(part Location) bool {
 	return l.Offset <= part.Offset && part.End() <= l.End()
 }
 
+// Cover returns the smallest range that contains both l and other.
+func (l Location) Cover(other Location) Location {
+	offset := min(l.Offset, other.Offset)
+	return Location{Offset: offset, StoredBytes: int(max(l.End(), other.End()) - offset)}
+}
+
 // Slice returns the bytes of part, given those of l. They are too few if stored is truncated.
 func (l Location) Slice(stored []byte, part Location) []byte {
 	rest := stored[min(part.Offset-l.Offset, int64(len(stored))):]
 	return rest[:min(part.StoredBytes, len(rest))]
 }
 
-// addLocation appends a row of an Index.
-func (w *blockWriter) addLocation(lastKey *row.Key, l Location) {
-	value := codec.AppendUvarint(codec.AppendUvarint(make([]byte, 0, 32), uint64(l.Offset)), uint64(l.StoredBytes))
-	value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(l.DecodedBytes)), uint64(l.RowCount))
-	w.add(&row.Row{Key: *lastKey, Value: codec.AppendUint32(value, l.Checksum)})
+// BlockEntry is a block's row in the index of its partition.
+type BlockEntry struct {
+	Location
+	// Values covers the value blocks of its rows. It is zero before format version 3.
+	Values Location
+}
+
+// addLocations appends a row of an Index.
+func (w *blockWriter) addLocations(lastKey *row.Key, locations ...Location) {
+	value := make([]byte, 0, 64)
+	for _, l := range locations {
+		value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(l.Offset)), uint64(l.StoredBytes))
+		value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(l.DecodedBytes)), uint64(l.RowCount))
+		value = codec.AppendUint32(value, l.Checksum)
+	}
+	w.add(&row.Row{Key: *lastKey, Value: value})
+}
+
+func readLocation(d *codec.Decoder) Location {
+	offset := int64(d.ReadUvarint())
+	return Location{offset, int(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint()), d.ReadUint32()}
+}
+
+// isValidPart reports whether l is bounded and within section, and follows previous unless that is zero.
+func (l Location) isValidPart(section, previous Location) bool {
+	isBounded := max(uint(l.StoredBytes), uint(l.DecodedBytes), uint(l.RowCount)) <= maxBlockBytes
+	return isBounded && l.Offset <= maxTableBytes && section.Contains(l) && l.StoredBytes >= blockTrailerBytes &&
+		(previous.StoredBytes == 0 || l.Offset == previous.End())
 }
 
 // Index lists consecutive parts of a table, blocks or partitions, with the last key of each.
-type Index struct{ entries Block }
+type Index struct {
+	entries Block
+	// baseOffset is where the stored offsets of the parts count from.
+	baseOffset int64
+}
 
-// parseIndex checks that the parts are contiguous and within section.
-func parseIndex(encoded []byte, section Location) (Index, error) {
-	entries, err := parseBlock(encoded)
-	parsed := Index{entries}
-	var end int64
-	for index := range parsed.Count() {
-		location := parsed.GetLocation(index)
-		isBounded := max(uint(location.StoredBytes), uint(location.DecodedBytes), uint(location.RowCount)) <= maxBlockBytes
-		if !isBounded || location.Offset > maxTableBytes || !section.Contains(location) ||
-			location.StoredBytes < blockTrailerBytes || index > 0 && location.Offset != end {
-			return Index{}, codec.ErrMalformed
-		}
-		end = location.End()
+// parse checks that the parts are contiguous and within section, and so are their values within
+// valueSection. If that is empty, they must have none.
+func (x *Index) parse(encoded []byte, section, valueSection Location) error {
+	if err := x.entries.parseRows(encoded); err != nil {
+		return err
 	}
-	return parsed, err
+	var previous BlockEntry
+	for index := range x.Count() {
+		entry := x.GetEntry(index)
+		areValuesValid := entry.Values == Location{}
+		if valueSection.StoredBytes > 0 {
+			areValuesValid = entry.Values.isValidPart(valueSection, previous.Values)
+		}
+		if !areValuesValid || !entry.isValidPart(section, previous.Location) {
+			return codec.ErrMalformed
+		}
+		previous = entry
+	}
+	return nil
 }
 
 // Count returns the number of parts.
 func (x *Index) Count() int { return x.entries.rows.getCount() }
 
 // GetLocation returns the location of a part.
-func (x *Index) GetLocation(index int) Location {
-	var entry row.Row
-	x.entries.readRow(index, &entry)
-	d := codec.NewDecoder(entry.Value)
-	return Location{int64(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint()), d.ReadUint32()}
+func (x *Index) GetLocation(index int) Location { return x.GetEntry(index).Location }
+
+// GetEntry returns the locations of a block and its values.
+func (x *Index) GetEntry(index int) BlockEntry {
+	var stored row.Row
+	x.entries.readRow(index, &stored)
+	d := codec.NewDecoder(stored.Value)
+	entry := BlockEntry{Location: readLocation(&d)}
+	entry.Offset += x.baseOffset
+	if d.Len() > 0 {
+		entry.Values = readLocation(&d)
+	}
+	return entry
 }
 
 // GetLastKey returns the last key of a part.
@@ -76,6 +121,6 @@ func (x *Index) Search(key *row.Key) int { return x.entries.search(0, key) }
 
 // SearchRange returns the parts that may hold keys within bounds.
 func (x *Index) SearchRange(bounds *row.Range) row.Interval {
-	found := x.entries.searchRange(bounds)
+	found := x.entries.SearchRange(bounds)
 	return row.Interval{Start: found.Start, End: min(found.End+1, x.Count())}
 }

@@ -76,6 +76,9 @@ const MaxHeadRowCount = 10
 // IsVersion1 reports whether the table has the format without partitions.
 func (i *Info) IsVersion1() bool { return i.RootBytes == 0 }
 
+// PrecedesVersion3 reports whether a rewrite in format version 3 would change the table's layout.
+func (i *Info) PrecedesVersion3() bool { return i.IsVersion1() || i.DataBytes > 0 && i.KeyBytes == 0 }
+
 // SizeBytes returns the size of the object.
 func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footerBytes }
 
@@ -125,16 +128,26 @@ func AppendInfo(dst []byte, info *Info) []byte {
 	return row.AppendKey(row.AppendKey(codec.AppendUint32(dst, info.MetadataChecksum), &info.First), &info.Last)
 }
 
-// AppendInfoExtension appends the fields that follow AppendInfo's in a manifest of version 2.
-func AppendInfoExtension(dst []byte, info *Info) []byte {
+// AppendInfoExtension appends the fields that follow AppendInfo's in a manifest of version 2 or later.
+func AppendInfoExtension(dst []byte, info *Info, manifestVersion uint8) []byte {
 	dst = codec.AppendUvarint(dst, uint64(info.RootBytes))
-	return codec.AppendUvarint(codec.AppendUvarint(dst, info.MaxIndex), uint64(info.HeadRowCount))
+	dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.MaxIndex), uint64(info.HeadRowCount))
+	if manifestVersion >= 3 {
+		dst = codec.AppendUvarint(dst, uint64(info.KeyBytes))
+	}
+	return dst
 }
 
 // ReadInfoExtension is the inverse of AppendInfoExtension.
-func ReadInfoExtension(d *codec.Decoder, info *Info) {
+func ReadInfoExtension(d *codec.Decoder, info *Info, manifestVersion uint8) {
 	info.RootBytes = int64(d.ReadUvarint())
 	info.MaxIndex, info.HeadRowCount = d.ReadUvarint(), int64(d.ReadUvarint())
+	if manifestVersion >= 3 {
+		info.KeyBytes = int64(d.ReadUvarint())
+	}
+	if info.KeyBytes != 0 && uint64(info.KeyBytes) >= uint64(info.DataBytes) {
+		d.Fail()
+	}
 	if uint64(info.RootBytes) > uint64(info.MetadataBytes) || uint64(info.HeadRowCount) > uint64(info.RowCount) {
 		d.Fail()
 	}

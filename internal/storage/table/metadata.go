@@ -21,24 +21,30 @@ type Metadata struct {
 // ParseMetadata verifies the bytes at info.GetMetadataLocation. The result aliases stored.
 func ParseMetadata(info *Info, stored []byte) (*Metadata, error) {
 	section := info.GetMetadataLocation()
-	root, err := ParseRoot(info, section.Slice(stored, info.GetRootLocation()))
-	if err != nil {
+	root := new(Root)
+	if err := root.Parse(info, section.Slice(stored, info.GetRootLocation())); err != nil {
 		return nil, err
 	}
 	m := &Metadata{Info: info, root: root, blockStarts: []int{0}}
-	isContiguous, end := true, int64(0)
+	isContiguous, end, valueEnd := true, int64(0), int64(0)
+	if info.KeyBytes > 0 {
+		end = info.GetKeyLocation().Offset
+	}
+	expectedValueEnd := end
 	for index := range root.Count() {
 		location := root.GetLocation(index)
-		p, err := ParsePartition(info, location, section.Slice(stored, location))
-		if err != nil {
+		p := new(Partition)
+		if err := p.Parse(info, location, section.Slice(stored, location)); err != nil {
 			return nil, err
 		}
 		if p.Count() > 0 {
-			isContiguous, end = isContiguous && p.GetLocation(0).Offset == end, p.GetLocation(p.Count()-1).End()
+			first, last := p.GetEntry(0), p.GetEntry(p.Count()-1)
+			isContiguous = isContiguous && first.Offset == end && first.Values.Offset == valueEnd
+			end, valueEnd = last.End(), last.Values.End()
 		}
 		m.partitions, m.blockStarts = append(m.partitions, p), append(m.blockStarts, m.BlockCount()+p.Count())
 	}
-	if !isContiguous || end != info.DataBytes {
+	if !isContiguous || end != info.DataBytes || valueEnd != expectedValueEnd {
 		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
 	return m, nil
@@ -52,10 +58,16 @@ func (m *Metadata) locateBlock(blockIndex int) (p *Partition, indexInPartition i
 	return m.partitions[index], blockIndex - m.blockStarts[index]
 }
 
-// GetLocation returns the location of a block.
-func (m *Metadata) GetLocation(blockIndex int) Location {
+// GetEntry returns the locations of a block and its values.
+func (m *Metadata) GetEntry(blockIndex int) BlockEntry {
 	p, index := m.locateBlock(blockIndex)
-	return p.GetLocation(index)
+	return p.GetEntry(index)
+}
+
+// GetStoredBytes returns the size of a block with its values.
+func (m *Metadata) GetStoredBytes(blockIndex int) int64 {
+	entry := m.GetEntry(blockIndex)
+	return int64(entry.StoredBytes + entry.Values.StoredBytes)
 }
 
 // GetLastKey returns the last key of a block.

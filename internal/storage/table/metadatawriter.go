@@ -102,11 +102,12 @@ func (w *metadataWriter) appendTo(object []byte, info *Info) []byte {
 	for _, next := range w.finished {
 		location = Location{Offset: location.End(), StoredBytes: next.sizeBytes}
 		location.Checksum = info.ID.computeChecksum(location.Offset, object[location.Offset:location.End()])
-		root.addLocation(&next.lastKey, location)
+		root.addLocations(&next.lastKey, location)
 	}
 	root.finish()
 	rootStart := len(object)
-	object = rootFormat.End(append(rootFormat.Begin(object), root.data...), rootStart)
+	format := info.getRootFormat()
+	object = format.End(append(format.Begin(object), root.data...), rootStart)
 	info.MetadataChecksum = info.ID.computeChecksum(int64(rootStart), root.data)
 	info.RootBytes, info.MetadataBytes = int64(len(object)-rootStart), int64(len(object))-info.DataBytes
 	return codec.AppendUint32(object, uint32(info.RootBytes))

@@ -9,39 +9,45 @@ import (
 )
 
 var (
-	rootFormat = codec.Format{Magic: "QTBL", Version: 2}
 	// version1Format encloses the only partition of a table without a root.
 	version1Format = codec.Format{Magic: "QTBL", Version: 1}
 
 	errOtherMetadata = fmt.Errorf("%w: the table metadata differs from the checksum in the manifest", codec.ErrMalformed)
 )
 
+// getRootFormat returns version 2 for a table without blocks, whose versions 2 and 3 do not differ.
+func (i *Info) getRootFormat() codec.Format {
+	if i.KeyBytes > 0 {
+		return codec.Format{Magic: version1Format.Magic, Version: 3}
+	}
+	return codec.Format{Magic: version1Format.Magic, Version: 2}
+}
+
 // Root is the index of a table's partitions, of which there is at least one. It is immutable.
 type Root struct{ Index }
 
-// ParseRoot verifies the bytes at info.GetRootLocation. The result aliases stored.
-func ParseRoot(info *Info, stored []byte) (*Root, error) {
+// Parse verifies the bytes at info.GetRootLocation. r then aliases stored.
+func (r *Root) Parse(info *Info, stored []byte) error {
 	if info.IsVersion1() {
 		var w blockWriter
 		location := info.GetMetadataLocation()
 		location.Checksum = info.MetadataChecksum
-		w.addLocation(&info.Last, location)
+		w.addLocations(&info.Last, location)
 		w.finish()
-		entries, err := parseBlock(w.data)
-		return &Root{Index{entries}}, err
+		return r.entries.parseRows(w.data)
 	}
-	payload, err := rootFormat.Open(stored)
+	payload, err := info.getRootFormat().Open(stored)
 	if err != nil {
-		return nil, fmt.Errorf("table metadata: %w", err)
+		return fmt.Errorf("table metadata: %w", err)
 	}
 	if info.ID.computeChecksum(info.GetRootLocation().Offset, payload) != info.MetadataChecksum {
-		return nil, errOtherMetadata
+		return errOtherMetadata
 	}
-	index, err := parseIndex(payload, info.GetMetadataLocation())
-	if err != nil || index.Count() == 0 {
-		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
+	err = r.parse(payload, info.GetMetadataLocation(), Location{})
+	if err != nil || r.Count() == 0 {
+		return fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
-	return &Root{index}, nil
+	return nil
 }
 
 // FindPartition returns the partition that has the row of key if the table does, and the account
@@ -56,25 +62,31 @@ type Partition struct {
 	filter    filter
 }
 
-// ParsePartition verifies the bytes at a location from the table's Root. The result aliases stored.
-func ParsePartition(info *Info, location Location, stored []byte) (_ *Partition, err error) {
+// Parse verifies the bytes at a location from the table's Root. p then aliases stored.
+func (p *Partition) Parse(info *Info, location Location, stored []byte) (err error) {
 	if info.IsVersion1() {
 		if stored, err = version1Format.Open(stored); err != nil {
-			return nil, fmt.Errorf("table metadata: %w", err)
+			return fmt.Errorf("table metadata: %w", err)
 		}
 	}
 	if info.ID.computeChecksum(location.Offset, stored) != location.Checksum {
-		return nil, errOtherMetadata
+		return errOtherMetadata
 	}
 	d := codec.NewDecoder(stored)
 	hasSummaries := !info.IsVersion1() && d.ReadBool()
-	index, indexErr := parseIndex(d.ReadBytes(), info.GetDataLocation())
-	accounts, directoryErr := parseDirectory(d.ReadBytes(), hasSummaries)
-	p := &Partition{index, accounts, d.ReadBytes()}
-	if cmp.Or(d.Finish(), indexErr, directoryErr) != nil || len(p.filter)%filterGroupBytes != 0 {
-		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
+	var index Index
+	section, valueSection := info.GetDataLocation(), Location{}
+	if info.KeyBytes > 0 {
+		section, valueSection = info.GetKeyLocation(), info.GetValueLocation()
 	}
-	return p, nil
+	index.baseOffset = section.Offset
+	indexErr := index.parse(d.ReadBytes(), section, valueSection)
+	accounts, directoryErr := parseDirectory(d.ReadBytes(), hasSummaries)
+	*p = Partition{index, accounts, d.ReadBytes()}
+	if cmp.Or(d.Finish(), indexErr, directoryErr) != nil || len(p.filter)%filterGroupBytes != 0 {
+		return fmt.Errorf("table metadata: %w", codec.ErrMalformed)
+	}
+	return nil
 }
 
 // MayContain reports whether the filter passes the key with the hash keyHash.

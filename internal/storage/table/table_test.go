@@ -2,17 +2,32 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-func buildTable(id ID, accountCount, blockBytes int, generateValue func() []byte) (*Info, []byte) {
-	builder := NewBuilder(id, blockBytes, 0)
+// forEachLayout calls test for format versions 2 and 3.
+func forEachLayout(t *testing.T, test func(t *testing.T, separatesKeys bool)) {
+	t.Run("version 2", func(t *testing.T) { test(t, false) })
+	t.Run("version 3", func(t *testing.T) { test(t, true) })
+}
+
+func newTestBuilder(blockBytes int, separatesKeys bool) *Builder {
+	builder := NewBuilder(ID{1, 2, 3}, blockBytes, 0)
+	if separatesKeys {
+		builder.SeparateKeys()
+	}
+	return builder
+}
+
+func buildTable(builder *Builder, accountCount int, generateValue func() []byte) (*Info, []byte) {
 	for index := range accountCount {
 		next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}, Revision: record.Position{Epoch: 1, Index: uint64(index + 1)}}
 		builder.Add(&next)
@@ -22,58 +37,127 @@ func buildTable(id ID, accountCount, blockBytes int, generateValue func() []byte
 	return builder.Finish()
 }
 
-func buildSmallTable() (*Info, []byte) {
-	return buildTable(ID{1, 2, 3}, 20, 400, func() []byte { return bytes.Repeat([]byte("value"), 10) })
+func buildSmallTable(separatesKeys bool, word string) (*Info, []byte) {
+	return buildTable(newTestBuilder(1200, separatesKeys), 40, func() []byte { return bytes.Repeat([]byte(word), 10) })
 }
 
 // readTable decodes all of a table.
-func readTable(info *Info, object []byte) error {
+func readTable(info *Info, object []byte) (rows []row.Row, _ error) {
 	metadata, err := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
+	var block Block
 	for index := 0; err == nil && index < metadata.BlockCount(); index++ {
-		location := metadata.GetLocation(index)
-		stored := object[location.Offset:location.End()]
-		if err = VerifyBlock(info, location, stored); err == nil {
-			_, err = DecodeBlock(location, stored, new([]byte))
+		entry := metadata.GetEntry(index)
+		stored := object[entry.Offset:entry.End()]
+		err = cmp.Or(VerifyBlock(info, entry.Location, stored), block.Decode(&entry, stored))
+		if err == nil {
+			rows, err = appendRows(rows, info, object, &block)
 		}
 	}
-	return err
+	return rows, err
+}
+
+func appendRows(rows []row.Row, info *Info, object []byte, block *Block) ([]row.Row, error) {
+	var values ValueBlock
+	for index := range block.getRowCount() {
+		var next row.Row
+		block.ReadRow(index, &next)
+		if pointer := block.LocateValue(index); !pointer.IsZero() {
+			stored := object[pointer.Block.Offset:pointer.Block.End()]
+			if err := cmp.Or(VerifyBlock(info, pointer.Block, stored), values.Decode(pointer.Block, stored)); err != nil {
+				return nil, err
+			}
+			next.Value = values.GetValue(&pointer)
+		}
+		if foundIndex, isFound := block.FindRow(&next.Key); !isFound || foundIndex != index {
+			return nil, fmt.Errorf("the search for row %d returned %d, %t", index, foundIndex, isFound)
+		}
+		next.Key, next.Value = next.Clone(), bytes.Clone(next.Value)
+		rows = append(rows, next)
+	}
+	return rows, nil
+}
+
+func TestRowsSurviveEncoding(t *testing.T) {
+	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
+		for seed := range uint64(130) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			drawName := func(count int) []byte { return bytes.Repeat(fmt.Append(nil, random.IntN(count)), 1+int(seed%7)) }
+			expected := make([]row.Row, 1+random.IntN(400))
+			for index := range expected {
+				next := &expected[index]
+				next.Key = row.Key{Account: drawName(12), Collection: drawName(3), Name: drawName(1000)}
+				// The seeds cover every width of a column.
+				next.Revision = record.Position{Epoch: record.Epoch(random.Uint32() >> (seed % 33)), Index: random.Uint64() >> (seed % 65)}
+				next.IsTombstone = random.IntN(4) == 0
+				if !next.IsTombstone {
+					next.Value = bytes.Repeat(drawName(1000), random.IntN(4)*random.IntN(30))
+				}
+			}
+			row.SortVersions(expected)
+			expected = slices.CompactFunc(expected, func(a, b row.Row) bool { return a.Compare(&b.Key) == 0 })
+			builder := newTestBuilder(1<<random.IntN(17), separatesKeys)
+			for index, next := range expected {
+				if index == 0 || !bytes.Equal(next.Account, expected[index-1].Account) {
+					builder.Add(&row.Row{Key: row.Key{Account: next.Account}})
+				}
+				builder.Add(&next)
+			}
+			actual, err := readTable(builder.Finish())
+			if err != nil || fmt.Sprint(actual) != fmt.Sprint(expected) {
+				t.Fatalf("seed %d: %d rows were read with the error %v, and differ from the %d written", seed, len(actual), err, len(expected))
+			}
+			builder.Release()
+		}
+	})
 }
 
 func TestDetectsEveryChangedByte(t *testing.T) {
-	info, object := buildSmallTable()
-	if err := readTable(info, object); err != nil {
-		t.Fatal(err)
-	}
-	for offset := range len(object) - footerBytes {
-		object[offset] ^= 0x10
-		if readTable(info, object) == nil {
-			t.Errorf("a change at offset %d was not detected", offset)
+	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
+		info, object := buildSmallTable(separatesKeys, "value")
+		if _, err := readTable(info, object); err != nil {
+			t.Fatal(err)
 		}
-		object[offset] ^= 0x10
-	}
-	if info.ID.Number++; readTable(info, object) == nil {
-		t.Error("the content of another table was accepted")
-	}
+		for offset := range len(object) - footerBytes {
+			object[offset] ^= 0x10
+			if _, err := readTable(info, object); err == nil {
+				t.Errorf("a change at offset %d was not detected", offset)
+			}
+			object[offset] ^= 0x10
+		}
+		info.ID.Number++
+		if _, err := readTable(info, object); err == nil {
+			t.Error("the content of another table was accepted")
+		}
+	})
+}
+
+func parseTestMetadata(info *Info, object []byte) *Metadata {
+	return mustSucceed(ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes]))
 }
 
 func TestDetectsBlockOfTableWithSameID(t *testing.T) {
-	info, object := buildSmallTable()
-	twinInfo, twin := buildTable(info.ID, 20, 400, func() []byte { return bytes.Repeat([]byte("other"), 10) })
-	metadata, _ := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
-	twinMetadata, _ := ParseMetadata(twinInfo, twin[twinInfo.DataBytes:][:twinInfo.MetadataBytes])
-	location := metadata.GetLocation(0)
-	if twinMetadata.GetLocation(0).End() != location.End() {
-		t.Fatal("the tables differ in layout, so the test proves nothing")
-	}
-	if VerifyBlock(info, location, twin[:location.End()]) == nil {
-		t.Error("a block of another cluster's table was accepted")
-	}
+	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
+		info, object := buildSmallTable(separatesKeys, "value")
+		twinInfo, twin := buildSmallTable(separatesKeys, "other")
+		if twinInfo.GetValueLocation() != info.GetValueLocation() {
+			t.Fatal("the tables differ in layout, so the test proves nothing")
+		}
+		copy(object, twin[:info.GetValueLocation().End()])
+		_, err := readTable(info, object)
+		if err == nil || !strings.Contains(err.Error(), "belongs to another table") {
+			t.Errorf("a block of another cluster's table gave %v", err)
+		}
+		values := parseTestMetadata(info, object).GetEntry(0).Values
+		if separatesKeys && VerifyValues(values, object[:values.End()]) == nil {
+			t.Error("the values of another cluster's table were accepted")
+		}
+	})
 }
 
 func TestPartitionSizeIsBounded(t *testing.T) {
 	const blockBytes = 32 << 10
-	for _, hasRecords := range []bool{true, false} {
-		builder := NewBuilder(ID{}, blockBytes, 0)
+	for variant := range 4 {
+		hasRecords, builder := variant%2 == 0, newTestBuilder(blockBytes, variant >= 2)
 		for index := range 50_000 {
 			next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}}
 			if builder.Add(&next); hasRecords || index == 0 {
@@ -115,7 +199,14 @@ func TestFilterRejectsAbsentKeys(t *testing.T) {
 	}
 }
 
-func TestCompressesWhatSavesSpace(t *testing.T) {
+func TestCompressesWhatSavesSpace(t *testing.T) { forEachLayout(t, checkCompression) }
+
+func checkCompression(t *testing.T, separatesKeys bool) {
+	// The limits are for 32 KiB that are compressed together.
+	blockBytes := 32 << 10
+	if separatesKeys {
+		blockBytes *= valueBlockDivisor
+	}
 	random, count := rand.NewChaCha8([32]byte{}), 0
 	generateRandom := func() []byte {
 		value := make([]byte, 1000)
@@ -136,7 +227,7 @@ func TestCompressesWhatSavesSpace(t *testing.T) {
 			return generateRandom()
 		}, 580},
 	} {
-		if info, _ := buildTable(ID{}, 1000, 32<<10, test.generateValue); info.SizeBytes() > 1000*test.maxBytes {
+		if info, _ := buildTable(newTestBuilder(blockBytes, separatesKeys), 1000, test.generateValue); info.SizeBytes() > 1000*test.maxBytes {
 			t.Errorf("%s values take %d bytes each, expected at most %d", name, info.SizeBytes()/1000, test.maxBytes)
 		}
 	}
@@ -149,20 +240,22 @@ func drainRows(rows row.Iterator) {
 
 // FuzzMetadata computes valid checksums, so that it reaches the decoders behind them.
 func FuzzMetadata(f *testing.F) {
-	info, object := buildSmallTable()
-	metadata, _ := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
-	whole := Location{StoredBytes: len(object)}
-	rootPayload, _ := rootFormat.Open(whole.Slice(object, info.GetRootLocation()))
-	f.Add(rootPayload)
-	f.Add(whole.Slice(object, metadata.root.GetLocation(0)))
-	f.Fuzz(func(_ *testing.T, payload []byte) {
+	for _, separatesKeys := range []bool{false, true} {
+		info, object := buildSmallTable(separatesKeys, "value")
+		whole := Location{StoredBytes: len(object)}
+		f.Add(separatesKeys, mustSucceed(info.getRootFormat().Open(whole.Slice(object, info.GetRootLocation()))))
+		f.Add(separatesKeys, whole.Slice(object, parseTestMetadata(info, object).root.GetLocation(0)))
+	}
+	f.Fuzz(func(_ *testing.T, separatesKeys bool, payload []byte) {
+		info, object := buildSmallTable(separatesKeys, "value")
+		metadata, whole, format := parseTestMetadata(info, object), Location{StoredBytes: len(object)}, info.getRootFormat()
 		key, changed := &row.Key{Account: []byte("account-00001"), Collection: []byte("posts")}, *info
 		changed.MetadataChecksum = info.ID.computeChecksum(info.GetRootLocation().Offset, payload)
-		if root, err := ParseRoot(&changed, rootFormat.End(append(rootFormat.Begin(nil), payload...), 0)); err == nil {
+		root, partition := new(Root), new(Partition)
+		if root.Parse(&changed, format.End(append(format.Begin(nil), payload...), 0)) == nil {
 			whole.Slice(object, root.GetLocation(root.FindPartition(key)))
 		}
-		partition, err := ParsePartition(info, Location{Checksum: info.ID.computeChecksum(0, payload)}, payload)
-		if err != nil {
+		if partition.Parse(info, Location{Checksum: info.ID.computeChecksum(0, payload)}, payload) != nil {
 			return
 		}
 		var account Account
@@ -174,24 +267,25 @@ func FuzzMetadata(f *testing.F) {
 	})
 }
 
+// FuzzBlock decodes a block of rows or of keys in place of a table's first, and reads the values that it names.
 func FuzzBlock(f *testing.F) {
-	for _, blockBytes := range []int{100, 400} {
-		info, object := buildTable(ID{}, 20, blockBytes, func() []byte { return []byte("value value value") })
-		metadata, _ := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
-		f.Add(object[:metadata.GetLocation(0).End()-4])
+	var infos []*Info
+	var objects [][]byte
+	for variant, blockBytes := range []int{100, 400, 400, 32 << 10} {
+		builder := newTestBuilder(blockBytes, variant >= 2)
+		builder.Add(&row.Row{Key: row.Key{Account: []byte("a")}})
+		builder.Add(&row.Row{Key: row.Key{Account: []byte("a"), Collection: bytes.Repeat([]byte("c"), 1+blockBytes/100)}})
+		info, object := buildTable(builder, 20, func() []byte { return []byte("value value value") })
+		infos, objects = append(infos, info), append(objects, object)
+		entry := parseTestMetadata(info, object).GetEntry(0)
+		f.Add(uint8(variant), object[entry.Offset:entry.End()])
 	}
-	f.Fuzz(func(_ *testing.T, content []byte) {
-		stored := codec.AppendUint32(bytes.Clone(content), ID{}.computeChecksum(0, content))
-		if len(stored) < blockTrailerBytes {
-			return
-		}
-		if block, err := DecodeBlock(Location{StoredBytes: len(stored)}, stored, new([]byte)); err == nil {
-			block.FindRow(&row.Key{Account: []byte("account-00001")}, new(row.Row))
-			remaining := &block
-			drainRows(IterateRows(&row.Everything, false, func() (next *Block, _ error) {
-				next, remaining = remaining, nil
-				return next, nil
-			}))
+	f.Fuzz(func(_ *testing.T, variant uint8, stored []byte) {
+		info, object := infos[int(variant)%len(infos)], objects[int(variant)%len(infos)]
+		var block Block
+		if len(stored) >= blockTrailerBytes && block.Decode(new(parseTestMetadata(info, object).GetEntry(0)), stored) == nil {
+			block.SearchRange(&row.Everything)
+			_, _ = appendRows(nil, info, object, &block)
 		}
 	})
 }

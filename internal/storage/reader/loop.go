@@ -1,0 +1,89 @@
+package reader
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+const (
+	// maxLoopBytes bounds what one read on the event loop decodes from the page cache, at about 1 ns a byte.
+	// Each part counts loopPartBytes more, for its system call and its decoder's tables.
+	maxLoopBytes  = 384 << 10
+	loopPartBytes = 2 << 10
+	// maxReusedBytes keeps large values from pinning their buffers.
+	maxReusedBytes = 64 << 10
+	// recentPartCount is about a fifth of a second of parts at the spike.
+	recentPartCount = 4096
+)
+
+// loopState lets reads on the event loop use the disk cache where the kernel holds it in memory. Blocks
+// are decoded into reused memory, and enter the memory cache only when they are read twice in a short
+// time. So a read of cold data leaves no garbage, and evicts nothing.
+type loopState struct {
+	remainingBytes int
+	blocks         scratchParts[table.Block]
+	valueBlocks    scratchParts[table.ValueBlock]
+	// recentParts has checksums, each at its remainder.
+	recentParts [recentPartCount]uint32
+}
+
+type scratchPart[T any] struct {
+	stored  []byte
+	decoded T
+}
+
+// scratchParts are in use up to usedCount, until the next read begins.
+type scratchParts[T any] struct {
+	all       []*scratchPart[T]
+	usedCount int
+}
+
+func (p *scratchParts[T]) takeNext() *scratchPart[T] {
+	if p.usedCount == len(p.all) {
+		p.all = append(p.all, new(scratchPart[T]))
+	}
+	p.usedCount++
+	return p.all[p.usedCount-1]
+}
+
+// Begin starts the next read of a Source for the event loop, and returns s. It invalidates the rows of
+// the previous read.
+func (s *Source) Begin() *Source {
+	s.loop.remainingBytes, s.loop.blocks.usedCount, s.loop.valueBlocks.usedCount = maxLoopBytes, 0, 0
+	s.hasUsedDisk = false
+	return s
+}
+
+// noteRead reports whether p was also read a short time ago.
+func (l *loopState) noteRead(p *part) (isRepeated bool) {
+	slot := &l.recentParts[p.Checksum%recentPartCount]
+	isRepeated, *slot = *slot == p.Checksum, p.Checksum
+	return isRepeated
+}
+
+// readOnLoop leaves damage to the task, which can fetch the part again.
+func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
+	sizeBytes := max(p.StoredBytes, p.DecodedBytes)
+	s.loop.remainingBytes -= sizeBytes + loopPartBytes
+	if s.loop.remainingBytes < 0 || !s.cache.HasDisk() {
+		return nil, ErrWouldBlock
+	}
+	isCached := t.class == cache.ClassMetadata || s.loop.noteRead(p)
+	var target *scratchPart[T]
+	if isCached || sizeBytes > maxReusedBytes {
+		target = new(scratchPart[T])
+	} else {
+		target = t.getScratch(s.loop).takeNext()
+	}
+	target.stored = slices.Grow(target.stored[:0], p.StoredBytes)[:p.StoredBytes]
+	if !s.cache.TryReadDisk(p.info, p.Location, target.stored) || t.parse(*p, target.stored, &target.decoded) != nil {
+		return nil, ErrWouldBlock
+	}
+	s.hasUsedDisk = true
+	if isCached {
+		s.cache.TryPut(p.getKey(), t.class, &target.decoded, p.getMemoryBytes())
+	}
+	return &target.decoded, nil
+}

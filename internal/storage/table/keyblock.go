@@ -1,0 +1,180 @@
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// keyRowOverheadBytes is the memory of a decoded row or group besides its names.
+const keyRowOverheadBytes = 8
+
+// keyBlockWriter encodes all of a block's rows but their values. A group is consecutive rows with the
+// same account and collection.
+type keyBlockWriter struct {
+	accounts, collections, names nameWriter
+	groupRowCounts               []uint64
+	// These have an element for each row.
+	epochs, indexes, tombstones, valueLengths []uint64
+	// These have an element for each value block.
+	valueRowCounts, valueSizes, valueChecksums []uint64
+
+	decodedBytes int
+	text         []byte
+	compressor   compressor
+}
+
+func (w *keyBlockWriter) getRowCount() int { return len(w.epochs) }
+
+func (w *keyBlockWriter) getLastKey() row.Key {
+	return row.Key{Account: w.accounts.last, Collection: w.collections.last, Name: w.names.last}
+}
+
+func (w *keyBlockWriter) add(next *row.Row) {
+	isSameGroup := bytes.Equal(next.Account, w.accounts.last) && bytes.Equal(next.Collection, w.collections.last)
+	if w.getRowCount() == 0 || !isSameGroup {
+		w.accounts.add(next.Account)
+		w.collections.add(next.Collection)
+		w.groupRowCounts = append(w.groupRowCounts, 0)
+		w.decodedBytes += len(next.Account) + len(next.Collection) + keyRowOverheadBytes
+	}
+	w.groupRowCounts[len(w.groupRowCounts)-1]++
+	w.names.add(next.Name)
+	w.epochs, w.indexes = append(w.epochs, uint64(next.Revision.Epoch)), append(w.indexes, next.Revision.Index)
+	if next.IsTombstone {
+		w.tombstones, w.valueLengths = append(w.tombstones, 1), append(w.valueLengths, 0)
+	} else {
+		w.tombstones, w.valueLengths = append(w.tombstones, 0), append(w.valueLengths, uint64(len(next.Value)))
+	}
+	w.decodedBytes += len(next.Name) + keyRowOverheadBytes
+}
+
+func (w *keyBlockWriter) addValueBlock(location Location) {
+	w.valueRowCounts = append(w.valueRowCounts, uint64(location.RowCount))
+	w.valueSizes = append(w.valueSizes, uint64(location.StoredBytes))
+	w.valueChecksums = append(w.valueChecksums, uint64(location.Checksum))
+}
+
+// finish appends the block without its checksum, and empties the writer.
+func (w *keyBlockWriter) finish(dst []byte) []byte {
+	for _, count := range [...]int{w.getRowCount(), len(w.groupRowCounts), len(w.valueSizes)} {
+		dst = codec.AppendUvarint(dst, uint64(count))
+	}
+	for _, numbers := range [...]*[]uint64{
+		&w.epochs, &w.indexes, &w.tombstones, &w.valueLengths, &w.groupRowCounts,
+		&w.valueRowCounts, &w.valueSizes, &w.valueChecksums,
+	} {
+		dst, *numbers = appendColumn(dst, *numbers), (*numbers)[:0]
+	}
+	w.text, w.decodedBytes = w.text[:0], 0
+	for _, names := range [...]*nameWriter{&w.accounts, &w.collections, &w.names} {
+		dst, w.text = names.finish(dst, w.text)
+	}
+	return w.compressor.compressTail(append(dst, w.text...), len(dst))
+}
+
+// keyBlock is the decoded output of a keyBlockWriter.
+type keyBlock struct {
+	accounts, collections, names nameList
+	epochs, indexes, tombstones  column
+	// groupRows and valueBlockRows divide the rows. rowValues divides the decoded bytes of the values, and
+	// valueBlocks their stored bytes, which begin at valueOffset in the table.
+	groupRows, valueBlockRows, rowValues, valueBlocks bounds
+	valueChecksums                                    column
+	valueOffset                                       int64
+}
+
+var textBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// decode reuses the memory of b, and aliases stored. values is from the block's index entry.
+func (b *keyBlock) decode(stored []byte, values Location) error {
+	d := codec.NewDecoder(stored[:len(stored)-blockTrailerBytes])
+	rowCount, groupCount, valueBlockCount := int(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint())
+	if max(uint(rowCount), uint(groupCount), uint(valueBlockCount)) > maxBlockBytes/keyRowOverheadBytes {
+		return codec.ErrMalformed
+	}
+	b.epochs, b.indexes, b.tombstones = readColumn(&d, rowCount), readColumn(&d, rowCount), readColumn(&d, rowCount)
+	b.rowValues, b.groupRows = readBounds(&d, rowCount, b.rowValues), readBounds(&d, groupCount, b.groupRows)
+	b.valueBlockRows = readBounds(&d, valueBlockCount, b.valueBlockRows)
+	b.valueBlocks = readBounds(&d, valueBlockCount, b.valueBlocks)
+	b.valueChecksums, b.valueOffset = readColumn(&d, valueBlockCount), values.Offset
+
+	// The text follows the two columns of each name list.
+	nameColumns := d
+	for _, count := range [...]int{groupCount, groupCount, groupCount, groupCount, rowCount, rowCount} {
+		readColumn(&d, count)
+	}
+	buffer, _ := textBuffers.Get().(*[]byte)
+	defer textBuffers.Put(buffer)
+	text, err := decompress(d.ReadRest(), stored[len(stored)-blockTrailerBytes], 0, buffer)
+	if err != nil {
+		return err
+	}
+	text = b.accounts.decode(&nameColumns, groupCount, text)
+	text = b.collections.decode(&nameColumns, groupCount, text)
+	text = b.names.decode(&nameColumns, rowCount, text)
+	if nameColumns.Failed() || len(text) > 0 || b.groupRows.getTotal() != rowCount ||
+		b.valueBlockRows.getTotal() != rowCount || b.valueBlocks.getTotal() != values.StoredBytes {
+		return codec.ErrMalformed
+	}
+	return nil
+}
+
+func (b *keyBlock) readRow(index int, dst *row.Row) {
+	group := b.groupRows.findPart(index)
+	dst.Account, dst.Collection, dst.Name = b.accounts.get(group), b.collections.get(group), b.names.get(index)
+	dst.Revision = record.Position{Epoch: record.Epoch(b.epochs.get(index)), Index: b.indexes.get(index)}
+	dst.Value, dst.DeletionIndex, dst.IsTombstone = nil, 0, b.tombstones.get(index) != 0
+}
+
+func (b *keyBlock) compareKey(index int, key *row.Key) int {
+	group := b.groupRows.findPart(index)
+	stored := row.Key{Account: b.accounts.get(group), Collection: b.collections.get(group), Name: b.names.get(index)}
+	return stored.Compare(key)
+}
+
+// ValuePointer locates a value that is stored apart from its key. The zero ValuePointer locates none.
+type ValuePointer struct {
+	Block      Location
+	start, end int
+}
+
+// IsZero reports whether p locates no value.
+func (p *ValuePointer) IsZero() bool { return p.end == 0 }
+
+// LocateValue returns the zero ValuePointer if the row at index has its value already, as any empty one does.
+func (b *Block) LocateValue(index int) ValuePointer {
+	keys := b.keys
+	if !b.hasKeysOnly || keys.rowValues[index] == keys.rowValues[index+1] {
+		return ValuePointer{}
+	}
+	number := keys.valueBlockRows.findPart(index)
+	start, end := keys.rowValues[keys.valueBlockRows[number]], keys.rowValues[keys.valueBlockRows[number+1]]
+	block := Location{
+		Offset:      keys.valueOffset + int64(keys.valueBlocks[number]),
+		StoredBytes: int(keys.valueBlocks[number+1] - keys.valueBlocks[number]), DecodedBytes: int(end - start),
+		Checksum: uint32(keys.valueChecksums.get(number)),
+	}
+	return ValuePointer{block, int(keys.rowValues[index] - start), int(keys.rowValues[index+1] - start)}
+}
+
+// ValueBlock is the decoded values of consecutive rows.
+type ValueBlock struct{ content, buffer []byte }
+
+// Decode takes the stored bytes that VerifyBlock has accepted. It reuses the memory of b, and may alias stored.
+func (b *ValueBlock) Decode(location Location, stored []byte) (err error) {
+	b.content, err = decompressBlock(location, stored, &b.buffer)
+	if err == nil && len(b.content) != location.DecodedBytes {
+		err = fmt.Errorf("%w: %d bytes of values, expected %d", codec.ErrMalformed, len(b.content), location.DecodedBytes)
+	}
+	return describeBlockError(location, err)
+}
+
+// GetValue requires that b is the block of pointer.
+func (b *ValueBlock) GetValue(pointer *ValuePointer) []byte {
+	return b.content[pointer.start:pointer.end:pointer.end]
+}
