@@ -7,7 +7,10 @@ func GetBufferReservation(memtableLimitBytes int64) int64 { return memtableLimit
 // CountExcessBufferBytes returns by how much the buffers exceed their reservation. Each kind has its own
 // limit, so that none waits for another. When many are near theirs, the caller must make room.
 func (e *Engine) CountExcessBufferBytes() int64 {
-	usedBytes := e.checkpointMemory.GetUsedBytes() + e.compactionMemory.GetUsedBytes() + e.readPool.GetUsedBytes() +
+	// Reads may exceed their share on a node that is smaller than a few pages. They wait for the bucket,
+	// and no checkpoint frees their memory, so they must not stop writes.
+	readBytes := min(e.readPool.GetUsedBytes(), e.config.MemtableLimitBytes/4)
+	usedBytes := e.checkpointMemory.GetUsedBytes() + e.compactionMemory.GetUsedBytes() + readBytes +
 		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.tailBytes
 	for _, loaded := range e.intervals {
 		usedBytes += loaded.sizeBytes

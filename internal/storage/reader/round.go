@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -51,23 +52,42 @@ func (r *round) addExtent(next extent, partition *table.Partition) {
 	}
 }
 
-// listWidened returns the extents with the account's neighbouring records, if a disk can keep those.
+// listWidened returns the extents with the account's neighbouring records. Values are added only if a disk
+// can keep them; keys also serve this read if it meets tombstones.
 func (r *round) listWidened() []extent {
-	bounds := getAccountRange(r.account, nil, nil)
 	for index, partition := range r.partitions {
-		e, blocks := &r.extents[index], partition.SearchRange(&bounds)
-		if blocks.IsEmpty() || !r.source.cache.HasDisk() {
+		e := &r.extents[index]
+		if !r.source.cache.HasDisk() && !e.isInKeys() {
 			continue
 		}
-		first, last := partition.GetEntry(blocks.Start), partition.GetEntry(blocks.End-1)
-		account := first.Cover(last.Location)
-		if first.Values.StoredBytes > 0 && !e.isInKeys() {
-			account = first.Values.Cover(last.Values)
-		}
-		start, end := max(account.Offset, e.Offset-maxNeighbourBytes), min(account.End(), e.End()+maxNeighbourBytes)
+		start, end := r.locateAccount(*e, partition)
+		start, end = max(start, e.Offset-maxNeighbourBytes), min(end, e.End()+maxNeighbourBytes)
 		if start < end {
 			e.Location = e.Cover(table.Location{Offset: start, StoredBytes: int(end - start)})
 		}
 	}
 	return r.extents
+}
+
+// locateAccount returns the offsets between which the account lies in the section of e. If it reaches an
+// edge of partition, it may go on to that edge of the section.
+func (r *round) locateAccount(e extent, partition *table.Partition) (start, end int64) {
+	blocks := partition.SearchRange(new(getAccountRange(r.account, nil, nil)))
+	if blocks.IsEmpty() {
+		return 0, 0
+	}
+	section, locate := e.info.GetValueLocation(), partition.GetLocation
+	if e.isInKeys() {
+		section = e.info.GetKeyLocation()
+	} else if e.info.KeyBytes > 0 {
+		locate = func(index int) table.Location { return partition.GetEntry(index).Values }
+	}
+	start, end = locate(blocks.Start).Offset, locate(blocks.End-1).End()
+	if bytes.Equal(partition.GetLastKey(0).Account, r.account) {
+		start = section.Offset
+	}
+	if bytes.Equal(partition.GetLastKey(partition.Count()-1).Account, r.account) {
+		end = section.End()
+	}
+	return start, end
 }
