@@ -23,7 +23,8 @@ type agedFixture struct {
 
 func newAgedFixture(b *testing.B, version clusterversion.Version) *agedFixture {
 	c := newCache(b, cache.Config{MemoryLimitBytes: 16 << 20, DiskLimitBytes: 2 << 30, Directory: b.TempDir()})
-	f := &agedFixture{shape: dataset.Shape{Nodes: 1, Shards: 8, AccountsPerNode: 3500, Records: 500}}
+	f := &agedFixture{shape: dataset.Shape{Nodes: 1, Shards: 8}}
+	f.shape.AccountsPerNode, f.shape.Records = 3500, 500
 	f.fixture = newFixture(b, 1, storage.Config{
 		MemtableLimitBytes: 2 << 30, TableBytes: 16 << 20, Cache: c,
 		CompactionPolicy: compaction.Policy{GrowthFactor: 99, MaxRunCount: 99},
