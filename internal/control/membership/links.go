@@ -19,7 +19,9 @@ const (
 	// the cluster is overloaded, and fewer nodes would make that worse.
 	slowBudgetDivisor = 20
 	// A member that acknowledges saturatedWritesPerSecond has slow links from its load, as its successor would.
+	// A takeover counts as takeoverWriteCount writes. Its shard acknowledges none, and an eviction would repeat it.
 	saturatedWritesPerSecond = 1000
+	takeoverWriteCount       = 100
 )
 
 // linkHistory is what the eviction rule remembers of a member.
@@ -27,18 +29,30 @@ type linkHistory struct {
 	faulty       Timer
 	lastFaultyAt time.Duration
 	wasEvicted   bool
-	// isSaturated is from the write rate until sampledAt, when the member had acknowledged writeCount.
-	isSaturated bool
-	writeCount  uint64
-	sampledAt   time.Duration
+	// isSaturated is from the write rate until sampledAt, when the member had acknowledged writeCount
+	// and was recovering recoveringCount shards.
+	isSaturated     bool
+	recoveringCount int
+	writeCount      uint64
+	sampledAt       time.Duration
 }
 
 func (h *linkHistory) sampleWriteRate(report nodereport.Received) {
-	if elapsed := report.ReceivedAt - h.sampledAt; elapsed >= time.Second {
-		// The count can fall, because reports are reordered across reconnections.
-		writesPerSecond := (float64(report.Figures.WriteCount) - float64(h.writeCount)) / elapsed.Seconds()
-		h.isSaturated, h.writeCount, h.sampledAt = h.sampledAt != 0 && writesPerSecond >= saturatedWritesPerSecond, report.Figures.WriteCount, report.ReceivedAt
+	elapsed := report.ReceivedAt - h.sampledAt
+	if elapsed < time.Second {
+		return
 	}
+	recoveringCount := 0
+	for index := range report.Shards {
+		if report.Shards[index].IsRecovering {
+			recoveringCount++
+		}
+	}
+	takeoverCount := max(recoveringCount-h.recoveringCount, h.recoveringCount-recoveringCount)
+	// The count of writes can fall, because reports are reordered across reconnections.
+	writeCount := float64(report.Figures.WriteCount) - float64(h.writeCount) + float64(takeoverWriteCount*takeoverCount)
+	h.isSaturated = h.sampledAt != 0 && writeCount/elapsed.Seconds() >= saturatedWritesPerSecond
+	h.writeCount, h.recoveringCount, h.sampledAt = report.Figures.WriteCount, recoveringCount, report.ReceivedAt
 }
 
 // linkGraph has the peers to which each member has a bad link. The value says whether the member's own frames are affected.

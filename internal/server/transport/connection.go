@@ -122,10 +122,10 @@ func (c *Connection) markDirty() {
 }
 
 // read delivers the complete frames of one read. They are parsed in the loop's shared buffer,
-// which stays in the CPU's cache, unless a large frame is being collected.
-func (c *Connection) read() {
+// which stays in the CPU's cache, unless a large frame is being collected. It reports whether more may be waiting.
+func (c *Connection) read() (isFull bool) {
 	if c.isClosed {
-		return
+		return false
 	}
 	buffer, isShared := c.partial, len(c.partial) < readBytes/4
 	if isShared {
@@ -137,7 +137,8 @@ func (c *Connection) read() {
 	maxBytes := c.getReadBytes()
 	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
 	// TLS yields less than it has read.
-	c.loop.hasFullRead = c.loop.hasFullRead || len(buffer)-len(c.partial) > maxBytes/2
+	isFull = len(buffer)-len(c.partial) > maxBytes/2
+	c.loop.hasFullRead = c.loop.hasFullRead || isFull
 	rest, err := c.deliverFrames(buffer)
 	if len(c.partial) == 0 || len(rest) < len(buffer) {
 		c.progressAt = c.loop.now
@@ -154,6 +155,7 @@ func (c *Connection) read() {
 	}
 	c.queueLargeFrame(len(rest) < len(buffer))
 	c.trackHeldBytes()
+	return isFull
 }
 
 func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {

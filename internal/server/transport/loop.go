@@ -19,8 +19,10 @@ import (
 
 const (
 	maxEventCount = 256
-	// readBytes is the most that one connection contributes to an iteration.
-	readBytes = 256 << 10
+	// readBytes is the most that one client contributes to an iteration. A peer gets maxPeerReadCount times as
+	// much, so that replication and recoveries come before new requests when iterations are slow.
+	readBytes        = 256 << 10
+	maxPeerReadCount = 8
 )
 
 // Loop is an event loop. It implements task.Executor. Unless noted, its methods and those of its
@@ -185,8 +187,14 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 	if event.Events&unix.EPOLLOUT != 0 {
 		connection.markDirty()
 	}
-	if event.Events&^unix.EPOLLOUT != 0 {
-		connection.read()
+	if event.Events&^unix.EPOLLOUT == 0 {
+		return
+	}
+	for range maxPeerReadCount {
+		isFull := connection.read()
+		if !isFull || connection.isClient {
+			return
+		}
 	}
 }
 
