@@ -8,13 +8,18 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// shardReportInterval batches the progress of many shards into one report. A change of
+// shardReportInterval batches the progress of many shards into one report. It grows by intervalPerShard with each
+// shard in the last report, or reporting on thousands of recoveries would take their processor time. A change of
 // reachability is reported without delay.
-const shardReportInterval = 20 * time.Millisecond
+const (
+	shardReportInterval = 20 * time.Millisecond
+	intervalPerShard    = 100 * time.Microsecond
+)
 
 type reporter struct {
 	needsReport, hasShardChanges bool
 	lastSentAt                   time.Duration
+	lastShardCount               int
 	lastTarget                   clustermap.Incarnation
 	requests                     []operatorRequest
 	latencies                    recentLatencies
@@ -24,11 +29,13 @@ func (c *Core) maybeReport() {
 	r := &c.reporter
 	r.hasShardChanges = c.host.TakeReportRequest() || r.hasShardChanges
 	elapsed := c.config.Executor.Now() - r.lastSentAt
-	if !r.needsReport && elapsed < c.controller.GetReportInterval() && (!r.hasShardChanges || elapsed < shardReportInterval) {
+	areShardsDue := r.hasShardChanges && elapsed >= shardReportInterval+time.Duration(r.lastShardCount)*intervalPerShard
+	if !r.needsReport && elapsed < c.controller.GetReportInterval() && !areShardsDue {
 		return
 	}
 	r.needsReport, r.hasShardChanges, r.lastSentAt = false, false, c.config.Executor.Now()
 	report := c.buildReport()
+	r.lastShardCount = len(report.Shards)
 	if c.succession.target == c.self {
 		c.controller.HandleReport(c.self, report)
 		return

@@ -131,6 +131,21 @@ func TestSaturatedMemberIsSparedUntilItStalls(t *testing.T) {
 	}
 }
 
+func TestMemberIsSparedWhileItCompletesTakeovers(t *testing.T) {
+	f := newFixture(t, 7)
+	recovering := slices.Repeat([]nodereport.Shard{{IsRecovering: true}}, 10_000)
+	completedCount := int(2 * saturatedWritesPerSecond / takeoverWriteCount * reportInterval.Seconds())
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		if sender == 2 {
+			recovering = recovering[completedCount:]
+			report.SlowTo, report.Shards = processes{6, 7}, recovering
+		}
+	}
+	f.expectEviction()
+	completedCount = 0
+	f.expectEviction(2)
+}
+
 func TestEvictedMemberIsQuarantinedAndLeavesBudgetToNext(t *testing.T) {
 	f := newFixture(t, 7)
 	f.slowDown(2, 0)

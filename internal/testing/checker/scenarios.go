@@ -62,6 +62,14 @@ var Scenarios = []Scenario{
 	newRestartScenario("growth", "a quarter more nodes join", growth),
 	newRestartScenario("cold-start", "all nodes stop; three start, and the others 6 s later", coldStart),
 	newRestartScenario("swapped-addresses", "all nodes are killed, and start at each other's address", swappedAddresses),
+	{
+		Name: "bucket-flood", Summary: "some accounts ask for four times the bucket's GETs",
+		configure: shrinkCaches, run: runBucketFlood,
+	},
+	{
+		Name: "processor-overload", Summary: "three times the rate that the nodes' processors sustain",
+		configure: lightenLoad, run: runProcessorOverload,
+	},
 	{Name: "no-fault", Summary: "only the load", isPlanned: true, run: func(h *harness) { h.Sleep(h.config.Duration) }},
 	{Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back", run: runPolicyChange},
 	{Name: "random", Summary: "seeded random faults for a given duration", cutsLinks: true, configure: checkpointOften, run: runRandom},

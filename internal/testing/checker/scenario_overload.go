@@ -1,0 +1,125 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
+)
+
+const (
+	overloadPhaseDuration = 4 * time.Second
+	// reliefDeadline after an overload, its effects must have ended.
+	reliefDeadline = 3 * time.Second
+)
+
+// latencyRecorder is a bench.Histogram that is safe for concurrent use.
+type latencyRecorder struct {
+	mutex     sync.Mutex
+	histogram *bench.Histogram
+}
+
+func newLatencyRecorder() *latencyRecorder { return &latencyRecorder{histogram: bench.NewHistogram()} }
+
+func (r *latencyRecorder) record(latency time.Duration, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.histogram.Record(latency, err != nil)
+}
+
+// checkUnaffected allows twice the normal p99, and the noise of a scheduler's time slice.
+func (h *harness) checkUnaffected(name string, measured, normal bench.Latency) {
+	const timeSliceMs = 5
+	h.AddFigure(name, "p99 %.1f ms, against %.1f; %d failed", measured.P99, normal.P99, measured.FailedCount)
+	if measured.FailedCount > 0 || measured.P99 > max(2*normal.P99, timeSliceMs) {
+		h.AddViolation(verdict.Timing, "%s: %v, expected no failure and twice the p99 of %v", name, measured, normal)
+	}
+}
+
+// lightenLoad leaves the nodes' capacity to the scenario's own load.
+func lightenLoad(c *Config) {
+	c.Load.Rate, c.Load.ConsumerCount = min(c.Load.Rate, 100), 0
+	c.Load.HistoryRate = min(c.Load.HistoryRate, 100)
+}
+
+// runProcessorOverload finds the highest rate that the nodes sustain on too few processors, and offers three
+// times that.
+func runProcessorOverload(h *harness) {
+	const nodesPerProcessor, rateStep, maxAcceptedP99Ms = 6, 1.25, 250
+	h.WaitUntilSettled()
+	h.confineNodes(max(h.config.NodeCount/nodesPerProcessor, 1))
+	highestRate := 5000.0
+	for h.IsRunning() {
+		report, accepted := h.offerLoad(rateStep*highestRate, 0)
+		if countFailures(&report) > 0 || accepted.P99 > maxAcceptedP99Ms {
+			break
+		}
+		highestRate *= rateStep
+	}
+	h.AddFigure("highest sustained rate", "%.0f writes/s", highestRate)
+	h.Sleep(reliefDeadline)
+	normal, _ := h.offerLoad(0.8*highestRate, 0)
+	if count := countFailures(&normal); count > 0 {
+		h.AddViolation(verdict.Timing, "%d calls failed at 80%% of the highest rate: %v", count, normal.FailureCounts)
+	}
+	overload, accepted := h.offerLoad(3*highestRate, overloadPhaseDuration/2)
+	if overload.WritesPerSecond < 0.9*highestRate || accepted.P99 > maxAcceptedP99Ms {
+		h.AddViolation(verdict.Timing, "at 3 times %.0f writes/s, %.0f were served with %v; expected 90%% within %d ms",
+			highestRate, overload.WritesPerSecond, accepted, maxAcceptedP99Ms)
+	}
+	h.Sleep(reliefDeadline)
+	after, _ := h.offerLoad(0.8*highestRate, 0)
+	h.checkUnaffected("writes after the overload", after.Write, normal.Write)
+	h.CheckMemory("overload")
+}
+
+func countFailures(report *bench.Report) int64 {
+	return report.Refused + report.Unknown + report.FailedReads
+}
+
+// offerLoad runs a fail-fast load on uniform accounts. It also returns the latency of the accepted writes.
+func (h *harness) offerLoad(rate float64, warmUp time.Duration) (bench.Report, bench.Latency) {
+	recorder, measuredFrom := newLatencyRecorder(), time.Now().Add(warmUp)
+	report, err := bench.Run(h.Context, bench.Config{
+		Client: h.GetClientOptions(), Rate: rate, Warmup: warmUp, Duration: overloadPhaseDuration, SkipReadBack: true,
+		ValueBytes: h.config.Load.ValueBytes, ReadRatio: h.config.Load.ReadRatio, ListRatio: 0.5,
+		OnMismatch: h.traffic.recordMismatch,
+		OnWrite: func(outcome bench.WriteOutcome) {
+			if outcome.Err == nil && !outcome.IsProbe && outcome.Scheduled.After(measuredFrom) {
+				recorder.record(outcome.Completed.Sub(outcome.Scheduled), nil)
+			}
+		},
+	})
+	h.AbortOnError("offer load", err)
+	accepted := recorder.histogram.Summarize()
+	h.AddFigure(fmt.Sprintf("%.0f writes/s", rate), "%.0f served; accepted %v; failures %v",
+		report.WritesPerSecond, accepted, report.FailureCounts)
+	return report, accepted
+}
+
+// confineNodes moves all threads of the nodes to the first processorCount processors of this process.
+func (h *harness) confineNodes(processorCount int) {
+	var allowed, confined unix.CPUSet
+	h.AbortOnError("list the processors", unix.SchedGetaffinity(0, &allowed))
+	for cpu := 0; confined.Count() < min(processorCount, cmp.Or(allowed.Count()/2, allowed.Count())); cpu++ {
+		if allowed.IsSet(cpu) {
+			confined.Set(cpu)
+		}
+	}
+	for _, node := range h.Processes.Nodes {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", node.PID))
+		h.AbortOnError("list a node's threads", err)
+		for _, thread := range threads {
+			threadID, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(threadID, &confined) // The thread may have ended.
+		}
+	}
+	h.LogEvent("the nodes share %d processors", confined.Count())
+}
