@@ -16,7 +16,6 @@ const (
 	reportHedgeDelay = 500 * time.Millisecond
 	// changeHedgeDelay is longer, because a change may wait for the bucket.
 	changeHedgeDelay = time.Second
-	redirectTimeout  = time.Second
 	adminRetryDelay  = 100 * time.Millisecond
 )
 
@@ -99,18 +98,19 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 	if _, err := c.waitForRoutes(ctx); err != nil {
 		return report, err
 	}
+	replacement := c.replacement.Load()
 	for {
 		// A former controller answers instead of refusing, so nothing else would reveal stale routes.
 		c.waitForFetch(ctx)
 		table := c.routes.Load()
-		body, failure := c.askNodes(ctx, &hedged, c.rankNodes(table, func(node *link) bool { return node == table.controller }))
+		body, failure := c.askNodes(ctx, &hedged, c.rankNodes(table))
 		switch {
 		case failure == nil:
 			if err := json.Unmarshal(c.followRedirect(ctx, table, payload, body), &report); err != nil {
 				return report, newMalformedReplyError(err)
 			}
 			return report, nil
-		case !isTransient(failure) || c.replacement.Load() != nil:
+		case !isTransient(failure) || c.replacement.Load() != replacement:
 			return report, failure
 		case c.lifetime.Err() != nil:
 			return report, attachCause(failure, ErrClosed)
@@ -125,12 +125,12 @@ func administer[Report any](ctx context.Context, c *Client, request status.Reque
 // none or it does not answer in time. Routes cannot name a controller's successor while the bucket is down.
 func (c *Client) followRedirect(ctx context.Context, table *routeTable, payload, body []byte) []byte {
 	var origin status.Origin
-	if json.Unmarshal(body, &origin) != nil || table.links[origin.Redirect] == nil {
+	if json.Unmarshal(body, &origin) != nil || table.findNode(origin.Redirect) == nil {
 		return body
 	}
-	ctx, cancel := context.WithTimeout(ctx, redirectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, promptReplyTimeout)
 	defer cancel()
-	if redirected, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), table.links[origin.Redirect]); err == nil {
+	if redirected, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), table.findNode(origin.Redirect)); err == nil {
 		return redirected
 	}
 	return body
@@ -191,6 +191,6 @@ func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*l
 
 func newPinnedCall(frameType wire.FrameType, payload []byte, isMutation bool) *call {
 	k := newCall(frameType)
-	k.frame, k.isPinned, k.isMutation = wire.EndFrame(append(k.frame, payload...), 0), true, isMutation
+	k.Frame, k.IsMutation = wire.EndFrame(append(k.Frame, payload...), 0), isMutation
 	return k
 }

@@ -20,6 +20,8 @@ const hotAccount = "hot"
 type pacedNode struct {
 	readyTime time.Time
 	interval  time.Duration
+	// cause is record.CauseNone for a node of the previous release.
+	cause record.Cause
 	// lastReplyTime is when the last queued write is answered.
 	lastReplyTime time.Time
 }
@@ -33,7 +35,7 @@ func (n *pacedNode) handleRequest(request *wiretest.Request) {
 	case string(request.Write().Account) != hotAccount:
 		acknowledge(request)
 	case delay > maxPacingDelay:
-		request.Refuse(record.CodeUnavailable)
+		request.Fail(record.NewRefusal(record.CodeUnavailable, n.cause, maxPacingDelay/2, "the account's queue is full"))
 	default:
 		retained := request.Clone()
 		n.lastReplyTime = now.Add(delay)
@@ -71,15 +73,20 @@ func TestBacklogOfHotAccountBoundsEveryWait(t *testing.T) {
 	for _, test := range []struct {
 		outage, maxHotWait time.Duration
 		answersPerSecond   int
+		cause              record.Cause
 	}{
-		{4200 * time.Millisecond, 9 * time.Second, 250},
-		{1500 * time.Millisecond, 7 * time.Second, 250},
-		{1500 * time.Millisecond, 2 * time.Second, 1000},
+		{4200 * time.Millisecond, 9 * time.Second, 250, record.CauseNone},
+		{1500 * time.Millisecond, 7 * time.Second, 250, record.CauseNone},
+		{1500 * time.Millisecond, 2 * time.Second, 1000, record.CauseNone},
+		{4200 * time.Millisecond, 9 * time.Second, 250, record.CauseAccount},
+		{1500 * time.Millisecond, 7 * time.Second, 250, record.CauseAccount},
+		{1500 * time.Millisecond, 2 * time.Second, 1000, record.CauseAccount},
 	} {
-		t.Run(fmt.Sprintf("outage=%v,rate=%d", test.outage, test.answersPerSecond), func(t *testing.T) {
-			runScripted(t, client.Options{FailFastWhenFull: true}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		t.Run(fmt.Sprintf("outage=%v,rate=%d,cause=%d", test.outage, test.answersPerSecond, test.cause), func(t *testing.T) {
+			runScriptedWith(t, []int{1, 1, 1}, client.Options{FailFastWhenFull: true}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 				loadRoutes(t, c, hotAccount, cluster.Nodes[0])
 				successor := &pacedNode{readyTime: time.Now().Add(test.outage), interval: time.Second / time.Duration(test.answersPerSecond)}
+				successor.cause = test.cause
 				cluster.Nodes[0].SetHandler(func(*wiretest.Request) {})
 				cluster.Nodes[0].SetPaused(true)
 				cluster.Nodes[1].SetHandler(successor.handleRequest)

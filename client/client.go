@@ -8,8 +8,8 @@
 // outcome, set Write.ID and repeat the same write within 60 seconds.
 //
 // The asynchronous methods need no goroutine, channel or timer for a call, and copy their arguments
-// before they return. Their callback runs exactly once: on a goroutine of the Client, in Receive, or
-// on the caller's if the call is refused at once. It must not block or call Close, Flush or Receive,
+// before they return. Their callback runs exactly once: on a goroutine of the Client, in Receive or Close,
+// or on the caller's if the call is refused at once. It must not block or call Close, Flush or Receive,
 // and the slices passed to it are valid only until it returns. A zero deadline is no deadline. Calls
 // that are pending at the same time may apply in any order.
 package client
@@ -21,7 +21,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -37,12 +39,12 @@ type Options struct {
 	Token string
 	// TLS secures all connections. Nil is plaintext.
 	TLS *tls.Config
-	// FailFastWhenFull returns ErrBufferFull at once if the owner is full or has been falling behind.
-	// Otherwise such calls wait, and newer ones may pass them.
+	// FailFastWhenFull returns ErrBufferFull at once if the owner refuses a call as overload, or has been
+	// granting less credit than the calls need. Otherwise such calls wait, and newer ones may pass them.
+	// Bursts, later pages of an export and the calls of a failover always wait.
 	FailFastWhenFull bool
-	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and
-	// separately of those that it is too slow for and of those that wait for a retry.
-	// A call beyond it fails at once.
+	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and separately
+	// of those that it has refused. Each counts as 1 KiB more than its size. A call beyond it fails at once.
 	MaxPendingBytes int
 	// ManualPolling leaves all reading and writing of established connections to the application's
 	// calls of Flush and Receive. No call completes without them. An event loop with a Client of its
@@ -52,36 +54,33 @@ type Options struct {
 }
 
 // Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.
-//
-// At any time a pending call is held by exactly one link or by the retry queue. Whoever removes it
-// from there must finish it or pass it on. Neither one's lock is held while a call finishes.
 type Client struct {
 	options Options
 	// dialContext opens all sockets. Tests replace it.
 	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// origin is the dispatcher's time 0.
+	origin time.Time
 
-	seeds  []*link
 	routes atomic.Pointer[routeTable]
 	// clusterID is learned from the first node. No call is sent to a node of another cluster.
 	clusterID atomic.Pointer[string]
-	// routeFailure is why the last fetch of routes failed, or nil.
-	routeFailure atomic.Pointer[Error]
-	// replacement is the mismatch of an endpoint while no node of the cluster answers, and otherwise nil.
+	// replacement changes each time that an endpoint mismatches while no node of the cluster is reachable.
 	replacement atomic.Pointer[Error]
-	// nextFetch is closed when the next fetch of routes to begin has ended.
-	nextFetch atomic.Pointer[chan struct{}]
-	retries   retryQueue
-	failures  failureCounter
-
-	// refreshSignal requests a fetch of routes, and urgencySignal exempts it from pacing.
-	refreshSignal, urgencySignal signal
-	monitorSignal                signal
-	isMonitorIdle                atomic.Bool
+	failures    failureCounter
 
 	// lifetime ends at Close, which then waits for goroutines.
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	// mutex guards the fields below. It is taken only through lock and unlock, and is never held during
+	// I/O or a callback.
+	mutex      sync.Mutex
+	dispatcher *dispatch.Dispatcher
+	timer      *time.Timer
+	// These list the work for unlock.
+	firstFlushed                *connection
+	firstFinished, lastFinished *call
 }
 
 // New returns a Client. It connects at the first call.
@@ -101,23 +100,11 @@ func New(options Options) (*Client, error) {
 		}
 	}
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
-	c := &Client{options: options, refreshSignal: newSignal(), urgencySignal: newSignal(), monitorSignal: newSignal()}
-	c.dialContext = new(net.Dialer).DialContext
+	c := &Client{options: options, origin: time.Now(), timer: time.NewTimer(dispatch.Never)}
+	c.dialContext, c.dispatcher, c.failures.changed = new(net.Dialer).DialContext, c.newDispatcher(), newSignal()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.retries.changed, c.failures.changed = newSignal(), newSignal()
-	table := &routeTable{links: map[string]*link{}, replaced: make(chan struct{})}
-	for _, endpoint := range options.Endpoints {
-		if table.links[endpoint] == nil {
-			table.links[endpoint] = c.startLink(endpoint)
-			c.seeds = append(c.seeds, table.links[endpoint])
-		}
-	}
-	table.linkList = c.seeds
-	c.routes.Store(table)
-	c.nextFetch.Store(new(make(chan struct{})))
-	c.goroutines.Go(c.runRefresher)
-	c.goroutines.Go(c.runMonitor)
-	c.goroutines.Go(c.runRetries)
+	c.routes.Store(&routeTable{replaced: make(chan struct{})})
+	c.goroutines.Go(c.runTimer)
 	c.goroutines.Go(c.runFailureReporter)
 	return c, nil
 }
@@ -127,6 +114,9 @@ func (c *Client) Close() error {
 	if !c.options.ManualPolling {
 		c.reportFailures(finalReportTimeout)
 	}
+	c.lock()
+	c.dispatcher.Close(ErrClosed)
+	c.unlock()
 	c.cancel()
 	c.goroutines.Wait()
 	return nil
@@ -141,5 +131,15 @@ func (s signal) notify() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }

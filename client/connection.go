@@ -2,243 +2,160 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net"
+	"sync"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/codec"
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
-	// A link with busyCallCount calls in flight writes at most once in minBatchInterval, unless it has
-	// a full chunk. Any other link writes at once. See journal/client-batching.md.
-	busyCallCount    = 8
-	minBatchInterval = 250 * time.Microsecond
-
-	receiveBufferBytes = 64 << 10
+	// A batch over maxDirectWriteBytes is worth waking the connection's goroutine, so that its caller can go on.
+	maxDirectWriteBytes = 32 << 10
+	// A receive buffer doubles from minBufferBytes whenever a read fills it. No buffer over maxBufferBytes is kept.
+	minBufferBytes = 4 << 10
+	maxBufferBytes = 256 << 10
 )
 
-// serve sends and receives on a connection until it fails, and returns why.
-func (l *link) serve(connection *connection) *Error {
-	ctx, cancel := context.WithCancelCause(l.lifetime)
-	defer cancel(nil)
+// connection is a socket, or TLS over it, after the handshake.
+type connection struct {
+	net.Conn
+	socket     *socket
+	welcome    wire.Welcome
+	link       *link
+	disconnect context.CancelCauseFunc
 
-	l.httpURL.Store(new(connection.httpURL))
-	l.mutex.Lock()
-	l.disconnect, l.failure, l.largestBatchBytes = cancel, nil, 0
-	l.recordProgress()
-	l.mutex.Unlock()
+	// One goroutine at a time is the writer: from dispatch.Driver.Flush until takeBatch finds nothing. It owns
+	// these, and passes its role to the connection's goroutine through writeSignal.
+	batch       []byte
+	nextFlushed *connection
+	writeSignal signal
 
-	if l.client.options.ManualPolling {
-		l.servePolled(ctx, cancel, connection)
-	} else {
-		l.serveBlocking(ctx, cancel, connection)
-	}
-	return record.Errorf(record.CodeUnavailable, "connection to %s: %v", l.endpoint, context.Cause(ctx))
+	// received is an incomplete frame, in receiveBuffer unless it is longer than that.
+	received, receiveBuffer []byte
+
+	// pollMutex makes Flush and Receive take turns. It keeps the socket from being closed, and its descriptor
+	// reused, during their system calls.
+	pollMutex    sync.Mutex
+	isPollEnded  bool
+	lastReadTime time.Time
 }
 
-// serveBlocking sends on this goroutine and receives on another, until ctx ends.
-func (l *link) serveBlocking(ctx context.Context, cancel context.CancelCauseFunc, connection net.Conn) {
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	received := make(chan struct{})
-	go func() {
-		defer close(received)
-		cancel(l.receive(connection, new(newReplyBuffer())))
-	}()
-	cancel(l.send(connection, received))
-	<-received
-}
-
-// recordProgress notes that the node has responded. It requires the mutex.
-func (l *link) recordProgress() {
-	l.silentSince, l.isProbed = time.Time{}, false
-	if l.calls.owedCount > 0 {
-		l.silentSince = time.Now()
-	}
-}
-
-// send writes whatever has been queued since the previous write.
-func (l *link) send(connection net.Conn, received <-chan struct{}) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		source, batch, delay := l.takeDueBatch()
-		if source != nil {
-			if err := l.writeBatch(connection, source, batch); err != nil {
-				return err
+// serve receives, and writes what other goroutines could not without blocking, until ctx ends.
+func (c *connection) serve(ctx context.Context) {
+	context.AfterFunc(ctx, func() { _ = c.Close() })
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	receiver.Go(func() {
+		for ctx.Err() == nil {
+			if _, err := c.receive(); err != nil {
+				c.disconnect(err)
 			}
-			continue
 		}
-		if delay > 0 {
-			timer.Reset(delay)
-		}
+	})
+	for {
 		select {
-		case <-l.sendSignal:
-		case <-timer.C:
-		case <-received:
-			return nil
+		case <-c.writeSignal:
+			if err := c.writeUntilIdle(); err != nil {
+				c.disconnect(err)
+			}
+		case <-ctx.Done():
+			return
 		}
-		timer.Stop()
 	}
 }
 
-func (l *link) writeBatch(connection net.Conn, source *chunk, batch []byte) error {
-	_, err := connection.Write(batch)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.calls.unreference(source)
+// takeBatch replaces the written batch, or ends the writer's role if none is due. It requires the Client's mutex.
+func (c *connection) takeBatch(isForced bool) (isTaken bool) {
+	if c.link.connection.Load() != c {
+		return false
+	}
+	batch := c.link.TakeOutput(c.batch, isForced)
+	if batch != nil {
+		c.batch = batch
+	}
+	return batch != nil
+}
+
+func (c *connection) takeNextBatch(isForced bool) (isTaken bool) {
+	c.link.client.lock()
+	defer c.link.client.unlock()
+	return c.takeBatch(isForced)
+}
+
+// writeBatch does not block.
+func (c *connection) writeBatch() (err error) {
+	if len(c.batch) > 0 {
+		_, err = c.Write(c.batch)
+	}
+	if cap(c.batch) > max(maxBufferBytes, 4*len(c.batch)) {
+		c.batch = nil
+	}
+	c.batch = c.batch[:0]
 	return err
 }
 
-// takeBatch returns the frames to write and their chunk, or nil. It requires the mutex.
-func (l *link) takeBatch() (source *chunk, batch []byte) {
-	source, batch = l.calls.takeBatch()
-	l.largestBatchBytes = max(l.largestBatchBytes, len(batch))
-	return source, batch
-}
-
-// takeDueBatch returns the next batch, or else how long to wait for more calls.
-func (l *link) takeDueBatch() (source *chunk, batch []byte, delay time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isDelayed = false; l.calls.unsentBytes == 0 {
-		return nil, nil, 0
-	}
-	now := time.Now()
-	delay = l.lastBatchTime.Add(minBatchInterval).Sub(now)
-	if l.isDelayed = delay > 0 && l.shouldDelayBatch(); l.isDelayed {
-		return nil, nil, delay
-	}
-	if source, batch = l.takeBatch(); l.calls.unsentBytes == 0 {
-		l.lastBatchTime = now
-	}
-	return source, batch, 0
-}
-
-// shouldDelayBatch requires the mutex.
-func (l *link) shouldDelayBatch() bool {
-	return l.calls.inFlightCount >= busyCallCount && l.calls.unsentBytes < chunkBytes
-}
-
-// answeredCall is a reply with either its call, or only the request if the call needs no more than
-// its callback. It has neither if the reply is late.
-type answeredCall struct {
-	wire.Reply
-	timing  Timing
-	call    *call
-	request request
-}
-
-// replyBuffer is the state of a connection's receiver between reads.
-type replyBuffer struct {
-	// received is an incomplete frame, in standard unless it is longer than that.
-	received, standard []byte
-	answers            []answeredCall
-	// timing belongs to the next reply.
-	timing Timing
-}
-
-func newReplyBuffer() replyBuffer {
-	standard := make([]byte, 0, receiveBufferBytes)
-	return replyBuffer{received: standard, standard: standard}
-}
-
-// keep retains the unparsed end of received, with room for a frame of frameBytes.
-func (b *replyBuffer) keep(unparsed []byte, frameBytes int) {
-	switch {
-	case frameBytes <= receiveBufferBytes:
-		b.received = append(b.standard, unparsed...)
-	case frameBytes != cap(b.received) || len(unparsed) != len(b.received):
-		b.received = append(make([]byte, 0, frameBytes), unparsed...)
-	}
-}
-
-// receive delivers replies until a read fails.
-func (l *link) receive(connection net.Conn, b *replyBuffer) error {
-	for {
-		readBytes, readErr := connection.Read(b.received[len(b.received):cap(b.received)])
-		if readBytes > 0 {
-			b.received = b.received[:len(b.received)+readBytes]
-			if err := l.deliverFrames(b); err != nil {
-				return err
-			}
+// writeDirectly writes one small batch on a caller's goroutine, and leaves any more to the connection's.
+func (c *connection) writeDirectly() {
+	if len(c.batch) <= maxDirectWriteBytes {
+		if err := c.writeBatch(); err != nil {
+			c.disconnect(err)
+			return
 		}
-		if readErr != nil {
-			return readErr
+		if len(c.socket.getBacklog()) == 0 && !c.takeNextBatch(false) {
+			return
 		}
 	}
+	c.writeSignal.notify()
 }
 
-// deliverFrames consumes the complete frames in b.
-func (l *link) deliverFrames(b *replyBuffer) error {
-	unparsed, nextFrameBytes, answers := b.received, 0, b.answers
-	for len(unparsed) >= wire.HeaderBytes {
-		frameType, payloadBytes, err := wire.ParseHeader(unparsed, wire.MaxPayloadBytes)
-		if err != nil {
+func (c *connection) writeUntilIdle() error {
+	for isTaken := true; isTaken; isTaken = c.takeNextBatch(false) {
+		if err := c.writeBatch(); err != nil {
 			return err
 		}
-		frameBytes := wire.HeaderBytes + payloadBytes
-		if len(unparsed) < frameBytes {
-			nextFrameBytes = frameBytes
-			break
-		}
-		if answers, err = l.parseFrame(b, answers, frameType, unparsed[wire.HeaderBytes:frameBytes]); err != nil {
+		if err := c.socket.drainBacklog(); err != nil {
 			return err
 		}
-		unparsed = unparsed[frameBytes:]
 	}
-	l.deliver(answers)
-	clear(answers)
-	b.answers = answers[:0]
-	b.keep(unparsed, nextFrameBytes)
 	return nil
 }
 
-func (l *link) parseFrame(b *replyBuffer, answers []answeredCall, frameType wire.FrameType, payload []byte) ([]answeredCall, error) {
-	switch frameType {
-	case wire.FrameReply:
-		reply, err := wire.ParseReply(payload)
-		answers, b.timing = append(answers, answeredCall{Reply: reply, timing: b.timing}), Timing{}
-		return answers, err
-	case wire.FrameTiming:
-		var err error
-		_, b.timing, err = wire.ParseTiming(payload)
-		return answers, err
-	case wire.FrameMapVersion:
-		d := codec.NewDecoder(payload)
-		l.client.handleAnnouncement(l, d.ReadUint64())
-		return answers, d.Finish()
-	default:
-		return answers, fmt.Errorf("frame type %d is unexpected", frameType)
+// receive delivers the replies of one read, and reports whether that filled the buffer.
+func (c *connection) receive() (isFull bool, _ error) {
+	if c.received == nil {
+		c.keepPartialFrame(nil, true)
 	}
+	readBytes, readErr := c.Read(c.received[len(c.received):cap(c.received)])
+	if readBytes == 0 {
+		return false, readErr
+	}
+	c.received = c.received[:len(c.received)+readBytes]
+	isFull = len(c.received) == cap(c.received)
+	c.link.client.lock()
+	rest, err := c.link.HandleInput(c.received)
+	c.link.client.unlock()
+	if err != nil {
+		return false, err
+	}
+	c.keepPartialFrame(rest, isFull)
+	return isFull, readErr
 }
 
-// deliver takes the lock once for all replies of one read.
-func (l *link) deliver(answers []answeredCall) {
-	l.mutex.Lock()
-	var successCount int64
-	for index := range answers {
-		if l.calls.answer(&answers[index]); answers[index].Failure == nil {
-			successCount++
-		}
+// keepPartialFrame retains the unparsed end of received, with room for its whole frame.
+func (c *connection) keepPartialFrame(rest []byte, shouldGrow bool) {
+	if shouldGrow && cap(c.receiveBuffer) < maxBufferBytes {
+		c.receiveBuffer = make([]byte, 0, max(2*cap(c.receiveBuffer), minBufferBytes))
 	}
-	l.budget.successCount.Add(successCount)
-	l.resumeDeferred()
-	l.recordProgress()
-	if l.isDelayed && !l.shouldDelayBatch() {
-		l.sendSignal.notify()
+	frameBytes := 0
+	if len(rest) >= wire.HeaderBytes {
+		_, payloadBytes, _ := wire.ParseHeader(rest, wire.MaxPayloadBytes) // HandleInput has accepted this header.
+		frameBytes = wire.HeaderBytes + payloadBytes
 	}
-	l.mutex.Unlock()
-	for index := range answers {
-		answer := &answers[index]
-		if answer.call == nil {
-			answer.request.invokeCallback(answer.Body, nil)
-		} else if answer.call.timing = answer.timing; answer.Failure == nil {
-			answer.call.finish(answer.Body, nil)
-		} else {
-			l.client.handleRefusal(answer.call, l, answer.Failure)
-		}
+	switch {
+	case frameBytes <= cap(c.receiveBuffer):
+		c.received = append(c.receiveBuffer, rest...)
+	case frameBytes != cap(c.received) || len(rest) != len(c.received):
+		c.received = append(make([]byte, 0, frameBytes), rest...)
 	}
 }

@@ -14,11 +14,26 @@ import (
 // descriptor is a non-blocking socket that the runtime's poller does not watch.
 type descriptor struct{ number int }
 
-func duplicateDescriptor(connection syscall.Conn) (*descriptor, error) {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return nil, err
+// newNonblockingWriter returns a function, not safe for concurrent use, that writes what the kernel takes at once.
+func newNonblockingWriter(raw syscall.RawConn) func([]byte) (int, error) {
+	// These outlive a call, so that it allocates nothing.
+	var pending []byte
+	var writtenBytes int
+	var writeErr error
+	write := func(number uintptr) { writtenBytes, writeErr = (&descriptor{int(number)}).write(pending) }
+	return func(data []byte) (int, error) {
+		pending = data
+		err := raw.Control(write)
+		pending = nil
+		if err != nil {
+			return 0, err
+		}
+		return writtenBytes, writeErr
 	}
+}
+
+func duplicateDescriptor(raw syscall.RawConn) (*descriptor, error) {
+	var err error
 	var d descriptor
 	controlErr := raw.Control(func(original uintptr) { d.number, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := errors.Join(controlErr, os.NewSyscallError("fcntl", err)); err != nil {

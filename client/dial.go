@@ -80,18 +80,21 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	welcome, err := wire.Greet(connection, wire.Hello{Token: c.options.Token})
+	welcome, err := wire.Greet(connection, wire.Hello{Token: c.options.Token, MinorVersion: wire.MinorVersion})
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
 	}
 	if err == nil {
 		err = c.checkClusterID(welcome.ClusterID)
 	}
+	if err == nil {
+		err = connection.socket.stopBlocking(c.options.ManualPolling)
+	}
 	if err != nil {
 		_ = connection.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	connection.httpURL = welcome.HTTPURL
+	connection.welcome = welcome
 	return connection, nil
 }
 

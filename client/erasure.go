@@ -43,7 +43,7 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 		}
 	}
 	if state != record.ErasedByOwner {
-		c.refreshSignal.notify()
+		c.doubtRoutes()
 		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering, or the members have changed")
 	}
 	var group errgroup.Group
@@ -69,7 +69,6 @@ func (c *Client) askAboutErasure(ctx context.Context, query record.Query, node *
 	if err != nil {
 		return record.ErasurePending, err
 	}
-	k.isPinned = true
 	body, err := c.execute(ctx, k, node)
 	if err != nil || len(body) != 1 {
 		return record.ErasurePending, err

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -70,18 +71,7 @@ func attachCause(failure *Error, cause error) error {
 }
 
 // isTransient reports whether the same request may succeed later or on another node.
-func isTransient(failure *Error) bool {
-	switch failure.Code {
-	case record.CodeNotOwner, record.CodeUnavailable, record.CodeBufferFull, record.CodeOutcomeUnknown:
-		return true
-	default:
-		return false
-	}
-}
-
-func isCredentialFailure(failure *Error) bool {
-	return failure.Code == record.CodeUnauthenticated || failure.Code == record.CodePermissionDenied
-}
+var isTransient = dispatch.IsTransient
 
 func newMalformedReplyError(cause error) *Error {
 	return record.Errorf(record.CodeUnavailable, "the node's reply is invalid: %v", cause)

@@ -27,12 +27,11 @@ type failureCounter struct {
 	unreported status.FailedCalls
 }
 
-// countFailure takes the final error of a data call, and counts it if the cluster is at fault. A nil
-// counter counts nothing.
+// countFailure takes the final error of a data call, and counts it if the cluster is at fault.
 func (f *failureCounter) countFailure(isWrite bool, code record.Code, cause error) {
 	var counts status.FailedCalls
 	switch {
-	case f == nil, errors.Is(cause, context.Canceled), errors.Is(cause, ErrClosed):
+	case errors.Is(cause, context.Canceled), errors.Is(cause, ErrClosed):
 		return
 	case code == record.CodeOutcomeUnknown:
 		counts.UnknownOutcomeCount++
@@ -83,8 +82,11 @@ func (c *Client) reportFailures(timeout time.Duration) {
 	}
 	ctx, cancel := context.WithTimeout(c.lifetime, timeout)
 	defer cancel()
-	// A node's own HTTP API has that node as its seed.
-	node := c.rankNodes(c.routes.Load(), func(node *link) bool { return slices.Contains(c.seeds, node) })[0]
+	nodes := c.rankNodes(c.routes.Load())
+	// A node's own HTTP API has that node as its endpoint.
+	node := nodes[max(slices.IndexFunc(nodes, func(node *link) bool {
+		return slices.Contains(c.options.Endpoints, node.Endpoint) && !node.isSilent()
+	}), 0)]
 	if _, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, true), node); errors.Is(err, ErrUnavailable) {
 		c.failures.addCounts(counts)
 	}

@@ -59,9 +59,21 @@ func runOnFakeTime(t *testing.T, test func(*testing.T, *fakeNetwork)) {
 }
 
 // runScripted runs test on fake time with three scripted nodes, and a client that knows only node 0.
+// It does so with current, previous and mixed versions of the protocol.
 func runScripted(t *testing.T, options client.Options, test func(*testing.T, *wiretest.Cluster, *client.Client)) {
+	for _, minorVersions := range [][]int{{1, 1, 1}, {0, 0, 0}, {1, 0, 1}, {0, 1, 1}} {
+		t.Run(fmt.Sprint("versions=", minorVersions), func(t *testing.T) { runScriptedWith(t, minorVersions, options, test) })
+	}
+}
+
+func runScriptedWith(
+	t *testing.T, minorVersions []int, options client.Options, test func(*testing.T, *wiretest.Cluster, *client.Client),
+) {
 	runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
-		cluster := wiretest.StartOn(t, 3, scriptedShardCount, network.listen)
+		cluster := wiretest.StartOn(t, len(minorVersions), scriptedShardCount, network.listen)
+		for index, node := range cluster.Nodes {
+			node.SetMinorVersion(minorVersions[index])
+		}
 		options.Endpoints = []string{cluster.Nodes[0].Address}
 		test(t, cluster, network.newClient(t, options))
 	})

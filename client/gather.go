@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -32,6 +33,8 @@ type gathering struct {
 	// origin is the cursor's at the start. The first reply ends the cursor's opening, but the shards that
 	// are asked after it, as when the routes change, must still start at their commit point.
 	origin change.Origin
+	// replacement is the Client's at the start.
+	replacement *Error
 	// waitEnd is when an empty page is due.
 	waitEnd time.Time
 
@@ -68,6 +71,7 @@ func (c *Client) openCursor(ctx context.Context, cursor *change.Cursor) (ChangeP
 // gatherChanges advances cursor by up to limit changes.
 func (c *Client) gatherChanges(ctx context.Context, cursor *change.Cursor, limit int, wait time.Duration) (ChangePage, error) {
 	g := &gathering{client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), roomCount: limit, roomBytes: record.MaxPageBytes}
+	g.replacement = c.replacement.Load()
 	for isFinished := false; !isFinished; {
 		var err error
 		if isFinished, err = g.gatherFromOwners(ctx, c.routes.Load()); err != nil {
@@ -96,7 +100,7 @@ func (g *gathering) gatherFromOwners(ctx context.Context, table *routeTable) (is
 	g.sources = groupByOwner(g.cursor, table)
 	results, waitTimer := make(chan fetchResult, len(g.sources)), time.After(time.Until(g.waitEnd))
 	// A node falls silent with no event.
-	silenceTicks := time.Tick(unresponsiveDelay)
+	silenceTicks := time.Tick(loadWait)
 	for !g.isPageDue() {
 		g.startFetches(ctx, results)
 		select {
@@ -118,7 +122,7 @@ func (g *gathering) gatherFromOwners(ctx context.Context, table *routeTable) (is
 func groupByOwner(cursor *change.Cursor, table *routeTable) (sources []*changeSource) {
 	byOwner := make(map[*link]*changeSource, len(table.nodes))
 	for _, position := range cursor.Positions {
-		owner := table.owners[position.Shard]
+		owner := table.getOwner(uint64(position.Shard))
 		source := byOwner[owner]
 		if source == nil {
 			source = &changeSource{node: owner, state: change.HasMore}
@@ -138,7 +142,7 @@ func (g *gathering) isPageDue() bool {
 	now := time.Now()
 	if len(g.changes) > 0 {
 		return g.roomCount <= 0 || g.roomBytes <= 0 ||
-			!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore && !s.node.isSilent(now) })
+			!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore && !s.node.isSilent() })
 	}
 	return g.hasReply && !now.Before(g.waitEnd) &&
 		!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore || s.state == change.Loading })
@@ -151,7 +155,7 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 			continue
 		}
 		// A round ends before the next begins, so that a fast node cannot take the share of a slow one.
-		if readyCount++; len(g.changes) > 0 && source.isFetching && !source.node.isSilent(time.Now()) {
+		if readyCount++; len(g.changes) > 0 && source.isFetching && !source.node.isSilent() {
 			return
 		}
 	}
@@ -185,10 +189,10 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 }
 
 func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.Request) (*change.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, request.Wait+silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, request.Wait+dispatch.SilenceTimeout)
 	defer cancel()
 	k := newPinnedCall(wire.FrameChanges, change.AppendRequest(nil, request), false)
-	k.isCancelable, k.isLongPoll = true, request.Wait > 0
+	k.IsCancelable, k.IsLongPoll = true, request.Wait > 0
 	body, err := c.execute(ctx, k, node)
 	if err != nil {
 		return nil, err
@@ -235,16 +239,13 @@ func (g *gathering) recordFailure(err error) error {
 	if errors.Is(err, ErrClosed) || !isTransient(failure) && failure.Code != record.CodeDataCorrupt {
 		return err
 	}
-	if mismatch := g.client.replacement.Load(); mismatch != nil {
-		g.client.waitForFetch(g.client.lifetime)
-		if g.client.replacement.Load() != nil {
-			return new(*mismatch)
-		}
+	if mismatch := g.client.replacement.Load(); mismatch != g.replacement {
+		return new(*mismatch)
 	}
 	if !g.isCorrupt() {
 		g.failure = failure
 	}
-	g.client.refreshSignal.notify()
+	g.client.doubtRoutes()
 	return nil
 }
 

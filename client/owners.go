@@ -27,7 +27,7 @@ type RouteNode struct {
 }
 
 func (l *link) describe() RouteNode {
-	return RouteNode{Address: l.endpoint, URL: *cmp.Or(l.httpURL.Load(), new(string))}
+	return RouteNode{Address: l.Endpoint, URL: *cmp.Or(l.httpURL.Load(), new(string))}
 }
 
 // GetRoutes returns the routes that the Client uses. It connects to all nodes that answer promptly.
@@ -36,20 +36,19 @@ func (c *Client) GetRoutes(ctx context.Context) (Routes, error) {
 	if err != nil {
 		return Routes{}, err
 	}
+	c.lock()
 	for _, node := range table.nodes {
-		node.connect()
+		node.Connect()
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeDelay)
+	c.unlock()
+	ctx, cancel := context.WithTimeout(ctx, promptReplyTimeout)
 	defer cancel()
-	var routes Routes
+	routes := Routes{Owners: slices.Clone(table.owners)}
 	for _, node := range table.nodes {
-		for node.httpURL.Load() == nil && !node.isSilent(time.Now()) && sleep(ctx, time.Millisecond) {
+		for node.httpURL.Load() == nil && !node.isSilent() && sleep(ctx, time.Millisecond) {
 			continue
 		}
 		routes.Nodes = append(routes.Nodes, node.describe())
-	}
-	for _, owner := range table.owners {
-		routes.Owners = append(routes.Owners, slices.Index(table.nodes, owner))
 	}
 	return routes, nil
 }

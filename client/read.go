@@ -184,10 +184,12 @@ func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 		return nil, err
 	}
 	k := newCall(wire.FrameQuery)
-	k.isCancelable = true
-	k.frame, k.shardHash = wire.EndFrame(record.AppendQuery(k.frame, query), 0), record.HashAccount(query.Account)
+	k.IsCancelable = true
+	k.isStep = query.Kind == record.QueryExport && query.Snapshot != 0 || query.Kind == record.QueryRelease ||
+		query.CursorRevision != (record.Position{})
+	k.Frame, k.ShardHash = wire.EndFrame(record.AppendQuery(k.Frame, query), 0), record.HashAccount(query.Account)
 	if query.Kind.NamesShard() {
-		k.shardHash = uint64(query.Shard)
+		k.ShardHash = uint64(query.Shard)
 	}
 	return k, nil
 }

@@ -47,13 +47,13 @@ func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(
 				results[sentCount].Err = newDroppedReplyError()
 			} else if calls[sentCount], results[sentCount].Err = reads[sentCount].newCall(getDeadline(ctx)); calls[sentCount] != nil {
 				calls[sentCount].reserve = reserve
-				c.submit(ctx, calls[sentCount], nil)
+				c.submit(ctx, calls[sentCount])
 			}
 		}
 		if calls[index] == nil {
 			continue
 		}
-		body, err := c.waitForResult(ctx, calls[index], nil)
+		body, err := c.waitForResult(ctx, calls[index])
 		results[index], receivedBytes = reads[index].decodeResult(body, err), receivedBytes+len(body)
 		isFull = isFull || errors.Is(err, ErrNotReserved)
 		// The window at most quadruples in a round trip, since the first results may be unusually small.

@@ -2,32 +2,41 @@ package client
 
 import (
 	"net"
+	"sync"
 	"syscall"
 )
 
-// connection is a socket, or TLS over it.
-type connection struct {
-	net.Conn
-	socket *socket
-	// httpURL is from the node's Welcome.
-	httpURL string
-}
-
-// socket is a TCP connection that blocks until it is detached, and never afterwards. A detached
-// socket's Read returns os.ErrDeadlineExceeded if nothing has arrived, which TLS can resume from.
-// Its Write keeps what the kernel does not take, because TLS cannot resume a write.
+// socket is a TCP connection whose Write, after stopBlocking, keeps what the kernel does not take. So any
+// goroutine can write, also through TLS, which cannot resume a write.
 type socket struct {
 	net.Conn
-	// descriptor is nil until the socket is detached.
+	// writeAvailable writes what the kernel takes at once. It is nil until stopBlocking.
+	writeAvailable func(data []byte) (int, error)
+	// descriptor is nil unless the socket is detached.
 	descriptor *descriptor
-	backlog    []byte
+
+	// mutex guards backlog, because TLS also writes from Read and Close.
+	mutex   sync.Mutex
+	backlog []byte
 }
 
-// detach removes the socket from the runtime's poller, which would wake a thread for each packet.
-func (s *socket) detach() (err error) {
-	if s.descriptor, err = duplicateDescriptor(s.Conn.(syscall.Conn)); err != nil {
+// stopBlocking follows the handshake. With shouldDetach it also removes the socket from the runtime's poller,
+// which would wake a thread for each packet. Read then returns os.ErrDeadlineExceeded if nothing has
+// arrived, which TLS can resume from.
+func (s *socket) stopBlocking(shouldDetach bool) error {
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
 		return err
 	}
+	if !shouldDetach {
+		s.writeAvailable = newNonblockingWriter(raw)
+		return nil
+	}
+	s.descriptor, err = duplicateDescriptor(raw)
+	if err != nil {
+		return err
+	}
+	s.writeAvailable = s.descriptor.write
 	return s.Conn.Close()
 }
 
@@ -39,11 +48,14 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (writtenBytes int, err error) {
-	if s.descriptor == nil {
+	if s.writeAvailable == nil {
 		return s.Conn.Write(data)
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if len(s.backlog) == 0 {
-		if writtenBytes, err = s.descriptor.write(data); err != nil {
+		writtenBytes, err = s.writeAvailable(data)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -51,14 +63,34 @@ func (s *socket) Write(data []byte) (writtenBytes int, err error) {
 	return len(data), nil
 }
 
-// writeBacklog reports whether the kernel has taken all that was written.
-func (s *socket) writeBacklog() (isDrained bool, err error) {
-	if len(s.backlog) == 0 {
+func (s *socket) getBacklog() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.backlog
+}
+
+// writeBacklog passes the backlog to write once, and reports whether the kernel has taken all of it.
+func (s *socket) writeBacklog(write func([]byte) (int, error)) (isDrained bool, _ error) {
+	backlog := s.getBacklog()
+	if len(backlog) == 0 {
 		return true, nil
 	}
-	writtenBytes, err := s.descriptor.write(s.backlog)
+	writtenBytes, err := write(backlog)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.backlog = s.backlog[writtenBytes:]
-	return len(s.backlog) == 0, err
+	if len(s.backlog) == 0 {
+		s.backlog = nil
+	}
+	return s.backlog == nil, err
+}
+
+// drainBacklog blocks until the kernel has taken all that was written.
+func (s *socket) drainBacklog() (err error) {
+	for isDrained := false; !isDrained && err == nil; {
+		isDrained, err = s.writeBacklog(s.Conn.Write)
+	}
+	return err
 }
 
 func (s *socket) Close() error {

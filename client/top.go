@@ -50,7 +50,7 @@ func (c *Client) GetTop(ctx context.Context, limit int) (top Top, _ error) {
 	calls.Wait()
 	for index, part := range parts {
 		if top.Accounts, top.Shards = append(top.Accounts, part.Accounts...), append(top.Shards, part.Shards...); errs[index] != nil {
-			top.SilentNodes = append(top.SilentNodes, nodes[index].endpoint)
+			top.SilentNodes = append(top.SilentNodes, nodes[index].Endpoint)
 		}
 	}
 	if len(top.SilentNodes) == len(nodes) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -85,19 +86,19 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 			sizeBytes, len(write.Operations), record.MaxWriteValueBytes, record.MaxOperationCount)
 	}
 	k := newCall(wire.FrameWrite)
-	k.isMutation, k.hasGeneratedID = true, write.ID == RequestID{}
-	if k.hasGeneratedID {
+	k.IsMutation, k.HasGeneratedID = true, write.ID == RequestID{}
+	if k.HasGeneratedID {
 		write.ID = generateRequestID(now)
 	}
-	frame, err := appendWrite(slices.Grow(k.frame, sizeBytes), write)
+	frame, err := appendWrite(slices.Grow(k.Frame, sizeBytes), write)
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := record.ParseWrite(frame[requestHeaderBytes:])
+	parsed, err := record.ParseWrite(frame[dispatch.RequestHeaderBytes:])
 	if err != nil {
 		return nil, err
 	}
-	k.frame, k.shardHash = wire.EndFrame(frame, 0), record.HashAccount(parsed.Account)
+	k.Frame, k.ShardHash = wire.EndFrame(frame, 0), record.HashAccount(parsed.Account)
 	return k, nil
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/core/sessions"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -60,8 +61,6 @@ type Config struct {
 	GetWallTimeMs func() int64
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
-	// OnRoutesChanged receives the version of each map that clients should hear of.
-	OnRoutesChanged func(mapVersion uint64)
 	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.
 	// The driver must then deliver no more events.
 	OnExit func(error)
@@ -74,7 +73,6 @@ type Core struct {
 	self    clustermap.Incarnation
 	bucket  bucket.Client
 	current clustermap.Stored
-	routes  []byte
 
 	guard      *bucketguard.Guard
 	peers      *peer.Table
@@ -82,6 +80,7 @@ type Core struct {
 	engine     *storage.Engine
 	host       *replica.Host
 	history    history
+	sessions   *sessions.Table
 	controller *controller.Controller
 
 	succession succession
@@ -119,6 +118,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
 	}, shardCount)
 	c.history = c.newHistory()
+	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
@@ -146,7 +146,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	if previous != nil && (next.Version <= previous.Version || clustermap.CheckLineage(previous, next.Map) != nil) {
 		return
 	}
-	c.current, c.routes = next, nil
+	c.current = next
 	c.isAdmitted = c.isAdmitted || next.FindMember(c.self) != nil
 	if !c.isAdmitted && previous != nil && next.Version > previous.Version+1 {
 		c.checkOwnSeal()
@@ -159,9 +159,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 		c.exitAsDead()
 		return
 	}
-	if previous == nil || haveRoutesChanged(previous, next.Map) {
-		c.config.OnRoutesChanged(next.Version)
-	}
+	c.sessions.SetRoutes(buildRoutes(next.Map), previous == nil || haveRoutesChanged(previous, next.Map))
 	c.controller.SetMap(next)
 	c.updateSuccession()
 	c.updateWarming()
@@ -229,10 +227,13 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameChanges:
 		c.history.HandleRequest(client, call.ID, body)
 	case wire.FrameCancel:
+		c.sessions.HandleCancel(client, call.ID)
 		c.history.Cancel(client, call.ID)
 		c.engine.CancelRead(storage.Caller{Connection: client, CallID: call.ID})
-	case wire.FrameRoutes:
-		c.handleGuardedRoutes(call)
+	case wire.FrameRoutes, wire.FrameSubscribe:
+		c.handleRoutes(call, frameType, body)
+	case wire.FramePing:
+		client.Commit(wire.AppendReply(client.Buffer(), call.ID, nil))
 	case wire.FrameAdmin:
 		c.handleAdmin(call, body)
 	default:
@@ -245,6 +246,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 func (c *Core) HandleClientClose(client wire.Sender) {
 	c.engine.CancelReads(client)
 	c.history.CancelClient(client)
+	c.sessions.Close(client)
 }
 
 // Advance runs timers and sends what the preceding events produced. It returns the time by which
@@ -258,6 +260,7 @@ func (c *Core) Advance() time.Duration {
 		c.reporter.needsReport = true
 	}
 	deadline := c.host.Advance(c.history.Advance(c.nextTickAt))
+	c.sessions.Advance()
 	c.maybeReport()
 	c.controller.Advance(c.succession.target == c.self)
 	return deadline

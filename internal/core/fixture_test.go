@@ -75,8 +75,8 @@ func newFixture(t testing.TB) *fixture {
 	f.core = New(Config{
 		Identity: initial.Members[0].Identity, IsInSync: true, Executor: &f.executor, Store: store, Network: f,
 		Limits:        replica.Limits{BufferBytes: 1 << 20, FollowerLogBytes: 1 << 20, SegmentBytes: 1 << 18, MaxResendBytes: 1 << 18, TransferBytes: 1 << 18},
-		GetWallTimeMs: func() int64 { return testTimeMs }, OnRoutesChanged: func(uint64) {},
-		OnExit: func(err error) { f.exitErrs = append(f.exitErrs, err) }, Logger: slog.New(slog.DiscardHandler),
+		GetWallTimeMs: func() int64 { return testTimeMs },
+		OnExit:        func(err error) { f.exitErrs = append(f.exitErrs, err) }, Logger: slog.New(slog.DiscardHandler),
 	}, initial)
 	for process := clustermap.Incarnation(2); process <= processCount; process++ {
 		f.core.HandleConnected(process, &f.senders[process])

@@ -5,12 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/peer"
-	"github.com/wuhollow/qshard/internal/core/replica"
-	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/wire"
 )
-
-var errNotTrusted = record.Errorf(record.CodeUnavailable, "this node has not joined the cluster yet")
 
 // VerifyPeer must succeed before the driver accepts a connection that a peer has dialed. See
 // bucketguard.Guard.VerifyPeer.
@@ -41,15 +36,6 @@ func (n guardedNetwork) Dial(to clustermap.Incarnation, address string) {
 		}
 		n.Network.Dial(to, address)
 	})
-}
-
-// handleGuardedRoutes withholds the routes of a map that may be a copy. See bucketguard.Guard.IsTrusted.
-func (c *Core) handleGuardedRoutes(call replica.Call) {
-	if !c.guard.IsTrusted() {
-		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, errNotTrusted))
-		return
-	}
-	c.handleRoutes(call)
 }
 
 // tickGuard lets idle nodes learn of a map fault from the controller, which reads the map even when idle.

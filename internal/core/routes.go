@@ -5,30 +5,35 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/core/sessions"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// maxRoutesBacklogBytes bounds the replies to pipelined requests, each of which is 13 bytes and
-// is answered before the transport can pause the client.
-const maxRoutesBacklogBytes = wire.MaxPayloadBytes
+var errNotTrusted = record.Errorf(record.CodeUnavailable, "this node has not joined the cluster yet")
 
-var errRoutesBacklog = record.Errorf(record.CodeUnavailable, "the connection has more than %d bytes of unread replies", maxRoutesBacklogBytes)
-
-func (c *Core) handleRoutes(call replica.Call) {
-	if call.Client.Backlog() > maxRoutesBacklogBytes {
-		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, errRoutesBacklog))
-		return
-	}
-	call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, c.getRoutes()))
+func (c *Core) newSessions() *sessions.Table {
+	return sessions.NewTable(sessions.Config{GetNow: c.config.Executor.Now, GetCreditFactor: c.host.GetCreditFactor})
 }
 
-// getRoutes returns the encoded routes of the current map.
-func (c *Core) getRoutes() []byte {
-	if c.routes != nil {
-		return c.routes
+// HandleClientOpen follows a client's handshake. The driver shows the result each frame of the connection.
+func (c *Core) HandleClientOpen(client wire.Sender, minorVersion int) *sessions.Session {
+	return c.sessions.Open(client, minorVersion)
+}
+
+// handleRoutes withholds the routes of a map that may be a copy. See bucketguard.Guard.IsTrusted.
+func (c *Core) handleRoutes(call replica.Call, frameType wire.FrameType, body []byte) {
+	switch {
+	case !c.guard.IsTrusted():
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, errNotTrusted))
+	case frameType == wire.FrameSubscribe:
+		c.sessions.HandleSubscribe(call.Client, call.ID, body)
+	default:
+		c.sessions.HandleRoutes(call.Client, call.ID)
 	}
-	m := c.current.Map
+}
+
+func buildRoutes(m *clustermap.Map) *wire.Routes {
 	routes := wire.Routes{MapVersion: m.Version, Owners: make([]int, len(m.Shards))}
 	// An absent key gives 0, which is wire.NoNode plus 1.
 	references := map[clustermap.Incarnation]int{}
@@ -42,8 +47,7 @@ func (c *Core) getRoutes() []byte {
 	for index := range m.Shards {
 		routes.Owners[index] = references[m.Shards[index].Current().Owner()] - 1
 	}
-	c.routes = wire.AppendRoutes(nil, &routes)
-	return c.routes
+	return &routes
 }
 
 func haveRoutesChanged(previous, next *clustermap.Map) bool {

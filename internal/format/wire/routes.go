@@ -14,7 +14,9 @@ type RouteNode struct {
 // Routes is the part of the cluster map that clients need. It lists only nodes that are up.
 type Routes struct {
 	MapVersion uint64
-	Nodes      []RouteNode
+	// Digest identifies the fields below in an update. It is 0 in the result of ParseRoutes.
+	Digest uint64
+	Nodes  []RouteNode
 	// Controller is an index into Nodes, or NoNode.
 	Controller int
 	// Owners has, for each shard, an index into Nodes, or NoNode.
@@ -27,9 +29,9 @@ func AppendRoutes(dst []byte, routes *Routes) []byte {
 	for _, node := range routes.Nodes {
 		dst = codec.AppendBytes(codec.AppendBytes(dst, node.ID), node.Address)
 	}
-	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(routes.Controller+1)), uint64(len(routes.Owners)))
+	dst = codec.AppendUvarint(appendNodeIndex(dst, routes.Controller), uint64(len(routes.Owners)))
 	for _, owner := range routes.Owners {
-		dst = codec.AppendUvarint(dst, uint64(owner+1))
+		dst = appendNodeIndex(dst, owner)
 	}
 	return dst
 }
@@ -41,20 +43,24 @@ func ParseRoutes(encoded []byte) (*Routes, error) {
 	for index := range routes.Nodes {
 		routes.Nodes[index] = RouteNode{ID: d.ReadString(), Address: d.ReadString()}
 	}
-	readNodeIndex := func() int {
-		value := d.ReadUvarint()
-		if value > uint64(len(routes.Nodes)) {
-			d.Fail()
-		}
-		return int(value) - 1
-	}
-	routes.Controller = readNodeIndex()
+	routes.Controller = readNodeIndex(&d, len(routes.Nodes))
 	routes.Owners = make([]int, d.ReadCount())
 	for shard := range routes.Owners {
-		routes.Owners[shard] = readNodeIndex()
+		routes.Owners[shard] = readNodeIndex(&d, len(routes.Nodes))
 	}
 	if len(routes.Owners) == 0 {
 		d.Fail()
 	}
 	return routes, d.Finish()
+}
+
+func appendNodeIndex(dst []byte, index int) []byte { return codec.AppendUvarint(dst, uint64(index+1)) }
+
+func readNodeIndex(d *codec.Decoder, nodeCount int) int {
+	value := d.ReadUvarint()
+	if value > uint64(nodeCount) {
+		d.Fail()
+		return NoNode
+	}
+	return int(value) - 1
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -15,6 +16,9 @@ const (
 	// ProtocolVersion covers the handshake and the frames of clients. It changes only if a released
 	// client can no longer use a node.
 	ProtocolVersion = 2
+	// MinorVersion counts the additions to ProtocolVersion. A connection uses the lower one of its two
+	// sides. Version 1 has credits, subscriptions to routes, pings and the causes of refusals.
+	MinorVersion = 1
 	// PeerProtocolVersion covers the frames between nodes. A node that sends none speaks version 0.
 	PeerProtocolVersion = 1
 	// HeaderBytes is the size of a frame without its payload.
@@ -55,6 +59,15 @@ const (
 	FrameChanges
 	// FrameTiming carries a call ID and a Timing. It directly precedes the reply to a call whose ID has TimedCallFlag.
 	FrameTiming
+	// FrameCredit carries a u64. A client sends writes and queries while their total cost on the connection is lower.
+	FrameCredit
+	// FrameSubscribe carries a call ID, and the MapVersion and Digest of the client's Routes. The reply's body
+	// is an update of them. A FrameRouteUpdate follows each change, until the call is canceled.
+	FrameSubscribe
+	// FrameRouteUpdate carries the difference from the routes that the connection was last sent.
+	FrameRouteUpdate
+	// FramePing carries only a call ID. The reply's body is empty.
+	FramePing
 	// FramePeerBase is the first of the types that only peers may send.
 	FramePeerBase FrameType = 32
 )
@@ -92,11 +105,23 @@ func AppendReply(dst []byte, callID uint64, body []byte) []byte {
 	return EndFrame(append(dst, body...), start)
 }
 
+const (
+	// CauseCallFlag in a call ID asks for the Cause and RetryAfter of a refusal.
+	CauseCallFlag uint64 = 1 << 62
+	// causeCodeFlag in a reply's code says that those two replace the operation index.
+	causeCodeFlag = 0x80
+)
+
 // AppendErrorReply appends a failed reply frame.
 func AppendErrorReply(dst []byte, callID uint64, failure *record.Error) []byte {
 	start := len(dst)
 	dst = append(BeginRequest(dst, FrameReply, callID), byte(failure.Code))
-	dst = codec.AppendUint32(dst, uint32(int32(failure.OperationIndex)))
+	if callID&CauseCallFlag != 0 && failure.Cause != record.CauseNone {
+		dst[len(dst)-1] |= causeCodeFlag
+		dst = codec.AppendUint32(append(dst, byte(failure.Cause)), uint32(max(failure.RetryAfter.Milliseconds(), 0)))
+	} else {
+		dst = codec.AppendUint32(dst, uint32(int32(failure.OperationIndex)))
+	}
 	return EndFrame(append(dst, failure.Message...), start)
 }
 
@@ -111,11 +136,20 @@ type Reply struct {
 func ParseReply(payload []byte) (Reply, error) {
 	d := codec.NewDecoder(payload)
 	reply := Reply{CallID: d.ReadUint64()}
-	if code := record.Code(d.ReadUint8()); code == record.CodeOK {
+	code := d.ReadUint8()
+	if record.Code(code) == record.CodeOK {
 		reply.Body = d.ReadRest()
-	} else {
-		reply.Failure = &record.Error{Code: code, OperationIndex: int(int32(d.ReadUint32())), Message: string(d.ReadRest())}
+		return reply, d.Finish()
 	}
+	reply.Failure = &record.Error{Code: record.Code(code), OperationIndex: record.NoOperation}
+	if reply.CallID&CauseCallFlag != 0 && code&causeCodeFlag != 0 {
+		reply.Failure.Code &^= causeCodeFlag
+		reply.Failure.Cause = record.Cause(d.ReadUint8())
+		reply.Failure.RetryAfter = time.Duration(d.ReadUint32()) * time.Millisecond
+	} else {
+		reply.Failure.OperationIndex = int(int32(d.ReadUint32()))
+	}
+	reply.Failure.Message = string(d.ReadRest())
 	return reply, d.Finish()
 }
 
@@ -123,7 +157,9 @@ func ParseReply(payload []byte) (Reply, error) {
 type Hello struct {
 	ProtocolVersion int    `json:"protocol_version"`
 	Token           string `json:"token,omitempty"`
-	// ClusterID is required from a peer. A client sends it once it has learned it.
+	// MinorVersion is sent by a client.
+	MinorVersion int `json:"minor_version,omitempty"`
+	// ClusterID is required from a peer. A node refuses a client that sends another one than its own.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Incarnation is nonzero exactly when the dialer is a peer.
 	Incarnation uint64 `json:"incarnation,omitempty"`
@@ -143,6 +179,8 @@ type Welcome struct {
 	ClusterID   string      `json:"cluster_id,omitempty"`
 	NodeID      string      `json:"node_id,omitempty"`
 	Incarnation uint64      `json:"incarnation,omitempty"`
+	// MinorVersion is that of a client's connection.
+	MinorVersion int `json:"minor_version,omitempty"`
 	// PeerProtocolVersion is sent to a peer of the same cluster, also with a refusal.
 	PeerProtocolVersion int `json:"peer_protocol_version,omitempty"`
 	// IsUnregistered marks the refusal of a peer whose registration is not in the node's bucket.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -39,9 +40,17 @@ func TestReplyRoundTrips(t *testing.T) {
 		callID := rapid.Uint64().Draw(t, "callID")
 		expectReplyRoundTrip(t, wire.Reply{CallID: callID, Body: rapid.SliceOf(rapid.Byte()).Draw(t, "body")})
 		expectReplyRoundTrip(t, wire.Reply{CallID: callID, Failure: &record.Error{
-			Code: record.Code(rapid.IntRange(1, 255).Draw(t, "code")), Message: rapid.String().Draw(t, "message"),
+			Code: record.Code(rapid.IntRange(1, 127).Draw(t, "code")), Message: rapid.String().Draw(t, "message"),
 			OperationIndex: rapid.IntRange(record.NoOperation, record.MaxOperationCount).Draw(t, "operationIndex"),
 		}})
+		retryAfter := time.Duration(rapid.Uint32().Draw(t, "retryAfterMs")) * time.Millisecond
+		refusal := record.NewRefusal(record.CodeUnavailable, record.CauseShard, retryAfter, "recovering")
+		expectReplyRoundTrip(t, wire.Reply{CallID: callID | wire.CauseCallFlag, Failure: refusal})
+		callID &^= wire.CauseCallFlag
+		plain := record.Errorf(refusal.Code, "recovering")
+		if !bytes.Equal(wire.AppendErrorReply(nil, callID, refusal), wire.AppendErrorReply(nil, callID, plain)) {
+			t.Fatal("a call without CauseCallFlag was sent a cause")
+		}
 	})
 }
 

@@ -59,6 +59,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 	failure := n.authorize(socket, &hello)
 	if failure == nil {
 		welcome = wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation), HTTPURL: n.httpURL}
+		welcome.MinorVersion = min(hello.MinorVersion, wire.MinorVersion)
 		if hello.Incarnation != 0 {
 			failure = n.checkPeer(&hello, &welcome)
 		}
@@ -81,7 +82,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
 			n.attachPeer(socket, peer, inbound)
 		} else {
-			n.attachClient(socket, hello.Token)
+			n.attachClient(socket, hello.Token, welcome.MinorVersion)
 		}
 	})
 	if !isAttached {

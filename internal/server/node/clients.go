@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/core/sessions"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -20,12 +20,13 @@ type clientHandler struct {
 	connection *transport.Connection
 	// sender is connection, or its slowRequestLog.
 	sender     wire.Sender
+	session    *sessions.Session
 	permission security.Permission
 	// authorize returns the permission of the connection's token or certificate under the current credentials.
 	authorize func() security.Permission
 }
 
-func (n *node) attachClient(socket *transport.Socket, token string) {
+func (n *node) attachClient(socket *transport.Socket, token string, minorVersion int) {
 	tlsState := socket.GetTLSState()
 	connection, err := n.loop.Attach(socket, true)
 	if err != nil {
@@ -42,7 +43,7 @@ func (n *node) attachClient(socket *transport.Socket, token string) {
 	}
 	n.clients[handler] = struct{}{}
 	n.admissionCount.Add(1)
-	handler.sendMapVersion(n.core.GetMap().Version)
+	handler.session = n.core.HandleClientOpen(handler.sender, minorVersion)
 	connection.Start(handler)
 }
 
@@ -51,6 +52,7 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 	if len(payload) < callIDBytes || frameType >= wire.FramePeerBase {
 		return fmt.Errorf("frame type %d with %d bytes is not a request", frameType, len(payload))
 	}
+	h.session.RecordFrame(frameType, len(payload))
 	if failure := h.permission.Require(getRequiredPermission(frameType, payload[callIDBytes:])); failure != nil {
 		h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(payload), failure))
 		return nil
@@ -73,7 +75,7 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 	switch frameType {
 	case wire.FrameWrite:
 		return security.PermissionWrite
-	case wire.FrameQuery, wire.FrameChanges, wire.FrameCancel:
+	case wire.FrameQuery, wire.FrameChanges:
 		return security.PermissionRead
 	case wire.FrameAdmin:
 		var request status.Request
@@ -88,15 +90,4 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 	default:
 	}
 	return security.PermissionMonitor
-}
-
-func (n *node) announceMapVersion(version uint64) {
-	for handler := range n.clients {
-		handler.sendMapVersion(version)
-	}
-}
-
-func (h *clientHandler) sendMapVersion(version uint64) {
-	buffer := h.connection.Buffer()
-	h.connection.Commit(wire.EndFrame(codec.AppendUint64(wire.BeginFrame(buffer, wire.FrameMapVersion), version), len(buffer)))
 }

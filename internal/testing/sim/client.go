@@ -32,8 +32,7 @@ type Call struct {
 	write     record.Write
 	query     record.Query
 
-	isAmbiguous bool
-	onDone      func()
+	onDone func()
 }
 
 func newCall(frameType wire.FrameType) *Call {
@@ -60,6 +59,21 @@ func (c *Cluster) NewWrite(header record.WriteHeader, operations ...record.Opera
 func (c *Cluster) NewQuery(query record.Query) *Call {
 	call := newCall(wire.FrameQuery)
 	call.payload, call.query, call.shard = record.AppendQuery(call.payload, &query), query, c.selectShard(query.Account)
+	return call
+}
+
+// decodeCall describes a request that a Client has sent.
+func (c *Cluster) decodeCall(frameType wire.FrameType, payload []byte) *Call {
+	const callIDBytes = 8
+	call := &Call{frameType: frameType, payload: payload}
+	switch frameType {
+	case wire.FrameWrite:
+		call.write = record.ViewWrite(payload[callIDBytes:])
+	case wire.FrameQuery:
+		call.query, _ = record.ParseQuery(payload[callIDBytes:]) // The process refuses an invalid one.
+	default:
+	}
+	call.shard = record.SelectShard(call.getAccountHash(), c.Settings.ShardCount)
 	return call
 }
 
@@ -117,9 +131,6 @@ func (call *Call) describeReply(reply *wire.Reply) string {
 
 func (call *Call) finish(reply wire.Reply) {
 	call.IsDone, call.Body, call.Failure = true, reply.Body, reply.Failure
-	if call.isAmbiguous && call.Failure != nil && call.Failure.Code != record.CodeConditionFailed {
-		call.Failure = record.Errorf(record.CodeOutcomeUnknown, "%s", call.Failure.Message)
-	}
 	if call.onDone != nil {
 		call.onDone()
 	}
@@ -127,10 +138,8 @@ func (call *Call) finish(reply wire.Reply) {
 
 // attempt is one copy of a call on its way to a process. It implements wire.Sender for the reply.
 type attempt struct {
-	call    *Call
-	process *Process
-	// home is the node whose side of a partition the client shares, or nil.
-	home     *Node
+	call     *Call
+	process  *Process
 	arrived  arrival
 	hasReply bool
 	onReply  func(wire.Reply)
@@ -140,24 +149,26 @@ func (a *attempt) isChecked() bool {
 	return a.call.frameType == wire.FrameWrite || a.call.frameType == wire.FrameQuery && a.call.query.Kind != record.QueryErasure
 }
 
-func (a *attempt) send(delay time.Duration) {
+func (a *attempt) send() {
 	p, c := a.process, a.process.cluster
-	if !a.home.canReach(p.Node) {
-		return
-	}
-	p.post(delay+c.drawNetworkDelay(), func() {
-		if p.Core == nil {
-			return
+	p.post(c.drawNetworkDelay(), func() {
+		if p.Core != nil {
+			a.arrive(a)
 		}
-		if a.isChecked() {
-			a.arrived = c.checker.observeArrival(a.call)
-		}
-		payload := bytes.Clone(a.call.payload)
-		if err := p.Core.HandleClientFrame(a, a.call.frameType, payload); err != nil {
-			c.failf("protocol", "%v rejected a request: %v", p, err)
-		}
-		clear(payload)
 	})
+}
+
+// arrive passes the attempt to its process, which answers on sender.
+func (a *attempt) arrive(sender wire.Sender) {
+	p, c := a.process, a.process.cluster
+	if a.isChecked() {
+		a.arrived = c.checker.observeArrival(a.call)
+	}
+	payload := bytes.Clone(a.call.payload)
+	if err := p.Core.HandleClientFrame(sender, a.call.frameType, payload); err != nil {
+		c.failf("protocol", "%v rejected a request: %v", p, err)
+	}
+	clear(payload)
 }
 
 func (a *attempt) Buffer() []byte { return nil }
@@ -165,6 +176,14 @@ func (a *attempt) Buffer() []byte { return nil }
 func (a *attempt) Backlog() int { return 0 }
 
 func (a *attempt) Commit(frame []byte) {
+	c, reply := a.process.cluster, a.observeReply(frame)
+	if a.onReply != nil {
+		c.After(c.drawNetworkDelay(), func() { a.onReply(reply) })
+	}
+}
+
+// observeReply shows the reply to the checkers.
+func (a *attempt) observeReply(frame []byte) wire.Reply {
 	p, c := a.process, a.process.cluster
 	reply, err := wire.ParseReply(frame[wire.HeaderBytes:])
 	if err != nil || a.hasReply {
@@ -178,112 +197,20 @@ func (a *attempt) Commit(frame []byte) {
 		}
 		c.checker.observeReply(p, a.call, a.arrived, &reply)
 	}
-	if a.onReply != nil && p.Node.canReach(a.home) {
-		c.After(c.drawNetworkDelay(), func() { a.onReply(reply) })
-	}
+	return reply
 }
 
 // Send delivers one attempt of call to p, without a timeout or a retry. It returns a copy of call
 // that receives this attempt's outcome.
 func (c *Cluster) Send(p *Process, call *Call) *Call {
 	copied := &Call{frameType: call.frameType, payload: call.payload, shard: call.shard, write: call.write, query: call.query}
-	(&attempt{call: copied, process: p, onReply: copied.finish}).send(0)
+	(&attempt{call: copied, process: p, onReply: copied.finish}).send()
 	return copied
 }
 
-// Client follows routes and retries under one request ID, like the Go client.
-type Client struct {
-	cluster *Cluster
-	home    *Node
-	routes  *wire.Routes
-	// nextRefreshAt keeps concurrent calls from all asking for routes.
-	nextRefreshAt time.Duration
-}
-
-// NewClient returns a client that shares home's side of every partition, or is outside them for nil.
-func (c *Cluster) NewClient(home *Node) *Client { return &Client{cluster: c, home: home} }
-
-// Start executes call, and retries it for up to timeout.
-func (client *Client) Start(call *Call, timeout time.Duration) *Call {
-	client.dispatch(call, client.cluster.now+timeout)
-	return call
-}
-
-func (client *Client) dispatch(call *Call, deadline time.Duration) {
-	c := client.cluster
-	if call.IsDone {
-		return
-	}
-	isSettled := false
-	settle := func(reply wire.Reply) {
-		// A result counts even after its attempt has timed out: a read of cold tables takes seconds.
-		if !call.IsDone && (!isSettled || isResult(&reply)) {
-			isSettled = true
-			client.handleReply(call, deadline, reply)
-		}
-	}
-	var owner *Process
-	if routes := client.routes; routes != nil && routes.Owners[call.shard] != wire.NoNode {
-		owner = c.network.listeners[routes.Nodes[routes.Owners[call.shard]].Address]
-	}
-	if owner == nil || owner.isEnded && !owner.isSilent {
-		settle(wire.Reply{Failure: errNoOwner})
-		return
-	}
-	(&attempt{call: call, process: owner, home: client.home, onReply: settle}).send(0)
-	c.After(attemptTimeout, func() { settle(wire.Reply{Failure: errNoReply}) })
-}
-
-var (
-	errNoOwner = record.Errorf(record.CodeUnavailable, "the client knows no owner that accepts connections")
-	errNoReply = record.Errorf(record.CodeOutcomeUnknown, "the attempt timed out")
-)
+var errNoReply = record.Errorf(record.CodeOutcomeUnknown, "the attempt timed out")
 
 // isResult reports whether reply says something about the shard's content.
 func isResult(reply *wire.Reply) bool {
 	return reply.Failure == nil || reply.Failure.Code == record.CodeNotFound || reply.Failure.Code == record.CodeConditionFailed
-}
-
-func (client *Client) handleReply(call *Call, deadline time.Duration, reply wire.Reply) {
-	c := client.cluster
-	if isResult(&reply) {
-		call.finish(reply)
-		return
-	}
-	call.isAmbiguous = call.isAmbiguous || call.frameType == wire.FrameWrite && reply.Failure.Code == record.CodeOutcomeUnknown
-	switch reply.Failure.Code {
-	case record.CodeNotOwner, record.CodeUnavailable, record.CodeOutcomeUnknown, record.CodeBufferFull:
-		client.refreshRoutes()
-		if c.now < deadline {
-			c.After(c.drawDuration(0, maxRetryDelay), func() { client.dispatch(call, deadline) })
-			return
-		}
-	default:
-	}
-	call.finish(reply)
-}
-
-// refreshRoutes asks a random node that is running, as one of those would announce a new map to a real
-// client. It keeps the newest routes.
-func (client *Client) refreshRoutes() {
-	c := client.cluster
-	if c.now < client.nextRefreshAt {
-		return
-	}
-	p := c.drawServingProcess()
-	if p == nil {
-		return
-	}
-	client.nextRefreshAt = c.now + maxRetryDelay/4
-	(&attempt{call: newCall(wire.FrameRoutes), process: p, home: client.home, onReply: func(reply wire.Reply) {
-		if reply.Failure != nil {
-			return
-		}
-		routes, err := wire.ParseRoutes(reply.Body)
-		if err != nil {
-			c.failf("protocol", "the routes are malformed: %v", err)
-		} else if client.routes == nil || routes.MapVersion > client.routes.MapVersion {
-			client.routes = routes
-		}
-	}}).send(0)
 }

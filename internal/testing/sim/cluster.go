@@ -23,9 +23,10 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Proper
 
 // Cluster is one simulated world. It is not safe for concurrent use, and must be closed.
 type Cluster struct {
-	Settings Settings
-	Nodes    []*Node
-	Coverage Coverage
+	Settings      Settings
+	Nodes         []*Node
+	Coverage      Coverage
+	ClientTraffic ClientTraffic
 
 	random *rand.Rand
 	now    time.Duration

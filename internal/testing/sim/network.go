@@ -20,8 +20,8 @@ const (
 type network struct {
 	// listeners has the newest process at each address, which may have ended.
 	listeners map[string]*Process
-	// stalled sockets wait for a partition to heal or a process to resume.
-	stalled    []*socket
+	// stalled has the pumps of the connections that wait for a partition to heal or a process to resume.
+	stalled    []func()
 	freeChunks [][]byte
 	// bytesPerSecond has the links that are throttled.
 	bytesPerSecond map[[2]*Node]int
@@ -137,8 +137,8 @@ func (c *Cluster) drawNetworkDelay() time.Duration {
 }
 
 func (c *Cluster) resumeSockets(maxDelay time.Duration) {
-	for _, s := range c.network.stalled {
-		c.After(c.drawDuration(0, maxDelay), s.pump)
+	for _, pump := range c.network.stalled {
+		c.After(c.drawDuration(0, maxDelay), pump)
 	}
 	c.network.stalled = c.network.stalled[:0]
 }
@@ -154,6 +154,7 @@ func (c *Cluster) listen(p *Process) {
 // ResetConnections breaks the process's connections, which loses a suffix of what is in flight.
 func (p *Process) ResetConnections() {
 	p.cluster.tracef("%v has its connections reset", p)
+	p.resetClients()
 	for _, s := range p.sockets {
 		for _, end := range []*socket{s, s.remote} {
 			end.loseSuffix()

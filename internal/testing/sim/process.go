@@ -83,6 +83,10 @@ type Process struct {
 	dirty   []*socket
 	peers   map[*Process]*socketPair
 	usage   usage
+
+	clients []*clientConnection
+	// busyUntil is when the process has done the work of ClientTraffic so far.
+	busyUntil time.Duration
 }
 
 // String returns the node ID and the number of the start, like "n3.2".
@@ -163,9 +167,8 @@ func (p *Process) getCoreConfig() core.Config {
 		Limits: settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
 		Executor: executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
-		GetWallTimeMs:   func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
-		OnRoutesChanged: func(uint64) {},
-		OnExit:          func(err error) { p.isExiting, p.ExitErr = true, err },
+		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
+		OnExit:        func(err error) { p.isExiting, p.ExitErr = true, err },
 	}
 }
 

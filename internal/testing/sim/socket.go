@@ -73,6 +73,7 @@ func (s *socket) close() {
 }
 
 func (p *Process) closeSockets() {
+	p.resetClients()
 	for _, s := range p.sockets {
 		s.close()
 	}
@@ -165,7 +166,7 @@ func (s *socket) deliverChunk() {
 	case s.remote.isClosed:
 		s.isPumping, s.queue, s.queuedBytes = false, nil, 0
 	case receiver.isPaused || !s.process.Node.canReach(receiver.Node):
-		c.network.stalled = append(c.network.stalled, s)
+		c.network.stalled = append(c.network.stalled, s.pump)
 	default:
 		if s.queuedBytes > c.Settings.SocketBufferBytes {
 			// The sender's socket becomes writable, which wakes its loop.

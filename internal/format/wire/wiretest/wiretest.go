@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/core/sessions"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -39,12 +39,14 @@ type Node struct {
 	// canceledIDs drops those that do not fit.
 	canceledIDs chan uint64
 
-	mutex sync.Mutex
-	// sessions has true for those that have been welcomed.
-	sessions            map[*session]bool
-	sessionEnded        sync.Cond
-	routes              []byte
+	mutex        sync.Mutex
+	sessions     map[*session]bool
+	sessionEnded sync.Cond
+	// table is that of a real node. It keeps its last routes while routes is nil.
+	table               *sessions.Table
+	routes              *wire.Routes
 	welcome             wire.Welcome
+	minorVersion        int
 	handler             func(*Request)
 	isPaused, isStopped bool
 }
@@ -95,7 +97,7 @@ func (c *Cluster) Announce(routes *wire.Routes) {
 		node.Adopt(routes)
 	}
 	for _, node := range c.Nodes {
-		node.Announce(routes.MapVersion)
+		node.announce()
 	}
 }
 
@@ -103,20 +105,24 @@ func (c *Cluster) Announce(routes *wire.Routes) {
 func (n *Node) Adopt(routes *wire.Routes) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.routes = nil; routes != nil {
-		n.routes = wire.AppendRoutes(nil, routes)
+	n.routes = routes
+	if routes != nil {
+		n.table.SetRoutes(new(*routes), false)
 	}
 }
 
-// Announce sends a map version to the node's clients, unless it is paused.
-func (n *Node) Announce(version uint64) {
+// announce tells the node's clients of its routes, unless it is paused.
+func (n *Node) announce() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for s, isWelcomed := range n.sessions {
-		if isWelcomed && !n.isPaused {
-			s.send(wire.EndFrame(codec.AppendUint64(wire.BeginFrame(nil, wire.FrameMapVersion), version), 0))
-		}
-	}
+	n.table.SetRoutes(new(*n.routes), !n.isPaused)
+}
+
+// SetMinorVersion limits the protocol of later connections.
+func (n *Node) SetMinorVersion(minorVersion int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.minorVersion = minorVersion
 }
 
 // SetWelcome changes the reply to later handshakes.
@@ -205,6 +211,10 @@ func startNode(t testing.TB, listener net.Listener) *Node {
 		Address: listener.Addr().String(), t: t, requests: make(chan *Request, 1<<12), sessions: map[*session]bool{},
 		welcome: wire.Welcome{ClusterID: "scripted"}, canceledIDs: make(chan uint64, 1<<12),
 	}
+	startTime := time.Now()
+	n.minorVersion, n.table = wire.MinorVersion, sessions.NewTable(sessions.Config{
+		GetNow: func() time.Duration { return time.Since(startTime) }, GetCreditFactor: func() float64 { return 1 },
+	})
 	n.sessionEnded.L = &n.mutex
 	var acceptor sync.WaitGroup
 	acceptor.Go(func() { n.accept(listener) })
@@ -227,7 +237,7 @@ func (n *Node) accept(listener net.Listener) {
 			_ = connection.Close()
 		} else {
 			s := &session{connection: connection, writer: bufio.NewWriter(connection)}
-			n.sessions[s] = false
+			n.sessions[s] = true
 			go n.serve(s)
 		}
 		n.mutex.Unlock()
@@ -240,28 +250,22 @@ func (n *Node) serve(s *session) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		delete(n.sessions, s)
+		n.table.Close(s)
 		n.sessionEnded.Broadcast()
 	}()
 	reader := bufio.NewReaderSize(s, 256<<10)
-	if wire.ReadHandshake(reader, wire.FrameHello, new(wire.Hello)) != nil {
+	var hello wire.Hello
+	if wire.ReadHandshake(reader, wire.FrameHello, &hello) != nil {
 		return
 	}
-	n.mutex.Lock()
-	if !n.isPaused {
-		n.sessions[s] = wire.WriteHandshake(s.connection, wire.FrameWelcome, n.welcome) == nil
-	}
-	n.mutex.Unlock()
+	flow, minorVersion := n.welcomeClient(s, &hello)
 	request := &Request{session: s}
-	for request.read(reader) == nil {
+	for request.read(reader) == nil && (minorVersion > 0 || request.Type < wire.FrameCredit) {
 		n.mutex.Lock()
-		routes, handler, isPaused := n.routes, n.handler, n.isPaused
+		isHandled, handler := n.handleControlFrame(flow, request), n.handler
 		n.mutex.Unlock()
 		switch {
-		case request.Type == wire.FrameRoutes && isPaused:
-		case request.Type == wire.FrameRoutes && routes == nil:
-			request.Refuse(record.CodeUnavailable)
-		case request.Type == wire.FrameRoutes:
-			request.Reply(routes)
+		case isHandled:
 		case request.Type == wire.FrameAdmin && bytes.Contains(request.Body, []byte(status.ActionCountFailures)):
 			request.Reply([]byte("{}"))
 		case request.Type == wire.FrameQuery && record.QueryKind(request.Body[0]) == record.QueryHistoryRange:
@@ -278,6 +282,43 @@ func (n *Node) serve(s *session) {
 			request = &Request{session: s}
 		}
 	}
+}
+
+// welcomeClient returns nil if the node is paused.
+func (n *Node) welcomeClient(s *session, hello *wire.Hello) (_ *sessions.Session, minorVersion int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isPaused {
+		return nil, 0
+	}
+	welcome := n.welcome
+	welcome.MinorVersion = min(hello.MinorVersion, n.minorVersion)
+	_ = wire.WriteHandshake(s.connection, wire.FrameWelcome, welcome) // The next read fails too.
+	return n.table.Open(s, welcome.MinorVersion), welcome.MinorVersion
+}
+
+// handleControlFrame reports whether request was a ping or asked for routes. It requires the mutex.
+func (n *Node) handleControlFrame(flow *sessions.Session, request *Request) bool {
+	if !n.isPaused {
+		flow.RecordFrame(request.Type, len(request.Body)+8)
+	}
+	switch {
+	case request.Type == wire.FrameCancel:
+		n.table.HandleCancel(request.session, request.callID)
+		return false
+	case request.Type != wire.FrameRoutes && request.Type != wire.FrameSubscribe && request.Type != wire.FramePing:
+		return false
+	case n.isPaused:
+	case request.Type == wire.FramePing:
+		request.Reply(nil)
+	case n.routes == nil:
+		request.Refuse(record.CodeUnavailable)
+	case request.Type == wire.FrameRoutes:
+		n.table.HandleRoutes(request.session, request.callID)
+	default:
+		n.table.HandleSubscribe(request.session, request.callID, request.Body)
+	}
+	return true
 }
 
 // session is one connection. It batches the replies to the requests of one read, as a real node does.
@@ -301,7 +342,11 @@ func (s *session) setReading(isReading bool) {
 	_ = s.writer.Flush()
 }
 
-func (s *session) send(frame []byte) {
+func (s *session) Buffer() []byte { return nil }
+
+func (s *session) Backlog() int { return 0 }
+
+func (s *session) Commit(frame []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, _ = s.writer.Write(frame)
@@ -356,12 +401,12 @@ func (r *Request) Query() record.Query {
 // Reply answers with success.
 func (r *Request) Reply(body []byte) {
 	r.reply = wire.AppendReply(r.reply[:0], r.callID, body)
-	r.session.send(r.reply)
+	r.session.Commit(r.reply)
 }
 
 // SendTiming precedes the answer, if the client has asked for it.
 func (r *Request) SendTiming(timing wire.Timing) {
-	r.session.send(wire.AppendTiming(nil, r.callID, timing))
+	r.session.Commit(wire.AppendTiming(nil, r.callID, timing))
 }
 
 // Acknowledge answers a write with a revision.
@@ -384,11 +429,11 @@ func (r *Request) Refuse(code record.Code) { r.Fail(record.Errorf(code, "scripte
 
 // Fail answers with failure.
 func (r *Request) Fail(failure *record.Error) {
-	r.session.send(wire.AppendErrorReply(nil, r.callID, failure))
+	r.session.Commit(wire.AppendErrorReply(nil, r.callID, failure))
 }
 
 // SendRaw writes data to the request's connection.
-func (r *Request) SendRaw(data []byte) { r.session.send(data) }
+func (r *Request) SendRaw(data []byte) { r.session.Commit(data) }
 
 // Disconnect closes the request's connection without a reply.
 func (r *Request) Disconnect() { _ = r.session.connection.Close() }

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/dispatch"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// driver implements dispatch.Driver. Its methods run under the Client's mutex, so they only list the writes
+// and results, which unlock then handles on the same goroutine. A lone call thus wakes no other one.
+type driver struct{ *Client }
+
+func (c *Client) newDispatcher() *dispatch.Dispatcher {
+	return dispatch.New(dispatch.Config{
+		Driver: driver{c}, Endpoints: c.options.Endpoints, MaxPendingBytes: int64(c.options.MaxPendingBytes),
+		DrawDuration: rand.N[time.Duration],
+		NewRequestID: func() record.RequestID { return record.RequestID(NewRequestID()) },
+	})
+}
+
+func (c *Client) lock() { c.lockAt(time.Since(c.origin)) }
+
+func (c *Client) lockAt(now time.Duration) {
+	c.mutex.Lock()
+	c.dispatcher.SetTime(now)
+}
+
+func (c *Client) unlock() {
+	flushed, finished := c.firstFlushed, c.firstFinished
+	c.firstFlushed, c.firstFinished, c.lastFinished = nil, nil, nil
+	for connection := flushed; connection != nil; connection = connection.nextFlushed {
+		connection.takeBatch(true)
+	}
+	c.mutex.Unlock()
+	for flushed != nil {
+		next := flushed.nextFlushed
+		flushed.writeDirectly()
+		flushed = next
+	}
+	for finished != nil {
+		next := finished.next
+		c.deliverResult(finished)
+		finished = next
+	}
+}
+
+func (c *Client) runTimer() {
+	defer c.timer.Stop()
+	for {
+		select {
+		case <-c.timer.C:
+			c.lock()
+			c.dispatcher.Advance()
+			c.unlock()
+		case <-c.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (d driver) Dial(state *dispatch.Link) {
+	node := d.getLink(state)
+	ctx, cancel := context.WithCancelCause(d.lifetime)
+	node.disconnect = cancel
+	d.goroutines.Go(func() { node.runConnection(ctx, cancel) })
+}
+
+func (d driver) Disconnect(state *dispatch.Link, cause error) { d.getLink(state).disconnect(cause) }
+
+func (d driver) Flush(state *dispatch.Link) {
+	if connection := d.getLink(state).connection.Load(); connection != nil && !d.options.ManualPolling {
+		connection.nextFlushed, d.firstFlushed = d.firstFlushed, connection
+	}
+}
+
+func (d driver) Finish(finished *dispatch.Call) {
+	k := finished.DriverState.(*call)
+	if d.lastFinished == nil {
+		d.firstFinished = k
+	} else {
+		d.lastFinished.next = k
+	}
+	d.lastFinished = k
+}
+
+func (d driver) SetTimer(at time.Duration) { d.timer.Reset(at - time.Since(d.origin)) }
+
+func (d driver) PublishRoutes(routes *wire.Routes, nodes []*dispatch.Link) {
+	close(d.routes.Swap(d.buildRouteTable(routes, nodes)).replaced)
+}
+
+func (d driver) ReportReplacement(mismatch *Error) { d.replacement.Store(mismatch) }

@@ -1,0 +1,84 @@
+package sessions
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// Credit bounds the one queue that a node cannot see: the requests in its sockets. It returns when a
+// frame is read, so a call that then waits for followers, a shard or the bucket holds none.
+//
+// A connection's window is what the node has read from it in creditInterval, plus a share of
+// sharedWindowBytes. A node that keeps up thus doubles a window in each round trip, and one that does
+// not has about creditInterval of work in its sockets. The excess stays in the clients, where it costs
+// the node nothing.
+const (
+	creditInterval    = 50 * time.Millisecond
+	sharedWindowBytes = 256 << 10
+	minWindowBytes    = 8 << 10
+	grantsPerWindow   = 8
+)
+
+// recentSum sums values over the current and the previous creditInterval.
+type recentSum struct {
+	interval          time.Duration
+	current, previous int64
+}
+
+func (r *recentSum) advance(now time.Duration) {
+	switch interval := now / creditInterval; interval - r.interval {
+	case 0:
+	case 1:
+		*r = recentSum{interval: interval, previous: r.current}
+	default:
+		*r = recentSum{interval: interval}
+	}
+}
+
+func (r *recentSum) getLarger(now time.Duration) int64 {
+	r.advance(now)
+	return max(r.current, r.previous)
+}
+
+func (s *Session) chargeCost(cost int64) {
+	now := s.table.config.GetNow()
+	s.recentCost.advance(now)
+	if s.recentCost.current == 0 && cost > 0 {
+		s.table.activeCount.advance(now)
+		s.table.activeCount.current++
+	}
+	s.recentCost.current += cost
+	s.readCost += cost
+	s.maybeGrantCredit()
+}
+
+func (s *Session) maybeGrantCredit() {
+	if s.isLegacy || s.isStarved {
+		return
+	}
+	t, now := s.table, s.table.config.GetNow()
+	share := sharedWindowBytes / max(t.activeCount.getLarger(now), 1)
+	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * t.config.GetCreditFactor())
+	switch limit := s.readCost + window; {
+	case window == 0 && s.creditLimit <= s.readCost:
+		s.isStarved, t.starved = true, append(t.starved, s)
+	case limit > s.creditLimit+window/grantsPerWindow, limit < s.creditLimit-window:
+		// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
+		s.creditLimit = limit
+		s.sendNumber(wire.FrameCredit, uint64(limit))
+	}
+}
+
+// Advance grants credit to the sessions that have none, once the node can take calls again.
+func (t *Table) Advance() {
+	if len(t.starved) == 0 || t.config.GetCreditFactor() == 0 {
+		return
+	}
+	starved := t.starved
+	t.starved = nil
+	for _, s := range starved {
+		s.isStarved = false
+		s.maybeGrantCredit()
+	}
+}

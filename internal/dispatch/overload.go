@@ -1,0 +1,190 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// A queue that has not been empty for burstDuration is no longer a burst.
+	burstDuration = 100 * time.Millisecond
+	// A backlog is no overload while it shrinks by at least 1/backlogDrainDivisor of what the node serves.
+	backlogDrainDivisor = 8
+	// The same holds for an account's refused calls until they exceed a window and the oldest has maxBacklogAge.
+	maxBacklogAge = 2 * time.Second
+)
+
+var (
+	errOverloaded = record.NewRefusal(record.CodeBufferFull, record.CauseNode, burstDuration,
+		"calls arrive faster than the account's node accepts them")
+	errBacklogged = record.NewRefusal(record.CodeBufferFull, record.CauseAccount, maxBackoff,
+		"the account's earlier calls still wait for a retry")
+)
+
+// overload is what a link needs to decide whether a new call may wait.
+type overload struct {
+	// queuedSince is when the queue was last empty, and shedAt when it last refused a call.
+	queuedSince, shedAt time.Duration
+	// backlogCost is how much may wait because of a burst, a silent node or a failover.
+	backlogCost int64
+	// pauses repeats the node's refusals of accounts that exceed their share, so that they cost it nothing.
+	// A collision only makes the node refuse a call itself.
+	pauses *[64]pause
+}
+
+type pause struct {
+	key     uint64
+	endsAt  time.Duration
+	refusal *record.Error
+}
+
+// getPauseKey tells accounts apart, and each one's reads from its writes. The low bits of a hash select
+// the shard, and so vary little on one link.
+func (call *Call) getPauseKey() uint64 {
+	if call.IsMutation {
+		return ^call.ShardHash >> 16
+	}
+	return call.ShardHash >> 16
+}
+
+func (l *Link) pauseAccount(call *Call, refusal *record.Error) {
+	if l.pauses == nil {
+		l.pauses = new([len(l.pauses)]pause)
+	}
+	key := call.getPauseKey()
+	l.pauses[key%uint64(len(l.pauses))] = pause{key, l.dispatcher.now + min(refusal.RetryAfter, maxBackoff), refusal}
+}
+
+// findPause returns the refusal that still applies to the call's account, or nil.
+func (l *Link) findPause(call *Call) *record.Error {
+	// New calls would otherwise take all the room that the account's retries wait for.
+	if retries := l.findRetries(call); retries != nil {
+		return retries.getFirstCall().lastFailure
+	}
+	if l.pauses == nil {
+		return nil
+	}
+	key := call.getPauseKey()
+	if p := &l.pauses[key%uint64(len(l.pauses))]; p.key == key && l.dispatcher.now < p.endsAt {
+		return p.refusal
+	}
+	return nil
+}
+
+// findRetries returns the calls of an account that wait for a retry budget, or nil. A refusal because of
+// the bucket says nothing about other calls, and those because of a shard have the shard's lane.
+func (l *Link) findRetries(call *Call) *lane {
+	for _, budget := range l.budgets {
+		retries := budget.calls.lanes[call.ShardHash]
+		if retries != nil && budget.cause != record.CauseBucket && budget.cause != record.CauseShard &&
+			retries.getFirstCall().IsMutation == call.IsMutation {
+			return retries
+		}
+	}
+	return nil
+}
+
+// admit takes over a new call, or fails it.
+func (l *Link) admit(call *Call) {
+	d := l.dispatcher
+	if len(call.Frame) > 0 {
+		call.cost = wire.GetCreditCost(wire.FrameType(call.Frame[wire.HeaderBytes-1]), len(call.Frame)-wire.HeaderBytes)
+	}
+	var refusal *record.Error
+	if call.isRouted() {
+		refusal, call.lastFailure = l.findPause(call), l.checkRoom(call)
+	}
+	switch {
+	case call.lastFailure != nil:
+		d.fail(call, l, nil)
+	case refusal != nil:
+		l.attach(call)
+		l.retryOrFail(call, refusal)
+	default:
+		l.attach(call)
+		l.enqueue(call)
+	}
+}
+
+// checkRoom returns why a new call may not wait on the link, or nil.
+func (l *Link) checkRoom(call *Call) *record.Error {
+	d, pendingCost := l.dispatcher, l.costs[queued]+l.costs[sent]
+	// The backlog of some accounts leaves room for the first call of any other.
+	if limit := d.config.MaxPendingBytes; call.IsBounded && pendingCost >= limit {
+		isFirstOfAccount := !l.queue.isEmpty() && l.queue.getLaneCost(call.ShardHash) == 0
+		if !isFirstOfAccount || l.estimateCostAhead(call)+l.costs[sent] >= limit {
+			return record.Errorf(record.CodeBufferFull, "the calls that wait for one node exceed MaxPendingBytes (%d)", limit)
+		}
+	}
+	switch {
+	case call.IsFailFast && l.hasOldRetries(call):
+		l.pauseAccount(call, errBacklogged)
+		return errBacklogged
+	case call.IsFailFast && l.maybeShed(call):
+		return errOverloaded
+	default:
+		return nil
+	}
+}
+
+func (l *Link) hasOldRetries(call *Call) bool {
+	retries := l.findRetries(call)
+	return retries != nil && retries.cost > fixedWindowBytes &&
+		l.dispatcher.now-retries.getFirstCall().submittedAt > maxBacklogAge
+}
+
+// maybeShed reports whether the queue refuses a fail-fast call.
+func (l *Link) maybeShed(call *Call) bool {
+	if l.queue.isEmpty() {
+		return false
+	}
+	if !l.hasStandingQueue() {
+		l.backlogCost = max(l.backlogCost, l.getWaitingCost())
+		return false
+	}
+	// Half of a window is half of the time that the node lets requests wait in its socket.
+	tolerance := (l.creditLimit - l.answered.totalCost) / 2
+	if l.costs[queued] <= l.backlogCost+tolerance || l.estimateCostAhead(call) <= tolerance {
+		return false
+	}
+	// The larger the excess, the sooner a backlog stops delaying the calls that are accepted.
+	l.shedAt, l.backlogCost = l.dispatcher.now, max(l.backlogCost-call.cost/2, 0)
+	return true
+}
+
+// estimateCostAhead returns what the queue sends before a new call, if all lanes are as long as the call's.
+func (l *Link) estimateCostAhead(call *Call) int64 {
+	return (l.queue.getLaneCost(call.ShardHash) + call.cost) * int64(len(l.queue.lanes))
+}
+
+// hasStandingQueue reports whether the queue outlasts a burst although the node answers. The calls of a
+// silent node wait for its successor.
+func (l *Link) hasStandingQueue() bool {
+	now, silence := l.dispatcher.now, l.getSilence()
+	if now-l.shedAt < burstDuration {
+		return l.phase == connected && silence < pingDelay
+	}
+	return l.phase == connected && silence < burstDuration && now-l.queuedSince > burstDuration
+}
+
+// getWaitingCost sums the calls that are not with the node.
+func (l *Link) getWaitingCost() int64 { return l.costs[queued] + l.getRefusedCost() }
+
+func (l *Link) getRefusedCost() int64 { return l.costs[backingOff] + l.costs[due] }
+
+// shouldFailFast reports whether a call that refusal has answered is not to be retried.
+func (l *Link) shouldFailFast(call *Call, refusal *record.Error) bool {
+	switch {
+	case !call.IsFailFast || call.isAmbiguous:
+		// Failing after an ambiguous attempt could only report an unknown outcome, which a retry can settle.
+		return false
+	case refusal.Code == record.CodeBufferFull || refusal.Cause == record.CauseBucket:
+		return true
+	case refusal.Cause == record.CauseAccount || refusal.Cause == record.CauseNode:
+		return !call.isBacklog && call.budget == nil && l.getWaitingCost() >= l.backlogCost
+	default:
+		return false
+	}
+}

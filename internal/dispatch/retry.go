@@ -1,0 +1,156 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// A retry waits for 1/backoffDivisor of the time for which its failures have lasted, within these bounds.
+	// So retries thin out exponentially, and never prolong an outage by much.
+	backoffDivisor = 4
+	minBackoff     = 4 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+
+	// A retry budget earns a token in each retryTokenInterval, and tokensPerAcceptedRetry for each retry
+	// that is not refused again. Thousands of waiting calls thus cost a node that refuses them a few
+	// frames a second, and once it serves, their rate doubles in each round trip.
+	retryTokenInterval     = 25 * time.Millisecond
+	tokensPerAcceptedRetry = 2
+	maxRetryTokenCount     = 100
+)
+
+// drawBackoff returns the delay before the next attempt of a call, a dial or a request for routes.
+func (d *Dispatcher) drawBackoff(failingSince, retryAfter time.Duration) time.Duration {
+	delay := max(min((d.now-failingSince)/backoffDivisor, maxBackoff), minBackoff, retryAfter)
+	return delay + d.config.DrawDuration(delay/backoffDivisor)
+}
+
+// retryBudget paces the retries that one node has refused for one cause. Each cause has its own, so that
+// calls that wait for the bucket or a shard delay no others.
+type retryBudget struct {
+	cause record.Cause
+	// emptyAt is when the budget had, or will have, exactly no token.
+	emptyAt time.Duration
+	// calls are those whose backoff has ended.
+	calls fairQueue
+}
+
+func (l *Link) findOrAddBudget(cause record.Cause) *retryBudget {
+	index := slices.IndexFunc(l.budgets, func(b *retryBudget) bool { return b.cause == cause })
+	if index < 0 {
+		index, l.budgets = len(l.budgets), append(l.budgets, &retryBudget{cause: cause, emptyAt: -Never})
+	}
+	return l.budgets[index]
+}
+
+// IsTransient reports whether the same request may succeed later or on another node.
+func IsTransient(failure *record.Error) bool {
+	switch failure.Code {
+	case record.CodeNotOwner, record.CodeUnavailable, record.CodeBufferFull, record.CodeOutcomeUnknown:
+		return true
+	default:
+		return false
+	}
+}
+
+// handleRefusal decides what follows an error reply to a call that is no longer in flight.
+func (l *Link) handleRefusal(call *Call, failure *record.Error) {
+	d := l.dispatcher
+	call.isAmbiguous = call.isAmbiguous || call.IsMutation && failure.Code == record.CodeOutcomeUnknown
+	call.lastFailure = failure
+	isRenewed := failure.Code == record.CodeRequestExpired && d.maybeRenewRequestID(call)
+	switch {
+	case call.Node != nil:
+		d.fail(call, l, nil)
+	case failure.Code == record.CodeConditionFailed:
+		// The owner has logged the rejection under the request ID, which settles all earlier attempts.
+		call.Failure = failure
+		d.finish(call)
+	case isRenewed:
+		call.lastFailure = record.Errorf(record.CodeUnavailable, "%s delayed the request until its ID expired", l.Endpoint)
+		l.enqueue(call)
+	case !IsTransient(failure):
+		d.fail(call, l, nil)
+	default:
+		if failure.Cause == record.CauseAccount {
+			l.pauseAccount(call, failure)
+		}
+		if failure.Code != record.CodeBufferFull && (failure.Cause == record.CauseNone || failure.Cause == record.CauseShard) {
+			d.doubtRoutes(l)
+		}
+		l.retryOrFail(call, failure)
+	}
+}
+
+func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
+	d := l.dispatcher
+	call.lastFailure = refusal
+	switch limit := d.config.MaxPendingBytes; {
+	case l.shouldFailFast(call, refusal):
+		call.lastFailure = new(*refusal)
+		call.lastFailure.Code = record.CodeBufferFull
+		d.fail(call, l, nil)
+	case call.IsBounded && l.getRefusedCost() >= limit:
+		call.lastFailure = record.Errorf(record.CodeBufferFull,
+			"the calls that wait for a retry exceed MaxPendingBytes (%d): %s", limit, refusal.Message)
+		d.fail(call, l, nil)
+	default:
+		if call.budget == nil {
+			call.refusedSince = d.now
+		}
+		if refusal.Cause == record.CauseShard {
+			l.addToBacklog(call)
+		}
+		call.budget = l.findOrAddBudget(refusal.Cause)
+		if call.budget.calls.getLaneCost(l.getRetryKey(call)) > 0 {
+			// The budget paces this lane already. A backoff would only let its newer calls pass this one.
+			l.endBackoff(call)
+			return
+		}
+		l.setState(call, backingOff)
+		l.setDueTime(call, min(d.now+d.drawBackoff(call.refusedSince, refusal.RetryAfter), call.Deadline))
+	}
+}
+
+func (l *Link) addToBacklog(call *Call) {
+	if !call.isBacklog {
+		call.isBacklog = true
+		l.backlogCost += call.cost
+	}
+}
+
+func (l *Link) getRetryKey(call *Call) uint64 {
+	if call.budget.cause == record.CauseShard {
+		return uint64(l.dispatcher.selectShard(call))
+	}
+	return call.ShardHash
+}
+
+func (l *Link) endBackoff(call *Call) {
+	l.setState(call, due)
+	l.setDueTime(call, call.Deadline)
+	call.budget.calls.push(call, l.getRetryKey(call), l.dispatcher.now)
+}
+
+// releaseRetries queues the calls whose backoff has ended, as far as their budgets have tokens.
+func (l *Link) releaseRetries() {
+	d := l.dispatcher
+	for _, budget := range l.budgets {
+		budget.emptyAt = max(budget.emptyAt, d.now-maxRetryTokenCount*retryTokenInterval)
+		for !budget.calls.isEmpty() && d.isDue(budget.emptyAt+retryTokenInterval) {
+			budget.emptyAt += retryTokenInterval
+			l.enqueue(budget.calls.takeTurn(d.now))
+		}
+	}
+}
+
+// rewardRetry takes the reply to a call that has been refused before.
+func (l *Link) rewardRetry(budget *retryBudget, failure *record.Error) {
+	if failure == nil || !IsTransient(failure) || failure.Cause != budget.cause {
+		budget.emptyAt -= tokensPerAcceptedRetry * retryTokenInterval
+		l.releaseRetries()
+	}
+}

@@ -1,0 +1,125 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func TestCallsThatWaitForBucketOrShardDelayNoOthers(t *testing.T) {
+	const ordinaryAccount = 2
+	for _, cause := range []record.Cause{record.CauseBucket, record.CauseShard} {
+		m, ordinaryAttemptCount := newModel(t), 0
+		m.decide = func(accountHash uint64) (int, *record.Error) {
+			switch {
+			case accountHash == ordinaryAccount:
+				ordinaryAttemptCount++
+				if ordinaryAttemptCount%10 == 0 {
+					return 0, record.Errorf(record.CodeNotOwner, "refused")
+				}
+				return 0, nil
+			case accountHash%4 == 0:
+				return 500, nil
+			default:
+				return 0, record.NewRefusal(record.CodeUnavailable, cause, 500*time.Millisecond, "refused")
+			}
+		}
+		const stepCount, floodPerStep = 1600, 20
+		var flood, ordinary outcomes
+		for range stepCount {
+			m.submitWrites(floodPerStep, newAccounts, false, &flood)
+			m.submitWrites(1, ordinaryAccount, false, &ordinary)
+			m.runSteps(1)
+		}
+		retryCount := m.attemptCount - ordinaryAttemptCount - stepCount*floodPerStep
+		if ordinary.successCount < stepCount-1 || ordinary.maxStepCount > 1 || retryCount > stepCount*floodPerStep/20 ||
+			flood.refusalCount+flood.lateRefusalCount > 0 {
+			t.Errorf("cause %d: ordinary calls got %+v, and the flood %+v with %d retries", cause, ordinary, flood, retryCount)
+		}
+	}
+}
+
+func TestRetriesResumeSoonAfterAnOutage(t *testing.T) {
+	const callCount = 5000
+	m := newModel(t)
+	m.decide = func(uint64) (int, *record.Error) { return 0, record.Errorf(record.CodeUnavailable, "refused") }
+	var results outcomes
+	m.submitWrites(callCount, newAccounts, true, &results)
+	m.runSteps(1000)
+	if m.attemptCount > callCount+600 {
+		t.Errorf("%d calls made %d attempts in 10 s", callCount, m.attemptCount)
+	}
+	m.decide = nil
+	m.runSteps(callCount/readsPerStep + 50)
+	if results.successCount != callCount {
+		t.Errorf("after the outage the calls gave %+v", results)
+	}
+}
+
+func TestRefusedAccountCostsNodeNothingUntilRetryAfter(t *testing.T) {
+	m := newModel(t)
+	m.decide = func(accountHash uint64) (int, *record.Error) {
+		if accountHash != hotAccount {
+			return 0, nil
+		}
+		return 0, record.NewRefusal(record.CodeUnavailable, record.CauseAccount, 10*stepDuration, "refused")
+	}
+	var hot, others outcomes
+	for range 100 {
+		m.submitWrites(1, hotAccount, true, &hot)
+		m.submitWrites(1, newAccounts, true, &others)
+		m.runSteps(1)
+	}
+	if hot.refusalCount != 100 || others.successCount != 100 || m.attemptCount != 110 {
+		t.Errorf("in %d attempts the hot account got %+v, and the others %+v", m.attemptCount, hot, others)
+	}
+}
+
+func TestErrorBetweenAttempts(t *testing.T) {
+	for _, test := range []struct {
+		attempts []record.Code
+		expected record.Code
+	}{
+		{[]record.Code{record.CodeNotOwner}, record.CodeUnavailable},
+		{[]record.Code{record.CodeUnavailable, record.CodeBufferFull}, record.CodeBufferFull},
+		{[]record.Code{record.CodeBufferFull, record.CodeUnavailable}, record.CodeUnavailable},
+		{[]record.Code{record.CodeOutcomeUnknown, record.CodeNotOwner, record.CodeBufferFull}, record.CodeOutcomeUnknown},
+	} {
+		m := newModel(t)
+		m.decide = func(uint64) (int, *record.Error) { return 0, record.Errorf(test.attempts[m.attemptCount-1], "refused") }
+		call := m.submitWrite(hotAccount, false, func(*Call) {})
+		for m.attemptCount < len(test.attempts) {
+			m.runSteps(1)
+		}
+		m.Cancel(call, context.Canceled)
+		m.runSteps(100)
+		if call.Failure.Code != test.expected || !errors.Is(call.Cause, context.Canceled) {
+			t.Errorf("after %v the error is %v (%v), expected %v", test.attempts, call.Failure, call.Cause, test.expected)
+		}
+	}
+}
+
+func TestRequestIDIsRenewedOnlyIfOldAndUnused(t *testing.T) {
+	const renewalStepCount = int(requestIDRenewalAge / stepDuration)
+	m, code := newModel(t), record.CodeUnavailable
+	m.decide = func(uint64) (int, *record.Error) { return 0, record.Errorf(code, "refused") }
+	firstID := m.newRequestID()
+	m.submitWrite(hotAccount, false, func(*Call) {})
+	m.runSteps(renewalStepCount / 2)
+	if m.lastRequestID != firstID {
+		t.Error("a fresh ID was renewed")
+	}
+	m.runSteps(renewalStepCount)
+	secondID := m.lastRequestID
+	if secondID == firstID {
+		t.Error("an old ID was not renewed")
+	}
+	code = record.CodeOutcomeUnknown
+	m.runSteps(2 * renewalStepCount)
+	if m.lastRequestID != secondID {
+		t.Error("the ID was renewed after an ambiguous attempt")
+	}
+}

@@ -1,0 +1,244 @@
+package dispatch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// fixedWindowBytes is how far a client runs ahead of the replies of a node that grants no credit.
+	fixedWindowBytes = 1 << 20
+	// A busy connection is written at the multiples of batchInterval, so that one timer serves all links.
+	batchInterval = time.Millisecond
+	// A call ID has the attempt's number on its connection above the index of its slot.
+	slotIndexBits = 26
+)
+
+// stream is the state of a link's current connection.
+type stream struct {
+	// isLegacy marks minor version 0, which has no credits, subscriptions or pings.
+	isLegacy bool
+	// creditLimit is the total cost up to which routed calls may be sent.
+	creditLimit int64
+	// last is the newest attempt, and answered the newest that has a reply.
+	last, answered attempt
+	// output has the frames that the driver has not taken, which follow the first takenCount attempts.
+	output     []byte
+	takenCount int64
+	// batchEndsAt is when output is due at the latest.
+	batchEndsAt time.Duration
+	// isFlushing is set from Driver.Flush until TakeOutput returns nothing.
+	isFlushing bool
+	// timing belongs to the next reply.
+	timing wire.Timing
+}
+
+// enqueue sends an attached call as soon as the connection and its credit allow.
+func (l *Link) enqueue(call *Call) {
+	d := l.dispatcher
+	if l.phase == connected && (call.Node != nil || l.queue.isEmpty() && l.hasCredit()) {
+		l.transmit(call)
+		return
+	}
+	if l.queue.isEmpty() {
+		l.queuedSince = d.now
+	}
+	l.setState(call, queued)
+	if call.isRouted() {
+		l.queue.push(call, call.ShardHash, d.now)
+	}
+	switch {
+	case l != d.unrouted:
+		l.Connect()
+	case call.isRouted():
+		d.doubtRoutes(l)
+	default:
+		d.requestRoutes(d.now)
+	}
+}
+
+func (l *Link) hasCredit() bool { return l.last.totalCost < l.creditLimit }
+
+func (l *Link) transmitQueued() {
+	for !l.queue.isEmpty() && l.hasCredit() {
+		l.transmit(l.queue.takeTurn(l.dispatcher.now))
+	}
+}
+
+func (l *Link) transmit(call *Call) {
+	d := l.dispatcher
+	if call == l.routeRequest {
+		d.encodeRouteRequest(call)
+	}
+	if d.now-call.submittedAt >= requestIDRenewalAge {
+		d.maybeRenewRequestID(call)
+	}
+	l.last.totalCount++
+	l.last.totalCost += call.cost
+	l.last.totalBytes += int64(len(call.Frame))
+	number := uint64(l.last.totalCount)<<slotIndexBits | uint64(call.slotIndex)
+	l.last.callID = number&^wire.TimedCallFlag | wire.CauseCallFlag
+	if call.IsTimed {
+		l.last.callID |= wire.TimedCallFlag
+		call.Timing.Queued = d.now - call.submittedAt
+	}
+	call.attempt = l.last
+	l.setState(call, sent)
+	start := len(l.output)
+	l.output = append(l.output, call.Frame...)
+	binary.LittleEndian.PutUint64(l.output[start+wire.HeaderBytes:], l.last.callID)
+	l.maybeFlush()
+}
+
+// abandonAttempt gives up the reply to a sent call.
+func (l *Link) abandonAttempt(call *Call) {
+	call.isAmbiguous = call.isAmbiguous || call.IsMutation
+	if call.IsCancelable {
+		l.sendControlFrame(wire.FrameCancel, call.attempt.callID)
+	}
+}
+
+func (l *Link) sendControlFrame(frameType wire.FrameType, callID uint64) {
+	if l.phase == connected {
+		l.output = wire.AppendNumberFrame(l.output, frameType, callID)
+		l.maybeFlush()
+	}
+}
+
+// isOutputDue holds back a batch while it has fewer calls than the node has yet to reach. So a lone call
+// never waits, callers that wait for their replies lose at most half of their concurrency, and calls
+// that later ones have passed, such as reads from the bucket, delay nothing.
+func (l *Link) isOutputDue() bool {
+	heldCount, awaitedCount := l.last.totalCount-l.takenCount, l.takenCount-l.answered.totalCount
+	return len(l.output) > 0 && (heldCount >= min(awaitedCount, int64(l.owedCount)) || l.dispatcher.isDue(l.batchEndsAt))
+}
+
+func (l *Link) maybeFlush() {
+	if !l.isFlushing && l.isOutputDue() {
+		l.isFlushing = true
+		l.dispatcher.driver.Flush(l)
+	}
+}
+
+// TakeOutput returns the frames to write, or nil, and in the first case takes over spare for the next ones.
+// With isForced it holds back no batch.
+func (l *Link) TakeOutput(spare []byte, isForced bool) []byte {
+	if len(l.output) == 0 || !isForced && !l.isOutputDue() {
+		l.isFlushing = false
+		return nil
+	}
+	output := l.output
+	l.output, l.takenCount = spare[:0], l.last.totalCount
+	l.batchEndsAt = l.dispatcher.now.Truncate(batchInterval) + batchInterval
+	return output
+}
+
+// HasOutput reports whether any frame waits for TakeOutput.
+func (l *Link) HasOutput() bool { return len(l.output) > 0 }
+
+// HandleInput consumes the complete frames at the start of input, and returns the rest. It must be called
+// after each read, also of a part of a frame. After an error the driver closes the connection.
+func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
+	l.silentSince, l.isPinged = Never, false
+	for len(input) >= wire.HeaderBytes && l.phase == connected {
+		frameType, payloadBytes, err := wire.ParseHeader(input, wire.MaxPayloadBytes)
+		if err != nil {
+			return nil, err
+		}
+		frameBytes := wire.HeaderBytes + payloadBytes
+		if len(input) < frameBytes {
+			break
+		}
+		if err := l.handleFrame(frameType, input[wire.HeaderBytes:frameBytes]); err != nil {
+			return nil, err
+		}
+		input = input[frameBytes:]
+	}
+	if l.phase != connected {
+		return nil, nil
+	}
+	l.transmitQueued()
+	l.maybeFlush()
+	if l.owedCount > 0 {
+		l.expectReply()
+	}
+	return input, nil
+}
+
+func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error) {
+	var number uint64
+	switch frameType {
+	case wire.FrameReply:
+		return l.handleReply(payload)
+	case wire.FrameTiming:
+		_, l.timing, err = wire.ParseTiming(payload)
+	case wire.FrameCredit:
+		number, err = wire.ParseNumberFrame(payload)
+		l.creditLimit = int64(number)
+	case wire.FrameMapVersion:
+		number, err = wire.ParseNumberFrame(payload)
+		l.dispatcher.handleAnnouncement(l, number)
+	case wire.FrameRouteUpdate:
+		return l.dispatcher.handleRouteUpdate(l, payload)
+	default:
+		return fmt.Errorf("frame type %d is unexpected", frameType)
+	}
+	return err
+}
+
+func (l *Link) handleReply(payload []byte) error {
+	reply, err := wire.ParseReply(payload)
+	if err != nil {
+		return err
+	}
+	call, timing := l.findSentCall(reply.CallID), l.timing
+	l.timing, l.failingSince = wire.Timing{}, Never
+	if call == nil {
+		if reply.CallID == pingCallID {
+			l.recordAnswer(l.pinged)
+		}
+		return nil
+	}
+	l.recordAnswer(call.attempt)
+	l.setState(call, detached)
+	if call.IsTimed {
+		timing.Queued += call.Timing.Queued
+		call.Timing = timing
+	}
+	if call.budget != nil {
+		l.rewardRetry(call.budget, reply.Failure)
+	}
+	if reply.Failure != nil {
+		l.handleRefusal(call, reply.Failure)
+		return nil
+	}
+	l.backlogCost = max(l.backlogCost-call.cost/backlogDrainDivisor, 0)
+	call.Body = reply.Body
+	l.dispatcher.finish(call)
+	return nil
+}
+
+// findSentCall returns nil for the reply to an attempt that has been given up.
+func (l *Link) findSentCall(callID uint64) *Call {
+	index := int(callID & (1<<slotIndexBits - 1))
+	if index >= len(l.slots) {
+		return nil
+	}
+	if call := l.slots[index].call; call != nil && call.state == sent && call.attempt.callID == callID {
+		return call
+	}
+	return nil
+}
+
+// recordAnswer notes that the node has read all frames up to an attempt, since it reads them in order.
+func (l *Link) recordAnswer(answered attempt) {
+	if answered.totalCount > l.answered.totalCount {
+		l.answered = answered
+	}
+	if l.isLegacy {
+		l.creditLimit = l.answered.totalCost + fixedWindowBytes
+	}
+}

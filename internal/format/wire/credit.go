@@ -1,0 +1,26 @@
+package wire
+
+import "github.com/wuhollow/qshard/internal/format/codec"
+
+// callCostBytes is the size that costs a node as much as the fixed work of a call.
+const callCostBytes = 1 << 10
+
+// GetCreditCost returns the credit that a frame uses. Only writes and queries use any.
+func GetCreditCost(frameType FrameType, payloadBytes int) int64 {
+	if frameType != FrameWrite && frameType != FrameQuery {
+		return 0
+	}
+	return int64(payloadBytes + callCostBytes)
+}
+
+// AppendNumberFrame appends a frame whose payload is one u64: a FrameCredit, FrameMapVersion, FrameCancel or FramePing.
+func AppendNumberFrame(dst []byte, frameType FrameType, number uint64) []byte {
+	return EndFrame(codec.AppendUint64(BeginFrame(dst, frameType), number), len(dst))
+}
+
+// ParseNumberFrame is the inverse of AppendNumberFrame for a payload.
+func ParseNumberFrame(payload []byte) (uint64, error) {
+	d := codec.NewDecoder(payload)
+	number := d.ReadUint64()
+	return number, d.Finish()
+}
