@@ -25,7 +25,7 @@ func TestEscapeText(t *testing.T) {
 func TestFormatStatus(t *testing.T) {
 	figures := status.Figures{UnflushedBytes: 3 << 19, UnflushedAgeMs: 420, CommitP99Ms: 1.26}
 	report := status.Cluster{
-		ClusterID: "c1", Controller: "n0", MapVersion: 7, CommitPolicy: "in-sync",
+		ClusterID: "c1", ClusterVersion: 3, Controller: "n0", MapVersion: 7, CommitPolicy: "in-sync",
 		Shards: status.ShardCounts{Total: 16, Serving: 14, Waiting: 2, UnderReplicated: 5},
 		Nodes: []status.Node{
 			{ID: "n0", State: status.NodeUp, Rack: "r0", Feed: "f0", Address: "h:1", Version: "v1", OwnedShards: 14, ReplicaCount: 16, Figures: figures},
@@ -38,7 +38,7 @@ func TestFormatStatus(t *testing.T) {
 n0      up     r0    f0    h:1      14     16        1.5 MiB    420 ms  1.3 ms      v1
 n\x1b1  down   r1    f1    h:2      0      0         -          -       -           v1
 
-Cluster c1: controller n0, map version 7, commit policy in-sync
+Cluster c1: version 3, controller n0, map version 7, commit policy in-sync
 Shards: 14 of 16 serving, 2 waiting, 5 under-replicated
 
 Loss reports (1): acknowledged writes after these revisions may be missing.

@@ -14,7 +14,7 @@
 // # Handshake
 //
 //   - 1: hello. Payload, as JSON: protocol_version (2), token, cluster_id; a peer adds
-//     peer_protocol_version (1), its incarnation and the target incarnation.
+//     peer_protocol_version (its cluster version minus 1), its incarnation and the target incarnation.
 //   - 2: welcome. Payload, as JSON: cluster_id, node_id, incarnation; for a peer
 //     peer_protocol_version, and unregistered if the bucket lacks its processes/ object; or code and
 //     message for a refusal.
@@ -81,6 +81,9 @@
 //
 // # Peer frames
 //
+// A node sends only what the cluster version in its map allows, and accepts all of these frames at any
+// time. internal/testing/upgrade/testdata has an example of each.
+//
 // Each payload is followed by a u32, which payload_size includes: the payload's CRC-32C, XORed with
 // the frame's type. A mismatch closes the connection, and the sender repeats what was lost.
 //
@@ -90,16 +93,16 @@
 //   - 32: heartbeat. Payload: map version u64, Unix milliseconds i64, monotonic nanoseconds i64, the
 //     last such value received i64, is watching bool, receiver is silent bool, bucket is stalled bool.
 //   - 33: map. Payload: version u64, ETag bytes; then the stored object, a delta, or nothing.
-//   - 34: report. Payload: nodereport.Report as JSON.
+//   - 34: report. Payload: nodereport.Report as JSON, with the fields of the cluster version.
 //   - 35: append. Payload: round u64, durable position, checkpoint, run.
 //   - 36: append reply. Payload: round u64, is accepted bool, needs checkpoint bool, end position, u64
 //     index of the follower's base if accepted, or else of its durable point.
 //   - 37: log query. Payload: nothing more.
 //   - 38: log answer. Payload: base, end and durable position, checkpoint, the witness runs as
-//     list<epoch u32, base position, end position>.
+//     list<epoch u32, base position, end position, durable position>.
 //   - 39: fetch. Payload: last position, exclusive lowest index u64, an empty run.
 //   - 40: fetch reply. Payload: as fetch, with a run that ends at last, or has no entries.
-//   - 41: hedge. Payload: round u64, base position, run.
+//   - 41: hedge. Payload: round u64, base position, durable position, run.
 //   - 42: hedge reply. Payload: as append reply.
 //   - 43, 44: backfill and its reply. Payload: as fetch and its reply.
 //   - 45, 46: confirm and its reply. Payload: round u64, monotonic nanoseconds i64, map version u64.
@@ -111,9 +114,9 @@
 // asks for all that follows its version. A node sends that when a heartbeat shows that it has missed a
 // frame, or with version 0 when a delta fails.
 //
-// A delta is an envelope with the magic QDLT around a zstd frame. It is never stored.
+// A delta is an envelope with the magic QDLT and the cluster version, around a zstd frame. It is never stored.
 //
-//	delta = digest u64, cluster_id bytes, version u64, controller u64, is_in_sync bool,
+//	delta = digest u64, the map's fields before its members,
 //	        list<step varint, [member]>, shard count x (is_changed bool, [shard]),
 //	        have_losses_changed bool, [list<loss>], has_target_changed bool, [target]
 //

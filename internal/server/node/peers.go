@@ -25,7 +25,7 @@ const (
 	// resolveTimeout lets the resolver pass over two name servers that do not answer.
 	resolveTimeout = 15 * time.Second
 
-	upgradeAdvice = "only adjacent releases run together; see the changelog"
+	upgradeAdvice = "only adjacent releases run together, so stop all nodes before starting any of the new version"
 )
 
 type direction int

@@ -1,0 +1,37 @@
+# Rolling upgrades
+
+## Problem
+
+The last upgrade stopped the cluster, and had no way back. Release `423436e` demands an equal peer protocol version, closes a link on an unknown
+frame or trailing bytes, and takes a newer map for corruption while it keeps running. A new node must therefore look exactly like an old one until
+no old process can exist.
+
+## How a process says what it supports
+
+| Option | Verdict |
+|---|---|
+| A field of the member in the map | An old node cannot decode it |
+| A field in reports or the handshake, which are JSON | An old node ignores it, but a paused new node and a paused old one then look the same to a new controller. The check would also race with a join |
+| The process's registration object | It is durable, but costs a GET for each member and still races with a join |
+| A suffix of the build version, `/cluster-v3` | Chosen. An old controller stores that string unchanged. The check reads the very map that finalization replaces, so the compare-and-swap settles every race |
+
+## When new frames may flow
+
+Nodes adopt the finalized map at different moments, and keep their links. Negotiating for each link would need a reconnection of all links at once,
+or a switch frame that a reconnection can lose. Instead a sender looks only at its own map, and a receiver accepts everything at any time. So a new
+layout needs a new frame type. The handshake carries the version only so that an old process which read the map just before finalization exits.
+
+Reports are filtered through a frozen list of version 2's members. A tag on each new field was the alternative, but it can be forgotten.
+Only the controller accepts `finalize-upgrade`, because relaying it would need a new field in a report of version 2.
+
+## Checks
+
+- Golden frames, written by the old release's encoders. Their values are filled by reflection, so a new field shows without anyone adding it to the test.
+- A third of the simulator's seeds start at version 2, and finalize at a random time. Before that, a newer frame, object or write flag fails the seed.
+- `make test-upgrade` runs the real old binary and old client.
+
+## What went wrong
+
+- Reading the cluster version in `Dial` crashed every real node, because `core.New` dials before it returns. The simulator has its own dialer.
+- An old controller reports no cluster version and does not know the action, so the client derives both the reminder and the refusal from status.
+- The old binary's message after finalization calls the map corrupt. It cannot be changed, so the runbook quotes it.
