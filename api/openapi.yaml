@@ -494,6 +494,27 @@ paths:
                   report_count: {type: integer}
                   through: {type: string, format: date-time, description: The time of the newest of the reports.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      tags: [cluster]
+      summary: Turn on the formats of the release that the nodes run
+      description: >-
+        Needs the admin role. No older release can start afterwards. While a process of an older one is not dead,
+        it gives invalid_argument and names the process. Repeating it is harmless.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The cluster map has the new version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster_version]
+                properties:
+                  cluster_version: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: checkHealth
@@ -833,6 +854,7 @@ components:
       properties:
         account: {type: string}
         shard: {type: integer}
+        node: {type: string, description: The ID of the node that owns the account.}
         writes_per_s: {type: number}
         reads_per_s: {type: number}
         written_bytes_per_s: {type: number}
@@ -856,6 +878,7 @@ components:
         controller: {type: string, description: A node ID.}
         map_version: {type: integer, format: int64}
         commit_policy: {type: string}
+        cluster_version: {type: integer, description: Selects the formats in use. It rises when an upgrade is finalized.}
         reported_by: {type: string, description: The ID of the node that built the report.}
         health: {type: string, description: "The highest severity of the problems: critical, unknown, warning or ok."}
         ready: {type: boolean, description: "True when any one node can be killed, with no write lost and no shard left waiting."}

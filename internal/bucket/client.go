@@ -15,6 +15,10 @@ const (
 	maxRetryDelay     = 500 * time.Millisecond
 )
 
+// ErrArchived reports that an object cannot be read before an operator restores it. Client does not retry it.
+var ErrArchived = errors.New("the object is in an archive storage class; restore it, " +
+	"and exempt this prefix from the lifecycle rule or tiering that archived it")
+
 // Client retries the transient failures of a Store.
 type Client struct {
 	Store   Store
@@ -47,7 +51,8 @@ func (c Client) retry(ctx context.Context, operation, key string, attempt func()
 		if isDefinite || err == nil {
 			return err
 		}
-		if attemptCount == c.MaxAttempts || errors.Is(err, ErrOverloaded) || c.Runtime.Sleep(ctx, c.Runtime.Jitter(delay)) != nil {
+		isFinal := attemptCount == c.MaxAttempts || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrArchived)
+		if isFinal || c.Runtime.Sleep(ctx, c.Runtime.Jitter(delay)) != nil {
 			return fmt.Errorf("%s %s: %w", operation, key, err)
 		}
 	}

@@ -56,6 +56,21 @@ func (s *Store) reloadCredentials(ctx context.Context) {
 	})
 }
 
+// hasCredentialsFileProfile reports whether AWS_SHARED_CREDENTIALS_FILE names a file with a default
+// profile, valid or not. The file of the Debian package starts with comments only.
+func hasCredentialsFileProfile(ctx context.Context) bool {
+	path := os.Getenv(credentialsFileVariable)
+	if path == "" {
+		return false
+	}
+	selectFile := func(options *awsconfig.LoadSharedConfigOptions) {
+		options.CredentialsFiles, options.ConfigFiles = []string{path}, []string{}
+	}
+	_, err := awsconfig.LoadSharedConfigProfile(ctx, awsconfig.DefaultSharedConfigProfile, selectFile)
+	_, isAbsent := errors.AsType[awsconfig.SharedConfigProfileNotExistError](err)
+	return !isAbsent
+}
+
 // isCredentialFailure reports whether other credentials may make a failed request succeed.
 func isCredentialFailure(err error) bool {
 	status := getStatus(err)

@@ -25,7 +25,8 @@ func (*throttledError) Error() string { return "the bucket is throttling request
 
 // isDefinite reports whether err is an answer about the object.
 func isDefinite(err error) bool {
-	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed)
+	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed) ||
+		errors.Is(err, bucket.ErrArchived)
 }
 
 // getStatus returns the HTTP status of an SDK error, or 0.
@@ -51,6 +52,9 @@ func (s *Store) classifyError(err error, requestCount int) error {
 	switch status, code := getStatus(err), getCode(err); {
 	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests, code == "SlowDown":
 		return &throttledError{requestCount: requestCount}
+	case code == "InvalidObjectState":
+		// This 403 says nothing about the credentials, so the result does not wrap err.
+		return fmt.Errorf("%s: %w", code, bucket.ErrArchived)
 	case code == "NoSuchBucket":
 		return fmt.Errorf("%w: %s does not exist: %w", errMisconfigured, s.url, err)
 	case code == "RequestTimeTooSkewed":

@@ -141,8 +141,8 @@ func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
 			// An instance role is valid only at AWS.
 			options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 		}
-		hasCredentials := cmp.Or(config.AccessKeyID, config.Profile, os.Getenv(accessKeyVariable), os.Getenv(profileVariable), os.Getenv(credentialsFileVariable)) != ""
-		if isLoopback(endpoint.Hostname()) && !hasCredentials {
+		hasCredentials := cmp.Or(config.AccessKeyID, config.Profile, os.Getenv(accessKeyVariable), os.Getenv(profileVariable)) != ""
+		if isLoopback(endpoint.Hostname()) && !hasCredentials && !hasCredentialsFileProfile(ctx) {
 			config.AccessKeyID, config.SecretAccessKey = placeholderCredential, placeholderCredential
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 func openMock(t *testing.T, handler http.HandlerFunc) *s3store.Store {
@@ -38,6 +39,19 @@ func expectTransient(t *testing.T, err error, expectedText string) {
 	t.Helper()
 	if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed) || !strings.Contains(err.Error(), expectedText) {
 		t.Errorf("the error is %v, expected a transient one with %q", err, expectedText)
+	}
+}
+
+func TestArchivedObjectIsNamedAndNotRetried(t *testing.T) {
+	var requestCount atomic.Int64
+	store := openMock(t, func(w http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		writeError(w, http.StatusForbidden, "InvalidObjectState")
+	})
+	client := bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: 5}
+	_, err := client.Get(t.Context(), "key", bucket.Range{})
+	if !errors.Is(err, bucket.ErrArchived) || strings.Contains(err.Error(), "credentials") || requestCount.Load() != 1 {
+		t.Errorf("%d requests gave %v, expected one and bucket.ErrArchived", requestCount.Load(), err)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/api"
@@ -15,21 +14,6 @@ import (
 
 // readinessTimeout lets /readyz fall back from a silent controller, and still answer a probe promptly.
 const readinessTimeout = 900 * time.Millisecond
-
-// RefuseUntilOpened makes a server that is not yet serving refuse all requests but /healthz, until open is called.
-func RefuseUntilOpened(httpServer *http.Server) (open func()) {
-	var isOpen atomic.Bool
-	s := httpServer.Handler.(*server)
-	httpServer.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isOpen.Load() || r.URL.Path == "/healthz" {
-			s.ServeHTTP(w, r)
-			return
-		}
-		s.replyWithError(&exchange{writer: w, request: r},
-			record.Errorf(record.CodeUnavailable, "this node is starting, and has yet to read the cluster map from the bucket; its log has any error"))
-	})
-	return func() { isOpen.Store(true) }
-}
 
 func (s *server) getPlacement(x *exchange) error {
 	return x.replyWithJSON(s.Client.GetPlacement(x.startTimeout(), x.account))
@@ -74,6 +58,10 @@ func (s *server) acknowledgeLosses(x *exchange) error {
 		return err
 	}
 	return x.replyWithJSON(s.Client.AcknowledgeLosses(x.startTimeout(), through))
+}
+
+func (s *server) finalizeUpgrade(x *exchange) error {
+	return x.replyWithJSON(s.Client.FinalizeUpgrade(x.startTimeout()))
 }
 
 func (s *server) checkHealth(x *exchange) error {

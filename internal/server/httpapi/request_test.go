@@ -223,7 +223,8 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 	node.SetHandler(func(request *wiretest.Request) { request.Refuse(record.CodeNotFound) })
 	getAllowedRoles := func(method, path string) string {
 		switch {
-		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"), strings.HasPrefix(path, "/debug/"):
+		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"), strings.HasPrefix(path, "/debug/"),
+			path == "/v1/upgrade/finalize":
 			return "admin"
 		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top":
 			return "read write"

@@ -10,6 +10,7 @@ var errRevoked = errors.New("its credential was revoked")
 // reloadCredentials is a task that serves Config.Reloads until the loop ends.
 func (n *node) reloadCredentials(ctx context.Context) func() {
 	for {
+		n.maybeLogUnpublishedURL()
 		select {
 		case <-ctx.Done():
 			return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -177,6 +178,15 @@ func (g *Guard) CertificateExpiry() time.Time {
 		return time.Time{}
 	}
 	return g.credentials.Load().certificateExpiry
+}
+
+// CheckURL returns why an HTTPS client would refuse the node's certificate at location, or nil.
+func (g *Guard) CheckURL(location string) error {
+	parsed, err := url.Parse(location)
+	if err != nil || g.directory == "" {
+		return err
+	}
+	return g.getCertificate().Leaf.VerifyHostname(parsed.Hostname())
 }
 
 // AuthorizeConnection returns the permission of a connection that was accepted with ServerTLS and

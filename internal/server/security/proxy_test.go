@@ -15,6 +15,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const nginxTemplate = `daemon off; master_process off; pid nginx.pid; events {}
@@ -22,6 +23,14 @@ http {
 access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 %s
 }`
+
+const upstreamCount = 3
+
+func skipWithoutNginx(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+}
 
 // startProxy runs nginx with the packaged configuration, in which each pair of replacements is applied, and returns its URL.
 func (c *securedCluster) startProxy(t *testing.T, replacements ...string) string {
@@ -32,7 +41,7 @@ func (c *securedCluster) startProxy(t *testing.T, replacements ...string) string
 	address, directory := fmt.Sprint("127.0.0.1:", ports.First), t.TempDir()
 	replacements = append(replacements, "listen 443", "listen "+address,
 		"/etc/nginx/qshard/proxy.", filepath.Join(c.layout.NodeDirectory(), "node."), "/etc/nginx/qshard/ca.crt", c.layout.CAFile())
-	for index, node := range c.Nodes[:3] {
+	for index, node := range c.Nodes[:upstreamCount] {
 		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:7401", index+1), strings.TrimPrefix(node.HTTPURL, "https://"))
 	}
 	packaged, err := os.ReadFile("../../../packaging/nginx/qshard.conf")
@@ -57,20 +66,22 @@ func (c *securedCluster) startProxy(t *testing.T, replacements ...string) string
 }
 
 func TestPackagedProxyPreservesNames(t *testing.T) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip(err)
-	}
+	skipWithoutNginx(t)
 	c, ctx := startSecuredCluster(t), clustertest.NewContext(t)
 	direct := c.newClient(t, "write")
 	requireNoError(t, getError(direct.Put(ctx, "bob", "posts", "1", nil)))
-	send := func(proxyURL, method, key, body string) {
+	sendTo := func(method, location, body string) {
 		t.Helper()
-		request, err := http.NewRequestWithContext(ctx, method, proxyURL+"/v1/accounts/alice/records/posts/"+url.PathEscape(key), strings.NewReader(body))
+		request, err := http.NewRequestWithContext(ctx, method, location, strings.NewReader(body))
 		requireNoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+c.tokens["write"])
 		if statusCode, reply := performRoundTrip(t, &tls.Config{RootCAs: c.clientTLS.RootCAs}, request); statusCode >= http.StatusMultipleChoices {
-			t.Errorf("%s of key %q got %d %s", method, key, statusCode, reply)
+			t.Errorf("%s %.200s got %d %s", method, location, statusCode, reply)
 		}
+	}
+	send := func(proxyURL, method, key, body string) {
+		t.Helper()
+		sendTo(method, proxyURL+"/v1/accounts/alice/records/posts/"+url.PathEscape(key), body)
 	}
 
 	proxyURL := c.startProxy(t)
@@ -84,9 +95,15 @@ func TestPackagedProxyPreservesNames(t *testing.T) {
 		requireNoError(t, getError(direct.Get(ctx, "bob", "posts", "1")))
 	}
 
+	escapeLongest := func(maxBytes int) string { return url.PathEscape(strings.Repeat("é", maxBytes/2)) }
+	list := proxyURL + "/v1/accounts/" + escapeLongest(record.MaxAccountBytes) + "/records/" + escapeLongest(record.MaxCollectionBytes)
+	key := escapeLongest(record.MaxKeyBytes)
+	sendTo(http.MethodPut, list+"/"+key, "")
+	sendTo(http.MethodGet, list+"?start="+key+"&end="+key, "")
+
 	// This is the mistake that the configuration warns of, and it shows that the check above can fail.
-	send(c.startProxy(t, "https://qshard;", "https://qshard/;"), http.MethodDelete, "../../../bob", "")
+	send(c.startProxy(t, "https://qshard;", "https://qshard; rewrite ^(.*)$ $1 break;"), http.MethodDelete, "../../../bob", "")
 	if _, err := direct.Get(ctx, "bob", "posts", "1"); err == nil {
-		t.Error("a proxy_pass with a URI no longer normalizes the path")
+		t.Error("a rewrite no longer normalizes the path")
 	}
 }
