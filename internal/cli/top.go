@@ -33,17 +33,17 @@ func formatTop(top *client.Top) string {
 	const header = "\tWRITES/S\tREADS/S\tWRITTEN/S\tREAD/S\tREFUSED ATTEMPTS/S"
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	printRow := func(name string, r status.Rates) {
-		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%s\t%s\t%.1f\n", name, r.WritesPerSecond, r.ReadsPerSecond,
-			humanize.IBytes(uint64(r.WrittenBytesPerSecond)), humanize.IBytes(uint64(r.ReadBytesPerSecond)), r.RefusalsPerSecond)
+	printRow := func(name string, r status.Rates, suffix string) {
+		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%s\t%s\t%.1f%s\n", name, r.WritesPerSecond, r.ReadsPerSecond,
+			humanize.IBytes(uint64(r.WrittenBytesPerSecond)), humanize.IBytes(uint64(r.ReadBytesPerSecond)), r.RefusalsPerSecond, suffix)
 	}
-	fmt.Fprintln(table, "ACCOUNT"+header)
+	fmt.Fprintln(table, "ACCOUNT"+header+"\tNODE")
 	for _, load := range top.Accounts {
-		printRow(escapeText(load.Account), load.Rates)
+		printRow(escapeText(load.Account), load.Rates, "\t"+escapeText(load.Node))
 	}
 	fmt.Fprintln(table, "\nSHARD"+header)
 	for _, load := range top.Shards {
-		printRow(fmt.Sprint(load.Shard), load.Rates)
+		printRow(fmt.Sprint(load.Shard), load.Rates, "")
 	}
 	if len(top.SilentNodes) > 0 {
 		fmt.Fprintf(table, "\nThe load of these nodes is unknown, because they did not answer: %s\n", escapeText(strings.Join(top.SilentNodes, ", ")))

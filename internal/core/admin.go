@@ -121,6 +121,9 @@ func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(
 			return nil, failure
 		}
 		top := c.host.GetTop(request.Limit)
+		for index := range top.Accounts {
+			top.Accounts[index].Node = c.config.Identity.ID
+		}
 		return func(health.View) any { return top }, nil
 	case status.ActionDrain, status.ActionDeclareDead:
 		members, failure := c.acceptOperatorRequest(*request)

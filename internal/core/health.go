@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// confirmationTimeout bounds the wait of a status request for a probe of the bucket. It leaves /readyz
-	// time to answer within a second.
-	confirmationTimeout = 650 * time.Millisecond
 	// Requests at most maxPollInterval apart keep the confirmation fresh, so only the first waits.
 	maxPollInterval = 1500 * time.Millisecond
 )
@@ -57,7 +54,8 @@ func (c *Core) listFailures() []status.Failure {
 
 func (c *Core) addHealth(report *nodereport.Report) {
 	figures := c.getFigures()
-	report.Figures, report.PutLatency = figures, c.monitor.bucket.GetPutLatency()
+	report.Figures = figures
+	report.PutLatency, report.GetLatency = c.monitor.bucket.GetLatencies()
 	report.IsFlushOverdue, report.IsFlushTooSlow = figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
 	attemptCount, coldCount := c.countReads()
 	report.Recent = c.monitor.calls.GetRecent(nodereport.Calls{
@@ -117,7 +115,7 @@ func (m *monitor) recordStatusRequest(now time.Duration) (timeout time.Duration)
 		m.pollingSince = now
 	}
 	m.pollingUntil = now + maxPollInterval
-	return m.pollingSince + confirmationTimeout - now
+	return m.pollingSince + health.ConfirmationTimeout - now
 }
 
 func (c *Core) tickMonitor() {
@@ -159,6 +157,7 @@ type Snapshot struct {
 	Replication  replica.Stats
 	Storage      storage.Stats
 	FlushLatency histogram.Histogram
+	ChangeDelay  histogram.Histogram
 	View         health.View
 	Failures     []status.Failure
 	Failovers    controller.FailoverStats
@@ -177,6 +176,7 @@ func (c *Core) GetSnapshot() Snapshot {
 		View: c.getView(), Failures: c.listFailures(), SuspectedPeers: len(suspected),
 		MapVersion: c.current.Version, IsController: c.controller.IsActing(), Failovers: c.controller.GetFailoverStats(),
 	}
+	snapshot.ChangeDelay = c.history.Delay
 	snapshot.OwnedShards, snapshot.RecoveringShards, snapshot.WaitingShards = c.host.CountShards()
 	return snapshot
 }

@@ -66,7 +66,7 @@ func (c *Controller) forgetStreams() {
 // checkStreams seals and trims the streams of absent members, and sweeps all.
 func (c *Controller) checkStreams() {
 	now, current := c.executor.Now(), c.current.Map
-	isRetryDue := c.sweep.err != nil && c.sweep.isDue(now, c.config.TrimInterval)
+	isRetryDue := c.sweep.err != nil && c.sweep.isDue(now, min(c.config.TrimInterval, streamCheckInterval))
 	if isRetryDue || now-c.startedAt >= logstream.SweepInterval && c.sweep.isDue(now, logstream.SweepInterval) {
 		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
 			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client, current)

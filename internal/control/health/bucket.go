@@ -17,16 +17,11 @@ const (
 	minFailureDuration = 2 * time.Second
 	// retryDelay is how long a failed request is left to its sender before the monitor repeats it.
 	retryDelay = time.Second
-	// An answer confirms the bucket for confirmationLifetime, and is renewed on demand after confirmationInterval.
-	confirmationLifetime = 4 * time.Second
-	confirmationInterval = 2 * time.Second
-	latencyLifetime      = 10 * time.Second
 
 	// ProbeSuffix ends the key of each PUT and DELETE of the monitor. No such object ever exists,
 	// because the PUT's condition requires one.
-	ProbeSuffix     = ".probe"
-	probeETag       = `"00000000000000000000000000000000"`
-	confirmationKey = "probe/health"
+	ProbeSuffix = ".probe"
+	probeETag   = `"00000000000000000000000000000000"`
 )
 
 type method uint8
@@ -63,15 +58,15 @@ type failingRequest struct {
 type BucketMonitor struct {
 	store    bucket.Store
 	executor task.Executor
-	// nextConfirmationAt paces the confirmations, of PUT and of GET.
-	nextConfirmationAt [methodGet + 1]time.Duration
 
 	mutex sync.Mutex
 	// now is the time of the last Tick, since tasks have no clock.
-	now                    time.Duration
-	failing                [methodCount][bucket.PriorityCount]*failingRequest
-	confirmedUntil         [methodCount]time.Duration
-	putLatency, putEndedAt time.Duration
+	now     time.Duration
+	failing [methodCount][bucket.PriorityCount]*failingRequest
+	// gauges has that of PUT and that of GET.
+	gauges [methodGet + 1]latencyGauge
+	// observedUntil is observationPeriod after the last RenewConfirmation.
+	observedUntil time.Duration
 }
 
 // NewBucketMonitor returns a monitor of store.
@@ -124,14 +119,14 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 	err, priority := send(), bucket.GetPriority(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	isAnswered := err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed)
+	if isMeasured(method, priority) && (isAnswered || ctx.Err() == nil) {
+		m.gauges[method].record(sentAt, m.now, isAnswered)
+	}
 	switch failing := m.failing[method][priority]; {
-	case err == nil, errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrPreconditionFailed):
-		m.confirmedUntil[method] = m.now + confirmationLifetime
+	case isAnswered:
 		if failing != nil && failing.key == key {
 			m.failing[method][priority] = nil
-		}
-		if method == methodPut && priority <= bucket.PriorityFlush {
-			m.putLatency, m.putEndedAt = m.now-sentAt, m.now
 		}
 	case ctx.Err() != nil:
 	case method == methodGet && priority >= bucket.PriorityRead && bucket.IsQueueTimeout(err):
@@ -170,6 +165,7 @@ func (m *BucketMonitor) Tick() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.now = m.executor.Now()
+	m.probeSlowMethods()
 	for method := range methodCount {
 		for priority, failing := range m.failing[method] {
 			if failing != nil && !failing.isRetrying && m.now-failing.lastFailedAt >= retryDelay {
@@ -178,36 +174,6 @@ func (m *BucketMonitor) Tick() {
 			}
 		}
 	}
-}
-
-// RenewConfirmation probes the bucket, unless other requests have recently shown that it answers. done runs
-// after each probe.
-func (m *BucketMonitor) RenewConfirmation(done func()) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, method := range []method{methodPut, methodGet} {
-		if m.now >= max(m.nextConfirmationAt[method], m.confirmedUntil[method]-confirmationLifetime+confirmationInterval) {
-			m.nextConfirmationAt[method] = m.now + confirmationInterval
-			m.startProbe(method, bucket.PriorityMap, confirmationKey, done)
-		}
-	}
-}
-
-// IsConfirmed returns View.IsBucketConfirmed.
-func (m *BucketMonitor) IsConfirmed() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.executor.Now() < min(m.confirmedUntil[methodPut], m.confirmedUntil[methodGet])
-}
-
-// GetPutLatency returns nodereport.Health.PutLatency.
-func (m *BucketMonitor) GetPutLatency() time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.now-m.putEndedAt > latencyLifetime {
-		return 0
-	}
-	return m.putLatency
 }
 
 // ListFailures returns one failure for each method and job whose requests keep failing.

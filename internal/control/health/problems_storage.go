@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// Above about slowPutLatency nodes flush more often.
-	slowPutLatency = 1700 * time.Millisecond
+	// When PUTs take about slowLatency, nodes flush more often.
+	slowLatency = 1700 * time.Millisecond
 	// maxFailedPercent of reads, or of writes, may fail without being a problem.
 	maxFailedPercent = 1
 
@@ -99,23 +99,33 @@ func (d *diagnosis) checkBucketRequests() {
 		fmt.Sprintf("Bucket requests keep failing on %s: %s. Error: %s", formatNames(nodes), formatNames(sortUnique(requests)), message), action)
 }
 
-func (d *diagnosis) checkBucketLatency() {
+const slowBucketAction = "Postpone restarts and imports. " +
+	"If all nodes are affected check the store, and otherwise their network path to it."
+
+// checkLatency is critical if a flush or a recovery could not meet its deadline.
+func (d *diagnosis) checkLatency(method method, getLatency func(*nodereport.Report) time.Duration) {
 	var slowest time.Duration
 	rated := warning
 	nodes := d.listReporters(func(report *nodereport.Report) bool {
-		if slowest = max(slowest, report.PutLatency); report.IsFlushTooSlow || report.PutLatency > logstream.PlannedDeadline {
+		slowest = max(slowest, getLatency(report))
+		if slowest > logstream.PlannedDeadline || method == methodPut && report.IsFlushTooSlow {
 			rated = blockingCritical
 		}
-		return report.PutLatency > slowPutLatency
+		return getLatency(report) > slowLatency
 	})
-	const action = "Postpone restarts and imports. If all nodes are affected check the store, and otherwise their network path to it."
 	if len(nodes) > 0 {
-		d.addProblem(status.KindBucketSlow, rated, fmt.Sprintf("PUTs to the bucket take up to %.1f s on %s.", slowest.Seconds(), formatNames(nodes)), action)
+		d.addProblem(status.KindBucketSlow, rated, fmt.Sprintf("%ss to the bucket take up to %.1f s on %s.",
+			methodNames[method], slowest.Seconds(), formatNames(nodes)), slowBucketAction)
 	}
+}
+
+func (d *diagnosis) checkBucketLatency() {
+	d.checkLatency(methodPut, func(report *nodereport.Report) time.Duration { return report.PutLatency })
+	d.checkLatency(methodGet, func(report *nodereport.Report) time.Duration { return report.GetLatency })
 	isExplained := slices.ContainsFunc(d.problems, func(problem status.Problem) bool { return problem.BlocksStop })
 	if d.Collector == d.Self.Incarnation && !d.IsBucketConfirmed && !isExplained {
 		d.addProblem(status.KindBucketSlow, blockingUnknown,
-			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.", d.Self.ID), action)
+			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.", d.Self.ID), slowBucketAction)
 	}
 }
 

@@ -17,9 +17,9 @@ type Health struct {
 	// IsFlushOverdue and IsFlushTooSlow each make the node refuse all writes: the first for the age of
 	// an unflushed one, and the second for the latency of the last flush.
 	IsFlushOverdue, IsFlushTooSlow bool `json:",omitzero"`
-	// PutLatency is that of the node's last urgent PUT, if it was recent.
-	PutLatency time.Duration `json:",omitzero"`
-	Recent     Calls         `json:",omitzero"`
+	// PutLatency and GetLatency are those of the node's last urgent requests, if they were recent.
+	PutLatency, GetLatency time.Duration `json:",omitzero"`
+	Recent                 Calls         `json:",omitzero"`
 }
 
 // Calls counts calls by their outcome.

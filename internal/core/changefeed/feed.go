@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
@@ -61,6 +62,9 @@ type Config struct {
 
 // Feed holds the polls of all consumers. It belongs to the event loop.
 type Feed struct {
+	// Delay has the age of the first item of each shard in each reply.
+	Delay histogram.Histogram
+
 	config                        Config
 	runnable, waiting, confirming []*poll
 	positionCount                 int
@@ -164,7 +168,13 @@ func (f *Feed) run(p *poll, now time.Duration) (workBytes int) {
 
 func (f *Feed) reply(p *poll) {
 	f.positionCount -= p.getWeight()
+	nowUs := f.getTimeUs()
+	for index := range p.sections {
+		if items := p.sections[index].Items; len(items) > 0 {
+			f.Delay.Observe(time.Duration(max(nowUs-items[0].TimeUs, 0)) * time.Microsecond)
+		}
+	}
 	buffer := p.client.Buffer()
 	frame := append(wire.BeginRequest(buffer, wire.FrameReply, p.callID), byte(record.CodeOK))
-	p.client.Commit(wire.EndFrame(change.AppendReply(frame, &change.Reply{NowUs: f.getTimeUs(), Sections: p.sections}), len(buffer)))
+	p.client.Commit(wire.EndFrame(change.AppendReply(frame, &change.Reply{NowUs: nowUs, Sections: p.sections}), len(buffer)))
 }

@@ -38,16 +38,21 @@ type maintenance struct {
 	damage *record.Error
 }
 
+// hasLeftovers reports whether a trim is needed even if the bound stays.
+func (m *maintenance) hasLeftovers() bool {
+	return m.damage != nil || len(m.remnants) > 0 || m.trimErr != nil
+}
+
 // Tick deletes the prefix of the stream that is released or expired, and audits the rest.
 func (w *Writer) Tick() {
 	m, now := &w.maintenance, w.executor.Now()
 	switch {
 	case m.isRunning:
-	case m.bound == w.flushedCount && m.damage == nil && len(m.remnants) == 0:
+	case m.bound == w.flushedCount && !m.hasLeftovers():
 		m.nextAuditAt = now + bucket.AuditInterval
 	case now >= m.nextTrimAt || m.bytesSinceTrim >= earlyTrimBytes:
 		m.nextTrimAt, m.bytesSinceTrim = now+w.executor.Jitter(w.config.TrimInterval), 0
-		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.damage != nil || len(m.remnants) > 0 {
+		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.hasLeftovers() {
 			w.startMaintenance(&bound)
 		}
 	case now >= m.nextAuditAt:
@@ -112,6 +117,8 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 			}
 			if m.trimErr = cmp.Or(err, expiryErr); m.trimErr != nil {
 				w.config.Logger.Warn("deleting log segments failed", "error", m.trimErr)
+				// Status names the failure until a trim succeeds.
+				m.nextTrimAt = min(m.nextTrimAt, w.executor.Now()+bucket.RepairCheckInterval)
 			}
 		}
 	})

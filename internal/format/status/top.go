@@ -23,6 +23,8 @@ func (r Rates) GetRates() Rates { return r }
 // AccountLoad is the traffic of one account.
 type AccountLoad struct {
 	Account string `json:"account"`
+	// Node is the ID of the owner that measured it. A node of cluster version 2 leaves it empty.
+	Node string `json:"node,omitempty"`
 	Rates
 }
 

@@ -66,6 +66,7 @@ func (e exporter) exportDurability(s *Snapshot) {
 	e.sendGauge("unflushed_age_seconds", "Age of the oldest unflushed entry.", float64(s.Figures.UnflushedAgeMs)/millisecondsPerSecond)
 	e.sendGauge("buffer_limit_bytes", "Limit of the unflushed entries.", float64(s.BufferLimitBytes))
 	e.sendHistogram("flush_duration_seconds", "Duration of a log segment's PUT.", &s.FlushLatency)
+	e.sendHistogram("change_delay_seconds", "Age of a shard's oldest change in a reply to a consumer.", &s.ChangeDelay)
 	e.sendCounter("follower_flushes_total", "Flushes made as a follower because the owner did not flush in time.", float64(s.FollowerFlushCount))
 }
 

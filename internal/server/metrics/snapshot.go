@@ -31,6 +31,8 @@ type Snapshot struct {
 	ReadLatencies [status.ReadSourceCount]Histogram
 	// FlushLatency is the duration of a log segment's PUT.
 	FlushLatency Histogram
+	// ChangeDelay is changefeed.Feed.Delay.
+	ChangeDelay Histogram
 	// RecoveryDuration is from the node learning that it owns a shard to the shard serving.
 	RecoveryDuration Histogram
 

@@ -100,7 +100,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	}
 	snapshot := metrics.Snapshot{
 		NodeID: n.identity.ID, Rack: n.identity.Rack, Feed: n.identity.Feed, Version: n.identity.Version,
-		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures,
+		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures, ChangeDelay: s.ChangeDelay,
 		WriteCounts: s.Replication.WriteResults, ReadCounts: s.Replication.ReadResults,
 		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency, RecoveryDuration: s.Replication.RecoveryTime,
 		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes, FollowerFlushCount: s.Replication.FollowerFlushCount,

@@ -52,6 +52,15 @@ export const createHeading = (title, detail) =>
   createElement("div", "heading", createElement("h2", "", title), createElement("span", "muted", detail));
 
 /**
+ * Says that the figures beside it lack those of missingCount nodes, unless that is 0.
+ * @type {(missingCount: number) => HTMLElement[]}
+ */
+export function createPartialMark(missingCount) {
+  const text = `Partial: without ${missingCount} silent ${missingCount === 1 ? "node" : "nodes"}`;
+  return missingCount > 0 ? [createElement("div", "warning state", text)] : [];
+}
+
+/**
  * Formats with three significant digits, or all of the integer's digits.
  * @type {(value: number) => string}
  */
@@ -61,4 +70,5 @@ export const formatNumber = (value) => value.toLocaleString("en", { maximumFract
 export const formatDollars = (dollars) => dollars.toLocaleString("en", { style: "currency", currency: "USD" });
 
 /** @type {(bytes: number) => string} */
-export const formatBytes = (bytes) => (bytes < 2 ** 20 ? `${formatNumber(bytes / 2 ** 10)} KiB` : `${formatNumber(bytes / 2 ** 20)} MiB`);
+export const formatBytes = (bytes) =>
+  bytes < 2 ** 20 ? `${formatNumber(bytes / 2 ** 10)}\u00a0KiB` : `${formatNumber(bytes / 2 ** 20)}\u00a0MiB`;

@@ -20,6 +20,12 @@ function showError(message) {
   getElement("error").textContent = message;
 }
 
+// Without a token, the next request for the status asks for one. A reload also ends the requests that have the old one.
+getElement("change-token").addEventListener("click", () => {
+  sessionStorage.removeItem(TOKEN_KEY);
+  location.reload();
+});
+
 /**
  * Shows the login form and waits until it is submitted.
  * @returns {Promise<void>}
@@ -31,6 +37,7 @@ async function requestToken() {
   const form = getElement("login");
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
   getElement("dashboard").hidden = true;
+  getElement("change-token").hidden = true;
   form.hidden = false;
   input.focus();
   await new Promise((resolve) => form.addEventListener("submit", (event) => resolve(event.preventDefault()), { once: true }));
@@ -42,6 +49,7 @@ async function requestToken() {
 /** @type {(path: string) => Promise<Response>} */
 function fetchWithToken(path) {
   const token = sessionStorage.getItem(TOKEN_KEY);
+  getElement("change-token").hidden = !token;
   return fetch(path, { headers: token ? { Authorization: `Bearer ${token}` } : {}, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 }
 
@@ -84,7 +92,7 @@ async function refreshAccounts() {
     const response = await fetchWithToken("/v1/top");
     const body = await response.json();
     if (!response.ok) throw new Error(body.message);
-    renderAccounts(body.accounts.length > 0 ? body.accounts : "No request has reached a serving shard in the last seconds.");
+    renderAccounts(body);
   } catch (error) {
     renderAccounts(`Not available: ${error instanceof Error ? error.message : error}.`);
   }

@@ -39,6 +39,7 @@
  * @property {string} cluster_id
  * @property {string} controller
  * @property {number} map_version
+ * @property {number} cluster_version
  * @property {string} commit_policy
  * @property {string} reported_by
  * @property {boolean} ready
@@ -49,7 +50,7 @@
  * @property {number} failure_count
  * @property {LossReport[]} loss_reports
  *
- * @typedef {{account: string} & Record<`${"writes" | "reads" | "written_bytes" | "read_bytes" | "refusals"}_per_s`, number>} AccountLoad
+ * @typedef {{account: string, node?: string} & Record<`${"writes" | "reads" | "written_bytes" | "read_bytes" | "refusals"}_per_s`, number>} AccountLoad
  *
  * @typedef {Record<typeof COUNTER_NAMES[number], number>} Counters
  *
@@ -60,6 +61,7 @@
  * @property {number} commitP50Ms The median over the nodes.
  * @property {number} commitP99Ms The maximum over the nodes.
  * @property {number} unflushedAgeMs The maximum over the nodes.
+ * @property {number} missingCount The nodes whose figures are unknown, and so missing from the others.
  *
  * @typedef {{label: string, quantity: number, unit: string, dollars: number}} BillItem
  */
@@ -85,6 +87,29 @@ const computeRates = (earlier, timeMs, totals) =>
 
 /** @type {(node: NodeStatus) => boolean} */
 const hasFigures = (node) => !node.silent;
+
+/**
+ * Counts the silent nodes that may still run and hold writes.
+ * @type {(status: ClusterStatus) => number}
+ */
+export const countMissingNodes = (status) => status.nodes.filter((node) => node.silent && node.state !== "dead").length;
+
+/**
+ * Selects the first count accounts by each of refusals, writes, reads and bytes, the leaders first.
+ * @type {(loads: AccountLoad[], count: number) => AccountLoad[]}
+ */
+export function selectHeaviest(loads, count) {
+  /** @type {((load: AccountLoad) => number)[]} */
+  const measures = [
+    (load) => load.refusals_per_s,
+    (load) => load.writes_per_s,
+    (load) => load.reads_per_s,
+    (load) => load.written_bytes_per_s + load.read_bytes_per_s,
+  ];
+  const rankings = measures.map((measure) => loads.filter(measure).sort((a, b) => measure(b) - measure(a)));
+  const ranks = Array.from({ length: count }, (_, rank) => rankings.flatMap((ranking) => ranking[rank] ?? []));
+  return [...new Set(ranks.flat())];
+}
 
 /** History is the recent samples of one cluster. */
 export class History {
@@ -119,6 +144,7 @@ export class History {
       commitP50Ms: medians[medians.length >> 1] ?? 0,
       commitP99Ms: Math.max(0, ...nodes.map((node) => node.commit_p99_ms)),
       unflushedAgeMs: Math.max(0, ...nodes.map((node) => node.unflushed_age_ms)),
+      missingCount: countMissingNodes(status),
     });
     if (this.samples.length > MAX_SAMPLE_COUNT) this.samples.shift();
   }

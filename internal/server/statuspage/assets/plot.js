@@ -1,11 +1,13 @@
 // @ts-check
 // Draws the live plots as SVG.
 
-import { createElement, createHeading, createSvgElement, formatNumber, getElement, updateChildren } from "./dom.js";
+import {
+  createElement, createHeading, createPartialMark, createSvgElement, formatNumber, getElement, updateChildren,
+} from "./dom.js";
 
 /**
  * @typedef {import("./model.js").Sample} Sample
- * @typedef {{label: string, color: string, getValue: (sample: Sample) => number | undefined}} Series
+ * @typedef {{label: string, color: string, isMaximum?: boolean, getValue: (sample: Sample) => number | undefined}} Series
  *
  * @typedef {object} Plot
  * @property {string} id The element that holds the plot.
@@ -47,7 +49,7 @@ const PLOTS = [
     limit: { value: 20, label: "20 ms target" },
     series: [
       { label: "p50", color: "primary", getValue: (sample) => sample.commitP50Ms },
-      { label: "p99, slowest node", color: "secondary", getValue: (sample) => sample.commitP99Ms },
+      { label: "p99, slowest node", color: "secondary", isMaximum: true, getValue: (sample) => sample.commitP99Ms },
     ],
   },
   {
@@ -56,7 +58,10 @@ const PLOTS = [
     unit: "seconds",
     minScale: 6,
     limit: { value: 5, label: "5 s limit" },
-    series: [{ label: "oldest write held only in memory", color: "primary", getValue: (sample) => sample.unflushedAgeMs / 1000 }],
+    series: [{
+      label: "oldest write held only in memory", color: "primary", isMaximum: true,
+      getValue: (sample) => sample.unflushedAgeMs / 1000,
+    }],
   },
 ];
 
@@ -111,6 +116,12 @@ function createChart(plot, samples, nowMs) {
   /** @type {(text: string, x: number, y: number, anchor: string) => void} */
   const addLabel = (text, x, y, anchor) => chart.append(createSvgElement("text", { x, y, "text-anchor": anchor }, text));
 
+  samples.forEach((sample, index) => {
+    if (sample.missingCount === 0 || index === 0) return;
+    const x = projection.getX(samples[index - 1].timeMs);
+    const size = { width: projection.getX(sample.timeMs) - x, height: projection.getY(0) - MARGIN.top };
+    chart.append(createSvgElement("rect", { x, y: MARGIN.top, ...size, class: "partial warning" }));
+  });
   for (const value of [0, scale / 2, scale]) {
     addRule(value, "grid");
     addLabel(value.toLocaleString("en", { notation: "compact" }), MARGIN.left - 8, projection.getY(value) + 4, "end");
@@ -133,13 +144,16 @@ function createChart(plot, samples, nowMs) {
 export function renderPlots(allSamples, nowMs) {
   const samples = allSamples.filter((sample) => nowMs - sample.timeMs <= WINDOW_MS);
   const newest = samples.at(-1);
+  const missingCount = newest?.missingCount ?? 0;
   for (const plot of PLOTS) {
     const legend = plot.series.map((series) => {
       const value = newest && series.getValue(newest);
+      const prefix = missingCount > 0 && series.isMaximum ? "≥\u00a0" : "";
       return createElement("div", "figure",
-        createElement("strong", "", value === undefined ? "–" : formatNumber(value)),
+        createElement("strong", "", value === undefined ? "–" : prefix + formatNumber(value)),
         createElement("span", `key ${series.color}`, series.label));
     });
-    updateChildren(plot.id, createHeading(plot.title, plot.unit), createElement("div", "figures", ...legend), createChart(plot, samples, nowMs));
+    updateChildren(plot.id, createHeading(plot.title, plot.unit), createElement("div", "figures", ...legend),
+      createChart(plot, samples, nowMs), ...createPartialMark(missingCount));
   }
 }

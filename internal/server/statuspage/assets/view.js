@@ -1,15 +1,19 @@
 // @ts-check
 // Renders everything but the plots.
 
-import { createElement, createHeading, formatBytes, formatDollars, formatNumber, updateChildren } from "./dom.js";
-import { getProblemStyle, groupNodes, summarizeHealth } from "./model.js";
+import {
+  createElement, createHeading, createPartialMark, formatBytes, formatDollars, formatNumber, updateChildren,
+} from "./dom.js";
+import { countMissingNodes, getProblemStyle, groupNodes, selectHeaviest, summarizeHealth } from "./model.js";
 
 /**
+ * @typedef {import("./model.js").AccountLoad} AccountLoad
  * @typedef {import("./model.js").ClusterStatus} ClusterStatus
  * @typedef {import("./model.js").NodeStatus} NodeStatus
  */
 
 const MAX_LISTED_COUNT = 5;
+const LEADING_ACCOUNT_COUNT = 3;
 // Larger clusters get compact tiles, with the details in a tooltip.
 const MAX_DETAILED_NODE_COUNT = 18;
 
@@ -26,12 +30,13 @@ export const renderHealth = (severity, text) => updateChildren("health", createE
 export function renderStatus(status, history) {
   const health = summarizeHealth(status);
   renderHealth(health.severity, health.text);
-  const identity = `cluster ${status.cluster_id} · controller ${status.controller} · ${status.commit_policy} policy · map ${status.map_version}` +
+  const identity = `cluster ${status.cluster_id} · version ${status.cluster_version} · controller ${status.controller}` +
+    ` · ${status.commit_policy} policy · map ${status.map_version}` +
     (status.reported_by === status.controller ? "" : ` · reported by ${status.reported_by}`);
   updateChildren("identity", createElement("span", "", identity));
   renderProblems(status);
   renderShards(status.shard_counts);
-  renderBill(history.projectBill(status));
+  renderBill(history.projectBill(status), countMissingNodes(status));
   renderNodes(status);
 }
 
@@ -95,8 +100,11 @@ function renderShards(counts) {
     createElement("div", "bar", ...segments), createElement("div", "figures spread", ...figures));
 }
 
-/** @param {ReturnType<import("./model.js").History["projectBill"]>} bill */
-function renderBill(bill) {
+/**
+ * @param {ReturnType<import("./model.js").History["projectBill"]>} bill
+ * @param {number} missingCount
+ */
+function renderBill(bill, missingCount) {
   const heading = createHeading("Projected bucket bill", "S3 Standard prices");
   if (!bill) {
     updateChildren("bill", heading, createElement("p", "muted", "Measuring…"));
@@ -111,25 +119,42 @@ function renderBill(bill) {
     createElement("div", "figures", createElement("div", "figure inline",
       createElement("strong", "", formatDollars(total)),
       createElement("span", "muted", `a month, at the rate of the last ${Math.round(bill.observedSeconds)} s`))),
-    createElement("table", "", ...rows));
+    createElement("table", "", ...rows), ...createPartialMark(missingCount));
 }
 
-/** @param {import("./model.js").AccountLoad[] | string} accounts A string says why there is no list. */
-export function renderAccounts(accounts) {
+/** @type {(nodeID: string) => string} */
+const getTileID = (nodeID) => `node-${encodeURIComponent(nodeID)}`;
+
+/** @type {(nodeID: string) => HTMLElement} */
+function createNodeLink(nodeID) {
+  const link = createElement("a", "", nodeID);
+  link.setAttribute("href", `#${getTileID(nodeID)}`);
+  return link;
+}
+
+/** @param {{accounts: AccountLoad[], silent_nodes?: string[]} | string} top A string says why there is no list. */
+export function renderAccounts(top) {
   const heading = createHeading("Heaviest accounts", "per second");
-  if (typeof accounts === "string") {
-    updateChildren("accounts", heading, createElement("div", "muted", accounts));
+  if (typeof top === "string") {
+    updateChildren("accounts", heading, createElement("div", "muted", top));
     return;
   }
-  /** @type {(className: string, name: string, ...cells: string[]) => HTMLElement} */
-  const createRow = (className, name, ...cells) =>
-    createElement("tr", className, createElement("th", "", name), ...cells.map((cell) => createElement("td", "", cell)));
-  // The list is ordered by bytes, and the accounts that are refused most are moved to its front.
-  const listed = accounts.toSorted((a, b) => b.refusals_per_s - a.refusals_per_s).slice(0, MAX_LISTED_COUNT);
-  const rows = listed.map((load) => createRow(load.refusals_per_s > 0 ? "bad state" : "", load.account,
+  const columns = ["node", "writes", "reads", "written", "read", "refused attempts"];
+  /** @type {(className: string, name: string, ...values: import("./dom.js").Child[]) => HTMLElement} */
+  const createRow = (className, name, ...values) => {
+    const cells = values.map((value) => createElement("td", "", value));
+    // A narrow screen has no header row, and shows these instead.
+    cells.forEach((cell, index) => cell.setAttribute("data-label", columns[index]));
+    return createElement("tr", className, createElement("th", "", name), ...cells);
+  };
+  const rows = selectHeaviest(top.accounts, LEADING_ACCOUNT_COUNT).map((load) => createRow(
+    load.refusals_per_s > 0 ? "bad state" : "", load.account, load.node ? createNodeLink(load.node) : "–",
     formatNumber(load.writes_per_s), formatNumber(load.reads_per_s), formatBytes(load.written_bytes_per_s),
     formatBytes(load.read_bytes_per_s), formatNumber(load.refusals_per_s)));
-  updateChildren("accounts", heading, createElement("table", "", createRow("muted", "account", "writes", "reads", "written", "read", "refused attempts"), ...rows));
+  const list = rows.length > 0
+    ? createElement("table", "", createRow("muted", "account", ...columns), ...rows)
+    : createElement("div", "muted", "No request has reached a serving shard in the last seconds.");
+  updateChildren("accounts", heading, list, ...createPartialMark(top.silent_nodes?.length ?? 0));
 }
 
 /** @param {ClusterStatus} status */
@@ -143,10 +168,18 @@ function renderNodes(status) {
   const failingNodes = new Set(status.failures.map((failure) => failure.node));
   /** @type {(node: NodeStatus) => string} */
   const getStyle = (node) => (node.state === "up" && failingNodes.has(node.id) ? "warning" : NODE_SEVERITIES[node.state] ?? "neutral");
+  /** @type {(node: NodeStatus) => HTMLElement} */
+  const createLinkedTile = (node) => {
+    const tile = createTile(node, node.id === status.controller, getStyle(node));
+    tile.id = getTileID(node.id);
+    // :target would not match a tile that a poll has replaced.
+    tile.classList.toggle("selected", location.hash === `#${tile.id}`);
+    return tile;
+  };
   const feeds = groupNodes(status.nodes, "feed").map(([feed, feedNodes]) => {
     const racks = groupNodes(feedNodes, "rack").map(([rack, rackNodes]) => createElement("div", "rack",
       createElement("h4", "", `rack ${rack}`),
-      createElement("div", "tiles", ...rackNodes.map((node) => createTile(node, node.id === status.controller, getStyle(node))))));
+      createElement("div", "tiles", ...rackNodes.map(createLinkedTile))));
     return createElement("div", "feed", createElement("h3", "", `feed ${feed}`), ...racks);
   });
   updateChildren("feeds", ...feeds);
@@ -161,12 +194,12 @@ function renderNodes(status) {
 function createDetailedTile(node, isController, style) {
   const lines = [`${node.address} · owns ${formatNumber(node.owned_shards)} shards · holds ${formatNumber(node.replica_count)}`];
   lines.push(!node.silent
-    ? `p99 ${formatNumber(node.commit_p99_ms)} ms · ${formatBytes(node.unflushed_bytes)} unflushed for ${formatNumber(node.unflushed_age_ms / 1000)} s`
+    ? `p99 ${formatNumber(node.commit_p99_ms)}\u00a0ms · ${formatBytes(node.unflushed_bytes)} unflushed for ${formatNumber(node.unflushed_age_ms / 1000)}\u00a0s`
     : "silent, so its figures are unknown");
   if (node.cache_needed_bytes > 0) {
     const [local, owned, successor] = [node.local_read_ratio, node.owned_warmth, node.successor_warmth]
       .map((ratio) => `${Math.floor(100 * ratio)}%`);
-    lines.push(`read p99 ${formatNumber(node.read_p99_ms)} ms · ${local} local`,
+    lines.push(`read p99 ${formatNumber(node.read_p99_ms)}\u00a0ms · ${local} local`,
       `on disk: ${owned} of its shards, ${successor} as successor`);
   }
   const tile = createElement("div", `node detailed ${style}`,

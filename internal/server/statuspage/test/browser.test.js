@@ -11,7 +11,7 @@ import { createNode, createStatus } from "./fixtures.js";
 import { openPage, startCluster, TIMEOUT_MS } from "./harness.js";
 
 test("the page asks for a token and follows the death of a node", async (t) => {
-  const { nodes, token } = await startCluster(t, { hasCredentials: true });
+  const { nodes, readToken } = await startCluster(t, { hasCredentials: true });
   const { page, errors } = await openPage(t);
   /** @type {string[]} */
   const urls = [];
@@ -21,14 +21,20 @@ test("the page asks for a token and follows the death of a node", async (t) => {
   await page.getByLabel("Token").fill("wrong");
   await page.getByRole("button").click();
   await page.getByText("did not accept that token").waitFor();
-  await page.getByLabel("Token").fill(token.trim());
+  await page.getByLabel("Token").fill(readToken("monitor"));
   await page.getByRole("button").click();
   await page.getByText("Healthy").waitFor();
   await page.locator("#accounts", { hasText: "lacks the read permission" }).waitFor();
   await page.locator(".node.good").nth(nodes.length - 1).waitFor();
   assert.equal(await page.locator(".node").count(), nodes.length);
 
+  await page.getByRole("button", { name: "Change token" }).click();
+  await page.getByLabel("Token").fill(readToken("read"));
+  await page.getByRole("button").click();
+  await page.locator("#accounts", { hasText: "No request has reached" }).waitFor();
+
   process.kill(nodes[3].pid, "SIGKILL");
+  await page.locator("#age-plot", { hasText: /≥.*Partial: without 1 silent node/ }).waitFor();
   await page.locator(".node.bad", { hasText: nodes[3].id }).waitFor();
   await page.locator("#problems", { hasText: nodes[3].id }).waitFor();
 
@@ -59,14 +65,36 @@ test("a cluster without credentials", async (t) => {
     assert.deepEqual(errors, []);
   });
 
-  await t.test("names a busy account, and shows a bucket outage until it ends", async (t) => {
+  await t.test("lists a flood of small writes, and keeps numbers on one line on a phone", async (t) => {
+    const { page } = await openPage(t);
+    const rates = { node: "n0", reads_per_s: 123456, read_bytes_per_s: 9e8, refusals_per_s: 0 };
+    const accounts = Array.from({ length: 10 }, (_, index) =>
+      ({ ...rates, account: `did:plc:${"x".repeat(60)}${index}`, writes_per_s: 1234, written_bytes_per_s: 9e8 }));
+    accounts.push({ ...rates, account: "flood", writes_per_s: 180000, written_bytes_per_s: 1e6 });
+    await page.route("**/v1/top", (route) => route.fulfill({ json: { accounts } }));
+    await page.setViewportSize({ width: 340, height: 700 });
+    await page.goto(origin);
+    await page.locator("#accounts tr", { hasText: /flood.*180,000/ }).waitFor();
+    await page.locator("#bill td").first().waitFor();
+    const wrapped = await page.locator("td, .figure strong").evaluateAll((cells) => cells.filter((cell) => {
+      const range = new Range();
+      range.selectNodeContents(cell);
+      return new Set([...range.getClientRects()].map((line) => line.top)).size > 1;
+    }).map((cell) => cell.textContent));
+    assert.deepEqual(wrapped, []);
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  });
+
+  await t.test("leads from a busy account to its node, and shows a bucket outage until it ends", async (t) => {
     const { page, errors } = await openPage(t);
     const account = '<b id="injected">';
     const writeRecord = () => fetch(`${origin}/v1/accounts/${encodeURIComponent(account)}/records/c/k`, { method: "PUT", body: "v" }).then((reply) => reply.text()).catch(() => {});
     const load = setInterval(writeRecord, 50);
     t.after(() => clearInterval(load));
     await page.goto(origin);
-    await page.locator("#accounts", { hasText: account }).waitFor();
+    const { owner } = await (await fetch(`${origin}/v1/accounts/${encodeURIComponent(account)}/placement`)).json();
+    await page.locator("#accounts tr", { hasText: account }).getByRole("link", { name: owner }).click();
+    await page.locator(".node.selected strong", { hasText: owner }).waitFor();
     await fetch(`${bucket.url}/_admin/config`, { method: "POST", body: '{"put_error_ratio": 1}' });
     await page.locator("#problems .bad", { hasText: "refuse all writes" }).waitFor();
     await page.locator("#health .bad", { hasText: "do not stop" }).waitFor();

@@ -16,7 +16,7 @@ export const createNode = (fields) => ({
 
 /** @type {(fields: Partial<ClusterStatus>) => ClusterStatus} */
 export const createStatus = (fields) => ({
-  cluster_id: "c", controller: "n0", reported_by: "n0", map_version: 1, commit_policy: "in-sync", ready: true,
+  cluster_id: "c", controller: "n0", reported_by: "n0", map_version: 1, cluster_version: 3, commit_policy: "in-sync", ready: true,
   shard_counts: { total: 8, serving: 8, recovering: 0, waiting: 0, unknown: 0, read_only: 0, under_replicated: 0, exposed: 0, misplaced: 0 },
   nodes: [], problems: [], loss_reports: [], failures: [], failure_count: 0,
   ...fields,

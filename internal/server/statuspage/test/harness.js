@@ -39,18 +39,17 @@ export async function openPage(t) {
  * Builds qshard and runs `qshard dev` until the test ends.
  * @param {import("node:test").TestContext} t
  * @param {{hasCredentials: boolean, shardCount?: number, nodeFlags?: string[]}} options
- * @returns {Promise<{nodes: NodeDescription[], bucket: {url: string}, token: string}>} token is the monitor's, or empty.
+ * @returns {Promise<{nodes: NodeDescription[], bucket: {url: string}, readToken: (role: string) => string}>}
  */
 export async function startCluster(t, { hasCredentials, shardCount = 64, nodeFlags = [] }) {
   const directory = mkdtempSync(join(tmpdir(), "qshard-page-"));
   const binary = join(directory, "qshard");
   execFileSync("go", ["build", "-o", binary, "github.com/wuhollow/qshard/cmd/qshard"]);
   const flags = ["--dir", join(directory, "cluster"), "--shards", String(shardCount), "--base-port", BASE_PORT];
-  let token = "";
+  const readToken = (/** @type {string} */ role) => readFileSync(join(directory, `client/${role}.token`), "utf8").trim();
   if (hasCredentials) {
     execFileSync(binary, ["credentials", "--dir", directory]);
     flags.push("--credentials-dir", directory);
-    token = readFileSync(join(directory, "client/monitor.token"), "utf8");
   }
   const cluster = spawn(binary, ["dev", ...flags, "--", ...nodeFlags], { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(cluster, "exit");
@@ -60,7 +59,7 @@ export async function startCluster(t, { hasCredentials, shardCount = 64, nodeFla
     rmSync(directory, { recursive: true });
   });
   for await (const line of createInterface({ input: cluster.stdout })) {
-    if (line === "ready") return { ...JSON.parse(readFileSync(join(directory, "cluster/cluster.json"), "utf8")), token };
+    if (line === "ready") return { ...JSON.parse(readFileSync(join(directory, "cluster/cluster.json"), "utf8")), readToken };
   }
   throw new Error("qshard dev exited before it was ready");
 }
