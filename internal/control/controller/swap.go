@@ -39,7 +39,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 // startUpdate plans u in a task, to keep that off the event loop, and then writes it. It competes
 // with any update that is still in flight: both replace the same version, so at most one is stored.
 func (c *Controller) startUpdate(u *update) {
-	c.pending = u
+	c.pending, u.startedAt = u, c.executor.Now()
 	c.executor.Spawn(func(context.Context) func() {
 		u.plan()
 		return func() {
@@ -104,7 +104,8 @@ func (c *Controller) logUpdate(u *update, stored *clustermap.Map) {
 		c.config.Logger.Info("another update of the cluster map was stored first", "version", stored.Version)
 		return
 	}
-	c.config.Logger.Info("updated the cluster map", "version", stored.Version, "new_epochs", u.newEpochCount, "has_new_target", u.hasNewTarget)
+	c.config.Logger.Info("updated the cluster map", "version", stored.Version, "new_epochs", u.newEpochCount,
+		"has_new_target", u.hasNewTarget, "duration", (c.executor.Now() - u.startedAt).Round(time.Millisecond))
 	if u.isClockImplausible {
 		c.config.Logger.Error("the clock is implausible, so this cold start skips no epochs",
 			"cluster_time", time.UnixMilli(u.clusterTimeMs))
