@@ -79,6 +79,7 @@ func (u *update) plan() {
 	plan := placement.PlanConfigs(input)
 	u.pendingCount += plan.PendingCount
 	for _, change := range plan.Changes {
+		change.Config.IsActive = change.Config.IsActive || change.IsPromotion
 		u.applyChange(&u.next.Shards[change.Shard], change.Config)
 		if change.IsDeferrable {
 			u.readyCount++

@@ -38,6 +38,9 @@ type Change struct {
 	Config clustermap.Config
 	// IsDeferrable says that the change is a planned move which may wait for others.
 	IsDeferrable bool
+	// IsPromotion says that a follower with the whole log replaces a failed owner, and needs only
+	// the answers of members that are up.
+	IsPromotion bool
 }
 
 // Plan is the result of PlanConfigs.
@@ -115,8 +118,11 @@ func PlanConfigs(input Input) (plan Plan) {
 		p.maybeRelieve(&s)
 		next, goal, isPlanned := p.planShard(&s)
 		if next != previous {
-			isDeferrable := isPlanned && !p.isHandoffUrgent(&s)
-			plan.Changes = append(plan.Changes, Change{s.id, toConfig(m, next, isPlanned), isDeferrable})
+			s.current = previous
+			plan.Changes = append(plan.Changes, Change{
+				Shard: id, Config: toConfig(m, next, isPlanned),
+				IsDeferrable: isPlanned && !p.isHandoffUrgent(&s), IsPromotion: p.isPromotion(&s, next.replicas[0]),
+			})
 		}
 		plan.PendingCount += toPenalty(!next.isSameAs(goal))
 		p.addUsage(s.id, goal, 1)
@@ -264,8 +270,18 @@ func (p *configPlanner) avoidOverload(s *shardState, replicas nodeSet) int {
 // mayStartEpoch keeps a controller on the small side of a partition from disturbing the shards that
 // it could not recover. On the large side, the new epoch makes cut-off replicas answer through the bucket.
 func (p *configPlanner) mayStartEpoch(s *shardState) bool {
-	return 2*len(p.Reports) > len(p.Map.Target.Nodes) || p.Reports.CanRecover(p.Map, s.LastActive())
+	return p.hasMajority() || p.Reports.CanRecover(p.Map, s.LastActive())
 }
+
+// isPromotion implements Change.IsPromotion. A controller without a majority may be the one that is cut off.
+func (p *configPlanner) isPromotion(s *shardState, owner int) bool {
+	if p.isServing(s.current.replicas[0]) || !s.Current().IsActive || !p.holdsLog(s, owner) {
+		return false
+	}
+	return p.hasMajority() && p.rankGap(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
+}
+
+func (p *configPlanner) hasMajority() bool { return 2*len(p.Reports) > len(p.Map.Target.Nodes) }
 
 // chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve
 // soonest. Among those with the whole log, that is the target's successor, whose cache is warm.

@@ -94,3 +94,15 @@ func TestIdleNodeMayStallAsLongAsBusyOne(t *testing.T) {
 		t.Errorf("the stalls caused %d failovers", count)
 	}
 }
+
+func TestSoleSurvivorTakesOverWithOneMapUpdate(t *testing.T) {
+	c := startClusterWithLogs(t, 9, 1)
+	owner, survivor := c.GetOwner(0), c.GetFollowers(0)[1]
+	owner.CrashSilently()
+	c.GetFollowers(0)[0].CrashSilently()
+	waitUntil(t, c, "a failover", func() bool { return c.GetOwner(0) == survivor })
+	if !c.GetConfig(0).IsActive {
+		t.Error("the survivor's epoch needs a second update for its activation")
+	}
+	c.RequireWritable()
+}
