@@ -66,6 +66,9 @@ func (b *backfiller) hasCompleteFollower(s *shard) bool {
 func (b *backfiller) visitShards(shards []*shard) {
 	c := &b.candidates
 	for _, s := range shards {
+		if s.isFollowing && b.memory.retained.sizeBytes > 0 {
+			b.memory.retained.dropUnneeded(s)
+		}
 		switch slot := slices.Index(s.config.Replicas[1:], b.Self); {
 		case !b.needsTransfer(s):
 			b.endTransfer(s)
@@ -153,6 +156,7 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	sizeBytes := shardlog.CountEntryBytes(reply.Run.Entries)
 	t.sizeBytes, t.requestAt = t.sizeBytes+sizeBytes, now
 	b.memory.freeBytes -= sizeBytes
+	t.sizeBytes += b.memory.retained.maybeExtend(s.id, &t.chain)
 	// The time since the last request counts toward this reply's share, but an idle period does not.
 	duration := time.Duration(sizeBytes) * time.Second / backfillBytesPerSecond
 	b.nextRequestAt = max(b.nextRequestAt+duration, now)

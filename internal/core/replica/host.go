@@ -175,7 +175,7 @@ func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 	case s.owner != nil && (!isOwner || !s.owner.maybeContinue(entry)):
 		s.owner.end()
 	}
-	s.dropSuperseded(entry, h.Self)
+	s.dropSuperseded(entry, h.Self, &h.memory)
 	switch {
 	case !isOwner:
 	case s.owner != nil:

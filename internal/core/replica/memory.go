@@ -23,6 +23,7 @@ const marginDivisor = 8
 type logMemory struct {
 	*environment
 	chunks       shardlog.ChunkPool
+	retained     retainedLogs
 	witnessBytes int64
 	// inheritedBytes of recovered logs await their checkpoint, and unindexedBytes have yet to enter a memtable.
 	inheritedBytes, unindexedBytes int64
@@ -138,6 +139,8 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes int64) {
 	m.isFollowerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
 	// The logs of the shards that are moving here count against the memtables' limit, as far as they fit.
 	m.freeBytes = limitBytes - m.pinnedBytes - cachedBytes + min(spareBytes, incomingBytes)
+	m.retained.enforceLimit(m.Executor.Now(), m.freeBytes)
+	m.freeBytes -= m.retained.sizeBytes
 	if m.freeBytes < 0 && cachedBytes > 0 {
 		excessBytes := m.evictEntries(-m.freeBytes, func(s *shard) bool { return s.config.NextOwner == m.Self })
 		m.evictEntries(excessBytes, func(*shard) bool { return m.hasRoomToOwn })

@@ -67,15 +67,14 @@ func (s *shard) cancelRecovery() {
 }
 
 // dropSuperseded frees what no recovery can need from self any more.
-func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnation) {
+func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnation, memory *logMemory) {
 	s.witnessRuns = slices.DeleteFunc(s.witnessRuns, func(run *witnessRun) bool { return run.epoch < entry.DurableEpoch })
 	if s.config.Owner() == self || s.receivesAppends(self) {
 		return
 	}
 	wasReplica := slices.ContainsFunc(entry.Unsuperseded(), func(config clustermap.Config) bool { return config.HasReplica(self) })
 	if !wasReplica || s.log.End().Epoch < entry.DurableEpoch {
-		s.resetLog(record.Position{})
-		s.checkpoint = record.Checkpoint{}
+		memory.dropLog(s)
 	}
 }
 

@@ -81,20 +81,31 @@ func TestRollingKillsGiveNoNodeTwiceItsShare(t *testing.T) {
 }
 
 func TestShardsReturnInFewMapUpdates(t *testing.T) {
-	c := startClusterWithLogs(t, 6, 240)
-	owner := c.findPlainOwner()
-	shards := c.listOwnedShards(owner)
-	owner.Pause()
-	c.RunFor(FailoverDeadline)
-	firstVersion, resumedAt := c.GetMap().Version, c.Now()
-	owner.Resume()
-	waitUntil(t, c, "the return of the shards", func() bool { return slices.Equal(c.listOwnedShards(owner), shards) })
-	elapsed := c.Now() - resumedAt
-	c.RunFor(FailoverDeadline)
-	count := c.GetMap().Version - firstVersion
-	t.Logf("the return took %v and %d map updates", elapsed, count)
-	if count > 5 {
-		t.Errorf("the return took %d map updates, expected at most 5", count)
+	for name, test := range map[string]struct {
+		end     func(*Process)
+		timeout time.Duration
+	}{
+		"restart": {func(p *Process) { p.Node.Restart() }, FailoverDeadline},
+		// The process still has its logs.
+		"resume": {(*Process).Resume, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithLogs(t, 6, 240)
+			owner := c.findPlainOwner()
+			shards := c.listOwnedShards(owner)
+			owner.Pause()
+			c.RunFor(FailoverDeadline)
+			firstVersion, returnedAt := c.GetMap().Version, c.Now()
+			test.end(owner)
+			waitUntil(t, c, "the shards' return", func() bool { return slices.Equal(c.listOwnedShards(owner.Node.Process), shards) })
+			elapsed := c.Now() - returnedAt
+			c.RunFor(FailoverDeadline)
+			count := c.GetMap().Version - firstVersion
+			t.Logf("the return took %v and %d map updates", elapsed, count)
+			if elapsed > test.timeout || count > 5 {
+				t.Errorf("expected at most %v and 5 map updates", test.timeout)
+			}
+		})
 	}
 }
 
