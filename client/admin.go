@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -35,7 +36,11 @@ type (
 // GetStatus returns the controller's report. If the controller does not answer it returns that of
 // its successor or, failing that, of another node, which knows only its own state.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
-	return administer[ClusterStatus](ctx, c, status.Request{Action: status.ActionStatus}, false)
+	cluster, err := administer[ClusterStatus](ctx, c, status.Request{Action: status.ActionStatus}, false)
+	if err == nil && cluster.ClusterVersion == 0 {
+		cluster.SetClusterVersion(clusterversion.V2)
+	}
+	return cluster, err
 }
 
 // GetShards returns all shards, from the same source as GetStatus.

@@ -19,8 +19,6 @@ const (
 	// MinorVersion counts the additions to ProtocolVersion. A connection uses the lower one of its two
 	// sides. Version 1 has credits, subscriptions to routes, pings and the causes of refusals.
 	MinorVersion = 1
-	// PeerProtocolVersion covers the frames between nodes. A node that sends none speaks version 0.
-	PeerProtocolVersion = 1
 	// HeaderBytes is the size of a frame without its payload.
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
@@ -165,7 +163,7 @@ type Hello struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Target is the incarnation that a peer means to reach. Another one only introduces itself.
 	Target uint64 `json:"target,omitempty"`
-	// PeerProtocolVersion is sent by a peer.
+	// PeerProtocolVersion is sent by a peer. See GetPeerProtocolVersion.
 	PeerProtocolVersion int `json:"peer_protocol_version,omitempty"`
 }
 

@@ -58,7 +58,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 	var welcome wire.Welcome
 	failure := n.authorize(socket, &hello)
 	if failure == nil {
-		welcome = wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation), HTTPURL: n.httpURL}
+		welcome = wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation), HTTPURL: n.getPublicURL()}
 		welcome.MinorVersion = min(hello.MinorVersion, wire.MinorVersion)
 		if hello.Incarnation != 0 {
 			failure = n.checkPeer(&hello, &welcome)
