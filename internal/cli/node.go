@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/server/logging"
 	"github.com/wuhollow/qshard/internal/server/node"
 )
@@ -49,6 +51,7 @@ type NodeCommand struct {
 	Shards           int            `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
 	InitialNodes     int            `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
 	CommitPolicy     string         `group:"Cluster" enum:"in-sync,quorum" default:"in-sync" help:"With in-sync, shards keep serving when any two nodes die together. With quorum, a shard that loses its owner and a follower waits for one of them."`
+	SilenceTimeout   time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
 	DeclareDeadAfter time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Declare a node dead once it has reached neither its peers nor the bucket for this long, at least 10s (default: never). Risk: if it was only paused or cut off from both, its unflushed acknowledged writes can be lost and reads can be stale. Use it only where a supervisor ends silent nodes sooner."`
 	CheckpointAge    time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table (default: 10m)."`
 	ErasureDelay     time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables keep the bytes of a deleted account (default: 30m)."`
@@ -71,6 +74,9 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
 	case c.SlowRequestThreshold < 0:
 		return fmt.Errorf("--slow-request-threshold is %v, but must not be negative", c.SlowRequestThreshold)
+	case c.SilenceTimeout != 0 && (c.SilenceTimeout < membership.MinSilenceTimeout || c.SilenceTimeout > peer.SilenceTimeout):
+		return fmt.Errorf("--silence-timeout is %v, but must be from %v to %v",
+			c.SilenceTimeout, membership.MinSilenceTimeout, peer.SilenceTimeout)
 	case c.InitialNodes < 0:
 		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
 	case c.HistoryRetention != nil && *c.HistoryRetention < 0:
@@ -129,6 +135,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
 		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
+		SilenceTimeout:   c.SilenceTimeout,
 		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay, HistoryRetention: c.HistoryRetention,
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}

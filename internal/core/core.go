@@ -54,6 +54,7 @@ type Config struct {
 	IsInSync         bool
 	InitialNodeCount int
 	DeclareDeadAfter time.Duration
+	SilenceTimeout   time.Duration
 
 	Executor      task.Executor
 	Store         bucket.Store
@@ -121,7 +122,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
-		TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
+		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
 	}, executor, initial)
 	c.adoptMap(initial)

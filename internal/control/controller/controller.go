@@ -33,6 +33,10 @@ type Config struct {
 	IsInSync bool
 	// InitialNodeCount, unless 0, is how many nodes a new cluster waits for.
 	InitialNodeCount int
+	// SilenceTimeout raises membership.MinSilenceTimeout. That slows each failover from a silent node by
+	// the difference. Set it where nodes pause for 0.6 to 1 s too rarely for the controller to learn
+	// of it. See journal/failover-time.md.
+	SilenceTimeout time.Duration
 	// DeclareDeadAfter, unless 0, declares a node dead once it has reached neither the controller nor
 	// the bucket for that long, and for at least MinDeclareDeadAfter. It trades P1 and P2 for
 	// availability on the shards that wait, because the node may only be paused. Turn it on only
@@ -87,8 +91,10 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 	if config.DeclareDeadAfter > 0 {
 		config.DeclareDeadAfter = max(config.DeclareDeadAfter, MinDeclareDeadAfter)
 	}
+	members := membership.NewTracker(config.Self, config.DeclareDeadAfter)
+	members.RaiseSilenceTimeout(config.SilenceTimeout)
 	return &Controller{
-		config: config, executor: executor, startedAt: executor.Now(), current: current, members: membership.NewTracker(config.Self, config.DeclareDeadAfter),
+		config: config, executor: executor, startedAt: executor.Now(), current: current, members: members,
 		target:  targetTracker{initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(), departureTimes: map[string]time.Duration{}},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
 		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},

@@ -13,7 +13,8 @@ import (
 // A member that none of its peers hears has stalled or failed as a whole. It is marked down once that
 // has lasted stallFactor times as long as any recent stall. See journal/failover-time.md.
 const (
-	minSilenceTimeout = 600 * time.Millisecond
+	// MinSilenceTimeout applies while no node has stalled.
+	MinSilenceTimeout = 600 * time.Millisecond
 	stallFactor       = 2
 	// A silence of more than maxStallDuration was a fault, and says nothing about the noise.
 	maxStallDuration = 2 * time.Second
@@ -23,6 +24,7 @@ const (
 
 // silences tracks the members that no peer hears.
 type silences struct {
+	minTimeout time.Duration
 	// startTimes has, for each of them, the latest time at which a peer can have heard it.
 	startTimes map[clustermap.Incarnation]time.Duration
 	// stalls has the silences that ended by themselves. longestStalls has the longest one in the window
@@ -85,8 +87,11 @@ func (v View) isHeardByAny(member clustermap.Incarnation) bool {
 // GetSilenceTimeout returns for how long no peer must have heard a member before it is marked down.
 // Most peers' suspicion marks it down in any case.
 func (t *Tracker) GetSilenceTimeout() time.Duration {
-	return max(stallFactor*slices.Max(t.silences.longestStalls[:]), minSilenceTimeout)
+	return max(stallFactor*slices.Max(t.silences.longestStalls[:]), t.silences.minTimeout, MinSilenceTimeout)
 }
+
+// RaiseSilenceTimeout makes minTimeout a lower bound of GetSilenceTimeout.
+func (t *Tracker) RaiseSilenceTimeout(minTimeout time.Duration) { t.silences.minTimeout = minTimeout }
 
 // GetStalls returns the durations of the silences that have ended by themselves.
 func (t *Tracker) GetStalls() histogram.Histogram { return t.silences.stalls }

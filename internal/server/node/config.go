@@ -40,6 +40,8 @@ type Config struct {
 	InitialNodeCount int
 	// CommitPolicy is "quorum" or "in-sync".
 	CommitPolicy string
+	// See controller.Config.
+	SilenceTimeout time.Duration
 	// DeclareDeadAfter is how long a node may be silent before it is declared dead. 0 is never.
 	DeclareDeadAfter time.Duration
 	// CheckpointAge is the longest that an entry stays outside the tables.

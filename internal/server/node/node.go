@@ -253,7 +253,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		},
 		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
 		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
-		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
+		SilenceTimeout: config.SilenceTimeout,
+		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
 		AddFigures: n.addFigures, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err
