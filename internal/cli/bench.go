@@ -42,11 +42,12 @@ type BenchCommand struct {
 	Keys      int      `group:"Data" placeholder:"N" help:"Overwrite N records in all, dealt to the accounts in turn (default: a new key for each write)."`
 	Seed      uint64   `group:"Data" placeholder:"N" help:"Seed of the arrivals and accounts (default: random)."`
 
-	Protocol      string        `group:"Generator" enum:"binary,http,http-owner" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn; http-owner sends to the owners."`
-	Generators    int           `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
-	SendInterval  time.Duration `group:"Generator" placeholder:"DURATION" help:"How long a generator collects requests before it writes them (default: 1 ms at a million writes a second, less in proportion)."`
-	InFlightLimit ByteSize      `group:"Generator" default:"1GiB" help:"Memory for pending requests. A request beyond it counts as refused."`
-	StartAt       time.Time     `group:"Generator" placeholder:"TIME" help:"RFC 3339 time of the first request, to start several processes together."`
+	Protocol        string        `group:"Generator" enum:"binary,http,http-owner" default:"binary" help:"binary is the Go client; http uses each --endpoint in turn; http-owner sends to the owners."`
+	NoManualPolling bool          `group:"Generator" help:"Let the Go client do its own I/O, as in most applications."`
+	Generators      int           `group:"Generator" placeholder:"N" help:"Sending goroutines, each with its own connections (default: from the rate)."`
+	SendInterval    time.Duration `group:"Generator" placeholder:"DURATION" help:"How long a generator collects requests before it writes them (default: 1 ms at a million writes a second, less in proportion)."`
+	InFlightLimit   ByteSize      `group:"Generator" default:"1GiB" help:"Memory for pending requests. A request beyond it counts as refused."`
+	StartAt         time.Time     `group:"Generator" placeholder:"TIME" help:"RFC 3339 time of the first request, to start several processes together."`
 
 	VerifyAll     bool     `group:"Results" help:"Read back every acknowledged write instead of a sample, and check that refused writes are absent."`
 	WatchNode     string   `group:"Results" placeholder:"NODE" help:"Report apart the shards that this node owned, followed or did not hold at the start."`
@@ -108,7 +109,7 @@ func (c *BenchCommand) buildConfig() (bench.Config, error) {
 	}
 	options, err := c.Options()
 	return bench.Config{
-		Client: options, Protocol: c.Protocol, Timeout: c.Timeout,
+		Client: options, Protocol: c.Protocol, NoManualPolling: c.NoManualPolling, Timeout: c.Timeout,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, StartAt: c.StartAt,
 		SpikeRate: c.SpikeRate, SpikeAt: c.SpikeAt, SpikeDuration: c.SpikeDuration,
 		HotAccountRate: c.HotAccountRate, HotAccountPeriod: c.HotAccountPeriod,

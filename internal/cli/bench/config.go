@@ -48,6 +48,8 @@ type Config struct {
 	Client client.Options
 	// Protocol is ProtocolBinary (the default), ProtocolHTTP or ProtocolHTTPOwner.
 	Protocol string
+	// NoManualPolling lets the Go client do its own I/O, as in most applications.
+	NoManualPolling bool
 
 	// Rate is in writes a second. Warmup precedes Duration and is not measured.
 	Rate             float64

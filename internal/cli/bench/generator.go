@@ -186,6 +186,15 @@ func (g *generator) isOrdinary(accountIndex uint32) bool {
 	return g.config.HottestCount > 0 && g.config.HottestCount <= accountIndex && accountIndex < maxAccountCount
 }
 
+// measureOrdinary requires g.mutex.
+func (g *generator) measureOrdinary(group string, scheduled time.Time, latency time.Duration, isFailed bool) {
+	getHistogram(g.measurements.Groups, group, reportDigits).Record(latency, isFailed)
+	if g.config.RecordTimeline {
+		waits, interval := g.measurements.OrdinaryWaits, scheduled.UnixNano()/int64(TimelineInterval)
+		waits[interval] = max(waits[interval], latency)
+	}
+}
+
 // measureWrite requires g.mutex.
 func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency time.Duration) {
 	m, isFailed := g.measurements, outcome.Err != nil
@@ -212,7 +221,7 @@ func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency
 	m.MaxOutage = max(m.MaxOutage, latency)
 	m.Writes.Record(latency, isFailed)
 	if g.isOrdinary(receipt.AccountIndex) {
-		getHistogram(m.Groups, GroupOrdinary, reportDigits).Record(latency, isFailed)
+		g.measureOrdinary(GroupOrdinary, outcome.Scheduled, latency, isFailed)
 	}
 	if g.shardGroups != nil {
 		group := g.shardGroups[outcome.Shard]
@@ -259,7 +268,7 @@ func (g *generator) completeRead(q *request, mismatch *Mismatch, err error) {
 	}
 	m.Reads.Record(latency, err != nil)
 	if g.isOrdinary(q.AccountIndex) {
-		getHistogram(m.Groups, groupOrdinaryReads, reportDigits).Record(latency, err != nil)
+		g.measureOrdinary(groupOrdinaryReads, g.start.Add(q.offset), latency, err != nil)
 	}
 	switch {
 	case errors.Is(err, errInFlightLimit):

@@ -79,9 +79,11 @@ type Measurements struct {
 	SendDelay *Histogram            `json:"send_delay"`
 	Groups    map[string]*Histogram `json:"groups"`
 	// Timeline holds the writes by scheduled Unix time divided by TimelineInterval.
-	Timeline   map[int64]*Histogram `json:"timeline"`
-	Cluster    *ClusterUsage        `json:"cluster"`
-	Mismatches []string             `json:"mismatches"`
+	Timeline map[int64]*Histogram `json:"timeline"`
+	// OrdinaryWaits has the longest wait of a write or read of GroupOrdinary, with the keys of Timeline.
+	OrdinaryWaits map[int64]time.Duration `json:"ordinary_waits_ns,omitempty"`
+	Cluster       *ClusterUsage           `json:"cluster"`
+	Mismatches    []string                `json:"mismatches"`
 	// FailureCounts divides the failed writes and reads by cause.
 	FailureCounts map[string]int64 `json:"failures_by_cause"`
 }
@@ -91,6 +93,7 @@ func NewMeasurements() *Measurements {
 	return &Measurements{
 		Version: measurementsVersion, Writes: NewHistogram(), Reads: NewHistogram(), SendDelay: NewHistogram(),
 		Groups: map[string]*Histogram{}, Timeline: map[int64]*Histogram{}, FailureCounts: map[string]int64{},
+		OrdinaryWaits: map[int64]time.Duration{},
 	}
 }
 
@@ -124,6 +127,9 @@ func (m *Measurements) Merge(other *Measurements) {
 	}
 	for interval, histogram := range other.Timeline {
 		getHistogram(m.Timeline, interval, timelineDigits).merge(histogram)
+	}
+	for interval, wait := range other.OrdinaryWaits {
+		m.OrdinaryWaits[interval] = max(m.OrdinaryWaits[interval], wait)
 	}
 	for cause, count := range other.FailureCounts {
 		m.FailureCounts[cause] += count
@@ -161,14 +167,22 @@ func getHistogram[Key comparable](histograms map[Key]*Histogram, key Key, digitC
 // WriteTimeline writes one CSV row for each interval in which a write was scheduled.
 func (m *Measurements) WriteTimeline(w io.Writer) error {
 	buffered := bufio.NewWriter(w)
-	fmt.Fprintln(buffered, "time_s,unix_ms,writes_per_s,p50_ms,p99_ms,max_ms,failures")
+	endRow := func(ordinaryColumn any) {
+		if len(m.OrdinaryWaits) > 0 {
+			fmt.Fprint(buffered, ",", ordinaryColumn)
+		}
+		fmt.Fprintln(buffered)
+	}
+	fmt.Fprint(buffered, "time_s,unix_ms,writes_per_s,p50_ms,p99_ms,max_ms,failures")
+	endRow("ordinary_max_ms")
 	intervals := slices.Sorted(maps.Keys(m.Timeline))
 	for _, interval := range intervals {
 		histogram := m.Timeline[interval]
 		latency := histogram.Summarize()
-		fmt.Fprintf(buffered, "%.1f,%d,%.0f,%.3f,%.3f,%.3f,%d\n",
+		fmt.Fprintf(buffered, "%.1f,%d,%.0f,%.3f,%.3f,%.3f,%d",
 			float64(interval-intervals[0])*TimelineInterval.Seconds(), interval*TimelineInterval.Milliseconds(),
 			float64(histogram.countSuccesses())/TimelineInterval.Seconds(), latency.P50, latency.P99, latency.Max, histogram.failureCount)
+		endRow(m.OrdinaryWaits[interval].Milliseconds())
 	}
 	return buffered.Flush()
 }

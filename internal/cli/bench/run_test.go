@@ -3,7 +3,9 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -97,6 +99,7 @@ func TestInFlightLimitBoundsStalledRequests(t *testing.T) {
 func TestSavedMeasurementsMerge(t *testing.T) {
 	config := newTestConfig()
 	config.RecordTimeline, config.HotAccountRate, config.HotAccountPeriod = true, 1000, 20*time.Millisecond
+	config.HottestCount = 1
 	report := runTestLoad(t, &fakeCluster{}, config)
 	encoded, err := json.Marshal(report.Measurements)
 	if err != nil {
@@ -119,6 +122,11 @@ func TestSavedMeasurementsMerge(t *testing.T) {
 	var timeline strings.Builder
 	if err := merged.WriteTimeline(&timeline); err != nil || strings.Count(timeline.String(), "\n") < 2 {
 		t.Errorf("timeline is %q, %v", timeline.String(), err)
+	}
+	longest := slices.Max(slices.Collect(maps.Values(merged.OrdinaryWaits)))
+	expected := max(total.WriteGroups[GroupOrdinary].LongestWait, total.OrdinaryRead.LongestWait)
+	if Milliseconds(longest.Microseconds())/1000 != expected || !strings.Contains(timeline.String(), ",ordinary_max_ms\n") {
+		t.Errorf("the longest ordinary wait is %v, expected %v ms, in the timeline %q", longest, expected, timeline.String())
 	}
 }
 

@@ -24,7 +24,7 @@ type target interface {
 func openTarget(config *Config) (target, error) {
 	if config.Protocol == ProtocolBinary {
 		options := config.Client
-		options.ManualPolling = true
+		options.ManualPolling = !config.NoManualPolling
 		return client.New(options)
 	}
 	httpClient, err := httpclient.NewPooled(config.Client)

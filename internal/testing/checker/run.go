@@ -30,14 +30,12 @@ type Config struct {
 	Load                Load           `embed:"" group:"Load"`
 	Data                dataset.Source `embed:"" group:"Aged data" set:"accounts_per_node=2000"`
 
-	TrialCount int           `name:"trials" default:"3" help:"Trials of each scenario that has them."`
-	Duration   time.Duration `default:"1m" help:"Length of the scenarios without a natural end."`
-	WarmUp     time.Duration `default:"2s" help:"Time under load before the first fault."`
+	TrialCount      int           `name:"trials" default:"3" help:"Trials of each scenario that has them."`
+	Duration        time.Duration `default:"1m" help:"Length of the scenarios without a natural end."`
+	WarmUp          time.Duration `default:"2s" help:"Time under load before the first fault."`
+	DiscountsStalls bool          `name:"discount-stalls" help:"Leave a shared machine's stalls out of the time bounds."`
 
 	Scenario string `kong:"-"`
-	// DiscountsStalls subtracts from outages and unflushed ages the time for which this process or the
-	// stand-in did not run. It is for tests on a shared machine.
-	DiscountsStalls bool `kong:"-"`
 	// Output receives events and figures as they occur.
 	Output io.Writer `kong:"-"`
 }

@@ -85,6 +85,9 @@ func Run(ctx context.Context, options *Options, setup Setup, scenario func(*Clus
 	if err := options.validate(); err != nil {
 		return verdict.Result{}, err
 	}
+	if options.TLS && setup.CutsLinks {
+		return verdict.Result{}, errors.New("its proxies must read the nodes' greetings, so it cannot run with --tls")
+	}
 	if err := c.createDirectory(setup); err != nil {
 		return verdict.Result{}, err
 	}
