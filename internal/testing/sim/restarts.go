@@ -13,7 +13,7 @@ const (
 	maxStartSpread = 10 * time.Second
 )
 
-// maybeRestartNodes plays a deploy or a crash loop. Shards must stay writable and lose nothing, and
+// maybeRestartNodes simulates a deploy or a crash loop. Shards must stay writable and lose nothing, and
 // ownership must end balanced.
 func (r *run) maybeRestartNodes() {
 	probability := 0.03

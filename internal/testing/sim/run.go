@@ -40,7 +40,7 @@ type run struct {
 
 var phases = []struct {
 	name string
-	play func(*run)
+	run  func(*run)
 }{
 	{"faults", (*run).injectFaults},
 	{"repair", (*run).recover},
@@ -69,7 +69,8 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	var err error
 	for _, phase := range phases {
 		c.tracef("phase: %s", phase.name)
-		if phase.play(r); c.violation != nil {
+		phase.run(r)
+		if c.violation != nil {
 			err = fmt.Errorf("seed %d: phase %q: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace", seed, phase.name, c.Err(), seed)
 			break
 		}
