@@ -155,7 +155,7 @@ gives each seed another path. So do builds that share a core: those with the sam
 | Profile-guided optimization and `GOAMD64=v3` | 65.3 | No |
 | `GOEXPERIMENT=jsonv2,sizespecializedmalloc` | 62.3 | No |
 | A ballast instead of `GOGC=1000`, with no stack shrinking, asynchronous preemption or `MADV_DONTNEED` | 61.3 | The ballast, which alone gained 3% on 80 seeds |
-| No Huffman coding of maps under 2 KiB, and preallocated members | 61.3 | Yes |
+| No Huffman coding of maps under 2 KiB, and preallocated members | 61.3 | The preallocation. The second compressor gained nothing, and was removed later |
 | The previous row, and reports decoded by `go-json-experiment` | 56.5 | Yes |
 
 Huge pages were 4 to 9% slower this time. Allocation is still 18%, and no function of the project has over 4%.

@@ -18,21 +18,15 @@ const (
 	maxDecodedBytes = 64 << 20
 	// maxPreallocatedCount bounds the allocation for a count that is not validated yet.
 	maxPreallocatedCount = 1024
-	// minEntropyCodedBytes is the body size from which Huffman coding repays the time to build its table.
-	minEntropyCodedBytes = 2048
 )
 
 var (
-	format                          = codec.Format{Magic: "QMAP", Version: uint8(clusterversion.Newest)}
-	compressor, smallBodyCompressor = newCompressor(), newCompressor(zstd.WithNoEntropyCompression(true))
+	format = codec.Format{Magic: "QMAP", Version: uint8(clusterversion.Newest)}
 	// The constructors of zstd fail only on invalid options.
+	compressor, _ = zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
 )
-
-func newCompressor(options ...zstd.EOption) *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithLowerEncoderMem(true))...)
-	return encoder
-}
 
 // Encode returns the stored form of m.
 func Encode(m *Map) []byte {
@@ -49,11 +43,7 @@ func Encode(m *Map) []byte {
 
 func (m *Map) compressBody(envelope codec.Format, body []byte) []byte {
 	envelope.Version = uint8(max(m.ClusterVersion, clusterversion.V2))
-	encoder := compressor
-	if len(body) < minEntropyCodedBytes {
-		encoder = smallBodyCompressor
-	}
-	return envelope.End(encoder.EncodeAll(body, envelope.Begin(nil)), 0)
+	return envelope.End(compressor.EncodeAll(body, envelope.Begin(nil)), 0)
 }
 
 // decoder reads a body of the given format version.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -59,4 +61,37 @@ func CheckRegistration(ctx context.Context, client bucket.Client, process Incarn
 		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, getRegistrationKey(process))
 	}
 	return err
+}
+
+// UnusedRegistrations has the ETags, by key, of the registrations of processes that are not members.
+type UnusedRegistrations map[string]string
+
+// SweepRegistrations deletes the unused registrations that are as in earlier, which is the result of a call
+// some minutes ago, and returns the others. A process that still waits to join keeps renewing its own.
+func SweepRegistrations(ctx context.Context, client bucket.Client, earlier UnusedRegistrations) (UnusedRegistrations, error) {
+	ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
+	objects, err := client.List(ctx, RegistrationKeyPrefix)
+	if err != nil {
+		return nil, err
+	}
+	// The caller's map may be stale.
+	current, err := read(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	unused := UnusedRegistrations{}
+	for _, object := range objects {
+		unused[object.Key] = object.ETag
+	}
+	for index := range current.Members {
+		delete(unused, getRegistrationKey(current.Members[index].Incarnation))
+	}
+	var keys []string
+	for _, key := range slices.Sorted(maps.Keys(unused)) {
+		if etag, wasUnused := earlier[key]; wasUnused && etag == unused[key] {
+			keys = append(keys, key)
+			delete(unused, key)
+		}
+	}
+	return unused, client.Delete(ctx, keys)
 }

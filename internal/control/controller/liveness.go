@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 // A process that the map shows as down renews its registration in the bucket, which proves that it is
@@ -14,6 +15,8 @@ import (
 // delays a declaration as much as it delays the proof. See journal/automatic-declaration.md.
 const (
 	renewalInterval = time.Second
+	// A process that has not joined after joinerRenewalDelay renews too, so that no sweep deletes its registration.
+	joinerRenewalDelay = logstream.SweepInterval / 2
 	// MinDeclareDeadAfter covers a process's next poll of the map and its first renewal.
 	MinDeclareDeadAfter = 10 * time.Second
 )
@@ -25,6 +28,10 @@ type liveness struct {
 	isRenewing    bool
 	nextRenewalAt time.Duration
 	registrations map[clustermap.Incarnation]*registration
+	// unused is the result of the last sweep, which ended at sweptAt.
+	unused     clustermap.UnusedRegistrations
+	sweptAt    time.Duration
+	isSweeping bool
 }
 
 // registration is a version of a member's registration.
@@ -64,7 +71,9 @@ func (c *Controller) updateRegistrations() {
 // maybeRenewRegistration does not depend on Config.DeclareDeadAfter, which may differ on the controller.
 func (c *Controller) maybeRenewRegistration() {
 	l, now := &c.liveness, c.executor.Now()
-	if l.isRenewing || now < l.nextRenewalAt || len(l.registrations) == 0 && c.current.GetState(c.config.Self) != clustermap.Down {
+	isNeeded := len(l.registrations) > 0 || c.current.GetState(c.config.Self) == clustermap.Down ||
+		c.current.FindMember(c.config.Self) == nil && now-c.startedAt >= joinerRenewalDelay
+	if l.isRenewing || now < l.nextRenewalAt || !isNeeded {
 		return
 	}
 	l.isRenewing, l.nextRenewalAt = true, now.Truncate(renewalInterval)+renewalInterval
@@ -101,6 +110,24 @@ func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
 				*known = registration{etag: etag, readCount: 1, firstReadAt: c.executor.Now()}
 			default:
 				known.readCount, known.lastReadAt = known.readCount+1, startedAt
+			}
+		}
+	})
+}
+
+func (c *Controller) maybeSweepRegistrations() {
+	l := &c.liveness
+	if l.isSweeping || c.executor.Now()-max(c.startedAt, l.sweptAt) < logstream.SweepInterval {
+		return
+	}
+	l.isSweeping = true
+	earlier := l.unused
+	c.executor.Spawn(func(ctx context.Context) func() {
+		unused, err := clustermap.SweepRegistrations(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), earlier)
+		return func() {
+			l.isSweeping, l.sweptAt, l.unused = false, c.executor.Now(), unused
+			if err != nil {
+				c.config.Logger.Warn("deleting unused registrations failed", "error", err)
 			}
 		}
 	})

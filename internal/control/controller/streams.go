@@ -63,8 +63,9 @@ func (c *Controller) forgetStreams() {
 	})
 }
 
-// checkStreams seals and trims the streams of absent members, and sweeps all.
+// checkStreams seals and trims the streams of absent members, and sweeps all streams and registrations.
 func (c *Controller) checkStreams() {
+	c.maybeSweepRegistrations()
 	now, current := c.executor.Now(), c.current.Map
 	isRetryDue := c.sweep.err != nil && c.sweep.isDue(now, min(c.config.TrimInterval, streamCheckInterval))
 	if isRetryDue || now-c.startedAt >= logstream.SweepInterval && c.sweep.isDue(now, logstream.SweepInterval) {

@@ -66,6 +66,7 @@ const (
 	PathPendingErasure
 	PathReportedErasure
 	PathCongestion
+	PathFinalization
 	PathCount
 )
 
@@ -119,6 +120,7 @@ var pathNames = [PathCount]string{
 	PathChange:                 "checked change",
 	PathLossChange:             "loss report in the change stream",
 	PathCongestion:             "call of a flood is refused by the admission queue",
+	PathFinalization:           "upgrade is finalized",
 	PathPastExport:             "export of a past state in several pages",
 	PathDifference:             "difference from a past state in several pages",
 	PathPendingErasure:         "bucket still has values of a deleted account",

@@ -308,9 +308,16 @@ func (k *checker) observeDeletion(p *Process, key string) {
 		delete(k.getStream(id).remnants, key)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
-	} else if !strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey {
+	} else if !k.isUnusedRegistration(key) && (!strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey) {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}
+}
+
+func (k *checker) isUnusedRegistration(key string) bool {
+	return slices.ContainsFunc(k.processes, func(p *Process) bool {
+		isUnused := k.current.FindMember(p.Incarnation) == nil && (p.isEnded || p.disturbanceCount > 0)
+		return isUnused && key == clustermap.RegistrationKeyPrefix+p.Incarnation.String()
+	})
 }
 
 func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistory, sequence logstream.Sequence) {

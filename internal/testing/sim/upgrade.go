@@ -36,6 +36,7 @@ func (r *run) scheduleFinalization() {
 // FinalizeUpgrade asks random nodes to finalize, until the map shows it. It does not advance time.
 func (c *Cluster) FinalizeUpgrade() {
 	if c.GetMap().ClusterVersion == clusterversion.Newest {
+		c.Coverage[PathFinalization]++
 		return
 	}
 	c.sendOperatorRequest(status.Request{Action: status.ActionFinalizeUpgrade})
