@@ -48,6 +48,8 @@ type fixture struct {
 	server *servertest.Server
 	bucket bucket.Client
 	client *client.Client
+	// earlierAddress is that of the members from before the last start.
+	earlierAddress string
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -64,7 +66,7 @@ func (f *fixture) check(err error) {
 
 // startCluster starts nodes on new ports, so nothing proves that the earlier incarnations are dead.
 func (f *fixture) startCluster(nodeArguments ...string) *devcluster.Cluster {
-	earlierAddress := f.redirectMembers()
+	f.earlierAddress = f.redirectMembers()
 	ctx, cancel := context.WithCancel(f.ctx)
 	var declarer sync.WaitGroup
 	defer declarer.Wait()
@@ -72,7 +74,7 @@ func (f *fixture) startCluster(nodeArguments ...string) *devcluster.Cluster {
 	declarer.Go(func() {
 		for f.bucket.Runtime.Sleep(ctx, pollInterval) == nil {
 			// A failure is retried, and a lasting one keeps the cluster from becoming ready.
-			if err := f.declareDead(ctx, earlierAddress); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			if err := f.declareDead(ctx, f.earlierAddress); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 				f.Log(err)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -30,6 +31,8 @@ func TestNodesReadGoldenBuckets(t *testing.T) {
 			f.checkIntegrity()
 			f.startCluster()
 			f.checkAccounts(accounts)
+			f.finalizeUpgrade()
+			f.checkAccounts(accounts)
 			for _, account := range accounts {
 				revision, err := f.client.Put(f.ctx, account.Name, "new", "key", nil)
 				if f.check(err); revision <= account.Revision {
@@ -38,6 +41,17 @@ func TestNodesReadGoldenBuckets(t *testing.T) {
 			}
 		})
 	}
+}
+
+// finalizeUpgrade first declares dead the earlier processes that no shard has waited for.
+func (f *fixture) finalizeUpgrade() {
+	clustertest.WaitUntil(f, func() error {
+		_, err := f.client.FinalizeUpgrade(f.ctx)
+		if err != nil {
+			return errors.Join(err, f.declareDead(f.ctx, f.earlierAddress))
+		}
+		return nil
+	})
 }
 
 func (f *fixture) load(directory string) (accounts []expectedAccount) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,15 +13,18 @@ import (
 )
 
 const (
-	// deletionPeriod is the number of rounds between two deletions of a scratch account.
-	deletionPeriod = 200
-	auditTimeout   = 2 * time.Minute
+	// scratchPeriod is the number of rounds between two that also list, roll back and delete.
+	scratchPeriod = 200
+	// clockMargin keeps the time of a rollback apart from the commit times around it.
+	clockMargin  = 300 * time.Millisecond
+	auditTimeout = 2 * time.Minute
 )
 
 // account has one writer. Its write N adds record N of "log", and replaces the one record of "state".
 type account struct {
 	cluster       *client.Client
 	name          string
+	scratchOffset int
 	revisions     []client.Revision
 	streamedCount atomic.Int64
 	longestRound  time.Duration
@@ -53,8 +57,8 @@ func (a *account) runRound() error {
 	newest, newestErr := a.cluster.Get(ctx, a.name, "state", "last")
 	older, olderErr := a.cluster.Get(ctx, a.name, "log", formatKey(index/2))
 	a.longestRound = max(a.longestRound, time.Since(startTime))
-	if index%deletionPeriod == 0 {
-		err = a.deleteScratchAccount(ctx)
+	if index%scratchPeriod == a.scratchOffset {
+		err = errors.Join(a.checkNewestPage(ctx), a.cycleScratchAccount(ctx))
 	}
 	return errors.Join(err, newestErr, olderErr, a.checkRecord(newest, index), a.checkRecord(older, index/2))
 }
@@ -66,13 +70,35 @@ func (a *account) checkRecord(found client.Record, index int) error {
 	return nil
 }
 
-// deleteScratchAccount keeps erasure running. The write fails if the previous deletion was undone.
-func (a *account) deleteScratchAccount(ctx context.Context) error {
+// checkNewestPage lists the newest records, which come from memory and from tables of either format.
+func (a *account) checkNewestPage(ctx context.Context) error {
+	page, err := a.cluster.List(ctx, a.name, "log", client.ListOptions{Limit: scratchPeriod, Reverse: true})
+	if err == nil && len(page.Records) != min(len(a.revisions), scratchPeriod) {
+		err = fmt.Errorf("a list has %d records after %d writes", len(page.Records), len(a.revisions))
+	}
+	for offset, found := range page.Records {
+		err = cmp.Or(err, a.checkRecord(found, len(a.revisions)-1-offset))
+	}
+	return err
+}
+
+// cycleScratchAccount creates an account, rolls back a second write to it, and deletes it. The first
+// write fails if the previous deletion was undone.
+func (a *account) cycleScratchAccount(ctx context.Context) error {
 	name := a.name + "-scratch"
 	operations := []client.Operation{{Collection: "log", Key: "1", Value: []byte(name), IfAbsent: true}}
-	_, writeErr := a.cluster.Write(ctx, client.Write{Account: name, Operations: operations})
+	_, firstErr := a.cluster.Write(ctx, client.Write{Account: name, Operations: operations})
+	time.Sleep(clockMargin)
+	between := time.Now()
+	time.Sleep(clockMargin)
+	_, secondErr := a.cluster.Put(ctx, name, "log", "1", nil)
+	_, rollbackErr := a.cluster.RollBackAccount(ctx, name, client.RollbackOptions{At: between})
+	restored, readErr := a.cluster.Get(ctx, name, "log", "1")
+	if readErr == nil && string(restored.Value) != name {
+		readErr = fmt.Errorf("a rollback left %q", restored.Value)
+	}
 	_, deleteErr := a.cluster.DeleteAccount(ctx, name)
-	return errors.Join(writeErr, deleteErr)
+	return errors.Join(firstErr, secondErr, rollbackErr, readErr, deleteErr)
 }
 
 // auditRecords requires exactly the acknowledged writes, in an export and in the change stream.

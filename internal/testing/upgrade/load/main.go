@@ -31,7 +31,7 @@ func main() {
 	accounts := map[string]*account{}
 	for index := range accountCount {
 		name := fmt.Sprint(os.Args[1], "-", index)
-		accounts[name] = &account{cluster: cluster, name: name}
+		accounts[name] = &account{cluster: cluster, name: name, scratchOffset: index * scratchPeriod / accountCount}
 	}
 	start, err := cluster.ReadChanges(context.Background(), client.ChangeOptions{})
 	exitOnError("open the change stream", err)
