@@ -45,7 +45,7 @@ type NodeCommand struct {
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
 	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
-	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, to save CPU at the cost of latency (default: 0)."`
+	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, at any load (default: only while the node is busy)."`
 	LoopCPU     *int          `group:"Resources" name:"loop-cpu" placeholder:"CPU" help:"Run the event loop on this CPU, and the other threads elsewhere. Nothing else should use it."`
 
 	Shards           int            `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`

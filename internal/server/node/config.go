@@ -25,9 +25,9 @@ type Config struct {
 	// load. It is off because the node then starts slowly and always uses most of its memory limit.
 	// Turn it on for dedicated virtual machines and benchmarks. See journal/memory.md.
 	Preallocate bool
-	// BatchDelay makes the event loop collect messages for this long at any rate, as it does by itself
-	// at high rates. 0.5 to 1 ms saves about a fifth of the CPU. It is off because it adds 1 to 2 ms to
-	// each write. Turn it on when nodes compete for cores. See journal/transport.md.
+	// BatchDelay, unless 0, replaces the delay that the event loop derives from its load. It is off because it
+	// also delays an idle node. 1 ms saves a further third of the CPU when nodes compete for cores, and 1 µs gives
+	// the lowest latency for twice the CPU or more. See journal/coalescing.md.
 	BatchDelay time.Duration
 	// LoopCPU, unless nil, reserves a CPU for the event loop, which halves the latency at the highest
 	// rates. It is off because two nodes on one CPU would halve each other's throughput. Turn it on

@@ -47,7 +47,7 @@ type node struct {
 	heap      heapRegion
 	guard     *security.Guard
 	store     *s3store.Store
-	threads   threadTuner
+	threads   threadPinner
 
 	loop    *transport.Loop
 	core    *core.Core
@@ -236,7 +236,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 }
 
 func (n *node) advance() (deadline time.Duration) {
-	n.threads.tuneThreads(n.loop.Now(), n.loop.IsBusy())
+	n.threads.pinThreads(n.loop.Now())
 	return n.core.Advance()
 }
 

@@ -9,29 +9,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// threadSweepInterval bounds how long a new thread keeps the loop's settings, which it may inherit.
-	threadSweepInterval = 500 * time.Millisecond
-	// loopTimeSlice is below the kernel's default, which from Linux 6.12 lets the loop preempt others when it wakes.
-	loopTimeSlice = 500 * time.Microsecond
-)
+// threadSweepInterval bounds how long a new thread keeps the loop's CPU, which it may inherit.
+const threadSweepInterval = 500 * time.Millisecond
 
-// threadTuner tells the kernel which thread runs the event loop. It follows the loop from thread to thread,
-// because a locked thread would wait for two others to be scheduled at every preemption. Its settings
-// affect only speed, so errors are ignored. See journal/loop-stalls.md.
-type threadTuner struct {
+// threadPinner keeps the event loop on a CPU of its own. It follows the loop from thread to thread, because a
+// locked thread would wait for two others to be scheduled at every preemption. That affects only speed, so
+// later errors are ignored. See journal/loop-stalls.md.
+type threadPinner struct {
 	// If isPinned, the loop runs on loopCPUs and all other threads on otherCPUs.
 	isPinned            bool
 	loopCPUs, otherCPUs unix.CPUSet
-	// While isBusy, the other threads have SCHED_BATCH: their share of a CPU is unchanged, but they do not
-	// preempt the loop when they wake.
-	isBusy bool
 
 	loopThreadID int
 	sweepAt      time.Duration
 }
 
-func (t *threadTuner) pinLoop(cpu int) error {
+func (t *threadPinner) pinLoop(cpu int) error {
 	processID := os.Getpid()
 	if err := unix.SchedGetaffinity(processID, &t.otherCPUs); err != nil {
 		return err
@@ -44,45 +37,31 @@ func (t *threadTuner) pinLoop(cpu int) error {
 	return unix.SchedSetaffinity(processID, &t.otherCPUs)
 }
 
-// tuneThreads runs in each iteration of the loop. A change of isBusy takes effect with the next sweep.
-func (t *threadTuner) tuneThreads(now time.Duration, isBusy bool) {
-	if !t.isPinned && !t.isBusy && !isBusy {
+// pinThreads runs in each iteration of the loop.
+func (t *threadPinner) pinThreads(now time.Duration) {
+	if !t.isPinned {
 		return
 	}
 	previousID := t.loopThreadID
-	switch t.loopThreadID = unix.Gettid(); {
+	t.loopThreadID = unix.Gettid()
+	switch {
 	case now >= t.sweepAt:
-		t.sweepAt, t.isBusy = now+threadSweepInterval, isBusy
+		t.sweepAt = now + threadSweepInterval
 		threads, _ := os.ReadDir("/proc/self/task")
 		for _, thread := range threads {
 			threadID, _ := strconv.Atoi(thread.Name())
-			t.tuneThread(threadID)
+			t.pinThread(threadID)
 		}
 	case t.loopThreadID != previousID:
-		t.tuneThread(previousID)
-		t.tuneThread(t.loopThreadID)
+		t.pinThread(previousID)
+		t.pinThread(t.loopThreadID)
 	}
 }
 
-func (t *threadTuner) tuneThread(threadID int) {
-	isLoop := threadID == t.loopThreadID
-	switch {
-	case t.isPinned && isLoop:
-		_ = unix.SchedSetaffinity(threadID, &t.loopCPUs)
-	case t.isPinned:
-		_ = unix.SchedSetaffinity(threadID, &t.otherCPUs)
+func (t *threadPinner) pinThread(threadID int) {
+	cpus := &t.otherCPUs
+	if threadID == t.loopThreadID {
+		cpus = &t.loopCPUs
 	}
-	// A nice value, or a real-time or idle policy, is the operator's choice.
-	attributes, err := unix.SchedGetAttr(threadID, 0)
-	if err != nil || attributes.Policy != unix.SCHED_NORMAL && attributes.Policy != unix.SCHED_BATCH {
-		return
-	}
-	attributes.Policy, attributes.Runtime = unix.SCHED_NORMAL, 0
-	switch {
-	case t.isBusy && isLoop:
-		attributes.Runtime = uint64(loopTimeSlice)
-	case t.isBusy:
-		attributes.Policy = unix.SCHED_BATCH
-	}
-	_ = unix.SchedSetAttr(threadID, attributes, 0)
+	_ = unix.SchedSetaffinity(threadID, cpus)
 }

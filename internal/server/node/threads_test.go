@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,33 +31,17 @@ func TestLoopGetsItsCPUAndOtherThreadsLeaveIt(t *testing.T) {
 	for !initial.IsSet(cpu) {
 		cpu++
 	}
-	var tuner threadTuner
-	if err := tuner.pinLoop(cpu); err != nil {
+	var pinner threadPinner
+	if err := pinner.pinLoop(cpu); err != nil {
 		t.Fatal(err)
 	}
-	defer (&threadTuner{isPinned: true, loopCPUs: initial, otherCPUs: initial}).tuneThreads(0, false)
-	tuner.tuneThreads(0, false)
+	defer (&threadPinner{isPinned: true, loopCPUs: initial, otherCPUs: initial}).pinThreads(0)
+	pinner.pinThreads(0)
 
 	if err := unix.SchedGetaffinity(0, &actual); err != nil || actual.Count() != 1 || !actual.IsSet(cpu) {
 		t.Errorf("the loop may use %d CPUs, expected only CPU %d: %v", actual.Count(), cpu, err)
 	}
 	if err := unix.SchedGetaffinity(otherID, &actual); err != nil || actual.IsSet(cpu) {
 		t.Errorf("another thread may use CPU %d: %v", cpu, err)
-	}
-}
-
-func TestOtherThreadsHaveBatchPolicyOnlyWhileLoopIsBusy(t *testing.T) {
-	otherID := startOtherThread(t)
-	if initial, err := unix.SchedGetAttr(0, 0); err != nil || initial.Policy != unix.SCHED_NORMAL || unix.SchedSetAttr(0, initial, 0) != nil {
-		t.Skipf("the test needs sched_setattr and the normal policy: %v", err)
-	}
-	var tuner threadTuner
-	for index, expected := range []uint32{unix.SCHED_NORMAL, unix.SCHED_BATCH, unix.SCHED_NORMAL} {
-		tuner.tuneThreads(time.Duration(index)*threadSweepInterval, expected == unix.SCHED_BATCH)
-		for threadID, policy := range map[int]uint32{unix.Gettid(): unix.SCHED_NORMAL, otherID: expected} {
-			if actual, err := unix.SchedGetAttr(threadID, 0); err != nil || actual.Policy != policy {
-				t.Errorf("after sweep %d thread %d has %+v, expected policy %d: %v", index, threadID, actual, policy, err)
-			}
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 	"unsafe"
 
@@ -49,7 +50,7 @@ func (p *batchPolicy) updateDelay(now time.Duration) time.Duration {
 
 // collectBatch sleeps until the batch delay after the iteration began.
 func (l *Loop) collectBatch() {
-	delay := max(l.BatchDelay, l.batchPolicy.updateDelay(l.now))
+	delay := cmp.Or(l.BatchDelay, l.batchPolicy.updateDelay(l.now))
 	if delay == 0 {
 		return
 	}
@@ -59,6 +60,3 @@ func (l *Loop) collectBatch() {
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
 	}
 }
-
-// IsBusy reports whether the loop is near saturation.
-func (l *Loop) IsBusy() bool { return l.batchPolicy.framesPerSecond > 5*maxBusyFrameRate }

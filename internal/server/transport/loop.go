@@ -29,7 +29,7 @@ const (
 // connections may be called only on the loop.
 type Loop struct {
 	task.Goroutines
-	// BatchDelay is the least time between two iterations that handle events. It is set before Run.
+	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before Run.
 	BatchDelay time.Duration
 
 	epollFD      int
