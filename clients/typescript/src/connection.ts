@@ -25,6 +25,7 @@ export interface ConnectionListener {
 /** One socket with its credit. It writes the frames of a turn of the event loop together. */
 export class Connection {
   readonly isLegacy: boolean;
+  readonly openedAt = performance.now();
   creditLimit: number;
   readonly #session: Session;
   readonly #listener: ConnectionListener;

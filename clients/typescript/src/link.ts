@@ -8,8 +8,8 @@ import { FairQueue } from "./queue.js";
 import { drawBackoffMs, RetryBudget } from "./retry.js";
 
 // A paused or cut-off node neither answers nor resets its connection. While it owes a reply, the client first
-// doubts the routes, then sends a ping to tell slow calls from a dead connection, and then replaces the connection.
-export const DOUBT_DELAY_MS = 50;
+// gets its routes elsewhere, then sends a ping to tell slow calls from a dead connection, and then reconnects.
+export const DOUBT_DELAY_MS = 250;
 export const PING_DELAY_MS = 1000;
 export const SILENCE_TIMEOUT_MS = 3000;
 const MIN_UPLOAD_BYTES_PER_MS = 256;
@@ -97,7 +97,7 @@ export class Link implements ConnectionListener {
       this.#silentSince = NEVER;
     }
     const silenceMs = now - this.#silentSince;
-    if (silenceMs > DOUBT_DELAY_MS) {
+    if (silenceMs > PING_DELAY_MS || (this.failure && this.#hasQueuedCalls)) {
       this.#owner.doubtRoutes();
     }
     if (silenceMs > PING_DELAY_MS && this.connection) {

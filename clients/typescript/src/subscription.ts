@@ -5,11 +5,12 @@ import type { Dispatcher } from "./dispatcher.js";
 import { type Failure, isCredentialFailure, type QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
 import { DOUBT_DELAY_MS, type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
-import { drawBackoffMs, MAX_BACKOFF_MS } from "./retry.js";
+import { drawBackoffMs } from "./retry.js";
 import { decodeRoutes } from "./routes.js";
 
-/** The interval of searches while there is no source, or it is silent. */
-const URGENT_INTERVAL_MS = 100;
+// Searches thin out when their answers are slow, so that many clients add nothing to an overload.
+const LATENCY_FACTOR = 20;
+const MAX_SEARCH_INTERVAL_MS = 6000;
 const NEVER = Number.POSITIVE_INFINITY;
 
 /** From the best node to ask to the worst. Nodes of one rank take turns, so a search escapes those with an old map. */
@@ -31,7 +32,7 @@ export class RouteSubscription {
   #isInDoubt = false;
   #searchStartedAt = NEVER;
   #askAt = 0;
-  #answeredAt = -NEVER;
+  #nextSearchAt = 0;
 
   constructor(dispatcher: Dispatcher) {
     this.#dispatcher = dispatcher;
@@ -60,7 +61,7 @@ export class RouteSubscription {
     if (this.#searchStartedAt === NEVER || now < this.#askAt) {
       return;
     }
-    this.#askAt = now + DOUBT_DELAY_MS + Math.min(now - this.#searchStartedAt, MAX_BACKOFF_MS);
+    this.#askAt = now + DOUBT_DELAY_MS + Math.min(now - this.#searchStartedAt, PING_DELAY_MS - DOUBT_DELAY_MS);
     const [best] = this.#dispatcher
       .listLinks()
       .filter((link) => !this.#unanswered.has(link))
@@ -76,13 +77,14 @@ export class RouteSubscription {
     if (this.#announcement && this.#announcement.mapVersion <= this.#dispatcher.routes.mapVersion) {
       this.#announcement = undefined;
     }
-    if (this.#announcement && now >= this.#announcement.deadline) {
+    if (!source || source.link.connection !== source.connection) {
       return true;
     }
-    if (!source || source.link.connection !== source.connection || source.link.isSuspect(now, DOUBT_DELAY_MS)) {
-      return now >= this.#answeredAt + URGENT_INTERVAL_MS;
+    const isInDoubt = this.#isInDoubt || source.link.isSuspect(now, DOUBT_DELAY_MS);
+    if (this.#announcement) {
+      return isInDoubt || now >= this.#announcement.deadline;
     }
-    return this.#isInDoubt && now >= this.#answeredAt + MAX_BACKOFF_MS;
+    return isInDoubt && now >= this.#nextSearchAt;
   }
 
   #rankLink(link: Link, now: number): number {
@@ -131,7 +133,9 @@ export class RouteSubscription {
     this.failure = undefined;
     this.#isInDoubt = false;
     this.#searchStartedAt = NEVER;
-    this.#answeredAt = performance.now();
+    const now = performance.now();
+    const latencyMs = now - Math.max(this.#askedAt.get(link) ?? 0, link.connection?.openedAt ?? 0);
+    this.#nextSearchAt = now + Math.min(DOUBT_DELAY_MS + LATENCY_FACTOR * latencyMs, MAX_SEARCH_INTERVAL_MS);
   }
 
   #handleFailure(failure: Failure): void {

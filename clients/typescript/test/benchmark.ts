@@ -4,12 +4,14 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { createHistogram } from "node:perf_hooks";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { createClientFromEnvironment, waitUntil } from "./support.js";
 
 const ACCOUNT_COUNT = 40_000_000;
 const VALUE_BYTES = 1024;
 const COLLECTION = "app.bsky.feed.post";
+/** A sender that has fallen behind must still let replies in. */
+const MAX_BURST_COUNT = 256;
 const WARM_UP_SECONDS = 2;
 
 const [rate = 30_000, seconds = 10, readFraction = 0] = process.argv.slice(2).map(Number);
@@ -52,6 +54,9 @@ for (let index = 1; index <= callCount; index++) {
     await sleep(1);
   }
   void measureCall(index, dueAt);
+  if (index % MAX_BURST_COUNT === 0) {
+    await setImmediate();
+  }
 }
 await waitUntil(() => finishedCount === callCount);
 const { user, system } = process.cpuUsage();
@@ -59,6 +64,7 @@ console.log({
   callsPerSecond: Math.round((1000 * callCount) / (performance.now() - startedAt)),
   p50Ms: latenciesUs.percentile(50) / 1000,
   p99Ms: latenciesUs.percentile(99) / 1000,
+  maxMs: latenciesUs.max / 1000,
   cpuUsPerCall: Math.round((user + system) / callCount),
   failedCount: errors.length,
 });
