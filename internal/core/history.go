@@ -106,7 +106,7 @@ func (c *Core) getExpiry() logstream.Expiry {
 		ReadCheckpoint: func(ctx context.Context, shard record.ShardID) (record.Position, error) {
 			evidence := storage.Evidence{Shard: shard}
 			if int(shard) < len(current.Shards) {
-				evidence.Epoch = current.Shards[shard].Current().Epoch
+				evidence.Epoch = current.Shards[shard].LastActive().Epoch
 			}
 			checkpoint, err := c.engine.ReadCheckpoint(ctx, evidence)
 			return checkpoint.Position, err

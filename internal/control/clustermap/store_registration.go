@@ -68,7 +68,9 @@ type UnusedRegistrations map[string]string
 
 // SweepRegistrations deletes the unused registrations that are as in earlier, which is the result of a call
 // some minutes ago, and returns the others. A process that still waits to join keeps renewing its own.
-func SweepRegistrations(ctx context.Context, client bucket.Client, earlier UnusedRegistrations) (UnusedRegistrations, error) {
+func SweepRegistrations(
+	ctx context.Context, client bucket.Client, earlier UnusedRegistrations,
+) (UnusedRegistrations, error) {
 	ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
 	objects, err := client.List(ctx, RegistrationKeyPrefix)
 	if err != nil {

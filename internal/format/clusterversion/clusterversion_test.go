@@ -15,7 +15,8 @@ func TestParseBuild(t *testing.T) {
 	} {
 		build, version := ParseBuild(test.tagged)
 		if build != test.expectedBuild || version != test.expectedVersion {
-			t.Errorf("%q gave %q and %d, expected %q and %d", test.tagged, build, version, test.expectedBuild, test.expectedVersion)
+			t.Errorf("%q gave %q and %d, expected %q and %d",
+				test.tagged, build, version, test.expectedBuild, test.expectedVersion)
 		}
 	}
 }

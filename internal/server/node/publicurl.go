@@ -1,6 +1,6 @@
 package node
 
-// getPublicURL returns the base URL that this node tells clients, or "" if it would fail their check of the certificate.
+// getPublicURL returns the base URL for clients, or "" if it would fail their check of the certificate.
 func (n *node) getPublicURL() string {
 	if n.guard.CheckURL(n.httpURL) != nil {
 		return ""

@@ -97,8 +97,10 @@ func TestEveryDashboardQueryHasData(t *testing.T) {
 	queryURL := f.startPrometheus()
 	f.startWorkload()
 	go func() {
-		for range f.client.FollowChanges(t.Context(), client.ChangeOptions{}) {
-			continue
+		for _, err := range f.client.FollowChanges(t.Context(), client.ChangeOptions{}) {
+			if err != nil {
+				return
+			}
 		}
 	}()
 	f.signalNode("n3", syscall.SIGKILL)
