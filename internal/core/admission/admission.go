@@ -28,7 +28,7 @@ const (
 	maxShardCost = 4 << 20
 	// An account's share of a reserve of memory is 1/reserveShareDivisor of what is left of it. Memory
 	// drains for seconds at a time, during which the account's usage decays.
-	reserveShareDivisor = 32
+	reserveShareDivisor = 16
 )
 
 // Controller holds the usage of a node's busiest accounts. The zero value is ready for use.

@@ -56,7 +56,7 @@ func TestAccountsLeaveRoomInTheirShard(t *testing.T) {
 
 // A checkpoint frees memory only 7 s after the write, as with PUTs of 2 s.
 func TestImportsLeaveMemoryForOtherAccounts(t *testing.T) {
-	const limitBytes, reserveBytes, importerCount, checkpointMs = 40 << 20, 15 << 20, 5, 7000
+	const limitBytes, reserveBytes, importerCount, checkpointMs = 45 << 20, 9 << 20, 5, 7000
 	var c Controller
 	var shard Shard
 	var usedBytes, importedBytes int64

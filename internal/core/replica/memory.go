@@ -17,8 +17,8 @@ const marginDivisor = 8
 //
 //  1. what cannot be dropped: memtables, unflushed entries, witness runs and the engine's buffers;
 //  2. recoveries, including those that still wait for it;
-//  3. new writes, up to the memtables' limit and a reserve for light accounts, so that the rest is always
-//     there for a takeover. Inherited entries stay in that rest until their checkpoint;
+//  3. new writes, up to the memtables' limit and, while checkpoints are late, a third of FollowerLogBytes.
+//     The rest is there for takeovers. Inherited entries stay in that rest until their checkpoint;
 //  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room.
 type logMemory struct {
 	*environment
@@ -57,13 +57,13 @@ func (m *logMemory) addInherited(o *owner) {
 
 // getWriteMemory returns what new writes may take.
 func (m *logMemory) getWriteMemory() admission.Memory {
-	reserveBytes := m.Limits.FollowerLogBytes / 4
+	burstBytes := m.Limits.FollowerLogBytes / 3
 	unusedBytes := m.Limits.FollowerLogBytes - m.pinnedBytes - m.recoveryBytes
 	if m.recoveryBytes > 0 {
 		unusedBytes -= m.getDownloadBytes()
 	}
-	freeBytes := m.getFreeMemtableBytes() + min(m.inheritedBytes+reserveBytes, unusedBytes)
-	return admission.Memory{FreeBytes: freeBytes, ReserveBytes: reserveBytes}
+	freeBytes := m.getFreeMemtableBytes() + min(m.inheritedBytes+burstBytes, unusedBytes)
+	return admission.Memory{FreeBytes: freeBytes, ReserveBytes: burstBytes / 2}
 }
 
 // getDownloadBytes returns the room that recoveries leave for their segments in flight.

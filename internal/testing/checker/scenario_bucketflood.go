@@ -22,7 +22,7 @@ import (
 const (
 	floodCollection = "qshard.flood"
 	// Each node gets oldAccountsPerNode accounts of oldRecordCount records, which is several times its caches.
-	// Half of the accounts flood.
+	// Three quarters of the accounts flood.
 	oldAccountsPerNode, oldRecordCount, oldValueBytes = 4, 1000, 32 << 10
 	floodCheckpointAge                                = 10 * time.Second
 	bucketFloodDuration                               = 16 * time.Second
@@ -109,18 +109,18 @@ type recordCall func(ctx context.Context, c recordClient, account string) error
 
 func (h *harness) checkBucketFlood(name string, c recordClient, floodRate float64, floodCall recordCall) {
 	const localRate, otherRate = 200, 20
-	floodingCount := oldAccountsPerNode * h.config.NodeCount / 2
-	offer := func(call recordCall, firstAccount int, rate float64, duration time.Duration) bench.Latency {
-		return h.offerCalls(rate, duration, func(ctx context.Context) error {
-			return call(ctx, c, getOldAccount(firstAccount+rand.N(floodingCount)))
-		})
+	otherCount := oldAccountsPerNode * h.config.NodeCount / 4
+	drawOther := func() string { return getOldAccount(rand.N(otherCount)) }
+	drawFlooding := func() string { return getOldAccount(otherCount + rand.N(3*otherCount)) }
+	offer := func(call recordCall, drawAccount func() string, rate float64, duration time.Duration) bench.Latency {
+		return h.offerCalls(rate, duration, func(ctx context.Context) error { return call(ctx, c, drawAccount()) })
 	}
-	normal := offer(writeAndReadNewRecord, 0, localRate, overloadPhaseDuration)
+	normal := offer(writeAndReadNewRecord, drawFlooding, localRate, overloadPhaseDuration)
 	var flood, local, other bench.Latency
 	var loads sync.WaitGroup
-	loads.Go(func() { flood = offer(floodCall, 0, floodRate, bucketFloodDuration) })
-	loads.Go(func() { local = offer(writeAndReadNewRecord, 0, localRate, bucketFloodDuration) })
-	loads.Go(func() { other = offer(readOldRecord, floodingCount, otherRate, bucketFloodDuration) })
+	loads.Go(func() { flood = offer(floodCall, drawFlooding, floodRate, bucketFloodDuration) })
+	loads.Go(func() { local = offer(writeAndReadNewRecord, drawFlooding, localRate, bucketFloodDuration) })
+	loads.Go(func() { other = offer(readOldRecord, drawOther, otherRate, bucketFloodDuration) })
 	loads.Wait()
 	h.AddFigure(name+": flood", "%d of %d calls served", flood.Count-flood.FailedCount, flood.Count)
 	h.checkUnaffected(name+": the same accounts' local calls", local, normal)

@@ -47,6 +47,7 @@ func (h *harness) checkUnaffected(name string, measured, normal bench.Latency) {
 func lightenLoad(c *Config) {
 	c.Load.Rate, c.Load.ConsumerCount = min(c.Load.Rate, 100), 0
 	c.Load.HistoryRate = min(c.Load.HistoryRate, 100)
+	c.Load.Sequential.StepInterval = max(c.Load.Sequential.StepInterval, 2*time.Second)
 }
 
 // runProcessorOverload finds the highest rate that the nodes sustain on too few processors, and offers three
