@@ -226,7 +226,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
 		target := drawOne(r.random, append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
 		drawOne(r.random, target.Stop, func() { target.Node.Restart() }, func() { r.silence(PathSilentNode, target) })()
-		allowance = FailoverDeadline
+		allowance += FailoverDeadline
 	}
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error

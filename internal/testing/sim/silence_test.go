@@ -56,8 +56,8 @@ func TestBusyNodesThatFailTogetherShareOneEarlyFailover(t *testing.T) {
 func TestStallsRaiseTheSilenceTimeout(t *testing.T) {
 	c := startBusyCluster(t)
 	// Repeated stalls of one node would count as slow links.
-	for index, duration := range []time.Duration{550, 750, 400, 750} {
-		c.pauseFor(c.listPlainProcesses()[index], duration*time.Millisecond)
+	for index, durationMs := range []int{550, 750, 400, 750} {
+		c.pauseFor(c.listPlainProcesses()[index], time.Duration(durationMs)*time.Millisecond)
 	}
 	c.pauseFor(c.GetController(), 750*time.Millisecond)
 	if count := c.countFailovers(); count > 0 {
