@@ -57,10 +57,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 		c.Scenarios = listScenarioNames()
 	}
 	for _, name := range c.Scenarios {
-		err = errors.Join(err, printVerdict(ctx, name, c.JSON, func(ctx context.Context, w io.Writer) (verdict.Result, error) {
-			c.Scenario, c.Output = name, w
-			return checker.Run(ctx, c.Config)
-		}))
+		err = errors.Join(err, printVerdict(ctx, name, c.JSON,
+			func(ctx context.Context, w io.Writer) (verdict.Result, error) {
+				c.Scenario, c.Output = name, w
+				return checker.Run(ctx, c.Config)
+			}))
 		if ctx.Err() != nil {
 			break
 		}

@@ -90,7 +90,8 @@ func (i *interval) printSummary(w io.Writer) {
 	}
 }
 
-const rowHeader = "UTC         writes write p99     reads  read p99  send p99 ordinary max bucket wait on moved   failed"
+const rowHeader = "UTC         writes write p99     reads  read p99  send p99 " +
+	"ordinary max bucket wait on moved   failed"
 
 func (i *interval) formatRow() string {
 	writes, reads, moved := i.getGroup(groupWrites), i.getGroup(groupReads), i.getGroup(groupMoved)

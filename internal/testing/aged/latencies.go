@@ -88,7 +88,8 @@ func (l *latencies) getPercentage(count int64) float64 {
 	return 100 * float64(count) / float64(max(l.Count, 1))
 }
 
-const latenciesHeader = "                               count   p50 ms    p99 ms  max ms  over 20 ms  bucket wait   failed"
+const latenciesHeader = "                               count   p50 ms    p99 ms  max ms  " +
+	"over 20 ms  bucket wait   failed"
 
 func (l *latencies) formatRow(name string) string {
 	return fmt.Sprintf("  %-24s %9d %8.2f %9.2f %7.0f %10.3f%% %11.3f%% %8d", name, l.Count,

@@ -21,7 +21,8 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 	for index := range written {
 		written[index] = l.beginCreate(&c, dataset.Key(dataset.EndUs+2*index))
 	}
-	const acknowledged, refused, unresolved, concurrent, deleted, beingDeleted, kept, deletedLater = 0, 1, 2, 3, 4, 5, 6, 7
+	const acknowledged, refused, unresolved, concurrent = 0, 1, 2, 3
+	const deleted, beingDeleted, kept, deletedLater = 4, 5, 6, 7
 	beginDelete := func(index int) entry {
 		e, _ := l.beginDelete(&c, written[index].Key)
 		return e
@@ -66,7 +67,8 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 		var page client.Page
 		for _, e := range test.page {
 			page.Records = append(page.Records, client.Record{
-				Key: c.FormatKey(e.Key), Revision: client.Revision(e.Revision.String()), Value: c.AppendValue(nil, e.Key),
+				Key: c.FormatKey(e.Key), Revision: client.Revision(e.Revision.String()),
+				Value: c.AppendValue(nil, e.Key),
 			})
 			if !test.isLast {
 				page.Cursor = c.FormatKey(e.Key)

@@ -26,7 +26,7 @@ const (
 
 // Options are the flags of every command that sends this load.
 type Options struct {
-	Mix      string        `default:"social" enum:"social,newest" help:"social, or newest: plain writes and short pages."`
+	Mix      string        `default:"social" enum:"social,newest" help:"social, or newest for short pages only."`
 	Uniform  bool          `help:"Draw aged accounts uniformly in all phases, instead of by Zipf."`
 	Used     bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
 	Interval time.Duration `default:"1s" help:"Resolution of --output."`
@@ -53,7 +53,8 @@ type Config struct {
 // NewLoad returns a load that sends nothing before RunPhase.
 func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	if isValid := config.Rate > 0 && config.Interval > 0; !isValid {
-		return nil, fmt.Errorf("the rate is %v and --interval is %v, expected positive values", config.Rate, config.Interval)
+		return nil, fmt.Errorf("the rate is %v and --interval is %v, expected positive values",
+			config.Rate, config.Interval)
 	}
 	if err := config.Part.Check(config.Shape); err != nil {
 		return nil, err
@@ -137,7 +138,8 @@ func (l *Load) newRecorder(ctx context.Context, phaseName string) (*recorder, er
 			owners[shard].address = routes.Nodes[node].Address
 		}
 	}
-	return &recorder{phaseName: phaseName, startedAt: time.Now(), intervalLength: l.config.Interval, owners: owners}, nil
+	return &recorder{phaseName: phaseName, startedAt: time.Now(), intervalLength: l.config.Interval,
+		owners: owners}, nil
 }
 
 // getNodes returns nil if the cluster does not answer.

@@ -35,12 +35,15 @@ func TestReportMergesGeneratorsWithinRange(t *testing.T) {
 			line := &interval{Time: start.Add(time.Duration(minute) * time.Minute)}
 			line.getGroup(groupSendDelays).record(outcome{})
 			line.getGroup(groupReads).record(outcome{latency: latency})
-			requireSuccess(t, appendIntervals(path, []*interval{line, {Time: line.Time, Bucket: &bucketserver.Stats{Put: 60 * minute * minute}}}))
+			requireSuccess(t, appendIntervals(path, []*interval{
+				line, {Time: line.Time, Bucket: &bucketserver.Stats{Put: 60 * minute * minute}},
+			}))
 		}
 	}
 	total, rows, err := command.mergeFiles()
 	requireSuccess(t, err)
-	if reads := total.requests.getGroup(groupReads); reads.Count != 4 || reads.SlowCount != 2 || reads.getPercentileMs(50) > 2 || reads.getPercentileMs(99) < 1000 {
+	if reads := total.requests.getGroup(groupReads); reads.Count != 4 || reads.SlowCount != 2 ||
+		reads.getPercentileMs(50) > 2 || reads.getPercentileMs(99) < 1000 {
 		t.Errorf("the reads are %+v, expected two of 1 ms and two of 1 s", reads)
 	}
 	totalRates, _ := total.bucket.computeRates()

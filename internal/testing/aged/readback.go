@@ -42,7 +42,9 @@ func (w Writes) ReadBack(
 	readRecord := func(ctx context.Context, index int) error {
 		e := &w.Entries[index]
 		c := w.Shape.GetCollection(e.CollectionID)
-		r := &request{Load: load, kind: kindOldGet, ledger: expected, account: c.GetAccountName(), collection: c, key: e.Key}
+		r := &request{
+			Load: load, kind: kindOldGet, ledger: expected, account: c.GetAccountName(), collection: c, key: e.Key,
+		}
 		r.scheduledAt, r.span.start = time.Now(), expected.getTime()
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

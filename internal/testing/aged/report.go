@@ -25,7 +25,8 @@ type period struct {
 }
 
 func (p *period) add(line *interval) {
-	if p.requests.addRequests(line); line.Bucket != nil {
+	p.requests.addRequests(line)
+	if line.Bucket != nil {
 		p.bucket.addSample(line)
 	}
 }
@@ -72,7 +73,8 @@ func (c *ReportCommand) mergeFiles() (total period, rows []*period, err error) {
 				return
 			}
 			total.add(line)
-			if addToStep(line.Time, line); line.Bucket != nil {
+			addToStep(line.Time, line)
+			if line.Bucket != nil {
 				addToStep(previous, line)
 			}
 		}))
@@ -80,7 +82,9 @@ func (c *ReportCommand) mergeFiles() (total period, rows []*period, err error) {
 	if err == nil && total.requests.countCalls() == 0 {
 		err = errors.New("the files have no request between --from and --to")
 	}
-	return total, slices.SortedFunc(maps.Values(steps), func(a, b *period) int { return a.requests.Time.Compare(b.requests.Time) }), err
+	return total, slices.SortedFunc(maps.Values(steps), func(a, b *period) int {
+		return a.requests.Time.Compare(b.requests.Time)
+	}), err
 }
 
 func readIntervals(path string, visit func(*interval)) error {

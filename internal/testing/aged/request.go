@@ -91,7 +91,8 @@ func (r *request) noteReply() { r.repliedAt, r.span.end = time.Now(), r.ledger.g
 func (r *request) newMismatch(err error) bench.Mismatch {
 	m := bench.Mismatch{
 		Account: r.account, Key: r.collection.FormatKey(r.key), Scheduled: r.scheduledAt,
-		Cause: fmt.Sprintf("%s in %v at %s: %v", r.kind, r.collection.Kind, r.scheduledAt.UTC().Format(time.StampMicro), err),
+		Cause: fmt.Sprintf("%s in %v at %s: %v",
+			r.kind, r.collection.Kind, r.scheduledAt.UTC().Format(time.StampMicro), err),
 	}
 	if missing, ok := errors.AsType[*missingWriteError](err); ok {
 		m.IsMissing, m.Key, m.Position, m.Scheduled = true, missing.key, missing.revision, missing.scheduled

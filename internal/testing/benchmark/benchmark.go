@@ -46,12 +46,12 @@ func (o *PhaseOptions) newConfig(r *verdict.Reporter, shape dataset.Shape, outpu
 
 // Main is the main benchmark, on this machine.
 type Main struct {
-	Cluster      testcluster.Options `embed:"" group:"Cluster" set:"memory_limit=1GiB" set:"gets_per_node=92"`
+	Cluster      testcluster.Options `kong:"embed,group=Cluster,set='memory_limit=1GiB',set='gets_per_node=92'"`
 	Data         dataset.Source      `embed:"" group:"Aged data"`
 	PhaseOptions `group:"Load"`
 
 	Disk           string        `default:"all" enum:"all,third" help:"Caches hold all, or a third of a node's shards."`
-	EvictPageCache bool          `help:"Keep dropping the caches' files from the page cache, as if they far exceeded it."`
+	EvictPageCache bool          `help:"Keep the caches out of the page cache, as if they far exceeded it."`
 	WarmUp         time.Duration `default:"60s" help:"Length of the first phase, the cold start with empty disks."`
 	Phases         []string      `arg:"" optional:"" enum:"${phases}" help:"Later phases: ${enum} (default: all)."`
 }
@@ -63,8 +63,11 @@ func (m *Main) Measure(ctx context.Context, output io.Writer) (verdict.Result, e
 	}
 	var reportFill func()
 	setup := testcluster.Setup{
-		Name: "benchmark", Output: output, Data: &m.Data, CacheShare: cacheShares[m.Disk], SpareNodeCount: len(m.Phases),
-		OnStart: func(c *testcluster.Cluster) { reportFill = watchFill(c, filepath.Join(c.Directory, "cache", "n0")) },
+		Name: "benchmark", Output: output, Data: &m.Data, CacheShare: cacheShares[m.Disk],
+		SpareNodeCount: len(m.Phases),
+		OnStart: func(c *testcluster.Cluster) {
+			reportFill = watchFill(c, filepath.Join(c.Directory, "cache", "n0"))
+		},
 	}
 	return testcluster.Run(ctx, &m.Cluster, setup, func(c *testcluster.Cluster) error {
 		if m.EvictPageCache {

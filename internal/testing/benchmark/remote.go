@@ -24,7 +24,7 @@ type Remote struct {
 	PhaseOptions `group:"Load"`
 
 	StandIn string          `placeholder:"URL" help:"The stand-in, whose requests are then reported."`
-	StartAt time.Time       `placeholder:"TIME" help:"RFC 3339 time of the first request, to start generators together."`
+	StartAt time.Time       `placeholder:"TIME" help:"RFC 3339 time of the first request."`
 	Phases  []phaseArgument `arg:"" help:"Phases, each as NAME or NAME:DURATION. The names are ${traffic_names}."`
 }
 

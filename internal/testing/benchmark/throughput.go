@@ -46,13 +46,17 @@ var throughputCases = map[string]throughputCase{
 	"moving-hot-spot": {
 		summary: "hot-spot, to another account every 2 s", flags: "--hot-account-rate=20000 --hot-account-period=2s",
 	},
-	"kill-owner":       {"SIGKILL of a node, which is not restarted", "--verify-all", 1, false, killNodes},
-	"kill-controller":  {"SIGKILL of the controller, which is not restarted", "--verify-all", 1, true, killNodes},
-	"pause-owner":      {"a node is paused for 4 s", "--verify-all", 1, false, newPause(pauseTime)},
-	"storm":            {"five nodes are paused for 9 s", "--except-hottest=10", stormNodeCount, false, newPause(stormTime)},
-	"storm-controller": {"storm, with the controller", "--except-hottest=10", stormNodeCount, true, newPause(stormTime)},
-	"slow-node":        {"a node is paused for 20 ms in every 40", "", 1, false, slowNodes},
-	"spike":            {"three times RATE for the middle half, and a SIGKILL halfway", "", 1, false, killHalfway},
+	"kill-owner":      {"SIGKILL of a node, which is not restarted", "--verify-all", 1, false, killNodes},
+	"kill-controller": {"SIGKILL of the controller, which is not restarted", "--verify-all", 1, true, killNodes},
+	"pause-owner":     {"a node is paused for 4 s", "--verify-all", 1, false, newPause(pauseTime)},
+	"storm": {
+		"five nodes are paused for 9 s", "--except-hottest=10", stormNodeCount, false, newPause(stormTime),
+	},
+	"storm-controller": {
+		"storm, with the controller", "--except-hottest=10", stormNodeCount, true, newPause(stormTime),
+	},
+	"slow-node": {"a node is paused for 20 ms in every 40", "", 1, false, slowNodes},
+	"spike":     {"three times RATE for the middle half, and a SIGKILL halfway", "", 1, false, killHalfway},
 }
 
 func killNodes(c *testcluster.Cluster, nodes []int, _ time.Duration) {
@@ -85,7 +89,7 @@ func slowNodes(c *testcluster.Cluster, nodes []int, duration time.Duration) {
 
 // Throughput runs `qshard bench` on a new cluster, which answers every read from memory.
 type Throughput struct {
-	Cluster testcluster.Options `embed:"" group:"Cluster" set:"nodes=60" set:"shards=4096" set:"bucket_memory=16GiB"`
+	Cluster testcluster.Options `kong:"embed,group=Cluster,set='nodes=60',set='shards=4096',set='bucket_memory=16GiB'"`
 
 	BenchFlag []string       `sep:"none" placeholder:"FLAG" help:"A further flag of 'qshard bench'."`
 	Cases     []caseArgument `arg:"" help:"Cases in order, each as CASE[:RATE[:SECONDS]] (default: 60000 and 30)."`
@@ -171,7 +175,8 @@ func (t throughputCase) chooseNodes(cluster status.Cluster) (ids []string) {
 	}
 	for _, index := range rand.Perm(len(cluster.Nodes)) {
 		node := cluster.Nodes[index]
-		if len(ids) < t.nodeCount && node.State == status.NodeUp && node.OwnedShards > 0 && node.ID != cluster.Controller {
+		if len(ids) < t.nodeCount && node.State == status.NodeUp && node.OwnedShards > 0 &&
+			node.ID != cluster.Controller {
 			ids = append(ids, node.ID)
 		}
 	}

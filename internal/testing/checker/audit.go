@@ -140,8 +140,11 @@ func (a *auditor) checkRoutes(accounts []*history.Account, routes []string) {
 		}
 	}
 	for _, route := range routes {
-		if hasWrite, hasRead := hasSucceeded[usage{route, true}], hasSucceeded[usage{route, false}]; !hasWrite || !hasRead {
-			a.AddViolation(verdict.Safety, "the histories prove nothing about the route %q: a write succeeded: %t, a read: %t", route, hasWrite, hasRead)
+		if hasWrite, hasRead := hasSucceeded[usage{route, true}], hasSucceeded[usage{route, false}]; !hasWrite ||
+			!hasRead {
+			a.AddViolation(verdict.Safety,
+				"the histories prove nothing about the route %q: a write succeeded: %t, a read: %t",
+				route, hasWrite, hasRead)
 		}
 	}
 }
@@ -167,7 +170,8 @@ func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Accoun
 			if hasLoss, err := a.losses.checkHistory(account); hasLoss {
 				lossCount.Add(1)
 			} else if err != nil {
-				a.AddViolation(verdict.Safety, "account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
+				a.AddViolation(verdict.Safety, "account %s of shard %d: %v%s",
+					account.Name, account.Shard, err, a.saveHistory(account))
 			}
 			return nil
 		})
@@ -191,7 +195,8 @@ func summarizeHistories(accounts []*history.Account) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d accounts, %d reads; writes: %d acknowledged, %d failed conditions, %d refused, %d unknown, %d repeated attempts",
+	return fmt.Sprintf("%d accounts, %d reads; "+
+		"writes: %d acknowledged, %d failed conditions, %d refused, %d unknown, %d repeated attempts",
 		len(accounts), readCount, writeCounts[record.CodeOK], writeCounts[record.CodeConditionFailed],
 		writeCounts[record.CodeUnavailable], writeCounts[record.CodeOutcomeUnknown], repeatCount)
 }
@@ -205,7 +210,8 @@ func (a *auditor) saveHistory(account *history.Account) string {
 	path := filepath.Join(a.directory, fmt.Sprintf("history-%d", number))
 	var page bytes.Buffer
 	err := account.Visualize(&page, searchTimeout)
-	if err := errors.Join(err, os.WriteFile(path+".txt", []byte(account.String()), 0o644), os.WriteFile(path+".html", page.Bytes(), 0o644)); err != nil {
+	if err := errors.Join(err, os.WriteFile(path+".txt", []byte(account.String()), 0o644),
+		os.WriteFile(path+".html", page.Bytes(), 0o644)); err != nil {
 		return fmt.Sprintf(" (not saved: %v)", err)
 	}
 	return fmt.Sprintf(" (see %s.txt and .html)", path)

@@ -93,7 +93,8 @@ func (l changeLog) recordChange(r *verdict.Reporter, change *client.Change) {
 	}
 	s.Count++
 	for _, operation := range change.Operations {
-		s.Digest += xxhash.Sum64String(change.Account+string(change.Revision)+operation.Collection+operation.Key) ^ xxhash.Sum64(operation.Value)
+		name := change.Account + string(change.Revision) + operation.Collection + operation.Key
+		s.Digest += xxhash.Sum64String(name) ^ xxhash.Sum64(operation.Value)
 	}
 }
 
@@ -121,7 +122,8 @@ func startChangeMonitor(
 	context.AfterFunc(ctx, func() { cluster.Close() })
 	partitionCount := recording.Part.PartCount * load.ConsumerCount
 	for _, partition := range recording.Part.ListShards(partitionCount) {
-		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{Partition: partition, PartitionCount: partitionCount})
+		page, err := cluster.ReadChanges(ctx,
+			client.ChangeOptions{Partition: partition, PartitionCount: partitionCount})
 		if err != nil {
 			m.cancel()
 			return nil, fmt.Errorf("open a cursor: %w", err)
@@ -144,7 +146,9 @@ func (m *changeMonitor) consumePartition(
 	cursor := &m.Cursors[index]
 	drawPause := func() time.Duration { return time.Duration(random.Int64N(int64(maxConsumerPause))) }
 	for pauseAt := time.Now().Add(2 * drawPause()); ctx.Err() == nil; {
-		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{Cursor: *cursor, Limit: 1 << random.IntN(14), Wait: time.Second})
+		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{
+			Cursor: *cursor, Limit: 1 << random.IntN(14), Wait: time.Second,
+		})
 		switch {
 		case errors.Is(err, client.ErrDataCorrupt):
 			m.CorruptTimes[index] = append(m.CorruptTimes[index], time.Now())
@@ -195,7 +199,8 @@ func (l changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, ac
 	for _, account := range accounts {
 		isLost := func(position record.Position) bool { return a.losses.isReported(account.Shard, position) }
 		if err := account.CheckEmissions(l[account.Shard].Emissions[account.Name], isLost); err != nil {
-			a.AddViolation(verdict.Safety, "changes of account %s of shard %d: %v%s", account.Name, account.Shard, err, a.saveHistory(account))
+			a.AddViolation(verdict.Safety, "changes of account %s of shard %d: %v%s",
+				account.Name, account.Shard, err, a.saveHistory(account))
 		}
 	}
 }
@@ -229,7 +234,8 @@ func (a *auditor) auditChanges(ctx context.Context, recording *Recording) {
 		first, second := &m.Live[shard], &replayed[shard]
 		totalCount += second.Count
 		if first.Digest != second.Digest {
-			a.AddViolation(verdict.Safety, "shard %d emitted %d writes under load, and %d different ones from its history",
+			a.AddViolation(verdict.Safety,
+				"shard %d emitted %d writes under load, and %d different ones from its history",
 				shard, first.Count, second.Count)
 		}
 	}

@@ -22,12 +22,15 @@ import (
 func getSecond(second int64) time.Time { return time.Unix(second, 0) }
 
 func TestExemptionCoversOnlyItsPeriodAndShards(t *testing.T) {
-	exempt := exemptions{periods: []*exemption{{[]int{1}, getSecond(10), getSecond(30)}, {nil, getSecond(100), time.Time{}}}}
+	exempt := exemptions{
+		periods: []*exemption{{[]int{1}, getSecond(10), getSecond(30)}, {nil, getSecond(100), time.Time{}}},
+	}
 	for _, c := range []struct {
 		shard                int
 		start, end, expected int64
 	}{{1, 8, 33, 3}, {1, 2, 31, 8}, {1, 12, 20, 0}, {2, 8, 33, 25}, {1, 40, 60, 20}, {2, 99, 500, 1}} {
-		if actual := exempt.measureLongestPart(c.shard, getSecond(c.start), getSecond(c.end)); actual != time.Duration(c.expected)*time.Second {
+		if actual := exempt.measureLongestPart(c.shard, getSecond(c.start),
+			getSecond(c.end)); actual != time.Duration(c.expected)*time.Second {
 			t.Errorf("%+v: the longest part is %v", c, actual)
 		}
 	}
@@ -40,8 +43,11 @@ func TestOnlyStalledTimeIsDiscounted(t *testing.T) {
 			exempt.stalls.recordProbe(now)
 		}
 	}
-	for _, c := range []struct{ start, end, expected int64 }{{1, 9, 8}, {6, 17, 8}, {11, 12, 0}, {12, 20, 7}, {28, 40, 2}} {
-		if actual := exempt.measureLongestPart(0, getSecond(c.start), getSecond(c.end)); actual != time.Duration(c.expected)*time.Second {
+	for _, c := range []struct {
+		start, end, expected int64
+	}{{1, 9, 8}, {6, 17, 8}, {11, 12, 0}, {12, 20, 7}, {28, 40, 2}} {
+		if actual := exempt.measureLongestPart(0, getSecond(c.start),
+			getSecond(c.end)); actual != time.Duration(c.expected)*time.Second {
 			t.Errorf("%+v: the running time is %v", c, actual)
 		}
 	}
@@ -50,7 +56,11 @@ func TestOnlyStalledTimeIsDiscounted(t *testing.T) {
 func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
 	last := record.Position{Epoch: 2, Index: 50}
 	lost := record.Position{Epoch: 2, Index: 51}
-	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: last.String()}, {Shard: 3, Epoch: 3, LastRevision: last.String()}}}
+	policy := lossPolicy{
+		reports: []status.LossReport{
+			{Shard: 1, Epoch: 3, LastRevision: last.String()}, {Shard: 3, Epoch: 3, LastRevision: last.String()},
+		},
+	}
 	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(20)}}
 	for name, c := range map[string]struct {
 		shard       int
@@ -72,15 +82,22 @@ func TestLossNeedsBothAnAllowanceAndAReport(t *testing.T) {
 }
 
 func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
-	first, kept, lost := record.Position{Epoch: 2, Index: 49}, record.Position{Epoch: 2, Index: 50}, record.Position{Epoch: 2, Index: 51}
-	policy := lossPolicy{reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: kept.String(), Time: getSecond(20)}}}
+	first, kept, lost := record.Position{Epoch: 2, Index: 49}, record.Position{Epoch: 2,
+		Index: 50}, record.Position{Epoch: 2, Index: 51}
+	policy := lossPolicy{
+		reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: kept.String(), Time: getSecond(20)}},
+	}
 	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(31)}}
 	policy.staleService.periods = []*exemption{{[]int{1, 2}, getSecond(30), getSecond(31)}}
 	newAttempts := func(second int64, revision record.Position) []history.Attempt {
-		return []history.Attempt{{Call: getSecond(second), Return: getSecond(second).Add(time.Millisecond), Revision: revision}}
+		return []history.Attempt{
+			{Call: getSecond(second), Return: getSecond(second).Add(time.Millisecond), Revision: revision},
+		}
 	}
 	newWrite := func(second int64, revision record.Position) history.Operation {
-		return history.Operation{ID: history.WriteID(revision.Index), Changes: []history.Change{{}}, Attempts: newAttempts(second, revision)}
+		return history.Operation{
+			ID: history.WriteID(revision.Index), Changes: []history.Change{{}}, Attempts: newAttempts(second, revision),
+		}
 	}
 	newRead := func(second int64, revision record.Position) history.Operation {
 		cells := [history.KeyCount]history.Cell{{Writer: history.WriteID(revision.Index), Revision: revision}}
@@ -98,8 +115,11 @@ func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
 		"recovered write is missing":             {1, newRead(25, first), false},
 		"loss is not reported":                   {2, newRead(15, lost), false},
 	} {
-		operations := []history.Operation{newWrite(1, first), newWrite(11, kept), newWrite(14, lost), newRead(22, kept), c.read}
-		if _, err := policy.checkHistory(&history.Account{Shard: c.shard, Operations: operations}); (err == nil) != c.isValid {
+		operations := []history.Operation{
+			newWrite(1, first), newWrite(11, kept), newWrite(14, lost), newRead(22, kept), c.read,
+		}
+		if _, err := policy.checkHistory(&history.Account{Shard: c.shard,
+			Operations: operations}); (err == nil) != c.isValid {
 			t.Errorf("%s: the verdict is %v", name, err)
 		}
 	}
@@ -139,7 +159,9 @@ func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
 		{Owner: "f", Followers: []string{"a", "d"}},
 		{Owner: "c", Followers: []string{"a", "b"}},
 	}
-	waiting, unflushable := selectExempt(shards, map[impairment][]string{silencesNode: {"a", "b"}, blocksNodeFlushes: {"f"}, impairsNothing: {"c"}})
+	waiting, unflushable := selectExempt(shards, map[impairment][]string{
+		silencesNode: {"a", "b"}, blocksNodeFlushes: {"f"}, impairsNothing: {"c"},
+	})
 	if !slices.Equal(waiting, []int{1}) || !slices.Equal(unflushable, []int{0, 1, 3}) {
 		t.Errorf("shards %v may wait and %v may flush late, expected [1] and [0 1 3]", waiting, unflushable)
 	}
@@ -147,7 +169,9 @@ func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
 
 func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 	first, second := record.Position{Epoch: 1, Index: 7}, record.Position{Epoch: 2, Index: 8}
-	entries := []record.Entry{record.NewEntry(first, record.EntryStart, nil), record.NewEntry(second, record.EntryStart, nil)}
+	entries := []record.Entry{
+		record.NewEntry(first, record.EntryStart, nil), record.NewEntry(second, record.EntryStart, nil),
+	}
 	for name, c := range map[string]struct {
 		position       record.Position
 		second         int64
@@ -171,12 +195,17 @@ func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 
 func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 	position := record.Position{Epoch: 1, Index: 7}
-	runs := []logstream.ShardRun{{Run: record.Run{Entries: []record.Entry{record.NewEntry(position, record.EntryStart, nil)}}}}
+	runs := []logstream.ShardRun{
+		{Run: record.Run{Entries: []record.Entry{record.NewEntry(position, record.EntryStart, nil)}}},
+	}
 	for name, c := range map[string]struct {
 		// gapEndSecond is 0 if the first slot stays free.
 		gapEndSecond int64
 		expected     []verdict.Class
-	}{"filled in time": {104, nil}, "filled late": {106, []verdict.Class{verdict.Timing}}, "never filled": {0, []verdict.Class{verdict.Safety}}} {
+	}{
+		"filled in time": {104, nil}, "filled late": {106, []verdict.Class{verdict.Timing}},
+		"never filled": {0, []verdict.Class{verdict.Safety}},
+	} {
 		monitor, r := newFlushMonitor("", ""), verdict.NewReporter(io.Discard)
 		monitor.recordAcknowledgement(0, position, getSecond(100))
 		monitor.addSegment(1, 1, storedSegment{runs, getSecond(101)})
@@ -185,7 +214,10 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 		}
 		monitor.settleShard(0, getSecond(200))
 		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
-		if violations := r.GetResult().Violations; !slices.EqualFunc(violations, c.expected, func(v verdict.Violation, class verdict.Class) bool { return v.Class == class }) {
+		if violations := r.GetResult().Violations; !slices.EqualFunc(violations, c.expected,
+			func(v verdict.Violation, class verdict.Class) bool {
+				return v.Class == class
+			}) {
 			t.Errorf("%s: violations are %v, expected the classes %v", name, violations, c.expected)
 		}
 	}
@@ -193,9 +225,12 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 
 func TestRouteWithoutAnswerIsReported(t *testing.T) {
 	account := &history.Account{}
-	for route, code := range map[string]record.Code{workload.RouteGo: record.CodeOK, workload.RouteHTTP: record.CodeOutcomeUnknown} {
+	for route, code := range map[string]record.Code{workload.RouteGo: record.CodeOK,
+		workload.RouteHTTP: record.CodeOutcomeUnknown} {
 		for _, kind := range []history.Kind{history.KindWrite, history.KindList} {
-			account.Operations = append(account.Operations, history.Operation{Kind: kind, Attempts: []history.Attempt{{Route: route, Code: code}}})
+			account.Operations = append(account.Operations, history.Operation{
+				Kind: kind, Attempts: []history.Attempt{{Route: route, Code: code}},
+			})
 		}
 	}
 	a := &auditor{Reporter: verdict.NewReporter(io.Discard)}
@@ -206,7 +241,10 @@ func TestRouteWithoutAnswerIsReported(t *testing.T) {
 }
 
 func FuzzDecodeRecording(f *testing.F) {
-	write := history.Operation{ID: 1, Changes: []history.Change{{Key: 1}}, Attempts: []history.Attempt{{Call: getSecond(1), Return: getSecond(2)}}}
+	write := history.Operation{
+		ID: 1, Changes: []history.Change{{Key: 1}},
+		Attempts: []history.Attempt{{Call: getSecond(1), Return: getSecond(2)}},
+	}
 	var encoded bytes.Buffer
 	recording := &Recording{
 		ShardCount: 1, Part: dataset.Whole, Sequential: &sequential.Recording{},

@@ -114,7 +114,9 @@ func (p *lossPolicy) isReported(shard int, position record.Position) bool {
 // describeLoss returns which attempts on shard may depend on a permitted, reported loss.
 func (p *lossPolicy) describeLoss(shard int) history.Loss {
 	isReportedAfter := func(start time.Time) bool {
-		return slices.ContainsFunc(p.reports, func(report status.LossReport) bool { return report.Shard == shard && report.Time.After(start) })
+		return slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
+			return report.Shard == shard && report.Time.After(start)
+		})
 	}
 	return history.Loss{
 		IsLost: func(attempt history.Attempt) bool {

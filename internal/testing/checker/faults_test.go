@@ -34,16 +34,25 @@ type fixture struct {
 }
 
 func newFixture() *fixture {
-	account := &sequential.Account{Name: "alice", IsReplayed: true, RestoredRevision: record.Position{Epoch: 1 << 20, Index: 1}}
+	account := &sequential.Account{
+		Name: "alice", IsReplayed: true, RestoredRevision: record.Position{Epoch: 1 << 20, Index: 1},
+	}
 	for sequence := 1; sequence <= stepCount; sequence++ {
 		written := sequential.Entry{Sequence: sequence, Revision: getRevision(sequence)}
-		attempt := history.Attempt{Route: []string{workload.RouteGo, workload.RouteHTTP}[sequence%2], Call: getTime(sequence), Return: getTime(sequence), Revision: written.Revision}
+		attempt := history.Attempt{
+			Route: []string{workload.RouteGo, workload.RouteHTTP}[sequence%2], Call: getTime(sequence),
+			Return: getTime(sequence), Revision: written.Revision,
+		}
 		readAt := getTime(sequence).Add(time.Millisecond)
-		account.Steps = append(account.Steps, sequential.Step{Attempts: []history.Attempt{attempt, attempt}, Read: history.Attempt{Call: readAt, Return: readAt}, Observed: written})
+		account.Steps = append(account.Steps, sequential.Step{
+			Attempts: []history.Attempt{attempt, attempt}, Read: history.Attempt{Call: readAt, Return: readAt},
+			Observed: written,
+		})
 		account.Stored = append(account.Stored, written)
 	}
 	account.Steps[5].Condition = getRevision(5)
-	account.Emitted, account.Replayed, account.Restored = slices.Clone(account.Stored), slices.Clone(account.Stored), slices.Clone(account.Stored[:10])
+	account.Emitted, account.Replayed = slices.Clone(account.Stored), slices.Clone(account.Stored)
+	account.Restored = slices.Clone(account.Stored[:10])
 	return &fixture{Account: account, Recording: &sequential.Recording{
 		Start: getTime(0), End: getTime(stepCount), Accounts: []*sequential.Account{account},
 		Erasures: []sequential.Erasure{{DeletedAt: getTime(1), ErasedAt: getTime(5)}},
@@ -91,16 +100,21 @@ func (f *fixture) repeatLostWrite() {
 		s.Attempts[0].Revision = s.Observed.Revision
 	}
 	repeated := sequential.Entry{Sequence: 20, Revision: record.Position{Epoch: 2, Index: stepCount + 1}}
-	f.Steps[19].Attempts[1] = history.Attempt{Call: getTime(stepCount + 1), Return: getTime(stepCount + 1), Revision: repeated.Revision}
+	f.Steps[19].Attempts[1] = history.Attempt{
+		Call: getTime(stepCount + 1), Return: getTime(stepCount + 1), Revision: repeated.Revision,
+	}
 	f.Stored = append(slices.Delete(f.Stored, 19, 20), repeated)
 	f.Emitted, f.Replayed = f.Stored, f.Stored
 	f.reportLoss(19)
-	f.faults = []fault{{Start: getTime(20), End: getTime(21), SilentNodes: []string{"n0", "n1", "n2"}, LosesMemory: true}}
+	f.faults = []fault{
+		{Start: getTime(20), End: getTime(21), SilentNodes: []string{"n0", "n1", "n2"}, LosesMemory: true},
+	}
 }
 
 // addOutage ends the recording with an outage, in whose first 20 s nodes are silent.
 func (f *fixture) addOutage(seconds int, nodes ...string) {
-	f.faults, f.End = []fault{{Start: f.End, End: getTime(stepCount + 20), SilentNodes: nodes}}, getTime(stepCount+seconds)
+	f.faults = []fault{{Start: f.End, End: getTime(stepCount + 20), SilentNodes: nodes}}
+	f.End = getTime(stepCount + seconds)
 }
 
 func TestCheckReportsEachCorruption(t *testing.T) {
@@ -115,18 +129,28 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 		{"permitted wait", "", func(f *fixture) { f.addOutage(25, "n0", "n1", "n2") }},
 		{"loss with a survivor", "durability", func(f *fixture) { f.loseWrites(2, "n0", "n1") }},
 		{"loss after the flush deadline", "durability", func(f *fixture) { f.loseWrites(7, "n0", "n1", "n2") }},
-		{"loss without a report", "durability", func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.LossReports = nil }},
-		{"loss in a pause", "durability", func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.faults[0].LosesMemory = false }},
+		{"loss without a report", "durability", func(f *fixture) {
+			f.loseWrites(2, "n0", "n1", "n2")
+			f.LossReports = nil
+		}},
+		{"loss in a pause", "durability", func(f *fixture) {
+			f.loseWrites(2, "n0", "n1", "n2")
+			f.faults[0].LosesMemory = false
+		}},
 		{"stale read", "order", func(f *fixture) { f.Steps[8].Observed = f.Stored[7] }},
 		{"reused revision", "order", func(f *fixture) { f.Stored[8].Revision = f.Stored[7].Revision }},
 		{"falling revision", "order", func(f *fixture) { f.Steps[8].Attempts[0].Revision = getRevision(7) }},
 		{"partial batch", "atomicity", func(f *fixture) { f.Steps[8].Observed.Sequence = -1 }},
 		{"ignored condition", "conditions", func(f *fixture) { f.Steps[5].Condition = getRevision(4) }},
 		{"failure without a conflict", "conditions", func(f *fixture) {
-			f.Steps[5].Attempts = []history.Attempt{{Code: record.CodeConditionFailed, Call: getTime(6), Return: getTime(6)}}
+			f.Steps[5].Attempts = []history.Attempt{
+				{Code: record.CodeConditionFailed, Call: getTime(6), Return: getTime(6)},
+			}
 		}},
 		{"retry applied twice", "retries", func(f *fixture) { f.Steps[8].Attempts[1].Revision = getRevision(99) }},
-		{"applied refusal", "refusals", func(f *fixture) { f.Steps[8].Attempts = []history.Attempt{{Code: record.CodeBufferFull}} }},
+		{"applied refusal", "refusals", func(f *fixture) {
+			f.Steps[8].Attempts = []history.Attempt{{Code: record.CodeBufferFull}}
+		}},
 		{"data_corrupt without damage", "errors", func(f *fixture) { f.Steps[8].Read.Code = record.CodeDataCorrupt }},
 		{"empty recording", "errors", func(f *fixture) { f.Accounts = nil }},
 		{"wait with a survivor", "failover", func(f *fixture) { f.addOutage(16, "n0", "n1") }},
@@ -134,8 +158,14 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 		{"missing change", "changes", func(f *fixture) { f.Emitted = slices.Delete(f.Emitted, 3, 4) }},
 		{"duplicate change", "changes", func(f *fixture) { f.Emitted = slices.Insert(f.Emitted, 3, f.Emitted[3]) }},
 		{"reordered replay", "changes", func(f *fixture) { slices.Reverse(f.Replayed[3:5]) }},
-		{"change of a lost write", "changes", func(f *fixture) { f.loseWrites(2, "n0", "n1", "n2"); f.Emitted = f.Emitted[:stepCount] }},
-		{"loss missing from the changes", "changes", func(f *fixture) { f.reportLoss(stepCount); f.EmittedLosses = nil }},
+		{"change of a lost write", "changes", func(f *fixture) {
+			f.loseWrites(2, "n0", "n1", "n2")
+			f.Emitted = f.Emitted[:stepCount]
+		}},
+		{"loss missing from the changes", "changes", func(f *fixture) {
+			f.reportLoss(stepCount)
+			f.EmittedLosses = nil
+		}},
 		{"loss only in the changes", "changes", func(f *fixture) { f.reportLoss(stepCount); f.LossReports = nil }},
 		{"unfinished erasure", "erasure", func(f *fixture) { f.Erasures[0].ErasedAt = time.Time{} }},
 		{"short backup", "restore", func(f *fixture) { f.Restored = f.Restored[:5] }},

@@ -115,7 +115,9 @@ func (m *flushMonitor) scanBucket() error {
 	m.seenFiles = seenFiles
 	for shard, runs := range m.runs {
 		m.settleShard(shard, horizon)
-		m.runs[shard] = slices.DeleteFunc(runs, func(run storedRun) bool { return horizon.Sub(run.commitTime) > storedRunLifetime })
+		m.runs[shard] = slices.DeleteFunc(runs, func(run storedRun) bool {
+			return horizon.Sub(run.commitTime) > storedRunLifetime
+		})
 	}
 	return nil
 }
@@ -123,7 +125,8 @@ func (m *flushMonitor) scanBucket() error {
 func (m *flushMonitor) emptyTrash() error {
 	files, err := os.ReadDir(m.trashDirectory)
 	for _, file := range files {
-		err = errors.Join(err, m.maybeReadObject(m.trashDirectory, file.Name()), os.Remove(filepath.Join(m.trashDirectory, file.Name())))
+		err = errors.Join(err, m.maybeReadObject(m.trashDirectory, file.Name()),
+			os.Remove(filepath.Join(m.trashDirectory, file.Name())))
 	}
 	return err
 }
@@ -180,7 +183,11 @@ func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstr
 	if sequence >= prefix.next {
 		prefix.beyondGap[sequence] = segment
 	}
-	for segment, isStored := prefix.beyondGap[prefix.next]; isStored; segment, isStored = prefix.beyondGap[prefix.next] {
+	for {
+		segment, isStored := prefix.beyondGap[prefix.next]
+		if !isStored {
+			return
+		}
 		delete(prefix.beyondGap, prefix.next)
 		prefix.next++
 		if segment.commitTime.After(prefix.completeTime) {
@@ -212,7 +219,8 @@ func (m *flushMonitor) settleShard(shard int, horizon time.Time) {
 	pending = slices.DeleteFunc(pending, func(write acknowledgement) bool {
 		flushTime := horizon
 		for _, run := range m.runs[shard] {
-			if !run.first.IsAfter(write.position) && !write.position.IsAfter(run.last) && run.commitTime.Before(flushTime) {
+			if !run.first.IsAfter(write.position) && !write.position.IsAfter(run.last) &&
+				run.commitTime.Before(flushTime) {
 				flushTime = run.commitTime
 			}
 		}
@@ -222,7 +230,8 @@ func (m *flushMonitor) settleShard(shard int, horizon time.Time) {
 		interval := shardInterval{shard, write.time, flushTime}
 		m.ages.Record(interval.getDuration(), false)
 		// Keeping only ages near the limit bounds the memory of a long run.
-		if key := [2]int64{int64(shard), write.time.Unix()}; interval.getDuration() > max(guarantee.FlushDeadline/2, m.slowest[key].getDuration()) {
+		if key := [2]int64{int64(shard), write.time.Unix()}; interval.getDuration() > max(guarantee.FlushDeadline/2,
+			m.slowest[key].getDuration()) {
 			m.slowest[key] = interval
 		}
 		return true
@@ -252,11 +261,14 @@ func (m *flushMonitor) checkAges(r *verdict.Reporter, exempt *exemptions, losses
 	ages := m.ages.Summarize()
 	r.AddFigure("unflushed age", "%v, of %d writes", ages, ages.Count)
 	if slowest, age := findLongest(maps.Values(m.slowest), exempt); age > guarantee.FlushDeadline {
-		r.AddViolation(verdict.Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v", verdict.RoundDuration(age), guarantee.FlushDeadline, slowest)
+		r.AddViolation(verdict.Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v",
+			verdict.RoundDuration(age), guarantee.FlushDeadline, slowest)
 	}
 	for shard, writes := range m.listUnflushed(losses) {
 		for _, write := range writes {
-			r.AddViolation(verdict.Safety, "no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s", write.position, shard, write.time.UTC().Format(time.StampMilli))
+			r.AddViolation(verdict.Safety,
+				"no gap-free prefix of a stream holds revision %v of shard %d, acknowledged at %s",
+				write.position, shard, write.time.UTC().Format(time.StampMilli))
 		}
 	}
 }

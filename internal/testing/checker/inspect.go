@@ -19,7 +19,9 @@ func (h *harness) collectLossReports() {
 
 // probeShards writes to each of the shards, or to all for nil, until it is acknowledged or limit has
 // passed since faultTime. It returns the time to the last acknowledgement, and the shards with none.
-func (h *harness) probeShards(faultTime time.Time, limit time.Duration, shards []int) (slowest time.Duration, unwritable []int) {
+func (h *harness) probeShards(
+	faultTime time.Time, limit time.Duration, shards []int,
+) (slowest time.Duration, unwritable []int) {
 	ctx, cancel := context.WithDeadline(h.Context, faultTime.Add(limit))
 	defer cancel()
 	var mutex sync.Mutex
@@ -31,7 +33,9 @@ func (h *harness) probeShards(faultTime time.Time, limit time.Duration, shards [
 		probes.Go(func() {
 			start := time.Now()
 			_, err := h.Client.Put(ctx, h.probeAccounts[shard], "qshard.probe", "probe", nil)
-			h.traffic.observeWrite(bench.WriteOutcome{Shard: shard, Scheduled: start, Completed: time.Now(), Err: err, IsProbe: true})
+			h.traffic.observeWrite(bench.WriteOutcome{
+				Shard: shard, Scheduled: start, Completed: time.Now(), Err: err, IsProbe: true,
+			})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {
@@ -65,7 +69,8 @@ func (h *harness) waitUntilWritable(faultTime time.Time, shards []int) time.Dura
 	slowest, unwritable := h.probeShards(faultTime, time.Since(faultTime)+testcluster.RecoveryTimeout, shards)
 	if len(unwritable) > 0 {
 		first := h.GetShards()[unwritable[0]]
-		h.AbortOnError("write to every shard", fmt.Errorf("%d shards are unwritable after %v, such as %+v", len(unwritable), testcluster.RecoveryTimeout, first))
+		h.AbortOnError("write to every shard", fmt.Errorf("%d shards are unwritable after %v, such as %+v",
+			len(unwritable), testcluster.RecoveryTimeout, first))
 	}
 	return slowest
 }
@@ -84,7 +89,8 @@ func removeIDs(ids, removed []string) []string {
 func (h *harness) chooseShard() (shard status.Shard, replicas []int) {
 	shards := h.WaitUntilSettled()
 	shard = shards[h.random.IntN(len(shards))]
-	if replicas = h.FindNodes(listReplicas(shard)...); len(replicas) != 3 {
+	replicas = h.FindNodes(listReplicas(shard)...)
+	if len(replicas) != 3 {
 		h.AbortOnError("choose a shard", fmt.Errorf("the ready cluster has the shard %+v", shard))
 		return shard, []int{0, 1, 2}
 	}

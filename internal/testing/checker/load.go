@@ -43,7 +43,7 @@ type Load struct {
 	HistoryRate   float64            `default:"600" help:"Operations a second that are checked for linearizability."`
 	Sequential    sequential.Options `embed:""`
 	ConsumerCount int                `name:"consumers" default:"2" help:"Consumers of the change stream; 0 for none."`
-	Bridge        string             `placeholder:"COMMAND" help:"Shell command that adds a client in another language."`
+	Bridge        string             `placeholder:"COMMAND" help:"Adds a client in another language."`
 	Seed          uint64             `default:"1" help:"Seed of the faults and the load."`
 }
 

@@ -57,7 +57,8 @@ func (o *observer) observeWrite(outcome bench.WriteOutcome) {
 	duration := interval.getDuration()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if key := [2]int64{int64(outcome.Shard), outcome.Scheduled.Unix()}; duration >= minKeptOutage && duration > o.outages[key].getDuration() {
+	if key := [2]int64{int64(outcome.Shard), outcome.Scheduled.Unix()}; duration >= minKeptOutage &&
+		duration > o.outages[key].getDuration() {
 		o.outages[key] = interval
 	}
 	for _, w := range o.windows {
@@ -73,7 +74,8 @@ func (o *observer) observeWrite(outcome bench.WriteOutcome) {
 		}
 		w.latency.Record(duration, outcome.Err != nil)
 		if outcome.Err != nil {
-			if w.failureCount++; w.failureCount == 1 {
+			w.failureCount++
+			if w.failureCount == 1 {
 				w.firstFailure = outcome
 			}
 		}
@@ -95,7 +97,9 @@ func (o *observer) openWindow(shards []int) (closeWindow func() *window) {
 }
 
 // findLongest returns the interval with the longest part outside exempt, and that part's length.
-func findLongest(intervals iter.Seq[shardInterval], exempt *exemptions) (longest shardInterval, duration time.Duration) {
+func findLongest(
+	intervals iter.Seq[shardInterval], exempt *exemptions,
+) (longest shardInterval, duration time.Duration) {
 	for interval := range intervals {
 		if interval.getDuration() <= duration {
 			continue
@@ -108,5 +112,6 @@ func findLongest(intervals iter.Seq[shardInterval], exempt *exemptions) (longest
 }
 
 func (i shardInterval) String() string {
-	return fmt.Sprintf("shard %d, for %v from %s", i.Shard, verdict.RoundDuration(i.getDuration()), i.Start.UTC().Format("15:04:05.000"))
+	return fmt.Sprintf("shard %d, for %v from %s",
+		i.Shard, verdict.RoundDuration(i.getDuration()), i.Start.UTC().Format("15:04:05.000"))
 }

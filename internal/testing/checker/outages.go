@@ -26,7 +26,9 @@ type describedOutage struct {
 }
 
 func (a *auditor) newOutageJudge(recording *Recording, source string) *outageJudge {
-	return &outageJudge{auditor: a, placements: recording.Placements, source: source, longest: map[string]describedOutage{}}
+	return &outageJudge{
+		auditor: a, placements: recording.Placements, source: source, longest: map[string]describedOutage{},
+	}
 }
 
 // checkOutage takes the account of a sequential client, whose requests tell an unwritable shard from a client
@@ -48,7 +50,8 @@ func (j *outageJudge) checkOutage(outage shardInterval, account *sequential.Acco
 		j.longest[name] = describedOutage{unexempt, description}
 	}
 	if unexempt > j.maxOutage {
-		j.AddViolation(verdict.Timing, "failover: an outage of %s lasted %v outside any exemption, the limit is %v: %v: %+v",
+		j.AddViolation(verdict.Timing,
+			"failover: an outage of %s lasted %v outside any exemption, the limit is %v: %v: %+v",
 			j.source, verdict.RoundDuration(unexempt), j.maxOutage, outage,
 			j.placements.findBefore(outage.Shard, outage.Start.Add(j.maxOutage)))
 	} else if outage.getDuration() > j.maxOutage {

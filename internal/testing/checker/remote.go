@@ -35,7 +35,8 @@ func (o *RecordOptions) Record(ctx context.Context, output io.Writer) (verdict.R
 		return verdict.Result{}, err
 	}
 	defer file.Close()
-	t, err := startTraffic(ctx, r, o.Load, trafficTarget{connection: o.Connection, part: o.Part, shape: o.Shape}, output)
+	t, err := startTraffic(ctx, r, o.Load, trafficTarget{connection: o.Connection, part: o.Part, shape: o.Shape},
+		output)
 	if err != nil {
 		return verdict.Result{}, err
 	}
@@ -67,7 +68,7 @@ type AuditOptions struct {
 	AllowReportedLoss bool          `help:"Accept missing writes that a loss report made during the recording covers."`
 	MaxOutage         time.Duration `default:"15s" help:"Longest time that a shard may be unwritable."`
 	ErasureDeadline   time.Duration `default:"30m" help:"The nodes' --erasure-delay."`
-	Quick             bool          `help:"Read back 5% of the background's writes, and replay only the probes' shards."`
+	Quick             bool          `help:"Read back 5% of the background; replay only the probes' shards."`
 
 	RestoredEndpoint []string  `and:"restore" placeholder:"URL" help:"Also check this restored copy of the cluster."`
 	BackupStart      time.Time `and:"restore" placeholder:"TIME" help:"RFC 3339 time at which its backup began."`
@@ -80,7 +81,7 @@ func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Res
 		return verdict.Result{}, err
 	}
 	if len(faults) > 0 && o.AllowReportedLoss {
-		return verdict.Result{}, errors.New("--faults decides which losses are allowed, so it excludes --allow-reported-loss")
+		return verdict.Result{}, errors.New("--faults excludes --allow-reported-loss")
 	}
 	recording, err := loadRecording(o.File)
 	if err != nil {
@@ -126,7 +127,8 @@ func (o *AuditOptions) auditRestored(ctx context.Context, r *verdict.Reporter, r
 	if recording.Changes != nil {
 		_, err := restored.ReadChanges(ctx, client.ChangeOptions{Cursor: recording.Changes.Cursors[0]})
 		if !errors.Is(err, client.ErrCursorExpired) {
-			r.AddViolation(verdict.Safety, "restore: a cursor of the source gave the error %v, expected its expiry", err)
+			r.AddViolation(verdict.Safety, "restore: a cursor of the source gave the error %v, expected its expiry",
+				err)
 		}
 	}
 	cluster, err := restored.GetStatus(ctx)

@@ -26,14 +26,14 @@ const (
 
 // Config describes a run on local processes.
 type Config struct {
-	testcluster.Options `group:"Cluster" set:"nodes=12" set:"shards=256"`
+	testcluster.Options `kong:"embed,group=Cluster,set='nodes=12',set='shards=256'"`
 	Load                Load           `embed:"" group:"Load"`
 	Data                dataset.Source `embed:"" group:"Aged data" set:"accounts_per_node=2000"`
 
 	TrialCount      int           `name:"trials" default:"3" help:"Trials of each scenario that has them."`
 	Duration        time.Duration `default:"1m" help:"Length of the scenarios without a natural end."`
 	WarmUp          time.Duration `default:"2s" help:"Time under load before the first fault."`
-	DiscountsStalls bool          `name:"discount-stalls" help:"Leave a shared machine's stalls out of the time bounds."`
+	DiscountsStalls bool          `name:"discount-stalls" help:"Leave the machine's stalls out of time bounds."`
 
 	Scenario string `kong:"-"`
 	// Output receives events and figures as they occur.
@@ -159,7 +159,8 @@ func (h *harness) runAndAudit(ctx context.Context, scenario Scenario) error {
 
 // waitForLateFlushes keeps the final kill from turning a timing violation into lost writes.
 func (h *harness) waitForLateFlushes() {
-	for deadline := time.Now().Add(testcluster.RecoveryTimeout); h.IsRunning() && time.Now().Before(deadline); h.Sleep(testcluster.PollInterval) {
+	for deadline := time.Now().Add(testcluster.RecoveryTimeout); h.IsRunning() &&
+		time.Now().Before(deadline); h.Sleep(testcluster.PollInterval) {
 		if len(h.flushes.listUnflushed(&h.losses)) == 0 {
 			return
 		}

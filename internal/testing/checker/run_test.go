@@ -67,7 +67,8 @@ func TestAuditAcceptsALossOnlyWithItsFault(t *testing.T) {
 	options.TLS, load.IsAged, load.Aged = true, true, aged.Options{Mix: "social", Interval: time.Second}
 	load.Sequential.ProbeCount, load.Sequential.RollBackAfter = 2, time.Second
 	data := &dataset.Source{
-		Accounts: dataset.Accounts{AccountsPerNode: 50, Records: 100}, DataDir: t.TempDir(), Format: dataset.NewestFormat,
+		Accounts: dataset.Accounts{AccountsPerNode: 50, Records: 100}, DataDir: t.TempDir(),
+		Format: dataset.NewestFormat,
 	}
 	options.CacheLimit = 64 << 20
 	setup := testcluster.Setup{Name: "recording", Output: t.Output(), Data: data}
@@ -92,7 +93,9 @@ func TestAuditAcceptsALossOnlyWithItsFault(t *testing.T) {
 		faults, err := json.Marshal([]fault{powerCut})
 		for _, file := range files {
 			// A stall of the machine is not discounted here, so only the scenarios bound outages.
-			audit := AuditOptions{Connection: c.Connection, File: file, MaxOutage: time.Hour, ErasureDeadline: time.Hour}
+			audit := AuditOptions{
+				Connection: c.Connection, File: file, MaxOutage: time.Hour, ErasureDeadline: time.Hour,
+			}
 			if result, err := audit.Audit(c.Context, io.Discard); err != nil || result.ViolationCount == 0 {
 				t.Errorf("without the fault, the audit of %s found no loss and had the error %v", file, err)
 			}

@@ -24,7 +24,9 @@ func runBacklog(h *harness) {
 	h.WaitUntilSettled()
 	h.checkSlowBucket()
 	h.checkBucketOutage("unanswered bucket", func() time.Time { return h.CutOffBucket() })
-	h.checkBucketOutage("failing bucket", func() time.Time { return h.ImpairBucket("every request fails", setAllFailing) })
+	h.checkBucketOutage("failing bucket", func() time.Time {
+		return h.ImpairBucket("every request fails", setAllFailing)
+	})
 	h.checkFlood()
 }
 
@@ -42,13 +44,16 @@ func (h *harness) checkSlowBucket() {
 	slowRate := h.measurePutRate()
 	w := closeWindow()
 	h.HealLinksAndBucket()
-	h.AddFigure("2 s PUTs", "%.1f PUT/s against %.1f; %d writes failed; %v", slowRate, normalRate, w.failureCount, w.latency.Summarize())
+	h.AddFigure("2 s PUTs", "%.1f PUT/s against %.1f; %d writes failed; %v",
+		slowRate, normalRate, w.failureCount, w.latency.Summarize())
 	if w.failureCount > 0 {
-		h.AddViolation(verdict.Timing, "%d writes of normal traffic failed with 2 s PUTs, the first %v after the change: %v",
+		h.AddViolation(verdict.Timing,
+			"%d writes of normal traffic failed with 2 s PUTs, the first %v after the change: %v",
 			w.failureCount, verdict.RoundDuration(w.firstFailure.Completed.Sub(faultTime)), w.firstFailure.Err)
 	}
 	if slowRate > maxPutRateFactor*normalRate {
-		h.AddViolation(verdict.Timing, "the PUT rate rose from %.1f to %.1f/s, the limit is %v times", normalRate, slowRate, maxPutRateFactor)
+		h.AddViolation(verdict.Timing, "the PUT rate rose from %.1f to %.1f/s, the limit is %v times",
+			normalRate, slowRate, maxPutRateFactor)
 	}
 	h.Sleep(guarantee.FlushDeadline)
 }
@@ -63,13 +68,15 @@ func (h *harness) checkBucketOutage(name string, inject func() time.Time) {
 	for ; h.IsRunning() && time.Since(faultTime) < backlogPhaseDuration; h.Sleep(20 * time.Millisecond) {
 		// The probes have just written these records, so their owners have them in memory.
 		ctx, cancel := context.WithTimeout(h.Context, time.Second)
-		if _, err := h.Client.Get(ctx, h.probeAccounts[h.random.IntN(len(h.probeAccounts))], "qshard.probe", "probe"); err != nil {
+		if _, err := h.Client.Get(ctx, h.probeAccounts[h.random.IntN(len(h.probeAccounts))], "qshard.probe",
+			"probe"); err != nil {
 			failedReadCount++
 		}
 		cancel()
 		readCount++
 	}
-	h.CheckBound(name+": last acknowledgement", max(0, closeWindow().lastAcknowledgement.Sub(faultTime)), guarantee.FlushDeadline)
+	h.CheckBound(name+": last acknowledgement", max(0, closeWindow().lastAcknowledgement.Sub(faultTime)),
+		guarantee.FlushDeadline)
 	h.AddFigure(name+": cached reads", "%d of %d failed", failedReadCount, readCount)
 	if failedReadCount > 0 {
 		h.AddViolation(verdict.Timing, "%s: %d of %d cached reads failed", name, failedReadCount, readCount)
@@ -87,7 +94,8 @@ func (h *harness) checkFlood() {
 	options := h.GetClientOptions()
 	options.FailFastWhenFull = true
 	flooder, err := client.New(options)
-	if h.AbortOnError("create a client", err); err != nil {
+	h.AbortOnError("create a client", err)
+	if err != nil {
 		return
 	}
 	defer flooder.Close()
@@ -117,8 +125,10 @@ func (h *harness) checkFlood() {
 	writers.Wait()
 	w := closeWindow()
 	h.HealLinksAndBucket()
-	h.AddFigure("flood", "%d writes of 256 KiB acknowledged and %d refused; %d writes of other accounts failed", acknowledgedCount.Load(), refusedCount.Load(), w.failureCount)
-	if h.IsRunning() && (refusedCount.Load() == 0 || w.failureCount > 0 && w.firstFailure.Completed.Before(getFirstRefusal())) {
+	h.AddFigure("flood", "%d writes of 256 KiB acknowledged and %d refused; %d writes of other accounts failed",
+		acknowledgedCount.Load(), refusedCount.Load(), w.failureCount)
+	if h.IsRunning() && (refusedCount.Load() == 0 ||
+		w.failureCount > 0 && w.firstFailure.Completed.Before(getFirstRefusal())) {
 		h.AddViolation(verdict.Timing, "the flooding account was not refused before its neighbours")
 	}
 	h.CheckMemory("flood")

@@ -35,14 +35,18 @@ type deathTrial struct {
 
 // beginDeathTrial calls inject, which must make the failed nodes silent.
 func (h *harness) beginDeathTrial(name string, failedNodes []int, inject func() time.Time) *deathTrial {
-	t := &deathTrial{harness: h, name: name, failedNodes: h.GetNodeIDs(failedNodes), before: h.GetShards(), waiting: []int{}}
+	t := &deathTrial{
+		harness: h, name: name, failedNodes: h.GetNodeIDs(failedNodes), before: h.GetShards(), waiting: []int{},
+	}
 	t.closeWindow = h.traffic.openWindow(nil)
 	t.faultTime = inject()
 	return t
 }
 
 func (h *harness) silenceNodes(name string, failedNodes []int) *deathTrial {
-	return h.beginDeathTrial(name, failedNodes, func() time.Time { return h.SignalNodes(syscall.SIGSTOP, failedNodes...) })
+	return h.beginDeathTrial(name, failedNodes, func() time.Time {
+		return h.SignalNodes(syscall.SIGSTOP, failedNodes...)
+	})
 }
 
 // explainWait returns why shard may wait for the silent nodes, or "" if it must recover.
@@ -59,7 +63,8 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 		reason := explainWait(t.before[shard], t.failedNodes)
 		if reason == "" {
 			late = append(late, shard)
-			t.AddViolation(verdict.Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v", t.name, limit, t.failedNodes, t.before[shard], now[shard])
+			t.AddViolation(verdict.Timing, "%s: a shard is unwritable %v after the loss of %v; it was %+v and is %+v",
+				t.name, limit, t.failedNodes, t.before[shard], now[shard])
 			continue
 		}
 		t.waiting = append(t.waiting, shard)
@@ -69,20 +74,24 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 	if len(late) > 0 {
 		slowest, _ = t.probeShards(t.faultTime, limit+guarantee.FailoverDeadline, late)
 	}
-	t.AddFigure(t.name, "writable after %v (limit %v); %d shards late, %d waiting", verdict.RoundDuration(slowest), limit, len(late), len(t.waiting))
+	t.AddFigure(t.name, "writable after %v (limit %v); %d shards late, %d waiting",
+		verdict.RoundDuration(slowest), limit, len(late), len(t.waiting))
 	for _, reason := range slices.Sorted(maps.Keys(reasonCounts)) {
 		t.AddFigure(t.name+": waiting", "%d shards %s", reasonCounts[reason], reason)
 	}
 	if outage := t.closeWindow().getLongestOutage(unwritable); outage > limit {
-		t.AddViolation(verdict.Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v", t.name, verdict.RoundDuration(outage), limit)
+		t.AddViolation(verdict.Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v",
+			t.name, verdict.RoundDuration(outage), limit)
 	}
 	t.checkWaitingStatus()
 }
 
 // checkTakeoverOfAllShards is checkTakeover for faults after which no shard may wait.
 func (t *deathTrial) checkTakeoverOfAllShards(limit time.Duration) {
-	if t.checkTakeover(limit); len(t.waiting) > 0 {
-		t.AddViolation(verdict.Safety, "%s: %d shards wait for %v, such as %+v", t.name, len(t.waiting), t.failedNodes, t.before[t.waiting[0]])
+	t.checkTakeover(limit)
+	if len(t.waiting) > 0 {
+		t.AddViolation(verdict.Safety, "%s: %d shards wait for %v, such as %+v",
+			t.name, len(t.waiting), t.failedNodes, t.before[t.waiting[0]])
 	}
 }
 
@@ -91,8 +100,10 @@ func (t *deathTrial) checkWaitingStatus() {
 	t.WaitUntil("see for whom shards wait", func(ctx context.Context) error {
 		shards, err := t.Client.GetShards(ctx)
 		for _, shard := range shards {
-			isNamed := shard.State == status.ShardWaiting && len(shard.WaitingFor) > 0 && len(removeIDs(shard.WaitingFor, t.failedNodes)) == 0
-			if _, isWaiting := slices.BinarySearch(t.waiting, shard.Shard); isWaiting && !isNamed && shard.State != status.ShardServing {
+			isNamed := shard.State == status.ShardWaiting && len(shard.WaitingFor) > 0 &&
+				len(removeIDs(shard.WaitingFor, t.failedNodes)) == 0
+			if _, isWaiting := slices.BinarySearch(t.waiting, shard.Shard); isWaiting && !isNamed &&
+				shard.State != status.ShardServing {
 				return fmt.Errorf("the status of a shard that waits for some of %v is %+v", t.failedNodes, shard)
 			}
 		}
@@ -112,7 +123,8 @@ func (t *deathTrial) resolve(lossWindow time.Duration, release func()) {
 		end()
 	}
 	if len(t.waiting) > 0 {
-		t.CheckBound(t.name+": waiting shards resume", t.waitUntilWritable(time.Now(), t.waiting), guarantee.FailoverDeadline)
+		t.CheckBound(t.name+": waiting shards resume", t.waitUntilWritable(time.Now(), t.waiting),
+			guarantee.FailoverDeadline)
 		t.collectLossReports()
 	}
 }
@@ -179,7 +191,8 @@ func runRecoveryStorm(h *harness) {
 	h.Sleep(500 * time.Millisecond)
 	h.SignalNodes(syscall.SIGCONT, oldOwner)
 	t.checkTakeover(takeoverDeadline)
-	h.CheckBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, failedNodes, t.waiting), repairDeadline)
+	h.CheckBound("storm: back at three replicas", h.waitUntilRepaired(t.faultTime, failedNodes, t.waiting),
+		repairDeadline)
 	t.resolve(guarantee.FlushDeadline, func() {
 		returning, declared := failedNodes[:len(failedNodes)/2], failedNodes[len(failedNodes)/2:]
 		h.SignalNodes(syscall.SIGKILL, declared...)

@@ -44,7 +44,8 @@ func separate(node int, others []int) partition.Rule {
 func (h *harness) chooseOwner() (owner int, controller []int) {
 	for {
 		_, replicas := h.chooseShard()
-		if controller = h.FindNodes(h.GetStatus().Controller); !slices.Contains(controller, replicas[0]) {
+		controller = h.FindNodes(h.GetStatus().Controller)
+		if !slices.Contains(controller, replicas[0]) {
 			return replicas[0], controller
 		}
 	}
@@ -70,7 +71,8 @@ func runIsolatedOwner(h *harness) {
 
 	owner, controller := h.chooseOwner()
 	h.holdFault("cut off from the controller", func() {
-		h.CutLinks(fmt.Sprint(h.Processes.Nodes[owner].ID, " from ", h.GetNodeIDs(controller)), separate(owner, controller))
+		h.CutLinks(fmt.Sprint(h.Processes.Nodes[owner].ID, " from ", h.GetNodeIDs(controller)),
+			separate(owner, controller))
 	}, heal)
 }
 
@@ -154,10 +156,12 @@ func runFollowerFault(h *harness) {
 		h.waitUntilWritable(time.Now(), followed)
 		w := closeWindow()
 		latency := w.latency.Summarize()
-		h.AddFigure(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes", latency, latency.Count)
+		h.AddFigure(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes",
+			latency, latency.Count)
 		if latency.P999 > maxFollowerFaultMs {
 			slowest := slices.MaxFunc(followed, func(a, b int) int { return cmp.Compare(w.outages[a], w.outages[b]) })
-			h.AddViolation(verdict.Timing, "%s: p99.9 is %.2f ms while a follower is %v, the limit is %d ms; the slowest shard was %+v and is %+v",
+			h.AddViolation(verdict.Timing,
+				"%s: p99.9 is %.2f ms while a follower is %v, the limit is %d ms; the slowest shard was %+v and is %+v",
 				name, latency.P999, signal, maxFollowerFaultMs, before[slowest], h.GetShards()[slowest])
 		}
 		if signal == syscall.SIGSTOP {

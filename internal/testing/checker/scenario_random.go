@@ -84,11 +84,15 @@ var linkFaults = []randomFault{
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.CutLinks("nodes do not hear "+h.Processes.Nodes[node].ID, func(from, to int) bool { return from == node && to != partition.Clients })
+		h.CutLinks("nodes do not hear "+h.Processes.Nodes[node].ID, func(from, to int) bool {
+			return from == node && to != partition.Clients
+		})
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.CutLinks(h.Processes.Nodes[node].ID+" hears no node", func(from, to int) bool { return to == node && from != partition.Clients })
+		h.CutLinks(h.Processes.Nodes[node].ID+" hears no node", func(from, to int) bool {
+			return to == node && from != partition.Clients
+		})
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
@@ -98,7 +102,8 @@ var linkFaults = []randomFault{
 	}},
 	{inject: func(h *harness, node int) func() {
 		h.IdentifyNodes()
-		h.ThrottleLinks(h.Processes.Nodes[node].ID+" and its peers", separate(node, h.ListNodes()), h.config.getSlowLinkRate())
+		h.ThrottleLinks(h.Processes.Nodes[node].ID+" and its peers", separate(node, h.ListNodes()),
+			h.config.getSlowLinkRate())
 		return nil
 	}},
 	{inject: func(h *harness, _ int) func() {
@@ -121,10 +126,14 @@ var bucketFaults = []randomFault{
 	newBucketFault(impairsNothing, "10% errors and lost replies", func(s *bucketserver.Settings) {
 		s.PutErrorRatio, s.GetErrorRatio, s.PutLostResponseRatio = 0.1, 0.1, 0.1
 	}),
-	newBucketFault(disablesBucket, "late, conflicting and unanswered PUTs, and truncated GETs", func(s *bucketserver.Settings) {
-		s.PutLateRatio, s.PutConflictRatio, s.PutHangRatio, s.GetTruncatedRatio, s.ListPageLimit = 0.3, 0.1, 0.1, 0.2, 3
+	newBucketFault(disablesBucket, "late, conflicting and unanswered PUTs, and truncated GETs",
+		func(s *bucketserver.Settings) {
+			s.PutLateRatio, s.PutConflictRatio, s.PutHangRatio = 0.3, 0.1, 0.1
+			s.GetTruncatedRatio, s.ListPageLimit = 0.2, 3
+		}),
+	newBucketFault(disablesBucket, "every reply to a PUT is lost", func(s *bucketserver.Settings) {
+		s.PutLostResponseRatio = 1
 	}),
-	newBucketFault(disablesBucket, "every reply to a PUT is lost", func(s *bucketserver.Settings) { s.PutLostResponseRatio = 1 }),
 	newBucketFault(disablesBucket, "every request fails", setAllFailing),
 	{impairment: blocksNodeFlushes, inject: func(h *harness, node int) func() {
 		h.CutOffBucket(node)
@@ -202,7 +211,8 @@ func selectExempt(p testcluster.Placement, impaired map[impairment][]string) (wa
 	notFlushing := slices.Concat(impaired[silencesNode], impaired[blocksNodeFlushes])
 	waiting = p.SelectShards(func(shard status.Shard) bool { return explainWait(shard, impaired[silencesNode]) != "" })
 	return waiting, p.SelectShards(func(shard status.Shard) bool {
-		return slices.Contains(notFlushing, shard.Owner) && len(removeIDs(shard.Followers, notFlushing)) < len(shard.Followers)
+		return slices.Contains(notFlushing, shard.Owner) &&
+			len(removeIDs(shard.Followers, notFlushing)) < len(shard.Followers)
 	})
 }
 

@@ -68,7 +68,8 @@ func (s restartSchedule) check(h *harness) {
 	h.CheckMemory("schedule")
 	h.AddFigure("peaks", "%+v", peaks)
 	if peaks.ownedShare > maxPeakShare && !s.stopsAll {
-		h.AddViolation(verdict.Timing, "a node owned %.2f times the mean, the limit is %v", peaks.ownedShare, maxPeakShare)
+		h.AddViolation(verdict.Timing, "a node owned %.2f times the mean, the limit is %v",
+			peaks.ownedShare, maxPeakShare)
 	}
 }
 

@@ -25,10 +25,14 @@ func (c *Config) getSlowLinkRate() float64 {
 // runSlowLinks slows links without silencing them, so frames keep arriving, each later than the last.
 func runSlowLinks(h *harness) {
 	owner, _ := h.chooseOwner()
-	h.holdSlowLinks("slow links to all peers", func() (int, partition.Rule) { return owner, separate(owner, h.ListNodes()) })
+	h.holdSlowLinks("slow links to all peers", func() (int, partition.Rule) {
+		return owner, separate(owner, h.ListNodes())
+	})
 
 	_, replicas := h.chooseShard()
-	h.holdSlowLinks("slow links to two followers", func() (int, partition.Rule) { return replicas[0], separate(replicas[0], replicas[1:]) })
+	h.holdSlowLinks("slow links to two followers", func() (int, partition.Rule) {
+		return replicas[0], separate(replicas[0], replicas[1:])
+	})
 
 	shard, replicas := h.chooseShard()
 	h.holdSlowLinks("slow links after a takeover", func() (int, partition.Rule) {
@@ -65,7 +69,8 @@ func (h *harness) waitForNewOwner(shard int, oldOwner string) (owner string) {
 		if err != nil {
 			return err
 		}
-		if owner = shards[shard].Owner; owner == oldOwner {
+		owner = shards[shard].Owner
+		if owner == oldOwner {
 			return fmt.Errorf("the shard is %+v", shards[shard])
 		}
 		return nil

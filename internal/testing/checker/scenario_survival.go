@@ -22,7 +22,9 @@ const (
 )
 
 // deathIntervals separate the deaths of a shard's replicas, in the order of the trials.
-var deathIntervals = []time.Duration{2 * time.Second, 20 * time.Second, 5 * time.Second, 10 * time.Second, 3 * time.Second}
+var deathIntervals = []time.Duration{
+	2 * time.Second, 20 * time.Second, 5 * time.Second, 10 * time.Second, 3 * time.Second,
+}
 
 // runLaggingSurvivor kills an owner and a follower that have just acknowledged writes without the other follower.
 func runLaggingSurvivor(h *harness) {
@@ -34,7 +36,9 @@ func runLaggingSurvivor(h *harness) {
 			restarted = append(t.selectNodes(roleSurvivor), failedNodes...)
 			t.replaceSurvivor()
 		}
-		trial := h.beginDeathTrial(t.name+", "+cause, failedNodes, func() time.Time { return t.killPairAheadOfSurvivor(cause == "slowed", cause == "paused") })
+		trial := h.beginDeathTrial(t.name+", "+cause, failedNodes, func() time.Time {
+			return t.killPairAheadOfSurvivor(cause == "slowed", cause == "paused")
+		})
 		trial.checkTakeoverOfAllShards(takeoverDeadline)
 		t.requireRead()
 		trial.resolve(0, func() {
@@ -47,7 +51,8 @@ func runLaggingSurvivor(h *harness) {
 // replaceSurvivor kills the follower in that role, and gives the role to its successor.
 func (t *target) replaceSurvivor() {
 	previous := t.GetNodeIDs(t.selectNodes(rolePartner, roleSurvivor))
-	for start := t.SignalNodes(syscall.SIGKILL, t.nodes[roleSurvivor]); t.IsRunning(); t.Sleep(testcluster.PollInterval / 10) {
+	for start := t.SignalNodes(syscall.SIGKILL,
+		t.nodes[roleSurvivor]); t.IsRunning(); t.Sleep(testcluster.PollInterval / 10) {
 		shard := t.GetShards()[t.shard]
 		if added := t.FindNodes(removeIDs(shard.Followers, previous)...); len(added) > 0 {
 			t.nodes[roleSurvivor] = added[0]
@@ -77,7 +82,8 @@ func (t *target) killPairAheadOfSurvivor(isSlowed, isPaused bool) time.Time {
 	}
 	t.Sleep(lagDuration)
 	if !t.checkWrite(t.owner, lagDuration) && t.IsRunning() {
-		t.AddViolation(verdict.Timing, "%s: shard %d acknowledged no write within %v while one follower lagged", t.name, t.shard, lagDuration)
+		t.AddViolation(verdict.Timing, "%s: shard %d acknowledged no write within %v while one follower lagged",
+			t.name, t.shard, lagDuration)
 	}
 	faultTime := t.SignalNodes(syscall.SIGSTOP, pair...)
 	t.Network.SetRule(isLagging)
@@ -92,7 +98,8 @@ func runIsolatedMinority(h *harness) {
 	h.repeatTrials(func(name string, index int) {
 		shard, replicas := h.chooseShard()
 		maxCount := (h.config.NodeCount - 1) / 2
-		preferred := [][]int{append(replicas, h.FindNodes(shard.Witnesses...)...), append(h.FindNodes(h.GetStatus().Controller), replicas...), nil}[index%3]
+		preferred := [][]int{append(replicas, h.FindNodes(shard.Witnesses...)...),
+			append(h.FindNodes(h.GetStatus().Controller), replicas...), nil}[index%3]
 		var minority []int
 		count := min(maxCount, 2+h.random.IntN(2*maxCount))
 		for _, node := range append(preferred, h.random.Perm(h.config.NodeCount)...) {
@@ -101,7 +108,9 @@ func runIsolatedMinority(h *harness) {
 			}
 		}
 		rule := []partition.Rule{partition.Isolate(minority...), splitNodes(minority)}[index%2]
-		t := h.beginDeathTrial(name, minority, func() time.Time { return h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(minority)), rule) })
+		t := h.beginDeathTrial(name, minority, func() time.Time {
+			return h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(minority)), rule)
+		})
 		// A client that reaches the minority can write there until the takeover.
 		h.Sleep(time.Duration(index%2) * takeoverDeadline)
 		t.checkTakeoverOfAllShards(guarantee.FailoverDeadline)
@@ -130,12 +139,15 @@ func runSuccessiveDeaths(h *harness) {
 			failedNodes = append(failedNodes, nodes...)
 			faultTime := h.SignalNodes(syscall.SIGSTOP, nodes...)
 			probes.Go(func() {
-				h.CheckBound(name+": writable after "+description, h.waitUntilWritable(faultTime, nil), guarantee.FailoverDeadline)
+				h.CheckBound(name+": writable after "+description, h.waitUntilWritable(faultTime, nil),
+					guarantee.FailoverDeadline)
 			})
 		}
 		if index%2 == 1 {
 			feed := h.Processes.Nodes[replicas[h.random.IntN(len(replicas))]].Feed
-			kill("the loss of a feed", slices.DeleteFunc(h.ListNodes(), func(node int) bool { return h.Processes.Nodes[node].Feed != feed })...)
+			kill("the loss of a feed", slices.DeleteFunc(h.ListNodes(), func(node int) bool {
+				return h.Processes.Nodes[node].Feed != feed
+			})...)
 			h.Sleep(feedLossPeriod)
 			replicas = h.FindNodes(listReplicas(h.GetShards()[shard.Shard])...)
 		}

@@ -59,7 +59,8 @@ func (h *harness) chooseTarget(name string, excludedRoles []role) *target {
 		shard, replicas := h.chooseShard()
 		t := &target{harness: h, name: name, shard: shard.Shard}
 		if copy(t.nodes[:], append(replicas, h.FindNodes(shard.Witnesses...)...)) < len(t.nodes) {
-			h.AbortOnError("choose a shard with three witnesses", fmt.Errorf("the ready cluster has the shard %+v", shard))
+			h.AbortOnError("choose a shard with three witnesses",
+				fmt.Errorf("the ready cluster has the shard %+v", shard))
 		} else if !slices.Contains(h.GetNodeIDs(t.selectNodes(excludedRoles...)), h.GetStatus().Controller) {
 			return t
 		}
@@ -95,7 +96,8 @@ func (t *target) checkWrite(store workload.BasicStore, timeout time.Duration) bo
 	ctx, cancel := context.WithTimeout(t.Context, timeout)
 	defer cancel()
 	revision, err := store.Write(ctx, client.Write{
-		Account: t.account, ID: client.NewRequestID(), Operations: []client.Operation{{Collection: targetCollection, Key: "target"}},
+		Account: t.account, ID: client.NewRequestID(),
+		Operations: []client.Operation{{Collection: targetCollection, Key: "target"}},
 	})
 	if err != nil {
 		return false
@@ -103,7 +105,8 @@ func (t *target) checkWrite(store workload.BasicStore, timeout time.Duration) bo
 	if position := workload.ParseRevision(revision); position.IsAfter(t.acknowledged) {
 		t.acknowledged = position
 	} else {
-		t.AddViolation(verdict.Safety, "%s: shard %d acknowledged revision %v after revision %v", t.name, t.shard, position, t.acknowledged)
+		t.AddViolation(verdict.Safety, "%s: shard %d acknowledged revision %v after revision %v",
+			t.name, t.shard, position, t.acknowledged)
 	}
 	return true
 }
@@ -121,7 +124,8 @@ func (t *target) checkRead(store workload.BasicStore, timeout time.Duration) boo
 		position = workload.ParseRevision(page.Records[0].Revision)
 	}
 	if t.acknowledged.IsAfter(position) {
-		t.AddViolation(verdict.Safety, "%s: shard %d returned revision %v after it acknowledged revision %v", t.name, t.shard, position, t.acknowledged)
+		t.AddViolation(verdict.Safety, "%s: shard %d returned revision %v after it acknowledged revision %v",
+			t.name, t.shard, position, t.acknowledged)
 	}
 	return true
 }
@@ -137,7 +141,8 @@ func (t *target) resolveWithoutLoss(trial *deathTrial) {
 
 func (t *target) requireRead() {
 	if !t.checkRead(t.Client, testcluster.RecoveryTimeout) {
-		t.AbortOnError("read the target record", fmt.Errorf("shard %d gave no answer within %v", t.shard, testcluster.RecoveryTimeout))
+		t.AbortOnError("read the target record",
+			fmt.Errorf("shard %d gave no answer within %v", t.shard, testcluster.RecoveryTimeout))
 	}
 }
 
@@ -166,10 +171,14 @@ type hedgeSequence struct {
 }
 
 var (
-	hedgeOnThree    = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor)}}
-	hedgeOnTwo      = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1)}}
-	hedgeOnOne      = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2)}, pausedWitnesses: []role{roleWitness3}}
-	hedgeOnNone     = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2, roleWitness3)}}
+	hedgeOnThree = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor)}}
+	hedgeOnTwo   = hedgeSequence{steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1)}}
+	hedgeOnOne   = hedgeSequence{
+		steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2)}, pausedWitnesses: []role{roleWitness3},
+	}
+	hedgeOnNone = hedgeSequence{
+		steps: []linkStep{cutBothWays(roleSurvivor, roleWitness1, roleWitness2, roleWitness3)},
+	}
 	replacedWitness = hedgeSequence{steps: hedgeOnTwo.steps, pausedWitnesses: []role{roleWitness3}}
 
 	lateHedgeReply = hedgeSequence{pausedWitnesses: []role{roleWitness3}, steps: []linkStep{
@@ -214,7 +223,8 @@ func (s hedgeSequence) run(h *harness) {
 		trial.checkTakeover(takeoverDeadline)
 		h.SignalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)
 		isReadable := t.checkRead(h.Client, targetTimeout)
-		h.AddFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v", acknowledgements, isReadable)
+		h.AddFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v",
+			acknowledgements, isReadable)
 		t.resolveWithoutLoss(trial)
 	})
 }
@@ -222,7 +232,8 @@ func (s hedgeSequence) run(h *harness) {
 // runStep reports whether the owner acknowledges a write during step.
 func (t *target) runStep(step linkStep) bool {
 	owner, outbound, inbound := t.nodes[roleOwner], t.selectNodes(step.outbound...), t.selectNodes(step.inbound...)
-	description := fmt.Sprint(t.Processes.Nodes[owner].ID, " to ", t.GetNodeIDs(outbound), " and from ", t.GetNodeIDs(inbound))
+	description := fmt.Sprint(t.Processes.Nodes[owner].ID, " to ", t.GetNodeIDs(outbound), " and from ",
+		t.GetNodeIDs(inbound))
 	if step.copiesHedges {
 		t.Frames.SetRule(func(from, _ int, frameType wire.FrameType) partition.FrameAction {
 			if from == owner && frameType == wire.FrameHedge {
@@ -284,7 +295,8 @@ func (h *harness) runStalePairTrials(addFault func(pair []int)) {
 	// A stale owner's reads would wait behind any write that it cannot commit, and so prove nothing.
 	h.traffic.recorder.SetDirectSuspended(true)
 	h.repeatOnTargets(nil, func(t *target) {
-		pair, witnesses := t.selectNodes(roleOwner, rolePartner), t.selectNodes(roleWitness1, roleWitness2, roleWitness3)
+		pair, witnesses := t.selectNodes(roleOwner, rolePartner), t.selectNodes(roleWitness1, roleWitness2,
+			roleWitness3)
 		isIsolated := partition.Isolate(pair...)
 		trial := h.beginDeathTrial(t.name, pair, func() time.Time {
 			addFault(pair)
@@ -300,12 +312,14 @@ func (h *harness) runStalePairTrials(addFault func(pair []int)) {
 		var write sync.WaitGroup
 		write.Go(func() { isWritten = t.checkWrite(t.owner, targetTimeout) })
 		h.Sleep(stepDuration)
-		h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(pair), " from all but ", h.GetNodeIDs(witnesses)), func(from, to int) bool {
-			return isIsolated(from, to) && !slices.Contains(witnesses, from) && !slices.Contains(witnesses, to)
-		})
+		h.CutLinks(fmt.Sprint("isolate ", h.GetNodeIDs(pair), " from all but ", h.GetNodeIDs(witnesses)),
+			func(from, to int) bool {
+				return isIsolated(from, to) && !slices.Contains(witnesses, from) && !slices.Contains(witnesses, to)
+			})
 		write.Wait()
 		isRead = t.checkRead(t.owner, targetTimeout) || isRead
-		h.AddFigure(t.name+": target", "a new owner took a write: %v; the old one answered a read: %v, a write: %v", isReplaced, isRead, isWritten)
+		h.AddFigure(t.name+": target", "a new owner took a write: %v; the old one answered a read: %v, a write: %v",
+			isReplaced, isRead, isWritten)
 		t.resolveWithoutLoss(trial)
 	})
 }

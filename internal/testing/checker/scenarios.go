@@ -23,36 +23,72 @@ type Scenario struct {
 
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
-	{Name: "backlog", Summary: "2 s PUTs, a bucket outage, and one flooding account", configure: limitBuffers, run: runBacklog},
+	{
+		Name: "backlog", Summary: "2 s PUTs, a bucket outage, and one flooding account", configure: limitBuffers,
+		run: runBacklog,
+	},
 	{Name: "correlated-loss", Summary: "two racks on one feed die silently", run: runCorrelatedLoss},
 	{
 		Name: "correlated-loss-two-feeds", Summary: "the same with two feeds",
 		configure: func(c *Config) { c.FeedCount = 2 }, run: runCorrelatedLoss,
 	},
-	{Name: "recovery-storm", Summary: "five nodes and the controller die, the bucket is limited, and an old owner wakes", run: runRecoveryStorm},
+	{
+		Name: "recovery-storm", run: runRecoveryStorm,
+		Summary: "five nodes and the controller die, the bucket is limited, and an old owner wakes",
+	},
 	{Name: "last-holder", Summary: "an owner and a follower die, and the third replica 5 s later", run: runLastHolder},
-	{Name: "isolated-owner", Summary: "an owner loses only the bucket, its followers, or the controller", cutsLinks: true, run: runIsolatedOwner},
-	{Name: "slow-links", Summary: "a node's links carry less than its traffic, but are never silent", cutsLinks: true, run: runSlowLinks},
-	{Name: "cache-faults", Summary: "a corrupt, full or unwritable cache disk", configure: checkpointOften, run: runCacheFaults},
+	{
+		Name: "isolated-owner", Summary: "an owner loses only the bucket, its followers, or the controller",
+		cutsLinks: true, run: runIsolatedOwner,
+	},
+	{
+		Name: "slow-links", Summary: "a node's links carry less than its traffic, but are never silent",
+		cutsLinks: true, run: runSlowLinks,
+	},
+	{
+		Name: "cache-faults", Summary: "a corrupt, full or unwritable cache disk", configure: checkpointOften,
+		run: runCacheFaults,
+	},
 	{Name: "false-death", Summary: "paused nodes are declared dead and resume", run: runFalseDeath},
 	{Name: "pair-death", Summary: "trials: an owner and a follower die silently", run: runPairDeath},
-	{Name: "pair-return", Summary: "trials: an owner and a follower are paused or cut off, and return", cutsLinks: true, run: runPairReturn},
+	{
+		Name: "pair-return", Summary: "trials: an owner and a follower are paused or cut off, and return",
+		cutsLinks: true, run: runPairReturn,
+	},
 	{Name: "five-deaths", Summary: "trials: five random nodes die silently", run: runFiveDeaths},
 	{Name: "follower-fault", Summary: "trials: one follower is paused or killed", run: runFollowerFault},
-	{Name: "dead-witnesses", Summary: "trials: a shard's witnesses die, and then a follower is paused", run: runDeadWitnesses},
-	newWitnessScenario("lagging-survivor", "an owner and a follower die while the other is slowed, new or paused", runLaggingSurvivor),
-	{Name: "isolated-minority", Summary: "trials: a minority of the nodes reaches only the bucket", cutsLinks: true, run: runIsolatedMinority},
-	{Name: "successive-deaths", Summary: "trials: a shard's replicas die 2 to 20 s apart, also after a feed's loss", run: runSuccessiveDeaths},
-	newWitnessScenario("hedge-on-three", "a follower is cut off from its owner, then the other two replicas fall silent", hedgeOnThree.run),
+	{
+		Name: "dead-witnesses", Summary: "trials: a shard's witnesses die, and then a follower is paused",
+		run: runDeadWitnesses,
+	},
+	newWitnessScenario("lagging-survivor", "an owner and a follower die while the other is slowed, new or paused",
+		runLaggingSurvivor),
+	{
+		Name: "isolated-minority", Summary: "trials: a minority of the nodes reaches only the bucket", cutsLinks: true,
+		run: runIsolatedMinority,
+	},
+	{
+		Name: "successive-deaths", Summary: "trials: a shard's replicas die 2 to 20 s apart, also after a feed's loss",
+		run: runSuccessiveDeaths,
+	},
+	newWitnessScenario("hedge-on-three",
+		"a follower is cut off from its owner, then the other two replicas fall silent", hedgeOnThree.run),
 	newWitnessScenario("hedge-on-two", "the same, with one witness cut off from the owner too", hedgeOnTwo.run),
-	newWitnessScenario("hedge-on-one", "the same, with two witnesses cut off, and the third falls silent too", hedgeOnOne.run),
+	newWitnessScenario("hedge-on-one", "the same, with two witnesses cut off, and the third falls silent too",
+		hedgeOnOne.run),
 	newWitnessScenario("hedge-on-none", "the same, with all witnesses cut off", hedgeOnNone.run),
-	newWitnessScenario("replaced-witness", "one of the two witnesses that hold a write is replaced, and returns", replacedWitness.run),
-	newWitnessScenario("late-hedge-reply", "a witness's replies to earlier hedges arrive during a new one", lateHedgeReply.run),
-	newWitnessScenario("late-follower-reply", "a lagging follower confirms an earlier write, but lacks the last", lateFollowerReply.run),
-	newWitnessScenario("hedge-in-next-epoch", "a follower lags while witnesses keep a run of the epoch before", hedgeInNextEpoch.run),
-	newWitnessScenario("stale-pair", "a replaced owner and follower keep their clients, and then reach the witnesses", runStalePair),
-	newFrameScenario("stale-pair-without-map", "the same, and every map that is sent to the pair is dropped", runStalePairWithoutMap),
+	newWitnessScenario("replaced-witness", "one of the two witnesses that hold a write is replaced, and returns",
+		replacedWitness.run),
+	newWitnessScenario("late-hedge-reply", "a witness's replies to earlier hedges arrive during a new one",
+		lateHedgeReply.run),
+	newWitnessScenario("late-follower-reply", "a lagging follower confirms an earlier write, but lacks the last",
+		lateFollowerReply.run),
+	newWitnessScenario("hedge-in-next-epoch", "a follower lags while witnesses keep a run of the epoch before",
+		hedgeInNextEpoch.run),
+	newWitnessScenario("stale-pair", "a replaced owner and follower keep their clients, and then reach the witnesses",
+		runStalePair),
+	newFrameScenario("stale-pair-without-map", "the same, and every map that is sent to the pair is dropped",
+		runStalePairWithoutMap),
 	newFrameScenario("late-hedge", "copies of earlier hedges reach the witnesses after a new one", lateHedge.run),
 	newRestartScenario("rolling-restart", "each node is stopped and started in turn", rollingRestart),
 	newRestartScenario("rolling-kill", "a node is killed and restarted every 3 s, each in turn", rollingKill),
@@ -61,7 +97,8 @@ var Scenarios = []Scenario{
 	newRestartScenario("drain", "a node is drained, stopped and started", drain),
 	newRestartScenario("growth", "a quarter more nodes join", growth),
 	newRestartScenario("cold-start", "all nodes stop; three start, and the others 6 s later", coldStart),
-	newRestartScenario("swapped-addresses", "all nodes are killed, and start at each other's address", swappedAddresses),
+	newRestartScenario("swapped-addresses", "all nodes are killed, and start at each other's address",
+		swappedAddresses),
 	{
 		Name: "bucket-flood", Summary: "some accounts ask for four times the bucket's GETs",
 		configure: shrinkCaches, run: runBucketFlood,
@@ -71,8 +108,14 @@ var Scenarios = []Scenario{
 		configure: lightenLoad, run: runProcessorOverload,
 	},
 	{Name: "no-fault", Summary: "only the load", isPlanned: true, run: func(h *harness) { h.Sleep(h.config.Duration) }},
-	{Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back", run: runPolicyChange},
-	{Name: "random", Summary: "seeded random faults for a given duration", cutsLinks: true, configure: checkpointOften, run: runRandom},
+	{
+		Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back",
+		run: runPolicyChange,
+	},
+	{
+		Name: "random", Summary: "seeded random faults for a given duration", cutsLinks: true,
+		configure: checkpointOften, run: runRandom,
+	},
 }
 
 // newWitnessScenario overrides the commit policy, because only in-sync has witnesses.
@@ -101,5 +144,6 @@ func checkpointOften(c *Config) { c.prependArguments("--checkpoint-age=10s") }
 func limitBuffers(c *Config) {
 	const replicaCount, minBufferBytes = 3, 32 << 20
 	nodeBytesPerSecond := c.Load.Rate * float64(c.Load.ValueBytes*replicaCount) / float64(max(c.NodeCount, 1))
-	c.prependArguments(fmt.Sprintf("--buffer-limit=%.0f", max(4*nodeBytesPerSecond*guarantee.FlushDeadline.Seconds(), minBufferBytes)))
+	c.prependArguments(fmt.Sprintf("--buffer-limit=%.0f",
+		max(4*nodeBytesPerSecond*guarantee.FlushDeadline.Seconds(), minBufferBytes)))
 }

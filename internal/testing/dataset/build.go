@@ -50,7 +50,7 @@ type BuildCommand struct {
 	Shape          Shape  `embed:""`
 	Part           Part   `embed:""`
 	Format         int    `default:"${newest_format}" help:"Format version of the data set, and so of the cluster."`
-	Bucket         string `required:"" placeholder:"s3://NAME/PREFIX" help:"A prefix with only other parts of this data."`
+	Bucket         string `required:"" placeholder:"s3://NAME/PREFIX" help:"Empty, except for other parts."`
 	BucketEndpoint string `required:"" placeholder:"URL" help:"S3 endpoint."`
 }
 
@@ -148,11 +148,14 @@ func (b *builder) buildShard(
 	engine := storage.NewEngine(config, executor, bucket.Client{Store: objects, Runtime: executor})
 	engine.SetClusterVersion(b.format)
 	var checkpointed record.Position
-	shard := engine.Open(id, 1, record.Checkpoint{}, func(checkpoint record.Checkpoint) { checkpointed = checkpoint.Position })
+	shard := engine.Open(id, 1, record.Checkpoint{}, func(checkpoint record.Checkpoint) {
+		checkpointed = checkpoint.Position
+	})
 	position := startPosition
 	shard.Apply(record.NewEntry(position, record.EntryStart, nil))
 	advance := func(duration time.Duration) {
-		if executor.Time += duration; executor.Time%tickInterval < duration {
+		executor.Time += duration
+		if executor.Time%tickInterval < duration {
 			shard.SetDurable(position)
 			engine.Tick(getTimeMs() - record.RequestIDLifetime.Milliseconds())
 			executor.RunTasks()
@@ -170,7 +173,8 @@ func (b *builder) buildShard(
 	}
 	stats := engine.GetStats()
 	if checkpointed != position || stats.FailureCount > 0 {
-		return nil, stats, fmt.Errorf("the tables end at %v after %d failures, expected %v", checkpointed, stats.FailureCount, position)
+		return nil, stats, fmt.Errorf("the tables end at %v after %d failures, expected %v",
+			checkpointed, stats.FailureCount, position)
 	}
 	return objects, stats, ctx.Err()
 }
@@ -202,7 +206,10 @@ func uploadShard(ctx context.Context, source bucket.Store, destination bucket.Cl
 	}
 	manifestKey := manifest.GetObjectKey(shard)
 	objects = slices.DeleteFunc(objects, func(object bucket.ObjectInfo) bool { return object.Key == manifestKey })
-	err = destination.Runtime.RunParallel(ctx, len(objects), requestParallelism, func(ctx context.Context, index int) error { return upload(ctx, objects[index].Key) })
+	err = destination.Runtime.RunParallel(ctx, len(objects), requestParallelism,
+		func(ctx context.Context, index int) error {
+			return upload(ctx, objects[index].Key)
+		})
 	if err != nil {
 		return err
 	}
@@ -216,7 +223,8 @@ func (b *builder) writeMap(ctx context.Context) (err error) {
 	config := clustermap.Config{Epoch: 1, Replicas: [3]clustermap.Incarnation{1, 3, 5}, IsActive: true}
 	m := &clustermap.Map{
 		ClusterID: clusterID, ClusterVersion: b.format, Version: 1, Controller: config.Owner(),
-		Shards: slices.Repeat([]clustermap.Shard{{Configs: []clustermap.Config{config}, DurableEpoch: config.Epoch}}, shardCount),
+		Shards: slices.Repeat([]clustermap.Shard{{Configs: []clustermap.Config{config}, DurableEpoch: config.Epoch}},
+			shardCount),
 	}
 	var executor tasktest.Executor
 	for _, process := range config.Replicas {
@@ -225,10 +233,12 @@ func (b *builder) writeMap(ctx context.Context) (err error) {
 			Identity: clustermap.Identity{Incarnation: process, ID: name, Rack: name, Feed: name, Endpoint: name},
 			State:    clustermap.Dead, IsDraining: true, IsDecommissioned: true,
 		})
-		writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: client, ID: process}, Logger: slog.Default()}, &executor)
+		writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: client, ID: process},
+			Logger: slog.Default()}, &executor)
 		writer.SealCleanly(func(sealErr error) { err = errors.Join(err, sealErr) })
 	}
-	if executor.RunTasks(); err != nil {
+	executor.RunTasks()
+	if err != nil {
 		return err
 	}
 	m.IndexMembers()

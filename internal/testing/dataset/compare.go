@@ -26,9 +26,10 @@ const (
 )
 
 // CompareCommand reads only tables, so both clusters must have been idle until their memtables were empty.
+// No record of the source may have been overwritten or deleted since the backup.
 type CompareCommand struct {
 	Shape            Shape     `embed:""`
-	Bucket           string    `required:"" placeholder:"s3://NAME/PREFIX" help:"The source, in which no record was overwritten or deleted since the backup."`
+	Bucket           string    `required:"" placeholder:"s3://NAME/PREFIX" help:"The source."`
 	BucketEndpoint   string    `required:"" placeholder:"URL" help:"S3 endpoint of the source."`
 	Restored         string    `required:"" placeholder:"s3://NAME/PREFIX" help:"The restored cluster."`
 	RestoredEndpoint string    `required:"" placeholder:"URL" help:"S3 endpoint of the restored cluster."`
@@ -39,7 +40,8 @@ type CompareCommand struct {
 
 // Run implements the command.
 func (c *CompareCommand) Run(ctx context.Context) error {
-	return c.compareBuckets(ctx, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint}, s3store.Config{URL: c.Restored, Endpoint: c.RestoredEndpoint})
+	return c.compareBuckets(ctx, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint},
+		s3store.Config{URL: c.Restored, Endpoint: c.RestoredEndpoint})
 }
 
 func (c *CompareCommand) compareBuckets(ctx context.Context, source, restored s3store.Config) error {
@@ -52,15 +54,17 @@ func (c *CompareCommand) compareBuckets(ctx context.Context, source, restored s3
 		defer store.Close()
 		clients = append(clients, NewBucketClient(store))
 	}
-	err := task.Goroutines{}.RunParallel(ctx, c.Shape.CountShards(), runtime.GOMAXPROCS(0), func(ctx context.Context, shard int) error {
-		return c.compareShard(ctx, clients[0], clients[1], record.ShardID(shard))
-	})
+	err := task.Goroutines{}.RunParallel(ctx, c.Shape.CountShards(), runtime.GOMAXPROCS(0),
+		func(ctx context.Context, shard int) error {
+			return c.compareShard(ctx, clients[0], clients[1], record.ShardID(shard))
+		})
 	fmt.Printf("%d records are equal in value and revision, and %d were written after their account's backup\n",
 		c.equalCount.Load(), c.laterCount.Load())
 	return err
 }
 
-// compareShard requires that each restored account is a prefix of the source's, with all that was flushed at BackupStart.
+// compareShard requires that each restored account is a prefix of the source's, with all that was flushed at
+// BackupStart.
 func (c *CompareCommand) compareShard(ctx context.Context, source, restored bucket.Client, shard record.ShardID) error {
 	isUnmatched, accountRevisions := map[uint64]bool{}, map[string]record.Position{}
 	if err := visitRecords(ctx, restored, shard, func(next *row.Row, digest uint64) {
@@ -82,10 +86,12 @@ func (c *CompareCommand) compareShard(ctx context.Context, source, restored buck
 			ParseWriteTime(string(next.Name)).After(c.BackupStart.Add(-guarantee.FlushDeadline)):
 			c.laterCount.Add(1)
 		default:
-			mismatch = fmt.Errorf("the restored shard %d lacks the record %q of revision %v", shard, next.Key, next.Revision)
+			mismatch = fmt.Errorf("the restored shard %d lacks the record %q of revision %v",
+				shard, next.Key, next.Revision)
 		}
 	})
-	if c.equalCount.Add(int64(restoredCount - len(isUnmatched))); err == nil && len(isUnmatched) > 0 {
+	c.equalCount.Add(int64(restoredCount - len(isUnmatched)))
+	if err == nil && len(isUnmatched) > 0 {
 		err = fmt.Errorf("the restored shard %d has %d records that the source lacks", shard, len(isUnmatched))
 	}
 	return errors.Join(err, mismatch)
@@ -100,7 +106,8 @@ func visitRecords(ctx context.Context, client bucket.Client, shard record.ShardI
 	source := reader.NewSource(ctx, client, nil, nil)
 	steps, err := compaction.PlanMerge(source, m.Runs, compaction.Rules{IsOldest: true}, compareStepBytes)
 	for index := 0; index < len(steps) && err == nil; index++ {
-		if err = steps[index].Fetch(source); err == nil {
+		err = steps[index].Fetch(source)
+		if err == nil {
 			err = steps[index].Merge(&recordVisitor{visit: visit})
 		}
 	}

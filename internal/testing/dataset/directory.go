@@ -19,7 +19,7 @@ import (
 // Source keeps built data sets, each as the directory of a stand-in.
 type Source struct {
 	Accounts `embed:""`
-	DataDir  string `default:"dist/aged" placeholder:"DIR" help:"Keeps each data set once it is built (default: ${default})."`
+	DataDir  string `default:"dist/aged" help:"Directory that keeps each data set once it is built."`
 	Format   int    `default:"${newest_format}" help:"Format version of the data set, and so of the cluster."`
 }
 

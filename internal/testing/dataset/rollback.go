@@ -40,15 +40,18 @@ func (c *RollbackCommand) Run(ctx context.Context) error {
 	accounts := c.selectAccounts()
 	runStage := func(name string, visit func(context.Context, *Account) error) error {
 		startTime := time.Now()
-		err := task.Goroutines{}.RunParallel(ctx, len(accounts), rollbackConcurrency, func(ctx context.Context, index int) error {
-			return visit(ctx, &accounts[index])
-		})
+		err := task.Goroutines{}.RunParallel(ctx, len(accounts), rollbackConcurrency,
+			func(ctx context.Context, index int) error {
+				return visit(ctx, &accounts[index])
+			})
 		fmt.Printf("%s of %d accounts: %.1f s\n", name, len(accounts), time.Since(startTime).Seconds())
 		return err
 	}
 	// The margin allows for the cluster's clock.
 	intactTime := time.Now().Add(-2 * time.Second)
-	if err := runStage("damage", func(ctx context.Context, a *Account) error { return damageAccount(ctx, cluster, a) }); err != nil {
+	if err := runStage("damage", func(ctx context.Context, a *Account) error {
+		return damageAccount(ctx, cluster, a)
+	}); err != nil {
 		return err
 	}
 	if err := (task.Goroutines{}).Sleep(ctx, c.Delay); err != nil {
@@ -105,7 +108,8 @@ func checkAccount(ctx context.Context, cluster *client.Client, a *Account) error
 		actual[client.RecordName{Collection: exported.Collection, Key: exported.Key}] = string(exported.Value)
 	}
 	if !maps.Equal(actual, expected) {
-		return fmt.Errorf("the %d records of account %s differ from the expected %d", len(actual), a.GetName(), len(expected))
+		return fmt.Errorf("the %d records of account %s differ from the expected %d",
+			len(actual), a.GetName(), len(expected))
 	}
 	return nil
 }

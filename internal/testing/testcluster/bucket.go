@@ -57,7 +57,9 @@ func (c *Cluster) CutOffBucket(nodes ...int) time.Time {
 	if len(nodes) > 0 {
 		description += fmt.Sprint(" to ", ids)
 	}
-	return c.ImpairBucket(description, func(s *bucketserver.Settings) { s.PutHangRatio, s.GetHangRatio, s.FaultClients = 1, 1, ids })
+	return c.ImpairBucket(description, func(s *bucketserver.Settings) {
+		s.PutHangRatio, s.GetHangRatio, s.FaultClients = 1, 1, ids
+	})
 }
 
 // ConfigureBucket replaces all settings of the stand-in.

@@ -27,7 +27,8 @@ import (
 // RecoveryTimeout detects a cluster that will never recover. It is no measure of speed.
 const RecoveryTimeout = 90 * time.Second
 
-// FullCacheShare has room for a node's own shards, those that it is the successor of, and its share of an absent node's.
+// FullCacheShare has room for a node's own shards, those that it is the successor of, and its share of an
+// absent node's.
 const FullCacheShare = 3
 
 // Setup is what a scenario needs of its cluster.
@@ -157,8 +158,10 @@ func (c *Cluster) startProcesses(setup Setup) (err error) {
 		if err != nil {
 			return err
 		}
-		config.CacheLimitBytes = cmp.Or(config.CacheLimitBytes, int64(setup.CacheShare*float64(storedBytes))/int64(o.NodeCount))
-		c.LogEvent("%.2f GB of aged data; caches of %.2f GB", float64(storedBytes)/1e9, float64(config.CacheLimitBytes)/1e9)
+		config.CacheLimitBytes = cmp.Or(config.CacheLimitBytes,
+			int64(setup.CacheShare*float64(storedBytes))/int64(o.NodeCount))
+		c.LogEvent("%.2f GB of aged data; caches of %.2f GB",
+			float64(storedBytes)/1e9, float64(config.CacheLimitBytes)/1e9)
 	}
 	if o.TLS {
 		layout := security.Layout{Directory: filepath.Join(c.Directory, "credentials")}
@@ -209,7 +212,9 @@ func (c *Cluster) buildConfig(setup Setup) devcluster.Config {
 
 func (c *Cluster) getNodeArguments(node int) (arguments []string) {
 	if c.Network != nil {
-		arguments = []string{"--listen=" + c.Network.GetListenAddress(node), "--advertise=" + c.Network.GetProxyAddress(node)}
+		arguments = []string{
+			"--listen=" + c.Network.GetListenAddress(node), "--advertise=" + c.Network.GetProxyAddress(node),
+		}
 	}
 	if c.Options.PinLoops {
 		arguments = append(arguments, fmt.Sprint("--loop-cpu=", node))

@@ -13,27 +13,28 @@ import (
 // CorruptCache inverts one byte in every 4 KiB of the node's cache files, and returns their number.
 func (c *Cluster) CorruptCache(node int) (fileCount int) {
 	const strideBytes = 4096
-	err := filepath.WalkDir(c.Processes.Nodes[node].CacheDirectory, func(path string, entry fs.DirEntry, err error) error {
-		// The node may evict a file at any time, so files that cannot be opened are skipped.
-		if err != nil || !entry.Type().IsRegular() {
-			return nil
-		}
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			return nil
-		}
-		defer file.Close()
-		fileCount++
-		var content [1]byte
-		for offset := int64(fileCount * 61 % 256); ; offset += strideBytes {
-			if _, err := file.ReadAt(content[:], offset); err != nil {
+	err := filepath.WalkDir(c.Processes.Nodes[node].CacheDirectory,
+		func(path string, entry fs.DirEntry, err error) error {
+			// The node may evict a file at any time, so files that cannot be opened are skipped.
+			if err != nil || !entry.Type().IsRegular() {
 				return nil
 			}
-			if _, err := file.WriteAt([]byte{^content[0]}, offset); err != nil {
-				return err
+			file, err := os.OpenFile(path, os.O_RDWR, 0)
+			if err != nil {
+				return nil
 			}
-		}
-	})
+			defer file.Close()
+			fileCount++
+			var content [1]byte
+			for offset := int64(fileCount * 61 % 256); ; offset += strideBytes {
+				if _, err := file.ReadAt(content[:], offset); err != nil {
+					return nil
+				}
+				if _, err := file.WriteAt([]byte{^content[0]}, offset); err != nil {
+					return err
+				}
+			}
+		})
 	c.AbortOnError("corrupt a cache", err)
 	c.LogEvent("corrupt %d cache files of %s", fileCount, c.Processes.Nodes[node].ID)
 	return fileCount

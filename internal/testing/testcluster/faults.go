@@ -65,7 +65,9 @@ func (c *Cluster) DeclareDead(nodes ...int) {
 				return err
 			}
 			cluster, err := c.Client.GetStatus(ctx)
-			if slices.ContainsFunc(cluster.Nodes, func(node client.NodeStatus) bool { return node.ID == id && node.State != status.NodeDead }) {
+			if slices.ContainsFunc(cluster.Nodes, func(node client.NodeStatus) bool {
+				return node.ID == id && node.State != status.NodeDead
+			}) {
 				return errors.New("the map does not show it as dead yet")
 			}
 			return err

@@ -68,7 +68,9 @@ func (c *Cluster) WaitUntilReady() {
 	c.AbortOnError("wait until the cluster is ready", c.Processes.WaitUntilReady(ctx))
 	c.WaitUntil("wait until all nodes are up", func(ctx context.Context) error {
 		cluster, err := c.Client.GetStatus(ctx)
-		if index := slices.IndexFunc(cluster.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }); index >= 0 {
+		if index := slices.IndexFunc(cluster.Nodes, func(node status.Node) bool {
+			return node.State != status.NodeUp
+		}); index >= 0 {
 			return fmt.Errorf("%s is %s", cluster.Nodes[index].ID, cluster.Nodes[index].State)
 		} else if err == nil && !cluster.Ready {
 			return fmt.Errorf("shards are %+v, problems %+v", cluster.Shards, cluster.Problems)

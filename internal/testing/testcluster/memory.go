@@ -22,10 +22,12 @@ func (c *Cluster) CheckMemory(name string) {
 		c.AbortOnError("parse --memory-limit", err)
 		highestBytes = max(highestBytes, peakBytes)
 		if peakBytes > limitBytes {
-			c.AddViolation(verdict.Safety, "%s: %s used %s, its limit is %s", name, node.ID, humanize.IBytes(peakBytes), humanize.IBytes(limitBytes))
+			c.AddViolation(verdict.Safety, "%s: %s used %s, its limit is %s",
+				name, node.ID, humanize.IBytes(peakBytes), humanize.IBytes(limitBytes))
 		}
 	}
-	c.AddFigure(name+": peak memory of a node", "%s (limit %s)", humanize.IBytes(highestBytes), humanize.IBytes(limitBytes))
+	c.AddFigure(name+": peak memory of a node", "%s (limit %s)",
+		humanize.IBytes(highestBytes), humanize.IBytes(limitBytes))
 }
 
 // ReadPeakMemoryBytes returns the peak resident memory of a running process.

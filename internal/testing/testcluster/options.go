@@ -34,7 +34,7 @@ type Options struct {
 
 	BucketLatencyMs []float64    `default:"50,500" help:"Least and greatest latency of the stand-in."`
 	GetsPerNode     float64      `default:"${gets_per_node=-1}" help:"GETs a second; 0 is no limit, -1 is S3's in all."`
-	BucketMemory    cli.ByteSize `default:"${bucket_memory=0}" help:"Keep objects in memory, and touch this much first."`
+	BucketMemory    cli.ByteSize `default:"${bucket_memory=0}" help:"Keep objects in memory; touch this much first."`
 
 	BasePort      int           `placeholder:"PORT" help:"First port of the cluster (default: a free range)."`
 	Dir           string        `placeholder:"DIR" help:"Parent of a run's directory (default: the temporary one)."`

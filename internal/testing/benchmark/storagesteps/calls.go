@@ -25,26 +25,31 @@ func (l latencies) getQuantile(quantile float64) time.Duration {
 }
 
 func (l latencies) String() string {
-	return fmt.Sprintf("%d calls, p50 %v, p99 %v, max %v", len(l), l.getQuantile(0.5), l.getQuantile(0.99), l.getQuantile(1))
+	return fmt.Sprintf("%d calls, p50 %v, p99 %v, max %v",
+		len(l), l.getQuantile(0.5), l.getQuantile(0.99), l.getQuantile(1))
 }
 
 // runCalls starts count calls at rate a second, and stops at the first error. Each call is timed
 // from its start, so a rate that needs more than maxCallerCount at once is not reached.
-func runCalls(ctx context.Context, count, rate int, call func(ctx context.Context, index int) error) (latencies, error) {
+func runCalls(
+	ctx context.Context, count, rate int, call func(ctx context.Context, index int) error,
+) (latencies, error) {
 	results, startedAt := make(latencies, count), time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
 	for range min(count, maxCallerCount) {
 		group.Go(func() error {
 			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
-				if err := sleep(ctx, time.Duration(index)*time.Second/time.Duration(rate)-time.Since(startedAt)); err != nil {
+				offset := time.Duration(index) * time.Second / time.Duration(rate)
+				if err := sleep(ctx, offset-time.Since(startedAt)); err != nil {
 					return err
 				}
 				sentAt := time.Now()
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 				err := call(ctx, index)
 				results[index] = time.Since(sentAt)
-				if cancel(); err != nil {
+				cancel()
+				if err != nil {
 					return fmt.Errorf("call %d of %d: %w", index, count, err)
 				}
 			}
@@ -57,7 +62,9 @@ func runCalls(ctx context.Context, count, rate int, call func(ctx context.Contex
 }
 
 // reportCalls prints the latency of runCalls, and all GETs of the cluster meanwhile.
-func (r *runner) reportCalls(ctx context.Context, name string, count, rate int, call func(ctx context.Context, index int) error) error {
+func (r *runner) reportCalls(
+	ctx context.Context, name string, count, rate int, call func(ctx context.Context, index int) error,
+) error {
 	var results latencies
 	s, err := r.countRequests(func() (err error) {
 		results, err = runCalls(ctx, count, rate, call)

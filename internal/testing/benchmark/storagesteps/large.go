@@ -40,7 +40,8 @@ func (r *runner) measureLargeAccount(ctx context.Context) error {
 		}},
 		{"export", func() error { return r.checkLargeAccount(r.Client.Export(ctx, largeAccount)) }},
 		{"HTTP export", func() error {
-			return sendRequest(ctx, http.MethodGet, r.Processes.Nodes[0].HTTPURL+"/v1/accounts/"+largeAccount+"/export", nil, io.Discard)
+			return sendRequest(ctx, http.MethodGet, r.Processes.Nodes[0].HTTPURL+"/v1/accounts/"+largeAccount+"/export",
+				nil, io.Discard)
 		}},
 	} {
 		result, startedAt := make(chan error, 1), time.Now()
@@ -60,7 +61,8 @@ func (r *runner) measureLargeAccount(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
 		slices.Sort(all)
-		r.LogEvent("%s: %.0f s; writes to other accounts of the shard: %v", phase.name, time.Since(startedAt).Seconds(), all)
+		r.LogEvent("%s: %.0f s; writes to other accounts of the shard: %v",
+			phase.name, time.Since(startedAt).Seconds(), all)
 	}
 	return nil
 }
@@ -76,7 +78,9 @@ func (r *runner) importLargeAccount(ctx context.Context) error {
 	}
 	writer := bufio.NewWriter(input)
 	for index := 0; index < largeRecordCount && err == nil; index++ {
-		stored := client.Record{Collection: collection, Key: getKey(index), Value: r.getValue(largeAccount, getKey(index))}
+		stored := client.Record{
+			Collection: collection, Key: getKey(index), Value: r.getValue(largeAccount, getKey(index)),
+		}
 		_, err = writer.Write(jsonl.AppendRecord(writer.AvailableBuffer(), largeAccount, stored))
 	}
 	// The peak of a child that has ended includes its parent's, so it is read while the child runs.

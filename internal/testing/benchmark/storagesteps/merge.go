@@ -61,7 +61,8 @@ func (r *runner) measureMergeFaults(ctx context.Context) error {
 		}
 	}
 	r.LogEvent("IsErased is true %.0f s after the deletion; %v", time.Since(deletedAt).Seconds(), watcher)
-	if paths, err = r.findFilesWith(ctx, markers); err != nil || len(paths) > 0 {
+	paths, err = r.findFilesWith(ctx, markers)
+	if err != nil || len(paths) > 0 {
 		return errors.Join(fmt.Errorf("the files %v still hold the account", paths), err)
 	}
 	r.LogEvent("no object or cache file holds the account %.0f s after the deletion", time.Since(deletedAt).Seconds())
@@ -69,10 +70,13 @@ func (r *runner) measureMergeFaults(ctx context.Context) error {
 		r.reportCalls(ctx, "cold list", sampleCount, coldReadRate, func(ctx context.Context, _ int) error {
 			return r.listNewestRecords(ctx, getAccount(rand.N(r.Accounts)))
 		}),
-		r.reportRequestRates(func() error { return watcher.waitUntil(ctx, func() bool { return watcher.inputBytes == 0 }) }))
+		r.reportRequestRates(func() error {
+			return watcher.waitUntil(ctx, func() bool { return watcher.inputBytes == 0 })
+		}))
 }
 
-// overwriteRecords writes each account's first recordCount records again. It gives erasedAccount some of them, whose values it returns.
+// overwriteRecords writes each account's first recordCount records again. It gives erasedAccount some of
+// them, whose values it returns.
 func (r *runner) overwriteRecords(ctx context.Context, recordCount int) (markers [][]byte, err error) {
 	const markerCount = 4
 	for index := 0; index < recordCount && err == nil; index++ {
@@ -80,9 +84,12 @@ func (r *runner) overwriteRecords(ctx context.Context, recordCount int) (markers
 			_, err := r.Client.Put(ctx, account, collection, getKey(index), r.getValue(account, getKey(index)))
 			return err
 		}
-		_, err = runCalls(ctx, r.Accounts, r.Rate, func(ctx context.Context, accountIndex int) error { return put(ctx, getAccount(accountIndex)) })
+		_, err = runCalls(ctx, r.Accounts, r.Rate, func(ctx context.Context, accountIndex int) error {
+			return put(ctx, getAccount(accountIndex))
+		})
 		if len(markers) <= index*markerCount/recordCount {
-			markers, err = append(markers, r.getValue(erasedAccount, getKey(index))), errors.Join(err, put(ctx, erasedAccount))
+			markers, err = append(markers, r.getValue(erasedAccount, getKey(index))), errors.Join(err,
+				put(ctx, erasedAccount))
 		}
 	}
 	return markers, err
@@ -129,7 +136,8 @@ func (w *mergeWatcher) update(ctx context.Context) error {
 	}
 	w.inputBytes, w.outputBytes = 0, 0
 	for _, merge := range m.Merges {
-		if inputBytes := slices.Concat(m.Runs[merge.Start:merge.End]...).SizeBytes(); 2*inputBytes > slices.Concat(m.Runs...).SizeBytes() {
+		inputBytes := slices.Concat(m.Runs[merge.Start:merge.End]...).SizeBytes()
+		if 2*inputBytes > slices.Concat(m.Runs...).SizeBytes() {
 			w.inputBytes, w.outputBytes = inputBytes, merge.Output.Main.SizeBytes()
 		}
 	}
@@ -144,5 +152,6 @@ func (w *mergeWatcher) waitUntil(ctx context.Context, isDone func() bool) (err e
 }
 
 func (w *mergeWatcher) String() string {
-	return fmt.Sprintf("the merge has committed %.2f GB from %.2f GB of input", float64(w.outputBytes)/1e9, float64(w.inputBytes)/1e9)
+	return fmt.Sprintf("the merge has committed %.2f GB from %.2f GB of input",
+		float64(w.outputBytes)/1e9, float64(w.inputBytes)/1e9)
 }

@@ -34,9 +34,11 @@ func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []strin
 			return dropResult(c.Write(ctx, client.Write{Account: pickAccount(), Operations: operations}))
 		}
 	}
-	sendHTTP := func(method string, getAccount func() string, path string, body []byte) func(context.Context, *client.Client) error {
+	sendHTTP := func(method string, getAccount func() string, path string, body []byte) func(context.Context,
+		*client.Client) error {
 		return func(ctx context.Context, _ *client.Client) error {
-			return sendRequest(ctx, method, r.Processes.Nodes[0].HTTPURL+strings.Replace(path, "*", getAccount(), 1), body, io.Discard)
+			return sendRequest(ctx, method, r.Processes.Nodes[0].HTTPURL+strings.Replace(path, "*", getAccount(), 1),
+				body, io.Discard)
 		}
 	}
 	const recordsPath = "/v1/accounts/*/records/" + scratchCollection
@@ -49,16 +51,24 @@ func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []strin
 		{"HTTP, 4 MiB pages", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath, nil)},
 		{"HTTP, 1 MiB values", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath+"/0", nil)},
 		{"HTTP, exports", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, "/v1/accounts/*/export", nil)},
-		{"Go client, shard lists", 32, 16, func(ctx context.Context, c *client.Client) error { return dropResult(c.GetShards(ctx)) }},
+		{"Go client, shard lists", 32, 16, func(ctx context.Context, c *client.Client) error {
+			return dropResult(c.GetShards(ctx))
+		}},
 		{"HTTP, shard lists", 256, 0, sendHTTP(http.MethodGet, pickAccount, "/v1/shards", nil)},
 		{"HTTP, account lists", 256, 0, sendHTTP(http.MethodGet, pickAccount, "/v1/accounts?limit=1000", nil)},
 		{"HTTP, metrics", 256, 0, sendHTTP(http.MethodGet, pickAccount, "/metrics", nil)},
 		{"Go client, 4 MiB writes", 64, 2, write(largest)},
-		{"HTTP, 4 MiB writes", 128, 0, sendHTTP(http.MethodPost, pickAccount, "/v1/accounts/*/writes", encodeBatch("value_base64", encodedValue))},
+		{
+			"HTTP, 4 MiB writes", 128, 0, sendHTTP(http.MethodPost, pickAccount, "/v1/accounts/*/writes",
+				encodeBatch("value_base64", encodedValue)),
+		},
 		{"HTTP, 24 MiB bodies", 32, 0, sendHTTP(http.MethodPost, pickAccount, "/v1/accounts/*/writes",
 			encodeBatch("value", strings.Repeat(`\u0001`, record.MaxValueBytes)))},
 		{"Go client, flood of 1 KiB writes", 64, 256, write(small)},
-		{"HTTP, flood of 16 KiB writes", maxOverloadConnectionCount, 0, sendHTTP(http.MethodPut, pickAccount, recordsPath+"/small", largest[0].Value[:16<<10])},
+		{
+			"HTTP, flood of 16 KiB writes", maxOverloadConnectionCount, 0,
+			sendHTTP(http.MethodPut, pickAccount, recordsPath+"/small", largest[0].Value[:16<<10]),
+		},
 	}
 }
 
@@ -68,7 +78,8 @@ func dropResult[T any](_ T, err error) error { return err }
 func encodeBatch(member, value string) []byte {
 	var operations []string
 	for index := range 4 {
-		operations = append(operations, fmt.Sprintf(`{"op":"put","collection":%q,"key":"%d",%q:"%s"}`, scratchCollection, index, member, value))
+		operations = append(operations, fmt.Sprintf(`{"op":"put","collection":%q,"key":"%d",%q:"%s"}`,
+			scratchCollection, index, member, value))
 	}
 	return []byte(`{"operations":[` + strings.Join(operations, ",") + `]}`)
 }
@@ -81,7 +92,9 @@ func (r *runner) measureOverload(ctx context.Context) error {
 		value = append(value, r.getValue("overload", getKey(len(value)))...)
 	}
 	for index := range 4 {
-		largest = append(largest, client.Operation{Collection: scratchCollection, Key: fmt.Sprint(index), Value: value[:record.MaxValueBytes-64]})
+		largest = append(largest, client.Operation{
+			Collection: scratchCollection, Key: fmt.Sprint(index), Value: value[:record.MaxValueBytes-64],
+		})
 	}
 	pagedAccounts := make([]string, 64)
 	for index := range pagedAccounts {
@@ -114,7 +127,8 @@ func (r *runner) runOverload(ctx context.Context, load overload) error {
 		var c *client.Client
 		if load.callerCount > 0 {
 			var err error
-			if c, err = client.New(r.GetClientOptions()); err != nil {
+			c, err = client.New(r.GetClientOptions())
+			if err != nil {
 				return err
 			}
 			defer c.Close()
@@ -133,7 +147,8 @@ func (r *runner) runOverload(ctx context.Context, load overload) error {
 		}
 	}
 	callers.Wait()
-	r.LogEvent("%s, %d connections: %d served, %d failed", load.name, load.connectionCount, successCount.Load(), failureCount.Load())
+	r.LogEvent("%s, %d connections: %d served, %d failed",
+		load.name, load.connectionCount, successCount.Load(), failureCount.Load())
 	if err := lastFailure.Load(); err != nil {
 		r.LogEvent("  last failure: %.200v", *err)
 	}

@@ -73,7 +73,9 @@ func (r *runner) measureReads(ctx context.Context) error {
 		r.reportRounds(ctx, "cold list", sampleCount/2, coldReadRate, listCold))
 }
 
-func (r *runner) reportRounds(ctx context.Context, name string, count, rate int, call func(context.Context, int) error) error {
+func (r *runner) reportRounds(
+	ctx context.Context, name string, count, rate int, call func(context.Context, int) error,
+) error {
 	results, err := runCalls(ctx, count, rate, call)
 	if err == nil {
 		r.LogEvent("%s: calls by rounds of GETs: %v", name, countRounds(results))
@@ -137,7 +139,9 @@ func (r *runner) measureFailoverReads(ctx context.Context) error {
 	var writeErr error
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		writeErr = r.reportCalls(ctx, "write after SIGKILL", 1, unpaced, func(ctx context.Context, _ int) error { return r.writeProbe(ctx, accounts[0]) })
+		writeErr = r.reportCalls(ctx, "write after SIGKILL", 1, unpaced, func(ctx context.Context, _ int) error {
+			return r.writeProbe(ctx, accounts[0])
+		})
 	})
 	results := make(latencies, len(accounts))
 	_, err := runCalls(ctx, len(accounts), rate, func(ctx context.Context, index int) error {
@@ -146,7 +150,8 @@ func (r *runner) measureFailoverReads(ctx context.Context) error {
 	})
 	writer.Wait()
 	for second := range secondCount {
-		r.LogEvent("lists in second %d: %v", second+1, latencies(slices.Sorted(slices.Values(results[second*rate:][:rate]))))
+		r.LogEvent("lists in second %d: %v",
+			second+1, latencies(slices.Sorted(slices.Values(results[second*rate:][:rate]))))
 	}
 	r.RestartNodes(owner...)
 	r.WaitUntilSettled()

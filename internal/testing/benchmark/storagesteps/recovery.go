@@ -39,9 +39,10 @@ func (r *runner) measureFailover(ctx context.Context) error {
 			return err
 		}
 		r.SignalNodes(syscall.SIGKILL, nodeIndex)
-		err = r.reportCalls(ctx, "write after SIGKILL of "+r.Processes.Nodes[nodeIndex].ID, len(accounts), unpaced, func(ctx context.Context, index int) error {
-			return r.writeProbe(ctx, accounts[index])
-		})
+		err = r.reportCalls(ctx, "write after SIGKILL of "+r.Processes.Nodes[nodeIndex].ID, len(accounts), unpaced,
+			func(ctx context.Context, index int) error {
+				return r.writeProbe(ctx, accounts[index])
+			})
 		if err != nil {
 			return err
 		}
@@ -67,19 +68,22 @@ func (r *runner) measureCrash(ctx context.Context) error {
 func (r *runner) measureColdStart(ctx context.Context) error {
 	accounts, startedAt := r.listShardAccounts(), time.Now()
 	r.RestartNodes(r.ListNodes()...)
-	err := r.reportCalls(ctx, "write to every shard", r.Options.ShardCount, unpaced, func(ctx context.Context, index int) error {
-		return r.writeProbe(ctx, accounts[index])
-	})
+	err := r.reportCalls(ctx, "write to every shard", r.Options.ShardCount, unpaced,
+		func(ctx context.Context, index int) error {
+			return r.writeProbe(ctx, accounts[index])
+		})
 	if err != nil {
 		return err
 	}
-	err = r.reportCalls(ctx, "read of every shard", r.Options.ShardCount, unpaced, func(ctx context.Context, index int) error {
-		return r.readRecord(ctx, accounts[index], rand.N(r.Records))
-	})
+	err = r.reportCalls(ctx, "read of every shard", r.Options.ShardCount, unpaced,
+		func(ctx context.Context, index int) error {
+			return r.readRecord(ctx, accounts[index], rand.N(r.Records))
+		})
 	servedAfter := time.Since(startedAt)
 	if err := errors.Join(err, r.Processes.WaitUntilReady(ctx)); err != nil {
 		return err
 	}
-	r.LogEvent("every shard has served both after %.1f s, and the cluster is ready after %.1f s", servedAfter.Seconds(), time.Since(startedAt).Seconds())
+	r.LogEvent("every shard has served both after %.1f s, and the cluster is ready after %.1f s",
+		servedAfter.Seconds(), time.Since(startedAt).Seconds())
 	return nil
 }

@@ -33,7 +33,8 @@ func (r *runner) reportRequestRates(work func() error) error {
 	s, err := r.countRequests(work)
 	if seconds := time.Since(startedAt).Seconds(); err == nil {
 		r.LogEvent("%.0f s; bucket: %.2f writes/s, %.2f reads/s, %d throttled, %.2f GB uploaded, %.2f GB in %d objects",
-			seconds, float64(countWrites(s))/seconds, float64(countReads(s))/seconds, s.Throttled, float64(s.BytesIn)/1e9, float64(s.StoredBytes)/1e9, s.Objects)
+			seconds, float64(countWrites(s))/seconds, float64(countReads(s))/seconds, s.Throttled,
+			float64(s.BytesIn)/1e9, float64(s.StoredBytes)/1e9, s.Objects)
 	}
 	return err
 }

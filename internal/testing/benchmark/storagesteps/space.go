@@ -27,7 +27,8 @@ func (r *runner) measureChurn(ctx context.Context) error {
 		}
 		stats := r.GetBucketStats()
 		liveBytes := float64(liveCount * r.ValueSize)
-		r.LogEvent("after %s: the bucket holds %.3f times the %.3f GB of live values", phase, float64(stats.StoredBytes)/liveBytes, liveBytes/1e9)
+		r.LogEvent("after %s: the bucket holds %.3f times the %.3f GB of live values",
+			phase, float64(stats.StoredBytes)/liveBytes, liveBytes/1e9)
 		return nil
 	}
 	for range 4 {
@@ -42,7 +43,9 @@ func (r *runner) measureChurn(ctx context.Context) error {
 	_, err := runCalls(ctx, r.Accounts, r.Rate, func(ctx context.Context, index int) error {
 		write := client.Write{Account: getAccount(index), DeleteAccount: index < deletedAccountCount}
 		for recordIndex := 0; recordIndex < deletedRecordCount && !write.DeleteAccount; recordIndex++ {
-			write.Operations = append(write.Operations, client.Operation{Collection: collection, Key: getKey(recordIndex), Delete: true})
+			write.Operations = append(write.Operations, client.Operation{
+				Collection: collection, Key: getKey(recordIndex), Delete: true,
+			})
 		}
 		_, err := r.Client.Write(ctx, write)
 		return err
@@ -76,7 +79,8 @@ func (r *runner) measureErasure(ctx context.Context) error {
 	defer store.Close()
 	count, err := countObjectsWith(ctx, store, []byte(marker))
 	if err != nil || count < 2 {
-		return errors.Join(fmt.Errorf("%d objects hold the marker before the deletion, expected a table and a segment", count), err)
+		return errors.Join(fmt.Errorf("%d objects hold the marker before the deletion, expected a table and a segment",
+			count), err)
 	}
 	r.LogEvent("%d objects hold the marker", count)
 	if _, err := r.Client.DeleteAccount(ctx, account); err != nil {
@@ -91,7 +95,8 @@ func (r *runner) measureErasure(ctx context.Context) error {
 
 func (r *runner) openBucket(ctx context.Context) (*s3store.Store, error) {
 	return s3store.Open(ctx, s3store.Config{
-		URL: devcluster.DefaultBucketURL, Endpoint: r.Processes.Bucket.URL, AccessKeyID: "qshard", SecretAccessKey: "qshard",
+		URL: devcluster.DefaultBucketURL, Endpoint: r.Processes.Bucket.URL, AccessKeyID: "qshard",
+		SecretAccessKey: "qshard",
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 
 // Options are the flags of a run. With --run-dir, a later run continues with its data.
 type Options struct {
-	Cluster testcluster.Options `embed:"" group:"Cluster" set:"shards=4096" set:"memory_limit=256MiB" set:"cache_limit=32MiB"`
+	Cluster testcluster.Options `kong:"embed,set=shards=4096,set=memory_limit=256MiB,set=cache_limit=32MiB"`
 	Load    Load                `embed:"" group:"Load"`
 	Steps   []string            `arg:"" enum:"${steps}" help:"Steps to run in order: ${enum}."`
 }

@@ -33,7 +33,8 @@ func (r *runner) writeRange(ctx context.Context, start, end int, isDelete bool) 
 		}
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		_, err := r.Client.Write(ctx, write)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 	}
@@ -59,7 +60,8 @@ func (r *runner) measureCollectionLists(ctx context.Context) error {
 		return r.reportCalls(ctx, "lists", count, rate, func(ctx context.Context, index int) error {
 			ctx, cancel := context.WithTimeout(ctx, listTimeout)
 			defer cancel()
-			page, err := r.Client.List(ctx, deletingAccount, collection, client.ListOptions{Limit: 2 * keptRecordCount, Reverse: index%2 == 1})
+			page, err := r.Client.List(ctx, deletingAccount, collection,
+				client.ListOptions{Limit: 2 * keptRecordCount, Reverse: index%2 == 1})
 			if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 				failureCount.Add(1)
 				return nil

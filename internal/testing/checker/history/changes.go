@@ -24,7 +24,8 @@ type Effect struct {
 func (o *Operation) getEffect() Effect {
 	effect := Effect{DeleteAccount: o.DeleteAccount}
 	for _, change := range o.Changes {
-		if effect.IsChanged[change.Key] = true; !change.Delete {
+		effect.IsChanged[change.Key] = true
+		if !change.Delete {
 			effect.Writers[change.Key] = o.ID
 		}
 	}
@@ -41,14 +42,16 @@ func (a *Account) CheckEmissions(emissions []Emission, isLost func(record.Positi
 		if write == nil {
 			return fmt.Errorf("the change %+v is no write that may have been applied, or is emitted twice", emission)
 		}
-		if isEmitted[emission.Revision], isMatched[write.ID] = true, true; emission.DeleteAccount {
+		isEmitted[emission.Revision], isMatched[write.ID] = true, true
+		if emission.DeleteAccount {
 			lastDeletion = emission.Revision
 		}
 	}
 	var seen []record.Position
 	for _, operation := range a.Operations {
 		for _, attempt := range operation.Attempts {
-			if seen = append(seen, attempt.Revision); operation.DeleteAccount && isLost(attempt.Revision) {
+			seen = append(seen, attempt.Revision)
+			if operation.DeleteAccount && isLost(attempt.Revision) {
 				lastDeletion = record.MaxPosition(lastDeletion, attempt.Revision)
 			}
 		}
@@ -65,13 +68,17 @@ func (a *Account) CheckEmissions(emissions []Emission, isLost func(record.Positi
 }
 
 // findEmittedWrite prefers the write that was acknowledged with the emission's revision.
-func (a *Account) findEmittedWrite(emission Emission, isMatched map[WriteID]bool, isLost func(record.Position) bool) (found *Operation) {
+func (a *Account) findEmittedWrite(
+	emission Emission, isMatched map[WriteID]bool, isLost func(record.Position) bool,
+) (found *Operation) {
 	for index := range a.Operations {
 		write := &a.Operations[index]
 		if write.Kind != KindWrite || isMatched[write.ID] || write.getEffect() != emission.Effect {
 			continue
 		}
-		if slices.ContainsFunc(write.Attempts, func(attempt Attempt) bool { return attempt.Revision == emission.Revision }) {
+		if slices.ContainsFunc(write.Attempts, func(attempt Attempt) bool {
+			return attempt.Revision == emission.Revision
+		}) {
 			return write
 		}
 		// Check reports inconsistent attempts.

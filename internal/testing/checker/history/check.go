@@ -163,8 +163,10 @@ func checkValues(steps []step) error {
 				continue
 			case write == nil:
 				return fmt.Errorf("%w: w%d in %v", ErrRefusedWrite, found.Writer, read.Operation)
-			case write.result.Code == record.CodeOutcomeUnknown && !found.Revision.IsZero() && read.result.Return.After(write.result.Call):
-				write.result.Code, write.result.Revision, write.result.Return = record.CodeOK, found.Revision, read.result.Return
+			case write.result.Code == record.CodeOutcomeUnknown && !found.Revision.IsZero() &&
+				read.result.Return.After(write.result.Call):
+				write.result.Code, write.result.Revision = record.CodeOK, found.Revision
+				write.result.Return = read.result.Return
 			}
 			if err := claimRevision(found); err != nil {
 				return err
@@ -178,7 +180,9 @@ func checkValues(steps []step) error {
 func encodeSteps(steps []step) []porcupine.Operation {
 	operations := make([]porcupine.Operation, len(steps))
 	for index, s := range steps {
-		operations[index] = porcupine.Operation{Input: s, Call: s.result.Call.UnixNano(), Return: s.result.Return.UnixNano()}
+		operations[index] = porcupine.Operation{
+			Input: s, Call: s.result.Call.UnixNano(), Return: s.result.Return.UnixNano(),
+		}
 		if s.result.Code == record.CodeOutcomeUnknown {
 			operations[index].Return = math.MaxInt64
 		}

@@ -46,7 +46,9 @@ var (
 	unknown     = newAttempt(3, 4, record.CodeOutcomeUnknown)
 	refused     = newAttempt(3, 4, record.CodeUnavailable)
 	rejected    = newAttempt(3, 4, record.CodeConditionFailed)
-	deletion    = Operation{Kind: KindWrite, ID: 2, DeleteAccount: true, Attempts: []Attempt{newAcknowledgement(3, 4, 20)}}
+	deletion    = Operation{
+		Kind: KindWrite, ID: 2, DeleteAccount: true, Attempts: []Attempt{newAcknowledgement(3, 4, 20)},
+	}
 )
 
 // Every history begins with firstWrite.
@@ -65,16 +67,24 @@ func checkHistories(t *testing.T, expected error, histories map[string][]Operati
 
 func TestLegalHistoriesPass(t *testing.T) {
 	checkHistories(t, nil, map[string][]Operation{
-		"concurrent read is old":    {newWrite(2, putFirst, newAcknowledgement(3, 9, 20)), newList(4, firstCell), newList(6, secondCell)},
-		"unknown never applies":     {newWrite(2, putFirst, unknown), newList(5, firstCell)},
-		"unknown applies late":      {newWrite(2, putFirst, unknown), newList(5, firstCell), newList(7, secondCell)},
-		"unknown delete applies":    {newWrite(2, deleteFirst, unknown), newList(5), newAccountRead(newAcknowledgement(7, 8, 20))},
-		"unknown condition fails":   {newWrite(2, createFirst, unknown), newList(5, firstCell)},
-		"refusal follows unknown":   {newWrite(2, putFirst, unknown, newAttempt(5, 6, record.CodeBufferFull)), newList(7, secondCell)},
-		"retry returns old success": {newWrite(2, putFirst, unknown, newAcknowledgement(9, 10, 20)), newList(5, secondCell)},
-		"condition fails":           {newWrite(2, createFirst, rejected), newList(5, firstCell)},
-		"account is deleted":        {deletion, newList(5), newAccountRead(newAttempt(7, 8, record.CodeNotFound))},
-		"failed read":               {{Kind: KindList, Attempts: []Attempt{refused}}},
+		"concurrent read is old": {
+			newWrite(2, putFirst, newAcknowledgement(3, 9, 20)), newList(4, firstCell), newList(6, secondCell),
+		},
+		"unknown never applies": {newWrite(2, putFirst, unknown), newList(5, firstCell)},
+		"unknown applies late":  {newWrite(2, putFirst, unknown), newList(5, firstCell), newList(7, secondCell)},
+		"unknown delete applies": {
+			newWrite(2, deleteFirst, unknown), newList(5), newAccountRead(newAcknowledgement(7, 8, 20)),
+		},
+		"unknown condition fails": {newWrite(2, createFirst, unknown), newList(5, firstCell)},
+		"refusal follows unknown": {
+			newWrite(2, putFirst, unknown, newAttempt(5, 6, record.CodeBufferFull)), newList(7, secondCell),
+		},
+		"retry returns old success": {
+			newWrite(2, putFirst, unknown, newAcknowledgement(9, 10, 20)), newList(5, secondCell),
+		},
+		"condition fails":    {newWrite(2, createFirst, rejected), newList(5, firstCell)},
+		"account is deleted": {deletion, newList(5), newAccountRead(newAttempt(7, 8, record.CodeNotFound))},
+		"failed read":        {{Kind: KindList, Attempts: []Attempt{refused}}},
 	})
 }
 
@@ -85,24 +95,38 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 	tornExport := newList(5, Cell{Writer: 2})
 	tornExport.Kind = KindExport
 	checkHistories(t, ErrNotLinearizable, map[string][]Operation{
-		"lost write":                            {newList(5)},
-		"stale read":                            {secondWrite, newList(5, firstCell)},
-		"stale get":                             {{Kind: KindGet, Attempts: []Attempt{newAttempt(5, 6, record.CodeNotFound)}}},
-		"stale account revision":                {secondWrite, newAccountRead(newAcknowledgement(5, 6, 10))},
-		"read goes backward":                    {newWrite(2, putFirst, unknown), newList(5, secondCell), newList(7, firstCell)},
-		"read precedes write":                   {newList(3, secondCell), newWrite(2, putFirst, newAttempt(8, 9, record.CodeOutcomeUnknown))},
-		"revision goes backward":                {newWrite(2, putFirst, newAcknowledgement(3, 4, 5))},
-		"unknown revision is low":               {newWrite(2, deleteFirst, unknown), newAccountRead(newAcknowledgement(5, 6, 5))},
+		"lost write": {newList(5)},
+		"stale read": {secondWrite, newList(5, firstCell)},
+		"stale get": {
+			{Kind: KindGet, Attempts: []Attempt{newAttempt(5, 6, record.CodeNotFound)}},
+		},
+		"stale account revision": {secondWrite, newAccountRead(newAcknowledgement(5, 6, 10))},
+		"read goes backward": {
+			newWrite(2, putFirst, unknown), newList(5, secondCell), newList(7, firstCell),
+		},
+		"read precedes write": {
+			newList(3, secondCell), newWrite(2, putFirst, newAttempt(8, 9, record.CodeOutcomeUnknown)),
+		},
+		"revision goes backward": {newWrite(2, putFirst, newAcknowledgement(3, 4, 5))},
+		"unknown revision is low": {
+			newWrite(2, deleteFirst, unknown), newAccountRead(newAcknowledgement(5, 6, 5)),
+		},
 		"revision falls after account deletion": {deletion, newWrite(3, putFirst, newAcknowledgement(5, 6, 15))},
-		"torn batch":                            {newWrite(2, putBoth, newAcknowledgement(3, 9, 20)), newList(5, secondCell)},
-		"torn export":                           {newWrite(2, putBoth, unknown), tornExport},
-		"if-absent is ignored":                  {newWrite(2, createFirst, newAcknowledgement(3, 4, 20))},
-		"if-revision is ignored":                {newWrite(2, []Change{{IfRevision: newRevision(9)}}, newAcknowledgement(3, 4, 20))},
-		"account condition":                     {conditional},
-		"true condition fails":                  {newWrite(2, []Change{{IfRevision: newRevision(10)}}, rejected)},
-		"record outlives account":               {deletion, newList(5, firstCell)},
-		"refused delete applies":                {newWrite(2, deleteFirst, refused), newList(5)},
-		"write applies twice":                   {newWrite(2, putFirst, unknown), newList(5, secondCell), newList(7, Cell{2, newRevision(30)})},
+		"torn batch": {
+			newWrite(2, putBoth, newAcknowledgement(3, 9, 20)), newList(5, secondCell),
+		},
+		"torn export":          {newWrite(2, putBoth, unknown), tornExport},
+		"if-absent is ignored": {newWrite(2, createFirst, newAcknowledgement(3, 4, 20))},
+		"if-revision is ignored": {
+			newWrite(2, []Change{{IfRevision: newRevision(9)}}, newAcknowledgement(3, 4, 20)),
+		},
+		"account condition":       {conditional},
+		"true condition fails":    {newWrite(2, []Change{{IfRevision: newRevision(10)}}, rejected)},
+		"record outlives account": {deletion, newList(5, firstCell)},
+		"refused delete applies":  {newWrite(2, deleteFirst, refused), newList(5)},
+		"write applies twice": {
+			newWrite(2, putFirst, unknown), newList(5, secondCell), newList(7, Cell{2, newRevision(30)}),
+		},
 	})
 	checkHistories(t, ErrRetryDiffers, map[string][]Operation{
 		"two revisions":           {newWrite(2, putFirst, newAcknowledgement(3, 4, 20), newAcknowledgement(5, 6, 30))},
@@ -113,8 +137,12 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 		"rejected": {newWrite(2, createFirst, rejected), newList(5, secondCell)},
 	})
 	checkHistories(t, ErrForeignValue, map[string][]Operation{"damaged": {newList(5, Cell{Writer: ForeignValue})}})
-	checkHistories(t, ErrRevisionReuse, map[string][]Operation{"reused": {newWrite(2, putFirst, newAcknowledgement(3, 4, 10))}})
-	checkHistories(t, ErrUnexpected, map[string][]Operation{"corrupt": {newWrite(2, putFirst, newAttempt(3, 4, record.CodeDataCorrupt))}})
+	checkHistories(t, ErrRevisionReuse, map[string][]Operation{
+		"reused": {newWrite(2, putFirst, newAcknowledgement(3, 4, 10))},
+	})
+	checkHistories(t, ErrUnexpected, map[string][]Operation{
+		"corrupt": {newWrite(2, putFirst, newAttempt(3, 4, record.CodeDataCorrupt))},
+	})
 }
 
 func TestDifferingRetryHidesNoOtherDefect(t *testing.T) {
@@ -130,7 +158,9 @@ func TestDifferingRetryHidesNoOtherDefect(t *testing.T) {
 		}
 	}
 	checkHistories(t, ErrRetryDiffers, map[string][]Operation{
-		"applied after a lost rejection": {newWrite(2, createFirst, rejected, newAcknowledgement(5, 6, 20)), newList(7, secondCell)},
+		"applied after a lost rejection": {
+			newWrite(2, createFirst, rejected, newAcknowledgement(5, 6, 20)), newList(7, secondCell),
+		},
 	})
 }
 

@@ -108,7 +108,8 @@ func (c Change) String() string {
 
 func (a Attempt) String() string {
 	const layout = "15:04:05.000000"
-	text := fmt.Sprintf("%s to %s via %s: %s", a.Call.UTC().Format(layout), a.Return.UTC().Format(layout), a.Route, a.Code)
+	text := fmt.Sprintf("%s to %s via %s: %s",
+		a.Call.UTC().Format(layout), a.Return.UTC().Format(layout), a.Route, a.Code)
 	if !a.Revision.IsZero() {
 		text += " " + formatRevision(a.Revision)
 	}

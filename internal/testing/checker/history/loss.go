@@ -33,7 +33,8 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 			var isExcluded bool
 			switch {
 			case operation.Kind != KindWrite:
-				isExcluded = loss.IsStale(attempt) || hasLoss && attempt.Return.After(firstLossAt) && loss.PrecedesRecovery(attempt)
+				isExcluded = loss.IsStale(attempt) ||
+					hasLoss && attempt.Return.After(firstLossAt) && loss.PrecedesRecovery(attempt)
 			case attempt.Code == record.CodeOK:
 				isExcluded = loss.IsLost(attempt)
 			case attempt.Code == record.CodeConditionFailed:
@@ -44,7 +45,8 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 				kept.Operations = append(kept.Operations, operation.listRevealingReads(loss, isAcknowledged)...)
 			}
 			if isExcluded {
-				operation.Attempts[index].Code, operation.Attempts[index].Revision = record.CodeUnavailable, record.Position{}
+				operation.Attempts[index].Code = record.CodeUnavailable
+				operation.Attempts[index].Revision = record.Position{}
 			}
 		}
 		kept.Operations = append(kept.Operations, operation)
@@ -80,7 +82,8 @@ func (a *Account) findFirstLoss(loss Loss) (first time.Time, isFound bool) {
 			// A client's own retries can follow a lost application with one in a later epoch.
 			returned := Attempt{Call: attempt.Return, Return: attempt.Return}
 			isAmbiguous := attempt.Code == record.CodeOutcomeUnknown || !loss.PrecedesRecovery(returned)
-			mayBeLost := attempt.Code == record.CodeOK && loss.IsLost(attempt) || isAmbiguous && loss.PrecedesRecovery(attempt)
+			mayBeLost := attempt.Code == record.CodeOK && loss.IsLost(attempt) ||
+				isAmbiguous && loss.PrecedesRecovery(attempt)
 			if operation.Kind == KindWrite && mayBeLost && (!isFound || attempt.Call.Before(first)) {
 				first, isFound = attempt.Call, true
 			}

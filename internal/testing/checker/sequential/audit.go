@@ -18,7 +18,9 @@ import (
 const auditParallelism = 64
 
 // exportAccount returns no records and no error for an absent account.
-func exportAccount(ctx context.Context, cluster *client.Client, account string, at time.Time) (records []client.Record, _ error) {
+func exportAccount(
+	ctx context.Context, cluster *client.Client, account string, at time.Time,
+) (records []client.Record, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, testcluster.RecoveryTimeout)
 	defer cancel()
 	snapshot, err := cluster.OpenSnapshot(ctx, account, at)
@@ -43,7 +45,9 @@ func (r *session) exportLog(ctx context.Context, account *Account) (log []Entry,
 	if err != nil {
 		return nil, fmt.Errorf("export account %s of shard %d: %w", account.Name, account.Shard, err)
 	}
-	slices.SortStableFunc(records, func(a, b client.Record) int { return strings.Compare(string(a.Revision), string(b.Revision)) })
+	slices.SortStableFunc(records, func(a, b client.Record) int {
+		return strings.Compare(string(a.Revision), string(b.Revision))
+	})
 	var registers []client.Record
 	var last Entry
 	for _, found := range records {
@@ -54,19 +58,24 @@ func (r *session) exportLog(ctx context.Context, account *Account) (log []Entry,
 			registers = append(registers, found)
 		}
 	}
-	r.requireEqual(promiseAtomicity, "exported registers of "+account.Name, parseRecords(account.Name, registerCollection, registers), last)
+	r.requireEqual(promiseAtomicity, "exported registers of "+account.Name,
+		parseRecords(account.Name, registerCollection, registers), last)
 	return log, nil
 }
 
 func (r *session) visitAccounts(ctx context.Context, visit func(context.Context, *Account) error) error {
-	return task.Goroutines{}.RunParallel(ctx, len(r.Accounts), auditParallelism, func(ctx context.Context, index int) error { return visit(ctx, r.Accounts[index]) })
+	return task.Goroutines{}.RunParallel(ctx, len(r.Accounts), auditParallelism,
+		func(ctx context.Context, index int) error {
+			return visit(ctx, r.Accounts[index])
+		})
 }
 
 // Audit adds what the recorded cluster now holds.
 func (r *Recording) Audit(ctx context.Context, reporter *verdict.Reporter, cluster *client.Client) error {
 	s := &session{Recording: r, Reporter: reporter, cluster: cluster}
 	return s.visitAccounts(ctx, func(ctx context.Context, account *Account) (err error) {
-		if account.Stored, err = s.exportLog(ctx, account); err != nil {
+		account.Stored, err = s.exportLog(ctx, account)
+		if err != nil {
 			return err
 		}
 		if index := slices.IndexFunc(r.Erasures, func(e Erasure) bool { return e.Shard == account.Shard }); index >= 0 {
@@ -76,7 +85,9 @@ func (r *Recording) Audit(ctx context.Context, reporter *verdict.Reporter, clust
 	})
 }
 
-func (r *session) catchUpChanges(ctx context.Context, options client.ChangeOptions, consumePage func(client.ChangePage)) {
+func (r *session) catchUpChanges(
+	ctx context.Context, options client.ChangeOptions, consumePage func(client.ChangePage),
+) {
 	options.Limit = client.MaxChangeLimit
 	for page, err := range r.cluster.CatchUpChanges(ctx, options, testcluster.RecoveryTimeout) {
 		if err != nil {
@@ -91,7 +102,9 @@ func (r *session) catchUpChanges(ctx context.Context, options client.ChangeOptio
 func (r *session) replayShard(ctx context.Context, account *Account, deleted Erasure) {
 	account.IsReplayed, account.Replayed = true, nil
 	var remaining []any
-	options := client.ChangeOptions{Since: r.Start.Add(-clockTolerance), Partition: account.Shard, PartitionCount: r.ShardCount}
+	options := client.ChangeOptions{
+		Since: r.Start.Add(-clockTolerance), Partition: account.Shard, PartitionCount: r.ShardCount,
+	}
 	r.catchUpChanges(ctx, options, func(page client.ChangePage) {
 		for _, change := range page.Changes {
 			switch change.Account {
@@ -102,7 +115,8 @@ func (r *session) replayShard(ctx context.Context, account *Account, deleted Era
 			}
 		}
 	})
-	r.requireEqual(promiseErasure, "replayed changes of "+deleted.Account, remaining, []any{client.ChangeAccountDeleted, deleted.Revision})
+	r.requireEqual(promiseErasure, "replayed changes of "+deleted.Account, remaining,
+		[]any{client.ChangeAccountDeleted, deleted.Revision})
 	r.compareExport(ctx, promiseErasure, "final state", deleted.Account, time.Time{}, nil)
 }
 
@@ -110,7 +124,8 @@ func (r *session) replayShard(ctx context.Context, account *Account, deleted Era
 func (r *Recording) AuditRestored(ctx context.Context, reporter *verdict.Reporter, cluster *client.Client) error {
 	s := &session{Recording: r, Reporter: reporter, cluster: cluster}
 	return s.visitAccounts(ctx, func(ctx context.Context, account *Account) (err error) {
-		if account.Restored, err = s.exportLog(ctx, account); err != nil {
+		account.Restored, err = s.exportLog(ctx, account)
+		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, testcluster.RecoveryTimeout)

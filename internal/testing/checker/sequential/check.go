@@ -119,7 +119,8 @@ func (c *checker) mayBeLost(account *Account, attempt history.Attempt) bool {
 func (c *checker) indexStored(account *Account) map[int]int {
 	indexes := map[int]int{}
 	for index, stored := range account.Stored {
-		if indexes[stored.Sequence] = index; stored.Sequence < 1 || stored.Sequence > len(account.Steps) {
+		indexes[stored.Sequence] = index
+		if stored.Sequence < 1 || stored.Sequence > len(account.Steps) {
 			c.addViolation(promiseAtomicity, account, "the stored write %v was never sent", stored)
 		}
 		if index > 0 && !stored.Revision.IsAfter(account.Stored[index-1].Revision) {
@@ -148,7 +149,8 @@ func (c *checker) checkSteps(account *Account) (results []history.Attempt) {
 		case result.Code == record.CodeOK:
 			c.counts["acknowledged via "+result.Route]++
 			if !isStored(Entry{sequence, result.Revision}) {
-				c.addViolation(promiseDurability, account, "write %d is not stored as acknowledged: %v", sequence, result)
+				c.addViolation(promiseDurability, account, "write %d is not stored as acknowledged: %v",
+					sequence, result)
 			}
 			replies, acknowledgedAt = append(replies, reply{result, true}), append(acknowledgedAt, result.Return)
 		case isApplied && result.Code != record.CodeOutcomeUnknown:
@@ -166,9 +168,11 @@ func (c *checker) checkSteps(account *Account) (results []history.Attempt) {
 		c.counts["reads"]++
 		switch {
 		case s.Observed.Sequence == foreignSequence:
-			c.addViolation(promiseAtomicity, account, "a read returned no whole write at revision %v: %v", s.Observed.Revision, s.Read)
+			c.addViolation(promiseAtomicity, account, "a read returned no whole write at revision %v: %v",
+				s.Observed.Revision, s.Read)
 		case s.Observed != Entry{} && !isStored(s.Observed):
-			c.addViolation(promiseDurability, account, "a read returned write %v, which is not stored: %v", s.Observed, s.Read)
+			c.addViolation(promiseDurability, account, "a read returned write %v, which is not stored: %v",
+				s.Observed, s.Read)
 		}
 		replies = append(replies, reply{s.Read, false})
 	}
@@ -199,7 +203,8 @@ func (c *checker) checkOrder(account *Account, replies []reply) {
 			highest = record.MaxPosition(highest, ended[0].Revision)
 		}
 		if highest.IsAfter(r.Revision) || r.isWrite && highest == r.Revision {
-			c.addViolation(promiseOrder, account, "a reply (to a write: %t) does not follow revision %v: %v", r.isWrite, highest, r.Attempt)
+			c.addViolation(promiseOrder, account, "a reply (to a write: %t) does not follow revision %v: %v",
+				r.isWrite, highest, r.Attempt)
 		}
 	}
 }
@@ -236,19 +241,25 @@ func (c *checker) checkCode(account *Account, attempt history.Attempt) {
 }
 
 // checkCondition requires that an applied write directly follows its condition, and that a failed one has a conflict.
-func (c *checker) checkCondition(account *Account, sequence int, result history.Attempt, storedIndex int, isApplied bool) {
+func (c *checker) checkCondition(
+	account *Account, sequence int, result history.Attempt, storedIndex int, isApplied bool,
+) {
 	condition := account.Steps[sequence-1].Condition
 	c.counts["conditions"]++
 	if isApplied && (storedIndex == 0 || account.Stored[storedIndex-1].Revision != condition) {
-		c.addViolation(promiseConditions, account, "write %d was applied, but not directly after revision %v", sequence, condition)
+		c.addViolation(promiseConditions, account, "write %d was applied, but not directly after revision %v",
+			sequence, condition)
 	}
 	isConflict := func(e Entry) bool {
-		isSent := e.Sequence >= 1 && e.Sequence <= len(account.Steps) && account.Steps[e.Sequence-1].Attempts[0].Call.Before(result.Return)
+		isSent := e.Sequence >= 1 && e.Sequence <= len(account.Steps) &&
+			account.Steps[e.Sequence-1].Attempts[0].Call.Before(result.Return)
 		return isSent && e.Sequence != sequence && e.Revision.IsAfter(condition)
 	}
 	isCondition := func(e Entry) bool { return e.Revision == condition }
-	if result.Code == record.CodeConditionFailed && slices.ContainsFunc(account.Stored, isCondition) && !slices.ContainsFunc(account.Stored, isConflict) {
-		c.addViolation(promiseConditions, account, "write %d failed, although the account had revision %v", sequence, condition)
+	if result.Code == record.CodeConditionFailed && slices.ContainsFunc(account.Stored, isCondition) &&
+		!slices.ContainsFunc(account.Stored, isConflict) {
+		c.addViolation(promiseConditions, account, "write %d failed, although the account had revision %v",
+			sequence, condition)
 	}
 }
 
@@ -265,8 +276,11 @@ func (c *checker) checkChanges(account *Account, pass string, emitted []Entry) {
 	c.counts[pass+" changes"] += len(emitted)
 	if stored := account.Stored; !slices.Equal(emitted, stored) {
 		index := countCommonPrefix(emitted, stored)
-		c.addViolation(promiseChanges, account, "%d %s changes for %d stored writes; from index %d they are %v, expected %v", len(emitted), pass, len(stored),
-			index, emitted[index:min(index+excerptLength, len(emitted))], stored[index:min(index+excerptLength, len(stored))])
+		c.addViolation(promiseChanges, account,
+			"%d %s changes for %d stored writes; from index %d they are %v, expected %v",
+			len(emitted), pass, len(stored),
+			index, emitted[index:min(index+excerptLength, len(emitted))], stored[index:min(index+excerptLength,
+				len(stored))])
 	}
 }
 
@@ -281,18 +295,24 @@ func (c *checker) checkRestored(account *Account, backupStart time.Time) {
 		prefixEnd = account.Stored[prefixLength-1].Revision
 	}
 	if index := slices.IndexFunc(results, func(result history.Attempt) bool {
-		return result.Code == record.CodeOK && result.Revision.IsAfter(prefixEnd) && backupStart.Sub(result.Return) > guarantee.FlushDeadline
+		return result.Code == record.CodeOK && result.Revision.IsAfter(prefixEnd) &&
+			backupStart.Sub(result.Return) > guarantee.FlushDeadline
 	}); index >= 0 {
 		c.addViolation(promiseRestore, account, "the restored prefix lacks write %d: %v", index+1, results[index])
 	}
 	for _, extra := range account.Restored[prefixLength:] {
-		if extra.Sequence < 1 || extra.Sequence > len(results) || results[extra.Sequence-1].Code == record.CodeUnavailable || slices.Contains(account.Stored, extra) {
-			c.addViolation(promiseRestore, account, "the restored write %v was never sent, was refused, or follows a gap", extra)
+		if extra.Sequence < 1 || extra.Sequence > len(results) ||
+			results[extra.Sequence-1].Code == record.CodeUnavailable || slices.Contains(account.Stored, extra) {
+			c.addViolation(promiseRestore, account,
+				"the restored write %v was never sent, was refused, or follows a gap", extra)
 			break
 		}
 	}
-	if slices.ContainsFunc(account.Stored, func(e Entry) bool { return !account.RestoredRevision.IsAfter(e.Revision) }) {
-		c.addViolation(promiseRestore, account, "the restored cluster gave revision %v, which is not above all of the source", account.RestoredRevision)
+	if slices.ContainsFunc(account.Stored, func(e Entry) bool {
+		return !account.RestoredRevision.IsAfter(e.Revision)
+	}) {
+		c.addViolation(promiseRestore, account,
+			"the restored cluster gave revision %v, which is not above all of the source", account.RestoredRevision)
 	}
 }
 

@@ -26,7 +26,8 @@ func buildMarkedWrite(account, marker string) client.Write {
 		value := make([]byte, markedValueBytes)
 		_, _ = rand.Read(value) // It never fails.
 		copy(value[len(value)/2:], marker)
-		write.Operations = append(write.Operations, client.Operation{Collection: probeCollection, Key: key, Value: value})
+		write.Operations = append(write.Operations,
+			client.Operation{Collection: probeCollection, Key: key, Value: value})
 	}
 	return write
 }
@@ -51,7 +52,9 @@ func (r *session) sendProbeWrite(ctx context.Context, p promise, write client.Wr
 }
 
 // compareExport reads the account at a time, or now for the zero time. A nil expected is an absent account.
-func (r *session) compareExport(ctx context.Context, p promise, subject, account string, at time.Time, expected map[string]string) {
+func (r *session) compareExport(
+	ctx context.Context, p promise, subject, account string, at time.Time, expected map[string]string,
+) {
 	const maxValueBytes = 16
 	records, err := exportAccount(ctx, r.cluster, account, at)
 	values := map[string]string{}
@@ -98,13 +101,16 @@ func (r *session) probeRollback(ctx context.Context, shard int, delay time.Durat
 	testcluster.SleepFor(ctx, clockTolerance)
 	at := time.Now()
 	testcluster.SleepFor(ctx, max(delay/3, clockTolerance))
-	r.sendProbeWrite(ctx, promiseRollback, buildProbeWrite(account, map[string]string{"overwritten": "bad", "deleted": "", "raced": "bad", "added": "bad"}))
+	r.sendProbeWrite(ctx, promiseRollback, buildProbeWrite(account, map[string]string{
+		"overwritten": "bad", "deleted": "", "raced": "bad", "added": "bad",
+	}))
 	testcluster.SleepFor(ctx, time.Until(at.Add(delay)))
 
 	r.compareExport(ctx, promiseRollback, "past state", account, at, original)
 	compareResult := func(subject string, result client.RollbackResult, err error, expected ...any) {
 		actual := []any{result.Restored.Count, result.Deleted.Count, result.Conflicts.Count, err}
-		r.requireEqual(promiseRollback, "restored, deleted and conflicting records and error of the "+subject+" of "+account, actual, expected)
+		subject = "restored, deleted and conflicting records and error of the " + subject + " of " + account
+		r.requireEqual(promiseRollback, subject, actual, expected)
 	}
 	result, err := r.cluster.RollBackAccount(ctx, account, client.RollbackOptions{At: at, DryRun: true})
 	compareResult("dry run", result, err, 3, 1, 0, nil)
@@ -112,7 +118,8 @@ func (r *session) probeRollback(ctx context.Context, shard int, delay time.Durat
 		map[string]string{"unchanged": "good", "overwritten": "bad", "raced": "bad", "added": "bad"})
 
 	rollback, err := r.cluster.BeginRollback(ctx, client.RollbackOptions{At: at})
-	if r.requireEqual(promiseRollback, "error of BeginRollback", err, nil); err != nil {
+	r.requireEqual(promiseRollback, "error of BeginRollback", err, nil)
+	if err != nil {
 		return
 	}
 	r.sendProbeWrite(ctx, promiseRollback, buildProbeWrite(account, map[string]string{"raced": "concurrent"}))

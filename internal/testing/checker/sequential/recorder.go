@@ -40,7 +40,8 @@ type session struct {
 
 // Start runs a client for each shard of part. stop lets the probes finish, but waits for no erasure.
 func Start(
-	ctx context.Context, r *verdict.Reporter, routes *workload.Routes, options Options, shardCount int, part dataset.Part,
+	ctx context.Context, r *verdict.Reporter, routes *workload.Routes, options Options, shardCount int,
+	part dataset.Part,
 ) (stop func() *Recording) {
 	s := &session{Recording: &Recording{ShardCount: shardCount}, Reporter: r, cluster: routes.Go}
 	for _, shard := range part.ListShards(shardCount) {
@@ -50,7 +51,9 @@ func Start(
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	for index, account := range s.Accounts {
-		tasks.Go(func() { (&accountClient{Account: account, routes: routes}).runSteps(loadContext, options.StepInterval) })
+		tasks.Go(func() {
+			(&accountClient{Account: account, routes: routes}).runSteps(loadContext, options.StepInterval)
+		})
 		if index < options.ProbeCount {
 			tasks.Go(func() { s.awaitErasure(loadContext, s.deleteProbe(ctx, account.Shard, options.DeleteAfter)) })
 			tasks.Go(func() { s.probeRollback(ctx, account.Shard, options.RollBackAfter) })

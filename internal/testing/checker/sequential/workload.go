@@ -57,7 +57,9 @@ func parseRecords(account, collection string, records []client.Record) Entry {
 		return Entry{}
 	}
 	found := Entry{parseSequence(records[0].Value), workload.ParseRevision(records[0].Revision)}
-	puts := slices.DeleteFunc(buildOperations(account, found.Sequence), func(o client.Operation) bool { return o.Delete || o.Collection != collection })
+	puts := slices.DeleteFunc(buildOperations(account, found.Sequence), func(o client.Operation) bool {
+		return o.Delete || o.Collection != collection
+	})
 	if !slices.EqualFunc(records, puts, func(r client.Record, put client.Operation) bool {
 		return r.Key == put.Key && bytes.Equal(r.Value, put.Value) && r.Revision == records[0].Revision
 	}) {
@@ -117,7 +119,8 @@ func (c *accountClient) runSteps(ctx context.Context, interval time.Duration) {
 				break
 			}
 		}
-		if earlier := index - 1 - rand.IntN(repeatWindow); earlier >= 0 && rand.IntN(10) == 0 && slices.ContainsFunc(c.Steps[earlier].Attempts, isDefinite) {
+		if earlier := index - 1 - rand.IntN(repeatWindow); earlier >= 0 && rand.IntN(10) == 0 &&
+			slices.ContainsFunc(c.Steps[earlier].Attempts, isDefinite) {
 			c.sendWrite(ctx, earlier)
 		}
 		c.sendRead(ctx, &c.Steps[index])

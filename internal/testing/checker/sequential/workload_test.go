@@ -30,7 +30,9 @@ func TestParsersRejectPartialBatches(t *testing.T) {
 		}
 	}
 	for operationCount, expected := range []int{foreignSequence, foreignSequence, foreignSequence, 2} {
-		change := client.Change{Account: "alice", Revision: revision, Operations: buildOperations("alice", 2)[:operationCount]}
+		change := client.Change{
+			Account: "alice", Revision: revision, Operations: buildOperations("alice", 2)[:operationCount],
+		}
 		if actual := ParseChange(&change).Sequence; actual != expected {
 			t.Errorf("the sequence of a change with %d operations is %d, expected %d", operationCount, actual, expected)
 		}
@@ -41,7 +43,8 @@ func TestProbeReportsOnlyAWrongResult(t *testing.T) {
 	s := &session{Reporter: verdict.NewReporter(io.Discard)}
 	s.requireEqual(promiseRollback, "state", "good", "good")
 	s.requireEqual(promiseRollback, "state", "bad", "good")
-	if violations := s.GetResult().Violations; len(violations) != 1 || !strings.HasPrefix(violations[0].Text, "rollback") {
+	if violations := s.GetResult().Violations; len(violations) != 1 ||
+		!strings.HasPrefix(violations[0].Text, "rollback") {
 		t.Errorf("the violations are %v, expected one of rollback", violations)
 	}
 }

@@ -165,8 +165,12 @@ func (b *bridge) Write(ctx context.Context, write client.Write) (client.Revision
 }
 
 // List supports only options.Limit.
-func (b *bridge) List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error) {
-	reply, err := b.call(ctx, bridgeRequest{Call: "list", Account: account, Collection: collection, Limit: options.Limit})
+func (b *bridge) List(
+	ctx context.Context, account, collection string, options client.ListOptions,
+) (client.Page, error) {
+	reply, err := b.call(ctx, bridgeRequest{
+		Call: "list", Account: account, Collection: collection, Limit: options.Limit,
+	})
 	return client.Page{Records: reply.getRecords()}, err
 }
 

@@ -141,17 +141,21 @@ func parseCells(account string, records []client.Record) (cells [history.KeyCoun
 		key := slices.Index(keyNames[:], found.Key)
 		number, _, _ := strings.Cut(string(found.Value), " ")
 		id, err := strconv.ParseInt(number, 10, 32)
-		if key <= previousKey || err != nil || id < 1 || string(found.Value) != formatValue(account, found.Key, history.WriteID(id)) {
+		if key <= previousKey || err != nil || id < 1 ||
+			string(found.Value) != formatValue(account, found.Key, history.WriteID(id)) {
 			cells[max(key, 0)].Writer = history.ForeignValue
 			break
 		}
-		cells[key], previousKey = history.Cell{Writer: history.WriteID(id), Revision: ParseRevision(found.Revision)}, key
+		cells[key], previousKey = history.Cell{Writer: history.WriteID(id),
+			Revision: ParseRevision(found.Revision)}, key
 	}
 	return cells
 }
 
 // AppendFinalReads reads the account's records and revision, and adds both reads to its history.
-func AppendFinalReads(ctx context.Context, cluster *client.Client, account *history.Account, timeout time.Duration) error {
+func AppendFinalReads(
+	ctx context.Context, cluster *client.Client, account *history.Account, timeout time.Duration,
+) error {
 	// The reads follow the whole history, even if it was recorded by another machine's clock.
 	var skew time.Duration
 	now := getTimestamp()

@@ -24,8 +24,10 @@ func ParseEmission(change *client.Change) history.Emission {
 			emission.Writers[0] = history.ForeignValue
 			break
 		}
-		if emission.IsChanged[key] = true; !operation.Delete {
-			emission.Writers[key] = parseCells(change.Account, []client.Record{{Key: operation.Key, Value: operation.Value}})[key].Writer
+		emission.IsChanged[key] = true
+		if !operation.Delete {
+			emission.Writers[key] = parseCells(change.Account,
+				[]client.Record{{Key: operation.Key, Value: operation.Value}})[key].Writer
 		}
 	}
 	return emission

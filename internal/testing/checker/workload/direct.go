@@ -101,7 +101,8 @@ func (d *DirectClient) call(ctx context.Context, frameType wire.FrameType, body 
 	connection.replies.Store(callID, replies)
 	defer connection.replies.Delete(callID)
 	_ = connection.SetWriteDeadline(time.Now().Add(directIOTimeout)) // A closed connection fails the write too.
-	if _, err := connection.Write(wire.EndFrame(append(wire.BeginRequest(nil, frameType, callID), body...), 0)); err != nil {
+	if _, err := connection.Write(wire.EndFrame(append(wire.BeginRequest(nil, frameType, callID), body...),
+		0)); err != nil {
 		connection.Close()
 	}
 	<-d.sendSlot
@@ -129,13 +130,16 @@ func (d *DirectClient) Close() {
 // Write must produce the Go client's bytes, because a retry may take either route.
 func (d *DirectClient) Write(ctx context.Context, write client.Write) (client.Revision, error) {
 	body := record.AppendWriteHeader(nil, &record.WriteHeader{
-		ID: record.RequestID(write.ID), Account: []byte(write.Account), DeleteAccount: write.DeleteAccount, OperationCount: len(write.Operations),
+		ID: record.RequestID(write.ID), Account: []byte(write.Account), DeleteAccount: write.DeleteAccount,
+		OperationCount:       len(write.Operations),
 		HasIfAccountRevision: write.IfAccountRevision != "", IfAccountRevision: ParseRevision(write.IfAccountRevision),
 	})
 	for _, operation := range write.Operations {
 		body = record.AppendOperation(body, &record.Operation{
-			Collection: []byte(operation.Collection), Key: []byte(operation.Key), Value: operation.Value, Delete: operation.Delete,
-			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "", IfRevision: ParseRevision(operation.IfRevision),
+			Collection: []byte(operation.Collection), Key: []byte(operation.Key), Value: operation.Value,
+			Delete:   operation.Delete,
+			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "",
+			IfRevision: ParseRevision(operation.IfRevision),
 		})
 	}
 	reply, err := d.call(ctx, wire.FrameWrite, body)
@@ -147,8 +151,13 @@ func (d *DirectClient) Write(ctx context.Context, write client.Write) (client.Re
 }
 
 // List reads the first page.
-func (d *DirectClient) List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error) {
-	query := record.Query{Kind: record.QueryRecords, Account: []byte(account), Collection: []byte(collection), Limit: options.Limit, Reverse: options.Reverse}
+func (d *DirectClient) List(
+	ctx context.Context, account, collection string, options client.ListOptions,
+) (client.Page, error) {
+	query := record.Query{
+		Kind: record.QueryRecords, Account: []byte(account), Collection: []byte(collection), Limit: options.Limit,
+		Reverse: options.Reverse,
+	}
 	reply, err := d.call(ctx, wire.FrameQuery, record.AppendQuery(nil, &query))
 	if err != nil {
 		return client.Page{}, err
@@ -156,7 +165,9 @@ func (d *DirectClient) List(ctx context.Context, account, collection string, opt
 	rows, err := record.ParsePage(reply, nil)
 	var page client.Page
 	for _, row := range rows.Rows {
-		page.Records = append(page.Records, client.Record{Key: string(row.Key), Revision: formatRevision(row.Revision), Value: row.Value})
+		page.Records = append(page.Records, client.Record{
+			Key: string(row.Key), Revision: formatRevision(row.Revision), Value: row.Value,
+		})
 	}
 	return page, err
 }

@@ -32,7 +32,10 @@ const (
 )
 
 // attemptTimeouts has a short entry to produce unknown outcomes even without a fault.
-var attemptTimeouts = []time.Duration{500 * time.Microsecond, 300 * time.Millisecond, time.Second, time.Second, 3 * time.Second, 3 * time.Second, 3 * time.Second, 3 * time.Second}
+var attemptTimeouts = []time.Duration{
+	500 * time.Microsecond, 300 * time.Millisecond, time.Second, time.Second, 3 * time.Second, 3 * time.Second,
+	3 * time.Second, 3 * time.Second,
+}
 
 // Config describes a recording.
 type Config struct {
@@ -113,7 +116,9 @@ func (r *Recorder) Stop() []*history.Account {
 	}
 	var accounts []*history.Account
 	for _, s := range r.sessions {
-		slices.SortFunc(s.account.Operations, func(a, b history.Operation) int { return a.Attempts[0].Call.Compare(b.Attempts[0].Call) })
+		slices.SortFunc(s.account.Operations, func(a, b history.Operation) int {
+			return a.Attempts[0].Call.Compare(b.Attempts[0].Call)
+		})
 		if len(s.account.Operations) > 0 {
 			accounts = append(accounts, &s.account)
 		}
@@ -124,6 +129,7 @@ func (r *Recorder) Stop() []*history.Account {
 // runLane keeps one account busy at a time. It never waits for replies.
 func (r *Recorder) runLane(ctx context.Context, lane int) {
 	const meanBurstSize = (1 + maxBurstSize) / 2
+	const meanPause = meanBurstSize * float64(time.Second) / operationsPerLane
 	random := rand.New(rand.NewPCG(r.config.Seed, uint64(lane)))
 	var current *session
 	var focusVersion int
@@ -131,7 +137,7 @@ func (r *Recorder) runLane(ctx context.Context, lane int) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Duration(random.ExpFloat64() * meanBurstSize / operationsPerLane * float64(time.Second))):
+		case <-time.After(time.Duration(random.ExpFloat64() * meanPause)):
 		}
 		r.mutex.Lock()
 		focus := r.focus

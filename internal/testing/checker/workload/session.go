@@ -51,7 +51,10 @@ func (s *session) reserveOperation(isWrite bool) bool {
 }
 
 func (s *session) runRead(ctx context.Context, random *rand.Rand) {
-	kinds := []history.Kind{history.KindGet, history.KindGet, history.KindList, history.KindList, history.KindExport, history.KindAccountRevision}
+	kinds := []history.Kind{
+		history.KindGet, history.KindGet, history.KindList, history.KindList, history.KindExport,
+		history.KindAccountRevision,
+	}
 	route := s.recorder.chooseRoute(s.account.Shard, random)
 	operation := route.sendRead(ctx, s.account.Name, kinds[random.IntN(len(kinds))], random.IntN(history.KeyCount))
 	s.mutex.Lock()
@@ -106,11 +109,13 @@ func (s *session) runWrite(ctx context.Context, random *rand.Rand) {
 		result, _ = operation.ResolveWrite() // The check reports inconsistent attempts.
 	}
 	sendAttempts(1 + random.IntN(8)/7)
-	for result.Code == record.CodeOutcomeUnknown && len(operation.Attempts) < maxAttemptCount && random.IntN(6) > 0 && ctx.Err() == nil {
+	for result.Code == record.CodeOutcomeUnknown && len(operation.Attempts) < maxAttemptCount && random.IntN(6) > 0 &&
+		ctx.Err() == nil {
 		sendAttempts(1)
 	}
 	s.learnResult(&operation, result)
-	if isDefinite := result.Code == record.CodeOK || result.Code == record.CodeConditionFailed; isDefinite && random.IntN(5) == 0 {
+	if isDefinite := result.Code == record.CodeOK ||
+		result.Code == record.CodeConditionFailed; isDefinite && random.IntN(5) == 0 {
 		select {
 		case <-time.After(time.Duration(random.Int64N(int64(maxReplayDelay)))):
 			sendAttempts(1)

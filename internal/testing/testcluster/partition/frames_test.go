@@ -12,7 +12,8 @@ func TestFilterDropsAndReplaysWholeFrames(t *testing.T) {
 	buildFrame := func(frameType wire.FrameType, payload string) []byte {
 		return wire.EndFrame(append(wire.BeginFrame(nil, frameType), payload...), 0)
 	}
-	dropped, copied, forwarded := buildFrame(wire.FrameMap, "map"), buildFrame(wire.FrameHedge, "mark"), buildFrame(wire.FrameAppend, "append")
+	dropped, copied, forwarded := buildFrame(wire.FrameMap, "map"), buildFrame(wire.FrameHedge,
+		"mark"), buildFrame(wire.FrameAppend, "append")
 	input := slices.Concat(dropped, copied, forwarded)
 	for chunkBytes := 1; chunkBytes <= len(input); chunkBytes++ {
 		var network Network
