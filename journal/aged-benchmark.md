@@ -40,3 +40,29 @@ The median of the generators' p99 hid the one with the hottest account. Each int
 
 **Wrong guess.** Reads once stalled for up to 20 s during rolling kills on separate machines. I blamed the stand-in's bandwidth, since the kills alone did not reproduce it.
 The cause was a rollback in the same minute, whose reads held the read processors while they waited for the bucket.
+
+## An application's mix
+
+The load above read only the newest 10 records of small collections with time keys, which is exactly what the heads held. The main case now has 500 records an
+account, subject keys, pages of 10 to 100, old and absent keys, and conditions. The earlier one remains as `--mix newest --records 50 --time-keys`, with other keys.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Checking a page of subject keys without a copy of the data | Sorting an account's hashed keys for each list | One key in each equal stride of the key space, so rank and key convert in constant time. A hash of the key gives its time |
+| The revision for a conditional delete | Reading it first warms the cache that is measured. A sparse log index that follows from the record would change the tables' size | Repeating the builder's sort when the load starts: 4 bytes a record. Every read now checks revisions too |
+| Pages of 100 with deletions | The newest page of each collection, as above, cannot say what follows a deletion | A B-tree of all writes for each shard, an estimated 120 bytes a write. An hour of 216 million writes so needs about 26 GB over all generators. It also lets an audit read every write back |
+| Whether a call waited for the bucket, in either release | Latency over 50 ms also counts failovers and a busy machine. The new metric does not exist in `423436e` | The reply's own timing, from 20 ms on, since it includes the disk. That needs synchronous calls, so each has a goroutine. A failed call is counted apart |
+| Which shards have moved | A list of the killed node's shards fits only a kill on one machine | Those whose owner, as the client sees it, changed within the phase |
+| Data far beyond the page cache | A memory cgroup needs privileges | Dropping the cache files' pages five times a second. Hot pages still hit in between |
+
+One run each, on 12 cores of a shared machine:
+
+| | Reads that wait for the bucket | Conditional writes that do | Read p99 |
+|---|---|---|---|
+| `423436e`, 2,000 accounts a node, disk for all, 5 s of the spike after 8 s of load | 1.4% | 0.2% | 274 ms |
+| The moved shards in the 5 s after a kill; in their first second | 17%; 40% | | 1,343 ms |
+| The newest-10 mix on the same data and storage engine, at the normal rate | 0.24% | | 1.9 ms |
+| `87d28e1`, 30,000 accounts a node, disk for a third, 10 s at the normal rate after 20 s | 12%, and 13% failed | 0.05% | 20 s |
+
+The rehearsal size flatters a cache: a node's memory holds most of its 110 MB, and Zipf touches all 12,000 accounts within seconds. The full size, 91 million records
+and 10.5 GB, built in 134 s.
