@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/dispatch"
@@ -17,6 +18,7 @@ type driver struct{ *Client }
 func (c *Client) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
 		Driver: driver{c}, Endpoints: c.options.Endpoints, MaxPendingBytes: int64(c.options.MaxPendingBytes),
+		UsesNotices: os.Getenv("QSHARD_EXPERIMENT_RELAY") != "", ConfirmsReads: os.Getenv("QSHARD_EXPERIMENT_PARALLEL") != "",
 		DrawDuration: rand.N[time.Duration],
 		NewRequestID: func() record.RequestID { return record.RequestID(NewRequestID()) },
 	})

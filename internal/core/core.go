@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -232,6 +233,12 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 		c.engine.CancelRead(storage.Caller{Connection: client, CallID: call.ID})
 	case wire.FrameRoutes, wire.FrameSubscribe:
 		c.handleRoutes(call, frameType, body)
+	case wire.FrameNoticeTag:
+		c.host.NoticeClients[call.ID] = client
+	case wire.FrameReportRequest:
+		buffer := client.Buffer()
+		frame := codec.AppendUint64(wire.BeginRequest(buffer, wire.FrameVersionReport, call.ID), uint64(c.self))
+		client.Commit(wire.EndFrame(codec.AppendUint64(frame, c.current.Version), len(buffer)))
 	case wire.FramePing:
 		client.Commit(wire.AppendReply(client.Buffer(), call.ID, nil))
 	case wire.FrameAdmin:
@@ -247,6 +254,7 @@ func (c *Core) HandleClientClose(client wire.Sender) {
 	c.engine.CancelReads(client)
 	c.history.CancelClient(client)
 	c.sessions.Close(client)
+	maps.DeleteFunc(c.host.NoticeClients, func(_ uint64, other wire.Sender) bool { return other == client })
 }
 
 // Advance runs timers and sends what the preceding events produced. It returns the time by which

@@ -96,6 +96,7 @@ type Call struct {
 	lane      *lane
 	laneIndex int
 
+	callShortcuts
 	Result
 }
 
@@ -113,6 +114,9 @@ func (d *Dispatcher) finish(call *Call) {
 		call.link.detach(call)
 	}
 	call.state = finished
+	if call.HasGeneratedID {
+		delete(d.writes, record.RequestID(call.Frame[RequestHeaderBytes:]))
+	}
 	if call.Node != nil && call == call.Node.routeRequest {
 		d.handleRouteReply(call)
 		return
@@ -166,6 +170,7 @@ func (d *Dispatcher) maybeRenewRequestID(call *Call) bool {
 	if renewed.TimeMs()-id.TimeMs() < requestIDRenewalAge.Milliseconds() {
 		return false
 	}
+	delete(d.writes, *id)
 	*id = renewed
 	return true
 }

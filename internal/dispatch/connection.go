@@ -95,6 +95,7 @@ func (l *Link) HandleConnected(minorVersion int) {
 	l.phase, l.failure, l.silentSince, l.isPinged, l.dispatcher.mismatch = connected, nil, Never, false, nil
 	l.isLegacy = minorVersion < 1
 	l.recordAnswer(attempt{})
+	l.beginShortcuts()
 	for _, call := range l.listCalls(func(s slot) bool { return s.call.Node != nil }) {
 		l.transmit(call)
 	}

@@ -15,6 +15,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -52,6 +53,10 @@ type Config struct {
 	// DrawDuration returns a random duration from 0 to below limit.
 	DrawDuration func(limit time.Duration) time.Duration
 	NewRequestID func() record.RequestID
+	// UsesNotices ends a write at the notices of both followers, and ConfirmsReads asks the followers
+	// in parallel with the owner. Both save hops and cost packets. They are off until measured: see
+	// journal/fewer-hops.md.
+	UsesNotices, ConfirmsReads bool
 }
 
 // Dispatcher holds the pending calls of one client. It is not safe for concurrent use.
@@ -72,6 +77,7 @@ type Dispatcher struct {
 	mismatch   *record.Error
 	mismatchAt time.Duration
 	closeCause error
+	shortcuts
 }
 
 // New returns a Dispatcher, which does nothing until its first call.
@@ -79,6 +85,10 @@ func New(config Config) *Dispatcher {
 	d := &Dispatcher{config: config, driver: config.Driver, timerAt: Never, routes: &wire.Routes{}}
 	d.search = routeSearch{askAt: Never, startedAt: Never}
 	d.unrouted = d.newLink("")
+	d.shortcuts = shortcuts{writes: map[record.RequestID]*Call{}, followers: map[record.ShardID][2]uint64{}, reports: map[uint64]*report{}}
+	if config.UsesNotices {
+		d.noticeTag = wire.GetNoticeTag(config.NewRequestID())
+	}
 	for _, endpoint := range config.Endpoints {
 		d.seeds = append(d.seeds, d.findOrAddLink(endpoint))
 	}
@@ -135,6 +145,7 @@ func (d *Dispatcher) Advance() {
 	for _, link := range d.links {
 		link.advance()
 	}
+	d.unconfirmed = slices.DeleteFunc(d.unconfirmed, d.maybeFinishRead)
 	d.maybeAskForRoutes()
 }
 

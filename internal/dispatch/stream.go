@@ -33,7 +33,11 @@ type stream struct {
 	// isFlushing is set from Driver.Flush until TakeOutput returns nothing.
 	isFlushing bool
 	// timing belongs to the next reply.
-	timing wire.Timing
+	timing    wire.Timing
+	followers followers
+	// If isReportDue, output has the number of a FrameReportRequest at reportOffset.
+	isReportDue  bool
+	reportOffset int
 }
 
 // enqueue sends an attached call as soon as the connection and its credit allow.
@@ -80,7 +84,8 @@ func (l *Link) transmit(call *Call) {
 	l.last.totalCost += call.cost
 	l.last.totalBytes += int64(len(call.Frame))
 	number := uint64(l.last.totalCount)<<slotIndexBits | uint64(call.slotIndex)
-	l.last.callID = number&^wire.TimedCallFlag | wire.CauseCallFlag
+	l.last.callID = number&^wire.TimedCallFlag | wire.CauseCallFlag | d.prepareShortcuts(call)
+	call.Failure = nil
 	if call.IsTimed {
 		l.last.callID |= wire.TimedCallFlag
 		call.Timing.Queued = d.now - call.submittedAt
@@ -131,6 +136,7 @@ func (l *Link) TakeOutput(spare []byte, isForced bool) []byte {
 		return nil
 	}
 	output := l.output
+	l.isReportDue = false
 	l.output, l.takenCount = spare[:0], l.last.totalCount
 	l.batchEndsAt = l.dispatcher.now.Truncate(batchInterval) + batchInterval
 	return output
@@ -173,6 +179,8 @@ func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error)
 	switch frameType {
 	case wire.FrameReply:
 		return l.handleReply(payload)
+	case wire.FrameNotice, wire.FrameVersionReport, wire.FrameFollowers:
+		return l.handleShortcutFrame(frameType, payload)
 	case wire.FrameTiming:
 		_, l.timing, err = wire.ParseTiming(payload)
 	case wire.FrameCredit:
@@ -195,7 +203,8 @@ func (l *Link) handleReply(payload []byte) error {
 		return err
 	}
 	call, timing := l.findSentCall(reply.CallID), l.timing
-	l.timing, l.failingSince = wire.Timing{}, Never
+	named := l.followers
+	l.timing, l.followers, l.failingSince = wire.Timing{}, followers{}, Never
 	if call == nil {
 		if reply.CallID == pingCallID {
 			l.recordAnswer(l.pinged)
@@ -210,6 +219,9 @@ func (l *Link) handleReply(payload []byte) error {
 	}
 	if call.budget != nil {
 		l.rewardRetry(call.budget, reply.Failure)
+	}
+	if l.holdForReports(call, reply, named) {
+		return nil
 	}
 	if reply.Failure != nil {
 		l.handleRefusal(call, reply.Failure)

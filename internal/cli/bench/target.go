@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ type target interface {
 func openTarget(config *Config) (target, error) {
 	if config.Protocol == ProtocolBinary {
 		options := config.Client
-		options.ManualPolling = true
+		options.ManualPolling = os.Getenv("QSHARD_EXPERIMENT_DEFAULT_CLIENT") == ""
 		return client.New(options)
 	}
 	httpClient, err := httpclient.NewPooled(config.Client)

@@ -37,6 +37,7 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 		s.appendRun(run, &h.memory.chunks, h.Executor.Now())
 		h.learnProgress(s, message)
 		s.isFollowing = true
+		h.sendNotices(s, run)
 		h.memory.unmeasuredBytes += shardlog.CountEntryBytes(run.Entries)
 		reply.IsAccepted, reply.End, reply.FloorIndex = true, run.End(), s.log.Base().Index
 		reply.NeedsCheckpoint = s.hasGap() && !h.memory.canBackfill(s)

@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/task"
@@ -74,6 +75,8 @@ type Stats struct {
 type environment struct {
 	Config
 	Stats Stats
+	// NoticeClients has the connection for each wire.FrameNoticeTag.
+	NoticeClients map[uint64]wire.Sender
 
 	current *clustermap.Map
 	// held lists the shards of which this process holds anything, and owned those whose configuration
@@ -115,6 +118,7 @@ func NewHost(config Config, shardCount int) *Host {
 	config.Limits.RequestBytes = cmp.Or(config.Limits.RequestBytes, config.Limits.BufferBytes)
 	h := &Host{environment: environment{Config: config}, shards: make([]*shard, shardCount)}
 	shared := &h.environment
+	h.NoticeClients = map[uint64]wire.Sender{}
 	h.responder, h.flusher = responder{environment: shared}, flusher{environment: shared}
 	h.queue = newAdmissionQueue(h)
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}

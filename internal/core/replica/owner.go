@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage"
 )
@@ -211,6 +212,9 @@ func (o *owner) popWaiter() {
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.Peek() {
+		if w.ID&wire.FollowersCallFlag != 0 {
+			o.sendFollowers(w)
+		}
 		o.host.responder.complete(w)
 		o.popWaiter()
 	}

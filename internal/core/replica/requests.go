@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
@@ -201,7 +202,12 @@ func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page 
 		h.responder.fail(call, errResultsFull)
 	default:
 		h.responder.resultBytes += countHeldBytes(page)
-		reply.index, reply.round = o.log.End().Index, o.requestConfirmation()
+		reply.index = o.log.End().Index
+		if call.ID&wire.ParallelCallFlag == 0 {
+			reply.round = o.requestConfirmation()
+		} else {
+			defer o.releaseWaiters()
+		}
 		reply.page, reply.grant = h.responder.retainPage(page), h.queue.start(request, 0, len(page))
 		o.waiters.Push(reply)
 	}
