@@ -15,6 +15,8 @@ A simulator scenario with two methods, two latencies and polls 0.2 to 15 s apart
 | Probing by itself for 90 s after a request, only while a probe is slower than a request can wait | Chosen. The answer no longer depends on the polling interval. With 5 minutes, the simulator's check that an idle cluster leaves the bucket alone failed |
 
 A probe's waiting time counts as latency before it ends. Only map and flush requests are measured, since others may have queued in the node.
+On real nodes the advice was then steady for 45 s of each fault, but reversed 6 times after slow GETs had ended: old probes kept returning between new
+ones. The scenario had looked only 12 s later. An overtaken request is now ignored.
 
 A fault lingered for a minute because a failed trim of the log stayed in status until the next one. A failed trim or sweep is now repeated after 4 s.
 

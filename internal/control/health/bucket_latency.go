@@ -36,7 +36,11 @@ type latencyGauge struct {
 	waitingSince time.Duration
 }
 
+// record ignores a request that a later one has overtaken, since it shows a state that has ended.
 func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
+	if sentAt < g.endedAt-g.latency {
+		return
+	}
 	g.latency, g.endedAt, g.isWaiting = now-sentAt, now, false
 	if isAnswered {
 		g.confirmedUntil = now + confirmationLifetime + g.latency

@@ -44,7 +44,13 @@ func delayRequests(c *Cluster, method Method, latency time.Duration) *Rule {
 
 func requireHealthySoon(t *testing.T, c *Cluster) {
 	t.Helper()
-	c.RunFor(clearingTime)
+	for deadline, wasReady := c.Now()+clearingTime, false; c.Now() < deadline; c.RunFor(200 * time.Millisecond) {
+		cluster := requestStatus(t, c)
+		if wasReady && !cluster.Ready {
+			t.Fatalf("the advice has reversed after the fault has ended: %+v", cluster.Problems)
+		}
+		wasReady = cluster.Ready
+	}
 	if cluster := requestStatus(t, c); cluster.Health != status.SeverityOK {
 		t.Errorf("%v after the fault has ended, the problems are %+v", clearingTime, cluster.Problems)
 	}
