@@ -65,6 +65,7 @@ type pendingTask struct {
 	cancel               context.CancelFunc
 	deadline, bucketWait time.Duration
 	restartCount         int
+	hasUsedDisk          bool
 }
 
 // start charges the GETs of the task to account.
@@ -122,6 +123,7 @@ func (p *pendingTask) attempt(failure *record.Error) {
 				p.bucketWait += e.executor.Now() - startedAt
 				p.noteBucketResult(err)
 			}
+			p.hasUsedDisk = p.hasUsedDisk || source.HasUsedDisk()
 			p.endAttempt(err)
 		}
 	})

@@ -43,7 +43,7 @@ func (s *Shard) getDetachedView(account []byte) reader.View {
 	return view
 }
 
-// Read answers a valid query. If memory suffices it returns dst with the encoded record.Page
+// Read answers a valid query. If it need not wait it returns dst with the encoded record.Page
 // appended, or a failure. Otherwise it returns a PendingRead, which has its own copy of the query.
 func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *record.Error, pending *PendingRead) {
 	if s.failure != nil {
@@ -70,6 +70,9 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)
 	return nil, nil, pending
 }
+
+// HasLastReadUsedDisk reports whether the Read that has just returned took bytes from the disk cache.
+func (e *Engine) HasLastReadUsedDisk() bool { return e.cachedSource.HasUsedDisk() }
 
 // PendingRead is a read that needs a task. It holds no resource until it is started.
 type PendingRead struct {
@@ -109,6 +112,9 @@ func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 
 // GetBucketWait returns the duration of the read's attempts that made GETs.
 func (r *PendingRead) GetBucketWait() time.Duration { return r.task.bucketWait }
+
+// HasUsedDisk reports whether the read took bytes from the disk cache.
+func (r *PendingRead) HasUsedDisk() bool { return r.task.hasUsedDisk }
 
 // prepare captures the state for one attempt.
 func (r *PendingRead) prepare() (tableRead, *record.Error) {

@@ -105,9 +105,8 @@ type Host struct {
 	writeRefusal  *record.Error
 	needsReport   bool
 	entryBuffer   []record.Entry
-	// query and pageBuffer spare each read an allocation.
-	query      record.Query
-	pageBuffer []byte
+	// query spares each read an allocation.
+	query record.Query
 }
 
 // NewHost returns a Host that holds nothing. The caller then passes it the map with AdoptMap.

@@ -10,9 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-// maxReusedPageBytes keeps one large page from pinning its buffer.
-const maxReusedPageBytes = 256 << 10
-
 var (
 	errResultsFull = record.Errorf(record.CodeUnavailable, "too many results of reads wait for followers")
 	errLookupsFull = record.NewRefusal(record.CodeUnavailable, record.CauseBucket, admission.TargetDelay,
@@ -164,30 +161,40 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 	if h.maybeReadPast(o, call, query) {
 		return
 	}
-	page, failure, pending := o.store.Read(query, h.pageBuffer[:0])
+	buffer := h.responder.takePage()
+	page, failure, pending := o.store.Read(query, buffer)
+	if page == nil {
+		h.responder.recyclePage(buffer)
+	}
 	if pending != nil {
 		h.startRead(o, call, pending, bytes.Clone(query.Account))
 		return
 	}
-	if cap(page) >= cap(h.pageBuffer) && cap(page) <= maxReusedPageBytes {
-		if h.pageBuffer = page; len(page) > maxPooledPageBytes {
-			page = bytes.Clone(page)
-		}
-	}
+	call.hasReadDisk = h.Engine.HasLastReadUsedDisk()
 	h.confirmRead(o, call, request, page, failure)
 }
 
+// startRead asks for the confirmation while the task runs. That only has to follow the request's arrival.
 func (h *Host) startRead(o *owner, call Call, pending *storage.PendingRead, account []byte) {
 	startedAt := h.Executor.Now()
+	call.arrivalRound = o.requestConfirmation()
 	pending.Caller = storage.Caller{Connection: call.Client, CallID: call.ID}
 	pending.Start(func(page []byte, failure *record.Error) {
 		request := o.beginRequest(account, record.HashAccount(account))
+		call.hasReadDisk = pending.HasUsedDisk()
 		h.confirmRead(o, call.addWait(h.Executor.Now()-startedAt, pending.GetBucketWait()), request, page, failure)
 	})
 }
 
-// confirmRead holds a result that was read from the uncommitted end of the log. It takes over a page
-// above maxPooledPageBytes, and copies any other.
+// selectRound returns a confirmation round that began after call arrived.
+func (o *owner) selectRound(call *Call) uint64 {
+	if call.arrivalRound != 0 {
+		return call.arrivalRound
+	}
+	return o.requestConfirmation()
+}
+
+// confirmRead holds a result that was read from the uncommitted end of the log. It takes over page.
 func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page []byte, failure *record.Error) {
 	request.ChargeReply(len(page))
 	reply := waiter{Call: call, failure: failure, createdAt: h.Executor.Now()}
@@ -201,8 +208,11 @@ func (h *Host) confirmRead(o *owner, call Call, request admission.Request, page 
 		h.responder.fail(call, errResultsFull)
 	default:
 		h.responder.resultBytes += countHeldBytes(page)
-		reply.index, reply.round = o.log.End().Index, o.requestConfirmation()
-		reply.page, reply.grant = h.responder.retainPage(page), h.queue.start(request, 0, len(page))
+		reply.index, reply.round = o.log.End().Index, o.selectRound(&call)
+		reply.page, reply.grant = page, h.queue.start(request, 0, len(page))
 		o.waiters.Push(reply)
+		if reply.round <= o.confirmedRound {
+			o.releaseWaiters()
+		}
 	}
 }

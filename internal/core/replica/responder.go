@@ -18,7 +18,7 @@ const (
 	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
 	heldRequestOverheadBytes = 128
 
-	maxPooledPageBytes, maxFreePageBytes = 64 << 10, 2 << 20
+	maxPooledPageBytes, maxFreePageBytes = 128 << 10, 2 << 20
 )
 
 // Call identifies a client's request.
@@ -27,6 +27,8 @@ type Call struct {
 	ID     uint64
 	// IsWrite distinguishes a FrameWrite from a FrameQuery.
 	IsWrite bool
+	// arrivalRound is the confirmation round that a read in a task has requested, or 0.
+	arrivalRound uint64
 
 	// isAdmitted says that the request has had its turn.
 	isAdmitted bool
@@ -75,25 +77,25 @@ type responder struct {
 	freePageBytes int
 }
 
-// retainPage returns a copy of page if it is small, and otherwise takes it over.
-func (r *responder) retainPage(page []byte) []byte {
-	if len(page) > maxPooledPageBytes {
-		return page
-	}
-	var buffer []byte
+// takePage returns an empty buffer for a page, which may be nil.
+func (r *responder) takePage() (buffer []byte) {
 	if last := len(r.freePages) - 1; last >= 0 {
 		buffer, r.freePages[last], r.freePages = r.freePages[last], nil, r.freePages[:last]
 		r.freePageBytes -= cap(buffer)
 	}
-	return append(buffer[:0], page...)
+	return buffer[:0]
+}
+
+func (r *responder) recyclePage(page []byte) {
+	if page != nil && cap(page) <= maxPooledPageBytes && r.freePageBytes < maxFreePageBytes {
+		r.freePages, r.freePageBytes = append(r.freePages, page), r.freePageBytes+cap(page)
+	}
 }
 
 // releasePage ends the use of a read's result.
 func (r *responder) releasePage(w *waiter) {
 	r.resultBytes -= countHeldBytes(w.page)
-	if w.page != nil && len(w.page) <= maxPooledPageBytes && r.freePageBytes < maxFreePageBytes {
-		r.freePages, r.freePageBytes = append(r.freePages, w.page), r.freePageBytes+cap(w.page)
-	}
+	r.recyclePage(w.page)
 }
 
 func (r *responder) complete(w *waiter) {

@@ -86,9 +86,9 @@ var commitMutations = []mutation{
 }
 
 var requestMutations = []mutation{
-	replace("read_without_confirmation", requestsFile, "Index, o.requestConfirmation()", "Index, 0\ndefer o.releaseWaiters()"),
-	replace("read_reuses_earlier_round", requestsFile, "Index, o.requestConfirmation()", "Index, o.requestConfirmation()-1\ndefer o.releaseWaiters()"),
-	replace("read_before_commit", requestsFile, "= o.log.End().Index, o.requestConfirmation()", "= 0, o.requestConfirmation()"),
+	replace("read_without_confirmation", requestsFile, "Index, o.selectRound(&call)", "Index, 0\ndefer o.releaseWaiters()"),
+	replace("read_reuses_earlier_round", requestsFile, "Index, o.selectRound(&call)", "Index, o.selectRound(&call)-1\ndefer o.releaseWaiters()"),
+	replace("read_before_commit", requestsFile, "= o.log.End().Index, o.selectRound(&call)", "= 0, o.requestConfirmation()"),
 	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.End().Index, round:", "round:"),
 	replace("duplicate_reply_without_confirmation", requestsFile, ", round: o.requestConfirmation()", ""),
 	replace("no_rejection_entry", requestsFile, "o.appendEntry(record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))", "reply.round = o.requestConfirmation()"),
