@@ -66,10 +66,11 @@ func (s *Source) getSharedExtent(ctx context.Context, e extent) ([]byte, error) 
 
 // waitForBucket is wait for a read that makes GETs, and so counts as cold.
 func (s *Source) waitForBucket(block func() error) error {
-	if !s.isCold {
-		if s.isCold = true; s.pool.coldCount.Add(1) > s.pool.limits.ColdCount {
-			return errColdLimit
-		}
+	if s.cold.sizeBytes == 0 {
+		s.cold = s.pool.beginColdRead(bucket.GetRequester(s.ctx), s.fetchedBytes)
+	}
+	if s.cold.sizeBytes == 0 {
+		return errColdLimit
 	}
 	s.hasUsedBucket = true
 	return s.wait(block)
@@ -105,7 +106,7 @@ func (s *Source) fetchToDisk(extents ...extent) error {
 		extents[index].Location = s.cache.AlignFetch(e.info, e.Location)
 		sizeBytes += int64(extents[index].StoredBytes)
 	}
-	if err := s.reserve(&s.fetchedBytes, sizeBytes, s.pool.limits.MemoryBytes/4*3); err != nil {
+	if err := s.reserve(&s.fetchedBytes, sizeBytes, s.pool.getColdLimit()); err != nil {
 		return err
 	}
 	return s.fetchExtents(extents, func(ctx context.Context, e fetchedExtent) {

@@ -37,9 +37,10 @@ type Limits struct {
 
 // Pool enforces Limits. It is safe for concurrent use.
 type Pool struct {
-	limits                               Limits
-	usedBytes, coldCount, readAheadBytes atomic.Int64
-	processors, diskAccesses             gate
+	limits                    Limits
+	usedBytes, readAheadBytes atomic.Int64
+	cold                      coldReads
+	processors, diskAccesses  gate
 	// gets merges equal GETs. It is nil if no read may wait for another.
 	gets *singleflight.Group
 }

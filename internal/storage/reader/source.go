@@ -39,7 +39,8 @@ type Source struct {
 
 	// These fields are the read's share of the pool.
 	decodedBytes, fetchedBytes, pageBytes, readAheadBytes int64
-	hasProcessor, isCold                                  bool
+	hasProcessor                                          bool
+	cold                                                  coldCharge
 
 	hasUsedDisk, hasUsedBucket bool
 }
@@ -94,10 +95,8 @@ func (s *Source) HasUsedBucket() bool { return s.hasUsedBucket }
 func (s *Source) Close() {
 	s.dropDecoded()
 	s.dropFetched()
-	if s.release(&s.pageBytes); s.isCold {
-		s.isCold = false
-		s.pool.coldCount.Add(-1)
-	}
+	s.release(&s.pageBytes)
+	s.pool.endColdRead(&s.cold)
 }
 
 func (s *Source) canBlock() bool { return s.ctx != nil }
