@@ -23,7 +23,9 @@ func TestEscapeText(t *testing.T) {
 }
 
 func TestFormatStatus(t *testing.T) {
-	figures := status.Figures{UnflushedBytes: 3 << 19, UnflushedAgeMs: 420, CommitP99Ms: 1.26}
+	figures := status.Figures{UnflushedBytes: 3 << 19, UnflushedAgeMs: 420,
+		ReadFigures: status.ReadFigures{ReadP99Ms: 2.5, LocalReadRatio: 0.999, OwnedWarmth: 1, SuccessorWarmth: 0.5},
+		CommitP99Ms: 1.26}
 	report := status.Cluster{
 		ClusterID: "c1", ClusterVersion: 3, Controller: "n0", MapVersion: 7, CommitPolicy: "in-sync",
 		Shards: status.ShardCounts{Total: 16, Serving: 14, Waiting: 2, UnderReplicated: 5},
@@ -34,9 +36,9 @@ func TestFormatStatus(t *testing.T) {
 		Problems:    []status.Problem{{Summary: "n1 is down", Action: "restart it"}},
 		LossReports: []status.LossReport{{Shard: 3, Epoch: 9, LastRevision: "rev", Time: time.Unix(0, 0)}},
 	}
-	const expected = `NODE    STATE  RACK  FEED  ADDRESS  OWNED  REPLICAS  UNFLUSHED  AGE     COMMIT P99  VERSION
-n0      up     r0    f0    h:1      14     16        1.5 MiB    420 ms  1.3 ms      v1
-n\x1b1  down   r1    f1    h:2      0      0         -          -       -           v1
+	const expected = `NODE    STATE  RACK  FEED  ADDRESS  OWNED  REPLICAS  UNFLUSHED  AGE     COMMIT P99  READ P99  LOCAL  WARM      VERSION
+n0      up     r0    f0    h:1      14     16        1.5 MiB    420 ms  1.3 ms      2.5 ms    99%    100%/50%  v1
+n\x1b1  down   r1    f1    h:2      0      0         -          -       -           -         -      -         v1
 
 Cluster c1: version 3, controller n0, map version 7, commit policy in-sync
 Shards: 14 of 16 serving, 2 waiting, 5 under-replicated

@@ -68,17 +68,27 @@ func formatStatus(report *status.Cluster) string {
 
 func printNodeTable(text io.Writer, nodes []status.Node) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT P99\tVERSION")
+	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT P99\tREAD P99\tLOCAL\tWARM\tVERSION")
 	for _, node := range nodes {
-		figures := "-\t-\t-"
+		figures, reads := "-\t-\t-", status.ReadFigures{}
 		if !node.IsSilent && node.State != status.NodeDown {
 			figures = fmt.Sprintf("%s\t%d ms\t%.1f ms", humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
+			reads = node.ReadFigures
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n",
 			escapeText(node.ID), escapeText(node.State), escapeText(node.Rack), escapeText(node.Feed), escapeText(node.Address),
-			node.OwnedShards, node.ReplicaCount, figures, escapeText(node.Version))
+			node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads), escapeText(node.Version))
 	}
 	table.Flush()
+}
+
+// formatReadFigures rounds down, so that 100% means all.
+func formatReadFigures(figures status.ReadFigures) string {
+	if figures == (status.ReadFigures{}) {
+		return "-\t-\t-"
+	}
+	return fmt.Sprintf("%.1f ms\t%d%%\t%d%%/%d%%", figures.ReadP99Ms,
+		int(100*figures.LocalReadRatio), int(100*figures.OwnedWarmth), int(100*figures.SuccessorWarmth))
 }
 
 func printFailures(text io.Writer, report *status.Cluster) {

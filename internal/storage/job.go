@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -275,8 +276,15 @@ func (j *job) storeTable(output *tableOutput, next func()) {
 		return client.Create(bucket.WithPriority(ctx, j.getPriority()), output.id.ObjectKey(), output.object)
 	}, func() {
 		if !j.hasFailed() {
-			j.shard.cacheTable(output.info, output.object, output.builder.Release)
+			j.shard.cacheTable(j.describeOutput(output), output.builder.Release)
 		}
 		next()
 	})
+}
+
+func (j *job) describeOutput(output *tableOutput) cache.NewTable {
+	inputs := slices.DeleteFunc(compaction.ListInputTables(j.steps), func(input *table.Info) bool {
+		return input.Last.Compare(&output.info.First) < 0 || input.First.Compare(&output.info.Last) > 0
+	})
+	return cache.NewTable{Info: output.info, Object: output.object, Inputs: inputs}
 }

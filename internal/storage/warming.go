@@ -167,7 +167,8 @@ func (e *Engine) startDownloads() {
 	state.isReserving = true
 	lanes, laneBytes := state.lanes, e.config.getTransferLimit()/int64(len(state.lanes))
 	maxBytes := min(maxDownloadBytes, laneBytes/2)
-	e.executor.Spawn(func(context.Context) func() {
+	e.executor.Spawn(func(ctx context.Context) func() {
+		hasInspected := e.config.Cache.InspectLayouts(ctx, maxBytes)
 		var downloads [len(lanes)][]*cache.Download
 		for index, lane := range lanes {
 			for lane.count < maxDownloadCount && lane.sizeBytes+maxBytes <= laneBytes {
@@ -186,7 +187,7 @@ func (e *Engine) startDownloads() {
 					e.startDownload(download, index)
 				}
 			}
-			if state.needsDownloads {
+			if state.needsDownloads || hasInspected {
 				e.startDownloads()
 			}
 		}
@@ -214,18 +215,18 @@ func (e *Engine) startDownload(download *cache.Download, laneIndex int) {
 }
 
 // cacheTable stores a table that was just uploaded, unless the disk is behind. It calls release once
-// it no longer reads object.
-func (s *Shard) cacheTable(info *table.Info, object []byte, release func()) {
+// it no longer reads added.Object.
+func (s *Shard) cacheTable(added cache.NewTable, release func()) {
 	e, state := s.engine, &s.engine.warming
 	if !e.config.Cache.HasDisk() || s.failure != nil || state.writeBytes >= e.config.getTransferLimit() {
 		release()
 		return
 	}
-	added := cache.NewTable{Info: info, Object: object, IsNewest: info.MaxIndex > s.getCoveredIndex()}
+	info := added.Info
 	state.writing = append(state.writing, info.ID)
 	state.writeBytes += info.SizeBytes()
-	e.executor.Spawn(func(context.Context) func() {
-		e.config.Cache.AddTable(added)
+	e.executor.Spawn(func(ctx context.Context) func() {
+		e.config.Cache.AddTable(ctx, added)
 		release()
 		return func() {
 			state.writing = slices.DeleteFunc(state.writing, func(id table.ID) bool { return id == info.ID })

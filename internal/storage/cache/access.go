@@ -120,36 +120,61 @@ func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
 	d.mutex.Lock()
 	if t, _ := d.findPart(info, part); t != nil {
 		chunks := d.getContainedChunks(t, part)
-		d.recordRead(t, chunks)
-		d.missedBytes += int64(len(data))
+		d.raiseHeat(t, chunks, nearHeat)
 		reserved = d.reserve(t, chunks, d.getReplacementRoom)
 	}
 	d.unlock()
 	d.write(reserved, part, data)
 }
 
+// RecordMiss counts the read of a part that came from the bucket, within the bytes of fetched. That may
+// earn it the room that WriteDisk has not given it.
+func (c *Cache) RecordMiss(info *table.Info, part, fetched table.Location, data []byte) {
+	if !c.HasDisk() {
+		return
+	}
+	c.disk.mutex.Lock()
+	if t, chunks := c.disk.findPart(info, part); t != nil {
+		c.disk.recordRead(t, chunks)
+		c.disk.missedBytes += int64(part.StoredBytes)
+	}
+	c.disk.mutex.Unlock()
+	if aligned := c.AlignFetch(info, part); fetched.Contains(aligned) {
+		c.WriteDisk(info, aligned, fetched.Slice(data, aligned))
+	}
+}
+
 // NewTable is a table that was just written, and that a manifest is about to name.
 type NewTable struct {
 	Info   *table.Info
 	Object []byte
-	// IsNewest is true for the output of a checkpoint.
-	IsNewest bool
+	// Inputs are the tables that were merged into it. A checkpoint has none.
+	Inputs []*table.Info
 }
 
-// AddTable stores as much of a new table as its priorities allow.
-func (c *Cache) AddTable(added NewTable) {
-	d := c.disk
+// AddTable stores as much of a new table as its priorities allow. It inherits the heat of its inputs.
+func (c *Cache) AddTable(ctx context.Context, added NewTable) {
+	d, whole := c.disk, table.Location{StoredBytes: len(added.Object)}
 	d.mutex.Lock()
 	t := d.findOrAddTable(added.Info)
-	if t.shard == nil && added.IsNewest {
+	if t.shard == nil && len(added.Inputs) == 0 {
 		d.setRank(t, RoleOwner, ageNewest)
 	} else if t.shard == nil {
 		d.setRank(t, RoleOwner, ageOld)
 	}
+	if d.isScarce && t.uninspected != nil {
+		d.mutex.Unlock()
+		readKeys := c.listReadKeys(ctx, added.Inputs, new(added.Info.GetRange()))
+		d.applyLayout(added.Info, findLayout(added.Info, whole, added.Object, readKeys))
+		d.mutex.Lock()
+	}
+	if d.findTable(added.Info) != t {
+		d.unlock()
+		return
+	}
 	index := d.reserve(t, chunkRange{t.indexStart, len(t.chunks)}, d.getReplacementRoom)
 	values := d.reserve(t, chunkRange{0, t.indexStart}, d.getReplacementRoom)
 	d.unlock()
-	whole := table.Location{StoredBytes: len(added.Object)}
 	d.write(index, whole, added.Object)
 	d.write(values, whole, added.Object)
 }

@@ -16,7 +16,7 @@ type Config struct {
 	MemoryLimitBytes int64
 	// DiskLimitBytes defaults to half of the file system's free space.
 	DiskLimitBytes int64
-	// ChunkBytes is the unit in which the disk holds tables. The default is 32 KiB.
+	// ChunkBytes is the unit in which the disk holds tables. The default follows the two limits.
 	ChunkBytes int64
 	// Directory holds the disk cache, unless FileSystem does. With neither, there is none.
 	Directory  string
@@ -47,7 +47,7 @@ func New(config Config) (*Cache, error) {
 			config.MemoryLimitBytes, config.DiskLimitBytes)
 	}
 	c := &Cache{disk: &diskCache{
-		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, defaultChunkBytes),
+		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, pageBytes),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		shards: map[record.ShardID]*Claim{}, tables: map[table.ID]*cachedTable{},
 		space: space{configuredLimitBytes: config.DiskLimitBytes},
@@ -57,7 +57,7 @@ func New(config Config) (*Cache, error) {
 		config.FileSystem = newDirectory(config.Directory)
 	}
 	if config.FileSystem != nil {
-		if err := c.disk.open(config.FileSystem); err != nil {
+		if err := c.disk.open(&config); err != nil {
 			c.disk.logger.Warn("the disk cache is off", "directory", config.Directory, "error", err)
 			c.disk.lastErr.Store(&err)
 		}

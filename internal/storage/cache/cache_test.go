@@ -24,6 +24,7 @@ const (
 )
 
 func newCache(t *testing.T, config cache.Config) *cache.Cache {
+	config.ChunkBytes = chunkBytes
 	c, err := cache.New(config)
 	if err != nil {
 		t.Fatal(err)
@@ -77,6 +78,7 @@ func read(t *testing.T, c *cache.Cache, info *table.Info, part table.Location) b
 	if stored == nil {
 		aligned := c.AlignFetch(info, part)
 		c.WriteDisk(info, aligned, getContent(info.ID, aligned))
+		c.RecordMiss(info, part, aligned, getContent(info.ID, aligned))
 	} else if !bytes.Equal(stored, getContent(info.ID, part)) {
 		t.Fatalf("the disk has other bytes for %+v of table %v", part, info.ID)
 	}
@@ -155,7 +157,7 @@ func TestSuccessorFetchesWhatOwnerHasRead(t *testing.T) {
 }
 
 func FuzzApplyHeat(f *testing.F) {
-	f.Add([]byte{0x80, 0x80, 2, 0, 1, 7<<3 | 1, 0})
+	f.Add([]byte{0x80, 0x80, 2, 0, 1, 7<<4 | 3, 0})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c := newSmallCache(t, 4*chunkBytes)
 		fill(c, 0, newClaim(cache.RoleSuccessor, newInfo(1)))
@@ -196,7 +198,7 @@ func TestRandomUseReturnsRightBytesWithinLimit(t *testing.T) {
 				claim := newClaim(cache.Role(1+random.IntN(3)), info, drawTable(shard))
 				c.Update(time.Duration(step)*time.Second, []cache.Claim{claim}, time.Hour)
 			case 1:
-				c.AddTable(cache.NewTable{Info: info, Object: getContent(info.ID, table.Location{StoredBytes: 2 * tableBytes})})
+				c.AddTable(t.Context(), cache.NewTable{Info: info, Object: getContent(info.ID, table.Location{StoredBytes: 2 * tableBytes})})
 			case 2, 3:
 				if running != nil {
 					running.Finish(getContent(running.Table, running.Range))
@@ -276,7 +278,7 @@ func TestUnclaimedFilesExpire(t *testing.T) {
 	files := new(cachetest.FileSystem)
 	fill(newCache(t, cache.Config{FileSystem: files}), 0, newClaim(cache.RoleOwner, newInfo(1)))
 	c := newCache(t, cache.Config{FileSystem: files})
-	c.AddTable(cache.NewTable{Info: newInfo(2), Object: make([]byte, tableBytes)})
+	c.AddTable(t.Context(), cache.NewTable{Info: newInfo(2), Object: make([]byte, tableBytes)})
 	if c.Update(retention-1, nil, retention); len(files.Files) != 2 {
 		t.Errorf("%d files remain within the retention, expected 2", len(files.Files))
 	}

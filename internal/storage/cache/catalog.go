@@ -50,6 +50,9 @@ func (d *diskCache) findOrAddTable(info *table.Info) *cachedTable {
 		}
 		t = d.addTable(info.ID, info.MetadataChecksum, getFileBytes(info))
 	}
+	if info.KeyBytes > 0 && t.indexStart == len(t.chunks) {
+		t.uninspected = info
+	}
 	d.setIndexStart(t, int(info.GetKeyLocation().Offset/d.chunkBytes))
 	return t
 }
@@ -81,6 +84,7 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	d.removeTables(func(t *cachedTable) bool {
 		return t.shard == nil && (now-t.claimedAt >= retention || !t.isNew() && d.shards[t.id.Shard] != nil)
 	})
+	d.clearReadFlags()
 	d.decayHeat()
 	c.memory.retainTables(func(id table.ID) bool { return d.tables[id] != nil })
 	d.unlock()

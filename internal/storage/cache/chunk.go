@@ -7,14 +7,24 @@ import (
 )
 
 const (
-	// defaultChunkBytes costs 32 KiB of memory for each GiB of claimed tables.
-	defaultChunkBytes = 32 << 10
-	// pageBytes is the unit in which a file system allocates space.
-	pageBytes = 4 << 10
+	// pageBytes is the unit in which a file system allocates space, and so the smallest chunk.
+	pageBytes     = 4 << 10
+	maxChunkBytes = 256 << 10
 )
 
-// chunk has a state in its two high bits, and its heat in the low ones. Heat counts recent reads. It
-// outlasts an eviction, so that a chunk that keeps being missed outranks those that were read once.
+// selectChunkBytes prefers small chunks, because a read needs a few kilobytes of each. But every chunk of a claimed
+// table takes a byte of memory. Those of a full disk get at most a sixteenth of memoryLimitBytes.
+func selectChunkBytes(diskLimitBytes, memoryLimitBytes int64) int64 {
+	const memoryDivisor = 16
+	chunkBytes := int64(pageBytes)
+	for chunkBytes < maxChunkBytes && diskLimitBytes/chunkBytes > max(memoryLimitBytes/memoryDivisor, 1<<20) {
+		chunkBytes *= 2
+	}
+	return chunkBytes
+}
+
+// chunk has a state in its two high bits, and two flags and its heat in the low ones. Heat counts recent reads.
+// It outlasts an eviction, so that a chunk that keeps being missed outranks those that were read once.
 type chunk uint8
 
 const (
@@ -26,7 +36,13 @@ const (
 	chunkStored
 
 	stateMask = chunkStored
-	maxHeat   = 7
+	// markFlag is set for values of a first page, and for deep keys. See layout.
+	markFlag = 1 << heatBits
+	// readFlag is set from a read until the next Update, so that the blocks and attempts of one query count once.
+	readFlag = 2 * markFlag
+	// nearHeat is that of a chunk that was only fetched with another. A read gives at least one more.
+	nearHeat = 1
+	maxHeat  = 1<<heatBits - 1
 )
 
 func (c chunk) getState() chunk { return c & stateMask }
@@ -45,14 +61,14 @@ type cachedTable struct {
 	chunks []chunk
 	// indexStart is the first chunk with keys or metadata.
 	indexStart int
+	// uninspected describes a table whose layout has yet to be found.
+	uninspected *table.Info
 	// usedBytes and missingBytes divide the chunks of each class.
 	usedBytes, missingBytes [chunkClassCount]int64
 	// reservedBytes is the part of usedBytes that is yet to be written.
 	reservedBytes int64
 	// evictionIndex is the chunk at which the next eviction begins.
 	evictionIndex int
-	lastRead      chunkRange
-	lastReadAt    time.Duration
 
 	role Role
 	age  age
@@ -70,10 +86,17 @@ type cachedTable struct {
 }
 
 func (t *cachedTable) getClass(index int) chunkClass {
-	if index >= t.indexStart {
+	isMarked, class := t.chunks[index]&markFlag != 0, classesByHeat[t.chunks[index].getHeat()]
+	switch {
+	case index < t.indexStart && isMarked:
+		return max(class, classFirstPage)
+	case index < t.indexStart:
+		return class
+	case isMarked:
+		return max(class, classDeepKeys)
+	default:
 		return classIndex
 	}
-	return classesByHeat[t.chunks[index].getHeat()]
 }
 
 func (t *cachedTable) getPriority(class chunkClass) priority {
@@ -128,15 +151,15 @@ func (d *diskCache) countChunk(t *cachedTable, index int, sign int64) {
 	d.usedBytes[t.getPriority(class)] += sizeBytes
 }
 
-func (d *diskCache) setChunk(t *cachedTable, index int, state chunk, heat uint8) {
+func (d *diskCache) setChunk(t *cachedTable, index int, next chunk) {
 	d.countChunk(t, index, -1)
-	t.chunks[index] = state | chunk(min(heat, maxHeat))
+	t.chunks[index] = next
 	d.countChunk(t, index, 1)
 }
 
 func (d *diskCache) setState(t *cachedTable, chunks chunkRange, state chunk) {
 	for index := chunks.start; index < chunks.end; index++ {
-		d.setChunk(t, index, state, t.chunks[index].getHeat())
+		d.setChunk(t, index, t.chunks[index]&^stateMask|state)
 	}
 }
 

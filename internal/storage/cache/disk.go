@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"path"
@@ -48,16 +49,26 @@ type diskCache struct {
 }
 
 // open adopts the cluster's files, and removes any other cache file.
-func (d *diskCache) open(files FileSystem) error {
-	listed, err := files.List()
-	if err != nil {
+func (d *diskCache) open(config *Config) error {
+	listed, listErr := config.FileSystem.List()
+	spaceBytes, spaceErr := config.FileSystem.GetFreeBytes()
+	if err := cmp.Or(listErr, spaceErr); err != nil {
 		return err
 	}
-	d.files = files
+	listed = slices.DeleteFunc(listed, func(info FileInfo) bool {
+		isCacheFile, _ := path.Match(filePattern, info.Name)
+		return !isCacheFile
+	})
+	for _, info := range listed {
+		for _, extent := range info.Extents {
+			spaceBytes += int64(extent.StoredBytes)
+		}
+	}
+	d.files, d.initialSpaceBytes = config.FileSystem, spaceBytes
+	d.chunkBytes = cmp.Or(config.ChunkBytes, selectChunkBytes(d.computeLimit(spaceBytes), config.MemoryLimitBytes))
 	d.mutex.Lock()
 	for _, info := range listed {
-		isCacheFile, _ := path.Match(filePattern, info.Name)
-		if isCacheFile && !d.adoptFile(info) {
+		if !d.adoptFile(info) {
 			d.removals = append(d.removals, &cachedTable{fileName: info.Name, needsRemoval: true})
 		}
 	}
@@ -82,14 +93,23 @@ func (d *diskCache) adoptFile(info FileInfo) bool {
 	t := d.addTable(id, checksum, sizeBytes)
 	t.hasFile = true
 	d.setRank(t, roleAdopted, ageOld)
+	partial := reservation{table: t}
 	for _, extent := range info.Extents {
 		chunks := d.getContainedChunks(t, extent)
 		d.setState(t, chunks, chunkStored)
-		// The fill leaves at most a prefix and the index, so reads have chosen the chunks between holes.
+		// A crash, or a process with smaller chunks, leaves parts of chunks.
+		overlapping := d.getOverlappingChunks(extent)
+		for _, index := range [...]int{overlapping.start, overlapping.end - 1} {
+			if index < len(t.chunks) && t.chunks[index] == chunkAbsent {
+				t.chunks[index], partial.ranges = chunkEvicted, appendChunk(partial.ranges, index)
+			}
+		}
+		// Heat is not stored. The chunks between holes have outranked those, so they count as read.
 		if chunks.start > 0 && chunks.end < len(t.chunks) {
-			d.addHeat(t, chunks)
+			d.raiseHeat(t, chunks, nearHeat+1)
 		}
 	}
+	d.holes = append(d.holes, partial)
 	return true
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// maxWholeDownloadBytes is the size up to which a table's values share the GET of its index.
 	maxWholeDownloadBytes = 2 << 20
+	// An owner downloads chunks that were read once it lacks minYieldCount, and 1/minYieldDivisor of their table.
+	minYieldCount, minYieldDivisor = 8, 256
 	// scatteredInterval separates the GETs that take only the chunks that a successor's owner has read. They
 	// never end, unlike the rest of the fill, so they get a small part of the bucket's request rate.
 	scatteredInterval = 500 * time.Millisecond
@@ -65,10 +67,15 @@ func (d *diskCache) findFillClass(t *cachedTable, room *fillRoom) (_ chunkClass,
 	if t.shard == nil || t.needsRemoval || d.now < t.retryAt {
 		return 0, false
 	}
-	for _, class := range [...]chunkClass{classIndex, classHot, classWarm, classRead, classCold} {
+	for distance := range chunkClassCount {
+		class := classIndex - distance
+		if class != classIndex && d.isScarce && t.uninspected != nil {
+			break
+		}
 		missingBytes := t.missingBytes[class]
-		// An owner's read costs a GET only if it happens, so nothing is gained by fetching its chunk in advance.
-		isLeftToReads := t.role == RoleOwner && d.isScattered(t, class, room)
+		// A miss costs a GET only if it happens, so an owner's GET in advance must prevent many, as after a failover.
+		isWorthGet := class > classRead && missingBytes >= max(t.sizeBytes/minYieldDivisor, minYieldCount*d.chunkBytes)
+		isLeftToReads := t.role == RoleOwner && !isWorthGet && d.isScattered(t, class, room)
 		if missingBytes > 0 && min(missingBytes, d.chunkBytes) <= room[t.getPriority(class)] && !isLeftToReads {
 			return class, true
 		}
@@ -76,9 +83,10 @@ func (d *diskCache) findFillClass(t *cachedTable, room *fillRoom) (_ chunkClass,
 	return 0, false
 }
 
-// isScattered reports whether chunks of class would be stored without their unread neighbours.
+// isScattered reports whether class is of chunks that reads have chosen, and the disk has no room for the others.
 func (d *diskCache) isScattered(t *cachedTable, class chunkClass, room *fillRoom) bool {
-	return class != classIndex && class != classCold && room[t.getPriority(classCold)] < d.chunkBytes
+	return (class == classNear || class >= classRead && class <= classHot) &&
+		room[t.getPriority(classCold)] < d.chunkBytes
 }
 
 // ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil.
@@ -137,7 +145,7 @@ func (c *Cache) MeasureLags() map[record.ShardID]time.Duration {
 	defer d.mutex.Unlock()
 	lags, room := map[record.ShardID]time.Duration{}, d.measureFillRoom()
 	for _, t := range d.order {
-		if _, isMissing := d.findFillClass(t, &room); isMissing || t.reservedBytes > 0 {
+		if _, isMissing := d.findFillClass(t, &room); isMissing || t.reservedBytes > 0 || d.needsLayout(t) {
 			lags[t.id.Shard] = max(lags[t.id.Shard], d.now-t.claimedAt)
 		}
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -15,7 +16,7 @@ const (
 	// maxDecayChunkCount bounds the work of one Update.
 	maxDecayChunkCount = 1 << 16
 	// heatBits is the width of a heat.
-	heatBits = 3
+	heatBits = 4
 )
 
 // heatDecay lets recent reads outweigh old ones.
@@ -24,37 +25,50 @@ type heatDecay struct {
 	decayedAt   time.Duration
 	// decaying has the tables that the running decay has yet to reach.
 	decaying []*cachedTable
+	// flagged has the chunks with readFlag.
+	flagged []chunkReference
+}
+
+type chunkReference struct {
+	table *cachedTable
+	index int
 }
 
 func (d *diskCache) setHeat(t *cachedTable, index int, heat uint8) {
-	if min(heat, maxHeat) != t.chunks[index].getHeat() {
-		d.setChunk(t, index, t.chunks[index].getState(), heat)
+	if next := t.chunks[index]&^maxHeat | chunk(min(heat, maxHeat)); next != t.chunks[index] {
+		d.setChunk(t, index, next)
 	}
 }
 
-func (d *diskCache) addHeat(t *cachedTable, chunks chunkRange) {
+func (d *diskCache) raiseHeat(t *cachedTable, chunks chunkRange, minHeat uint8) {
 	for index := chunks.start; index < chunks.end; index++ {
-		d.setHeat(t, index, t.chunks[index].getHeat()+1)
+		d.setHeat(t, index, max(t.chunks[index].getHeat(), minHeat))
 	}
 }
 
-// recordRead adds heat to chunks of values. One query reads a chunk block by block, which counts once.
 func (d *diskCache) recordRead(t *cachedTable, chunks chunkRange) {
-	chunks.end = min(chunks.end, t.indexStart)
-	counted := chunks
-	if t.lastReadAt == d.now && t.lastRead.start <= chunks.start {
-		counted.start = max(chunks.start, t.lastRead.end)
+	for index := chunks.start; index < chunks.end; index++ {
+		if t.chunks[index]&readFlag == 0 && t.getClass(index) != classIndex {
+			d.setHeat(t, index, max(t.chunks[index].getHeat(), nearHeat)+1)
+			t.chunks[index] |= readFlag
+			d.flagged = append(d.flagged, chunkReference{t, index})
+		}
 	}
-	if counted.start < counted.end {
-		t.lastRead, t.lastReadAt = chunks, d.now
-		d.addHeat(t, counted)
+}
+
+func (d *diskCache) clearReadFlags() {
+	for _, flagged := range d.flagged {
+		flagged.table.chunks[flagged.index] &^= readFlag
 	}
+	d.flagged = slices.Delete(d.flagged, 0, len(d.flagged))
 }
 
 func (d *diskCache) decayHeat() {
-	isDue := d.missedBytes > decayTurnoverCount*d.limitBytes || d.now-d.decayedAt > maxDecayInterval
+	// Chunks with the highest heat cannot be told apart, so they must not fill the disk.
+	isSaturated := d.isScarce && d.usedBytes[priorityOwnedHot] > (d.limitBytes-d.sumUsedBytes(priorityOwnedHeads))/2
+	isDue := isSaturated || d.missedBytes > decayTurnoverCount*d.limitBytes || d.now-d.decayedAt > maxDecayInterval
 	if isDue && len(d.decaying) == 0 {
-		d.heatDecay = heatDecay{decayedAt: d.now, decaying: append([]*cachedTable(nil), d.order...)}
+		d.heatDecay = heatDecay{decayedAt: d.now, decaying: slices.Clone(d.order)}
 	}
 	for count := 0; count < maxDecayChunkCount && len(d.decaying) > 0; d.decaying = d.decaying[1:] {
 		t := d.decaying[0]
@@ -67,7 +81,7 @@ func (d *diskCache) decayHeat() {
 
 // EncodeHeat describes which chunks of a shard were read lately, for ApplyHeat on another node. It leaves out the
 // least read to stay within maxBytes. The encoding is varints: the chunk size, then for each table its epoch, its
-// number, (distance from the previous chunk << 3 | heat) for each chunk, and 0.
+// number, (distance from the previous chunk << 4 | heat) for each chunk, and 0.
 func (c *Cache) EncodeHeat(shard record.ShardID, maxBytes int) []byte {
 	d := c.disk
 	d.mutex.Lock()
@@ -92,7 +106,7 @@ func (d *diskCache) appendTableHeat(dst []byte, info *table.Info, minHeat uint8)
 	defer d.mutex.Unlock()
 	t, previous := d.findTable(info), -1
 	extended := codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.ID.Epoch)), info.ID.Number)
-	for index := 0; t != nil && index < t.indexStart; index++ {
+	for index := 0; t != nil && index < len(t.chunks); index++ {
 		if heat := t.chunks[index].getHeat(); heat >= minHeat {
 			extended, previous = codec.AppendUvarint(extended, uint64(index-previous)<<heatBits|uint64(heat)), index
 		}
@@ -107,28 +121,29 @@ func (d *diskCache) appendTableHeat(dst []byte, info *table.Info, minHeat uint8)
 // hint, so whatever is malformed or names an unknown table is ignored.
 func (c *Cache) ApplyHeat(shard record.ShardID, encoded []byte) {
 	decoder := codec.NewDecoder(encoded)
-	if decoder.ReadUvarint() != uint64(c.disk.chunkBytes) {
-		return
-	}
-	for !decoder.Failed() {
+	chunkBytes := decoder.ReadUvarint()
+	for !decoder.Failed() && chunkBytes <= maxChunkBytes {
 		id := table.ID{Shard: shard, Epoch: record.Epoch(decoder.ReadUvarint()), Number: decoder.ReadUvarint()}
-		c.disk.applyTableHeat(id, &decoder)
+		c.disk.applyTableHeat(id, chunkBytes, &decoder)
 	}
 }
 
-func (d *diskCache) applyTableHeat(id table.ID, decoder *codec.Decoder) {
+func (d *diskCache) applyTableHeat(id table.ID, chunkBytes uint64, decoder *codec.Decoder) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var heats []uint8
 	t := d.tables[id]
 	if t != nil {
-		heats = make([]uint8, t.indexStart)
+		heats = make([]uint8, len(t.chunks))
 	}
 	var position uint64
 	for entry := decoder.ReadUvarint(); entry != 0 && !decoder.Failed(); entry = decoder.ReadUvarint() {
 		position += entry >> heatBits
-		if position-1 < uint64(len(heats)) {
-			heats[position-1] = uint8(entry & maxHeat)
+		// The sender's chunks may have another size.
+		start, end := (position-1)*chunkBytes, position*chunkBytes
+		for offset := start; offset < min(end, uint64(len(heats))*uint64(d.chunkBytes)); offset += uint64(d.chunkBytes) {
+			heat := &heats[offset/uint64(d.chunkBytes)]
+			*heat = max(*heat, uint8(entry&maxHeat))
 		}
 	}
 	for index, heat := range heats {

@@ -19,13 +19,22 @@ const (
 	priorityOwnedOld
 	priorityOwnedNewer
 	prioritySuccessorRead
+	prioritySuccessorIndex
+	// priorityOwnedNear is for the chunks that were fetched with one that a read needed.
+	priorityOwnedNear
+	// priorityOwnedDeepKeys is for the unread keys far below the highest of their collection.
+	priorityOwnedDeepKeys
+	// priorityOwnedExpected is for unread first pages.
+	priorityOwnedExpected
 	// priorityOwnedRead is for chunks that one read has needed, and for the newest runs.
 	priorityOwnedRead
 	// priorityAdopted is for the files of an earlier process, until their shards' manifests are loaded.
 	priorityAdopted
-	prioritySuccessorIndex
+	priorityOwnedReread
 	priorityOwnedWarm
+	priorityOwnedWarmer
 	priorityOwnedHot
+	priorityOwnedHeads
 	priorityOwnedIndex
 	priorityCount
 )
@@ -35,15 +44,23 @@ type chunkClass uint8
 
 const (
 	classCold chunkClass = iota
+	classNear
+	classDeepKeys
+	classFirstPage
 	classRead
+	classReread
 	classWarm
+	classWarmer
 	classHot
 	// classIndex is for keys and metadata.
 	classIndex
 	chunkClassCount
 )
 
-var classesByHeat = [maxHeat + 1]chunkClass{classCold, classRead, classWarm, classWarm, classHot, classHot, classHot, classHot}
+var classesByHeat = [maxHeat + 1]chunkClass{
+	classCold, classNear, classRead, classReread, classWarm, classWarm, classWarmer, classWarmer,
+	classWarmer, classWarmer, classHot, classHot, classHot, classHot, classHot, classHot,
+}
 
 // Role says why a node keeps a shard's tables.
 type Role uint8
@@ -71,6 +88,30 @@ const (
 	ageHeads
 )
 
+// A chunk has the higher of the priorities for its table's age and for its class.
+type rolePriorities struct{ owned, successor priority }
+
+var (
+	prioritiesByAge = [...]rolePriorities{
+		ageOld:    {priorityOwnedOld, prioritySuccessorOld},
+		ageNewer:  {priorityOwnedNewer, prioritySuccessorNewer},
+		ageNewest: {priorityOwnedRead, prioritySuccessorRead},
+		ageHeads:  {priorityOwnedHeads, prioritySuccessorRead},
+	}
+	prioritiesByClass = [chunkClassCount]rolePriorities{
+		classCold:      {priorityOwnedOld, prioritySuccessorOld},
+		classNear:      {priorityOwnedNear, prioritySuccessorOld},
+		classDeepKeys:  {priorityOwnedDeepKeys, prioritySuccessorRead},
+		classFirstPage: {priorityOwnedExpected, prioritySuccessorRead},
+		classRead:      {priorityOwnedRead, prioritySuccessorNewer},
+		classWarm:      {priorityOwnedWarm, prioritySuccessorRead},
+		classReread:    {priorityOwnedReread, prioritySuccessorRead},
+		classWarmer:    {priorityOwnedWarmer, prioritySuccessorRead},
+		classHot:       {priorityOwnedHot, prioritySuccessorRead},
+		classIndex:     {priorityOwnedIndex, prioritySuccessorIndex},
+	}
+)
+
 func getPriority(role Role, tableAge age, class chunkClass) priority {
 	switch role {
 	case RoleNone:
@@ -78,14 +119,9 @@ func getPriority(role Role, tableAge age, class chunkClass) priority {
 	case roleAdopted:
 		return priorityAdopted
 	case RoleSuccessor:
-		const read = prioritySuccessorRead
-		byAge := [...]priority{prioritySuccessorOld, prioritySuccessorNewer, read, read}
-		byClass := [...]priority{prioritySuccessorOld, prioritySuccessorNewer, read, read, prioritySuccessorIndex}
-		return max(byAge[tableAge], byClass[class])
+		return max(prioritiesByAge[tableAge].successor, prioritiesByClass[class].successor)
 	default:
-		byAge := [...]priority{priorityOwnedOld, priorityOwnedNewer, priorityOwnedRead, priorityOwnedWarm}
-		byClass := [...]priority{priorityOwnedOld, priorityOwnedRead, priorityOwnedWarm, priorityOwnedHot, priorityOwnedIndex}
-		return max(byAge[tableAge], byClass[class])
+		return max(prioritiesByAge[tableAge].owned, prioritiesByClass[class].owned)
 	}
 }
 

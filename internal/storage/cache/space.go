@@ -20,6 +20,8 @@ type space struct {
 	// initialSpaceBytes is what the cache could have taken when it was opened.
 	initialSpaceBytes int64
 	usedBytes         [priorityCount]int64
+	// isScarce says that the claimed tables fill most of the limit, or exceed it.
+	isScarce bool
 	// Until growsAt, which follows a failed write, the cache is limited to loweredLimitBytes.
 	growsAt           time.Duration
 	loweredLimitBytes int64
@@ -35,8 +37,16 @@ func (s *space) sumUsedBytes(lowest priority) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// updateLimit follows the free space. By default the cache is at most as large as that, so it takes half of a
-// disk of its own, and caches that share one tend to equal sizes. Together they leave a quarter of it free.
+// computeLimit takes the free space plus the cache's own. By default a cache takes half of a disk of its own, and
+// caches that share one tend to equal sizes. Together they leave a quarter of it free.
+func (s *space) computeLimit(spaceBytes int64) int64 {
+	if s.configuredLimitBytes > 0 {
+		return max(min(s.configuredLimitBytes, spaceBytes), 0)
+	}
+	return max(min(spaceBytes/2, spaceBytes-s.initialSpaceBytes/4), 0)
+}
+
+// updateLimit follows the free space.
 func (d *diskCache) updateLimit() {
 	freeBytes, err := d.files.GetFreeBytes()
 	d.mutex.Lock()
@@ -45,16 +55,11 @@ func (d *diskCache) updateLimit() {
 		d.lastErr.Store(&err)
 		return
 	}
-	spaceBytes := max(freeBytes+d.sumUsedBytes(0), 0)
-	if d.initialSpaceBytes == 0 {
-		d.initialSpaceBytes = spaceBytes
-	}
-	d.limitBytes = min(d.configuredLimitBytes, spaceBytes)
-	if d.configuredLimitBytes == 0 {
-		d.limitBytes = max(min(spaceBytes/2, spaceBytes-d.initialSpaceBytes/4), 0)
-	}
+	d.limitBytes = d.computeLimit(freeBytes + d.sumUsedBytes(0))
 	d.makeRoom(priorityCount)
 	d.publishStats()
+	stats := d.stats.Load()
+	d.isScarce = stats.Owned.TotalBytes+stats.Successor.TotalBytes > d.limitBytes/8*7
 }
 
 func (d *diskCache) stopGrowth(cause error) {
@@ -79,7 +84,7 @@ func (d *diskCache) getFillRoom(needed priority) int64 {
 // getReplacementRoom is getFillRoom for bytes that cost no further GET. Those of reads and of the newest
 // runs also displace older chunks of their own priority.
 func (d *diskCache) getReplacementRoom(needed priority) int64 {
-	if needed >= priorityOwnedRead {
+	if needed >= priorityOwnedNear {
 		needed++
 	}
 	return d.getLimitBytes() - d.sumUsedBytes(needed)

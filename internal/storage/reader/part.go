@@ -106,6 +106,7 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
 	value := new(T)
 	if stored, isFetched := s.findFetched(p.extent); isFetched {
+		s.recordMiss(p)
 		// The copy keeps a cached part from pinning its extent.
 		return value, p.describeCorruption(t.parse(*p, bytes.Clone(stored), value))
 	}
@@ -122,6 +123,15 @@ func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
 	}
 	s.cache.Reject(p.info, p.Location)
 	return nil, nil
+}
+
+func (s *Source) recordMiss(p *part) {
+	for _, e := range s.fetched {
+		if e.info.ID == p.info.ID && e.Contains(p.Location) && !p.isTransient {
+			s.cache.RecordMiss(p.info, p.Location, e.Location, e.stored)
+			return
+		}
+	}
 }
 
 // load returns a part. If that takes a GET it calls fetch, which must retain the part, and may

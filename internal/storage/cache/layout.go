@@ -1,0 +1,209 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// A few large collections hold most bytes, and most of those are never read again. So a row's rank, counted
+// from the highest key of its collection in the table, predicts its reads before any has happened.
+const (
+	firstPageRowCount = 10
+	minDeepRank       = 500
+)
+
+// layout is what the keys of a table say about its chunks.
+type layout struct {
+	// firstPages has the value blocks of the rows below firstPageRowCount in rank.
+	firstPages []table.Location
+	// deepKeys has the ranges of key blocks with no row below minDeepRank. They do not count as index.
+	deepKeys []table.Location
+	// inherited has the value blocks whose rows were read in the inputs of a merge.
+	inherited []readPart
+}
+
+type readPart struct {
+	table.Location
+	heat uint8
+}
+
+type readKey struct {
+	row.Key
+	heat uint8
+}
+
+// needsLayout reports whether the disk may have to choose among the chunks of t, and has its keys to do so.
+func (d *diskCache) needsLayout(t *cachedTable) bool {
+	return d.isScarce && t.uninspected != nil && t.shard != nil && t.missingBytes[classIndex]+t.reservedBytes == 0
+}
+
+// InspectLayouts ranks the chunks of tables with about maxBytes of keys. It reports whether any table needed that.
+func (c *Cache) InspectLayouts(ctx context.Context, maxBytes int64) (hasInspected bool) {
+	d := c.disk
+	var tables []*table.Info
+	d.mutex.Lock()
+	for _, t := range d.order {
+		if maxBytes > 0 && d.needsLayout(t) {
+			tables, maxBytes = append(tables, t.uninspected), maxBytes-t.uninspected.KeyBytes
+		}
+	}
+	d.mutex.Unlock()
+	for _, info := range tables {
+		index := info.GetKeyLocation().Cover(info.GetMetadataLocation())
+		if stored := c.ScanDisk(ctx, info, index); stored != nil {
+			d.applyLayout(info, findLayout(info, index, stored, nil))
+		}
+	}
+	return len(tables) > 0
+}
+
+func (d *diskCache) applyLayout(info *table.Info, found *layout) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	t := d.findTable(info)
+	if t == nil {
+		return
+	}
+	t.uninspected = nil
+	for _, page := range found.firstPages {
+		chunks := d.getOverlappingChunks(page)
+		d.markChunks(t, chunkRange{chunks.start, min(chunks.end, t.indexStart)})
+	}
+	for _, keys := range found.deepKeys {
+		d.markChunks(t, d.getContainedChunks(t, keys))
+	}
+	for _, part := range found.inherited {
+		d.raiseHeat(t, d.getOverlappingChunks(part.Location), part.heat)
+	}
+}
+
+func (d *diskCache) markChunks(t *cachedTable, chunks chunkRange) {
+	for index := chunks.start; index < chunks.end; index++ {
+		d.setChunk(t, index, t.chunks[index]|markFlag)
+	}
+}
+
+// decodeKeys reports false for damage, which the next read of those keys repairs.
+func decodeKeys(info *table.Info, entry *table.BlockEntry, stored []byte, dst *table.Block) bool {
+	return stored != nil && table.VerifyBlock(info, entry.Location, stored) == nil && dst.Decode(entry, stored) == nil
+}
+
+// findLayout takes the bytes of a part that covers the table's keys and metadata. readKeys must be sorted.
+func findLayout(info *table.Info, part table.Location, stored []byte, readKeys []readKey) *layout {
+	scan := &layoutScan{readKeys: readKeys}
+	metadata, err := table.ParseMetadata(info, part.Slice(stored, info.GetMetadataLocation()))
+	if err != nil {
+		return &scan.layout
+	}
+	var block table.Block
+	for index := metadata.BlockCount() - 1; index >= 0; index-- {
+		entry := metadata.GetEntry(index)
+		if decodeKeys(info, &entry, part.Slice(stored, entry.Location), &block) {
+			scan.addBlock(&block, entry.Location)
+		}
+	}
+	return &scan.layout
+}
+
+// layoutScan passes over the rows of a table from the highest key down.
+type layoutScan struct {
+	layout
+	readKeys            []readKey
+	account, collection []byte
+	// rank counts the collection's records so far.
+	rank int
+}
+
+func (s *layoutScan) addBlock(block *table.Block, location table.Location) {
+	var current row.Row
+	isDeep := true
+	for rows := block.SearchRange(&row.Everything); !rows.IsEmpty(); {
+		index := rows.TakeNext(true)
+		block.ReadRow(index, &current)
+		if !bytes.Equal(current.Account, s.account) || !bytes.Equal(current.Collection, s.collection) {
+			s.account = append(s.account[:0], current.Account...)
+			s.collection, s.rank = append(s.collection[:0], current.Collection...), 0
+		}
+		isDeep = isDeep && s.rank >= minDeepRank
+		if !current.IsTombstone && len(current.Account) > 0 && !current.IsVersion() {
+			s.addRecord(&current.Key, block.LocateValue(index).Block)
+			s.rank++
+		}
+	}
+	switch last := len(s.deepKeys) - 1; {
+	case isDeep && last >= 0 && s.deepKeys[last].Offset == location.End():
+		s.deepKeys[last] = s.deepKeys[last].Cover(location)
+	case isDeep:
+		s.deepKeys = append(s.deepKeys, location)
+	}
+}
+
+func (s *layoutScan) addRecord(key *row.Key, values table.Location) {
+	if last := len(s.firstPages) - 1; s.rank < firstPageRowCount && (last < 0 || s.firstPages[last] != values) {
+		s.firstPages = append(s.firstPages, values)
+	}
+	for last := len(s.readKeys) - 1; last >= 0 && s.readKeys[last].Compare(key) >= 0; last-- {
+		if s.readKeys[last].Compare(key) == 0 {
+			s.inherited = append(s.inherited, readPart{values, s.readKeys[last].heat})
+		}
+		s.readKeys = s.readKeys[:last]
+	}
+}
+
+// listReadKeys returns, in order, the first and last key of each value block within bounds that reads have used.
+func (c *Cache) listReadKeys(ctx context.Context, tables []*table.Info, bounds *row.Range) (keys []readKey) {
+	var block table.Block
+	for _, info := range tables {
+		stored := c.ScanDisk(ctx, info, info.GetMetadataLocation())
+		if stored == nil {
+			continue
+		}
+		metadata, err := table.ParseMetadata(info, stored)
+		if err != nil {
+			continue
+		}
+		for index, end := metadata.FindBlocks(bounds); index < end; index++ {
+			entry := metadata.GetEntry(index)
+			_, heat := c.disk.measureHeat(info, entry.Values)
+			if heat > nearHeat && decodeKeys(info, &entry, c.ScanDisk(ctx, info, entry.Location), &block) {
+				keys = c.disk.appendReadKeys(keys, info, &block)
+			}
+		}
+	}
+	slices.SortStableFunc(keys, func(a, b readKey) int { return a.Compare(&b.Key) })
+	return keys
+}
+
+func (d *diskCache) appendReadKeys(keys []readKey, info *table.Info, block *table.Block) []readKey {
+	var current row.Row
+	rows := block.SearchRange(&row.Everything)
+	for first, last := rows.Start, 0; first < rows.End; first = last + 1 {
+		values := block.LocateValue(first).Block
+		for last = first; last+1 < rows.End && block.LocateValue(last+1).Block == values; {
+			last++
+		}
+		if heat, _ := d.measureHeat(info, values); heat > nearHeat {
+			for _, index := range [...]int{first, last} {
+				block.ReadRow(index, &current)
+				keys = append(keys, readKey{current.Clone(), heat})
+			}
+		}
+	}
+	return keys
+}
+
+// measureHeat returns the range of heat among the chunks of part.
+func (d *diskCache) measureHeat(info *table.Info, part table.Location) (lowest, highest uint8) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	t, chunks := d.findPart(info, part)
+	lowest = maxHeat
+	for index := chunks.start; index < chunks.end; index++ {
+		lowest, highest = min(lowest, t.chunks[index].getHeat()), max(highest, t.chunks[index].getHeat())
+	}
+	return min(lowest, highest), highest
+}
