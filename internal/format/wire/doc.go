@@ -24,60 +24,7 @@
 //
 // # Client frames
 //
-// A request starts with a call ID, u64, of the client's choice, which precedes the payloads below.
-// Replies come in any order.
-//
-//   - 3: write. Payload: write. Reply: the revision, position.
-//   - 4: query. Payload: query. Reply: page.
-//   - 5: routes. Payload: none. Reply: routes.
-//   - 6: admin. Payload: JSON of at most 4 KiB: action, node, shard, dry_run,
-//     through, limit, failed. Reply: JSON.
-//   - 7: reply. Payload: code u8; then the body for code 0, or else operation index
-//     i32 and a message.
-//   - 9: cancel. Payload: none; the call ID is that of a query or change request.
-//     Reply: no reply.
-//   - 10: changes. Payload: change_request. Reply: change_reply.
-//   - 11: timing. Payload: microseconds queued, replicating and waiting for the
-//     bucket, varint each. A node sends it before the reply to a call ID with the top bit set.
-//
-// Type 8 has no call ID. Its payload is a map version, u64. A node sends it to a new client, and to
-// all clients when the routes change.
-//
-//	query  = kind u8, account bytes, collection bytes, key bytes, limit varint, reverse bool,
-//	         shard varint, snapshot varint, [map_version varint, for kind 8],
-//	         [start bytes, end bytes, keys_only bool, if_not_revision position, at_us varint,
-//	          cursor_revision position unless at_us is 0, timeout_ms varint]
-//	page   = rows up to the last 21 bytes, account_revision position, snapshot u64, has_more bool
-//	row    = collection bytes, key bytes, revision position, value bytes
-//	routes = map_version u64, list<node_id bytes, address bytes>, controller varint, list<owner varint>
-//
-//	change_request = is_present bool, since_us varint, issued_us varint, max_count varint, max_bytes varint,
-//	                 wait_ns varint, list<shard_position>
-//	change_reply   = now_us i64, list<shard_position, state u8, [code u8, message bytes], list<change>>
-//	shard_position = shard varint, next_index varint, loss_epoch varint, opening_epoch varint
-//	change         = position, time_us i64, loss_epoch varint, write as bytes
-//
-// controller and each shard's owner are an index in the nodes plus 1, or 0 for none. A shard's state
-// is 0 if it has caught up, 1 if it has more, 2 while it is loading, and 3 for a failure, which adds
-// the code and message.
-//
-// The kinds of a query return:
-//
-//   - 0: one record.
-//   - 1: a collection's records. Exclusive cursor: key.
-//   - 2: an account's revision.
-//   - 3: an account's collections. Exclusive cursor: collection.
-//   - 4: the accounts of shard, as the rows' keys. Exclusive cursor: account.
-//   - 5: an account's records in snapshot; 0 takes a new one, as of at_us if that is set. Exclusive
-//     cursor: collection, key.
-//   - 6: none; it releases snapshot.
-//   - 7: an account's keys that differ from their state at at_us. A value is existed bool, exists
-//     bool, and the past value. Exclusive cursor: collection, key.
-//   - 8: one byte in place of a page: the progress of erasing the deletion at the log index snapshot.
-//
-// The codes from 0 are ok, invalid_argument, too_large, unauthenticated, permission_denied, not_found,
-// condition_failed, buffer_full, unavailable, outcome_unknown, request_expired, data_corrupt,
-// not_owner and cursor_expired. not_owner tells a client to fetch the routes and retry.
+// docs/protocol.md specifies them.
 //
 // # Peer frames
 //
