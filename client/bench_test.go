@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -90,12 +91,9 @@ func BenchmarkWriteAsync(b *testing.B) {
 					pending.Done()
 				}
 				defer reportCPU(b)()
-				start, dueCount := time.Now(), 0
+				start, pace := time.Now(), newPacer(rate)
 				for index := 0; b.Loop(); index++ {
-					for rate > 0 && index >= dueCount {
-						time.Sleep(time.Millisecond)
-						dueCount = int(time.Since(start).Seconds() * float64(rate))
-					}
+					pace(index)
 					if rate == 0 && index%maxPendingCount == 0 {
 						pending.Wait()
 					}
@@ -116,6 +114,61 @@ func BenchmarkPut(b *testing.B) {
 	for b.Loop() {
 		if _, err := c.Put(b.Context(), "alice", "posts", "1", value); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkPutAtRate starts a goroutine for each write, as a server does, at a fixed rate.
+func BenchmarkPutAtRate(b *testing.B) {
+	for _, nodeCount := range []int{6, 60} {
+		for _, rate := range []int{5000, 30_000, 120_000} {
+			b.Run(fmt.Sprintf("nodes=%d/rate=%d", nodeCount, rate), func(b *testing.B) {
+				c, value := connectToNodeProcess(b, nodeCount), make([]byte, 250)
+				var pending sync.WaitGroup
+				defer reportCPU(b)()
+				pace := newPacer(rate)
+				for index := 0; b.Loop(); index++ {
+					pace(index)
+					pending.Go(func() {
+						if _, err := c.Put(context.Background(), strconv.Itoa(index), "posts", "1", value); err != nil {
+							b.Error(err)
+						}
+					})
+				}
+				pending.Wait()
+			})
+		}
+	}
+}
+
+// BenchmarkPutConcurrently has callers that each wait for one write at a time.
+func BenchmarkPutConcurrently(b *testing.B) {
+	for _, callerCount := range []int{8, 64, 1024} {
+		b.Run(fmt.Sprint("callers=", callerCount), func(b *testing.B) {
+			c, value := connectToNodeProcess(b, 6), make([]byte, 250)
+			var callers sync.WaitGroup
+			defer reportCPU(b)()
+			for first := range callerCount {
+				callers.Go(func() {
+					for index := first; index < b.N; index += callerCount {
+						if _, err := c.Put(context.Background(), strconv.Itoa(index), "posts", "1", value); err != nil {
+							b.Error(err)
+						}
+					}
+				})
+			}
+			callers.Wait()
+		})
+	}
+}
+
+// newPacer returns a function that waits until a call is due, in bursts of a millisecond. Rate 0 never waits.
+func newPacer(rate int) func(index int) {
+	start, dueCount := time.Now(), 0
+	return func(index int) {
+		for rate > 0 && index >= dueCount {
+			time.Sleep(time.Millisecond)
+			dueCount = int(time.Since(start).Seconds() * float64(rate))
 		}
 	}
 }

@@ -143,5 +143,10 @@ func (c *Client) start(k *call, now, deadline time.Time) {
 	c.prepare(k, cmp.Or(deadline, noDeadline))
 	c.lockAt(now.Sub(c.origin))
 	c.dispatcher.Submit(&k.Call)
+	if c.firstFlushed != nil && c.firstFlushed.nextFlushed != nil {
+		// Unlike a synchronous caller, this one has more to do than to wait for several system calls.
+		flushed := c.takeFlushed()
+		c.goroutines.Go(func() { writeFlushed(flushed) })
+	}
 	c.unlock()
 }

@@ -30,21 +30,31 @@ func (c *Client) lockAt(now time.Duration) {
 }
 
 func (c *Client) unlock() {
-	flushed, finished := c.firstFlushed, c.firstFinished
-	c.firstFlushed, c.firstFinished, c.lastFinished = nil, nil, nil
-	for connection := flushed; connection != nil; connection = connection.nextFlushed {
-		connection.takeBatch(true)
-	}
+	flushed, finished := c.takeFlushed(), c.firstFinished
+	c.firstFinished, c.lastFinished = nil, nil
 	c.mutex.Unlock()
-	for flushed != nil {
-		next := flushed.nextFlushed
-		flushed.writeDirectly()
-		flushed = next
-	}
+	writeFlushed(flushed)
 	for finished != nil {
 		next := finished.next
 		c.deliverResult(finished)
 		finished = next
+	}
+}
+
+// takeFlushed makes the caller the writer of the connections that have a batch. It requires the mutex.
+func (c *Client) takeFlushed() (first *connection) {
+	first, c.firstFlushed = c.firstFlushed, nil
+	for connection := first; connection != nil; connection = connection.nextFlushed {
+		connection.takeBatch(true)
+	}
+	return first
+}
+
+func writeFlushed(flushed *connection) {
+	for flushed != nil {
+		next := flushed.nextFlushed
+		flushed.writeDirectly()
+		flushed = next
 	}
 }
 

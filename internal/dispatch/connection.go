@@ -108,6 +108,7 @@ func (l *Link) HandleConnected(minorVersion int) {
 // or else says that the node has another cluster or protocol. Routed calls wait for the next connection.
 func (l *Link) HandleDisconnected(failure *record.Error) {
 	d := l.dispatcher
+	d.batch.outstandingCount -= l.last.totalCount - l.answered.totalCount
 	l.phase, l.failure, l.failedAt, l.stream = disconnected, failure, d.now, stream{}
 	l.failingSince = min(l.failingSince, d.now)
 	l.dialAt = d.now + d.drawBackoff(l.failingSince, 0)

@@ -68,6 +68,7 @@ type Dispatcher struct {
 	// unrouted holds the calls whose shard has no owner. It never connects.
 	unrouted *Link
 	search   routeSearch
+	batch    batch
 	// mismatch is the failure of a seed at mismatchAt. It is nil unless all links are being dialed because of it.
 	mismatch   *record.Error
 	mismatchAt time.Duration
@@ -136,6 +137,7 @@ func (d *Dispatcher) Advance() {
 		link.advance()
 	}
 	d.maybeAskForRoutes()
+	d.expireBatch()
 }
 
 // isDue reports whether the time at has come. If not, it makes sure of an Advance by then.

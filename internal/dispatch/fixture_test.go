@@ -124,21 +124,25 @@ func (m *model) runStep(readCount int) {
 		m.link.HandleConnected(wire.MinorVersion)
 	}
 	m.requests = append(m.requests, m.link.TakeOutput(nil, true)...)
+	if input := m.readRequests(readCount); len(input) > 0 {
+		if _, err := m.link.HandleInput(input); err != nil {
+			m.t.Fatal(err)
+		}
+	}
+	m.step++
+	m.SetTime(time.Duration(m.step) * stepDuration)
+}
+
+func (m *model) readRequests(readCount int) (replies []byte) {
 	for ; readCount > 0 && len(m.requests) > 0; readCount-- {
 		frameType, payloadBytes, _ := wire.ParseHeader(m.requests, wire.MaxPayloadBytes)
 		m.handleRequest(frameType, m.requests[wire.HeaderBytes:][:payloadBytes])
 		m.requests = m.requests[wire.HeaderBytes+payloadBytes:]
 	}
 	m.table.Advance()
-	if input := append(m.replies, m.delayedReplies[m.step]...); len(input) > 0 {
-		if _, err := m.link.HandleInput(input); err != nil {
-			m.t.Fatal(err)
-		}
-	}
+	replies, m.replies = append(m.replies, m.delayedReplies[m.step]...), nil
 	delete(m.delayedReplies, m.step)
-	m.replies = nil
-	m.step++
-	m.SetTime(time.Duration(m.step) * stepDuration)
+	return replies
 }
 
 func (m *model) handleRequest(frameType wire.FrameType, payload []byte) {

@@ -149,7 +149,6 @@ func (l *Link) advance() {
 	}
 	l.releaseRetries()
 	l.watchConnection()
-	l.maybeFlush()
 }
 
 // sweep expires calls and ends backoffs. One pass over an array costs less than a timer for each call.

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -11,8 +10,6 @@ import (
 const (
 	// fixedWindowBytes is how far a client runs ahead of the replies of a node that grants no credit.
 	fixedWindowBytes = 1 << 20
-	// A busy connection is written at the multiples of batchInterval, so that one timer serves all links.
-	batchInterval = time.Millisecond
 	// A call ID has the attempt's number on its connection above the index of its slot.
 	slotIndexBits = 26
 )
@@ -25,11 +22,9 @@ type stream struct {
 	creditLimit int64
 	// last is the newest attempt, and answered the newest that has a reply.
 	last, answered attempt
-	// output has the frames that the driver has not taken, which follow the first takenCount attempts.
-	output     []byte
-	takenCount int64
-	// batchEndsAt is when output is due at the latest.
-	batchEndsAt time.Duration
+	// output has the frames that the driver has not taken.
+	output                 []byte
+	isInBatch, isOutputDue bool
 	// isFlushing is set from Driver.Flush until TakeOutput returns nothing.
 	isFlushing bool
 	// timing belongs to the next reply.
@@ -90,7 +85,7 @@ func (l *Link) transmit(call *Call) {
 	start := len(l.output)
 	l.output = append(l.output, call.Frame...)
 	binary.LittleEndian.PutUint64(l.output[start+wire.HeaderBytes:], l.last.callID)
-	l.maybeFlush()
+	l.holdOutput(1)
 }
 
 // abandonAttempt gives up the reply to a sent call.
@@ -104,40 +99,9 @@ func (l *Link) abandonAttempt(call *Call) {
 func (l *Link) sendControlFrame(frameType wire.FrameType, callID uint64) {
 	if l.phase == connected {
 		l.output = wire.AppendNumberFrame(l.output, frameType, callID)
-		l.maybeFlush()
+		l.holdOutput(0)
 	}
 }
-
-// isOutputDue holds back a batch while it has fewer calls than the node has yet to reach. So a lone call
-// never waits, callers that wait for their replies lose at most half of their concurrency, and calls
-// that later ones have passed, such as reads from the bucket, delay nothing.
-func (l *Link) isOutputDue() bool {
-	heldCount, awaitedCount := l.last.totalCount-l.takenCount, l.takenCount-l.answered.totalCount
-	return len(l.output) > 0 && (heldCount >= min(awaitedCount, int64(l.owedCount)) || l.dispatcher.isDue(l.batchEndsAt))
-}
-
-func (l *Link) maybeFlush() {
-	if !l.isFlushing && l.isOutputDue() {
-		l.isFlushing = true
-		l.dispatcher.driver.Flush(l)
-	}
-}
-
-// TakeOutput returns the frames to write, or nil, and in the first case takes over spare for the next ones.
-// With isForced it holds back no batch.
-func (l *Link) TakeOutput(spare []byte, isForced bool) []byte {
-	if len(l.output) == 0 || !isForced && !l.isOutputDue() {
-		l.isFlushing = false
-		return nil
-	}
-	output := l.output
-	l.output, l.takenCount = spare[:0], l.last.totalCount
-	l.batchEndsAt = l.dispatcher.now.Truncate(batchInterval) + batchInterval
-	return output
-}
-
-// HasOutput reports whether any frame waits for TakeOutput.
-func (l *Link) HasOutput() bool { return len(l.output) > 0 }
 
 // HandleInput consumes the complete frames at the start of input, and returns the rest. It must be called
 // after each read, also of a part of a frame. After an error the driver closes the connection.
@@ -161,7 +125,6 @@ func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
 		return nil, nil
 	}
 	l.transmitQueued()
-	l.maybeFlush()
 	if l.owedCount > 0 {
 		l.expectReply()
 	}
@@ -236,6 +199,7 @@ func (l *Link) findSentCall(callID uint64) *Call {
 // recordAnswer notes that the node has read all frames up to an attempt, since it reads them in order.
 func (l *Link) recordAnswer(answered attempt) {
 	if answered.totalCount > l.answered.totalCount {
+		l.dispatcher.batch.outstandingCount -= answered.totalCount - l.answered.totalCount
 		l.answered = answered
 	}
 	if l.isLegacy {

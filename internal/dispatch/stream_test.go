@@ -1,39 +1,61 @@
 package dispatch
 
 import (
-	"slices"
 	"testing"
+	"time"
 
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-func TestOnlyBusyConnectionHoldsBatches(t *testing.T) {
-	m := newModel(t)
-	var results outcomes
-	var writtenCounts []int
-	for count := 1; count <= 20; count++ {
-		m.submitWrites(1, newAccounts, false, &results)
-		if output := m.link.TakeOutput(nil, false); output != nil {
-			m.requests, writtenCounts = append(m.requests, output...), append(writtenCounts, count)
+// batchRun has calls that a node answers after a fixed round trip.
+type batchRun struct {
+	*model
+	finishedCount, writeCount int
+	longestCall               time.Duration
+}
+
+const batchStep, batchRoundTrip = 10 * time.Microsecond, 200 * time.Microsecond
+
+// runBatches submits calls in each batchStep of 100 ms, and waits for them.
+func runBatches(m *model, countNewCalls func(pendingCount int) int) *batchRun {
+	r, pendingCount, inFlight := &batchRun{model: m}, 0, map[time.Duration][]byte{}
+	for endAt := m.now + 100*time.Millisecond; m.now < endAt || pendingCount > 0; m.SetTime(m.now + batchStep) {
+		if _, err := m.link.HandleInput(inFlight[m.now]); err != nil {
+			m.t.Fatal(err)
+		}
+		for count := countNewCalls(pendingCount); count > 0 && m.now < endAt; count-- {
+			pendingCount++
+			m.submitWrite(hotAccount, false, func(call *Call) {
+				pendingCount--
+				r.finishedCount, r.longestCall = r.finishedCount+1, max(r.longestCall, m.now-call.submittedAt)
+			})
+		}
+		if m.timerAt <= m.now {
+			m.Advance()
+		}
+		if m.requests = m.link.TakeOutput(nil, false); m.requests != nil {
+			r.writeCount++
+			inFlight[m.now+batchRoundTrip] = m.readRequests(len(m.requests))
 		}
 	}
-	if expected := []int{1, 2, 4, 8, 16}; !slices.Equal(writtenCounts, expected) {
-		t.Errorf("batches ended after the calls %v, expected %v", writtenCounts, expected)
-	}
-	m.SetTime(m.now + batchInterval)
-	if m.timerAt > m.now || !m.link.isOutputDue() {
-		t.Error("the last batch is not due after batchInterval")
-	}
+	return r
+}
 
-	// Once a call has passed these slow ones, a sequential caller waits for none of them.
-	m.decide = func(accountHash uint64) (int, *record.Error) { return int(accountHash - hotAccount), nil }
-	m.submitWrites(1, hotAccount, false, &results)
-	m.runSteps(1)
-	m.link.batchEndsAt = Never
-	m.submitWrites(1, hotAccount, false, &results)
-	if results.successCount != 1 || !m.link.isOutputDue() {
-		t.Errorf("a lone call is held back, after %+v", results)
+func TestBatchesFollowTheCallers(t *testing.T) {
+	for _, callerCount := range []int{1, 2, 8, 64} {
+		r := runBatches(newModel(t), func(pendingCount int) int { return callerCount - pendingCount })
+		unbatchedCount := callerCount * int(100*time.Millisecond/batchRoundTrip)
+		if r.finishedCount < unbatchedCount*3/4 || callerCount == 1 && r.longestCall > batchRoundTrip {
+			t.Errorf("%d callers finished %d calls, the longest in %v", callerCount, r.finishedCount, r.longestCall)
+		}
+	}
+	m := newModel(t)
+	r := runBatches(m, func(int) int { return 1 })
+	if r.writeCount > r.finishedCount/50 || r.longestCall > batchInterval+batchRoundTrip {
+		t.Errorf("%d calls at a fixed rate took %d writes, and up to %v", r.finishedCount, r.writeCount, r.longestCall)
+	}
+	if r = runBatches(m, func(pendingCount int) int { return 1 - pendingCount }); r.finishedCount < 450 {
+		t.Errorf("after that load, a lone caller finished %d calls, expected nearly 500", r.finishedCount)
 	}
 }
 

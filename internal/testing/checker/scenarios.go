@@ -107,6 +107,10 @@ var Scenarios = []Scenario{
 		Name: "processor-overload", Summary: "three times the rate that the nodes' processors sustain",
 		configure: lightenLoad, run: runProcessorOverload,
 	},
+	{
+		Name: "many-clients", Summary: "one node is paused under 2,000 Go clients, with few processors",
+		configure: lightenLoad, run: runManyClients,
+	},
 	{Name: "no-fault", Summary: "only the load", isPlanned: true, run: func(h *harness) { h.Sleep(h.config.Duration) }},
 	{
 		Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back",

@@ -1,0 +1,86 @@
+package dispatch
+
+import "time"
+
+const (
+	// batchInterval is the longest that a frame is held back.
+	batchInterval = time.Millisecond
+	// Beyond maxBatchBytes on one connection, a larger write saves nothing.
+	maxBatchBytes = 64 << 10
+)
+
+// batch collects the frames of all links, so that they share system calls and wake-ups.
+//
+// It ends once it has 7/8 of the calls that were recently outstanding at once. So a lone call never
+// waits, and callers that each wait for their reply end a batch by themselves. Calls that arrive
+// regardless of replies make each batch larger than the last, up to batchInterval.
+type batch struct {
+	// links have held output.
+	links []*Link
+	// The batch ends when callCount reaches targetCount, or at endsAt.
+	callCount, targetCount int64
+	endsAt                 time.Duration
+	// outstandingCount counts the attempts after the last answered one of each connection. That leaves out slow
+	// calls that later ones have passed. peakCount is its maximum during this batch.
+	outstandingCount, peakCount int64
+}
+
+// holdOutput adds the link's output, with callCount new calls, to the batch.
+func (l *Link) holdOutput(callCount int64) {
+	b := &l.dispatcher.batch
+	b.callCount += callCount
+	b.outstandingCount += callCount
+	b.peakCount = max(b.peakCount, b.outstandingCount)
+	if !l.isInBatch {
+		l.isInBatch, b.links = true, append(b.links, l)
+	}
+	if len(l.output) >= maxBatchBytes || !l.hasCredit() {
+		l.releaseOutput()
+	}
+	l.dispatcher.maybeEndBatch()
+}
+
+// expireBatch ends a batch that has waited in vain, because the load has fallen or a node is silent.
+func (d *Dispatcher) expireBatch() {
+	if b := &d.batch; len(b.links) > 0 && d.isDue(b.endsAt) {
+		callCount := b.callCount
+		d.maybeEndBatch()
+		b.targetCount = min(b.targetCount, callCount)
+	}
+}
+
+func (d *Dispatcher) maybeEndBatch() {
+	b := &d.batch
+	if len(b.links) == 0 || b.callCount < b.targetCount && !d.isDue(b.endsAt) {
+		return
+	}
+	for _, l := range b.links {
+		l.isInBatch = false
+		l.releaseOutput()
+	}
+	b.targetCount = max(min(b.peakCount*7/8, 2*b.callCount), b.targetCount*7/8)
+	b.links, b.callCount, b.peakCount, b.endsAt = b.links[:0], 0, 0, d.now+batchInterval
+}
+
+func (l *Link) releaseOutput() {
+	l.isOutputDue = len(l.output) > 0
+	if l.isOutputDue && !l.isFlushing {
+		l.isFlushing = true
+		l.dispatcher.driver.Flush(l)
+	}
+}
+
+// TakeOutput returns the frames to write, or nil, and in the first case takes over spare for the next ones.
+// With isForced it does not wait for the end of the batch.
+func (l *Link) TakeOutput(spare []byte, isForced bool) []byte {
+	if len(l.output) == 0 || !isForced && !l.isOutputDue {
+		l.isFlushing = false
+		return nil
+	}
+	output := l.output
+	l.output, l.isOutputDue = spare[:0], false
+	return output
+}
+
+// HasOutput reports whether any frame waits for TakeOutput.
+func (l *Link) HasOutput() bool { return len(l.output) > 0 }
