@@ -25,7 +25,7 @@ func getDeadline(ctx context.Context) time.Time {
 // call is a dispatch.Call with the means to deliver its result.
 type call struct {
 	dispatch.Call
-	// next links the calls that one holder of the Client's mutex has finished.
+	// next links the Client's submitted calls, and later its finished ones.
 	next *call
 	// isStep marks a part of a long operation, which must not fail fast.
 	isStep bool
@@ -105,14 +105,22 @@ func (c *Client) submit(ctx context.Context, k *call) {
 	k.recorder, _ = ctx.Value(timingKey{}).(*TimingRecorder)
 	k.IsTimed = k.recorder != nil
 	c.prepare(k, getDeadline(ctx))
-	err := ctx.Err()
-	c.lock()
-	if err != nil {
-		c.dispatcher.Cancel(&k.Call, err)
-	} else {
-		c.dispatcher.Submit(&k.Call)
+	if err := ctx.Err(); err != nil {
+		c.cancelCall(k, err)
+		return
 	}
-	c.unlock()
+	// The caller is about to wait anyway, so it leaves the call to the holder of the mutex, if there is one.
+	for isPushed := false; !isPushed; {
+		k.next = c.submitted.Load()
+		isPushed = c.submitted.CompareAndSwap(k.next, k)
+	}
+	c.serveSubmitted()
+}
+
+func (c *Client) cancelCall(k *call, cause error) {
+	c.lock()
+	defer c.unlock()
+	c.dispatcher.Cancel(&k.Call, cause)
 }
 
 func (c *Client) prepare(k *call, deadline time.Time) {
@@ -126,9 +134,7 @@ func (c *Client) waitForResult(ctx context.Context, k *call) ([]byte, error) {
 	select {
 	case <-k.finished:
 	case <-ctx.Done():
-		c.lock()
-		c.dispatcher.Cancel(&k.Call, ctx.Err())
-		c.unlock()
+		c.cancelCall(k, ctx.Err())
 		<-k.finished
 	}
 	if k.recorder != nil {

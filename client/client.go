@@ -73,6 +73,8 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	// submitted is a stack of synchronous calls, which the next holder of the mutex gives to the dispatcher.
+	submitted atomic.Pointer[call]
 	// mutex guards the fields below. It is taken only through lock and unlock, and is never held during
 	// I/O or a callback.
 	mutex      sync.Mutex

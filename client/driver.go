@@ -26,10 +26,46 @@ func (c *Client) lock() { c.lockAt(time.Since(c.origin)) }
 
 func (c *Client) lockAt(now time.Duration) {
 	c.mutex.Lock()
+	c.beginTurn(now)
+}
+
+// tryLock takes the mutex if it is free and calls have been submitted.
+func (c *Client) tryLock() bool {
+	isLocked := c.submitted.Load() != nil && c.mutex.TryLock()
+	if isLocked {
+		c.beginTurn(time.Since(c.origin))
+	}
+	return isLocked
+}
+
+func (c *Client) beginTurn(now time.Duration) {
 	c.dispatcher.SetTime(now)
+	for k := c.submitted.Swap(nil); k != nil; {
+		next := k.next
+		k.next = nil
+		c.dispatcher.Submit(&k.Call)
+		k = next
+	}
 }
 
 func (c *Client) unlock() {
+	c.endTurn()
+	c.serveSubmitted()
+}
+
+// serveSubmitted takes a turn for the calls whose callers found the mutex held. It leaves any further
+// turn to a short-lived goroutine, so that no caller works for the others without bound.
+func (c *Client) serveSubmitted() {
+	if !c.tryLock() {
+		return
+	}
+	c.endTurn()
+	if c.submitted.Load() != nil {
+		go c.serveSubmitted()
+	}
+}
+
+func (c *Client) endTurn() {
 	flushed, finished := c.takeFlushed(), c.firstFinished
 	c.firstFinished, c.lastFinished = nil, nil
 	c.mutex.Unlock()
