@@ -113,6 +113,10 @@ func (d *Decoder) ReadUint64() uint64 {
 
 // ReadUvarint reads 1 to 10 bytes.
 func (d *Decoder) ReadUvarint() uint64 {
+	if d.offset < len(d.data) && d.data[d.offset] < 0x80 {
+		d.offset++
+		return uint64(d.data[d.offset-1])
+	}
 	value, size := binary.Uvarint(d.data[d.offset:])
 	if size <= 0 {
 		d.Fail()

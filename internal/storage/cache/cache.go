@@ -52,7 +52,7 @@ func New(config Config) (*Cache, error) {
 		shards: map[record.ShardID]*Claim{}, tables: map[table.ID]*cachedTable{},
 		space: space{configuredLimitBytes: config.DiskLimitBytes},
 	}}
-	c.memory.limitBytes = config.MemoryLimitBytes
+	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {
 		config.FileSystem = newDirectory(config.Directory)
 	}

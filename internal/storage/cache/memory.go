@@ -28,14 +28,16 @@ type memoryEntry struct {
 	class        Class
 	key          Key
 	sizeBytes    int64
+	// next continues the hash chain. It stays valid after the entry's removal, for lookups that are at it.
+	next atomic.Pointer[memoryEntry]
 }
 
 // memoryCache evicts with one CLOCK queue for each class.
 type memoryCache struct {
 	limitBytes int64
-	// entries maps a Key to its *memoryEntry. A load from it takes no lock, so no task can delay
-	// the event loop.
-	entries             sync.Map
+	// chains is a hash table of fixed size. A lookup takes no lock, so no task can delay the event loop,
+	// and misses the processor's caches twice, where one in a sync.Map does so at each level of a trie.
+	chains []atomic.Pointer[memoryEntry]
 	hitCount, missCount atomic.Int64
 
 	// mutex serializes changes. The front of a queue is its oldest entry.
@@ -45,13 +47,31 @@ type memoryCache struct {
 	elements  map[table.ID]map[int64]*list.Element
 }
 
+func (m *memoryCache) setLimit(limitBytes int64) {
+	const bytesPerChain = 2 << 10
+	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerChain+1)
+}
+
 func (c *Cache) findEntry(key Key) *memoryEntry {
 	if c == nil {
 		return nil
 	}
-	found, _ := c.memory.entries.Load(key)
-	entry, _ := found.(*memoryEntry)
+	_, entry := c.memory.findLink(key)
 	return entry
+}
+
+// findLink returns the entry of key and the pointer to it, or nil and the end of its chain.
+func (m *memoryCache) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEntry) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	hash := ((uint64(key.Table.Shard)<<40+key.Table.Number)*oddMultiplier + uint64(key.Offset)) * oddMultiplier
+	link := &m.chains[hash>>32*uint64(len(m.chains))>>32]
+	for {
+		entry := link.Load()
+		if entry == nil || entry.key == key {
+			return link, entry
+		}
+		link = &entry.next
+	}
 }
 
 // Get returns a value from memory, or nil. The event loop may call it.
@@ -100,9 +120,11 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 		return
 	}
 	entry := &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes}
-	if _, isPresent := m.entries.LoadOrStore(key, entry); isPresent {
+	link, present := m.findLink(key)
+	if present != nil {
 		return
 	}
+	link.Store(entry)
 	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+sizeBytes > m.limitBytes {
 		m.advanceClock()
 	}
@@ -140,7 +162,8 @@ func (m *memoryCache) advanceClock() {
 
 func (m *memoryCache) remove(element *list.Element) {
 	entry := element.Value.(*memoryEntry)
-	m.entries.Delete(entry.key)
+	link, _ := m.findLink(entry.key)
+	link.Store(entry.next.Load())
 	m.queues[entry.class].Remove(element)
 	m.usedBytes[entry.class] -= entry.sizeBytes
 	if delete(m.elements[entry.key.Table], entry.key.Offset); len(m.elements[entry.key.Table]) == 0 {

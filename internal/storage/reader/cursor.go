@@ -30,8 +30,15 @@ type blockCursor struct {
 }
 
 func newBlockCursor(s *Source, l *layer, bounds *row.Range, isReverse bool) blockCursor {
-	tables := l.run.FindTables(bounds)
-	return blockCursor{source: s, layer: l, bounds: bounds, isReverse: isReverse, tables: tables, tableIndexes: row.Interval{End: len(tables)}}
+	c := blockCursor{source: s, layer: l, bounds: bounds, isReverse: isReverse}
+	if l.account.IsConfined {
+		c.info, c.partition = l.info, l.partition
+		c.selectBlocks()
+	} else {
+		c.tables = l.run.FindTables(bounds)
+		c.tableIndexes.End = len(c.tables)
+	}
+	return c
 }
 
 // hasNext moves to the partition of the next block, if there is one.
@@ -54,12 +61,18 @@ func (c *blockCursor) hasNext() (_ bool, err error) {
 }
 
 func (c *blockCursor) openPartition() (err error) {
-	if c.partition, err = c.source.loadPartition(c.info, c.root.GetLocation(c.partitionIndex)); err != nil {
-		return err
+	c.partition, err = c.source.loadPartition(c.info, c.root.GetLocation(c.partitionIndex))
+	if err == nil {
+		c.selectBlocks()
 	}
+	return err
+}
+
+// selectBlocks sets the blocks of a new partition.
+func (c *blockCursor) selectBlocks() {
 	account := c.layer.account
 	if c.partition != c.layer.partition && !c.partition.FindAccount(c.bounds.Start.Account, &account) {
-		return nil
+		return
 	}
 	c.keys, c.rowCount = *c.bounds, 0
 	if bytes.Equal(c.bounds.Start.Collection, c.bounds.End.Collection) {
@@ -71,7 +84,6 @@ func (c *blockCursor) openPartition() (err error) {
 		c.blockIndexes = c.partition.SearchRange(&c.keys)
 		c.allBlockIndexes = c.blockIndexes
 	}
-	return nil
 }
 
 func (c *blockCursor) narrowKeys(summary table.Summary) {

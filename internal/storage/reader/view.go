@@ -116,7 +116,11 @@ func (v *View) visitLayers(s *Source, set runSet, key *row.Key, keyHash *uint64,
 
 // appendLayers appends the layers of key.Account, the newest first.
 func (v *View) appendLayers(dst []layer, s *Source, set runSet, key *row.Key) ([]layer, error) {
+	const expectedLayerCount = 4
 	err := v.visitLayers(s, set, key, nil, func(l layer) (bool, error) {
+		if dst == nil {
+			dst = make([]layer, 0, expectedLayerCount)
+		}
 		dst = append(dst, l)
 		return false, nil
 	})

@@ -43,6 +43,8 @@ type directory struct {
 type Account struct {
 	Revision      record.Position
 	DeletionIndex uint64
+	// IsConfined says that the account is between two others, so no other partition of its run has it.
+	IsConfined bool
 
 	summaries    []byte
 	hasSummaries bool
@@ -102,9 +104,11 @@ func (r *directory) find(name []byte, dst *Account) bool {
 	var buffer [128]byte
 	candidate := buffer[:0]
 	for d := r.seek(name); d.Len() > 0; {
+		isFirst := d.Len() == len(r.restarts.data)
 		sharedLength, suffix := readAccount(&d, r.hasSummaries, dst)
 		candidate = append(candidate[:sharedLength], suffix...)
 		if order := bytes.Compare(candidate, name); order >= 0 {
+			dst.IsConfined = !isFirst && d.Len() > 0
 			return order == 0
 		}
 	}
