@@ -31,6 +31,8 @@ Rejected, without measurements:
   Such a read can be the only evidence of the revision of a surviving write whose reply timed out, so a later condition on that revision looked impossible.
 - My first fix kept every surviving record of those reads, as gets. The search then timed out in two of three runs, presumably because the reads that waited through the restart
   all overlap. It now keeps only the revisions that no write's reply showed.
+- On saturated cores that test failed in 4 of 24 runs. The two histories that I traced were the checker's errors again, about failed conditions, whose replies have no revision. A rejection that was
+  excluded as possibly lost had survived, and its repetition then seemed to come from nowhere. Another was really lost, and a retry with an unknown outcome then applied the write.
 - The restart schedules now judge. `423436e` fails `rolling-kill` on six nodes with 1,024 shards: one node owned 2.06 times the mean.
 - The proxies that cut links read each greeting, so those scenarios refuse `--tls`.
 

@@ -198,7 +198,8 @@ func (l changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, ac
 	consumers.Wait()
 	for _, account := range accounts {
 		isLost := func(position record.Position) bool { return a.losses.isReported(account.Shard, position) }
-		if err := account.CheckEmissions(l[account.Shard].Emissions[account.Name], isLost); err != nil {
+		emissions := l[account.Shard].Emissions[account.Name]
+		if err := account.CheckEmissions(emissions, a.losses.describeLoss(account.Shard), isLost); err != nil {
 			a.AddViolation(verdict.Safety, "changes of account %s of shard %d: %v%s",
 				account.Name, account.Shard, err, a.saveHistory(account))
 		}

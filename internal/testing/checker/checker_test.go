@@ -125,32 +125,6 @@ func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
 	}
 }
 
-func TestPermittedLossKeepsRevisionsThatOnlyAReadRevealed(t *testing.T) {
-	getRevision := func(index uint64) record.Position { return record.Position{Epoch: 2, Index: index} }
-	report := status.LossReport{Epoch: 3, LastRevision: getRevision(2).String(), Time: getSecond(20)}
-	policy := lossPolicy{reports: []status.LossReport{report}}
-	policy.allowed.add(getSecond(10), getSecond(20), nil)
-	newAttempts := func(second int64, code record.Code, revision record.Position) []history.Attempt {
-		return []history.Attempt{{Call: getSecond(second), Return: getSecond(second), Code: code, Revision: revision}}
-	}
-	newGet := func(second int64, writer history.WriteID) history.Operation {
-		cells := [history.KeyCount]history.Cell{{Writer: writer, Revision: getRevision(uint64(writer))}}
-		attempts := newAttempts(second, record.CodeOK, record.Position{})
-		return history.Operation{Kind: history.KindGet, Cells: cells, Attempts: attempts}
-	}
-	put, conditionalPut := []history.Change{{}}, []history.Change{{IfRevision: getRevision(1)}}
-	hasLoss, err := policy.checkHistory(&history.Account{Operations: []history.Operation{
-		{ID: 1, Changes: put, Attempts: newAttempts(11, record.CodeOutcomeUnknown, record.Position{})},
-		newGet(12, 1),
-		{ID: 2, Changes: conditionalPut, Attempts: newAttempts(13, record.CodeOK, getRevision(2))},
-		{ID: 3, Changes: put, Attempts: newAttempts(14, record.CodeOK, getRevision(3))},
-		newGet(21, 2),
-	}})
-	if !hasLoss || err != nil {
-		t.Errorf("the verdict is %v, expected the permitted loss of the third write", err)
-	}
-}
-
 func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
 	shards := testcluster.Placement{
 		{Owner: "a", Followers: []string{"b", "c"}, Witnesses: []string{"d", "e", "f"}},

@@ -34,11 +34,11 @@ func (o *Operation) getEffect() Effect {
 
 // CheckEmissions requires that each emission is a different, whole write that may have been applied,
 // and that each revision that a client saw was emitted, erased by an emitted deletion, or isLost.
-func (a *Account) CheckEmissions(emissions []Emission, isLost func(record.Position) bool) error {
+func (a *Account) CheckEmissions(emissions []Emission, loss Loss, isLost func(record.Position) bool) error {
 	isEmitted, isMatched := map[record.Position]bool{}, map[WriteID]bool{}
 	var lastDeletion record.Position
 	for _, emission := range emissions {
-		write := a.findEmittedWrite(emission, isMatched, isLost)
+		write := a.findEmittedWrite(emission, isMatched, loss, isLost)
 		if write == nil {
 			return fmt.Errorf("the change %+v is no write that may have been applied, or is emitted twice", emission)
 		}
@@ -69,7 +69,7 @@ func (a *Account) CheckEmissions(emissions []Emission, isLost func(record.Positi
 
 // findEmittedWrite prefers the write that was acknowledged with the emission's revision.
 func (a *Account) findEmittedWrite(
-	emission Emission, isMatched map[WriteID]bool, isLost func(record.Position) bool,
+	emission Emission, isMatched map[WriteID]bool, loss Loss, isLost func(record.Position) bool,
 ) (found *Operation) {
 	for index := range a.Operations {
 		write := &a.Operations[index]
@@ -81,8 +81,9 @@ func (a *Account) findEmittedWrite(
 		}) {
 			return write
 		}
-		// Check reports inconsistent attempts.
-		if result, _ := write.ResolveWrite(); result.Code == record.CodeOutcomeUnknown || isLost(result.Revision) {
+		result, _ := write.ResolveWrite() // Check reports inconsistent attempts.
+		isReopened := isLost(result.Revision) || write.mayApplyAfterLoss() && loss.MayLoseRejection(result)
+		if result.Code == record.CodeOutcomeUnknown || isReopened {
 			found = write
 		}
 	}

@@ -27,9 +27,8 @@ func TestEmissionsMustMatchHistory(t *testing.T) {
 		"duplicate": {[]Emission{whole, {getRevision(2), whole.Effect}}, false},
 		"refused":   {[]Emission{whole, {getRevision(2), refused.getEffect()}}, false},
 	} {
-		if err := account.CheckEmissions(c.emissions, func(record.Position) bool {
-			return false
-		}); (err == nil) != c.isValid {
+		isLost := func(record.Position) bool { return false }
+		if err := account.CheckEmissions(c.emissions, Loss{}, isLost); (err == nil) != c.isValid {
 			t.Errorf("%s: the verdict is %v", name, err)
 		}
 	}

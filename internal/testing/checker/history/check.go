@@ -145,9 +145,11 @@ func checkValues(steps []step) error {
 		writers[cell.Revision] = cell.Writer
 		return nil
 	}
-	writes := map[WriteID]*step{}
+	writes, mayApplyAfterLoss := map[WriteID]*step{}, map[WriteID]bool{}
+	var retryErr error
 	for index, s := range steps {
 		if s.Kind != KindWrite || s.result.Code == record.CodeConditionFailed {
+			mayApplyAfterLoss[s.ID] = s.mayApplyAfterLoss()
 			continue
 		}
 		writes[s.ID] = &steps[index]
@@ -161,6 +163,8 @@ func checkValues(steps []step) error {
 			switch {
 			case found.Writer == 0:
 				continue
+			case mayApplyAfterLoss[found.Writer]:
+				retryErr = fmt.Errorf("%w: the rejected w%d is in %v", ErrRetryDiffers, found.Writer, read.Operation)
 			case write == nil:
 				return fmt.Errorf("%w: w%d in %v", ErrRefusedWrite, found.Writer, read.Operation)
 			case write.result.Code == record.CodeOutcomeUnknown && !found.Revision.IsZero() &&
@@ -173,7 +177,7 @@ func checkValues(steps []step) error {
 			}
 		}
 	}
-	return nil
+	return retryErr
 }
 
 // encodeSteps leaves a write with an unknown outcome open forever. Ordered last, it has no effect.

@@ -28,7 +28,8 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 	}
 	kept := &Account{Name: a.Name, Shard: a.Shard}
 	for _, operation := range a.Operations {
-		operation.Attempts = slices.Clone(operation.Attempts)
+		original := operation.Attempts
+		operation.Attempts = slices.Clone(original)
 		for index, attempt := range operation.Attempts {
 			var isExcluded bool
 			switch {
@@ -38,8 +39,7 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 			case attempt.Code == record.CodeOK:
 				isExcluded = loss.IsLost(attempt)
 			case attempt.Code == record.CodeConditionFailed:
-				// A rejection is a log entry too, but its reply has no revision.
-				isExcluded = loss.IsStale(attempt) || loss.PrecedesRecovery(attempt)
+				isExcluded = loss.MayLoseRejection(attempt)
 			}
 			if isExcluded && operation.Kind != KindWrite && !loss.IsStale(attempt) {
 				kept.Operations = append(kept.Operations, operation.listRevealingReads(loss, isAcknowledged)...)
@@ -49,9 +49,28 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 				operation.Attempts[index].Revision = record.Position{}
 			}
 		}
+		// A kept rejection may repeat an excluded one that has survived after all.
+		if index := slices.IndexFunc(operation.Attempts, isRejection); index >= 0 {
+			operation.Attempts[index].Call = original[slices.IndexFunc(original, isRejection)].Call
+		}
 		kept.Operations = append(kept.Operations, operation)
 	}
 	return kept
+}
+
+func isRejection(attempt Attempt) bool { return attempt.Code == record.CodeConditionFailed }
+
+// mayApplyAfterLoss reports whether a write whose condition failed has an attempt with an unknown outcome, which
+// may have been applied if the rejection was lost.
+func (o *Operation) mayApplyAfterLoss() bool {
+	isUnknown := func(attempt Attempt) bool { return attempt.Code == record.CodeOutcomeUnknown }
+	return slices.ContainsFunc(o.Attempts, isRejection) && slices.ContainsFunc(o.Attempts, isUnknown)
+}
+
+// MayLoseRejection reports whether the log entry of a failed condition may be in a lost suffix. Its reply has no
+// revision that would tell.
+func (l Loss) MayLoseRejection(attempt Attempt) bool {
+	return l.IsStale(attempt) || l.PrecedesRecovery(attempt)
 }
 
 // listRevealingReads returns a read of each revision that o saw of a surviving write with an unknown outcome. A

@@ -105,12 +105,11 @@ func (c *checker) addViolation(p promise, account *Account, format string, argum
 	c.reporter.AddViolation(verdict.Safety, string(p)+": "+format, arguments...)
 }
 
-// mayBeLost reports whether a reply depends on a log entry whose loss is permitted. A failed condition is an
-// entry too, but its reply has no revision.
+// mayBeLost reports whether a reply depends on a log entry whose loss is permitted.
 func (c *checker) mayBeLost(account *Account, attempt history.Attempt) bool {
 	loss := c.DescribeLoss(account.Shard)
 	if attempt.Code == record.CodeConditionFailed {
-		return loss.PrecedesRecovery(attempt) || loss.IsStale(attempt)
+		return loss.MayLoseRejection(attempt)
 	}
 	return attempt.Code == record.CodeOK && loss.IsLost(attempt)
 }
