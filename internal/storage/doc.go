@@ -17,7 +17,7 @@
 //   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. Runs
 //     before and after the heads are merged apart.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.
-//   - Merge of the runs of format version 1: once, after the upgrade.
+//   - Merge of the runs of an earlier format than the cluster version allows: once.
 //   - Erasure: the tables with a deleted account are rewritten without it: a quarter of
 //     --erasure-delay after the deletion; at once when idle or after a takeover.
 //   - History expires: with the first commit after --history-retention, and at most a sixteenth of
@@ -67,7 +67,8 @@
 // A shard's heads are a run of tables with every account's revision and the 10 highest records of each
 // collection, as of one log index. The recent tables hold the log after that index. Both together are
 // the shard's resident tables. A read uses the memtables and the resident tables, and goes on to the
-// older runs only below a collection's floor.
+// older runs only below a collection's floor. From cluster version 3 on, only a node with a small disk
+// keeps heads; see headsPolicy.
 //
 // The owner rewrites the heads once the recent tables have a sixth of their size. A shard that is
 // being written also needs a sixteenth of a table, and waits for --checkpoint-age unless the disk cache
@@ -85,8 +86,8 @@
 //
 // # Bounds of a read
 //
-//   - A read on the event loop: 2,048 rows or 2 MiB, from memory and without a lock. Otherwise it runs
-//     in a task.
+//   - A read on the event loop: 2,048 rows or 2 MiB from memory, of which 384 KiB may be decoded from
+//     the page cache. It waits for no lock and no disk. Otherwise it runs in a task.
 //   - Reads in tasks: Just under half as many as there are processors, and at least two, compute at a
 //     time, in turns of 2,048 rows. 32 use the disk.
 //   - A read's life: It ends when its caller cancels it, its timeout passes, its connection closes or

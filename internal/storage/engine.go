@@ -57,6 +57,7 @@ type Engine struct {
 	pressure         pressure
 
 	readState
+	headsPolicy headsPolicy
 	// intervals and the shards' tails, which have tailBytes, serve ReadChanges.
 	intervals []*loadedInterval
 	tailBytes int64
@@ -106,6 +107,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.pressure.observe(now)
 	e.tickReads(now)
 	e.expireIntervals(now)
+	e.updateHeadsPolicy(now)
 	e.quarantinedBytes = min(e.countQuarantinedBytes(), e.config.MemtableLimitBytes/4)
 	e.relievePressure(now)
 	// A shard's onCheckpoint may open or close shards.

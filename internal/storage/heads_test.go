@@ -94,3 +94,26 @@ func TestResidentTablesOfBusyShardFitDiskCache(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASmallDiskHasHeads(t *testing.T) {
+	const accountCount, recordCount = 100, 50
+	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20})
+	for account := range accountCount {
+		f.fill(fmt.Sprint("account-", account), 0, recordCount)
+	}
+	f.checkpoint()
+	sizeBytes := f.loadManifest().ComputeTotals().SizeBytes
+	// Heads have a fifth of the records. A disk for 45% changes nothing in either direction.
+	for _, step := range []struct {
+		diskPercent int64
+		hasHeads    bool
+	}{{45, false}, {33, true}, {45, true}, {60, false}} {
+		f.config.Cache = newCache(t, cache.Config{DiskLimitBytes: sizeBytes * step.diskPercent / 100, FileSystem: new(cachetest.FileSystem)})
+		f.takeOver()
+		f.markDurable()
+		f.advance(3 * time.Minute)
+		if hasHeads := len(f.loadManifest().Heads) > 0; hasHeads != step.hasHeads {
+			t.Fatalf("with a disk for %d%%, hasHeads is %t", step.diskPercent, hasHeads)
+		}
+	}
+}

@@ -16,8 +16,9 @@ import (
 // refreshState tracks the rewrite of a shard's heads, which commits by key range as a merge does. No merge of
 // its input begins meanwhile, since that could span the index that the heads are about to reach.
 type refreshState struct {
-	// urgency is that of the current manifest.
-	urgency heads.Urgency
+	// urgency and estimatedBytes are those of the current manifest.
+	urgency        heads.Urgency
+	estimatedBytes int64
 	// runningIndex is the HeadsIndex that the running job works towards, or 0.
 	runningIndex uint64
 	// refreshAt is the earliest refresh of a shard that is being written, unless it is overdue.
@@ -26,6 +27,40 @@ type refreshState struct {
 	// A second one, of the heads alone, joins those, because every table costs the next owner a GET.
 	isFragmented bool
 	isRemoving   bool
+}
+
+// From format version 3 on, the disk cache keeps the blocks with each collection's highest records, which
+// also serve longer pages and store nothing twice. Those blocks hold other records too, so a disk below
+// startHeadsFactor times heads.EstimateBytes needs heads. They are removed once it has been above
+// keepHeadsFactor times that for a CheckpointAge, which outlasts a drain. See journal/keys-and-values.md.
+const startHeadsFactor, keepHeadsFactor = 2, 2.5
+
+// headsPolicy says whether a node's shards should get heads, and until when they keep those that they have.
+type headsPolicy struct {
+	areNeeded bool
+	keepUntil time.Duration
+}
+
+func (e *Engine) updateHeadsPolicy(now time.Duration) {
+	if !e.config.Cache.HasDisk() {
+		return
+	}
+	var estimatedBytes int64
+	for _, s := range e.shards {
+		estimatedBytes += s.compactions.refresh.estimatedBytes
+	}
+	factor := float64(e.config.Cache.GetStats().DiskLimitBytes) / float64(max(estimatedBytes, 1))
+	e.headsPolicy.areNeeded = factor < startHeadsFactor
+	if factor < keepHeadsFactor {
+		e.headsPolicy.keepUntil = now + e.config.CheckpointAge
+	}
+}
+
+func (s *Shard) hasHeads() bool { return max(s.manifest.HeadsIndex, s.manifest.NextHeads.Index) > 0 }
+
+func (s *Shard) needsHeads(now time.Duration) bool {
+	policy := &s.engine.headsPolicy
+	return !s.engine.separatesKeys() || policy.areNeeded || s.hasHeads() && now < policy.keepUntil
 }
 
 // countRunsAfter returns how many of runs are newer than headsIndex, or 0 if that is 0. No merge mixes
@@ -56,7 +91,7 @@ func (s *Shard) findRefreshInput() (start, end int) {
 // maybeRefreshHeads starts a refresh or its next range. A merge of all runs needs one first.
 func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	state, m := &s.compactions.refresh, s.manifest
-	if s.engine.separatesKeys() {
+	if !s.needsHeads(now) {
 		s.maybeRemoveHeads()
 		return
 	}
@@ -71,7 +106,7 @@ func (s *Shard) maybeRefreshHeads(now time.Duration) {
 // until the runs that they stand for have format version 3.
 func (s *Shard) maybeRemoveHeads() {
 	state, m := &s.compactions.refresh, s.manifest
-	if max(m.HeadsIndex, m.NextHeads.Index) == 0 || state.isRemoving || state.runningIndex > 0 {
+	if !s.hasHeads() || state.isRemoving || state.runningIndex > 0 {
 		return
 	}
 	areNeeded := slices.ContainsFunc(slices.Concat(m.Runs[countRecentRuns(m):]...), (*table.Info).PrecedesVersion3)

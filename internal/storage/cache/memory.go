@@ -37,7 +37,7 @@ type memoryCache struct {
 	limitBytes int64
 	// chains is a hash table of fixed size. A lookup takes no lock, so no task can delay the event loop,
 	// and misses the processor's caches twice, where one in a sync.Map does so at each level of a trie.
-	chains []atomic.Pointer[memoryEntry]
+	chains              []atomic.Pointer[memoryEntry]
 	hitCount, missCount atomic.Int64
 
 	// mutex serializes changes. The front of a queue is its oldest entry.

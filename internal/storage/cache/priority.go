@@ -34,8 +34,9 @@ const (
 	priorityOwnedWarm
 	priorityOwnedWarmer
 	priorityOwnedHot
-	priorityOwnedHeads
 	priorityOwnedIndex
+	// priorityOwnedHeads is highest, because a shard has heads only if the disk may be too small for its keys.
+	priorityOwnedHeads
 	priorityCount
 )
 

@@ -80,6 +80,20 @@ func isMostlyHeads(run manifest.Run) bool {
 	return 3*headRowCount >= 2*rowCount
 }
 
+// EstimateBytes returns the part of the runs of m that is among the highest records of a collection in its table.
+func EstimateBytes(m *manifest.Manifest) (sizeBytes int64) {
+	for _, run := range m.Runs {
+		for _, info := range run {
+			if info.IsVersion1() {
+				sizeBytes += info.SizeBytes()
+			} else {
+				sizeBytes += info.SizeBytes() * info.HeadRowCount / max(info.RowCount, 1)
+			}
+		}
+	}
+	return sizeBytes
+}
+
 // IsFloor reports whether next is a floor row.
 func IsFloor(next *row.Row) bool { return len(next.Name) > 0 && next.Name[len(next.Name)-1] == 0 }
 
