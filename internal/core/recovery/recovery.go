@@ -214,7 +214,8 @@ func (r *Recovery) IsBlocked() bool { return r.failure != nil || len(r.waitingFo
 // GetRefusal returns the error for the shard's requests, or nil if they should wait for the recovery.
 func (r *Recovery) GetRefusal() *record.Error {
 	if r.failure == nil && (len(r.waitingFor) > 0 || r.phase == phaseQueued) {
-		return record.Errorf(record.CodeUnavailable, "shard %d %s", r.header.Shard, r.describePhase())
+		message := fmt.Sprintf("shard %d %s", r.header.Shard, r.describePhase())
+		return record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0, message)
 	}
 	return r.failure
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
@@ -58,7 +59,8 @@ func (h *Host) findOwner(call Call, id record.ShardID, payload []byte) *owner {
 	case s.recovery != nil || !s.owner.isIndexed():
 		h.queue.awaitRecovery(s, call, payload)
 	case !s.owner.recipients[0].isReachable() && !s.owner.recipients[1].isReachable():
-		h.responder.fail(call, record.Errorf(record.CodeUnavailable, "shard %d has fewer than two reachable replicas", id))
+		message := fmt.Sprintf("shard %d has fewer than two reachable replicas", id)
+		h.responder.fail(call, record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0, message))
 	default:
 		return s.owner
 	}

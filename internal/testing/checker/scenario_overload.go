@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"strconv"
@@ -50,19 +49,28 @@ func lightenLoad(c *Config) {
 	c.Load.Sequential.StepInterval = max(c.Load.Sequential.StepInterval, 2*time.Second)
 }
 
+func limitProcessors(c *Config) {
+	lightenLoad(c)
+	c.prependArguments("--processors=1")
+}
+
 // runProcessorOverload finds the highest rate that the nodes sustain on too few processors, and offers three
 // times that.
 func runProcessorOverload(h *harness) {
-	const nodesPerProcessor, rateStep, maxAcceptedP99Ms = 6, 1.25, 250
+	const nodesPerProcessor, rateStep, maxAcceptedP99Ms = 3, 1.25, 250
 	h.WaitUntilSettled()
-	h.confineNodes(max(h.config.NodeCount/nodesPerProcessor, 1))
-	highestRate := 5000.0
-	for h.IsRunning() {
-		report, accepted := h.offerLoad(rateStep*highestRate, 0)
+	defer h.confineNodes(h.config.NodeCount / nodesPerProcessor)()
+	highestRate := 0.0
+	for rate := 10_000 / (1 + h.config.Load.ReadRatio); h.IsRunning(); rate *= rateStep {
+		report, accepted := h.offerLoad(rate, 0)
 		if countFailures(&report) > 0 || accepted.P99 > maxAcceptedP99Ms {
 			break
 		}
-		highestRate *= rateStep
+		highestRate = rate
+	}
+	if highestRate == 0 {
+		h.AddViolation(verdict.Timing, "the nodes do not sustain the lowest rate")
+		return
 	}
 	h.AddFigure("highest sustained rate", "%.0f writes/s", highestRate)
 	h.Sleep(reliefDeadline)
@@ -105,22 +113,32 @@ func (h *harness) offerLoad(rate float64, warmUp time.Duration) (bench.Report, b
 	return report, accepted
 }
 
-// confineNodes moves all threads of the nodes to the first processorCount processors of this process.
-func (h *harness) confineNodes(processorCount int) {
+// confineNodes gives the nodes processorCount of this process's processors, and the load and the bucket the others.
+func (h *harness) confineNodes(processorCount int) (restore func()) {
 	var allowed, confined unix.CPUSet
 	h.AbortOnError("list the processors", unix.SchedGetaffinity(0, &allowed))
-	for cpu := 0; confined.Count() < min(processorCount, cmp.Or(allowed.Count()/2, allowed.Count())); cpu++ {
+	others := allowed
+	for cpu := 0; confined.Count() < min(processorCount, allowed.Count()*2/3); cpu++ {
 		if allowed.IsSet(cpu) {
 			confined.Set(cpu)
+			others.Clear(cpu)
 		}
 	}
 	for _, node := range h.Processes.Nodes {
-		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", node.PID))
-		h.AbortOnError("list a node's threads", err)
-		for _, thread := range threads {
-			threadID, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetaffinity(threadID, &confined) // The thread may have ended.
-		}
+		h.setAffinity(node.PID, &confined)
 	}
+	h.setAffinity(h.Processes.Bucket.PID, &others)
+	h.setAffinity(os.Getpid(), &others)
 	h.LogEvent("the nodes share %d processors", confined.Count())
+	return func() { h.setAffinity(os.Getpid(), &allowed) }
+}
+
+func (h *harness) setAffinity(processID int, processors *unix.CPUSet) {
+	h.AbortOnError("move a process to its processors", unix.SchedSetaffinity(processID, processors))
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
+	h.AbortOnError("list a process's threads", err)
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name())
+		_ = unix.SchedSetaffinity(threadID, processors) // The thread may have ended.
+	}
 }
