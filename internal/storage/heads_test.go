@@ -103,11 +103,11 @@ func TestOnlyASmallDiskHasHeads(t *testing.T) {
 	}
 	f.checkpoint()
 	sizeBytes := f.loadManifest().ComputeTotals().SizeBytes
-	// Heads have a fifth of the records. A disk for 45% changes nothing in either direction.
+	// Heads have a fifth of the records. A disk for 65% changes nothing in either direction.
 	for _, step := range []struct {
 		diskPercent int64
 		hasHeads    bool
-	}{{45, false}, {33, true}, {45, true}, {60, false}} {
+	}{{65, false}, {50, true}, {65, true}, {80, false}} {
 		f.config.Cache = newCache(t, cache.Config{DiskLimitBytes: sizeBytes * step.diskPercent / 100, FileSystem: new(cachetest.FileSystem)})
 		f.takeOver()
 		f.markDurable()

@@ -33,7 +33,7 @@ type refreshState struct {
 // also serve longer pages and store nothing twice. Those blocks hold other records too, so a disk below
 // startHeadsFactor times heads.EstimateBytes needs heads. They are removed once it has been above
 // keepHeadsFactor times that for a CheckpointAge, which outlasts a drain. See journal/keys-and-values.md.
-const startHeadsFactor, keepHeadsFactor = 2, 2.5
+const startHeadsFactor, keepHeadsFactor = 3, 3.5
 
 // headsPolicy says whether a node's shards should get heads, and until when they keep those that they have.
 type headsPolicy struct {
