@@ -17,7 +17,8 @@ const (
 	creditInterval    = 50 * time.Millisecond
 	sharedWindowBytes = 256 << 10
 	minWindowBytes    = 8 << 10
-	grantsPerWindow   = 8
+	// A grant can cost a packet, so it waits until it adds half of a window, or grantBytes.
+	grantBytes = 128 << 10
 )
 
 // recentSum sums values over the current and the previous creditInterval.
@@ -63,7 +64,7 @@ func (s *Session) maybeGrantCredit() {
 	switch limit := s.readCost + window; {
 	case window == 0 && s.creditLimit <= s.readCost:
 		s.isStarved, t.starved = true, append(t.starved, s)
-	case limit > s.creditLimit+window/grantsPerWindow, limit < s.creditLimit-window:
+	case limit > s.creditLimit+min(window/2, grantBytes), limit < s.creditLimit-window:
 		// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
 		s.creditLimit = limit
 		s.sendNumber(wire.FrameCredit, uint64(limit))

@@ -15,7 +15,10 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
-const lightClientCount, lightCallsPerSecond = 2000, 7000
+const (
+	lightClientCount, lightCallsPerSecond = 2000, 7000
+	lightAccountCount, lightCollection    = 2 * lightClientCount, "qshard.light"
+)
 
 // lightClients are many Go clients that each make a few calls a second.
 type lightClients struct {
@@ -39,6 +42,12 @@ func runManyClients(h *harness) {
 		_, err = c.GetRoutes(h.Context)
 		h.AbortOnError("connect a client", err)
 		load.clients = append(load.clients, c)
+	}
+	// All gets find a value, so that each phase has the same bytes of data.
+	for index := 0; index < lightAccountCount && h.IsRunning(); index++ {
+		value := make([]byte, h.config.Load.ValueBytes)
+		_, err := h.Client.Put(h.Context, fmt.Sprint("light", index), lightCollection, "key", value)
+		h.AbortOnError("create an account", err)
 	}
 	h.confineNodes(max(h.config.NodeCount/nodesPerProcessor, 1))
 	normal, normalBytes := load.sendCalls(phaseDuration)
@@ -67,7 +76,6 @@ func runManyClients(h *harness) {
 // sendCalls starts one put for each two gets. It returns their latencies, which are complete after calls.Wait,
 // and the bytes that this process has transferred meanwhile.
 func (l *lightClients) sendCalls(duration time.Duration) (_ *latencyRecorder, transferredBytes float64) {
-	const accountCount, collection = 5000, "qshard.light"
 	recorder, value := newLatencyRecorder(), make([]byte, l.config.Load.ValueBytes)
 	start, startBytes := time.Now(), l.readTransferredBytes()
 	for offset := time.Duration(0); offset < duration && l.IsRunning(); offset += time.Second / lightCallsPerSecond {
@@ -76,12 +84,12 @@ func (l *lightClients) sendCalls(duration time.Duration) (_ *latencyRecorder, tr
 		l.calls.Go(func() {
 			ctx, cancel := context.WithTimeout(l.Context, guarantee.FailoverDeadline)
 			defer cancel()
-			c, account := l.clients[rand.N(len(l.clients))], fmt.Sprint("light", rand.N(accountCount))
+			c, account := l.clients[rand.N(len(l.clients))], fmt.Sprint("light", rand.N(lightAccountCount))
 			var err error
 			if rand.N(3) == 0 {
-				_, err = c.Put(ctx, account, collection, "key", value)
+				_, err = c.Put(ctx, account, lightCollection, "key", value)
 			} else {
-				_, err = c.Get(ctx, account, collection, "key")
+				_, err = c.Get(ctx, account, lightCollection, "key")
 			}
 			if errors.Is(err, client.ErrNotFound) {
 				err = nil
