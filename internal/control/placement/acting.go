@@ -245,9 +245,10 @@ func (p *configPlanner) addDrainingMembers(replicas nodeSet) nodeSet {
 	return replicas
 }
 
-// isOverloaded reports whether one more shard would take node beyond maxActingShare.
+// isOverloaded reports whether one more shard would take node beyond maxActingShare. Absent nodes count
+// toward the mean while the others have room, since they are often back within seconds.
 func (p *configPlanner) isOverloaded(node int) bool {
-	return p.actingCounts[node] >= max(maxActingShare*len(p.Map.Shards)/p.stableCount, p.ownedLimits.overload)
+	return p.actingCounts[node] >= max(maxActingShare*len(p.Map.Shards)/len(p.Map.Target.Nodes), p.ownedLimits.excess+1)
 }
 
 // isStuck reports whether the shard's recovery waits for the memory of an owner that is above its share.
