@@ -1,11 +1,15 @@
 package placement
 
+import "slices"
+
 // The replicas of a hot shard hand their other shards to the successors, which need neither a copy of
 // the log nor time to warm their caches. The target stays, so the shards return when the load ends.
 // See journal/hot-nodes.md.
 const (
 	// A replica that costs reliefShare of a node's mean requests starts the relief, and half of that sustains it.
 	reliefShare = 0.5
+	// Each move delays some requests, so only a shard with peakShare of the hottest one's load starts any.
+	peakShare = 0.6
 	// followerCost is what a request costs a follower, relative to the owner.
 	followerCost = 0.25
 	// A successor takes a shard only if it stays below maxReliefRatio of the owner's load.
@@ -16,9 +20,10 @@ var slotCosts = [len(emptySet)]float64{1, followerCost, followerCost}
 
 // relief has the loads of the members, in requests a second.
 type relief struct {
-	hotLoad float64
-	// peakLoads has the load of each member's hottest replica in the target.
+	hotLoad, maxLoad float64
+	// peakLoads has the load of each member's hottest replica in the target. isStarting says that it starts moves.
 	nodeLoads, peakLoads []float64
+	isStarting           []bool
 }
 
 func newRelief(loads []float64, memberCount, stableCount int) relief {
@@ -27,8 +32,9 @@ func newRelief(loads []float64, memberCount, stableCount int) relief {
 		total += load
 	}
 	return relief{
-		hotLoad:   max(reliefShare*total/float64(stableCount), hotRequestsPerSecond),
-		nodeLoads: make([]float64, memberCount), peakLoads: make([]float64, memberCount),
+		hotLoad: max(reliefShare*total/float64(stableCount), hotRequestsPerSecond), maxLoad: slices.Max(loads),
+		isStarting: make([]bool, memberCount),
+		nodeLoads:  make([]float64, memberCount), peakLoads: make([]float64, memberCount),
 	}
 }
 
@@ -41,6 +47,7 @@ func (r *relief) addShard(s *shardState, load float64) {
 	for slot, node := range s.target.replicas {
 		if node != noNode {
 			r.peakLoads[node] = max(r.peakLoads[node], slotCosts[slot]*load)
+			r.isStarting[node] = r.isStarting[node] || slotCosts[slot]*load >= r.hotLoad && load >= peakShare*r.maxLoad
 		}
 	}
 }
@@ -62,7 +69,7 @@ func (p *configPlanner) maybeRelieve(s *shardState) {
 		shiftedLoad := (1 - followerCost) * load
 		isGain := r.nodeLoads[successor]+shiftedLoad < maxReliefRatio*r.nodeLoads[owner]
 		hasRoom := p.ownedCounts[successor]+1 < p.ownedLimits.overload
-		if futureOwner != owner || r.peakLoads[owner] < r.hotLoad || load < 1 || !isGain || !hasRoom {
+		if futureOwner != owner || !r.isStarting[owner] || load < 1 || !isGain || !hasRoom {
 			return
 		}
 		r.nodeLoads[owner] -= shiftedLoad
