@@ -60,6 +60,8 @@ type Config struct {
 	Store         bucket.Store
 	Network       peer.Network
 	GetWallTimeMs func() int64
+	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
+	IsSaturated func() bool
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
 	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.

@@ -13,7 +13,9 @@ import (
 var errNotTrusted = record.Errorf(record.CodeUnavailable, "this node has not joined the cluster yet")
 
 func (c *Core) newSessions() *sessions.Table {
-	return sessions.NewTable(sessions.Config{GetNow: c.config.Executor.Now, GetCreditFactor: c.host.GetCreditFactor})
+	return sessions.NewTable(sessions.Config{
+		GetNow: c.config.Executor.Now, GetCreditFactor: c.host.GetCreditFactor, IsSaturated: c.config.IsSaturated,
+	})
 }
 
 // HandleClientOpen follows a client's handshake. The driver shows the result each frame of the connection.

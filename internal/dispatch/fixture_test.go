@@ -26,6 +26,7 @@ type model struct {
 	session *sessions.Session
 	// requests is the node's socket.
 	requests, replies []byte
+	idleAt            time.Duration
 	creditFactor      float64
 	// decide, unless nil, returns after how many steps a write is answered, and its failure.
 	decide             func(accountHash uint64) (stepCount int, failure *record.Error)
@@ -43,6 +44,7 @@ func newModel(t *testing.T) *model {
 	})
 	m.table = sessions.NewTable(sessions.Config{
 		GetNow: func() time.Duration { return m.now }, GetCreditFactor: func() float64 { return m.creditFactor },
+		IsSaturated: func() bool { return m.now-m.idleAt > 100*time.Millisecond },
 	})
 	m.table.SetRoutes(&wire.Routes{MapVersion: 1, Nodes: []wire.RouteNode{{Address: "node"}}, Owners: make([]int, 2)}, true)
 	m.Submit(&Call{Request: Request{Deadline: Never, DriverState: func(*Call) {}}})
@@ -138,6 +140,9 @@ func (m *model) readRequests(readCount int) (replies []byte) {
 		frameType, payloadBytes, _ := wire.ParseHeader(m.requests, wire.MaxPayloadBytes)
 		m.handleRequest(frameType, m.requests[wire.HeaderBytes:][:payloadBytes])
 		m.requests = m.requests[wire.HeaderBytes+payloadBytes:]
+	}
+	if readCount > 0 {
+		m.idleAt = m.now
 	}
 	m.table.Advance()
 	replies, m.replies = append(m.replies, m.delayedReplies[m.step]...), nil

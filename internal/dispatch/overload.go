@@ -12,7 +12,7 @@ const (
 	burstDuration = 100 * time.Millisecond
 	// A backlog is no overload while it shrinks by at least 1/backlogDrainDivisor of what the node serves.
 	backlogDrainDivisor = 8
-	// The same holds for an account's refused calls until they exceed a window and the oldest has maxBacklogAge.
+	// Refusals and a slow network count as overload after maxBacklogAge.
 	maxBacklogAge = 2 * time.Second
 )
 
@@ -166,7 +166,10 @@ func (l *Link) hasStandingQueue() bool {
 	if now-l.shedAt < burstDuration {
 		return l.phase == connected && silence < pingDelay
 	}
-	return l.phase == connected && silence < burstDuration && now-l.queuedSince > burstDuration
+	// Unless the node says that it is overloaded, the network is slow, which is usually over soon.
+	isLasting := l.isNodeOverloaded && now-max(l.queuedSince, l.overloadedSince) > burstDuration ||
+		now-l.queuedSince > maxBacklogAge
+	return l.phase == connected && silence < burstDuration && isLasting
 }
 
 // getWaitingCost sums the calls that are not with the node.
@@ -175,16 +178,20 @@ func (l *Link) getWaitingCost() int64 { return l.costs[queued] + l.getRefusedCos
 func (l *Link) getRefusedCost() int64 { return l.costs[backingOff] + l.costs[due] }
 
 // shouldFailFast reports whether a call that refusal has answered is not to be retried.
-func (l *Link) shouldFailFast(call *Call, refusal *record.Error) bool {
+func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBudget) bool {
 	switch {
 	case !call.IsFailFast || call.isAmbiguous:
 		// Failing after an ambiguous attempt could only report an unknown outcome, which a retry can settle.
 		return false
-	case refusal.Code == record.CodeBufferFull || refusal.Cause == record.CauseBucket:
+	case refusal.Code == record.CodeBufferFull:
 		return true
-	case refusal.Cause == record.CauseAccount || refusal.Cause == record.CauseNode:
-		return !call.isBacklog && call.budget == nil && l.getWaitingCost() >= l.backlogCost
-	default:
+	case refusal.Cause == record.CauseNone || refusal.Cause == record.CauseShard || call.isBacklog || call.budget != nil:
 		return false
 	}
+	// A stall of the network or of a follower also gets calls refused, for a moment.
+	toleratedCost := l.backlogCost
+	if l.dispatcher.now-budget.refusingSince < maxBacklogAge {
+		toleratedCost += fixedWindowBytes
+	}
+	return l.getWaitingCost() >= toleratedCost
 }

@@ -34,6 +34,8 @@ type retryBudget struct {
 	cause record.Cause
 	// emptyAt is when the budget had, or will have, exactly no token.
 	emptyAt time.Duration
+	// The current series of refusals lasts from refusingSince to refusedAt.
+	refusingSince, refusedAt time.Duration
 	// calls are those whose backoff has ended.
 	calls fairQueue
 }
@@ -41,7 +43,7 @@ type retryBudget struct {
 func (l *Link) findOrAddBudget(cause record.Cause) *retryBudget {
 	index := slices.IndexFunc(l.budgets, func(b *retryBudget) bool { return b.cause == cause })
 	if index < 0 {
-		index, l.budgets = len(l.budgets), append(l.budgets, &retryBudget{cause: cause, emptyAt: -Never})
+		index, l.budgets = len(l.budgets), append(l.budgets, &retryBudget{cause: cause, emptyAt: -Never, refusedAt: -Never})
 	}
 	return l.budgets[index]
 }
@@ -88,8 +90,13 @@ func (l *Link) handleRefusal(call *Call, failure *record.Error) {
 func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 	d := l.dispatcher
 	call.lastFailure = refusal
+	budget := l.findOrAddBudget(refusal.Cause)
+	if d.now-budget.refusedAt > maxBackoff {
+		budget.refusingSince = d.now
+	}
+	budget.refusedAt = d.now
 	switch limit := d.config.MaxPendingBytes; {
-	case l.shouldFailFast(call, refusal):
+	case l.shouldFailFast(call, refusal, budget):
 		call.lastFailure = new(*refusal)
 		call.lastFailure.Code = record.CodeBufferFull
 		d.fail(call, l, nil)
@@ -104,7 +111,7 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 		if refusal.Cause == record.CauseShard {
 			l.addToBacklog(call)
 		}
-		call.budget = l.findOrAddBudget(refusal.Cause)
+		call.budget = budget
 		if call.budget.calls.getLaneCost(l.getRetryKey(call)) > 0 {
 			// The budget paces this lane already. A backoff would only let its newer calls pass this one.
 			l.endBackoff(call)

@@ -67,7 +67,16 @@ func TestRefusedAccountCostsNodeNothingUntilRetryAfter(t *testing.T) {
 		}
 		return 0, record.NewRefusal(record.CodeUnavailable, record.CauseAccount, 10*stepDuration, "refused")
 	}
-	var hot, others outcomes
+	var onset, hot, others outcomes
+	for range maxBacklogAge / stepDuration {
+		m.submitWrites(1, hotAccount, true, &onset)
+		m.runSteps(1)
+	}
+	if onset != (outcomes{}) {
+		t.Errorf("the first refused calls gave %+v, expected them to wait", onset)
+	}
+	m.link.failCalls(errBacklogged, nil)
+	m.attemptCount = 0
 	for range 100 {
 		m.submitWrites(1, hotAccount, true, &hot)
 		m.submitWrites(1, newAccounts, true, &others)

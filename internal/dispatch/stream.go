@@ -3,6 +3,7 @@ package dispatch
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -20,6 +21,9 @@ type stream struct {
 	isLegacy bool
 	// creditLimit is the total cost up to which routed calls may be sent.
 	creditLimit int64
+	// isNodeOverloaded is what all grants since overloadedSince have said.
+	isNodeOverloaded bool
+	overloadedSince  time.Duration
 	// last is the newest attempt, and answered the newest that has a reply.
 	last, answered attempt
 	// output has the frames that the driver has not taken.
@@ -141,6 +145,10 @@ func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error)
 	case wire.FrameCredit:
 		number, err = wire.ParseNumberFrame(payload)
 		l.creditLimit = int64(number)
+		if !l.isNodeOverloaded {
+			l.overloadedSince = l.dispatcher.now
+		}
+		l.isNodeOverloaded = wire.IsOverloadCredit(l.creditLimit)
 	case wire.FrameMapVersion:
 		number, err = wire.ParseNumberFrame(payload)
 		l.dispatcher.handleAnnouncement(l, number)

@@ -9,14 +9,16 @@ import (
 // Credit bounds the one queue that a node cannot see: the requests in its sockets. It returns when a
 // frame is read, so a call that then waits for followers, a shard or the bucket holds none.
 //
-// A connection's window is what the node has read from it in creditInterval, plus a share of
-// sharedWindowBytes. A node that keeps up thus doubles a window in each round trip, and one that does
-// not has about creditInterval of work in its sockets. The excess stays in the clients, where it costs
-// the node nothing.
+// A connection's window is what the node has read from it in creditInterval, plus a share of a pool. The
+// pool is large while the node keeps up, so that no round trip or stall of the network limits a client.
+// An overloaded node has a small one, and so about creditInterval of work in its sockets. The excess
+// stays in the clients, where it costs the node nothing.
 const (
-	creditInterval    = 50 * time.Millisecond
-	sharedWindowBytes = 256 << 10
-	minWindowBytes    = 8 << 10
+	creditInterval      = 50 * time.Millisecond
+	poolBytes           = 32 << 20
+	overloadedPoolBytes = 256 << 10
+	maxShareBytes       = 1 << 20
+	minWindowBytes      = 8 << 10
 	// A grant can cost a packet, so it waits until it adds half of a window, or grantBytes.
 	grantBytes = 128 << 10
 )
@@ -59,15 +61,21 @@ func (s *Session) maybeGrantCredit() {
 		return
 	}
 	t, now := s.table, s.table.config.GetNow()
-	share := sharedWindowBytes / max(t.activeCount.getLarger(now), 1)
-	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * t.config.GetCreditFactor())
-	switch limit := s.readCost + window; {
-	case window == 0 && s.creditLimit <= s.readCost:
+	factor, pool := t.config.GetCreditFactor(), int64(poolBytes)
+	isOverloaded := factor < 1 || t.config.IsSaturated != nil && t.config.IsSaturated()
+	if isOverloaded {
+		pool = overloadedPoolBytes
+	}
+	share := min(pool/max(t.activeCount.getLarger(now), 1), maxShareBytes)
+	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * factor)
+	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
+	limit := s.readCost + window
+	if limit > s.creditLimit+min(window/2, grantBytes) || limit < s.creditLimit-window {
+		s.creditLimit = wire.MarkCredit(limit, isOverloaded)
+		s.sendNumber(wire.FrameCredit, uint64(s.creditLimit))
+	}
+	if s.creditLimit <= s.readCost {
 		s.isStarved, t.starved = true, append(t.starved, s)
-	case limit > s.creditLimit+min(window/2, grantBytes), limit < s.creditLimit-window:
-		// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
-		s.creditLimit = limit
-		s.sendNumber(wire.FrameCredit, uint64(limit))
 	}
 }
 

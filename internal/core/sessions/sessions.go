@@ -15,6 +15,8 @@ type Config struct {
 	GetNow func() time.Duration
 	// GetCreditFactor scales all windows, from 1 down to 0 for a node that can take no more calls.
 	GetCreditFactor func() float64
+	// IsSaturated, unless nil, reports whether requests wait in sockets for the node's processor.
+	IsSaturated func() bool
 }
 
 // Table holds the client connections of a node. It belongs to the event loop.

@@ -18,6 +18,7 @@ func newRoutes(version uint64, owners ...int) *wire.Routes {
 func newTable() *sessions.Table {
 	table := sessions.NewTable(sessions.Config{
 		GetNow: func() time.Duration { return 0 }, GetCreditFactor: func() float64 { return 1 },
+		IsSaturated: func() bool { return true },
 	})
 	table.SetRoutes(newRoutes(1, 0, 0), true)
 	return table

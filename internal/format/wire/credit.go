@@ -24,3 +24,15 @@ func ParseNumberFrame(payload []byte) (uint64, error) {
 	number := d.ReadUint64()
 	return number, d.Finish()
 }
+
+// MarkCredit returns the payload of a FrameCredit: limit, lowered by at most 1 so that it is odd exactly if the
+// node is overloaded.
+func MarkCredit(limit int64, isOverloaded bool) int64 {
+	if IsOverloadCredit(limit) != isOverloaded {
+		return max(limit-1, 0)
+	}
+	return limit
+}
+
+// IsOverloadCredit reports whether a credit limit comes from an overloaded node.
+func IsOverloadCredit(limit int64) bool { return limit%2 == 1 }

@@ -255,7 +255,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		SilenceTimeout: config.SilenceTimeout,
 		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
-		AddFigures: n.addFigures, Logger: config.Logger,
+		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err
 			n.loop.Stop()

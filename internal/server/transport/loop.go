@@ -39,6 +39,7 @@ type Loop struct {
 	now, yieldAt time.Duration
 	isStopping   bool
 	stopped      chan struct{}
+	saturation   saturation
 	batchPolicy  batchPolicy
 	// hasFullRead says that a read of this iteration has probably left data in its socket.
 	hasFullRead bool
@@ -133,7 +134,7 @@ func (l *Loop) Stop() { l.isStopping = true }
 func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 	defer l.close()
 	events := make([]unix.EpollEvent, maxEventCount)
-	var deadline time.Duration
+	var deadline, idleSince time.Duration
 	for !l.isStopping {
 		count, err := l.wait(events, deadline-l.readClock())
 		if errors.Is(err, unix.EINTR) {
@@ -144,6 +145,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 			return fmt.Errorf("wait for events: %w", err)
 		}
 		l.now, l.readyClientCount, l.hasFullRead = l.readClock(), l.countClients(events[:count]), false
+		l.saturation.recordWait(idleSince, l.now)
 		l.renewTimeSlice()
 		for _, event := range events[:count] {
 			l.dispatch(event)
@@ -155,6 +157,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 			deadline = advance()
 		}
 		l.writeDirty()
+		idleSince = l.readClock()
 		hasWorkLeft := deadline <= l.now || l.hasFullRead || count == maxEventCount
 		if count > 0 && !hasWorkLeft {
 			l.collectBatch()

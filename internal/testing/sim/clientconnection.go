@@ -17,6 +17,8 @@ type ClientTraffic struct {
 	// A process takes FrameTime for each frame that it reads, and KiBTime for each KiB that it writes. Meanwhile,
 	// further requests wait in its sockets. Both are 0 unless a script sets them.
 	FrameTime, KiBTime time.Duration
+	// Delay is added to each direction.
+	Delay time.Duration
 	// DataBytes counts writes, queries and their results, and ControlBytes all other frames, refusals included.
 	DataBytes, ControlBytes int
 	// RefusalCount counts the replies that a client may retry.
@@ -45,10 +47,13 @@ type pipe struct {
 	receive   func(data []byte) time.Duration
 	queue     []chunk
 	isPumping bool
+	// stalledUntil holds back what is sent before it, as a lost packet does.
+	stalledUntil time.Duration
 }
 
 func (p *pipe) send(data []byte) {
-	p.queue = append(p.queue, chunk{data, p.cluster.now + p.cluster.drawNetworkDelay()})
+	delay := p.cluster.ClientTraffic.Delay + p.cluster.drawNetworkDelay()
+	p.queue = append(p.queue, chunk{data, max(p.cluster.now, p.stalledUntil) + delay})
 	if !p.isPumping {
 		p.isPumping = true
 		p.cluster.After(p.queue[0].readyAt-p.cluster.now, p.pump)
@@ -117,6 +122,19 @@ func (cc *clientConnection) close(cause string) {
 	cc.link.HandleDisconnected(record.Errorf(record.CodeUnavailable, "%s: %s", cc.link.Endpoint, cause))
 }
 
+// addWork keeps the process busy for duration after its earlier work.
+func (p *Process) addWork(duration time.Duration) {
+	if p.busyUntil < p.cluster.now {
+		p.busySince = p.cluster.now
+	}
+	p.busyUntil = max(p.busyUntil, p.cluster.now) + duration
+}
+
+func (p *Process) isSaturated() bool {
+	now := p.cluster.now
+	return p.cluster.ClientTraffic.FrameTime > 0 && p.busyUntil >= now && now-p.busySince > 100*time.Millisecond
+}
+
 // resetClients breaks the connections of the process's clients.
 func (p *Process) resetClients() {
 	for _, cc := range p.clients {
@@ -162,7 +180,8 @@ func (cc *clientConnection) newRequestReader() func([]byte) time.Duration {
 			p.clients = slices.DeleteFunc(p.clients, func(other *clientConnection) bool { return other == cc })
 			p.handle(func() { p.Core.HandleClientClose(cc) })
 		case c.ClientTraffic.FrameTime > 0 && !hasTurn:
-			hasTurn, p.busyUntil = true, max(p.busyUntil, c.now)+c.ClientTraffic.FrameTime
+			hasTurn = true
+			p.addWork(c.ClientTraffic.FrameTime)
 			return p.busyUntil - c.now
 		default:
 			hasTurn = false
@@ -195,7 +214,7 @@ func (cc *clientConnection) Backlog() int { return 0 }
 func (cc *clientConnection) Commit(data []byte) {
 	c, p := cc.client.cluster, cc.process
 	c.ClientTraffic.ControlBytes += len(data)
-	p.busyUntil = max(p.busyUntil, c.now) + c.ClientTraffic.KiBTime*time.Duration(len(data))>>10
+	p.addWork(c.ClientTraffic.KiBTime * time.Duration(len(data)) >> 10)
 	for _, frame := range cc.splitFrames(data) {
 		if wire.FrameType(frame[wire.HeaderBytes-1]) == wire.FrameReply {
 			cc.observeReply(frame)

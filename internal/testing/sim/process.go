@@ -85,8 +85,8 @@ type Process struct {
 	usage   usage
 
 	clients []*clientConnection
-	// busyUntil is when the process has done the work of ClientTraffic so far.
-	busyUntil time.Duration
+	// busyUntil is when the process has done the work of ClientTraffic so far. It was last idle at busySince.
+	busySince, busyUntil time.Duration
 }
 
 // String returns the node ID and the number of the start, like "n3.2".
@@ -168,6 +168,7 @@ func (p *Process) getCoreConfig() core.Config {
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
 		Executor: executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
+		IsSaturated:   p.isSaturated,
 		OnExit:        func(err error) { p.isExiting, p.ExitErr = true, err },
 	}
 }

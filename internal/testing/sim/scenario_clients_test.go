@@ -116,6 +116,29 @@ func TestSlowNodesRefuseTheExcessThroughCredit(t *testing.T) {
 	}
 }
 
+// The round trip, the stalls and each connection's rate are those measured between separate machines.
+func TestStallingNetworkIsNoOverload(t *testing.T) {
+	const nodeCount, clientCount, callsPerConnectionSecond = 3, 8, 450
+	l := startClientLoad(t, nodeCount, 12, clientCount)
+	l.ClientTraffic.FrameTime, l.ClientTraffic.Delay = 40*time.Microsecond, 10*time.Millisecond
+	for _, client := range l.clients {
+		client.IsFailFast = true
+	}
+	for at := 500 * time.Millisecond; at < 4*time.Second; at += 50 * time.Millisecond {
+		l.After(at, func() {
+			connection := drawOne(l.random, l.drawServingProcess().clients...)
+			stalled := drawOne(l.random, &connection.requests, &connection.replies)
+			stalled.stalledUntil = l.now + l.drawDuration(100*time.Millisecond, 400*time.Millisecond)
+		})
+	}
+	l.After(2*time.Second, func() { l.ClientTraffic.Delay = 100 * time.Millisecond })
+	result := l.sendCalls(nodeCount*clientCount*callsPerConnectionSecond, 4*time.Second)
+	l.RunFor(time.Second)
+	if p99 := result.getP99(); result.failureCount > 0 || p99 > 600*time.Millisecond {
+		t.Errorf("%d calls failed, and the p99 is %v, expected at most a stall and a round trip", result.failureCount, p99)
+	}
+}
+
 func TestWaitingClientsLearnOfFailoverAtOnce(t *testing.T) {
 	l := startClientLoad(t, 6, 6, 60)
 	account, owner := l.FindAccount(0, 0), l.GetOwner(0)
