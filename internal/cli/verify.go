@@ -16,7 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -70,7 +70,7 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 
 // bucketCheck is one run of the command.
 type bucketCheck struct {
-	storage.Verifier
+	integrity.Verifier
 	streams logstream.Report
 	backup  *backup.Transfer
 }
@@ -152,7 +152,7 @@ func (r *verifyReport) setProblems(problems []error) {
 }
 
 // readEvidence checks the streams, and returns what they and the map say about each shard.
-func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []storage.Evidence, err error) {
+func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []integrity.Evidence, err error) {
 	if c.streams, err = logstream.Verify(ctx, c.Client, c.Shard); err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []storage.Evid
 		return nil, err
 	}
 	for index, shard := range current.Shards {
-		known := storage.Evidence{Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		known := integrity.Evidence{Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
 		for _, stream := range c.streams.Streams {
 			// The map's floor covers the stream of a member that it has dropped.
 			if current.FindMember(stream.ID) != nil {

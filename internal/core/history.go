@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *Core) getExpiry() logstream.Expiry {
 	return logstream.Expiry{
 		NowMs: c.peers.GetClusterTimeMs(), CheckpointAge: c.engine.GetCheckpointAge(),
 		ReadCheckpoint: func(ctx context.Context, shard record.ShardID) (record.Position, error) {
-			evidence := storage.Evidence{Shard: shard}
+			evidence := integrity.Evidence{Shard: shard}
 			if int(shard) < len(current.Shards) {
 				evidence.Epoch = current.Shards[shard].LastActive().Epoch
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -164,13 +165,13 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	client, m, epoch := e.client.WithMaxAttempts(bucket.JobAttemptCount), s.manifest, s.epoch
 	e.executor.Spawn(func(ctx context.Context) func() {
 		objects, err := client.List(bucket.WithPriority(ctx, priority), table.GetKeyPrefix(m.Shard))
-		audit := auditTables(m, objects, epoch)
+		audit := integrity.AuditTables(m, objects, epoch)
 		return func() {
 			e.listingCount--
 			switch state.retryAt = s.noteJobResult(status.JobCollection, err); {
 			case err != nil || s.failure != nil:
 				state.isNeeded, state.isRunning = true, false
-			case len(audit.damage) > 0:
+			case len(audit.Damage) > 0:
 				s.reloadManifest(func(failure *record.Error) { s.finishAudit(audit, failure == nil && s.manifest == m) })
 			default:
 				s.finishAudit(audit, s.manifest == m || s.commits.hasClaimed)
@@ -180,25 +181,25 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 }
 
 // finishAudit reports the damage of audit and deletes its orphans, or lists again unless isConclusive.
-func (s *Shard) finishAudit(audit *tableAudit, isConclusive bool) {
+func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 	state := &s.collection
 	if state.isRunning = false; !isConclusive {
 		state.isNeeded = true
 		return
 	}
-	audit.unreferenced = s.selectOrphans(audit.unreferenced)
-	for _, damage := range audit.damage {
+	audit.Unreferenced = s.selectOrphans(audit.Unreferenced)
+	for _, damage := range audit.Damage {
 		s.noteDamage(damage)
 	}
 	if state.needsAudit {
-		s.setQuarantine(&s.failures.auditDamage, audit.checkManifest())
+		s.setQuarantine(&s.failures.auditDamage, audit.CheckManifest())
 		state.needsAudit = s.failures.auditDamage != nil
 	}
 	switch {
 	case s.getQuarantine() != nil:
 		state.isNeeded, state.retryAt = true, s.engine.executor.Now()+corruptionDelay
-	case len(audit.unreferenced) == 0 || s.commits.hasClaimed:
-		s.deleteOrphans(audit.unreferenced)
+	case len(audit.Unreferenced) == 0 || s.commits.hasClaimed:
+		s.deleteOrphans(audit.Unreferenced)
 		s.maybeCommit()
 	default:
 		// An earlier owner could still commit one of them. Fence it, and then look again.

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -102,7 +103,7 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 		var current *manifest.Manifest
 		if isConflict {
 			if current, err = manifest.Decode(next.Shard, conflict.Current); err == nil {
-				err = checkOrigin(ctx, client, current, next.ClusterID, next.Epoch)
+				err = integrity.CheckOrigin(ctx, client, current, next.ClusterID, next.Epoch)
 			}
 		}
 		return func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -194,7 +195,7 @@ func (s *Shard) maybeCheckRepairs(now time.Duration) {
 	s.inspect(func(ctx context.Context) (func(), error) {
 		remaining := map[table.ID]bool{}
 		for _, info := range tables {
-			err := verifyTable(bucket.WithPriority(ctx, bucket.PriorityBackground), client, info, checkpoint)
+			err := integrity.VerifyTable(bucket.WithPriority(ctx, bucket.PriorityBackground), client, info, checkpoint)
 			if remaining[info.ID] = err != nil; isCorruption(err) {
 				delay += time.Duration(info.SizeBytes()) * time.Second / repairCheckBytesPerSecond
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -272,12 +273,12 @@ func (f *fixture) getAuditClient() bucket.Client {
 	return bucket.Client{Store: f.bucket.objects, Runtime: task.Goroutines{}, MaxAttempts: 1}
 }
 
-func (f *fixture) verify() storage.Report {
+func (f *fixture) verify() integrity.Report {
 	f.tb.Helper()
-	verifier := storage.Verifier{Client: f.getAuditClient(), Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
-	verifier.ReadEvidence = func(context.Context) ([]storage.Evidence, error) {
+	verifier := integrity.Verifier{Client: f.getAuditClient(), Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
+	verifier.ReadEvidence = func(context.Context) ([]integrity.Evidence, error) {
 		floor := record.Floor{Position: f.checkpoints[len(f.checkpoints)-1].Position}
-		return []storage.Evidence{{Epoch: f.epoch, Floor: floor, LogEnd: record.Run{Entries: f.log}.End()}}, nil
+		return []integrity.Evidence{{Epoch: f.epoch, Floor: floor, LogEnd: record.Run{Entries: f.log}.End()}}, nil
 	}
 	report, err := verifier.Run(f.tb.Context())
 	if err != nil {

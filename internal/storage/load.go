@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -75,7 +76,7 @@ func (s *Shard) maybeLoadManifest() {
 	e.executor.Spawn(func(ctx context.Context) func() {
 		loaded, err := manifest.Load(ctx, client, id)
 		if err == nil {
-			err = checkOrigin(ctx, client, loaded, e.config.ClusterID, epoch)
+			err = integrity.CheckOrigin(ctx, client, loaded, e.config.ClusterID, epoch)
 		}
 		return func() {
 			if err == nil && s.failure == nil {
@@ -125,7 +126,7 @@ func (s *Shard) noteManifestResult(err error) {
 	s.setQuarantine(&s.failures.manifestDamage, damage)
 }
 
-// adoptManifest takes a manifest that checkOrigin has accepted. known is the shard's from before the
+// adoptManifest takes a manifest that integrity.CheckOrigin has accepted. known is the shard's from before the
 // request, if it had one.
 func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 	if loaded.Epoch > s.epoch {
@@ -133,9 +134,9 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 		return nil
 	}
 	if known != nil && !loaded.IsSuccessorOf(known) {
-		return newManifestError(loaded, "version %d at revision %s was stored before", known.Sequence, known.Checkpoint.Position)
+		return integrity.NewManifestError(loaded, "version %d at revision %s was stored before", known.Sequence, known.Checkpoint.Position)
 	}
-	if err := checkFloor(loaded, s.base.Position); err != nil {
+	if err := integrity.CheckFloor(loaded, s.base.Position); err != nil {
 		return err
 	}
 	if s.manifest == known && known != nil && loaded.Sequence == known.Sequence && loaded.ETag != known.ETag {
@@ -191,4 +192,14 @@ func (s *Shard) resolveMissingTable(id table.ID, done func(*record.Error)) {
 // newBackgroundSource returns the Source of a background task.
 func (e *Engine) newBackgroundSource(ctx context.Context, priority bucket.Priority) *reader.Source {
 	return reader.NewSource(bucket.WithPriority(ctx, priority), e.client.WithMaxAttempts(bucket.JobAttemptCount), e.config.Cache, nil)
+}
+
+// ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if the shard has never had one.
+// A manifest that contradicts evidence gives a *record.Error with CodeDataCorrupt. It is task code.
+func (e *Engine) ReadCheckpoint(ctx context.Context, evidence integrity.Evidence) (record.Checkpoint, error) {
+	m, err := integrity.ReadManifest(ctx, e.client, e.config.ClusterID, evidence)
+	if err != nil {
+		return record.Checkpoint{}, err
+	}
+	return m.Checkpoint, nil
 }

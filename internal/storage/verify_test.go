@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -44,10 +45,10 @@ func TestVerifierReportsOnlyManifestsThatStayBelowTheirFloor(t *testing.T) {
 	} {
 		objects := &staleManifestStore{Store: f.bucket.objects, stale: stale}
 		objects.staleCount.Store(test.staleCount)
-		verifier := storage.Verifier{Client: f.getAuditClient(), Shard: test.shard, Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
+		verifier := integrity.Verifier{Client: f.getAuditClient(), Shard: test.shard, Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
 		verifier.Client.Store = objects
-		verifier.ReadEvidence = func(context.Context) ([]storage.Evidence, error) {
-			return []storage.Evidence{{Epoch: f.epoch, Floor: floor}, {Shard: 1, Epoch: f.epoch, Floor: floor}}, nil
+		verifier.ReadEvidence = func(context.Context) ([]integrity.Evidence, error) {
+			return []integrity.Evidence{{Epoch: f.epoch, Floor: floor}, {Shard: 1, Epoch: f.epoch, Floor: floor}}, nil
 		}
 		if report, err := verifier.Run(t.Context()); err != nil || len(report.Problems) != test.expectedCount {
 			t.Errorf("%s: Run returned %+v and %v, expected %d problems", name, report, err, test.expectedCount)

@@ -14,7 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
 
 const (
@@ -28,7 +28,7 @@ var errLogsTooLarge = errors.New("the logs of the group of shards exceed the mem
 
 // flushedLog is what the source's streams hold of one shard.
 type flushedLog struct {
-	storage.Evidence
+	integrity.Evidence
 	runs []record.Run
 	// hiddenEnd names an object whose loss hides where the log ends, and damage any other segment that is lost.
 	hiddenEnd error
@@ -45,7 +45,7 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 	logs, streamShards := make([]flushedLog, len(shards)), map[clustermap.Incarnation][]record.ShardID{}
 	for index, id := range shards {
 		shard := &current.Shards[id]
-		logs[index].Evidence = storage.Evidence{Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		logs[index].Evidence = integrity.Evidence{Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
 		for _, config := range shard.Configs {
 			for _, replica := range config.Replicas {
 				streamShards[replica] = append(streamShards[replica], id)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -159,7 +159,7 @@ func (c *shardCopy) canReusePrevious(m *manifest.Manifest, end record.Position) 
 func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 	var missingKey string
 	for {
-		m, err := storage.ReadManifest(ctx, c.source, c.catalog.clusterID, c.log.Evidence)
+		m, err := integrity.ReadManifest(ctx, c.source, c.catalog.clusterID, c.log.Evidence)
 		if err != nil {
 			return nil, err
 		}

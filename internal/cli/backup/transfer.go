@@ -13,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/task"
@@ -123,7 +123,7 @@ func (t *Transfer) copyTables(
 	err := t.runtime.RunParallel(ctx, len(tables), parallelTableCount, func(ctx context.Context, index int) error {
 		info, key := tables[index], tables[index].ID.ObjectKey()
 		return t.withBuffer(ctx, info.SizeBytes(), func() error {
-			data, err := storage.ReadTable(ctx, t.source, info, m.Checkpoint.Position)
+			data, err := integrity.ReadTable(ctx, t.source, info, m.Checkpoint.Position)
 			if errors.Is(err, bucket.ErrNotFound) || record.IsCorruption(err) {
 				readErrors[index] = err
 				return nil

@@ -12,7 +12,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
 
 // Report is the result of Verify. Each object counts once, however many generations share it.
@@ -159,7 +159,7 @@ func (t *Transfer) checkObjects(
 		object := objects[index]
 		err := t.withBuffer(ctx, object.estimateBytes(), func() (err error) {
 			if object.table != nil {
-				_, err = storage.ReadTable(ctx, client, object.table, m.Checkpoint.Position)
+				_, err = integrity.ReadTable(ctx, client, object.table, m.Checkpoint.Position)
 			} else {
 				_, err = loadLog(ctx, client, m.ClusterID, m.Shard, object.log)
 			}

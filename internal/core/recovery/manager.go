@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -24,7 +24,7 @@ type Config struct {
 	Bucket bucket.Client
 	Peers  *peer.Table
 	// ReadCheckpoint is storage.Engine.ReadCheckpoint.
-	ReadCheckpoint func(context.Context, storage.Evidence) (record.Checkpoint, error)
+	ReadCheckpoint func(context.Context, integrity.Evidence) (record.Checkpoint, error)
 	// StreamReadBytes bounds what recoveries download from streams at once.
 	StreamReadBytes int64
 	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will

@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
 
 // retryDelay separates the attempts of a recovery that has met a lost or damaged object.
@@ -184,7 +184,7 @@ func (r *Recovery) isManifestCurrent() bool {
 	}
 	r.needsManifest, r.isReadingManifest = false, true
 	config, current := &r.manager.config, r.attempt
-	known := storage.Evidence{
+	known := integrity.Evidence{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
 		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
 		Floor:  r.floor.Merge(record.Floor{Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough())}),

@@ -18,6 +18,8 @@ func newExample() *Manifest {
 		return &table.Info{
 			ID: table.ID{Shard: 7, Epoch: 2, Number: number}, First: newKey(first), Last: newKey(last), DataBytes: 100, MetadataBytes: 50,
 			MetadataChecksum: 1, RowCount: 2, TombstoneBytes: 3, RequestBytes: 4, MaxRequestTimeMs: 5, MaxDeletionIndex: 6,
+			// The tables have both formats.
+			KeyBytes: int64(number % 2),
 		}
 	}
 	return &Manifest{

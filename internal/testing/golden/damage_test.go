@@ -7,7 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -18,12 +18,12 @@ func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
 	f.load(filepath.Join("testdata", "v1"))
 	stored, err := clustermap.Load(f.ctx, f.bucket)
 	f.check(err)
-	evidence := storage.Evidence{Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
-	newest, err := storage.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
+	evidence := integrity.Evidence{Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
+	newest, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
 	f.check(err)
 	key := manifest.GetObjectKey(shard)
 	expectCorruption := func(fault string) {
-		_, err := storage.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
+		_, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
 		if damage, isDamage := errors.AsType[*record.Error](err); !isDamage || damage.ObjectKey != key {
 			t.Errorf("the %s manifest gave the error %v, expected data_corrupt for %s", fault, err, key)
 		}
@@ -37,6 +37,6 @@ func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
 
 	// A first checkpoint that has not ended leaves tables too, but the log still has their entries.
 	evidence.LogEnd = newest.Checkpoint.Position
-	_, err = storage.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
+	_, err = integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
 	f.check(err)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -72,7 +72,7 @@ func (f *fixture) load(directory string) (accounts []expectedAccount) {
 func (f *fixture) checkIntegrity() {
 	streams, err := logstream.Verify(f.ctx, f.bucket, nil)
 	f.check(errors.Join(append(streams.Problems, err)...))
-	report, err := storage.Verify(f.ctx, f.bucket)
+	report, err := integrity.Verify(f.ctx, f.bucket)
 	if f.check(err); len(report.Problems) > 0 {
 		f.Fatal(report.Problems)
 	}

@@ -1,4 +1,4 @@
-package storage
+package integrity
 
 import (
 	"cmp"
@@ -109,7 +109,7 @@ func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
 // applyEvidence checks a shard again if its manifest contradicts the evidence, which may only be newer.
 func (v *Verifier) applyEvidence(ctx context.Context, shards shardChecks, evidence []Evidence) error {
 	for _, known := range evidence {
-		needsManifest := checkFloor(&manifest.Manifest{}, known.Floor.Position) != nil
+		needsManifest := CheckFloor(&manifest.Manifest{}, known.Floor.Position) != nil
 		if needsManifest && (v.Shard == nil || *v.Shard == known.Shard) || shards[known.Shard] != nil {
 			shards.getOrCreate(known.Shard).evidence = known
 		}
@@ -255,8 +255,8 @@ func (r *Report) addShard(shard *shardCheck) {
 		r.ManifestCount++
 	}
 	// The listing is older than the manifest, so only the GETs tell which tables are missing.
-	audit := auditTables(shard.manifest, shard.objects, ^record.Epoch(0))
-	audit.damage = nil
+	audit := AuditTables(shard.manifest, shard.objects, ^record.Epoch(0))
+	audit.Damage = nil
 	for info := range shard.manifest.AllTables() {
 		r.TableCount, r.RowCount, r.StoredBytes = r.TableCount+1, r.RowCount+info.RowCount, r.StoredBytes+info.SizeBytes()
 		check := shard.tables[info.ID]
@@ -264,13 +264,13 @@ func (r *Report) addShard(shard *shardCheck) {
 			r.Problems = append(r.Problems, check.problem)
 		}
 		if check.isMissing {
-			audit.damage = append(audit.damage, check.problem)
+			audit.Damage = append(audit.Damage, check.problem)
 		}
 	}
-	if problem := audit.checkManifest(); problem != nil {
+	if problem := audit.CheckManifest(); problem != nil {
 		r.Problems = append(r.Problems, problem)
 	}
-	for _, id := range audit.unreferenced {
+	for _, id := range audit.Unreferenced {
 		r.OrphanCount, r.OrphanBytes = r.OrphanCount+1, r.OrphanBytes+audit.listing[id.ObjectKey()]
 	}
 }

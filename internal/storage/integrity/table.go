@@ -1,4 +1,4 @@
-package storage
+package integrity
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// verifyChunkBytes is about the most that verifyTable reads at once.
+// verifyChunkBytes is about the most that VerifyTable reads at once.
 const verifyChunkBytes = 4 << 20
 
 // downloadedObject answers the ranged GETs of one object from memory.
@@ -44,11 +44,11 @@ func ReadTable(ctx context.Context, client bucket.Client, info *table.Info, chec
 		return nil, record.NewCorruptionError(key, fmt.Errorf("its size differs from the manifest's %d bytes", info.SizeBytes()))
 	}
 	client.Store = downloadedObject{client.Store, key, object.Data}
-	return object.Data, verifyTable(ctx, client, info, checkpoint)
+	return object.Data, VerifyTable(ctx, client, info, checkpoint)
 }
 
-// verifyTable checks the checksums, and that the rows agree with the metadata and the manifest.
-func verifyTable(ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position) error {
+// VerifyTable checks the checksums, and that the rows agree with the metadata and the manifest.
+func VerifyTable(ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position) error {
 	source := reader.NewSource(ctx, client, nil, nil)
 	loaded, err := source.LoadMetadata(info)
 	if err != nil {

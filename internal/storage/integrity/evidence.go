@@ -1,4 +1,15 @@
-package storage
+// Package integrity checks a shard's stored objects against each other, and changes none.
+//
+// A manifest, or its absence, is believed only if it agrees with everything else in the bucket:
+//
+//  1. it belongs to this cluster;
+//  2. its epoch is one that the map has activated, and so none that a cold start has skipped;
+//  3. its checkpoint reaches the shard's floor, so the log continues where it ends;
+//  4. no later version has replaced its tables.
+//
+// Such a manifest loses nothing, even if it is not the newest. Recoveries, owners, backups and
+// Verify share these checks. All of it is task code.
+package integrity
 
 import (
 	"cmp"
@@ -13,16 +24,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// A manifest, or its absence, is believed only if it agrees with everything else in the bucket:
-//
-//  1. it belongs to this cluster;
-//  2. its epoch is one that the map has activated, and so none that a cold start has skipped;
-//  3. its checkpoint reaches the shard's floor, so the log continues where it ends;
-//  4. no later version has replaced its tables.
-//
-// Such a manifest loses nothing, even if it is not the newest. This file has the checks, which
-// recoveries, owners and Verify share. All of it is task code.
-
 // maxParallelGetCount bounds the unreferenced tables that one check reads at once.
 const maxParallelGetCount = 16
 
@@ -36,16 +37,6 @@ type Evidence struct {
 	LogEnd record.Position
 }
 
-// ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if the shard has never had one.
-// A manifest that contradicts evidence gives a *record.Error with CodeDataCorrupt. It is task code.
-func (e *Engine) ReadCheckpoint(ctx context.Context, evidence Evidence) (record.Checkpoint, error) {
-	m, err := ReadManifest(ctx, e.client, e.config.ClusterID, evidence)
-	if err != nil {
-		return record.Checkpoint{}, err
-	}
-	return m.Checkpoint, nil
-}
-
 // ReadManifest reads a shard's manifest and checks it against evidence.
 func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, evidence Evidence) (*manifest.Manifest, error) {
 	m, err := manifest.Load(ctx, client, evidence.Shard)
@@ -54,12 +45,12 @@ func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, e
 	}
 	err = checkEvidence(ctx, client, m, clusterID, evidence, func() ([]bucket.ObjectInfo, error) {
 		objects, err := client.List(ctx, table.GetKeyPrefix(m.Shard))
-		if damage := auditTables(m, objects, evidence.Epoch).checkManifest(); err == nil && damage != nil {
+		if damage := AuditTables(m, objects, evidence.Epoch).CheckManifest(); err == nil && damage != nil {
 			return nil, damage
 		}
 		return objects, err
 	})
-	if isCorruption(err) {
+	if record.IsCorruption(err) {
 		// The listing contradicts the manifest only if no owner has replaced that meanwhile.
 		if later, laterErr := manifest.Load(ctx, client, m.Shard); laterErr == nil && later.ETag != m.ETag {
 			return ReadManifest(ctx, client, clusterID, evidence)
@@ -71,7 +62,7 @@ func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, e
 // checkEvidence applies rules 1 to 3. It calls listTables only where a manifest is absent, or format
 // version 1 has stored no floor or cluster ID.
 func checkEvidence(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, evidence Evidence, listTables func() ([]bucket.ObjectInfo, error)) error {
-	err := cmp.Or(checkOrigin(ctx, client, m, clusterID, evidence.Epoch), checkFloor(m, evidence.Floor.Position))
+	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, evidence.Epoch), CheckFloor(m, evidence.Floor.Position))
 	if err != nil || !evidence.Floor.IsPartial && m.ClusterID != "" {
 		return err
 	}
@@ -79,10 +70,10 @@ func checkEvidence(ctx context.Context, client bucket.Client, m *manifest.Manife
 	if err != nil {
 		return err
 	}
-	return auditTables(m, objects, evidence.Epoch).checkLogEnd(ctx, client, evidence.LogEnd)
+	return AuditTables(m, objects, evidence.Epoch).checkLogEnd(ctx, client, evidence.LogEnd)
 }
 
-func newManifestError(m *manifest.Manifest, format string, arguments ...any) *record.Error {
+func NewManifestError(m *manifest.Manifest, format string, arguments ...any) *record.Error {
 	state := fmt.Sprintf("version %d ends at revision %s", m.Sequence, m.Checkpoint.Position)
 	if m.Sequence == 0 {
 		state = "it is missing"
@@ -90,10 +81,10 @@ func newManifestError(m *manifest.Manifest, format string, arguments ...any) *re
 	return record.NewCorruptionError(manifest.GetObjectKey(m.Shard), fmt.Errorf("%s, but %s", state, fmt.Sprintf(format, arguments...)))
 }
 
-// checkOrigin applies rules 1 and 2. The map has activated knownEpoch, and is read only for a higher one.
-func checkOrigin(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, knownEpoch record.Epoch) error {
+// CheckOrigin applies rules 1 and 2. The map has activated knownEpoch, and is read only for a higher one.
+func CheckOrigin(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, knownEpoch record.Epoch) error {
 	if m.ClusterID != "" && m.ClusterID != clusterID {
-		return newManifestError(m, "it belongs to cluster %q, not to cluster %q", m.ClusterID, clusterID)
+		return NewManifestError(m, "it belongs to cluster %q, not to cluster %q", m.ClusterID, clusterID)
 	}
 	if m.Epoch <= knownEpoch {
 		return nil
@@ -104,71 +95,71 @@ func checkOrigin(ctx context.Context, client bucket.Client, m *manifest.Manifest
 		// That is a fault of the map, and no reason to doubt the manifest's fence.
 		return nil
 	case err == nil && int(m.Shard) < len(current.Shards) && m.Epoch > current.Shards[m.Shard].LastActive().Epoch:
-		return newManifestError(m, "its epoch %d is newer than the shard's in object %s", m.Epoch, clustermap.Key)
+		return NewManifestError(m, "its epoch %d is newer than the shard's in object %s", m.Epoch, clustermap.Key)
 	}
 	return err
 }
 
-// checkFloor applies rule 3.
-func checkFloor(m *manifest.Manifest, floor record.Position) error {
+// CheckFloor applies rule 3.
+func CheckFloor(m *manifest.Manifest, floor record.Position) error {
 	// The start of the first epoch precedes every entry, like the zero position.
 	if floor.IsAfter(record.MaxPosition(m.Checkpoint.Position, record.Position{Epoch: 1})) {
-		return newManifestError(m, "the log through revision %s was dropped because a manifest covered it", floor)
+		return NewManifestError(m, "the log through revision %s was dropped because a manifest covered it", floor)
 	}
 	return nil
 }
 
-// tableAudit compares a manifest with a later listing of its shard's tables.
-type tableAudit struct {
+// TableAudit compares a manifest with a later listing of its shard's tables.
+type TableAudit struct {
 	manifest *manifest.Manifest
-	// damage names the manifest's tables that are missing or have another size.
-	damage       []*record.Error
+	// Damage names the manifest's tables that are missing or have another size.
+	Damage       []*record.Error
 	hasWrongSize bool
-	unreferenced []table.ID
+	Unreferenced []table.ID
 	listing      bucket.Listing
 }
 
-// auditTables ignores unreferenced tables above maxEpoch. Its damage counts only if the manifest is
+// AuditTables ignores unreferenced tables above maxEpoch. Its damage counts only if the manifest is
 // unchanged afterwards, because another owner may have replaced the tables.
-func auditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch record.Epoch) *tableAudit {
-	audit, referenced := &tableAudit{manifest: m, listing: bucket.NewListing(objects)}, map[table.ID]bool{}
+func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch record.Epoch) *TableAudit {
+	audit, referenced := &TableAudit{manifest: m, listing: bucket.NewListing(objects)}, map[table.ID]bool{}
 	for info := range m.AllTables() {
 		referenced[info.ID] = true
 		if err := audit.listing.CheckObject(info.ID.ObjectKey(), info.SizeBytes()); err != nil {
-			audit.damage = append(audit.damage, record.NewCorruptionError(info.ID.ObjectKey(), err))
+			audit.Damage = append(audit.Damage, record.NewCorruptionError(info.ID.ObjectKey(), err))
 			audit.hasWrongSize = audit.hasWrongSize || !errors.Is(err, bucket.ErrNotFound)
 		}
 	}
 	for _, object := range objects {
 		if id, isTable := table.ParseObjectKey(object.Key); isTable && id.Epoch <= maxEpoch && !referenced[id] {
-			audit.unreferenced = append(audit.unreferenced, id)
+			audit.Unreferenced = append(audit.Unreferenced, id)
 		}
 	}
 	return audit
 }
 
-// checkManifest applies rule 4. A manifest of format version 1 names no cluster, so a table of
+// CheckManifest applies rule 4. A manifest of format version 1 names no cluster, so a table of
 // another size may mean that the manifest is the foreign object.
-func (a *tableAudit) checkManifest() *record.Error {
+func (a *TableAudit) CheckManifest() *record.Error {
 	switch {
-	case len(a.damage) > 0 && len(a.unreferenced) > 0:
-		return newManifestError(a.manifest, "it may be an old version: it needs %s, which is missing or damaged, and does not name %s",
-			a.damage[0].ObjectKey, a.unreferenced[0].ObjectKey())
+	case len(a.Damage) > 0 && len(a.Unreferenced) > 0:
+		return NewManifestError(a.manifest, "it may be an old version: it needs %s, which is missing or damaged, and does not name %s",
+			a.Damage[0].ObjectKey, a.Unreferenced[0].ObjectKey())
 	case a.hasWrongSize && a.manifest.ClusterID == "":
-		return newManifestError(a.manifest, "it does not match %s", a.damage[0].Message)
+		return NewManifestError(a.manifest, "it does not match %s", a.Damage[0].Message)
 	}
 	return nil
 }
 
 // checkLogEnd stands in for a floor. A table holds only durable entries, so the manifest or the log
 // must have those of every unreferenced one.
-func (a *tableAudit) checkLogEnd(ctx context.Context, client bucket.Client, logEnd record.Position) error {
+func (a *TableAudit) checkLogEnd(ctx context.Context, client bucket.Client, logEnd record.Position) error {
 	end := record.MaxPosition(logEnd, a.manifest.Checkpoint.Position)
-	return client.Runtime.RunParallel(ctx, len(a.unreferenced), maxParallelGetCount, func(ctx context.Context, index int) error {
-		key := a.unreferenced[index].ObjectKey()
+	return client.Runtime.RunParallel(ctx, len(a.Unreferenced), maxParallelGetCount, func(ctx context.Context, index int) error {
+		key := a.Unreferenced[index].ObjectKey()
 		revision, err := readRevisionBound(ctx, client, key, a.listing[key])
 		if err == nil && revision.IsAfter(end) {
-			return newManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
+			return NewManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
 		}
 		return err
 	})
