@@ -53,6 +53,8 @@
 //   - 42: hedge reply. Payload: as append reply.
 //   - 43, 44: backfill and its reply. Payload: as fetch and its reply.
 //   - 45, 46: confirm and its reply. Payload: round u64, monotonic nanoseconds i64, map version u64.
+//   - 47: cache hint, from cluster version 3 on. Payload: shard u32, the sequence of the owner's manifest
+//     u64; then nothing, or the blocks in use (EncodeHeat in internal/storage/cache).
 //
 // # Map frames
 //

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -65,6 +66,7 @@ func TestGenerate(t *testing.T) {
 	cluster = g.startCluster()
 	g.writeRound(checkpointedRoundCount)
 	g.writeRound(checkpointedRoundCount + 1)
+	g.backfill(&g.accounts[0])
 	g.waitForEnds(g.readFlushedEnd)
 	g.stopOneOwnerAndKillOthers(cluster)
 
@@ -114,6 +116,24 @@ func (g *generator) write(account *expectedAccount, write client.Write) {
 	write.Account = account.Name
 	revision, err := g.client.Write(g.ctx, write)
 	g.check(err)
+	g.recordWrite(account, write, revision)
+}
+
+// backfill makes a write with the condition that cluster version 3 added. Only a read tells its revision.
+func (g *generator) backfill(account *expectedAccount) {
+	backfill, err := g.client.BeginBackfill(g.ctx, client.BackfillOptions{Since: time.Now()})
+	g.check(err)
+	operation := client.Operation{Collection: "posts", Key: "old", Value: []byte("backfilled")}
+	write := client.Write{Account: account.Name, Operations: []client.Operation{operation}}
+	_, err = backfill.Write(g.ctx, write)
+	g.check(err)
+	revision, err := g.client.GetAccountRevision(g.ctx, account.Name)
+	g.check(err)
+	g.recordWrite(account, write, revision)
+}
+
+func (g *generator) recordWrite(account *expectedAccount, write client.Write, revision client.Revision) {
+	var err error
 	g.ends[record.SelectShard(record.HashAccount([]byte(account.Name)), shardCount)], err = record.ParseRevision(string(revision))
 	g.check(err)
 	account.Revision = revision

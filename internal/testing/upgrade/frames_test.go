@@ -23,6 +23,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
 
@@ -144,6 +145,9 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 	link.Send(wire.FrameBackfillReply, new(protocol.Fetch).AppendTo)
 	link.Send(wire.FrameConfirm, new(protocol.Confirmation).AppendTo)
 	link.Send(wire.FrameConfirmReply, newFilled[protocol.Confirmation]().AppendTo)
+	if version >= clusterversion.V3 {
+		link.Send(wire.FrameCacheHint, newFilled[storage.CacheHint]().AppendTo)
+	}
 	// The last two of frames are the map and the heartbeat again, with a checksum that depends on the compressor.
 	return append(frames[:len(frames)-2], recorder.TakeFrames()...)
 }
