@@ -27,6 +27,9 @@ type flow[Key comparable, Request any] struct {
 	// deficit is the cost that the flow may start before its turn ends.
 	deficit     int
 	requestRate serviceRate
+	// A flow that was refused outlives its requests until lingerUntil. Otherwise a sender that obeys
+	// the refusal for a moment would be granted another burst.
+	lingerUntil time.Duration
 }
 
 type sized[Request any] struct {
@@ -71,10 +74,10 @@ const (
 	QueueExcess
 )
 
-// IsEmpty reports whether no request waits.
+// IsEmpty reports whether Serve has nothing to do.
 func (q *FairQueue[Key, Request]) IsEmpty() bool { return len(q.flows) == 0 }
 
-// HasFlow reports whether a request of key waits.
+// HasFlow reports whether a request of key waits, or has recently been refused.
 func (q *FairQueue[Key, Request]) HasFlow(key Key) bool { return !q.IsEmpty() && q.flows[key] != nil }
 
 // GetSize returns the sum of the waiting requests' sizes.
@@ -96,6 +99,7 @@ func (q *FairQueue[Key, Request]) Check(key Key, now time.Duration) Excess {
 	f := q.flows[key]
 	switch {
 	case f != nil && isTooLong(&f.requestRate, f.requests.Len()):
+		f.lingerUntil = now + q.BurstDuration
 		return FlowExcess
 	case q.isBusy && isTooLong(&q.turnRate, len(q.flows)):
 		return QueueExcess
@@ -143,7 +147,7 @@ func (q *FairQueue[Key, Request]) Serve(
 	for budget > 0 && q.turns.Len() > 0 {
 		f := *q.turns.Peek()
 		isBlocked := false
-		if f.deficit > 0 {
+		if f.deficit > 0 && f.requests.Len() > 0 {
 			oldest := *f.requests.Peek()
 			cost, isTaken := start(oldest.request)
 			isBlocked = !isTaken
@@ -173,9 +177,9 @@ func (q *FairQueue[Key, Request]) endTurn(f *flow[Key, Request], isBlocked bool,
 	q.turns.Pop()
 	q.turnRate.countOne(now, q.BurstDuration)
 	switch {
-	case f.requests.Len() == 0:
+	case f.requests.Len() == 0 && now >= f.lingerUntil:
 		delete(q.flows, f.key)
-	case isBlocked:
+	case f.requests.Len() == 0 || isBlocked:
 		q.blocked = append(q.blocked, f)
 	default:
 		f.deficit += q.Quantum

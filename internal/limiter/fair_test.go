@@ -85,3 +85,23 @@ func TestFlowLeavesHalfOfFreeSize(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedFlowGetsNoNewBurstByRunningEmpty(t *testing.T) {
+	q, serveAll := newTestQueue(), func(testRequest) (int, bool) { return 1, true }
+	countAccepted := func(now time.Duration) (count int) {
+		for ; count < 1000 && q.Check(0, now) == NoExcess; count++ {
+			q.Push(0, testRequest{}, 1, now)
+		}
+		return count
+	}
+	countAccepted(0)
+	countAccepted(time.Second)
+	q.Serve(time.Second, 10_000, serveAll)
+	if count := countAccepted(time.Second); count > 250 {
+		t.Errorf("%d requests were accepted just after a refusal, expected at most 250", count)
+	}
+	q.Serve(2*time.Second, 10_000, serveAll)
+	if !q.IsEmpty() || countAccepted(2*time.Second) != 1000 {
+		t.Error("a burst is still refused a second later")
+	}
+}

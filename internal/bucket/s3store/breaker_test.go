@@ -135,3 +135,26 @@ func TestFloodingAccountLeavesOthersTheirShareOfGets(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnReadsKeepShareAmongManyAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, end := newModelNode(newReadBucket(100)), time.Now().Add(20*time.Second)
+		var reads sync.WaitGroup
+		var ownCount atomic.Int64
+		for range 8 {
+			reads.Go(func() {
+				for time.Now().Before(end) && node.request(t.Context(), bucket.PriorityRead) == nil {
+					ownCount.Add(1)
+				}
+			})
+		}
+		for account := range uint64(10_000) {
+			time.Sleep(2 * time.Millisecond)
+			reads.Go(func() { _ = node.request(bucket.WithRequester(t.Context(), account+1), bucket.PriorityRead) })
+		}
+		reads.Wait()
+		if ownCount.Load() < 120 {
+			t.Errorf("the node completed %d of its own reads in 20 s, expected at least 120", ownCount.Load())
+		}
+	})
+}

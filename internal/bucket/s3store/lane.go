@@ -19,6 +19,9 @@ const (
 	// maxDeferrableInFlight sustains 1,000 requests a second at a mean latency of 500 ms.
 	maxDeferrableInFlight = 512
 	maxWaitersPerPriority = 1 << 16
+	// The node's own requests have a turn of ownTurnCount, and each account one of 1. Manifests and the
+	// cache's fill end the misses with which they compete.
+	ownTurnCount = 32
 	// maxDispatchDelay makes waiters notice that the rate limit has grown.
 	maxDispatchDelay = 100 * time.Millisecond
 
@@ -59,6 +62,7 @@ type waiter struct {
 	admitted chan struct{}
 	// hasLeft says that the caller no longer waits.
 	hasLeft bool
+	cost    int
 }
 
 // lane admits the requests of one class in strict order of priority, and within a priority the accounts
@@ -72,7 +76,7 @@ type lane struct {
 	ownRequester bucket.Requester
 
 	mutex sync.Mutex
-	// queues are keyed by account, and count time from createdAt. Each waiter has a size and a cost of 1.
+	// queues are keyed by account, and count time from createdAt. Each waiter has a size of 1.
 	queues    [bucket.PriorityCount]limiter.FairQueue[uint64, *waiter]
 	createdAt time.Time
 	// backgroundInFlight is part of deferrableInFlight.
@@ -96,7 +100,7 @@ func newLane(fairnessGain float64, deferrableLimit int) *lane {
 	l.ownRequester.IsAccepted.Store(true)
 	for priority := range l.queues {
 		l.queues[priority] = limiter.FairQueue[uint64, *waiter]{
-			Quantum: 1, TargetDelay: bucket.RequesterTimeout / 2, BurstDuration: bucket.RequesterTimeout / 2,
+			Quantum: ownTurnCount, TargetDelay: bucket.RequesterTimeout / 2, BurstDuration: bucket.RequesterTimeout / 2,
 		}
 	}
 	l.timer = time.AfterFunc(maxDispatchDelay, func() {
@@ -146,7 +150,10 @@ func (l *lane) enqueue(w *waiter, requester *bucket.Requester) error {
 		return errQueueFull
 	case requester.IsAccepted.Load() || queue.Check(requester.AccountHash, now) == limiter.NoExcess:
 		requester.IsAccepted.Store(true)
-		w.admitted = make(chan struct{})
+		w.admitted, w.cost = make(chan struct{}), ownTurnCount
+		if requester == &l.ownRequester {
+			w.cost = 1
+		}
 		queue.Push(requester.AccountHash, w, 1, now)
 		return nil
 	case l.deferrableInFlight == l.deferrableLimit:
@@ -165,7 +172,7 @@ func (l *lane) tryAcquire(needed demand) bool {
 // admitFirst admits needed if no waiter is ahead of it.
 func (l *lane) admitFirst(needed demand) bool {
 	for priority := range needed.priority + 1 {
-		if !l.queues[priority].IsEmpty() {
+		if l.queues[priority].GetSize() > 0 {
 			return false
 		}
 	}
@@ -227,7 +234,7 @@ func (l *lane) getTiers(priority bucket.Priority) []tier {
 // dispatch admits waiters until one does not fit.
 func (l *lane) dispatch() {
 	for priority := range bucket.PriorityCount {
-		for queue := &l.queues[priority]; !queue.IsEmpty(); {
+		for queue := &l.queues[priority]; queue.GetSize() > 0; {
 			hasRoom, wait := l.checkRoom(priority)
 			if wait > 0 {
 				l.timer.Reset(min(wait, maxDispatchDelay))
@@ -246,7 +253,7 @@ func (l *lane) admitWaiter(w *waiter) (cost int, isTaken bool) {
 	}
 	l.admit(w.demand)
 	close(w.admitted)
-	return 1, true
+	return w.cost, true
 }
 
 // release ends an attempt of which throttledCount requests got 503.

@@ -154,16 +154,17 @@ func (q *admissionQueue) advance() (isBusy bool) {
 
 // maybeResume starts or expires a request, unless it must go on waiting.
 func (q *admissionQueue) maybeResume(request waitingRequest) (cost int, isTaken bool) {
-	call, canStart := request.addWait(q.host.Executor.Now()-request.queuedAt, 0), q.canStart(request.flow)
+	now := q.host.Executor.Now()
+	call := request.addWait(now-request.queuedAt, 0)
 	if call.timing.Queued > admission.MaxDelay {
 		excess := limiter.FlowExcess
-		if canStart {
+		if q.waiting.EstimateRoundDelay(now) > admission.TargetDelay {
 			excess = limiter.QueueExcess
 		}
 		q.host.responder.fail(call, describeExcess(request.flow, excess))
 		return 0, true
 	}
-	if !canStart {
+	if !q.canStart(request.flow) {
 		return 0, false
 	}
 	// The end of a recovery admits no account beyond its share.

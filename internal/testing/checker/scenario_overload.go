@@ -108,8 +108,8 @@ func (h *harness) offerLoad(rate float64, warmUp time.Duration) (bench.Report, b
 	})
 	h.AbortOnError("offer load", err)
 	accepted := recorder.histogram.Summarize()
-	h.AddFigure(fmt.Sprintf("%.0f writes/s", rate), "%.0f served; accepted %v; failures %v",
-		report.WritesPerSecond, accepted, report.FailureCounts)
+	h.AddFigure(fmt.Sprintf("%.0f writes/s", rate), "%.0f served; accepted %v; generator p99 %.0f ms; failures %v",
+		report.WritesPerSecond, accepted, report.SendDelay.P99, report.FailureCounts)
 	return report, accepted
 }
 
@@ -118,7 +118,7 @@ func (h *harness) confineNodes(processorCount int) (restore func()) {
 	var allowed, confined unix.CPUSet
 	h.AbortOnError("list the processors", unix.SchedGetaffinity(0, &allowed))
 	others := allowed
-	for cpu := 0; confined.Count() < min(processorCount, allowed.Count()*2/3); cpu++ {
+	for cpu := 0; confined.Count() < min(processorCount, max(allowed.Count()/3, 1)); cpu++ {
 		if allowed.IsSet(cpu) {
 			confined.Set(cpu)
 			others.Clear(cpu)
