@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxFollowerLoadCount bounds the GETs of followed shards' manifests in flight.
-	maxFollowerLoadCount = 16
 	// pollInterval after a change, a manifest is read again unless its owner sends hints, because merges
 	// follow checkpoints.
 	pollInterval = 20 * time.Second
@@ -128,7 +126,7 @@ func (e *Engine) loadFollowedManifests(now time.Duration) {
 		for _, f := range e.warming.followed {
 			// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
 			isDue := now >= f.pollAt && !f.IsEmpty || f.isOutdated() && role != cache.RoleOwner
-			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount == maxFollowerLoadCount {
+			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount == e.config.getFillRequestLimit() {
 				continue
 			}
 			if e.FindShard(f.ID) == nil {

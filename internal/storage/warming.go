@@ -15,14 +15,20 @@ import (
 const (
 	// cacheUpdateInterval paces the purges and retries of a cache whose shards do not change.
 	cacheUpdateInterval = 500 * time.Millisecond
-	// maxDownloadCount bounds the GETs of a fillLane, and maxDownloadBytes one of them.
-	maxDownloadCount = 8
-	maxDownloadBytes = 8 << 20
+	maxDownloadBytes    = 8 << 20
+	// maxOwnedDownloadCount GETs in flight take most of a node's share of the bucket's request rate.
+	maxOwnedDownloadCount = 16
 )
 
-// fillPriorities has the bucket priority of each fillLane. Half of the fill yields to everything. The other
-// half queues with users' reads, because their misses could otherwise starve the only thing that ends them.
-var fillPriorities = [...]bucket.Priority{bucket.PriorityRead, bucket.PriorityBackground}
+// The fill has two lanes. That of owned shards passes users' reads, whose misses would otherwise starve the only
+// thing that ends them. That of followed shards gets the share of one account.
+const (
+	ownedLane = iota
+	followedLane
+	laneCount
+)
+
+var fillPriorities = [laneCount]bucket.Priority{bucket.PriorityRecovery, bucket.PriorityRead}
 
 // fillLane counts downloads in flight.
 type fillLane struct {
@@ -49,7 +55,7 @@ type warmingState struct {
 	isUpdating       bool
 	updateAt         time.Duration
 
-	lanes [len(fillPriorities)]fillLane
+	lanes [laneCount]fillLane
 	// isReserving is true while a task chooses downloads, and needsDownloads if another must follow it.
 	isReserving, needsDownloads bool
 	fillCount, fillBytes        int64
@@ -84,6 +90,10 @@ func (e *Engine) createClaim(id record.ShardID) cache.Claim {
 
 // getTransferLimit bounds the bytes of downloads, and those of new tables that wait for the disk.
 func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, maxCompactionBytes) }
+
+// getFillRequestLimit bounds the GETs of a lane, and those of followed manifests, to a small part of the
+// connections that the node's memory allows.
+func (c Config) getFillRequestLimit() int { return int(min(max(c.getTransferLimit()>>20, 4), 48)) }
 
 // cacheUpdate is all that one task tells the cache.
 type cacheUpdate struct {
@@ -165,21 +175,10 @@ func (e *Engine) startDownloads() {
 		return
 	}
 	state.isReserving = true
-	lanes, laneBytes := state.lanes, e.config.getTransferLimit()/int64(len(state.lanes))
-	maxBytes := min(maxDownloadBytes, laneBytes/2)
+	lanes, maxBytes := state.lanes, min(maxDownloadBytes, e.config.getTransferLimit()/4)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		hasInspected := e.config.Cache.InspectLayouts(ctx, maxBytes)
-		var downloads [len(lanes)][]*cache.Download
-		for index, lane := range lanes {
-			for lane.count < maxDownloadCount && lane.sizeBytes+maxBytes <= laneBytes {
-				download := e.config.Cache.ReserveDownload(maxBytes)
-				if download == nil {
-					break
-				}
-				lane.addDownload(download, 1)
-				downloads[index] = append(downloads[index], download)
-			}
-		}
+		downloads := e.reserveDownloads(lanes, maxBytes)
 		return func() {
 			state.isReserving = false
 			for index := range downloads {
@@ -192,6 +191,29 @@ func (e *Engine) startDownloads() {
 			}
 		}
 	})
+}
+
+// reserveDownloads runs in a task. Followed shards get a turn only while the owned ones lack nothing, and leave
+// those the room for one download.
+func (e *Engine) reserveDownloads(lanes [laneCount]fillLane, maxBytes int64) (downloads [laneCount][]*cache.Download) {
+	requestLimit := e.config.getFillRequestLimit()
+	maxCounts := [laneCount]int{min(requestLimit, maxOwnedDownloadCount), requestLimit}
+	neededBytes := [laneCount]int64{maxBytes, 2 * maxBytes}
+	for index, minRole := range [laneCount]cache.Role{cache.RoleOwner, cache.RoleSuccessor} {
+		for {
+			freeBytes := e.config.getTransferLimit() - lanes[ownedLane].sizeBytes - lanes[followedLane].sizeBytes
+			if lanes[index].count == maxCounts[index] || freeBytes < neededBytes[index] {
+				return downloads
+			}
+			download := e.config.Cache.ReserveDownload(maxBytes, minRole)
+			if download == nil {
+				break
+			}
+			lanes[index].addDownload(download, 1)
+			downloads[index] = append(downloads[index], download)
+		}
+	}
+	return downloads
 }
 
 func (e *Engine) startDownload(download *cache.Download, laneIndex int) {

@@ -136,6 +136,7 @@ func (c *Cache) RecordMiss(info *table.Info, part, fetched table.Location, data 
 	c.disk.mutex.Lock()
 	if t, chunks := c.disk.findPart(info, part); t != nil {
 		c.disk.recordRead(t, chunks)
+		t.missCount++
 		c.disk.missedBytes += int64(part.StoredBytes)
 	}
 	c.disk.mutex.Unlock()

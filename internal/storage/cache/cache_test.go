@@ -59,7 +59,7 @@ func getContent(id table.ID, part table.Location) []byte {
 // fill applies claims, completes the downloads, and returns their number.
 func fill(c *cache.Cache, now time.Duration, claims ...cache.Claim) (downloadCount int) {
 	c.Update(now, claims, retention)
-	for download := c.ReserveDownload(1 << 20); download != nil; download = c.ReserveDownload(1 << 20) {
+	for download := c.ReserveDownload(1<<20, cache.RoleSuccessor); download != nil; download = c.ReserveDownload(1<<20, cache.RoleSuccessor) {
 		download.Finish(getContent(download.Table, download.Range))
 		downloadCount++
 	}
@@ -203,7 +203,7 @@ func TestRandomUseReturnsRightBytesWithinLimit(t *testing.T) {
 				if running != nil {
 					running.Finish(getContent(running.Table, running.Range))
 				}
-				running = c.ReserveDownload(3 * chunkBytes)
+				running = c.ReserveDownload(3*chunkBytes, cache.RoleSuccessor)
 			default:
 				if read(t, c, info, table.Location{Offset: random.Int64N(dataBytes), StoredBytes: 1 + random.IntN(chunkBytes)}) {
 					hitCount++

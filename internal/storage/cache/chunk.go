@@ -69,6 +69,7 @@ type cachedTable struct {
 	reservedBytes int64
 	// evictionIndex is the chunk at which the next eviction begins.
 	evictionIndex int
+	missCount     int
 
 	role Role
 	age  age

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -89,8 +90,9 @@ func (d *diskCache) isScattered(t *cachedTable, class chunkClass, room *fillRoom
 		room[t.getPriority(classCold)] < d.chunkBytes
 }
 
-// ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil.
-func (c *Cache) ReserveDownload(maxBytes int64) *Download {
+// ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil. It considers
+// the shards of minRole and above. Among equals, it prefers the table that reads have missed most.
+func (c *Cache) ReserveDownload(maxBytes int64, minRole Role) *Download {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.unlock()
@@ -102,10 +104,10 @@ func (c *Cache) ReserveDownload(maxBytes int64) *Download {
 	var bestClass chunkClass
 	for _, t := range d.order {
 		class, isFound := d.findFillClass(t, &room)
-		if !isFound || d.now < d.nextScatteredAt && isPaced(t, class) {
+		if !isFound || t.role < minRole || d.now < d.nextScatteredAt && isPaced(t, class) {
 			continue
 		}
-		if best == nil || t.getPriority(class) > best.getPriority(bestClass) {
+		if best == nil || cmp.Or(cmp.Compare(t.getPriority(class), best.getPriority(bestClass)), t.missCount-best.missCount) > 0 {
 			best, bestClass = t, class
 		}
 	}

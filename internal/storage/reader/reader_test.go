@@ -258,7 +258,7 @@ func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 	})
 	s.check(err)
 	c.Update(0, []cache.Claim{{Role: cache.RoleOwner, Manifest: &s.manifest}}, time.Minute)
-	for download := c.ReserveDownload(1 << 30); download != nil; download = c.ReserveDownload(1 << 30) {
+	for download := c.ReserveDownload(1<<30, cache.RoleSuccessor); download != nil; download = c.ReserveDownload(1<<30, cache.RoleSuccessor) {
 		object, _ := s.store.Get(t.Context(), download.Table.ObjectKey(), bucket.Range{})
 		download.Finish(object.Data[download.Range.Offset:])
 	}
