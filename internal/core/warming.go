@@ -81,7 +81,8 @@ func (c *Core) tickWarming() {
 // listHintRecipients returns the followers and learners of an owned shard that keep its tables.
 func (c *Core) listHintRecipients(id record.ShardID) []clustermap.Incarnation {
 	m, config := c.current.Map, c.current.Shards[id].Current()
-	return slices.DeleteFunc(slices.Concat(config.Replicas[1:], config.Learners[:]), func(process clustermap.Incarnation) bool {
+	candidates := slices.Concat(config.Replicas[1:], config.Learners[:])
+	return slices.DeleteFunc(candidates, func(process clustermap.Incarnation) bool {
 		member := m.FindMember(process)
 		return member == nil ||
 			process != config.NextOwner && member.ID != m.Target.GetOwnerID(id) && member.ID != m.Target.GetSuccessorID(id)

@@ -159,7 +159,8 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 }
 
 func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
-	f.loaded = manifestVersion{record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position), max(f.loaded.sequence, m.Sequence)}
+	f.loaded.checkpoint = record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position)
+	f.loaded.sequence = max(f.loaded.sequence, m.Sequence)
 	if f.manifest == nil || m.Sequence > f.manifest.Sequence {
 		if f.manifest == nil {
 			f.laggedAt = e.executor.Now()

@@ -59,7 +59,8 @@ func getContent(id table.ID, part table.Location) []byte {
 // fill applies claims, completes the downloads, and returns their number.
 func fill(c *cache.Cache, now time.Duration, claims ...cache.Claim) (downloadCount int) {
 	c.Update(now, claims, retention)
-	for download := c.ReserveDownload(1<<20, cache.RoleSuccessor); download != nil; download = c.ReserveDownload(1<<20, cache.RoleSuccessor) {
+	reserve := func() *cache.Download { return c.ReserveDownload(1<<20, cache.RoleSuccessor) }
+	for download := reserve(); download != nil; download = reserve() {
 		download.Finish(getContent(download.Table, download.Range))
 		downloadCount++
 	}
@@ -198,7 +199,8 @@ func TestRandomUseReturnsRightBytesWithinLimit(t *testing.T) {
 				claim := newClaim(cache.Role(1+random.IntN(3)), info, drawTable(shard))
 				c.Update(time.Duration(step)*time.Second, []cache.Claim{claim}, time.Hour)
 			case 1:
-				c.AddTable(t.Context(), cache.NewTable{Info: info, Object: getContent(info.ID, table.Location{StoredBytes: 2 * tableBytes})})
+				object := getContent(info.ID, table.Location{StoredBytes: 2 * tableBytes})
+				c.AddTable(t.Context(), cache.NewTable{Info: info, Object: object})
 			case 2, 3:
 				if running != nil {
 					running.Finish(getContent(running.Table, running.Range))

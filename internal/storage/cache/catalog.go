@@ -32,7 +32,8 @@ func (d *diskCache) findTable(info *table.Info) *cachedTable {
 func (d *diskCache) addTable(id table.ID, checksum uint32, sizeBytes int64) *cachedTable {
 	t := &cachedTable{id: id, checksum: checksum, sizeBytes: sizeBytes, claimedAt: d.now}
 	if d.files != nil {
-		t.fileName, t.chunks = d.formatFileName(id, checksum, sizeBytes), make([]chunk, divideRoundingUp(sizeBytes, d.chunkBytes))
+		t.fileName = d.formatFileName(id, checksum, sizeBytes)
+		t.chunks = make([]chunk, divideRoundingUp(sizeBytes, d.chunkBytes))
 		last := len(t.chunks) - 1
 		t.indexStart, t.missingBytes[classCold] = len(t.chunks), int64(last)*d.chunkBytes+d.getAllocatedBytes(t, last)
 	}

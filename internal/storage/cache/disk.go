@@ -163,7 +163,8 @@ func (d *diskCache) punchHoles(evicted reservation) {
 	// A file system without holes can free only whole files.
 	_ = d.changeChunks(evicted, chunkAbsent, func(part table.Location) error {
 		// The last page of the file is freed only by a hole that covers all of it.
-		return d.files.PunchHole(t.fileName, part.Offset, divideRoundingUp(int64(part.StoredBytes), d.chunkBytes)*d.chunkBytes)
+		sizeBytes := divideRoundingUp(int64(part.StoredBytes), d.chunkBytes) * d.chunkBytes
+		return d.files.PunchHole(t.fileName, part.Offset, sizeBytes)
 	})
 }
 

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -107,7 +106,8 @@ func (c *Cache) ReserveDownload(maxBytes int64, minRole Role) *Download {
 		if !isFound || t.role < minRole || d.now < d.nextScatteredAt && isPaced(t, class) {
 			continue
 		}
-		if best == nil || cmp.Or(cmp.Compare(t.getPriority(class), best.getPriority(bestClass)), t.missCount-best.missCount) > 0 {
+		if best == nil || t.getPriority(class) > best.getPriority(bestClass) ||
+			t.getPriority(class) == best.getPriority(bestClass) && t.missCount > best.missCount {
 			best, bestClass = t, class
 		}
 	}

@@ -181,10 +181,11 @@ func (c *Cache) listReadKeys(ctx context.Context, tables []*table.Info, bounds *
 func (d *diskCache) appendReadKeys(keys []readKey, info *table.Info, block *table.Block) []readKey {
 	var current row.Row
 	rows := block.SearchRange(&row.Everything)
-	for first, last := rows.Start, 0; first < rows.End; first = last + 1 {
-		values := block.LocateValue(first).Block
-		for last = first; last+1 < rows.End && block.LocateValue(last+1).Block == values; {
-			last++
+	for !rows.IsEmpty() {
+		first := rows.TakeNext(false)
+		last, values := first, block.LocateValue(first).Block
+		for !rows.IsEmpty() && block.LocateValue(rows.Start).Block == values {
+			last = rows.TakeNext(false)
 		}
 		if heat, _ := d.measureHeat(info, values); heat > nearHeat {
 			for _, index := range [...]int{first, last} {

@@ -74,7 +74,8 @@ func (n *cachedNode) fillCache(now time.Duration) {
 	const maxBytes = 8 << 20
 	n.cache.Update(now, nil, time.Hour)
 	for {
-		hasInspected, download := n.cache.InspectLayouts(n.Context(), maxBytes), n.cache.ReserveDownload(maxBytes, cache.RoleSuccessor)
+		hasInspected := n.cache.InspectLayouts(n.Context(), maxBytes)
+		download := n.cache.ReserveDownload(maxBytes, cache.RoleSuccessor)
 		if download == nil && !hasInspected {
 			return
 		}

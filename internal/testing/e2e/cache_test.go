@@ -95,3 +95,24 @@ func TestSuccessorRepairsItsDamagedCacheAfterFailover(t *testing.T) {
 	f.waitForCache(successor, marker, true)
 	f.waitForNode(successor, func(node status.Node) bool { return node.OwnedWarmth == 1 && node.CacheBytes > 0 })
 }
+
+func TestSuccessorWithOldDiskServesNewValue(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeArguments: []string{"--checkpoint-age=2s"}})
+	successor, owner := f.waitForSuccessor("alice", f.putMarkedRecord("alice")), f.getPlacement("alice").Owner
+	f.signalNode(successor, syscall.SIGTERM)
+	requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), f.FindNode(successor)))
+	marker := f.putMarkedRecord("alice")
+	f.waitForCache(owner, marker, true)
+	requireSuccess(t, f.Restart(f.FindNode(successor)))
+	clustertest.WaitUntil(t, func() error {
+		if followers := f.getPlacement("alice").Followers; !slices.Contains(followers, successor) {
+			return fmt.Errorf("the followers are %q, expected %s among them", followers, successor)
+		}
+		return nil
+	})
+	f.signalNode(owner, syscall.SIGKILL)
+	if value := f.runCommand("", "get", "alice", "c", "k").expectSuccess(); !strings.Contains(value, string(marker)) {
+		t.Error("the read returned the old value")
+	}
+	f.waitForCache(successor, marker, true)
+}
