@@ -67,6 +67,8 @@ type Client struct {
 	// replacement changes each time that an endpoint mismatches while no node of the cluster is reachable.
 	replacement atomic.Pointer[Error]
 	failures    failureCounter
+	// writtenByUs is the last time that checkFirstWrite has accepted, or 0.
+	writtenByUs atomic.Int64
 
 	// lifetime ends at Close, which then waits for goroutines.
 	lifetime   context.Context

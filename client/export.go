@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -57,6 +58,10 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 		return nil, err
 	}
 	page, err := c.query(ctx, new(s.query))
+	if errors.Is(err, ErrNotFound) && s.query.AtUs != 0 {
+		// An owner that does not know the cluster's creation time says that of any earlier time too.
+		err = cmp.Or(c.checkState(ctx, &change.Cursor{Positions: []change.Position{s.start}}, at), err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,20 @@ func (c *Client) CheckPastTime(ctx context.Context, at time.Time) error {
 	if err != nil {
 		return err
 	}
-	return c.checkTime(ctx, shards, convertTime(at), record.HistoryRange.CheckState)
+	return c.checkState(ctx, shards, at)
+}
+
+// checkState is CheckPastTime for the shards of a cursor.
+func (c *Client) checkState(ctx context.Context, shards *change.Cursor, at time.Time) error {
+	hasExactStart := false
+	err := c.checkTime(ctx, shards, convertTime(at), func(common record.HistoryRange, atUs int64) *Error {
+		hasExactStart = common.CreationUs != 0 || common.CompleteAfterUs != 0
+		return common.CheckState(atUs)
+	})
+	if err != nil || hasExactStart {
+		return err
+	}
+	return c.checkFirstWrite(ctx, at)
 }
 
 // checkSince checks the starting time of a cursor that no node has answered yet.

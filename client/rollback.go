@@ -90,7 +90,7 @@ func (c *Client) beginRollback(ctx context.Context, options RollbackOptions, sha
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkTime(ctx, start, convertTime(options.At), record.HistoryRange.CheckState); err != nil {
+	if err := c.checkState(ctx, start, options.At); err != nil {
 		return nil, err
 	}
 	return &Rollback{client: c, options: options, start: start}, nil

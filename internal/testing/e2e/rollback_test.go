@@ -81,6 +81,30 @@ func TestTimeBeforeCreationOrInFutureIsRefused(t *testing.T) {
 	f.runCommand("", "changes", "--since", formatTime(future)).expectFailureWithoutOutput("in the future")
 }
 
+// Like an upgraded cluster, a restored one has no creation time in its map.
+func TestTimeBeforeFirstWriteOfRestoredClusterIsRefused(t *testing.T) {
+	beforeCreation := time.Now().Add(-time.Minute)
+	f := startFixture(t, backupSourceConfig)
+	f.runCommand("", "put", "early", "c", "k", "v").expectSuccess()
+	afterFirstWrite := formatTime(f.findTimeOfLastWrite())
+	f.importLines(200, func(name string) string { return formatImportLine(name, "k", "v") })
+	f.waitUntilFlushed(201)
+	const backupURL = "s3://qshard/backup"
+	f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL, "--to", backupURL).
+		expectSuccess()
+	f.runCommand("", "restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", restoredURL).expectSuccess()
+	restored := f.startRestored(restoredURL)
+	restored.expectRefusedTime(beforeCreation, "cursor_expired")
+	// Most of these accounts' shards had no write by that time.
+	for index := range 5 {
+		path := fmt.Sprintf("/v1/accounts/%06d/rollback?at=%s", index, afterFirstWrite)
+		statusCode, body := restored.postOnce(path, nil)
+		if statusCode != http.StatusOK || !strings.Contains(body, `"key":"k"`) {
+			t.Errorf("%s gave %d %s, expected the deletion of k", path, statusCode, body)
+		}
+	}
+}
+
 func TestTimeThatSomeShardsHaveDroppedIsRefusedOnAll(t *testing.T) {
 	f := startFixture(t, devcluster.Config{
 		NodeCount: 3, ShardCount: 16, NodeArguments: []string{"--history-retention=4s", "--checkpoint-age=1s"},

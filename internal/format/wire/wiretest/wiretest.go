@@ -269,7 +269,8 @@ func (n *Node) serve(s *session) {
 		case request.Type == wire.FrameAdmin && bytes.Contains(request.Body, []byte(status.ActionCountFailures)):
 			request.Reply([]byte("{}"))
 		case request.Type == wire.FrameQuery && record.QueryKind(request.Body[0]) == record.QueryHistoryRange:
-			request.Reply(record.AppendHistoryRange(nil, record.HistoryRange{NowUs: time.Now().UnixMicro()}))
+			retained := record.HistoryRange{CreationUs: 1, NowUs: time.Now().UnixMicro()}
+			request.Reply(record.AppendHistoryRange(nil, retained))
 		case request.Type == wire.FrameCancel:
 			select {
 			case n.canceledIDs <- request.callID:
