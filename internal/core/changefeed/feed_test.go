@@ -236,3 +236,15 @@ func TestFloodOfConsumersIsBounded(t *testing.T) {
 		t.Errorf("%d positions are held after the connection ended", f.positionCount)
 	}
 }
+
+func TestCursorBeyondLogExpiresOnlyOnConfirmedOwner(t *testing.T) {
+	for isCutOff, expected := range map[bool]record.Code{false: record.CodeCursorExpired, true: record.CodeUnavailable} {
+		f := newFixture(t, 1)
+		f.shards[0], f.cursor.Positions[0].NextIndex = fakeShard{durableIndex: 5, isCutOff: isCutOff}, 7
+		f.sendRequest(1, 10, 0)
+		section := f.expectReply(2 * confirmationTimeout).Sections[0]
+		if section.Failure == nil || section.Failure.Code != expected {
+			t.Errorf("with isCutOff=%t the section is %+v, expected %v", isCutOff, section, expected)
+		}
+	}
+}

@@ -12,6 +12,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
+var errCursorBeyondLog = record.Errorf(record.CodeCursorExpired,
+	"the cursor is beyond the end of a shard's log, as after the bucket was replaced by an earlier copy")
+
 // poll is one request, from its arrival to its reply.
 type poll struct {
 	*change.Request
@@ -57,7 +60,7 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 			room.MaxCount, room.MaxBytes, workBytes = room.MaxCount-1, room.MaxBytes-len(item.Write), workBytes+overheadBytes+len(item.Write)
 		}
 		// A stale owner's commit index can be below writes that were acknowledged before the request.
-		if len(section.Items) > 0 || p.IsOpening() && section.End != position {
+		if len(section.Items) > 0 || p.IsOpening() && section.End != position || section.Failure == errCursorBeyondLog {
 			p.confirmations = append(p.confirmations, confirmation{len(p.sections), source, source.RequestConfirmation()})
 		}
 		if section.End != position || section.State != change.CaughtUp {
@@ -95,6 +98,10 @@ func (p *poll) readShard(source Source, position change.Position, losses []clust
 		// Only the dropped report could tell which indexes before position were reused.
 		section.State = change.Failed
 		section.Failure = record.Errorf(record.CodeCursorExpired, "shard %d has had more loss reports since the cursor's position than the cluster retains", position.Shard)
+		return section
+	case len(losses) == 0 && position.NextIndex > source.GetCommitPosition().Index+1:
+		// New writes reuse the indexes up to position, and the consumer would skip them.
+		section.State, section.Failure = change.Failed, errCursorBeyondLog
 		return section
 	case position.NextIndex > 0:
 		query.AfterIndex = position.NextIndex - 1

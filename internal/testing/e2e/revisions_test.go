@@ -52,3 +52,21 @@ func TestEarlierCopyOfBucketReusesNoRevision(t *testing.T) {
 		}
 	})
 }
+
+func TestCursorBeyondEarlierCopyOfBucketExpires(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 2, Directory: t.TempDir()}
+	bucketDirectory, copyDirectory := filepath.Join(config.Directory, "bucket"), filepath.Join(config.Directory, "copy")
+	readChanges := []string{"changes", "--cursor-file", filepath.Join(config.Directory, "cursor")}
+	requireSuccess(t, clustertest.Start(t, config).Stop())
+	requireSuccess(t, os.CopyFS(copyDirectory, os.DirFS(bucketDirectory)))
+
+	f := newFixture(t, clustertest.Start(t, config))
+	f.importLines(200, func(name string) string { return formatImportLine(name, "k", "v") })
+	f.runCommand("", readChanges...).expectSuccess()
+	requireSuccess(t, errors.Join(f.Stop(), os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
+
+	f = newFixture(t, clustertest.Start(t, config))
+	f.runCommand("", "put", "alice", "c", "k", "at a reused index").expectSuccess()
+	f.runCommand("", readChanges...).expectFailure("cursor_expired")
+}
