@@ -7,9 +7,19 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// Below minNamesPerPage, a query for each name costs less than pages of the keys between them, which for
+	// unsorted input are all that the backfill has written.
+	minNamesPerPage      = 32
+	nameQueryConcurrency = 64
 )
 
 // BackfillOptions configures a Backfill.
@@ -182,6 +192,7 @@ func (b *Backfill) apply(ctx context.Context, write Write) error {
 
 // liveChanges is what other writers have done to an account since the backfill's time.
 type liveChanges struct {
+	mutex            sync.Mutex
 	names            map[RecordName]bool
 	isAccountDeleted bool
 	// logEnd is the shard's position at the first read. Later changes may be missing.
@@ -196,15 +207,33 @@ func compareNames(a, b RecordName) int {
 func (b *Backfill) readChangesOf(ctx context.Context, account string, names []RecordName) (*liveChanges, error) {
 	changes := &liveChanges{names: map[RecordName]bool{}}
 	for len(names) > 0 {
-		last := names[len(names)-1]
-		reached, hasMore, err := b.readChangePage(ctx, changes, account, names[0], last.Collection+"\x00"+last.Key)
+		reached, hasMore, err := b.readChangePage(ctx, changes, account, names[0], formatRangeEnd(names[len(names)-1]))
 		if err != nil || !hasMore {
 			return changes, err
 		}
+		previousCount := len(names)
 		names = slices.DeleteFunc(names, func(name RecordName) bool { return compareNames(name, reached) <= 0 })
+		if previousCount-len(names) < minNamesPerPage {
+			return changes, b.readEachChange(ctx, changes, account, names)
+		}
 	}
 	return changes, nil
 }
+
+// readEachChange adds the changes of names to changes, with one query for each.
+func (b *Backfill) readEachChange(ctx context.Context, changes *liveChanges, account string, names []RecordName) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(nameQueryConcurrency)
+	for _, name := range names {
+		readers.Go(func() error {
+			_, _, err := b.readChangePage(ctx, changes, account, name, formatRangeEnd(name))
+			return err
+		})
+	}
+	return readers.Wait()
+}
+
+func formatRangeEnd(last RecordName) string { return last.Collection + "\x00" + last.Key }
 
 // readAnyChange covers the whole account, but stops at the first page with another writer's change.
 func (b *Backfill) readAnyChange(ctx context.Context, account string) (changes *liveChanges, err error) {
@@ -228,6 +257,8 @@ func (b *Backfill) readChangePage(
 		return reached, false, err
 	}
 	shard := b.selectShard(account)
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
 	changes.logEnd = cmp.Or(changes.logEnd, page.Revision)
 	if page.Snapshot != 0 && !b.own.contains(shard, record.Position{Index: page.Snapshot}) {
 		changes.isAccountDeleted = true

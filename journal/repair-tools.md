@@ -19,10 +19,16 @@ others, because a stalled shard must hold up no other; that shard checks the tim
 | Option for the creation time | Verdict |
 |---|---|
 | When a shard was first opened, in its manifest | Lost in a failover before the first checkpoint |
-| **A field of the map** | Needs cluster version 3. Older clusters have only the retention's bound |
+| **A field of the map** | Needs cluster version 3. Upgraded and restored clusters lack it |
+| The time of finalization, or the oldest object's | The first refuses a rollback across the upgrade, when one is most likely needed. The oldest objects are collected |
+| **Without that field, the first write in any shard's change stream** | Needs no new format, so it also works with owners of the previous release. A valid time stops at the first shard that proves it; a refusal reads every shard |
 
 `changes --since` still accepts any early time while nothing was dropped, since its answer is complete. The margin for the future
 is 2 s on the cluster's clock. The rollback's former 60 s on the client's would let a `since` skip a minute of writes silently.
+
+A change cursor holds only log indexes, which a bucket that is replaced by an earlier copy reuses. `changes` then skipped new writes and
+exited with 0. A confirmed owner now answers `cursor_expired` for a position beyond its commit point. That needs no clock, but misses a
+consumer that returns only after every shard of its partition has passed it. An epoch for each position would close that, in a new cursor format.
 
 ## Repeats
 
@@ -53,5 +59,11 @@ the import's own writes are such changes, and a later line must still win. Only 
 | **Remember the written log positions** | A bit for each log entry. A file of them lets a later run continue, and a missing one errs towards keeping |
 
 On six nodes of a shared machine, one run each with 400,000 lines of 300 bytes, a plain import wrote 223,000 lines a second and a
-backfill 150,000. Shuffled, they wrote 146,000 and 133,000. One account of 150,000 shuffled keys gets only 1,700 a second, because the
+backfill 150,000. Shuffled, they wrote 146,000 and 133,000. One account of 150,000 shuffled keys at first got only 1,700 a second, because the
 query covers a range of keys and the import's own fill it. A query with a list of keys would fix that; sorting the input avoids it.
+
+## Unsorted backfills
+
+A batch read all changed keys between its first and last one. For shuffled keys of one account those are nearly all that the backfill has
+written, so the time was quadratic: 1,430 lines/s for 150,000. Once a page covers under 32 of the batch's keys, each remaining key now gets
+its own query, which gives 10,000 lines/s. That is one run each, side by side on four nodes of a shared machine.

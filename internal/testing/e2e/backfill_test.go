@@ -138,3 +138,26 @@ func TestBackfillResumesFromTornStateAndEndsWithRetention(t *testing.T) {
 		return nil
 	})
 }
+
+// The keys of the last import lie so far apart among its earlier ones that each gets a query of its own.
+func TestImportOfScatteredKeysKeepsChanges(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
+	put, since := formatImportLine, formatTime(time.Now())
+	backfill := []string{"import", "--keep-changes-since", since, "--state-file", filepath.Join(t.TempDir(), "state"), "-"}
+	expected, first, second := map[string]string{}, new(bytes.Buffer), new(bytes.Buffer)
+	for index := range 5000 {
+		key := fmt.Sprintf("%04d", index)
+		first.WriteString(put("alice", key, "1"))
+		expected[key] = "1"
+		if index%100 == 0 {
+			second.WriteString(put("alice", key, "2"))
+			expected[key] = "2"
+		}
+	}
+	f.runCommand(first.String(), backfill...).expectSuccess()
+	f.runCommand(put("alice", "3000", "live")+formatDeleteLine("alice", "4000"), "import", "-").expectSuccess()
+	f.runCommand(second.String(), backfill...).expectSuccess()
+	expected["3000"] = "live"
+	delete(expected, "4000")
+	f.expectValues("alice", expected)
+}
