@@ -83,7 +83,11 @@ func TestBacklogOfHotAccountBoundsEveryWait(t *testing.T) {
 		{1500 * time.Millisecond, 2 * time.Second, 1000, record.CauseAccount},
 	} {
 		t.Run(fmt.Sprintf("outage=%v,rate=%d,cause=%d", test.outage, test.answersPerSecond, test.cause), func(t *testing.T) {
-			runScriptedWith(t, []int{1, 1, 1}, client.Options{FailFastWhenFull: true}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			versions := []int{1, 1, 1}
+			if test.cause == record.CauseNone {
+				versions = []int{0, 0, 0}
+			}
+			runScriptedWith(t, versions, client.Options{FailFastWhenFull: true}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 				loadRoutes(t, c, hotAccount, cluster.Nodes[0])
 				successor := &pacedNode{readyTime: time.Now().Add(test.outage), interval: time.Second / time.Duration(test.answersPerSecond)}
 				successor.cause = test.cause

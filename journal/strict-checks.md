@@ -189,3 +189,28 @@ Seed 1000192707 also changed two checks, which a model that did not write them r
 detector confirmed that, and the check now skips builders, which hold no log entries.
 
 P5 has the least margin when one node recovers many shards with little memory and a slow bucket. Seed 351430 recovered its last shard after 14.5 s even with the fix.
+
+## Checks that changed after `423436e`
+
+A model that wrote none of these changes compared them with the earlier checks, up to `6b2620e`.
+
+| Change | Verdict |
+|---|---|
+| A difference after a deletion is `not_found`, in the storage model and the simulator | As strict: it is required, not only allowed |
+| The simulator allows `cursor_expired` before the creation time | Nothing checked that time. It now must not move once a shard is placed |
+| The simulator's erasure deadlines | Stricter for tables. That of the log counted the flush twice, and now does so once |
+| HTTP helpers send `Idempotency-Key` only to writes | As strict: other tests require its refusal |
+| The partial rollback's timeouts count as a fault | That hides refusals for 15 s, but the test retries no rollback and counts the records |
+| A draining node may follow a shard that has no third replica; registrations of ended processes may be deleted | Both are the new behaviour, and no wider |
+| A read of a damaged cache file may make two GETs | Keys and values are now apart |
+| The hot account's backlog ran only against nodes with credits | Its rows without a cause run on the previous protocol again |
+| Parking's tests, and most of the client window's | Ported with their bounds. Those of slow commits, of fair retries and of `top` among many accounts had no successor, and are back |
+| The heap guard's test | Gone with the guard. The tests check only that the reservations add up; `qshard-check` compares resident memory with the limit |
+| The merged harness, compared by its violations and limits | Each has a successor. A rejected write may now apply after all, but only with an unknown retry and a permitted loss |
+| The admission window's tests | Deleted, and three fail on the fixed `maxShardCost`. They are back in `link_test.go` with the **looser** bounds below |
+
+| One hot account on a modelled link | Adaptive window | Fixed cost |
+|---|---|---|
+| Another account's p99 at 100 MB/s | At most 20 ms | 21 ms, and in proportion on slower links |
+| 20 MB/s, 0.7 s after a pause of 300 ms | No queue at a round trip of 30 ms | A delay of 242 ms there; no queue at 20 ms |
+| 9,000 writes/s of 1 KB at a round trip of 150 ms | A backlog of 2 s drains in 12 s | It never drains: 2 MiB in flight allow about 3,600 writes/s. It does at 25 ms |

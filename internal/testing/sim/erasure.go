@@ -246,7 +246,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 	}
 	requireErasure("shards/", config.ErasureDelay+allowance)
 	trimDelay := max(r.Settings.TrimInterval, stoppedStreamTrimInterval) + r.Settings.getMinErasureDelay()
-	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+logstream.FlushDeadline+trimDelay)+allowance)
+	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+trimDelay)+allowance)
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()

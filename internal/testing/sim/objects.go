@@ -183,6 +183,10 @@ func (k *checker) observeMap(data []byte) error {
 	if next.Version != previous.Version+1 {
 		k.failf("P4", "map version %d follows version %d", next.Version, previous.Version)
 	}
+	// Replies may refuse any time before CreatedMs, so it must not move once a shard can have been written.
+	if next.CreatedMs != previous.CreatedMs && previous.GetMaxEpoch() > 0 {
+		k.failf("P4", "the creation time moved from %d to %d", previous.CreatedMs, next.CreatedMs)
+	}
 	for _, member := range previous.Members {
 		if state := next.GetState(member.Incarnation); member.State == clustermap.Dead && state != clustermap.Dead {
 			k.failf("P4", "the dead process %v is %v again", k.byIncarnation[member.Incarnation], state)
