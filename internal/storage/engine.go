@@ -78,7 +78,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		config: config, executor: executor, client: client,
 		pressure:         newPressure(executor.Now()),
 		readState:        newReadState(&config),
-		checkpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 3},
+		checkpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 4},
 		compactionMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: min(limitBytes/3, maxCompactionBytes)},
 		processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
 		inspections:      limiter.Queue{MaxCount: maxInspectionCount},
