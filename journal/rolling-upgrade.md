@@ -30,6 +30,19 @@ Only the controller accepts `finalize-upgrade`, because relaying it would need a
 - A third of the simulator's seeds start at version 2, and finalize at a random time. Before that, a newer frame, object or write flag fails the seed.
 - `make test-upgrade` runs the real old binary and old client.
 
+## Figures
+
+All are from a shared machine. `make test-upgrade` made about 300,000 writes in each of three runs with no failed call, and its longest round of calls took 1.1 s.
+
+Six nodes with 4,096 shards and the default bucket latency were restarted ten times, the first five under 8,000 writes/s with no failed call. But `/readyz` came up to 41 s after
+a start. A smaller run showed why: the first start of the new release discards the old cache files, and a node fills its disk before its shards return.
+
+| Start | Time to ready | GETs of that node |
+|---|---|---|
+| Old release | 6 s | 1,367 |
+| New release, first start (two nodes) | 18 s | 5,032 and 4,915 |
+| New release, second start | 9 s | 1,852 |
+
 ## What went wrong
 
 - Reading the cluster version in `Dial` crashed every real node, because `core.New` dials before it returns. The simulator has its own dialer.
