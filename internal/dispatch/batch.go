@@ -3,8 +3,12 @@ package dispatch
 import "time"
 
 const (
-	// batchInterval is the longest that a frame is held back.
-	batchInterval = time.Millisecond
+	// A frame is held back for at most as long as the fastest call of the last samplePeriod took, within these
+	// bounds. Unlike a mean, that latency includes neither the bucket nor this delay.
+	minBatchInterval, maxBatchInterval = time.Millisecond, 8 * time.Millisecond
+	samplePeriod                       = 100 * time.Millisecond
+	// Up to fewCallsCount outstanding calls, a batch takes only half of them, since more would save little.
+	fewCallsCount = 8
 	// Beyond maxBatchBytes on one connection, a larger write saves nothing.
 	maxBatchBytes = 64 << 10
 )
@@ -13,7 +17,7 @@ const (
 //
 // It ends once it has 7/8 of the calls that were recently outstanding at once. So a lone call never
 // waits, and callers that each wait for their reply end a batch by themselves. Calls that arrive
-// regardless of replies make each batch larger than the last, up to batchInterval.
+// regardless of replies make each batch larger than the last, until it lasts the whole interval.
 type batch struct {
 	// links have held output.
 	links []*Link
@@ -23,6 +27,28 @@ type batch struct {
 	// outstandingCount counts the attempts after the last answered one of each connection. That leaves out slow
 	// calls that later ones have passed. peakCount is its maximum during this batch.
 	outstandingCount, peakCount int64
+
+	// replyCount and minLatency describe the successes since sampledSince. They give the next interval.
+	replyCount                         int
+	minLatency, sampledSince, interval time.Duration
+}
+
+func (d *Dispatcher) recordLatency(latency time.Duration) {
+	b := &d.batch
+	if b.replyCount == 0 || latency < b.minLatency {
+		b.minLatency = latency
+	}
+	b.replyCount++
+	elapsed := d.now - b.sampledSince
+	if elapsed < samplePeriod {
+		return
+	}
+	b.interval = min(b.minLatency, maxBatchInterval)
+	// A longer interval pays only if it gives most connections a call, so that some share a packet.
+	if callCount := int(time.Duration(b.replyCount) * b.interval / elapsed); callCount < len(d.nodes) {
+		b.interval = 0
+	}
+	b.replyCount, b.sampledSince = 0, d.now
 }
 
 // holdOutput adds the link's output, with callCount new calls, to the batch.
@@ -58,8 +84,13 @@ func (d *Dispatcher) maybeEndBatch() {
 		l.isInBatch = false
 		l.releaseOutput()
 	}
-	b.targetCount = max(min(b.peakCount*7/8, 2*b.callCount), b.targetCount*7/8)
-	b.links, b.callCount, b.peakCount, b.endsAt = b.links[:0], 0, 0, d.now+batchInterval
+	targetCount := b.peakCount * 7 / 8
+	if b.peakCount <= fewCallsCount {
+		targetCount = b.peakCount / 2
+	}
+	b.targetCount = max(min(targetCount, 2*b.callCount), b.targetCount*7/8)
+	b.links, b.callCount, b.peakCount = b.links[:0], 0, 0
+	b.endsAt = d.now + max(b.interval, minBatchInterval)
 }
 
 func (l *Link) releaseOutput() {

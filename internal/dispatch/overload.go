@@ -14,6 +14,8 @@ const (
 	backlogDrainDivisor = 8
 	// Refusals and a slow network count as overload after maxBacklogAge.
 	maxBacklogAge = 2 * time.Second
+	// Calls that the bucket has no room for wait for seconds, and each may hold an HTTP connection.
+	maxBucketBacklogCost = 32 << 10
 )
 
 var (
@@ -190,7 +192,11 @@ func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBu
 	}
 	// A stall of the network or of a follower also gets calls refused, for a moment.
 	toleratedCost := l.backlogCost
-	if l.dispatcher.now-budget.refusingSince < maxBacklogAge {
+	switch {
+	case l.dispatcher.now-budget.refusingSince >= maxBacklogAge:
+	case refusal.Cause == record.CauseBucket:
+		toleratedCost += maxBucketBacklogCost
+	default:
 		toleratedCost += fixedWindowBytes
 	}
 	return l.getWaitingCost() >= toleratedCost

@@ -188,6 +188,7 @@ func (l *Link) handleReply(payload []byte) error {
 	}
 	l.backlogCost = max(l.backlogCost-call.cost/backlogDrainDivisor, 0)
 	call.Body = reply.Body
+	l.dispatcher.recordLatency(l.dispatcher.now - call.submittedAt)
 	l.dispatcher.finish(call)
 	return nil
 }

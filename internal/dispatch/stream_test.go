@@ -17,7 +17,7 @@ type batchRun struct {
 const batchStep, batchRoundTrip = 10 * time.Microsecond, 200 * time.Microsecond
 
 // runBatches submits calls in each batchStep of 100 ms, and waits for them.
-func runBatches(m *model, countNewCalls func(pendingCount int) int) *batchRun {
+func runBatches(m *model, roundTrip time.Duration, countNewCalls func(pendingCount int) int) *batchRun {
 	r, pendingCount, inFlight := &batchRun{model: m}, 0, map[time.Duration][]byte{}
 	for endAt := m.now + 100*time.Millisecond; m.now < endAt || pendingCount > 0; m.SetTime(m.now + batchStep) {
 		if _, err := m.link.HandleInput(inFlight[m.now]); err != nil {
@@ -35,7 +35,7 @@ func runBatches(m *model, countNewCalls func(pendingCount int) int) *batchRun {
 		}
 		if m.requests = m.link.TakeOutput(nil, false); m.requests != nil {
 			r.writeCount++
-			inFlight[m.now+batchRoundTrip] = m.readRequests(len(m.requests))
+			inFlight[m.now+roundTrip] = m.readRequests(len(m.requests))
 		}
 	}
 	return r
@@ -43,19 +43,37 @@ func runBatches(m *model, countNewCalls func(pendingCount int) int) *batchRun {
 
 func TestBatchesFollowTheCallers(t *testing.T) {
 	for _, callerCount := range []int{1, 2, 8, 64} {
-		r := runBatches(newModel(t), func(pendingCount int) int { return callerCount - pendingCount })
+		r := runBatches(newModel(t), batchRoundTrip, func(pendingCount int) int { return callerCount - pendingCount })
 		unbatchedCount := callerCount * int(100*time.Millisecond/batchRoundTrip)
 		if r.finishedCount < unbatchedCount*3/4 || callerCount == 1 && r.longestCall > batchRoundTrip {
 			t.Errorf("%d callers finished %d calls, the longest in %v", callerCount, r.finishedCount, r.longestCall)
 		}
 	}
 	m := newModel(t)
-	r := runBatches(m, func(int) int { return 1 })
-	if r.writeCount > r.finishedCount/50 || r.longestCall > batchInterval+batchRoundTrip {
+	r := runBatches(m, batchRoundTrip, func(int) int { return 1 })
+	if r.writeCount > r.finishedCount/50 || r.longestCall > minBatchInterval+batchRoundTrip {
 		t.Errorf("%d calls at a fixed rate took %d writes, and up to %v", r.finishedCount, r.writeCount, r.longestCall)
 	}
-	if r = runBatches(m, func(pendingCount int) int { return 1 - pendingCount }); r.finishedCount < 450 {
+	r = runBatches(m, batchRoundTrip, func(pendingCount int) int { return 1 - pendingCount })
+	if r.finishedCount < 450 {
 		t.Errorf("after that load, a lone caller finished %d calls, expected nearly 500", r.finishedCount)
+	}
+}
+
+func TestBatchesFollowTheRoundTrip(t *testing.T) {
+	const roundTrip = 5 * time.Millisecond
+	m, stepCount := newModel(t), 0
+	countNewCalls := func(int) int {
+		stepCount++
+		return stepCount % 20 / 19
+	}
+	// The first sample period includes the request for routes.
+	for range 2 {
+		runBatches(m, roundTrip, countNewCalls)
+	}
+	r := runBatches(m, roundTrip, countNewCalls)
+	if r.writeCount > r.finishedCount/15 || r.longestCall > 2*roundTrip {
+		t.Errorf("%d calls took %d writes, and up to %v", r.finishedCount, r.writeCount, r.longestCall)
 	}
 }
 

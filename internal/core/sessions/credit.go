@@ -15,10 +15,13 @@ import (
 // stays in the clients, where it costs the node nothing.
 const (
 	creditInterval      = 50 * time.Millisecond
-	poolBytes           = 32 << 20
 	overloadedPoolBytes = 256 << 10
 	maxShareBytes       = 1 << 20
-	minWindowBytes      = 8 << 10
+	// A node with small windows has idle moments although the overload lasts. So the pool only doubles in each
+	// poolGrowthInterval, up to 32 MiB. An overload undoes that poolShrinkFactor times as fast.
+	poolShrinkFactor   = 4
+	poolGrowthInterval = 250 * time.Millisecond
+	minWindowBytes     = 8 << 10
 	// A grant can cost a packet, so it waits until it adds half of a window, or grantBytes.
 	grantBytes = 128 << 10
 )
@@ -61,11 +64,8 @@ func (s *Session) maybeGrantCredit() {
 		return
 	}
 	t, now := s.table, s.table.config.GetNow()
-	factor, pool := t.config.GetCreditFactor(), int64(poolBytes)
-	isOverloaded := factor < 1 || t.config.IsSaturated != nil && t.config.IsSaturated()
-	if isOverloaded {
-		pool = overloadedPoolBytes
-	}
+	factor := t.config.GetCreditFactor()
+	pool, isOverloaded := t.updatePool(now, factor)
 	share := min(pool/max(t.activeCount.getLarger(now), 1), maxShareBytes)
 	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * factor)
 	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
@@ -77,6 +77,22 @@ func (s *Session) maybeGrantCredit() {
 	if s.creditLimit <= s.readCost {
 		s.isStarved, t.starved = true, append(t.starved, s)
 	}
+}
+
+func (t *Table) updatePool(now time.Duration, factor float64) (sizeBytes int64, isOverloaded bool) {
+	const maxPressure = 7 * poolGrowthInterval
+	isOverloaded = factor < 1 || t.config.IsSaturated != nil && t.config.IsSaturated()
+	if elapsed := now - t.pressureAt; isOverloaded {
+		t.pressure = min(t.pressure+poolShrinkFactor*min(elapsed, creditInterval), maxPressure)
+	} else {
+		t.pressure = max(t.pressure-elapsed, 0)
+	}
+	t.pressureAt = now
+	if isOverloaded {
+		return overloadedPoolBytes, true
+	}
+	sizeBytes = overloadedPoolBytes << ((maxPressure - t.pressure) / poolGrowthInterval)
+	return sizeBytes, sizeBytes <= maxShareBytes
 }
 
 // Advance grants credit to the sessions that have none, once the node can take calls again.

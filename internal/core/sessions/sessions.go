@@ -28,6 +28,8 @@ type Table struct {
 
 	// activeCount counts the sessions that have recently used credit.
 	activeCount recentSum
+	// pressure is how long after pressureAt the pool of credit regains its full size.
+	pressure, pressureAt time.Duration
 	// starved sessions have used all their credit, and were granted none.
 	starved []*Session
 
