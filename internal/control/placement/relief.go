@@ -1,7 +1,5 @@
 package placement
 
-import "slices"
-
 // The replicas of a hot shard hand their other shards to the successors, which need neither a copy of
 // the log nor time to warm their caches. The target stays, so the shards return when the load ends.
 // See journal/hot-nodes.md.
@@ -27,12 +25,12 @@ type relief struct {
 }
 
 func newRelief(loads []float64, memberCount, stableCount int) relief {
-	total := 0.0
+	var total, maxLoad float64
 	for _, load := range loads {
-		total += load
+		total, maxLoad = total+load, max(maxLoad, load)
 	}
 	return relief{
-		hotLoad: max(reliefShare*total/float64(stableCount), hotRequestsPerSecond), maxLoad: slices.Max(loads),
+		hotLoad: max(reliefShare*total/float64(stableCount), hotRequestsPerSecond), maxLoad: maxLoad,
 		isStarting: make([]bool, memberCount),
 		nodeLoads:  make([]float64, memberCount), peakLoads: make([]float64, memberCount),
 	}
