@@ -13,7 +13,7 @@ import (
 // from the highest key of its collection in the table, predicts its reads before any has happened.
 const (
 	firstPageRowCount = 10
-	minDeepRank       = 500
+	minDeepRank       = 200
 )
 
 // layout is what the keys of a table say about its chunks.
