@@ -17,9 +17,11 @@ const (
 	// follow checkpoints.
 	pollInterval = 20 * time.Second
 	never        = time.Duration(math.MaxInt64)
-	// A shard whose tables change faster than a GET takes is never complete on disk. It counts as warm once
-	// the disk has been at most maxWarmLag behind for twice that time.
-	maxWarmLag = 4 * time.Second
+	// A shard whose tables change faster than the fill is never complete on disk. It counts as warm after
+	// warmRoundCount rounds, each of which stores the tables that were known at its start. A round takes at least
+	// minRoundDuration, and at most CheckpointAge more, because newer tables can starve older ones.
+	warmRoundCount   = 3
+	minRoundDuration = 3 * time.Second
 )
 
 // FollowedShard is a shard whose tables the node keeps on disk also while it does not own it.
@@ -47,9 +49,11 @@ type followedShard struct {
 	// heat is the owner's last hint that the cache has yet to get.
 	heat []byte
 
-	// isFilled says that the disk has all of manifest that it can hold. It was last too far behind at laggedAt.
+	// isFilled says that the disk has all of manifest that it can hold.
 	isFilled bool
-	laggedAt time.Duration
+	// roundCount counts the rounds in the present Role.
+	roundCount     int
+	roundStartedAt time.Duration
 }
 
 // manifestVersion is a lower bound of a shard's stored manifest.
@@ -75,7 +79,7 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 			f = &followedShard{pollAt: e.drawPollTime()}
 		}
 		if f.Role != shard.Role {
-			f.isFilled, f.laggedAt = false, now
+			f.isFilled, f.roundCount, f.roundStartedAt = false, 0, now
 			e.noteChangedShard(shard.ID)
 		}
 		if f.pollAt == never && !shard.IsReplica {
@@ -101,7 +105,19 @@ func (e *Engine) IsWarm(id record.ShardID) bool {
 		// The owner reports a manifest that is unreadable or foreign, so a move need not wait for one.
 		return f.hasLoaded || !f.isOutdated()
 	default:
-		return f.isFilled && !f.isOutdated() || e.executor.Now()-f.laggedAt > 2*maxWarmLag
+		return f.isFilled && !f.isOutdated() || f.roundCount >= warmRoundCount
+	}
+}
+
+// noteLag takes the time for which the oldest table that the disk lacks has been claimed.
+func (e *Engine) noteLag(f *followedShard, lag time.Duration, isLagging bool) {
+	now, isClaimPending := e.executor.Now(), slices.Contains(e.warming.changed, f.ID)
+	f.isFilled = !isLagging && !isClaimPending
+	switch {
+	case f.manifest == nil:
+		f.roundCount, f.roundStartedAt = 0, now
+	case now-f.roundStartedAt >= minRoundDuration+min(lag, e.config.CheckpointAge):
+		f.roundCount, f.roundStartedAt = f.roundCount+1, now
 	}
 }
 
@@ -162,9 +178,6 @@ func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
 	f.loaded.checkpoint = record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position)
 	f.loaded.sequence = max(f.loaded.sequence, m.Sequence)
 	if f.manifest == nil || m.Sequence > f.manifest.Sequence {
-		if f.manifest == nil {
-			f.laggedAt = e.executor.Now()
-		}
 		f.manifest, f.hasLoaded, f.isFilled = m, true, false
 		if f.hintedSequence < m.Sequence {
 			f.pollAt = e.drawPollTime()

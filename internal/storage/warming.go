@@ -157,10 +157,7 @@ func (e *Engine) tickCache(now time.Duration) {
 func (e *Engine) noteLags(lags map[record.ShardID]time.Duration) {
 	for _, f := range e.warming.followed {
 		lag, isLagging := lags[f.ID]
-		f.isFilled = !isLagging && !slices.Contains(e.warming.changed, f.ID)
-		if lag > maxWarmLag {
-			f.laggedAt = e.executor.Now()
-		}
+		e.noteLag(f, lag, isLagging)
 	}
 	if len(lags) > 0 {
 		e.startDownloads()
