@@ -259,7 +259,10 @@ func (c *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 
 // NewAdminCommand is NewCommand with an admin token.
 func (c *Cluster) NewAdminCommand(arguments ...string) *exec.Cmd {
-	return c.NewCommand(append(arguments, "--token-file="+c.adminTokenFile)...)
+	if c.adminTokenFile != "" {
+		arguments = append(arguments, "--token-file="+c.adminTokenFile)
+	}
+	return c.NewCommand(arguments...)
 }
 
 // FormatEnvironment returns the variables that stand for connection.
