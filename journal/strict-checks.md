@@ -207,7 +207,7 @@ A model that wrote none of these changes compared them with the earlier checks, 
 | Parking's tests, and most of the client window's | Ported with their bounds. Those of slow commits, of fair retries and of `top` among many accounts had no successor, and are back |
 | The heap guard's test | Gone with the guard. The tests check only that the reservations add up; `qshard-check` compares resident memory with the limit |
 | The merged harness, compared by its violations and limits | Each has a successor. A rejected write may now apply after all, but only with an unknown retry and a permitted loss |
-| The admission window's tests | Deleted, and three fail on the fixed `maxShardCost`. They are back in `link_test.go` with the **looser** bounds below |
+| The admission window's tests | Deleted, and three failed on a fixed bound, as below. They are back in `link_test.go` with their bounds, and [the bound grows](flow-control.md#a-fixed-bound-in-flight) |
 
 | One hot account on a modelled link | Adaptive window | Fixed cost |
 |---|---|---|

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 const (
@@ -23,9 +22,6 @@ const (
 	// sends for it. A write goes to two followers and the bucket.
 	RequestCost    = 1 << 10
 	writeCopyCount = 3
-	// maxShardCost bounds the requests of one shard that wait for its followers, and so the queue that
-	// they cause on a link.
-	maxShardCost = 4 << 20
 	// An account's share of a reserve of memory is 1/reserveShareDivisor of what is left of it. Memory
 	// drains for seconds at a time, during which the account's usage decays.
 	reserveShareDivisor = 16
@@ -33,44 +29,6 @@ const (
 
 // Controller holds the usage of a node's busiest accounts. The zero value is ready for use.
 type Controller struct{ accounts accountTable }
-
-// Shard is the usage of one shard. The zero value is ready for use.
-type Shard struct {
-	usage usage
-	// pendingCost sums the unreleased Grants, and pendingByAccount those that are tracked.
-	pendingCost      int
-	pendingByAccount map[uint64]int
-}
-
-// Grant is the cost of a request that waits for followers.
-type Grant struct {
-	Cost        int
-	accountHash uint64
-	isTracked   bool
-}
-
-// Tick must be called about every 50 ms.
-func (s *Shard) Tick(now time.Duration) { s.usage.decay(now) }
-
-// GetRates returns the shard's recent traffic.
-func (s *Shard) GetRates(now time.Duration) status.Rates { return s.usage.getRates(now) }
-
-// HasRoom reports whether a request of the account may start.
-func (s *Shard) HasRoom(accountHash uint64) bool {
-	return s.pendingByAccount[accountHash] < maxShardCost-s.pendingCost
-}
-
-// Release ends a Grant. The zero Grant has no effect.
-func (s *Shard) Release(grant Grant) {
-	s.pendingCost -= grant.Cost
-	if !grant.isTracked {
-		return
-	}
-	s.pendingByAccount[grant.accountHash] -= grant.Cost
-	if s.pendingByAccount[grant.accountHash] == 0 {
-		delete(s.pendingByAccount, grant.accountHash)
-	}
-}
 
 // Request is one request of an account to a shard.
 type Request struct {
@@ -99,18 +57,7 @@ func (r Request) Refuse(failure *record.Error) *record.Error {
 
 // Start charges the shard for a request that begins to wait for followers. The caller must release the result.
 func (r Request) Start(writeBytes, replyBytes int) Grant {
-	s := r.shard
-	grant := Grant{Cost: RequestCost + writeCopyCount*writeBytes + replyBytes, accountHash: r.account.hash}
-	s.pendingCost += grant.Cost
-	// A shard that is far from its limit spares its requests the map.
-	grant.isTracked = s.pendingCost > maxShardCost/16
-	if grant.isTracked {
-		if s.pendingByAccount == nil {
-			s.pendingByAccount = map[uint64]int{}
-		}
-		s.pendingByAccount[grant.accountHash] += grant.Cost
-	}
-	return grant
+	return r.shard.start(r.account.hash, RequestCost+writeCopyCount*writeBytes+replyBytes)
 }
 
 // Memory is a kind of memory that writes take. Its last ReserveBytes are for the lighter accounts.

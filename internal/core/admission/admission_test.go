@@ -38,16 +38,16 @@ func TestAccountsLeaveRoomInTheirShard(t *testing.T) {
 	var shard Shard
 	var grants []Grant
 	for _, account := range []string{"a", "b", "c"} {
-		request, freeCost := beginTestRequest(&c, &shard, account, 0), maxShardCost-shard.pendingCost
+		request, freeCost := beginTestRequest(&c, &shard, account, 0), minShardCost-shard.pendingCost
 		for shard.HasRoom(request.GetAccountHash()) {
 			grants = append(grants, request.Start(1000, 0))
 		}
-		if left := float64(maxShardCost-shard.pendingCost) / float64(freeCost); left < 0.45 || left > 0.5 {
+		if left := float64(minShardCost-shard.pendingCost) / float64(freeCost); left < 0.45 || left > 0.5 {
 			t.Errorf("account %s left %.2f of what was free, expected about half", account, left)
 		}
 	}
 	for _, grant := range grants {
-		shard.Release(grant)
+		shard.Release(grant, 0)
 	}
 	if shard.pendingCost != 0 || len(shard.pendingByAccount) != 0 {
 		t.Errorf("%+v is left after all requests have ended", shard)

@@ -11,11 +11,11 @@ import (
 )
 
 type modelWrite struct {
-	account                string
-	accountHash            uint64
-	sizeBytes              int
-	grant                  Grant
-	arrivedAt, completedAt time.Duration
+	account                           string
+	accountHash                       uint64
+	sizeBytes                         int
+	grant                             Grant
+	arrivedAt, startedAt, completedAt time.Duration
 }
 
 // queueModel is a FIFO link behind one shard. The writes of one account beyond its share wait without a limit.
@@ -49,6 +49,7 @@ func (m *queueModel) startWrite(w modelWrite) {
 		panic(failure)
 	}
 	w.grant, w.completedAt = request.Start(w.sizeBytes, 0), m.drainedAt+m.propagationDelay
+	w.startedAt = m.now
 	m.pending = append(m.pending, w)
 }
 
@@ -56,10 +57,13 @@ func (m *queueModel) runFor(duration time.Duration, onMillisecond func()) {
 	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
 		for ; len(m.pending) > 0 && m.pending[0].completedAt <= m.now; m.pending = m.pending[1:] {
 			w := m.pending[0]
-			m.shard.Release(w.grant)
+			m.shard.Release(w.grant, m.now-w.startedAt)
 			if m.delays != nil {
 				m.delays[w.account] = append(m.delays[w.account], m.now-w.arrivedAt)
 			}
+		}
+		if m.now%(50*time.Millisecond) == 0 {
+			m.shard.Tick(m.now)
 		}
 		for ; len(m.queued) > 0 && m.shard.HasRoom(m.queued[0].accountHash); m.queued = m.queued[1:] {
 			m.startWrite(m.queued[0])
@@ -91,14 +95,13 @@ func TestFloodGetsMostOfLinkAndLeavesShortQueue(t *testing.T) {
 	delays := m.measureDelays(60*time.Second, offer)
 	utilization := float64(len(delays["flood"])*floodBytes*writeCopyCount) / 60 / float64(m.costPerSecond)
 	p99 := delays["user"][len(delays["user"])*99/100]
-	// An account's half of maxShardCost takes 21 ms on this link.
-	if p99 > 21*time.Millisecond || utilization < 0.9 {
+	if p99 > 20*time.Millisecond || utilization < 0.9 {
 		t.Errorf("the other account's p99 is %v, and the flood got %.2f of the link", p99, utilization)
 	}
 }
 
 func TestDistanceAndPausesLeaveNoQueue(t *testing.T) {
-	const distance, pause = 20 * time.Millisecond, 300 * time.Millisecond
+	const distance, pause = 30 * time.Millisecond, 300 * time.Millisecond
 	m := &queueModel{costPerSecond: 1_000_000_000, propagationDelay: distance}
 	offer := func() { m.write("busy", 20_000) }
 	m.runFor(time.Second, offer)
@@ -128,11 +131,12 @@ func TestLoadThatFitsIsNotRefusedWhenBaseDelayRises(t *testing.T) {
 }
 
 // In a storm, round trips grow for reasons that a hot account cannot remove by writing less.
-func TestBacklogDrainsAtLongerRoundTrips(t *testing.T) {
+func TestBacklogDrainsWhateverTheBaseDelay(t *testing.T) {
 	const writesPerMs, sizeBytes = 9, 1000
 	// The backlog of 2 s takes 4 s to drain at the link's capacity.
 	for baseDelay, drainTime := range map[time.Duration]time.Duration{
 		3 * time.Millisecond: 5 * time.Second, 25 * time.Millisecond: 7 * time.Second,
+		150 * time.Millisecond: 12 * time.Second,
 	} {
 		m := &queueModel{costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond}
 		offer := func() {

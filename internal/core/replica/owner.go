@@ -204,7 +204,8 @@ func (o *owner) advanceCommit() {
 }
 
 func (o *owner) popWaiter() {
-	o.load.Release(o.waiters.Peek().grant)
+	w := o.waiters.Peek()
+	o.load.Release(w.grant, o.getNow()-w.createdAt)
 	o.waiters.Pop()
 }
 

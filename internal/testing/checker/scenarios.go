@@ -105,7 +105,7 @@ var Scenarios = []Scenario{
 	},
 	{
 		Name: "processor-overload", Summary: "three times the rate that the nodes' processors sustain",
-		configure: lightenLoad, run: runProcessorOverload,
+		configure: limitProcessors, run: runProcessorOverload,
 	},
 	{
 		Name: "many-clients", Summary: "one node is paused under 2,000 Go clients, with few processors",
