@@ -38,6 +38,8 @@ type commands struct {
 	Report   aged.ReportCommand      `cmd:"" group:"remote" help:"Merge the --output files of a run."`
 	Rollback dataset.RollbackCommand `cmd:"" group:"remote" help:"Damage unwritten aged accounts, and roll them back."`
 	Compare  dataset.CompareCommand  `cmd:"" group:"remote" help:"Compare an idle restored cluster with its source."`
+
+	RecordSegments checker.SegmentRecorder `cmd:"" group:"remote" help:"Record when a stand-in stores each log entry."`
 }
 
 type runCommand struct {

@@ -55,7 +55,8 @@ func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
 	}
 	meanGap := float64(time.Second) / (t.rate * t.kinds.sumWeights())
 	for scheduledAt := results.startedAt; ctx.Err() == nil; {
-		scheduledAt = scheduledAt.Add(time.Duration(l.random.ExpFloat64() * meanGap))
+		gap := l.random.ExpFloat64() * meanGap / l.config.getRateFactor(scheduledAt)
+		scheduledAt = scheduledAt.Add(time.Duration(gap))
 		kind, accountIndex := t.kinds.draw(l.random), drawAccount(l.random)
 		if kind == kindHistoryList || kind == kindHistoryGet {
 			accountIndex = l.drawAccountBySize()

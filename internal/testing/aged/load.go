@@ -31,6 +31,16 @@ type Options struct {
 	Used     bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
 	Interval time.Duration `default:"1s" help:"Resolution of --output."`
 	Output   string        `placeholder:"FILE" help:"Append each interval's latencies as JSON, for the report command."`
+
+	SpikeStart time.Time `and:"spike" placeholder:"TIME" help:"RFC 3339 time from which the rate is tripled."`
+	SpikeEnd   time.Time `and:"spike" placeholder:"TIME" help:"RFC 3339 time until which it is."`
+}
+
+func (o *Options) getRateFactor(at time.Time) float64 {
+	if at.After(o.SpikeStart) && at.Before(o.SpikeEnd) {
+		return spikeFactor
+	}
+	return 1
 }
 
 // Config describes the load of one process, which must be the only one that writes the aged accounts of Part.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type auditor struct {
 	*allowances
 	maxOutage, erasureDeadline time.Duration
 	isQuick                    bool
+	// storedLog has the recorded segments, or is nil.
+	storedLog *flushMonitor
 	// directory receives the histories that fail.
 	directory  string
 	savedCount atomic.Int64
@@ -48,10 +51,18 @@ type auditor struct {
 func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	a.AddFigure("loss reports", "%d", len(a.losses.reports))
 	a.checkRoutes(recording.Accounts, recording.Routes)
+	a.checkRefusals(recording)
 	a.auditHistories(ctx, recording.Accounts)
 	a.checkBackgroundOutages(recording)
-	a.auditBackground(ctx, recording)
+	// The background and the replay take the longest, so they run concurrently with the rest.
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { a.auditBackground(ctx, recording) })
 	if recording.Changes != nil {
+		if !a.isQuick {
+			compareReplay := a.startReplay(ctx, recording)
+			defer compareReplay()
+		}
 		a.auditChanges(ctx, recording)
 	}
 	if err := recording.Sequential.Audit(ctx, a.Reporter, a.cluster); err != nil {
@@ -59,6 +70,9 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 		return
 	}
 	a.checkSequential(recording)
+	if a.storedLog != nil {
+		a.checkFlushes(recording.Sequential)
+	}
 }
 
 // listLossReports returns all that were made since the recording began.

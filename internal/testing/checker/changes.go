@@ -206,7 +206,7 @@ func (l changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, ac
 	}
 }
 
-// auditChanges resumes the live consumers, then reads the whole history again and compares the two.
+// auditChanges resumes the live consumers, and checks what they have received.
 func (a *auditor) auditChanges(ctx context.Context, recording *Recording) {
 	m, shards := recording.Changes, recording.Part.ListShards(recording.ShardCount)
 	for _, at := range slices.Concat(m.CorruptTimes...) {
@@ -226,21 +226,31 @@ func (a *auditor) auditChanges(ctx context.Context, recording *Recording) {
 			}
 		}
 	}
-	if a.isQuick {
-		return
-	}
-	replayed, start, totalCount := newChangeLog(recording.ShardCount), time.Now(), 0
-	replayed.catchUp(ctx, a, m.FirstCursors, recording.Accounts)
-	for _, shard := range shards {
-		first, second := &m.Live[shard], &replayed[shard]
-		totalCount += second.Count
-		if first.Digest != second.Digest {
-			a.AddViolation(verdict.Safety,
-				"shard %d emitted %d writes under load, and %d different ones from its history",
-				shard, first.Count, second.Count)
+}
+
+// startReplay reads the whole history again. compare waits for that, and must follow auditChanges.
+func (a *auditor) startReplay(ctx context.Context, recording *Recording) (compare func()) {
+	replayed, start := newChangeLog(recording.ShardCount), time.Now()
+	var duration time.Duration
+	var replay sync.WaitGroup
+	replay.Go(func() {
+		replayed.catchUp(ctx, a, recording.Changes.FirstCursors, recording.Accounts)
+		duration = time.Since(start)
+	})
+	return func() {
+		replay.Wait()
+		totalCount := 0
+		for _, shard := range recording.Part.ListShards(recording.ShardCount) {
+			first, second := &recording.Changes.Live[shard], &replayed[shard]
+			totalCount += second.Count
+			if first.Digest != second.Digest {
+				a.AddViolation(verdict.Safety,
+					"shard %d emitted %d writes under load, and %d different ones from its history",
+					shard, first.Count, second.Count)
+			}
 		}
+		a.AddFigure("change stream", "%d writes, read again in %v", totalCount, verdict.RoundDuration(duration))
 	}
-	a.AddFigure("change stream", "%d writes, read again in %v", totalCount, verdict.RoundDuration(time.Since(start)))
 }
 
 // checkEmittedLosses requires one loss in the change stream for each report.

@@ -143,9 +143,9 @@ func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
 
 func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 	first, second := record.Position{Epoch: 1, Index: 7}, record.Position{Epoch: 2, Index: 8}
-	entries := []record.Entry{
+	ranges := listRanges([]logstream.ShardRun{{Run: record.Run{Entries: []record.Entry{
 		record.NewEntry(first, record.EntryStart, nil), record.NewEntry(second, record.EntryStart, nil),
-	}
+	}}}})
 	for name, c := range map[string]struct {
 		position       record.Position
 		second         int64
@@ -157,8 +157,8 @@ func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 	} {
 		monitor, r := newFlushMonitor("", ""), verdict.NewReporter(io.Discard)
 		monitor.recordAcknowledgement(0, c.position, getSecond(c.second))
-		monitor.addRun(0, entries, getSecond(150))
-		monitor.addRun(0, entries, getSecond(100))
+		monitor.addSegment(storedSegment{1, 0, ranges, getSecond(150)})
+		monitor.addSegment(storedSegment{2, 0, ranges, getSecond(100)})
 		monitor.settleShard(0, getSecond(200))
 		monitor.checkAges(r, &exemptions{}, &lossPolicy{})
 		if result := r.GetResult(); result.ViolationCount != c.violationCount {
@@ -182,9 +182,9 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 	} {
 		monitor, r := newFlushMonitor("", ""), verdict.NewReporter(io.Discard)
 		monitor.recordAcknowledgement(0, position, getSecond(100))
-		monitor.addSegment(1, 1, storedSegment{runs, getSecond(101)})
+		monitor.addSegment(storedSegment{1, 1, listRanges(runs), getSecond(101)})
 		if c.gapEndSecond != 0 {
-			monitor.addSegment(1, 0, storedSegment{nil, getSecond(c.gapEndSecond)})
+			monitor.addSegment(storedSegment{1, 0, nil, getSecond(c.gapEndSecond)})
 		}
 		monitor.settleShard(0, getSecond(200))
 		monitor.checkAges(r, &exemptions{}, &lossPolicy{})

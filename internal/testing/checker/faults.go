@@ -26,6 +26,8 @@ type fault struct {
 	LosesMemory   bool     `json:"loses_memory"`
 	IsBucketDown  bool     `json:"bucket_down"`
 	DamagedShards []int    `json:"damaged_shards"`
+	// IsolatedNodes reached no peer at any time from Start to End.
+	IsolatedNodes []string `json:"isolated_nodes"`
 }
 
 // decodeFaults returns the faults of a JSON array, in order of their start.
@@ -86,11 +88,13 @@ func (a *allowances) addFaults(faults []fault, placements placementLog) {
 	for _, f := range faults {
 		waiting := placements.selectWaiting(f)
 		a.outageExempt.add(f.Start, f.End, waiting)
+		a.flushExempt.add(f.Start, f.End, waiting)
 		if f.LosesMemory {
 			a.losses.allowed.add(f.Start.Add(-guarantee.FlushDeadline), f.End, waiting)
 		}
 		if f.IsBucketDown {
 			a.outageExempt.add(f.Start, f.End, nil)
+			a.flushExempt.add(f.Start, f.End, nil)
 		}
 		if len(f.DamagedShards) > 0 {
 			damaged := slices.Sorted(slices.Values(f.DamagedShards))

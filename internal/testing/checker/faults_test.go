@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
@@ -31,12 +32,15 @@ type fixture struct {
 	faults        []fault
 	LossReports   []status.LossReport
 	EmittedLosses []string
+	segments      []storedSegment
+	histories     []*history.Account
 }
 
 func newFixture() *fixture {
 	account := &sequential.Account{
 		Name: "alice", IsReplayed: true, RestoredRevision: record.Position{Epoch: 1 << 20, Index: 1},
 	}
+	var segments []storedSegment
 	for sequence := 1; sequence <= stepCount; sequence++ {
 		written := sequential.Entry{Sequence: sequence, Revision: getRevision(sequence)}
 		attempt := history.Attempt{
@@ -49,11 +53,15 @@ func newFixture() *fixture {
 			Observed: written,
 		})
 		account.Stored = append(account.Stored, written)
+		segments = append(segments, storedSegment{
+			Sequence: logstream.Sequence(sequence - 1), Ranges: []entryRange{{0, written.Revision, written.Revision}},
+			CommitTime: getTime(sequence + 1),
+		})
 	}
 	account.Steps[5].Condition = getRevision(5)
 	account.Emitted, account.Replayed = slices.Clone(account.Stored), slices.Clone(account.Stored)
 	account.Restored = slices.Clone(account.Stored[:10])
-	return &fixture{Account: account, Recording: &sequential.Recording{
+	return &fixture{Account: account, segments: segments, Recording: &sequential.Recording{
 		Start: getTime(0), End: getTime(stepCount), Accounts: []*sequential.Account{account},
 		Erasures: []sequential.Erasure{{DeletedAt: getTime(1), ErasedAt: getTime(5)}},
 	}}
@@ -63,15 +71,20 @@ func (f *fixture) check() verdict.Result {
 	shard := status.Shard{Owner: "n0", Followers: []string{"n1", "n2"}, Witnesses: []string{"n3", "n4", "n5"}}
 	recording := &Recording{
 		Routes: []string{workload.RouteGo, workload.RouteHTTP}, Sequential: f.Recording,
-		Placements: placementLog{0: {{getTime(0), shard}}}, Changes: &changeMonitor{},
+		Placements: placementLog{0: {{getTime(0), shard}}}, Changes: &changeMonitor{}, Accounts: f.histories,
 	}
 	a := &auditor{
 		Reporter: verdict.NewReporter(io.Discard), allowances: &allowances{losses: lossPolicy{reports: f.LossReports}},
-		maxOutage: guarantee.FailoverDeadline, erasureDeadline: 10 * time.Second,
+		maxOutage: guarantee.FailoverDeadline, erasureDeadline: 10 * time.Second, storedLog: newFlushMonitor("", ""),
 	}
 	a.addFaults(f.faults, recording.Placements)
 	a.checkEmittedLosses(changeLog{{Losses: f.EmittedLosses}}, []int{0}, f.LossReports)
 	a.checkSequential(recording)
+	a.checkRefusals(recording)
+	for _, segment := range f.segments {
+		a.storedLog.addSegment(segment)
+	}
+	a.checkFlushes(f.Recording)
 	f.CheckRestored(a.Reporter, getTime(12))
 	return a.GetResult()
 }
@@ -87,6 +100,7 @@ func (f *fixture) reportLoss(lastSequence int) {
 func (f *fixture) loseWrites(count int, nodes ...string) {
 	keptCount := stepCount - count
 	f.Stored, f.Emitted, f.Replayed = f.Stored[:keptCount], f.Emitted[:keptCount], f.Replayed[:keptCount]
+	f.segments = f.segments[:keptCount]
 	f.reportLoss(keptCount)
 	f.faults = []fault{{Start: f.End, End: f.End.Add(time.Second), SilentNodes: nodes, LosesMemory: true}}
 }
@@ -105,6 +119,11 @@ func (f *fixture) repeatLostWrite() {
 	}
 	f.Stored = append(slices.Delete(f.Stored, 19, 20), repeated)
 	f.Emitted, f.Replayed = f.Stored, f.Stored
+	f.segments[19].Ranges = nil
+	f.segments = append(f.segments, storedSegment{Sequence: stepCount, CommitTime: getTime(stepCount + 2)})
+	for index, stored := range f.Stored[19:] {
+		f.segments[20+index].Ranges = []entryRange{{0, stored.Revision, stored.Revision}}
+	}
 	f.reportLoss(19)
 	f.faults = []fault{
 		{Start: getTime(20), End: getTime(21), SilentNodes: []string{"n0", "n1", "n2"}, LosesMemory: true},
@@ -115,6 +134,13 @@ func (f *fixture) repeatLostWrite() {
 func (f *fixture) addOutage(seconds int, nodes ...string) {
 	f.faults = []fault{{Start: f.End, End: getTime(stepCount + 20), SilentNodes: nodes}}
 	f.End = getTime(stepCount + seconds)
+}
+
+// addIsolatedReply records a reply with code from a node that reaches no peer.
+func (f *fixture) addIsolatedReply(code record.Code) {
+	f.faults = []fault{{Start: getTime(1), End: getTime(9), IsolatedNodes: []string{"n0"}}}
+	attempt := history.Attempt{Route: workload.NameDirectRoute("n0"), Call: getTime(2), Return: getTime(3), Code: code}
+	f.histories = []*history.Account{{Operations: []history.Operation{{Attempts: []history.Attempt{attempt}}}}}
 }
 
 func TestCheckReportsEachCorruption(t *testing.T) {
@@ -137,6 +163,20 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 			f.loseWrites(2, "n0", "n1", "n2")
 			f.faults[0].LosesMemory = false
 		}},
+		{"loss of a flushed write", "durability", func(f *fixture) {
+			f.loseWrites(2, "n0", "n1", "n2")
+			f.segments = f.segments[:stepCount]
+		}},
+		{"late flush", "a write stayed unflushed", func(f *fixture) { f.segments[8].CommitTime = getTime(15) }},
+		{"late flush in an outage of the bucket", "", func(f *fixture) {
+			f.segments[8].CommitTime = getTime(15)
+			f.faults = []fault{{Start: getTime(9), End: getTime(14), IsBucketDown: true}}
+		}},
+		{"acknowledgement without a bucket", "refusals", func(f *fixture) {
+			f.faults = []fault{{Start: getTime(9), End: getTime(16), IsBucketDown: true}}
+		}},
+		{"refusal by an isolated node", "", func(f *fixture) { f.addIsolatedReply(record.CodeUnavailable) }},
+		{"answer of an isolated node", "refusals", func(f *fixture) { f.addIsolatedReply(record.CodeOK) }},
 		{"stale read", "order", func(f *fixture) { f.Steps[8].Observed = f.Stored[7] }},
 		{"reused revision", "order", func(f *fixture) { f.Stored[8].Revision = f.Stored[7].Revision }},
 		{"falling revision", "order", func(f *fixture) { f.Steps[8].Attempts[0].Revision = getRevision(7) }},

@@ -1,17 +1,8 @@
 package checker
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -41,12 +32,6 @@ type storedRun struct {
 	commitTime  time.Time
 }
 
-// storedSegment is a segment with the time of its PUT.
-type storedSegment struct {
-	runs       []logstream.ShardRun
-	commitTime time.Time
-}
-
 // streamPrefix tracks the gap-free prefix of a stream.
 type streamPrefix struct {
 	next logstream.Sequence
@@ -58,32 +43,28 @@ type streamPrefix struct {
 // flushMonitor measures the age of unflushed data as the bucket sees it: from a write's
 // acknowledgement until a segment that holds it and all earlier ones of that stream are committed.
 // A recovery ignores segments beyond a gap.
-//
-// It reads the stand-in's files rather than its S3 API, so that it is not subject to the injected
-// faults and adds nothing to the request counts and limits under test.
 type flushMonitor struct {
-	directory string
-	// trashDirectory has the deleted objects, because a segment can be stored and trimmed between two scans.
-	trashDirectory string
+	scanner segmentScanner
 
 	mutex   sync.Mutex
 	pending map[int][]acknowledgement
 
 	// Only the goroutine that scans uses the rest.
-	seenFiles map[string]bool
-	streams   map[clustermap.Incarnation]*streamPrefix
-	runs      map[int][]storedRun
-	ages      *bench.Histogram
+	streams map[clustermap.Incarnation]*streamPrefix
+	runs    map[int][]storedRun
+	ages    *bench.Histogram
 	// slowest has, for each shard, the oldest write that was acknowledged in each second.
 	slowest map[[2]int64]shardInterval
 }
 
 func newFlushMonitor(directory, trashDirectory string) *flushMonitor {
-	return &flushMonitor{
-		directory: directory, trashDirectory: trashDirectory, pending: map[int][]acknowledgement{},
+	m := &flushMonitor{
+		pending: map[int][]acknowledgement{},
 		streams: map[clustermap.Incarnation]*streamPrefix{}, runs: map[int][]storedRun{},
 		ages: bench.NewHistogram(), slowest: map[[2]int64]shardInterval{},
 	}
+	m.scanner = segmentScanner{directory: directory, trashDirectory: trashDirectory, onSegment: m.addSegment}
+	return m
 }
 
 func (m *flushMonitor) recordAcknowledgement(shard int, position record.Position, acknowledgedAt time.Time) {
@@ -96,23 +77,9 @@ func (m *flushMonitor) recordAcknowledgement(shard int, position record.Position
 func (m *flushMonitor) scanBucket() error {
 	// Every object committed before horizon is in a listing, so the first that holds a write is too.
 	horizon := time.Now().Add(-commitVisibilityDelay)
-	files, err := os.ReadDir(m.directory)
-	if err != nil {
+	if err := m.scanner.scanSegments(); err != nil {
 		return err
 	}
-	seenFiles := make(map[string]bool, len(files))
-	for _, file := range files {
-		// A file that is missing now is in the trash.
-		if err := m.maybeReadObject(m.directory, file.Name()); err == nil {
-			seenFiles[file.Name()] = true
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := m.emptyTrash(); err != nil {
-		return err
-	}
-	m.seenFiles = seenFiles
 	for shard, runs := range m.runs {
 		m.settleShard(shard, horizon)
 		m.runs[shard] = slices.DeleteFunc(runs, func(run storedRun) bool {
@@ -122,66 +89,15 @@ func (m *flushMonitor) scanBucket() error {
 	return nil
 }
 
-func (m *flushMonitor) emptyTrash() error {
-	files, err := os.ReadDir(m.trashDirectory)
-	for _, file := range files {
-		err = errors.Join(err, m.maybeReadObject(m.trashDirectory, file.Name()),
-			os.Remove(filepath.Join(m.trashDirectory, file.Name())))
-	}
-	return err
-}
-
-func (m *flushMonitor) maybeReadObject(directory, name string) error {
-	if m.seenFiles[name] || filepath.Ext(name) != ".object" {
-		return nil
-	}
-	if err := m.readObject(filepath.Join(directory, name)); err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
-	}
-	return nil
-}
-
-// readObject decodes a file of the stand-in: the data, its metadata as JSON, and that JSON's length.
-func (m *flushMonitor) readObject(path string) error {
-	const lengthBytes = 4
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	metadataEnd := len(content) - lengthBytes
-	if metadataEnd < 0 || int(binary.BigEndian.Uint32(content[metadataEnd:])) > metadataEnd {
-		return errors.New("the file has no metadata")
-	}
-	data := content[:metadataEnd-int(binary.BigEndian.Uint32(content[metadataEnd:]))]
-	var metadata struct {
-		Name       string
-		CommitTime time.Time
-	}
-	if err := json.NewDecoder(bytes.NewReader(content[len(data):metadataEnd])).Decode(&metadata); err != nil {
-		return err
-	}
-	_, key, isStream := strings.Cut(metadata.Name, "/"+logstream.KeyPrefix)
-	stream, sequence, isSlot := logstream.ParseSlotKey(key)
-	if !isStream || !isSlot || logstream.IsSeal(len(data)) {
-		return nil
-	}
-	segment, err := logstream.DecodeSegment(data)
-	if err != nil {
-		return fmt.Errorf("object %s: %w", metadata.Name, err)
-	}
-	m.addSegment(stream, sequence, storedSegment{segment.Runs, metadata.CommitTime})
-	return nil
-}
-
 // addSegment accepts a stream's segments in any order. A late copy of a deleted one adds nothing.
-func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstream.Sequence, segment storedSegment) {
-	prefix := m.streams[stream]
+func (m *flushMonitor) addSegment(segment storedSegment) {
+	prefix := m.streams[segment.Stream]
 	if prefix == nil {
 		prefix = &streamPrefix{beyondGap: map[logstream.Sequence]storedSegment{}}
-		m.streams[stream] = prefix
+		m.streams[segment.Stream] = prefix
 	}
-	if sequence >= prefix.next {
-		prefix.beyondGap[sequence] = segment
+	if segment.Sequence >= prefix.next {
+		prefix.beyondGap[segment.Sequence] = segment
 	}
 	for {
 		segment, isStored := prefix.beyondGap[prefix.next]
@@ -190,25 +106,13 @@ func (m *flushMonitor) addSegment(stream clustermap.Incarnation, sequence logstr
 		}
 		delete(prefix.beyondGap, prefix.next)
 		prefix.next++
-		if segment.commitTime.After(prefix.completeTime) {
-			prefix.completeTime = segment.commitTime
+		if segment.CommitTime.After(prefix.completeTime) {
+			prefix.completeTime = segment.CommitTime
 		}
-		for _, run := range segment.runs {
-			m.addRun(int(run.Shard), run.Entries, prefix.completeTime)
-		}
-	}
-}
-
-func (m *flushMonitor) addRun(shard int, entries []record.Entry, commitTime time.Time) {
-	runs := m.runs[shard]
-	for index, entry := range entries {
-		if position := entry.Position(); index > 0 && position.Epoch == runs[len(runs)-1].last.Epoch {
-			runs[len(runs)-1].last = position
-		} else {
-			runs = append(runs, storedRun{position, position, commitTime})
+		for _, r := range segment.Ranges {
+			m.runs[r.Shard] = append(m.runs[r.Shard], storedRun{r.First, r.Last, prefix.completeTime})
 		}
 	}
-	m.runs[shard] = runs
 }
 
 func (m *flushMonitor) settleShard(shard int, horizon time.Time) {

@@ -69,6 +69,7 @@ type AuditOptions struct {
 	MaxOutage         time.Duration `default:"15s" help:"Longest time that a shard may be unwritable."`
 	ErasureDeadline   time.Duration `default:"30m" help:"The nodes' --erasure-delay."`
 	Quick             bool          `help:"Read back 5% of the background; replay only the probes' shards."`
+	Segments          []string      `placeholder:"FILE" help:"The files of record-segments, to check the flush age."`
 
 	RestoredEndpoint []string  `and:"restore" placeholder:"URL" help:"Also check this restored copy of the cluster."`
 	BackupStart      time.Time `and:"restore" placeholder:"TIME" help:"RFC 3339 time at which its backup began."`
@@ -95,6 +96,12 @@ func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Res
 	a := &auditor{
 		Reporter: verdict.NewReporter(output), allowances: &allowances{}, cluster: cluster,
 		directory: filepath.Dir(o.File), maxOutage: o.MaxOutage, erasureDeadline: o.ErasureDeadline, isQuick: o.Quick,
+	}
+	if len(o.Segments) > 0 {
+		a.storedLog, err = loadSegments(o.Segments, recording.Part)
+		if err != nil {
+			return verdict.Result{}, err
+		}
 	}
 	a.AddResult(recording.Result)
 	a.addFaults(faults, recording.Placements)

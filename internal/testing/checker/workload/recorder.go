@@ -190,6 +190,9 @@ func FindAccount(prefix string, shard, shardCount int) string {
 	}
 }
 
+// NameDirectRoute returns the history.Attempt.Route of the requests that go straight to a node.
+func NameDirectRoute(nodeID string) string { return "direct to " + nodeID }
+
 // chooseRoute sends a fifth of the attempts straight to the shard's current or previous owner.
 func (r *Recorder) chooseRoute(shard int, random *rand.Rand) Route {
 	timeout := attemptTimeouts[random.IntN(len(attemptTimeouts))]
@@ -199,7 +202,7 @@ func (r *Recorder) chooseRoute(shard int, random *rand.Rand) Route {
 		defer r.mutex.Unlock()
 		node := cmp.Or(r.owners[shard][choice], r.owners[shard][0])
 		if direct := r.directClients[node]; direct != nil && !r.isDirectSuspended {
-			return Route{"direct to " + node, direct, directTimeout}
+			return Route{NameDirectRoute(node), direct, directTimeout}
 		}
 	case choice < 5:
 		return r.config.Routes.Get(RouteHTTP, timeout)
