@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// A reply takes 1/repliesPerBacklog of a link's backlog, and so delays appends little. It takes the
 	// whole backlog if no follower has the whole log. See journal/storms.md.
 	repliesPerBacklog = 4
+	// maxTransfersPerOwner bounds the short logs that share the bytes of one reply.
+	maxTransfersPerOwner = 16
 )
 
 // transfer is the backfill of one shard. Its entries join the log at the end, in one step.
@@ -31,17 +34,22 @@ type transfer struct {
 	requestAt time.Duration
 }
 
-// backfiller runs one transfer from each owner at a time, with one request in flight.
+// backfiller runs as many transfers from each owner as fill one reply, each with one request in flight.
+// Otherwise thousands of short logs would take a round trip each.
 type backfiller struct {
 	*environment
 	memory    *logMemory
 	indexer   *indexer
 	transfers []*transfer
+	// hasFreeSlot says that a transfer has ended in this iteration of the event loop.
+	hasFreeSlot bool
 	// waiting lists the shards that had a gap in the last sweep, in order of priority.
 	waiting    []*shard
 	candidates backfillCandidates
 	// nextRequestAt paces all transfers together.
 	nextRequestAt time.Duration
+	// meanReplyBytes is a moving average, or 0. windowBytes is what one owner's replies may take together.
+	meanReplyBytes, windowBytes int64
 }
 
 // backfillCandidates has the shards with a gap that a sweep has visited, in order of priority: first those
@@ -85,12 +93,14 @@ func (b *backfiller) visitShards(shards []*shard) {
 }
 
 func (b *backfiller) endSweep() {
+	b.windowBytes = b.Limits.TransferBytes / repliesPerBacklog
 	// All transfers share one rate, so the others wait. Those of a learner have three replicas elsewhere.
 	switch c := &b.candidates; {
 	case len(c.exposed[0])+len(c.exposed[1]) > 0:
 		// A takeover needs only one whole copy, so the two followers start at opposite ends.
 		slices.Reverse(c.exposed[1])
 		b.waiting = slices.Concat(c.exposed[0], c.exposed[1], c.incoming)
+		b.windowBytes = b.Limits.TransferBytes
 	case len(c.incoming) > 0:
 		b.waiting = slices.Concat(c.incoming, c.followed)
 	default:
@@ -100,9 +110,17 @@ func (b *backfiller) endSweep() {
 }
 
 func (b *backfiller) beginTransfers() {
+	if len(b.waiting) == 0 {
+		return
+	}
+	maxCount := min(max(b.windowBytes/cmp.Or(b.meanReplyBytes, b.Limits.TransferBytes), 1), maxTransfersPerOwner)
+	counts := map[clustermap.Incarnation]int64{}
+	for _, t := range b.transfers {
+		counts[t.shard.config.Owner()]++
+	}
 	for _, s := range b.waiting {
-		isOwnerBusy := slices.ContainsFunc(b.transfers, func(t *transfer) bool { return t.shard.config.Owner() == s.config.Owner() })
-		if !isOwnerBusy && b.needsTransfer(s) {
+		if owner := s.config.Owner(); s.transfer == nil && b.needsTransfer(s) && counts[owner] < maxCount {
+			counts[owner]++
 			s.transfer = &transfer{shard: s, chain: shardlog.NewChain(s.log.Base())}
 			b.transfers = append(b.transfers, s.transfer)
 		}
@@ -111,6 +129,10 @@ func (b *backfiller) beginTransfers() {
 
 // advance sends the requests that are due, and returns the time of the next one if that is before limit.
 func (b *backfiller) advance(limit time.Duration) time.Duration {
+	if b.hasFreeSlot {
+		b.hasFreeSlot = false
+		b.beginTransfers()
+	}
 	now := b.Executor.Now()
 	for _, t := range b.transfers {
 		if now >= max(t.requestAt, b.nextRequestAt) {
@@ -155,6 +177,7 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	}
 	sizeBytes := shardlog.CountEntryBytes(reply.Run.Entries)
 	t.sizeBytes, t.requestAt = t.sizeBytes+sizeBytes, now
+	b.meanReplyBytes = ((maxTransfersPerOwner-1)*cmp.Or(b.meanReplyBytes, sizeBytes) + sizeBytes) / maxTransfersPerOwner
 	b.memory.freeBytes -= sizeBytes
 	t.sizeBytes += b.memory.retained.maybeExtend(s.id, &t.chain)
 	// The time since the last request counts toward this reply's share, but an idle period does not.
@@ -162,7 +185,7 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	b.nextRequestAt = max(b.nextRequestAt+duration, now)
 	if t.chain.Missing().Index <= s.checkpoint.Position.Index || t.chain.End() != s.log.Base() {
 		b.endTransfer(s)
-		b.beginTransfers()
+		b.hasFreeSlot = true
 	}
 }
 

@@ -157,3 +157,28 @@ func TestHotOwnerIsRelievedWithinSeconds(t *testing.T) {
 	isHot = false
 	waitUntil(t, c, "the return of the shards", func() bool { return slices.Equal(c.listOwnedShards(owner), shards) })
 }
+
+func TestShortLogsShareRoundTrips(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(3)
+	settings.ShardCount, settings.NetworkDelay, settings.Limits.MaxResendBytes = 600, 40*time.Millisecond, 1
+	settings.Storage.CheckpointAge, settings.Storage.IdleDelay = time.Hour, time.Hour
+	c := startCluster(t, settings)
+	c.RequireWritable()
+	c.RunFor(5 * time.Second)
+	isCopied := map[record.ShardID]bool{}
+	c.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0 {
+			isCopied[frame.Shard] = true
+		}
+		return Pass
+	})
+	c.findPlainOwner().Node.Restart()
+	startedAt := c.Now()
+	waitUntil(t, c, "a copy of each log", func() bool { return len(isCopied) == settings.ShardCount })
+	elapsed, limit := c.Now()-startedAt, 3*time.Second
+	t.Logf("the logs were copied in %v", elapsed)
+	if elapsed > limit {
+		t.Errorf("expected at most %v", limit)
+	}
+}
