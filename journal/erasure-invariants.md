@@ -126,3 +126,17 @@ at 60,000 writes/s of 1 KB, uncompressed. All records count as one run, so these
 Keeping 30 minutes would take 430 to 770 MB/s from each node, so no tuning helps. It needs a key for each account, whose deletion erases it, and that rules out
 blocks that compress several accounts. Instead, status reports `erasure_overdue`. A deletion's age counts from its commit time. A new owner dates those in
 the tables by the end of their checkpoint, so it can report up to a quarter of the delay late. If that interval is not retained, it uses the last checkpoint.
+
+## The deadline itself
+
+The simulator added 5 s and 40 requests to `--erasure-delay`, which its seeds drew as 2 or 10 s. So it passed erasures that waited for 1.5 times their limit.
+Without a fault, 85 of 482 were late.
+
+| Cause | Change |
+|---|---|
+| A quarter of the delay went to gathering deletions and more to batching, however little time that left | The phases divide what remains after a reserve of 20 s. At a delay of 10 s, the median fell from 3.2 to 1.8 s |
+| Each due deletion raised the index that a checkpoint had to cover, so a series of them postponed the first | The index rises only once it is covered |
+| A delay of 2 s cannot be kept when a flush takes 1 s and a request up to 500 ms | Seeds draw at least 5 s and 40 requests, and the guarantees say so |
+
+The deadline is now the delay itself, which is earlier than the old one. Only a failover adds to it, or more tables than the owner can rewrite in a quarter of the delay.
+Of 735 erasures without a fault, 7 had that much data, and one of those exceeded the delay. The planted delay fails 7 of 1,000 seeds, and a script that CI runs against it.

@@ -58,3 +58,47 @@ and up to 550 ms on memory that was never touched. Both are from commits `98da05
 
 The [bounds on an overloaded node](overload.md) did not slow a failover. In three alternating runs the outage was 0.21 to 0.28 s before them (`6623aa3`)
 and 0.15 to 0.22 s after (`d1df799`), which is within the spread of one PUT. [Performance](first-version-figures.md#failover-on-one-machine) has the current figures.
+
+## Silent nodes
+
+A silent node cost 1.1 to 1.4 s, and storms on 60 machines 2.1 to 3.8 s. The aims are 1 s for one node, 1.5 s for five and 2 s for a feed, without a false failover.
+
+The local figures are from 12 nodes with 816 shards, on 12 cores of a shared machine whose load average was 45 to 180. `qshard bench --timeline` sent 18,000 to 30,000
+writes/s with two reads each, and nodes got SIGSTOP for 5 s. The controller logs the duration of each update, which divides an outage into these steps:
+
+| Step, for one node | `423436e` | Now |
+|---|---|---|
+| Until the decision | about 1,000 ms | 640 to 740 ms: the timeout, and two ticks of up to 50 ms |
+| Plan and PUT | 70 to 330 ms, by subtraction | 62 to 309 ms |
+| Recovery, routes and retries | 50 to 160 ms | 20 to 80 ms |
+
+| Change | Gain by itself |
+|---|---|
+| A node that no peer hears is marked down after 600 ms | Longest write: 1,128 to 1,342 ms before, 786 to 981 ms after, in three pauses each |
+| Successors index a late owner's logs from 300 ms on | After the map: 82 to 96 ms without, 21 to 38 ms with, in three pauses each. The run without had a busier machine |
+| Five racing PUTs instead of three | By calculation only: the median falls from 143 to 108 ms, and the p90 from 291 to 216 ms |
+| A sole survivor with the whole log starts active | It saves a second PUT, which took 91 to 290 ms. Unlike the [reverted version](recovered-tail.md), it excludes recoveries that read a stream |
+| Not kept: no backfill until the new epoch is durable | No difference: 22 to 27 ms after the map, against 21 to 38 |
+
+| Longest write, ms; two runs each, one of them for the controller | One node | Two | A feed of four | The controller |
+|---|---|---|---|---|
+| `423436e` | 1,128 to 1,377 | 1,351; 1,523 | 1,423; 1,805 | 1,245 |
+| Now | 753 to 1,048 | 855; 935 | 924; 879 | 1,289 |
+
+In these runs of the new version, p99 was at its normal 3 s after each pause and return. The one write of over a second drew a PUT of 309 ms.
+
+| Not built | Reason |
+|---|---|
+| A timeout for each link, from its own delays | Two lost packets silence a link for 600 ms, and a link's history is too short to predict that. The controller sees the stalls of all nodes, and one peer that hears a node vetoes the early failover |
+| Successors index all the time | It costs the index's memory and 2 to 4 µs for each write, and the wait for the map already covers the work |
+| Store the map early, and announce it only after the timeout | It hides the PUT, but a node that resumes then needs another epoch |
+| An early failover of the controller | Its successor has no history of stalls, and no reports until the others suspect the controller |
+
+Wrong guess: that silence equals the stall. An idle link adds up to one heartbeat interval, so an idle cluster waits 200 ms more.
+
+A node's first stall of 0.65 to 1 s causes a failover unless a shorter one was seen before it. `--silence-timeout` is for such networks. Two stalls of 750 ms within 4 s
+count as slow links, and evict the node as they did before.
+
+On 60 machines at the spike, in one run, ordinary accounts waited at most 0.9 s for one node, 2.4 s for five and 1.8 s for a feed. No failover was false, although single links
+often stalled for 100 to 400 ms. The five miss their aim. Their map was stored about 1 s after the pause. The hottest accounts were then refused for congestion, so the
+likely cause of the rest is their backlog on the new owner's link. That was not isolated.

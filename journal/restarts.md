@@ -169,3 +169,43 @@ and the next of the rolling kills took it after 2.3 s. P1 permits that loss, but
 - A node's last restart in a crash loop pays the quarantine, and so took 10.3 s to be ready.
 - With six nodes, every restart changes every shard's epoch twice or more, which raises p99 tenfold on one machine.
 - With two feeds, only a replica that is alone on its feed owns. If one feed has a single rack, its nodes own everything.
+
+## Successors, bounds and returns
+
+| Problem | Change | In the simulator (`placement_test.go`), before and after |
+|---|---|---|
+| The less loaded follower took over, so no cache could be warm in advance | A hash of the shard ranks its copyset's slots. It needs no stored field | Of 20 shards, 10 and 20 went to the successor |
+| The oldest process always had the most complete logs, and got every shard | Twice a node's share outranks a complete log | Over 40 of 120 shards after the third kill; at most 40 |
+| Each shard moved as soon as it was ready | Moves and durable epochs wait while more become ready | A return took 35 maps in 3.9 s; 4 maps in 9.0 s |
+| A paused node fetched its logs again | It keeps their durable parts | 9.0 s; 1.5 s and 3 maps. A restart still takes 8.5 s |
+| Backfill took a round trip for each shard | Short logs share the bytes of one reply | 600 logs at 40 ms took 15.9 s; 1.4 s |
+
+On 12 real nodes, a pause and its return took 10 to 16 maps before, and 5 to 10 after. The batch is the price: a restarted node's shards also wait for its followers' logs.
+
+The first bound counted only the available nodes, and so allowed 2.4 shares while two of six restarted. It is still exceeded while half of the nodes are away.
+
+Six nodes with 4,096 shards shared two cores, and each was killed and restarted once, 3 s apart. Each cell is one run, on a machine whose load average was 60 to 137:
+
+| Writes/s, and as many reads | `423436e`: most shards on a node; longest outage of an account | With the final bound |
+|---|---|---|
+| 10,000 | 3,096; 8.6 s | 1,365; 4.7 s. 1,837; 7.4 s. 1,484; **37.5 s** on the busier machine |
+| 14,000 | 1,933; 38 s | 1,427; **20 s**. 1,369; **41 s** |
+| 16,000 | 3,338; 54 s | 1,410; **47 s** |
+
+So starved nodes can still miss 15 s. No shard read the bucket later than 13 s after the last kill, but refusals went on, and an outage counts those.
+The faster backfill, in the second run of the first two rows, made no difference beyond the noise. `qshard-check run rolling-kill` with ten kills and about twice
+the first row's writes on those cores, before the final bound, had an outage of 97 s and marked running nodes down.
+
+## Copysets for uneven feeds
+
+The tests again bound a node's replicas to 1.2 times the mean, and the copies for one node to 1.6 shares, or 326. Figures are for the removal of one of 60 nodes:
+
+| | Three feeds: copies, most replicas | Two feeds |
+|---|---|---|
+| Before | 419, 238 | 341, 269 |
+| A steep cost beyond 1.18 times the mean | 422, 238 | 396, 252; owners became unbalanced |
+| That, and a copy costs 35% of a share | 332, 246 | 393, 247; worse still |
+| A node in a fourth copyset shares its slot with another node | 373, 231 | 316, 243 |
+| **That, a copy costs 10%, and successors are preferred** | 301, 237 | 312, 243 |
+
+No cost function could do it, because a shard that leaves a copyset needs two copies. A variant of the copyset needs one. Variants are stored, so they need cluster version 3.

@@ -36,3 +36,10 @@ tests. With `-short` they take 18 s and 63 s, and run afterwards. The skipped mo
 
 A stall can still fail a test if it begins within a few milliseconds: during a starting node's greeting of its peers, the deletion of the
 bucket probe's objects, or a client's report of its failures. While some node of a cluster is always stalled, no wait for readiness ends.
+
+## Retries hid refusals
+
+With these retries, the tests passed nodes that refused every second write. `clustertest.RefusalMonitor` now reads each node's counters, which also show
+the refusals that a client retries. It probes every process each 100 ms. A refusal must fall within 15 s of a fault, or within five times the length of a stall after it.
+
+Wrong guess: that the probes alone notice every fault. A node that gets SIGTERM moves its shards before any probe fails, so the fixture also declares each signal.
