@@ -67,6 +67,9 @@ One changed byte in a backed-up table passed eight more backups, and failed the 
 A damaged source shard carries its last snapshot into each new generation. Leaving it out would have expired the only good copy after `--keep` runs. The catalog names
 such shards in a trailer that the previous release refuses, so that it can't restore an old shard as if it were current.
 
+The catalog alone names the generations, so it has a copy. A run stores both before it writes or deletes anything else, so either is right by itself.
+Storing the copy last made an interrupted run add a generation, and its repetition another, so the catalog's swap stays the last write.
+
 ## Wrong guess
 
 The runbook first repaired a table with `aws s3 cp BACKUP - | aws s3 cp - CLUSTER`. In its trial the table was newer than the backup, and the pipe stored an empty object.

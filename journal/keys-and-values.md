@@ -70,3 +70,40 @@ A page is built in the buffer in which it waits for that.
 
 An account that lies within one partition now skips the second search of the root, and the memory cache is a chained table instead of a `sync.Map`, which was 6% of a
 node's profile. Together with a shorter path for one-byte varints, a create-only condition went from 8.0 to 5.3 µs. Pages did not change beyond the noise.
+
+`go test ./internal/storage -run '^$' -bench DiskRead`, once on a quiet machine, in µs. The accounts are drawn uniformly, and any large one is in all eight runs.
+Both formats are read on the event loop. The roofline is a calculation: only the decompression of the blocks that the request needs, from the first table.
+
+| | Format 2 | Format 3 | Roofline |
+|---|---|---|---|
+| Create-only, absent | 64 | 5.9 | |
+| Condition on a record | 83 | 22 | 4 |
+| Get | 89 | 40 | 15 |
+| 50 posts; 100 posts | 301; 378 | 184; 282 | 60; 105 |
+| 50 likes; 100 likes, from every run | 588; 669 | 275; 331 | 120; 150 |
+
+**Missed: the roofline, by two to three times.** In the profile zstd has 29%, the rest of decoding keys 12%, searches 12% and `preadv2` 9%, all with cold processor caches.
+
+## Against `423436e`
+
+`qshard-check benchmark --accounts-per-node 8000 --gets-per-node 0 --warm-up 14s --duration 7s spike uniform`: six nodes on a quiet 32-core machine, disk for everything,
+three alternating runs. The GET limit was lifted so that the old release could finish.
+
+| | `423436e` | Format 3 |
+|---|---|---|
+| Zipf: read p99, ms | 397, 403, 399 | 7.6, 6.3, 6.8 |
+| Write p99, ms | 13.6, 9.0, 8.5 | 7.7, 6.5, 7.0 |
+| GETs for 100 reads | 4.7 | 0.06 |
+| Conditional writes that waited for the bucket | 0.36 to 0.38% | 0 |
+| CPU for a write and its reads, µs | 427, 365, 366 | 159, 140, 146 |
+| Uniform: read p99, ms | 455, 453, 453 | 9.2, 6.7, 6.3 |
+| GETs for 100 reads | 8.9 to 9.0 | 0.17 |
+| Stored | 2.91 GB | 2.70 GB |
+
+No read waited for the bucket. The uniform phase's GETs are about one for each shard, and it contains the 25th second, at which owners first audit their manifests.
+**Missed: 5 ms.** The median rose from 2.2 to 2.9 ms at under half the CPU, which points to the collection of frames and not to storage. The load itself sent 1% of its requests 2 ms late.
+
+With `--disk third --nodes 3 --racks 3 --shards 54 --memory-limit 256MiB --writes-per-node 270 --warm-up 60s --duration 60s steady` on the shared machine, 0.035 and 0.041% of the conditional writes
+waited, against 0.37 to 0.41%. Reads gained nothing there: 6.1 and 6.2 GETs for 100, against 5.2 to 5.4. The keys take the room that the old release gives to blocks.
+
+Finalizing a cluster of that size under load, with disk for everything, rewrote its 1.5 GB and removed its heads within 21 s. No request failed or waited for the bucket.

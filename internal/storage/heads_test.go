@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -115,5 +116,29 @@ func TestOnlyASmallDiskHasHeads(t *testing.T) {
 		if hasHeads := len(f.loadManifest().Heads) > 0; hasHeads != step.hasHeads {
 			t.Fatalf("with a disk for %d%%, hasHeads is %t", step.diskPercent, hasHeads)
 		}
+	}
+}
+
+// The fixture fails the test if the refresh commits a manifest with the tables that were just removed.
+func TestRefreshWaitsForRemovalOfUnfinishedHeads(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10, MergeRangeBytes: 128 << 10, CheckpointAge: time.Minute})
+	for account := range 50 {
+		f.fill(fmt.Sprint("account-", account), 0, 60)
+	}
+	f.checkpoint()
+	// Like a small disk, an earlier version needs heads, and it can change at a chosen moment.
+	f.setClusterVersion(clusterversion.V2)
+	f.waitUntil("the heads have begun", func() bool { return len(f.loadManifest().NextHeads.Run) > 0 })
+	f.setClusterVersion(clusterversion.V3)
+	f.bucket.maxLatency = 2 * time.Second
+	f.bucket.checkWrite = func(_ string, data []byte, _ string) {
+		if next, err := manifest.Decode(0, bucket.Object{Data: data}); err == nil && next.NextHeads.Index == 0 {
+			f.setClusterVersion(clusterversion.V2)
+		}
+	}
+	f.waitUntil("the heads are removed", func() bool { return f.clusterVersion == clusterversion.V2 })
+	f.advance(10 * time.Minute)
+	if m, report := f.loadManifest(), f.verify(); m.HeadsIndex == 0 || len(report.Problems) > 0 {
+		t.Errorf("HeadsIndex is %d, and the report is %+v", m.HeadsIndex, report)
 	}
 }

@@ -26,7 +26,8 @@ type refreshState struct {
 	// isFragmented is true after a refresh from a large input, each of whose steps left a small table.
 	// A second one, of the heads alone, joins those, because every table costs the next owner a GET.
 	isFragmented bool
-	isRemoving   bool
+	// isRemoving excludes a refresh, which would build on the tables that are being removed.
+	isRemoving bool
 }
 
 // From format version 3 on, the disk cache keeps the blocks with each collection's highest records, which
@@ -91,6 +92,9 @@ func (s *Shard) findRefreshInput() (start, end int) {
 // maybeRefreshHeads starts a refresh or its next range. A merge of all runs needs one first.
 func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	state, m := &s.compactions.refresh, s.manifest
+	if state.isRemoving {
+		return
+	}
 	if !s.needsHeads(now) {
 		s.maybeRemoveHeads()
 		return
@@ -106,7 +110,7 @@ func (s *Shard) maybeRefreshHeads(now time.Duration) {
 // until the runs that they stand for have format version 3.
 func (s *Shard) maybeRemoveHeads() {
 	state, m := &s.compactions.refresh, s.manifest
-	if !s.hasHeads() || state.isRemoving || state.runningIndex > 0 {
+	if !s.hasHeads() || state.runningIndex > 0 {
 		return
 	}
 	areNeeded := slices.ContainsFunc(slices.Concat(m.Runs[countRecentRuns(m):]...), (*table.Info).PrecedesVersion3)

@@ -82,6 +82,10 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 		return Result{}, damage
 	}
 	r.catalog.generations = append(r.kept, r.next)
+	// The copy goes first, so that a run which is interrupted before the catalog's swap adds no generation.
+	if err := r.storeCatalogCopy(ctx); err != nil {
+		return Result{}, err
+	}
 	if err := r.storeCatalog(ctx); err != nil {
 		return Result{}, err
 	}
@@ -116,6 +120,9 @@ func (r *backupRun) skipDamagedShards() error {
 
 func (c *catalog) describeGeneration(g *generation) Result {
 	result := Result{ClusterID: c.clusterID, StartTime: g.getStartTime()}
+	if c.damage != nil {
+		result.Warnings = append(result.Warnings, "in the backup, "+record.ConvertError(c.damage).Message)
+	}
 	for _, other := range c.generations {
 		result.GenerationTimes = append(result.GenerationTimes, other.getStartTime())
 	}
@@ -139,7 +146,10 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err err
 		return fmt.Errorf("the destination holds a backup of cluster %s, but the source is cluster %s", r.catalog.clusterID, clusterID)
 	}
 	r.catalog.runCount, r.catalog.nonce = r.catalog.runCount+1, rand.Uint64()
-	return r.storeCatalog(ctx)
+	if err := r.storeCatalog(ctx); err != nil {
+		return err
+	}
+	return r.storeCatalogCopy(ctx)
 }
 
 func (r *backupRun) storeCatalog(ctx context.Context) (err error) {
@@ -148,6 +158,23 @@ func (r *backupRun) storeCatalog(ctx context.Context) (err error) {
 		return errSuperseded
 	}
 	return err
+}
+
+// storeCatalogCopy precedes every deletion, so the copy names only generations whose objects exist.
+func (r *backupRun) storeCatalogCopy(ctx context.Context) error {
+	for {
+		copied, etag, err := loadCatalogObject(ctx, r.destination, catalogCopyKey)
+		switch {
+		case err == nil && copied.runCount > r.catalog.runCount:
+			return errSuperseded
+		case err != nil && !record.IsCorruption(err) && !errors.Is(err, bucket.ErrNotFound):
+			return err
+		}
+		_, err = r.destination.Swap(ctx, catalogCopyKey, r.catalog.encode(), etag)
+		if _, isConflict := errors.AsType[*bucket.ConflictError](err); !isConflict {
+			return err
+		}
+	}
 }
 
 // copyShards makes passes over the shards that have no snapshot yet, each with a newer map. It

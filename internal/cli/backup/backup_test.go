@@ -68,6 +68,32 @@ func TestLaterRunFencesAnEarlierOne(t *testing.T) {
 	}
 }
 
+func TestBackupSurvivesTheLossOfOneCatalog(t *testing.T) {
+	cluster, copied := newEmptyCluster(t, "a"), memstore.New()
+	checkStep := func(expectedProblemCount int, err error) {
+		t.Helper()
+		report, verifyErr := NewTransfer(copied, nil).Verify(t.Context(), nil)
+		_, restoreErr := NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{})
+		if err = errors.Join(err, verifyErr, restoreErr); err != nil || len(report.Problems) != expectedProblemCount {
+			t.Fatalf("got %v and %+v, expected %d problems", err, report, expectedProblemCount)
+		}
+	}
+	for index, key := range []string{catalogKey, catalogCopyKey, catalogKey, catalogKey} {
+		result, err := NewTransfer(cluster, copied).Backup(t.Context(), 9)
+		checkStep(0, err)
+		if len(result.GenerationTimes) != index+1 {
+			t.Fatalf("the backup has %d generations, expected %d", len(result.GenerationTimes), index+1)
+		}
+		object, _ := copied.Get(t.Context(), key, bucket.Range{})
+		object.Data[len(object.Data)/2] ^= 1
+		_, err = copied.Put(t.Context(), key, object.Data, object.ETag)
+		checkStep(1, err)
+		if index == 2 {
+			checkStep(1, copied.Delete(t.Context(), []string{key}))
+		}
+	}
+}
+
 // newRun returns entries of the given epochs after the position (previousEpoch, previousIndex).
 func newRun(previousEpoch record.Epoch, previousIndex uint64, epochs ...record.Epoch) record.Run {
 	run := record.Run{Previous: record.Position{Epoch: previousEpoch, Index: previousIndex}}

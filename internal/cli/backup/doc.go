@@ -12,6 +12,7 @@
 //   - backup, the catalog: QBAK. Payload: cluster ID bytes, run count varint, nonce u64,
 //     list<generation>, and to its end, for each shard that a generation skipped: the generation's index
 //     varint, shard u32, the start of the last generation that copied it i64.
+//   - backup-copy: the same, for when that is damaged.
 //   - shards/SHARD/snapshots/RUN: QBSH. Payload: the manifest bytes, list<previous position, end
 //     position, deletes an account bool> of the log after its checkpoint.
 //   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, run.

@@ -15,7 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-const catalogKey = "backup"
+const catalogKey, catalogCopyKey = "backup", "backup-copy"
 
 var (
 	catalogFormat  = codec.Format{Magic: "QBAK", Version: 1}
@@ -30,7 +30,9 @@ type catalog struct {
 	runCount, nonce uint64
 	// generations has the oldest first.
 	generations []generation
-	etag        string
+	// etag is that of the object at catalogKey. If that is missing or damaged, damage says so.
+	etag   string
+	damage error
 }
 
 // generation is the result of one run of Backup.
@@ -116,17 +118,33 @@ func decodeCatalog(d *codec.Decoder) *catalog {
 	return c
 }
 
-// loadCatalog returns bucket.ErrNotFound if there is no backup.
+// loadCatalog falls back on the catalog's copy. It returns bucket.ErrNotFound if there is no backup.
 func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
-	object, err := client.Get(ctx, catalogKey, bucket.Range{})
+	c, etag, err := loadCatalogObject(ctx, client, catalogKey)
+	if record.IsCorruption(err) || errors.Is(err, bucket.ErrNotFound) {
+		copied, _, copyErr := loadCatalogObject(ctx, client, catalogCopyKey)
+		if copyErr == nil {
+			copied.damage = record.NewCorruptionError(catalogKey, errors.New("it is missing or damaged, but has a copy"))
+			c, err = copied, nil
+		} else if !errors.Is(copyErr, bucket.ErrNotFound) {
+			err = copyErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	c, err := decodeObject(catalogKey, object.Data, catalogFormat, decodeCatalog)
-	if err == nil {
-		c.etag = object.ETag
+	c.etag = etag
+	return c, nil
+}
+
+// loadCatalogObject also returns the ETag of a damaged object.
+func loadCatalogObject(ctx context.Context, client bucket.Client, key string) (_ *catalog, etag string, _ error) {
+	object, err := client.Get(ctx, key, bucket.Range{})
+	if err != nil {
+		return nil, "", err
 	}
-	return c, err
+	c, err := decodeObject(key, object.Data, catalogFormat, decodeCatalog)
+	return c, object.ETag, err
 }
 
 // snapshot is a shard after a prefix of its log.

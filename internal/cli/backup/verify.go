@@ -72,6 +72,15 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 		return nil, err
 	}
 	r.GenerationCount = len(c.generations)
+	// A backup of the previous release has no copy.
+	_, _, copyErr := loadCatalogObject(ctx, t.source, catalogCopyKey)
+	for _, err := range []error{c.damage, copyErr} {
+		if record.IsCorruption(err) {
+			r.Problems = append(r.Problems, err)
+		} else if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+	}
 	r.addProblems(later.generations, onlyShard)
 	return &r.Report, nil
 }
