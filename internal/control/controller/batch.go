@@ -36,5 +36,6 @@ func (c *Controller) isBatchDue(u *update) bool {
 	if slices.ContainsFunc(u.reports, func(report nodereport.Received) bool { return report.IsStopping }) {
 		maxDelay = idleTimeout // The handoff of a stopping node has a deadline.
 	}
-	return u.readyCount > 0 && (u.pendingCount == 0 || now-c.batch.grewAt >= idleTimeout || now-c.batch.startedAt >= maxDelay)
+	hasTimedOut := now-c.batch.grewAt >= idleTimeout || now-c.batch.startedAt >= maxDelay
+	return u.readyCount > 0 && (u.pendingCount == 0 || hasTimedOut)
 }

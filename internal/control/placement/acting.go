@@ -94,7 +94,8 @@ func PlanConfigs(input Input) (plan Plan) {
 	reports, recentReports := input.Reports.IndexShards(m), input.RecentReports.IndexShards(m)
 	getState := func(id record.ShardID) shardState {
 		return shardState{
-			Shard: &m.Shards[id], id: id, copyset: m.Target.Shards[id].Copyset, report: reports[id], recentReport: recentReports[id],
+			Shard: &m.Shards[id], id: id, copyset: m.Target.Shards[id].Copyset,
+			report: reports[id], recentReport: recentReports[id],
 			current: toRoles(m, m.Shards[id].Current()), target: p.resolveTarget(id),
 		}
 	}

@@ -28,7 +28,8 @@ type retainedRun struct {
 func (m *logMemory) dropLog(s *shard) {
 	if s.durable.Index > s.log.Base().Index && m.isTargetReplica(s.id) {
 		s.log.ShareEntries()
-		m.retained.addRun(s.id, retainedRun{s.log.GetRun(s.log.Base().Index, s.durable.Index), s.log.CountBytes(0, s.durable.Index)})
+		run := s.log.GetRun(s.log.Base().Index, s.durable.Index)
+		m.retained.addRun(s.id, retainedRun{run, s.log.CountBytes(0, s.durable.Index)})
 		m.retained.expiresAt = m.Executor.Now() + m.Engine.GetCheckpointAge()
 	}
 	s.resetLog(record.Position{})

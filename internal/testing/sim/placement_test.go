@@ -34,7 +34,8 @@ func (c *Cluster) listOwnedShards(p *Process) []record.ShardID {
 
 func TestSuccessorsTakeOver(t *testing.T) {
 	for name, remove := range map[string]func(*Process){
-		"crash": (*Process).CrashSilently, "stop": (*Process).Stop, "drain": func(p *Process) { p.Node.cluster.Drain(p.Node) },
+		"crash": (*Process).CrashSilently, "stop": (*Process).Stop,
+		"drain": func(p *Process) { p.Node.cluster.Drain(p.Node) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithLogs(t, 12, 240)
@@ -97,7 +98,8 @@ func TestShardsReturnInFewMapUpdates(t *testing.T) {
 			c.RunFor(FailoverDeadline)
 			firstVersion, returnedAt := c.GetMap().Version, c.Now()
 			test.end(owner)
-			waitUntil(t, c, "the shards' return", func() bool { return slices.Equal(c.listOwnedShards(owner.Node.Process), shards) })
+			owner = owner.Node.Process
+			waitUntil(t, c, "the shards' return", func() bool { return slices.Equal(c.listOwnedShards(owner), shards) })
 			elapsed := c.Now() - returnedAt
 			c.RunFor(FailoverDeadline)
 			count := c.GetMap().Version - firstVersion
