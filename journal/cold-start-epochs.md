@@ -26,3 +26,17 @@ A wrong clock costs only this protection, for copies from before it. It never af
 - The jump hid a fault that the simulator plants: a manifest from an epoch that the map never issued, as after a rollback of the map and all its copies.
   The check compared it with the recovery's own epoch, which was now higher. Only an active epoch writes a manifest, so it now compares with the last active one.
 - The simulator kept its epochs in an array by number, which 63 million skipped epochs would have filled.
+
+## Cursors from the discarded history
+
+A change cursor has only indexes. Once a shard of the copy had passed one again, the consumer skipped the writes before it, with no error.
+
+| Option | Verdict |
+|---|---|
+| Each position's epoch in the cursor | It triples the cursor, needs new clients, and a node does not know the epoch at an old index |
+| Refuse a cursor that was issued while this history was stopped | A right answer would depend on clocks, and the time of a stop is not stored |
+| A generation in the cursor's loss epoch | Chosen. Every released client keeps that field, and equal values take a few bytes for all shards |
+
+The map lists the last 256 ranges of skipped epochs, and no shard ever uses an epoch in one. The last epoch of a range is that cold start's generation.
+A discarded history began earlier with the same map, so its generation lies inside the range, and gives `cursor_expired`. A copy of a live bucket needs none of
+this: its start reports a loss on every shard, which moves the cursor back. The cost is that an export of a past state which spans a skip must start again.

@@ -5,8 +5,9 @@
 //
 // The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
-//	map     = cluster_id bytes, version u64, controller u64, is_in_sync bool, created_ms i64**, epoch_time_ms i64**,
-//	          list<member>, list<shard>, list<loss>, target*
+//	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
+//	          [list<skip>**], list<member>, list<shard>, list<loss>, target*
+//	skip    = after_epoch u32, next_epoch u32
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
 //	          build_version bytes, state u8, is_draining bool, is_decommissioned bool, is_collected bool,
 //	          is_quarantined bool*
@@ -22,6 +23,7 @@
 //
 //   - The envelope's version is the cluster version. Version 2 added the fields with *, and version 3
 //     those with **.
+//   - flags has 1 for the in-sync policy, and 2 if the skips are present.
 //   - build_version is a result of clusterversion.TagBuild.
 //   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
 //   - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and

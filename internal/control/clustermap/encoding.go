@@ -20,6 +20,11 @@ const (
 	maxPreallocatedCount = 1024
 )
 
+const (
+	flagInSync = 1 << iota
+	flagHasSkips
+)
+
 var (
 	format = codec.Format{Magic: "QMAP", Version: uint8(clusterversion.Newest)}
 	// The constructors of zstd fail only on invalid options.
@@ -77,18 +82,33 @@ func appendLossReports(dst []byte, reports []LossReport) []byte {
 // appendHeader writes the fields before the first member.
 func (m *Map) appendHeader(dst []byte) []byte {
 	dst = codec.AppendUint64(codec.AppendBytes(dst, m.ClusterID), m.Version)
-	dst = codec.AppendBool(codec.AppendUint64(dst, uint64(m.Controller)), m.IsInSync)
+	var flags byte
+	if m.IsInSync {
+		flags |= flagInSync
+	}
+	if m.ClusterVersion >= clusterversion.V3 && len(m.EpochSkips) > 0 {
+		flags |= flagHasSkips
+	}
+	dst = append(codec.AppendUint64(dst, uint64(m.Controller)), flags)
 	if m.ClusterVersion >= clusterversion.V3 {
 		dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(m.CreatedMs)), uint64(m.EpochTimeMs))
+	}
+	if flags&flagHasSkips != 0 {
+		dst = appendEpochSkips(dst, m.EpochSkips)
 	}
 	return codec.AppendUvarint(dst, uint64(len(m.Members)))
 }
 
 func readHeader(d *decoder) (m *Map, memberCount int) {
-	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64()), IsInSync: d.ReadBool()}
+	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64())}
+	flags := d.ReadUint8()
+	m.IsInSync = flags&flagInSync != 0
 	m.ClusterVersion = max(clusterversion.Version(d.version), clusterversion.V2)
 	if m.ClusterVersion >= clusterversion.V3 {
 		m.CreatedMs, m.EpochTimeMs = int64(d.ReadUint64()), int64(d.ReadUint64())
+	}
+	if flags&flagHasSkips != 0 && m.ClusterVersion >= clusterversion.V3 {
+		m.EpochSkips = readEpochSkips(d)
 	}
 	memberCount = d.ReadCount()
 	m.Members = slices.Grow(m.Members, min(memberCount, maxPreallocatedCount))

@@ -21,6 +21,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	m.ClusterVersion = clusterversion.V2
 	if seed%4 != 0 {
 		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
+		m.EpochSkips = []EpochSkip{{1, 5}, {7, record.Epoch(seed)}}
 	}
 	participants := []Incarnation{0}
 	for index := range memberCount {

@@ -1,8 +1,11 @@
 package clustermap
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -23,4 +26,65 @@ func (m *Map) GetMaxEpoch() (maxEpoch record.Epoch) {
 		maxEpoch = max(maxEpoch, m.Shards[index].Current().Epoch)
 	}
 	return maxEpoch
+}
+
+// maxSkipCount bounds Map.EpochSkips.
+const maxSkipCount = 256
+
+// EpochSkip says that no shard has an epoch above After and below Next. Those belong to any history that
+// also began with this bucket, and was discarded.
+type EpochSkip struct{ After, Next record.Epoch }
+
+// getGeneration returns the one skipped epoch that stands for this history.
+func (s EpochSkip) getGeneration() record.Epoch { return s.Next - 1 }
+
+// RecordEpochSkip must precede the first use of next. Every later epoch of any shard must be at least GetMinNewEpoch.
+func (m *Map) RecordEpochSkip(next record.Epoch) {
+	if after := m.GetMaxEpoch(); next > after+1 && m.ClusterVersion >= clusterversion.V3 {
+		kept := m.EpochSkips[max(len(m.EpochSkips)+1-maxSkipCount, 0):]
+		m.EpochSkips = append(slices.Clip(kept), EpochSkip{after, next})
+	}
+}
+
+// GetMinNewEpoch returns the end of the last skip, or 0.
+func (m *Map) GetMinNewEpoch() record.Epoch {
+	if len(m.EpochSkips) == 0 {
+		return 0
+	}
+	return m.EpochSkips[len(m.EpochSkips)-1].Next
+}
+
+// FindGeneration returns a number below epoch that identifies the last cold start before it, or 0.
+func (m *Map) FindGeneration(epoch record.Epoch) record.Epoch {
+	for _, skip := range slices.Backward(m.EpochSkips) {
+		if skip.Next <= epoch {
+			return skip.getGeneration()
+		}
+	}
+	return 0
+}
+
+// IsDiscarded reports whether an epoch or a generation can only come from a discarded history.
+func (m *Map) IsDiscarded(epoch record.Epoch) bool {
+	for _, skip := range slices.Backward(m.EpochSkips) {
+		if epoch > skip.After {
+			return epoch < skip.getGeneration()
+		}
+	}
+	return false
+}
+
+func appendEpochSkips(dst []byte, skips []EpochSkip) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(skips)))
+	for _, skip := range skips {
+		dst = codec.AppendUint32(codec.AppendUint32(dst, uint32(skip.After)), uint32(skip.Next))
+	}
+	return dst
+}
+
+func readEpochSkips(d *decoder) (skips []EpochSkip) {
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		skips = append(skips, EpochSkip{record.Epoch(d.ReadUint32()), record.Epoch(d.ReadUint32())})
+	}
+	return skips
 }

@@ -20,7 +20,7 @@ func (u *update) getMinEpoch(shard *clustermap.Shard) record.Epoch {
 	participants := shard.Current().Participants()
 	isRunning := func(process clustermap.Incarnation) bool { return u.recentReports.Find(process) != nil }
 	if len(shard.Configs) == 0 || slices.ContainsFunc(participants[:], isRunning) {
-		return 0
+		return u.next.GetMinNewEpoch()
 	}
 	if u.coldStartEpoch == 0 {
 		u.chooseColdStartEpoch()
@@ -41,6 +41,7 @@ func (u *update) chooseColdStartEpoch() {
 		skippedCount, u.isClockImplausible = 0, true
 	}
 	u.coldStartEpoch = record.Epoch(nextEpoch + skippedCount)
+	m.RecordEpochSkip(u.coldStartEpoch)
 }
 
 // maybeStartEpochTime sets Map.EpochTimeMs in a cluster that is new, restored or just finalized.

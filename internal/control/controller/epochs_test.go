@@ -39,3 +39,17 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningShardAvoidsEpochsThatAnotherHasSkipped(t *testing.T) {
+	u := &update{clusterTimeMs: 60_000, recentReports: nodereport.Set{{Sender: 4}}, next: &clustermap.Map{
+		ClusterVersion: clusterversion.V3,
+		Shards:         []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{4, 5, 6})},
+	}}
+	for index := range u.next.Shards {
+		shard := &u.next.Shards[index]
+		u.beginEpoch(shard, clustermap.Config{Replicas: processes{4, 5, 7}})
+		if epoch := shard.Current().Epoch; u.next.IsDiscarded(epoch) || !u.next.IsDiscarded(2) {
+			t.Errorf("shard %d has epoch %d, and the skips are %v", index, epoch, u.next.EpochSkips)
+		}
+	}
+}

@@ -12,8 +12,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-var errCursorBeyondLog = record.Errorf(record.CodeCursorExpired,
-	"the cursor is beyond the end of a shard's log, as after the bucket was replaced by an earlier copy")
+var errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
+	"the cursor is not from this shard's history, as after the bucket was replaced by an earlier copy")
 
 // poll is one request, from its arrival to its reply.
 type poll struct {
@@ -44,7 +44,7 @@ func (p *poll) refuse(failure *record.Error) {
 // readShards reports whether the consumer should hear of the result even if it has no item.
 func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 	p.sections = p.sections[:0]
-	room, reports := storage.ChangeQuery{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes}, config.GetMap().LossReports
+	room, current := storage.ChangeQuery{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes}, config.GetMap()
 	for _, position := range p.Positions {
 		if room.MaxCount <= 0 || room.MaxBytes <= 0 {
 			p.sections = append(p.sections, change.Section{End: position, State: change.HasMore})
@@ -53,14 +53,14 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 		section := change.Section{End: position, State: change.Failed}
 		var source Source
 		if source, section.Failure = config.FindSource(position.Shard); section.Failure == nil {
-			section = p.readShard(source, position, findLossReports(reports, position), room)
+			section = p.readGeneration(current, source, position, room)
 		}
 		workBytes += overheadBytes
 		for _, item := range section.Items {
 			room.MaxCount, room.MaxBytes, workBytes = room.MaxCount-1, room.MaxBytes-len(item.Write), workBytes+overheadBytes+len(item.Write)
 		}
 		// A stale owner's commit index can be below writes that were acknowledged before the request.
-		if len(section.Items) > 0 || p.IsOpening() && section.End != position || section.Failure == errCursorBeyondLog {
+		if len(section.Items) > 0 || p.IsOpening() && section.End != position || section.Failure == errDiscardedCursor {
 			p.confirmations = append(p.confirmations, confirmation{len(p.sections), source, source.RequestConfirmation()})
 		}
 		if section.End != position || section.State != change.CaughtUp {
@@ -79,6 +79,28 @@ func findLossReports(all []clustermap.LossReport, position change.Position) []cl
 		end++
 	}
 	return all[first:end]
+}
+
+// readGeneration is readShard for a position that may come from before the bucket was replaced by an earlier
+// copy. It raises LossEpoch to the generation, past no report, because every client keeps that field in its cursor.
+func (p *poll) readGeneration(
+	m *clustermap.Map, source Source, position change.Position, query storage.ChangeQuery,
+) change.Section {
+	if m.IsDiscarded(position.LossEpoch) {
+		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
+	}
+	section := p.readShard(source, position, findLossReports(m.LossReports, position), query)
+	last := len(section.Items) - 1
+	endsWithLoss := last >= 0 && section.Items[last].LossEpoch != 0
+	if section.State == change.Failed || section.End.NextIndex == 0 || endsWithLoss {
+		return section
+	}
+	limit := m.Shards[position.Shard].Current().Epoch
+	if pending := findLossReports(m.LossReports, section.End); len(pending) > 0 {
+		limit = pending[0].Epoch
+	}
+	section.End.LossEpoch = max(section.End.LossEpoch, m.FindGeneration(limit))
+	return section
 }
 
 // readShard returns the writes after position, up to the next loss report and with it.
@@ -101,7 +123,7 @@ func (p *poll) readShard(source Source, position change.Position, losses []clust
 		return section
 	case len(losses) == 0 && position.NextIndex > source.GetCommitPosition().Index+1:
 		// New writes reuse the indexes up to position, and the consumer would skip them.
-		section.State, section.Failure = change.Failed, errCursorBeyondLog
+		section.State, section.Failure = change.Failed, errDiscardedCursor
 		return section
 	case position.NextIndex > 0:
 		query.AfterIndex = position.NextIndex - 1

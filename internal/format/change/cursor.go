@@ -28,7 +28,8 @@ type Position struct {
 	Shard record.ShardID
 	// NextIndex is the first log index that is not consumed, or 0 while only Origin says where to start.
 	NextIndex uint64
-	// LossEpoch is the epoch of the last loss report that is consumed.
+	// LossEpoch is the epoch of the last loss report that is consumed or, if that is higher, the generation of
+	// the cluster that it was read from. See clustermap.Map.FindGeneration.
 	LossEpoch record.Epoch
 	// OpeningEpoch is that of the entry before NextIndex, right after a cursor for the present is opened. A
 	// loss reuses indexes, so it takes both to tell which writes came later. The public form omits it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/wuhollow/qshard/client"
@@ -69,4 +70,17 @@ func TestCursorBeyondEarlierCopyOfBucketExpires(t *testing.T) {
 	f = newFixture(t, clustertest.Start(t, config))
 	f.runCommand("", "put", "alice", "c", "k", "at a reused index").expectSuccess()
 	f.runCommand("", readChanges...).expectFailure("cursor_expired")
+	f.importLines(1000, func(name string) string { return formatImportLine(name, "k", "beyond the cursor") })
+	f.runCommand("", readChanges...).expectFailure("cursor_expired")
+
+	// A cursor of this history outlasts a cold start.
+	readChanges[2] += "-new"
+	f.runCommand("", readChanges...).expectOutput("")
+	requireSuccess(t, f.Stop())
+	f = newFixture(t, clustertest.Start(t, config))
+	f.runCommand("", "put", "alice", "c", "k", "after the cold start").expectSuccess()
+	output := f.runCommand("", readChanges...).expectSuccess()
+	if strings.Count(output, "\n") != 1 || !strings.Contains(output, "after the cold start") {
+		t.Errorf("the changes are %q, expected the one write", output)
+	}
 }
