@@ -171,11 +171,11 @@ func (r *Rollback) applyStep(ctx context.Context, query *record.Query, start rec
 			step, err = planRollbackStep(string(query.Account), &page, start)
 		}
 		if err == nil && len(step.write.Operations) > 0 && !r.options.DryRun {
+			// A large rollback fills its account's share of the buffer by itself, so it does not fail fast.
+			step.write.isStep = true
 			err = r.writeStep(ctx, &step, beforeRead, page.Revision)
 		}
-		// A large rollback fills its account's share of the buffer by itself, so it does not fail fast.
-		isPushedBack := errors.Is(err, ErrBufferFull) && sleep(ctx, fetchRetryDelay)
-		if !isPushedBack && !errors.Is(err, ErrConditionFailed) {
+		if !errors.Is(err, ErrConditionFailed) {
 			return step, err
 		}
 		present, err := r.client.readPresent(ctx, query.Account)

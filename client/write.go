@@ -39,6 +39,9 @@ type Write struct {
 	// error describes only the attempts of the call that returns it, not earlier calls with the ID.
 	ID RequestID
 
+	// isStep is that of the call.
+	isStep bool
+
 	// See record.WriteHeader.
 	ifUnchangedAfter record.Position
 }
@@ -86,6 +89,7 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 			sizeBytes, len(write.Operations), record.MaxWriteValueBytes, record.MaxOperationCount)
 	}
 	k := newCall(wire.FrameWrite)
+	k.isStep = write.isStep
 	k.IsMutation, k.HasGeneratedID = true, write.ID == RequestID{}
 	if k.HasGeneratedID {
 		write.ID = generateRequestID(now)
