@@ -31,6 +31,7 @@ type batch struct {
 	// replyCount and minLatency describe the successes since sampledSince. They give the next interval.
 	replyCount                         int
 	minLatency, sampledSince, interval time.Duration
+	isDense                            bool
 }
 
 func (d *Dispatcher) recordLatency(latency time.Duration) {
@@ -43,11 +44,10 @@ func (d *Dispatcher) recordLatency(latency time.Duration) {
 	if elapsed < samplePeriod {
 		return
 	}
-	b.interval = min(b.minLatency, maxBatchInterval)
+	// It grows slowly, because all calls of one period may have waited for the bucket.
+	b.interval = min(b.minLatency, b.interval+minBatchInterval/2, maxBatchInterval)
 	// A longer interval pays only if it gives most connections a call, so that some share a packet.
-	if callCount := int(time.Duration(b.replyCount) * b.interval / elapsed); callCount < len(d.nodes) {
-		b.interval = 0
-	}
+	b.isDense = int(time.Duration(b.replyCount)*b.interval/elapsed) >= len(d.nodes)
 	b.replyCount, b.sampledSince = 0, d.now
 }
 
@@ -90,7 +90,10 @@ func (d *Dispatcher) maybeEndBatch() {
 	}
 	b.targetCount = max(min(targetCount, 2*b.callCount), b.targetCount*7/8)
 	b.links, b.callCount, b.peakCount = b.links[:0], 0, 0
-	b.endsAt = d.now + max(b.interval, minBatchInterval)
+	b.endsAt = d.now + minBatchInterval
+	if b.isDense {
+		b.endsAt = max(b.endsAt, d.now+b.interval)
+	}
 }
 
 func (l *Link) releaseOutput() {

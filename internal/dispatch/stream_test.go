@@ -67,8 +67,8 @@ func TestBatchesFollowTheRoundTrip(t *testing.T) {
 		stepCount++
 		return stepCount % 20 / 19
 	}
-	// The first sample period includes the request for routes.
-	for range 2 {
+	// The interval takes a second to grow.
+	for range 12 {
 		runBatches(m, roundTrip, countNewCalls)
 	}
 	r := runBatches(m, roundTrip, countNewCalls)

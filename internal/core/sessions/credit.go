@@ -14,8 +14,8 @@ import (
 // An overloaded node has a small one, and so about creditInterval of work in its sockets. The excess
 // stays in the clients, where it costs the node nothing.
 const (
-	creditInterval      = 50 * time.Millisecond
-	overloadedPoolBytes = 256 << 10
+	creditInterval      = 25 * time.Millisecond
+	overloadedPoolBytes = 128 << 10
 	maxShareBytes       = 1 << 20
 	// A node with small windows has idle moments although the overload lasts. So the pool only doubles in each
 	// poolGrowthInterval, up to 32 MiB. An overload undoes that poolShrinkFactor times as fast.
@@ -80,7 +80,7 @@ func (s *Session) maybeGrantCredit() {
 }
 
 func (t *Table) updatePool(now time.Duration, factor float64) (sizeBytes int64, isOverloaded bool) {
-	const maxPressure = 7 * poolGrowthInterval
+	const maxPressure = 8 * poolGrowthInterval
 	isOverloaded = factor < 1 || t.config.IsSaturated != nil && t.config.IsSaturated()
 	if elapsed := now - t.pressureAt; isOverloaded {
 		t.pressure = min(t.pressure+poolShrinkFactor*min(elapsed, creditInterval), maxPressure)

@@ -8,11 +8,11 @@ import (
 func TestSaturationHasHysteresis(t *testing.T) {
 	var s saturation
 	for index, step := range []struct {
-		idlePercent time.Duration
+		idlePercent int
 		expected    bool
 	}{{50, false}, {15, false}, {5, true}, {15, true}, {25, false}} {
 		end := time.Duration(index+1) * saturationInterval
-		s.recordWait(end-saturationInterval*step.idlePercent/100, end)
+		s.recordWait(end-saturationInterval*time.Duration(step.idlePercent)/100, end)
 		if s.isSaturated != step.expected {
 			t.Errorf("after interval %d, isSaturated is %t", index, s.isSaturated)
 		}
