@@ -107,3 +107,9 @@ With `--disk third --nodes 3 --racks 3 --shards 54 --memory-limit 256MiB --write
 waited, against 0.37 to 0.41%. Reads gained nothing there: 6.1 and 6.2 GETs for 100, against 5.2 to 5.4. The keys take the room that the old release gives to blocks.
 
 Finalizing a cluster of that size under load, with disk for everything, rewrote its 1.5 GB and removed its heads within 21 s. No request failed or waited for the bucket.
+
+## Data beyond the page cache
+
+`--evict-page-cache --accounts-per-node 2000 --memory-limit 256MiB`, with six nodes, the bucket and the load on 12 shared cores. At the normal rate, reads had a p99 of 4.0 ms and
+writes of 3.8. **The uniform spike saturated those cores**: 480 µs for a write and its reads against 223 without eviction, and a read p99 of 864 ms against 76. An earlier run
+on a busier machine had 4.6 s. The event loop used 43% of a core. A read that misses repeats its work in a task, which allocates and caches every block.
