@@ -43,7 +43,7 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 		}
 	}
 	if state != record.ErasedByOwner {
-		c.doubtRoutes()
+		c.revalidateRoutes()
 		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering, or the members have changed")
 	}
 	var group errgroup.Group

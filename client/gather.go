@@ -245,7 +245,7 @@ func (g *gathering) recordFailure(err error) error {
 	if !g.isCorrupt() {
 		g.failure = failure
 	}
-	g.client.doubtRoutes()
+	g.client.revalidateRoutes()
 	return nil
 }
 

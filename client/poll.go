@@ -9,7 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/dispatch"
 )
 
-// idleReadInterval is how often Receive reads a connection that owes no reply, for changes of the routes.
+// idleReadInterval is how often Receive reads a connection with no outstanding call, for changes of the routes.
 const idleReadInterval = 5 * time.Millisecond
 
 // Flush writes the calls that have been queued, as far as the connections take them without
@@ -61,7 +61,7 @@ func (c *Client) pollConnections(isBusy func(*dispatch.Link) bool, poll func(*co
 	}
 }
 
-// servePolled lends the connection to Flush and Receive until ctx ends.
+// servePolled leaves the connection to Flush and Receive until ctx ends.
 func (c *connection) servePolled(ctx context.Context) {
 	<-ctx.Done()
 	c.pollMutex.Lock()

@@ -74,10 +74,10 @@ func (c *Client) waitForFetch(ctx context.Context) {
 	_, _ = c.execute(ctx, new(call), nil)
 }
 
-func (c *Client) doubtRoutes() {
+func (c *Client) revalidateRoutes() {
 	c.lock()
 	defer c.unlock()
-	c.dispatcher.DoubtRoutes()
+	c.dispatcher.RevalidateRoutes()
 }
 
 // rankNodes orders all links for a request that any node can answer: responsive before stalled, then the

@@ -40,14 +40,14 @@ has lost its manifest, kept every later segment of the stream without a bound.
 | Overwrite segments without their checkpointed runs | a PUT for each segment, and P4 relies on their never changing |
 | Segments expire. The trim reads the manifests of the shards in its way, and copies what those lack to an object for each shard | chosen: one rule for moves, stops, damage and missed checkpoints, and no request while checkpoints are on time |
 
-A cut-off writer and the controller can trim one stream at once. Their bounds merge: the higher sequence, the higher floors, and all remnants that no floor covers.
-A remnant's key has its digest and its end, so two trims cannot conflict, and a listing suffices to delete one that no bound names.
+A cut-off writer and the controller can trim one stream at once. Their bounds merge: the higher sequence, the higher floors, and all relocated logs that no floor covers.
+A relocated log's key has its digest and its end, so two trims cannot conflict, and a listing suffices to delete one that no bound names.
 
 Three traps, all found by reading:
 
 - A floor can end an abandoned branch of the log, with a higher index than the entries that replace it. The first draft skipped runs by the floor's index, and would have lost them while the manifest was damaged.
 - After a long stop of the cluster every segment has expired, and the controller would copy all logs beside their recoveries. It waits one margin after its own start.
-- A lost bound used to cost only floors. It could now hide entries, so readers also take the remnants from the listing.
+- A lost bound used to cost only floors. It could now hide entries, so readers also take the relocated logs from the listing.
 
 The simulator's erasure check found two more leaks: a PUT that lands after its stream's last trim, and stored answers whose deletion had failed. The controller now sweeps all streams every 10 minutes, and the deletion is retried.
 
@@ -59,13 +59,13 @@ The sweep also deletes a stopped process's stored answers that a late PUT has cr
 | Symptom | Cause | Change |
 |---|---|---|
 | Flushed entries were deleted after an emptied bucket was restored | A trim sealed the stream that looked empty, and took the restored segments as lying beyond the seal | A seal's PUT checks the map first, and a seal that another follows is damage. Guarding only slot 0 was not enough, because a late PUT can restore the bound |
-| An erasure was reported while a remnant had the account | The controller had stored it while the writer was down | A process that was down lists its remnants for each query |
+| An erasure was reported while a relocated log had the account | The controller had stored it while the writer was down | A process that was down lists its relocated logs for each query |
 | The same, with a segment | The client and the owner disagreed on which members were up, so nobody looked at one stream | The query carries the map's version |
 
 ## Confirmation on 60 nodes
 
 In a promise check of `489150d` with a fault every 20 to 30 s, the bytes were gone after 182 s, but `IsErased` had confirmed only 33 of 128 deletions after 445 s.
-On 15 nodes it had confirmed all in time. The causes were found by reading. A node that was ever down lists its remnants for each query, and answered "pending"
+On 15 nodes it had confirmed all in time. The causes were found by reading. A node that was ever down lists its relocated logs for each query, and answered "pending"
 while two listings ran, so a caller needed a free slot on about 25 nodes in a row. The client asked them in turn, and discarded the pass at any new map version.
 
 Now the waiting queries share the next listing. The client asks the owner, then all others at once, and repeats the pass only if the nodes have changed.
@@ -73,7 +73,7 @@ On one machine with 30 nodes, of which 20 had been paused for 5 s, 128 callers w
 the change, and 26 s after it, in one run each.
 
 Queries at first compared log indexes. Seed 464373 showed that an abandoned entry of an earlier epoch can have a higher index than the deletion, so queries,
-segment headers, directories and remnants now carry positions.
+segment headers, directories and relocated logs now carry positions.
 
 With a new owner every 20 s and an `--erasure-delay` of 180 s, 4 of 48 erasures were confirmed only after 194 to 219 s, although their bytes were gone. A new owner confirms nothing before it has
 listed its tables, and each takeover restarted that listing's delay. Making it due at a query was not enough, because the orphans that it finds then wait a minute for
@@ -99,18 +99,18 @@ Three traps, found by reading: a filler as the last header would hide the earlie
 and a stream without a seal that once counted as collected was never trimmed again, although a late PUT can extend it.
 
 A second reading showed that the bound is not enough. A recovery that had listed the stream before the trim could seal it between two fillers,
-and then saw neither extents nor remnants, so it missed flushed entries. Fillers are now created from the gap's last slot, and none ever ends the prefix.
+and then saw neither extents nor relocated logs, so it missed flushed entries. Fillers are now created from the gap's last slot, and none ever ends the prefix.
 
 ## Damage
 
 | Symptom, found by reading | Change |
 |---|---|
-| A damaged run of a shard without a checkpoint failed the expiry of its whole stream. Earlier segments stayed too, and so did the remnants of shards that had their checkpoint since | The expiry is repeated up to the damaged segment |
+| A damaged run of a shard without a checkpoint failed the expiry of its whole stream. Earlier segments stayed too, and so did the relocated logs of shards that had their checkpoint since | The expiry is repeated up to the damaged segment |
 | An erasure that failed on a damaged table stayed due, and a due erasure stops its shard's merges. For a table of the history that could last 72 hours | Merges run between its attempts |
 
 The expiry of history reads no table, so damage does not block it. A test now shows that.
 
-Passing a damaged segment was designed and not built. The bound would name it as a remnant, so that putting it back still repairs its shard. But that segment has
+Passing a damaged segment was designed and not built. The bound would name it as a relocated log, so that putting it back still repairs its shard. But that segment has
 a second of every shard of the node, so `IsErased` would stay false for nearly all of them, and a missing segment would still end the stream's layout.
 
 ## A purge

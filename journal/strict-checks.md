@@ -99,7 +99,7 @@ About 110,000 ordinary and 130,000 [biased](simulation.md#cost-of-a-seed) seeds 
 | 1000099643 | P5 is missed in a recovery | The seal passed 21 unlisted segments at two requests each |
 | 1000021556 | A clean stop ends with an error | A learner's entries became due after its seal |
 | 1000016065 | A deleted account stays in the bucket | A failed DELETE of stored answers was not retried |
-| 1000002748, 1000059182, 1000090644 | `--wait-erased` returns early | A returned node did not know its remnants; stale routes omitted a node; a restarted process answered for its predecessor |
+| 1000002748, 1000059182, 1000090644 | `--wait-erased` returns early | A returned node did not know its relocated logs; stale routes omitted a node; a restarted process answered for its predecessor |
 
 Ten of these twelve seeds are biased ones. These failures were the checks' own, and a second reader confirmed the first four corrections:
 
@@ -157,7 +157,7 @@ Seeds 1 to 1,000,000 ran once, at 82 ms of CPU each, on successive commits as fi
 | 458965 | The check of the change stream counted a deletion that was lost under a report | Corrected |
 | 588467 | The simulated repair undid a manifest swap that its owner had built on | The swap is checked like any other |
 | 757043 | Damage to a clean seal made the check take a stopping process for a running one | Corrected |
-| 987624 | A paused former controller stored a remnant in a collected stream | Exempt, like other late objects |
+| 987624 | A paused former controller stored a relocated log in a collected stream | Exempt, like other late objects |
 
 A model that did not write them reviewed the six changes to checks.
 
@@ -173,7 +173,7 @@ seed another path, so these were new samples. Three of them were ordinary seeds,
 | Seed | Commit | Cause | State |
 |---|---|---|---|
 | 903247 | `1fb2a0f` | A reload of the manifest overtook the reply to an erasure's swap, so `--wait-erased` returned before the replaced tables were queued for deletion | Fixed |
-| 351430 | `794ef19` | A stream read that met a trim claimed memory for both a collected run and its remnant. A recovery was queued again after its wait, and missed P5 | Fixed |
+| 351430 | `794ef19` | A stream read that met a trim claimed memory for both a collected run and its relocated log. A recovery was queued again after its wait, and missed P5 | Fixed |
 | 1000141867, 1000192707 | `530106c`, `17b9ed7` | An erasure that a stale owner's commit had superseded rewrote all its tables before it was rejected | Fixed |
 | 1000220432 | `0a25df9` | A trim created a lower bound in a just emptied bucket. After the restore, collected segments counted as lost | Fixed by checking the map first |
 | 1000232251 | `6c62e5f` | With early activation of an epoch, queued recoveries restarted or could not move, and missed P5 | [Reverted](recovered-tail.md) |

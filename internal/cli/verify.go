@@ -105,7 +105,7 @@ func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Map, c.ReadEvidence = stored.Map, c.readEvidence
+	c.Map, c.ReadConstraints = stored.Map, c.readConstraints
 	tables, err := c.Run(ctx)
 	if err != nil {
 		return nil, err
@@ -151,8 +151,8 @@ func (r *verifyReport) setProblems(problems []error) {
 	}
 }
 
-// readEvidence checks the streams, and returns what they and the map say about each shard.
-func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []integrity.Evidence, err error) {
+// readConstraints checks the streams, and returns what they and the map say about each shard.
+func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integrity.Constraint, err error) {
 	if c.streams, err = logstream.Verify(ctx, c.Client, c.Shard); err != nil {
 		return nil, err
 	}
@@ -162,26 +162,26 @@ func (c *bucketCheck) readEvidence(ctx context.Context) (evidence []integrity.Ev
 		return nil, err
 	}
 	for index, shard := range current.Shards {
-		known := integrity.Evidence{Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		known := integrity.Constraint{Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
 		for _, stream := range c.streams.Streams {
 			// The map's floor covers the stream of a member that it has dropped.
 			if current.FindMember(stream.ID) != nil {
 				known.Floor = known.Floor.Merge(stream.Floors.Get(known.Shard))
 			}
 		}
-		evidence = append(evidence, known)
+		constraints = append(constraints, known)
 	}
 	for _, stream := range c.streams.Streams {
 		for _, extent := range stream.Extents {
-			if int(extent.Shard) >= len(evidence) || extent.End.Epoch > current.Shards[extent.Shard].Current().Epoch {
+			if int(extent.Shard) >= len(constraints) || extent.End.Epoch > current.Shards[extent.Shard].Current().Epoch {
 				c.streams.Problems = append(c.streams.Problems, record.NewCorruptionError(clustermap.Key,
 					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v", extent.End.Epoch, extent.Shard, logstream.KeyPrefix, stream.ID)))
 				break
 			}
-			evidence[extent.Shard].LogEnd = record.MaxPosition(evidence[extent.Shard].LogEnd, extent.End)
+			constraints[extent.Shard].LogEnd = record.MaxPosition(constraints[extent.Shard].LogEnd, extent.End)
 		}
 	}
-	return evidence, nil
+	return constraints, nil
 }
 
 func printVerifyReport(output io.Writer, report *verifyReport) {

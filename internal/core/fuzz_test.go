@@ -52,13 +52,13 @@ func encodeStep(from byte, frameType wire.FrameType, payloadParts ...[]byte) []b
 
 func listPeerSeeds() [][]byte {
 	header := func(shard, epoch uint32) []byte { return codec.AppendUint32(codec.AppendUint32(nil, shard), epoch) }
-	run := func(shard record.ShardID) []byte {
-		return record.AppendRun(nil, record.Run{Entries: []record.Entry{record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite, encodeWrite(shard))}})
+	fragment := func(shard record.ShardID) []byte {
+		return record.AppendFragment(nil, record.Fragment{Entries: []record.Entry{record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite, encodeWrite(shard))}})
 	}
 	first, zero := record.AppendPosition(nil, record.Position{Epoch: 1, Index: 1}), record.AppendPosition(nil, record.Position{})
 	round, index, checkpoint := codec.AppendUint64(nil, 1), codec.AppendUint64(nil, 0), record.AppendCheckpoint(nil, record.Checkpoint{})
 	accepted := encodeStep(2, wire.FrameAppendReply, header(ownedShard, 1), round, []byte{1, 0}, first, index)
-	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, run(followedShard))
+	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, fragment(followedShard))
 	hedgeReply := slices.Concat(header(ownedShard, 1), round, []byte{1, 0}, first, index)
 	return [][]byte{
 		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round, []byte{1, 0, 0}),
@@ -69,11 +69,11 @@ func listPeerSeeds() [][]byte {
 			encodeStep(3, wire.FrameFetch, header(followedShard, 1), first, index, zero, []byte{0})),
 		slices.Concat(accepted, encodeStep(4, wire.FrameHedgeReply, hedgeReply), encodeStep(5, wire.FrameHedgeReply, hedgeReply)),
 		slices.Concat(encodeStep(2, wire.FrameLogAnswer, header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
-			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, run(recoveringShard))),
-		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1), round, zero, zero, run(witnessedShard)),
+			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, fragment(recoveringShard))),
+		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1), round, zero, zero, fragment(witnessedShard)),
 			encodeStep(3, wire.FrameFetch, header(witnessedShard, 1), first, index, zero, []byte{0})),
 		slices.Concat(encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, first, []byte{0}),
-			encodeStep(2, wire.FrameBackfillReply, header(followedShard, 1), first, index, run(followedShard)),
+			encodeStep(2, wire.FrameBackfillReply, header(followedShard, 1), first, index, fragment(followedShard)),
 			encodeStep(2, wire.FrameBackfill, header(ownedShard, 1), first, index, zero, []byte{0})),
 		slices.Concat(encodeStep(2, wire.FrameConfirm, round, index, index), encodeStep(2, wire.FrameConfirmReply, round, index, round)),
 	}

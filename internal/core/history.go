@@ -20,9 +20,9 @@ const (
 	// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each erasureCheckParallelism streams at a time.
 	maxErasureCheckCount    = 2
 	erasureCheckParallelism = 4
-	// maxRemnantQueryCount bounds the memory of the queries that wait for a slow listing. It is high, because a
+	// maxRelocatedLogQueryCount bounds the memory of the queries that wait for a slow listing. It is high, because a
 	// caller needs the answers of all nodes in one round.
-	maxRemnantQueryCount = 4096
+	maxRelocatedLogQueryCount = 4096
 )
 
 var errErasurePending = errors.New("a stream may hold entries of the deleted account")
@@ -31,9 +31,9 @@ var errErasurePending = errors.New("a stream may hold entries of the deleted acc
 type history struct {
 	*changefeed.Feed
 	erasureCheckCount int
-	// remnantQueries wait for a listing of this process's remnants. One is running unless there are none.
-	remnantQueries []erasureQuery
-	// wasDown says that the controller may have stored remnants in this process's stream.
+	// relocatedLogQueries wait for a listing of this process's relocated logs. One is running unless there are none.
+	relocatedLogQueries []erasureQuery
+	// wasDown says that the controller may have stored relocated logs in this process's stream.
 	wasDown bool
 	// membersVersion is the version of the map since which its members are known to be unchanged.
 	membersVersion uint64
@@ -105,11 +105,11 @@ func (c *Core) getExpiry() logstream.Expiry {
 	return logstream.Expiry{
 		NowMs: c.peers.GetClusterTimeMs(), CheckpointAge: c.engine.GetCheckpointAge(),
 		ReadCheckpoint: func(ctx context.Context, shard record.ShardID) (record.Position, error) {
-			evidence := integrity.Evidence{Shard: shard}
+			constraint := integrity.Constraint{Shard: shard}
 			if int(shard) < len(current.Shards) {
-				evidence.Epoch = current.Shards[shard].LastActive().Epoch
+				constraint.Epoch = current.Shards[shard].LastActive().Epoch
 			}
-			checkpoint, err := c.engine.ReadCheckpoint(ctx, evidence)
+			checkpoint, err := c.engine.ReadCheckpoint(ctx, constraint)
 			return checkpoint.Position, err
 		},
 	}
@@ -173,38 +173,38 @@ func (c *Core) checkBucket(store *storage.Shard, query erasureQuery) {
 func (c *Core) purgeShard(query erasureQuery) {
 	c.engine.PurgeShard(query.shard, query.deletion.Index, func(isPurged bool) {
 		if isPurged {
-			c.checkOwnRemnants(query)
+			c.checkOwnRelocatedLogs(query)
 		} else {
 			query.reply(false)
 		}
 	})
 }
 
-// checkOwnRemnants is the last check of every query. It finds the remnants that the stream's writer does not know.
-func (c *Core) checkOwnRemnants(query erasureQuery) {
+// checkOwnRelocatedLogs is the last check of every query. It finds the relocated logs that the stream's writer does not know.
+func (c *Core) checkOwnRelocatedLogs(query erasureQuery) {
 	switch h := &c.history; {
 	case !h.wasDown:
 		query.reply(true)
-	case len(h.remnantQueries) == maxRemnantQueryCount:
+	case len(h.relocatedLogQueries) == maxRelocatedLogQueryCount:
 		query.reply(false)
 	default:
-		if h.remnantQueries = append(h.remnantQueries, query); len(h.remnantQueries) == 1 {
-			c.answerRemnantQueries()
+		if h.relocatedLogQueries = append(h.relocatedLogQueries, query); len(h.relocatedLogQueries) == 1 {
+			c.answerRelocatedLogQueries()
 		}
 	}
 }
 
-// answerRemnantQueries shares one listing among the queries that arrived before it began.
-func (c *Core) answerRemnantQueries() {
-	stream, queryCount := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}, len(c.history.remnantQueries)
+// answerRelocatedLogQueries shares one listing among the queries that arrived before it began.
+func (c *Core) answerRelocatedLogQueries() {
+	stream, queryCount := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}, len(c.history.relocatedLogQueries)
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		listing, err := stream.ListRemnants(ctx)
+		listing, err := stream.ListRelocatedLogs(ctx)
 		return func() {
-			for _, query := range c.history.remnantQueries[:queryCount] {
+			for _, query := range c.history.relocatedLogQueries[:queryCount] {
 				query.reply(err == nil && !listing.HoldsEntries(query.shard, query.deletion))
 			}
-			if c.history.remnantQueries = slices.Delete(c.history.remnantQueries, 0, queryCount); len(c.history.remnantQueries) > 0 {
-				c.answerRemnantQueries()
+			if c.history.relocatedLogQueries = slices.Delete(c.history.relocatedLogQueries, 0, queryCount); len(c.history.relocatedLogQueries) > 0 {
+				c.answerRelocatedLogQueries()
 			}
 		}
 	})

@@ -43,15 +43,15 @@ func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
 	const excessCount = 5
 	f := newFixture(t)
 	f.core.history.wasDown = true
-	f.sendErasureQueries(followedShard, maxRemnantQueryCount+excessCount)
+	f.sendErasureQueries(followedShard, maxRelocatedLogQueryCount+excessCount)
 	f.expectErasureReplies(excessCount, record.ErasurePending)
-	for _, expectedCount := range []int{1, maxRemnantQueryCount - 1} {
+	for _, expectedCount := range []int{1, maxRelocatedLogQueryCount - 1} {
 		f.runOnlyTask()
 		f.expectErasureReplies(expectedCount, record.ErasedFromStream)
 	}
 }
 
-func TestOwnerSharesListingOfRemnants(t *testing.T) {
+func TestOwnerSharesListingOfRelocatedLogs(t *testing.T) {
 	const queryCount = 10
 	f := newFixture(t)
 	f.core.history.wasDown = true

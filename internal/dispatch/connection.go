@@ -10,10 +10,10 @@ import (
 )
 
 // A paused or cut-off node neither answers nor resets its connection. The longer it is silent while it
-// owes a reply, the more the client does about it.
+// delays a reply, the more the client does about it.
 const (
-	// After doubtDelay, the client makes sure that another node would tell it of a failover.
-	doubtDelay = 250 * time.Millisecond
+	// After suspicionDelay, the client makes sure that another node would tell it of a failover.
+	suspicionDelay = 250 * time.Millisecond
 	// After pingDelay, a ping tells slow calls from a dead connection.
 	pingDelay = time.Second
 	// After SilenceTimeout, plus the time to upload what is unanswered, the connection is replaced.
@@ -44,7 +44,7 @@ type connectionState struct {
 	failedAt time.Duration
 	// failingSince is the first failure after the last reply, or Never. No dial begins before dialAt.
 	failingSince, dialAt time.Duration
-	// silentSince is when the node last sent a byte or began to owe one, or Never if it owes none. It
+	// silentSince is when the node last sent a byte or a reply became due, or Never if none is. It
 	// outlasts expired calls, so that short deadlines cannot hide a dead connection.
 	silentSince time.Duration
 	// isPinged is set once in each silence, when pinged is the last attempt.
@@ -55,20 +55,20 @@ type connectionState struct {
 func (l *Link) expectReply() {
 	if l.silentSince == Never {
 		l.silentSince = l.dispatcher.now
-		l.dispatcher.scheduleAdvance(l.silentSince + doubtDelay)
+		l.dispatcher.scheduleAdvance(l.silentSince + suspicionDelay)
 	}
 }
 
-// getSilence is negative if the node owes nothing.
+// getSilence is negative if no reply is outstanding.
 func (l *Link) getSilence() time.Duration { return l.dispatcher.now - l.silentSince }
 
-// IsSilent reports whether the node is unreachable, or has owed a reply for longer than a busy node does.
+// IsSilent reports whether the node is unreachable, or has delayed a reply for longer than a busy node does.
 func (l *Link) IsSilent() bool { return l.failure != nil || l.getSilence() > pingDelay }
 
 // IsSuspect reports whether a request that any node can answer should go elsewhere. An old
 // failure does not count, because a link that is avoided would never redial.
 func (l *Link) IsSuspect() bool {
-	return l.failure != nil && l.dispatcher.now-l.failedAt < pingDelay || l.getSilence() >= doubtDelay
+	return l.failure != nil && l.dispatcher.now-l.failedAt < pingDelay || l.getSilence() >= suspicionDelay
 }
 
 // Connect dials the node, unless it is connected or has just failed.
@@ -99,7 +99,7 @@ func (l *Link) HandleConnected(minorVersion int) {
 		l.transmit(call)
 	}
 	l.transmitQueued()
-	if l.owedCount > 0 {
+	if l.outstandingCount > 0 {
 		l.expectReply()
 	}
 }
@@ -114,7 +114,7 @@ func (l *Link) HandleDisconnected(failure *record.Error) {
 	l.dialAt = d.now + d.drawBackoff(l.failingSince, 0)
 	if d.search.source == l {
 		d.search.source = nil
-		d.doubtRoutes(l)
+		d.revalidateRoutes(l)
 	}
 	if isCredentialFailure(failure) {
 		l.failCalls(failure, nil)
@@ -128,7 +128,7 @@ func (l *Link) HandleDisconnected(failure *record.Error) {
 		l.addToBacklog(call)
 		l.enqueue(call)
 	}
-	if l.owedCount > 0 {
+	if l.outstandingCount > 0 {
 		l.Connect()
 	} else {
 		l.silentSince = Never
@@ -164,17 +164,17 @@ func (d *Dispatcher) detectReplacement(failed *Link) {
 
 func (l *Link) watchConnection() {
 	d := l.dispatcher
-	if l.phase == disconnected && l.owedCount == 0 {
+	if l.phase == disconnected && l.outstandingCount == 0 {
 		l.silentSince = Never
 	}
 	if l.HasCalls() && l != d.unrouted {
 		l.Connect()
 	}
-	if l.silentSince == Never || !d.isDue(l.silentSince+doubtDelay) {
+	if l.silentSince == Never || !d.isDue(l.silentSince+suspicionDelay) {
 		return
 	}
-	d.doubtRoutes(l)
-	d.scheduleAdvance(d.now + doubtDelay)
+	d.revalidateRoutes(l)
+	d.scheduleAdvance(d.now + suspicionDelay)
 	if l.phase != connected || !d.isDue(l.silentSince+pingDelay) {
 		return
 	}

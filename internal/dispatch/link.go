@@ -26,8 +26,8 @@ type Link struct {
 	sweepAt time.Duration
 	// costs sums the calls in each state.
 	costs [finished]int64
-	// owedCount counts the calls that the node should take or answer promptly.
-	owedCount int
+	// outstandingCount counts the calls that the node should take or answer promptly.
+	outstandingCount int
 
 	// queue has the routed calls that wait for credit or a connection.
 	queue   fairQueue
@@ -104,19 +104,19 @@ func (l *Link) setState(call *Call, state callState) {
 	if call.lane != nil {
 		call.lane.remove(call)
 	}
-	if call.isOwed() {
-		l.owedCount--
+	if call.isOutstanding() {
+		l.outstandingCount--
 	}
 	l.costs[call.state] -= call.cost
 	call.state = state
 	l.costs[state] += call.cost
-	if call.isOwed() {
-		l.owedCount++
+	if call.isOutstanding() {
+		l.outstandingCount++
 		l.expectReply()
 	}
 }
 
-func (call *Call) isOwed() bool {
+func (call *Call) isOutstanding() bool {
 	return (call.state == queued || call.state == sent) && !call.IsLongPoll
 }
 

@@ -81,7 +81,7 @@ func (l *Link) handleRefusal(call *Call, failure *record.Error) {
 			l.pauseAccount(call, failure)
 		}
 		if failure.Code != record.CodeBufferFull && (failure.Cause == record.CauseNone || failure.Cause == record.CauseShard) {
-			d.doubtRoutes(l)
+			d.revalidateRoutes(l)
 		}
 		l.retryOrFail(call, failure)
 	}
@@ -154,8 +154,8 @@ func (l *Link) releaseRetries() {
 	}
 }
 
-// rewardRetry takes the reply to a call that has been refused before.
-func (l *Link) rewardRetry(budget *retryBudget, failure *record.Error) {
+// refillAfterRetry takes the reply to a call that has been refused before.
+func (l *Link) refillAfterRetry(budget *retryBudget, failure *record.Error) {
 	if failure == nil || !IsTransient(failure) || failure.Cause != budget.cause {
 		budget.emptyAt -= tokensPerAcceptedRetry * retryTokenInterval
 		l.releaseRetries()

@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// After a search, doubt is ignored for searchPauseFactor times as long as the answer took. So the slower the
+// After a search, revalidation pauses for searchPauseFactor times as long as the answer took. So the slower the
 // nodes are, the less they are asked.
 const searchPauseFactor = 20
 
@@ -19,14 +19,14 @@ var errRetired = errors.New("the node has left the cluster")
 
 // routeSearch keeps the client subscribed to the routes of one node, so that each change reaches it once.
 // A search asks further nodes until one answers, which becomes the source. It begins when the source or
-// the routes are in doubt, and costs a few dozen bytes if nothing has changed.
+// the routes may be stale, and costs a few dozen bytes if nothing has changed.
 type routeSearch struct {
 	// source is nil if there is none. subscriptionID is the call ID of its subscription.
 	source         *Link
 	subscriptionID uint64
 	// askAt is when the next node is asked, or Never.
 	askAt time.Duration
-	// startedAt is Never unless a search is running. Doubt alone begins none before allowedAt.
+	// startedAt is Never unless a search is running. Revalidation begins none before allowedAt.
 	startedAt, allowedAt time.Duration
 	// expectedVersion is the newest that a node has announced. The source has until expectedBy to push it.
 	expectedVersion uint64
@@ -51,13 +51,13 @@ func (d *Dispatcher) findLink(call *Call) *Link {
 	return d.unrouted
 }
 
-// DoubtRoutes is for a caller whose calls with a Node have failed. It may be called at any rate.
-func (d *Dispatcher) DoubtRoutes() { d.doubtRoutes(d.unrouted) }
+// RevalidateRoutes is for a caller whose calls with a Node have failed. It may be called at any rate.
+func (d *Dispatcher) RevalidateRoutes() { d.revalidateRoutes(d.unrouted) }
 
-// doubtRoutes reacts to a link that is silent or does not serve its shards. The source will push any
-// change, so searches are rare: they only escape a source that is cut off too. A source that owes
-// nothing is trusted until the silence of another node has lasted pingDelay.
-func (d *Dispatcher) doubtRoutes(suspect *Link) {
+// revalidateRoutes reacts to a link that is silent or does not serve its shards. The source will push any
+// change, so searches are rare: they only escape a source that is cut off too. A source with no
+// outstanding call is trusted until the silence of another node has lasted pingDelay.
+func (d *Dispatcher) revalidateRoutes(suspect *Link) {
 	s := &d.search
 	switch {
 	case max(suspect.announcedVersion, s.expectedVersion) > d.routes.MapVersion:
@@ -68,7 +68,7 @@ func (d *Dispatcher) doubtRoutes(suspect *Link) {
 	case !slices.Contains(d.nodes, s.source):
 		// An endpoint may be another name of the suspect.
 		d.requestRoutes(d.now)
-	case s.source.IsSuspect() || suspect.IsSilent() || suspect.getSilence() < doubtDelay:
+	case s.source.IsSuspect() || suspect.IsSilent() || suspect.getSilence() < suspicionDelay:
 		d.requestRoutes(d.now)
 	}
 }
@@ -92,7 +92,7 @@ func (d *Dispatcher) handleAnnouncement(l *Link, version uint64) {
 		return
 	}
 	if s.expectedVersion <= d.routes.MapVersion {
-		s.expectedBy = d.now + doubtDelay
+		s.expectedBy = d.now + suspicionDelay
 	}
 	if s.source == nil || s.source == l || s.source.isLegacy || s.source.IsSuspect() {
 		s.expectedBy = d.now
@@ -115,7 +115,7 @@ func (d *Dispatcher) maybeAskForRoutes() {
 		return
 	}
 	s.askAt = Never
-	d.scheduleAsk(d.now + min(doubtDelay+d.now-s.startedAt, pingDelay))
+	d.scheduleAsk(d.now + min(suspicionDelay+d.now-s.startedAt, pingDelay))
 	l := slices.MinFunc(d.links, func(a, b *Link) int {
 		return cmp.Or(cmp.Compare(d.rankSource(a), d.rankSource(b)), cmp.Compare(a.askedAt, b.askedAt))
 	})
@@ -179,7 +179,7 @@ func (d *Dispatcher) handleRouteReply(call *Call) {
 		return
 	}
 	s.startedAt, s.askAt = Never, Never
-	s.allowedAt = d.now + doubtDelay + min(searchPauseFactor*(d.now-call.submittedAt), 2*SilenceTimeout)
+	s.allowedAt = d.now + suspicionDelay + min(searchPauseFactor*(d.now-call.submittedAt), 2*SilenceTimeout)
 	if s.expectedVersion > d.routes.MapVersion {
 		d.scheduleAdvance(s.expectedBy)
 	}

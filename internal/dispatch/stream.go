@@ -53,7 +53,7 @@ func (l *Link) enqueue(call *Call) {
 	case l != d.unrouted:
 		l.Connect()
 	case call.isRouted():
-		d.doubtRoutes(l)
+		d.revalidateRoutes(l)
 	default:
 		d.requestRoutes(d.now)
 	}
@@ -129,7 +129,7 @@ func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
 		return nil, nil
 	}
 	l.transmitQueued()
-	if l.owedCount > 0 {
+	if l.outstandingCount > 0 {
 		l.expectReply()
 	}
 	return input, nil
@@ -180,7 +180,7 @@ func (l *Link) handleReply(payload []byte) error {
 		call.Timing = timing
 	}
 	if call.budget != nil {
-		l.rewardRetry(call.budget, reply.Failure)
+		l.refillAfterRetry(call.budget, reply.Failure)
 	}
 	if reply.Failure != nil {
 		l.handleRefusal(call, reply.Failure)

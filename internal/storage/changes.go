@@ -57,7 +57,7 @@ func (s *Shard) ReadChanges(query ChangeQuery) (ChangePage, *record.Error) {
 	s.history.keepsTailUntil = s.engine.executor.Now() + consumerTimeout
 	if query.SinceUs != 0 {
 		if s.manifest == nil {
-			return ChangePage{IsLoading: true}, s.getQuarantine()
+			return ChangePage{IsLoading: true}, s.getCorruption()
 		}
 		if query.SinceUs <= s.getHistoryStartTimeUs() {
 			return ChangePage{}, s.newExpiredError()
@@ -104,7 +104,7 @@ func (s *Shard) listEntriesInMemory() (sequences [][]record.Entry) {
 
 func (s *Shard) readStoredChanges(query ChangeQuery) (ChangePage, *record.Error) {
 	if s.manifest == nil {
-		return ChangePage{IsLoading: true}, s.getQuarantine()
+		return ChangePage{IsLoading: true}, s.getCorruption()
 	}
 	retained := &s.manifest.History
 	if query.AfterIndex < retained.StartIndex {

@@ -111,9 +111,9 @@ func (s *Shard) scheduleCheckpoint(now time.Duration) {
 	state.target, state.scheduledAt, state.scheduledBytes, state.isScheduled = s.applied, now, s.memtableBytes, true
 }
 
-// getRelievableBytes returns the additional memory that scheduleUrgentCheckpoint would free. The
+// getReclaimableBytes returns the additional memory that scheduleUrgentCheckpoint would free. The
 // target of a waiting checkpoint stays, or under constant writes it would never become durable.
-func (s *Shard) getRelievableBytes() int64 {
+func (s *Shard) getReclaimableBytes() int64 {
 	switch state := &s.checkpoints; {
 	case !state.isScheduled:
 		return s.memtableBytes - state.scheduledBytes

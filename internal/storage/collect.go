@@ -91,7 +91,7 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 	count := 0
 	// The youngest stay, so that reads that are still using them need not start again.
 	for ; count < min(len(queue.tables), maxDeleteCount) && now-queue.tables[count].queuedAt >= delay/8; count++ {
-		if garbage := queue.tables[count]; garbage.shard.getQuarantine() == nil {
+		if garbage := queue.tables[count]; garbage.shard.getCorruption() == nil {
 			keys = append(keys, garbage.id.ObjectKey())
 		}
 	}
@@ -192,11 +192,11 @@ func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 		s.noteDamage(damage)
 	}
 	if state.needsAudit {
-		s.setQuarantine(&s.failures.auditDamage, audit.CheckManifest())
+		s.setCorruption(&s.failures.auditDamage, audit.CheckManifest())
 		state.needsAudit = s.failures.auditDamage != nil
 	}
 	switch {
-	case s.getQuarantine() != nil:
+	case s.getCorruption() != nil:
 		state.isNeeded, state.retryAt = true, s.engine.executor.Now()+corruptionDelay
 	case len(audit.Unreferenced) == 0 || s.commits.hasClaimed:
 		s.deleteOrphans(audit.Unreferenced)

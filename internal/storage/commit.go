@@ -57,7 +57,7 @@ func (s *Shard) enqueueEmptyCommit(done func()) {
 
 func (s *Shard) maybeCommit() {
 	e, state := s.engine, &s.commits
-	mustWait := e.executor.Now() < state.retryAt || s.collection.needsAudit || s.getQuarantine() != nil
+	mustWait := e.executor.Now() < state.retryAt || s.collection.needsAudit || s.getCorruption() != nil
 	if state.isRunning || len(state.queue) == 0 || s.failure == nil && mustWait {
 		return
 	}

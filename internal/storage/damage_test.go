@@ -23,7 +23,7 @@ func (f *fixture) expectNoFailure() {
 }
 
 // The old manifest has the newest checkpoint, so no floor contradicts it.
-func TestManifestFromBeforeMergeIsQuarantined(t *testing.T) {
+func TestManifestFromBeforeMergeIsCorrupt(t *testing.T) {
 	f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
 	for range 2 {
 		f.fill("alice", 0, 10)
@@ -48,7 +48,7 @@ func TestManifestFromBeforeMergeIsQuarantined(t *testing.T) {
 	expectCode(t, failure, record.CodeOK)
 }
 
-func TestQuarantinedShardLeavesMemoryForOthers(t *testing.T) {
+func TestCorruptShardLeavesMemoryForOthers(t *testing.T) {
 	const limitBytes = 1 << 20
 	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes})
 	f.fill("alice", 0, 1)
@@ -117,7 +117,7 @@ func TestOwnerSavesManifestThatBucketHasLost(t *testing.T) {
 }
 
 // Encoding a manifest of format version 1 again changes its ETag but not its meaning.
-func TestManifestRestoredUnderNewETagEndsQuarantine(t *testing.T) {
+func TestManifestRestoredUnderNewETagEndsCorruption(t *testing.T) {
 	f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
 	if err := f.loadGoldenBucket(); err != nil {
 		t.Fatal(err)
@@ -126,7 +126,7 @@ func TestManifestRestoredUnderNewETagEndsQuarantine(t *testing.T) {
 	f.open(f.startNode(), original.Checkpoint)
 	f.waitUntil("the manifest is loaded", func() bool { return f.owner.engine.GetStats().TableCount > 0 })
 	f.deleteObject(key)
-	f.waitUntil("the shard is quarantined", func() bool { return f.shard.CheckWritable() != nil })
+	f.waitUntil("the shard is marked corrupt", func() bool { return f.shard.CheckWritable() != nil })
 	f.replaceObject(key, original.Encode())
 	f.checkpoint()
 	f.expectNoFailure()

@@ -67,7 +67,7 @@
 // A shard's heads are a run of tables with every account's revision and the 10 highest records of each
 // collection, as of one log index. The recent tables hold the log after that index. Both together are
 // the shard's resident tables. A read uses the memtables and the resident tables, and goes on to the
-// older runs only below a collection's floor. From cluster version 3 on, only a node with a small disk
+// older runs only below a collection's cutoff. From cluster version 3 on, only a node with a small disk
 // keeps heads; see headsPolicy.
 //
 // The owner rewrites the heads once the recent tables have a sixth of their size. A shard that is
@@ -80,9 +80,9 @@
 // # Deleted records
 //
 // Tombstones stay in the tables until a merge reaches the oldest run. A list that meets 128 in a row
-// records their range as a gap, and later lists skip it in either direction. One list of an account
+// records their range as an empty range, and later lists skip it in either direction. One list of an account
 // records at a time, while the others wait for its result; if it times out, the next resumes where it
-// ended. A put splits a gap. A shard remembers 128 gaps for each of 64 accounts, until it moves.
+// ended. A put splits an empty range. A shard remembers 128 empty ranges for each of 64 accounts, until it moves.
 //
 // # Bounds of a read
 //

@@ -52,9 +52,9 @@ type Engine struct {
 
 	requests      dedupe.Index
 	memtableBytes int64
-	// quarantinedBytes of memtableBytes do not count against the limit. See getUsedBytes.
-	quarantinedBytes int64
-	pressure         pressure
+	// corruptBytes of memtableBytes do not count against the limit. See getUsedBytes.
+	corruptBytes int64
+	pressure     pressure
 
 	readState
 	headsPolicy headsPolicy
@@ -108,8 +108,8 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.tickReads(now)
 	e.expireIntervals(now)
 	e.updateHeadsPolicy(now)
-	e.quarantinedBytes = min(e.countQuarantinedBytes(), e.config.MemtableLimitBytes/4)
-	e.relievePressure(now)
+	e.corruptBytes = min(e.countCorruptBytes(), e.config.MemtableLimitBytes/4)
+	e.reclaimMemory(now)
 	// A shard's onCheckpoint may open or close shards.
 	for count := min(len(e.shards), sweepShardCount); count > 0 && len(e.shards) > 0; count-- {
 		e.sweepIndex = (e.sweepIndex + 1) % len(e.shards)
@@ -118,10 +118,10 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.maybeDeleteGarbage(now)
 }
 
-// getUsedBytes leaves out up to a quarter of the limit for quarantined shards, so that the others
+// getUsedBytes leaves out up to a quarter of the limit for corrupt shards, so that the others
 // have room even if one of them had filled the memory.
 func (e *Engine) getUsedBytes() int64 {
-	return e.memtableBytes - min(e.quarantinedBytes, e.memtableBytes) + e.requests.SizeBytes() + e.snapshots.pinnedBytes
+	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() + e.snapshots.pinnedBytes
 }
 
 // FreeBytes returns the unused part of MemtableLimitBytes. The caller must refuse writes as it

@@ -42,7 +42,7 @@ func (s *Shard) awaitQueuedGarbage() {
 }
 
 func (s *Shard) advanceErasedIndex() {
-	if s.loads.isNeeded || s.getQuarantine() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
+	if s.loads.isNeeded || s.getCorruption() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
 		return
 	}
 	state, rewrittenIndex := &s.compactions.erasure.erased, getRewrittenIndex(s.manifest, s.totals)

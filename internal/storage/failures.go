@@ -26,7 +26,7 @@ const (
 // failureState is what is wrong with a shard's objects and jobs.
 type failureState struct {
 	// manifestDamage is set while the manifest is missing, old or foreign, and auditDamage while its
-	// tables suggest so. Either quarantines the shard: it refuses writes, and commits and deletes nothing,
+	// tables suggest so. Either marks the shard corrupt: it refuses writes, and commits and deletes nothing,
 	// so that putting the right object back repairs it.
 	manifestDamage, auditDamage *record.Error
 
@@ -48,21 +48,21 @@ type damagedTable struct {
 
 func isCorruption(err error) bool { return record.IsCorruption(err) }
 
-// getQuarantine returns the reason for the shard's quarantine, or nil.
-func (s *Shard) getQuarantine() *record.Error {
+// getCorruption returns why the shard is marked corrupt, or nil.
+func (s *Shard) getCorruption() *record.Error {
 	if s.failures.manifestDamage != nil {
 		return s.failures.manifestDamage
 	}
 	return s.failures.auditDamage
 }
 
-// setQuarantine sets or clears one of the two reasons in failureState.
-func (s *Shard) setQuarantine(reason **record.Error, damage *record.Error) {
-	wasQuarantined := s.getQuarantine() != nil
+// setCorruption sets or clears one of the two reasons in failureState.
+func (s *Shard) setCorruption(reason **record.Error, damage *record.Error) {
+	wasCorrupt := s.getCorruption() != nil
 	switch *reason = damage; {
-	case damage != nil && !wasQuarantined:
+	case damage != nil && !wasCorrupt:
 		s.engine.config.Logger.Error("a shard refuses writes until its manifest is restored", "shard", s.id, "error", damage)
-	case wasQuarantined && s.getQuarantine() == nil:
+	case wasCorrupt && s.getCorruption() == nil:
 		s.engine.config.Logger.Info("a shard's manifest was restored", "shard", s.id)
 		// The garbage that came due meanwhile was kept.
 		s.requireCollection(s.engine.executor.Now())
@@ -95,7 +95,7 @@ func (s *Shard) maybeStoreManifestCopy(damage *record.Error) *record.Error {
 }
 
 func (s *Shard) updateRefusal() {
-	s.mayRefuseWrites = s.getQuarantine() != nil || s.failures.jobErrors[status.JobCheckpoint] != nil
+	s.mayRefuseWrites = s.getCorruption() != nil || s.failures.jobErrors[status.JobCheckpoint] != nil
 }
 
 // CheckWritable returns why the shard must refuse a new write, or nil. A shard whose checkpoints fail
@@ -104,8 +104,8 @@ func (s *Shard) CheckWritable() *record.Error {
 	switch {
 	case !s.mayRefuseWrites:
 		return nil
-	case s.getQuarantine() != nil:
-		return s.getQuarantine()
+	case s.getCorruption() != nil:
+		return s.getCorruption()
 	case s.memtableBytes > s.engine.FreeBytes():
 		return record.Errorf(record.CodeBufferFull, "shard %d has used its share of the node's memory, and its checkpoints fail", s.id)
 	}
@@ -235,7 +235,7 @@ func (s *Shard) appendFailures(failures []status.Failure) []status.Failure {
 	add := func(job status.Job, err error, refusesWrites bool) {
 		failures = append(failures, status.NewFailure(job, int(s.id), err, refusesWrites))
 	}
-	if damage := s.getQuarantine(); damage != nil {
+	if damage := s.getCorruption(); damage != nil {
 		add(status.JobCheckpoint, damage, true)
 	}
 	for _, damaged := range s.failures.damagedTables {
@@ -252,10 +252,10 @@ func (s *Shard) appendFailures(failures []status.Failure) []status.Failure {
 	return failures
 }
 
-// countQuarantinedBytes returns the memtables that no checkpoint can free.
-func (e *Engine) countQuarantinedBytes() (sizeBytes int64) {
+// countCorruptBytes returns the memtables that no checkpoint can free.
+func (e *Engine) countCorruptBytes() (sizeBytes int64) {
 	for _, s := range e.shards {
-		if s.mayRefuseWrites && s.getQuarantine() != nil {
+		if s.mayRefuseWrites && s.getCorruption() != nil {
 			sizeBytes += s.memtableBytes
 		}
 	}

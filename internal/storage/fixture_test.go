@@ -276,9 +276,9 @@ func (f *fixture) getAuditClient() bucket.Client {
 func (f *fixture) verify() integrity.Report {
 	f.tb.Helper()
 	verifier := integrity.Verifier{Client: f.getAuditClient(), Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
-	verifier.ReadEvidence = func(context.Context) ([]integrity.Evidence, error) {
+	verifier.ReadConstraints = func(context.Context) ([]integrity.Constraint, error) {
 		floor := record.Floor{Position: f.checkpoints[len(f.checkpoints)-1].Position}
-		return []integrity.Evidence{{Epoch: f.epoch, Floor: floor, LogEnd: record.Run{Entries: f.log}.End()}}, nil
+		return []integrity.Constraint{{Epoch: f.epoch, Floor: floor, LogEnd: record.Fragment{Entries: f.log}.End()}}, nil
 	}
 	report, err := verifier.Run(f.tb.Context())
 	if err != nil {

@@ -189,7 +189,7 @@ func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
 // getReadManifest returns the shard's manifest or, until that is loaded, the one that the node has
 // followed if it ends where the memtables begin. It returns nil if there is neither.
 func (s *Shard) getReadManifest() *manifest.Manifest {
-	if s.manifest != nil || s.getQuarantine() != nil {
+	if s.manifest != nil || s.getCorruption() != nil {
 		return s.manifest
 	}
 	f := s.engine.findFollowedShard(s.id)

@@ -43,7 +43,7 @@ func saveGoldenBucket(t *testing.T, f *fixture) {
 			t.Fatal(err)
 		}
 	}
-	if err := os.WriteFile(goldenDirectory+".entries", record.AppendRun(nil, record.Run{Entries: f.log}), 0o644); err != nil {
+	if err := os.WriteFile(goldenDirectory+".entries", record.AppendFragment(nil, record.Fragment{Entries: f.log}), 0o644); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -59,7 +59,7 @@ func (f *fixture) loadGoldenBucket() error {
 		return err
 	})
 	encodedLog, logErr := os.ReadFile(goldenDirectory + ".entries")
-	f.log = record.ReadRun(new(codec.NewDecoder(encodedLog)), nil).Entries
+	f.log = record.ReadFragment(new(codec.NewDecoder(encodedLog)), nil).Entries
 	return errors.Join(err, logErr)
 }
 

@@ -113,7 +113,7 @@ func (a *historyAuditor) checkKeyIsNotErased(key row.Key, erased map[string]uint
 	for _, entry := range listWrites(a.log[erasedIndex:], key.Account) {
 		write := entry.Write()
 		for _, operation := range write.Operations() {
-			// A floor row and the end of a range are named by the successor of a key.
+			// A cutoff row and the end of a range are named by the successor of a key.
 			if bytes.Equal(operation.Collection, key.Collection) && bytes.Equal(operation.Key, bytes.TrimRight(key.Name, "\x00")) {
 				return
 			}

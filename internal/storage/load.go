@@ -48,7 +48,7 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 	state, known := &s.loads, s.manifest
 	switch {
 	case state.isRunning:
-	case state.isNeeded || state.hasFailed || s.getQuarantine() != nil:
+	case state.isNeeded || state.hasFailed || s.getCorruption() != nil:
 		if now >= state.retryAt {
 			s.reloadManifest(func(*record.Error) {})
 		}
@@ -123,7 +123,7 @@ func (s *Shard) noteManifestResult(err error) {
 	if damage != nil {
 		damage = s.maybeStoreManifestCopy(damage)
 	}
-	s.setQuarantine(&s.failures.manifestDamage, damage)
+	s.setCorruption(&s.failures.manifestDamage, damage)
 }
 
 // adoptManifest takes a manifest that integrity.CheckOrigin has accepted. known is the shard's from before the
@@ -195,9 +195,9 @@ func (e *Engine) newBackgroundSource(ctx context.Context, priority bucket.Priori
 }
 
 // ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if the shard has never had one.
-// A manifest that contradicts evidence gives a *record.Error with CodeDataCorrupt. It is task code.
-func (e *Engine) ReadCheckpoint(ctx context.Context, evidence integrity.Evidence) (record.Checkpoint, error) {
-	m, err := integrity.ReadManifest(ctx, e.client, e.config.ClusterID, evidence)
+// A manifest that violates constraint gives a *record.Error with CodeDataCorrupt. It is task code.
+func (e *Engine) ReadCheckpoint(ctx context.Context, constraint integrity.Constraint) (record.Checkpoint, error) {
+	m, err := integrity.ReadManifest(ctx, e.client, e.config.ClusterID, constraint)
 	if err != nil {
 		return record.Checkpoint{}, err
 	}

@@ -104,8 +104,8 @@ func TestErasureInterruptsMerge(t *testing.T) {
 	}
 }
 
-// In a table with summaries, a floor row is missed if it ends a block and its collection has a long last key.
-func TestErasureKeepsFloorsOfHeads(t *testing.T) {
+// In a table with summaries, a cutoff row is missed if it ends a block and its collection has a long last key.
+func TestErasureKeepsCutoffsOfHeads(t *testing.T) {
 	const accountCount = 200
 	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20, BlockBytes: 4096})
 	f.setClusterVersion(clusterversion.V2)

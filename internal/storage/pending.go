@@ -136,7 +136,7 @@ func (p *pendingTask) noteBucketResult(err error) {
 	_, isMissing := errors.AsType[*reader.MissingTableError](err)
 	_, isDescribed := errors.AsType[*record.Error](err)
 	switch {
-	case err == nil || isMissing || isDescribed || errors.Is(err, reader.ErrUnknownGap):
+	case err == nil || isMissing || isDescribed || errors.Is(err, reader.ErrUnknownEmptyRange):
 		s.clearReadFailure()
 	case p.ctx.Err() == nil && !errors.Is(err, reader.ErrOverloaded) && !errors.Is(err, bucket.ErrOverloaded):
 		if s.readFailureEndsAt == 0 {

@@ -50,16 +50,16 @@ func (p *pressure) getReserveBytes(limitBytes int64) int64 {
 	return min(max(int64(2*p.bytesPerSecond*p.checkpointDuration.Seconds()), limitBytes/8), limitBytes/4*3)
 }
 
-// relievePressure schedules checkpoints until the memory that none will free leaves the reserve, and
+// reclaimMemory schedules checkpoints until the memory that none will free leaves the reserve, and
 // is within MaxLogBytes.
 //
 // It prefers the highest bytes x age. A shard that writes at rate r is then checkpointed at a
 // frequency proportional to the square root of r, which minimises the PUTs for a given memory.
-func (e *Engine) relievePressure(now time.Duration) {
+func (e *Engine) reclaimMemory(now time.Duration) {
 	limitBytes := e.config.MemtableLimitBytes
 	excessBytes := e.getUsedBytes() - (limitBytes - e.pressure.getReserveBytes(limitBytes))
 	// When request IDs fill the memory, ever smaller checkpoints would cost PUTs and free nothing.
-	logBytes := e.memtableBytes - e.countQuarantinedBytes()
+	logBytes := e.memtableBytes - e.countCorruptBytes()
 	excessBytes = max(min(excessBytes, logBytes-limitBytes/16), logBytes-e.config.MaxLogBytes)
 	if excessBytes <= 0 {
 		return
@@ -72,11 +72,11 @@ func (e *Engine) relievePressure(now time.Duration) {
 	var candidates []candidate
 	for _, s := range e.shards {
 		state := &s.checkpoints
-		isStalled := s.getQuarantine() != nil || now < state.retryAt || !state.isRunning && now-state.scheduledAt >= stallTimeout
+		isStalled := s.getCorruption() != nil || now < state.retryAt || !state.isRunning && now-state.scheduledAt >= stallTimeout
 		if !isStalled && (state.isUrgent || !state.isScheduled) {
 			excessBytes -= state.scheduledBytes
 		}
-		if sizeBytes := s.getRelievableBytes(); sizeBytes > 0 && s.getQuarantine() == nil {
+		if sizeBytes := s.getReclaimableBytes(); sizeBytes > 0 && s.getCorruption() == nil {
 			candidates = append(candidates, candidate{s, sizeBytes, float64(sizeBytes) * (now - state.dirtyAt + time.Millisecond).Seconds()})
 		}
 	}

@@ -17,7 +17,7 @@ var errSnapshotExpired = record.Errorf(record.CodeRequestExpired, "the owner no 
 // getView returns the current state of an account. It aliases account, and is valid until the next
 // call or Apply.
 func (s *Shard) getView(account []byte) reader.View {
-	view, key := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.getReadManifest(), Gaps: s.getGaps(account)}, memtable.NewAccountKey(account)
+	view, key := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.getReadManifest(), EmptyRanges: s.getEmptyRanges(account)}, memtable.NewAccountKey(account)
 	if s.indexActive(); s.active != nil {
 		view.AddMemtable(s.active, key)
 	}
@@ -34,7 +34,7 @@ func (s *Shard) releaseView() { clear(s.engine.viewScratch) }
 // getDetachedView returns the current state of an account, for a task.
 func (s *Shard) getDetachedView(account []byte) reader.View {
 	view := s.getView(bytes.Clone(account))
-	view.Memtables, view.Gaps = slices.Clone(view.Memtables), slices.Clone(view.Gaps)
+	view.Memtables, view.EmptyRanges = slices.Clone(view.Memtables), slices.Clone(view.EmptyRanges)
 	s.releaseView()
 	// Only the newest part can be in the active memtable.
 	if len(view.Memtables) > 0 {
@@ -61,11 +61,11 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 		page, _, err = s.engine.view.AppendPage(dst, s.engine.cachedSource.Begin(), reader.Request{Query: query})
 		s.engine.view = reader.View{}
 		s.releaseView()
-		if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownGap) {
+		if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownEmptyRange) {
 			return page, s.describeFailure(err), nil
 		}
 	}
-	pending = &PendingRead{shard: s, query: *query, hasMetGap: errors.Is(err, reader.ErrUnknownGap)}
+	pending = &PendingRead{shard: s, query: *query, hasMetEmptyRange: errors.Is(err, reader.ErrUnknownEmptyRange)}
 	pending.query.Account, pending.query.Collection, pending.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)
 	return nil, nil, pending
@@ -84,9 +84,9 @@ type PendingRead struct {
 	task  pendingTask
 	// snapshot is that of an export.
 	snapshot *snapshot
-	// hasMetGap is true if the last attempt needed a recorder.
-	hasMetGap bool
-	recorder  *reader.GapRecorder
+	// hasMetEmptyRange is true if the last attempt needed a recorder.
+	hasMetEmptyRange bool
+	recorder         *reader.EmptyRangeRecorder
 
 	page    []byte
 	hasMore bool
@@ -129,14 +129,14 @@ func (r *PendingRead) prepare() (tableRead, *record.Error) {
 			return err
 		}, nil
 	}
-	if r.hasMetGap {
+	if r.hasMetEmptyRange {
 		if mayRecord, failure := s.beginRecording(query.Account, &r.task); !mayRecord {
-			r.hasMetGap = false
+			r.hasMetEmptyRange = false
 			return nil, failure
 		}
 	}
-	if r.recorder = nil; r.hasMetGap || r.continuesExport() {
-		r.recorder = new(reader.GapRecorder)
+	if r.recorder = nil; r.hasMetEmptyRange || r.continuesExport() {
+		r.recorder = new(reader.EmptyRangeRecorder)
 	}
 	var view reader.View
 	request := reader.Request{Query: query, Recorder: r.recorder}
@@ -157,15 +157,15 @@ func (r *PendingRead) continuesExport() bool {
 	return r.query.Kind == record.QueryExport && r.query.Snapshot != 0
 }
 
-// observeAttempt keeps the gaps of an attempt, so that the next read resumes where it has ended.
+// observeAttempt keeps the empty ranges of an attempt, so that the next read resumes where it has ended.
 func (r *PendingRead) observeAttempt(err error) (shouldRepeat bool) {
-	if r.hasMetGap {
-		r.shard.endRecording(r.query.Account, r.recorder.ListGaps())
+	if r.hasMetEmptyRange {
+		r.shard.endRecording(r.query.Account, r.recorder.ListEmptyRanges())
 	} else if r.continuesExport() {
-		r.snapshot.view.Gaps = r.snapshot.view.Gaps.Join(r.recorder.ListGaps())
+		r.snapshot.view.EmptyRanges = r.snapshot.view.EmptyRanges.Join(r.recorder.ListEmptyRanges())
 	}
-	r.hasMetGap = errors.Is(err, reader.ErrUnknownGap)
-	return r.hasMetGap
+	r.hasMetEmptyRange = errors.Is(err, reader.ErrUnknownEmptyRange)
+	return r.hasMetEmptyRange
 }
 
 func (r *PendingRead) acquireSnapshot() *record.Error {

@@ -37,10 +37,10 @@ type readState struct {
 
 // shardReadState is the part of a Shard that serves reads.
 type shardReadState struct {
-	gaps        map[string]*accountGaps
-	gapUseCount uint64
-	lookups     []*Lookup
-	hints       hintState
+	emptyRanges        map[string]*accountEmptyRanges
+	emptyRangeUseCount uint64
+	lookups            []*Lookup
+	hints              hintState
 	// readFailureEndsAt is 0 unless a failed read is being reported.
 	readFailureEndsAt time.Duration
 }

@@ -263,7 +263,7 @@ func (s *Shard) schedule(now time.Duration) {
 	}
 	s.expireTails(now)
 	s.maybeCheckRepairs(now)
-	if s.getQuarantine() == nil {
+	if s.getCorruption() == nil {
 		s.maybeCommit()
 		s.maybeScheduleCheckpoint(now)
 		s.maybeStartCheckpoint(now)

@@ -47,8 +47,8 @@ func TestVerifierReportsOnlyManifestsThatStayBelowTheirFloor(t *testing.T) {
 		objects.staleCount.Store(test.staleCount)
 		verifier := integrity.Verifier{Client: f.getAuditClient(), Shard: test.shard, Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
 		verifier.Client.Store = objects
-		verifier.ReadEvidence = func(context.Context) ([]integrity.Evidence, error) {
-			return []integrity.Evidence{{Epoch: f.epoch, Floor: floor}, {Shard: 1, Epoch: f.epoch, Floor: floor}}, nil
+		verifier.ReadConstraints = func(context.Context) ([]integrity.Constraint, error) {
+			return []integrity.Constraint{{Epoch: f.epoch, Floor: floor}, {Shard: 1, Epoch: f.epoch, Floor: floor}}, nil
 		}
 		if report, err := verifier.Run(t.Context()); err != nil || len(report.Problems) != test.expectedCount {
 			t.Errorf("%s: Run returned %+v and %v, expected %d problems", name, report, err, test.expectedCount)

@@ -119,13 +119,13 @@ export class Dispatcher implements LinkOwner {
     this.#timer ??= setInterval(() => this.#advance(), MIN_BACKOFF_MS);
   }
 
-  doubtRoutes(): void {
-    this.#subscription.doubtRoutes();
+  revalidateRoutes(): void {
+    this.#subscription.revalidateRoutes();
   }
 
   /** Is for a caller whose calls to chosen nodes have failed, and so may have none pending. */
   refreshRoutes(): void {
-    this.doubtRoutes();
+    this.revalidateRoutes();
     this.#subscription.advance(performance.now());
   }
 
@@ -255,7 +255,7 @@ export class Dispatcher implements LinkOwner {
       link.advance(now);
     }
     if (this.#unroutedCalls.size > 0) {
-      this.doubtRoutes();
+      this.revalidateRoutes();
     }
     // Requests for routes alone lead to no further ones, so an idle client falls silent.
     if (this.#calls.size > this.#subscription.requestCount) {

@@ -2,7 +2,7 @@ import { Call, TIMEOUT } from "./call.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { isTransient, type QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
-import { DOUBT_DELAY_MS } from "./link.js";
+import { SUSPICION_DELAY_MS } from "./link.js";
 
 const REPORT_INTERVAL_MS = 500;
 
@@ -36,7 +36,7 @@ export class FailureReporter {
 
   #sendReport(): void {
     const now = performance.now();
-    const node = this.#dispatcher.listLinks().find((link) => link.connection && !link.isSuspect(now, DOUBT_DELAY_MS));
+    const node = this.#dispatcher.listLinks().find((link) => link.connection && !link.isSuspect(now, SUSPICION_DELAY_MS));
     if (!node) {
       return;
     }

@@ -7,9 +7,9 @@ import { decodeReply, type Frame, FrameType, type Reply } from "./frames.js";
 import { FairQueue } from "./queue.js";
 import { drawBackoffMs, RetryBudget } from "./retry.js";
 
-// A paused or cut-off node neither answers nor resets its connection. While it owes a reply, the client first
+// A paused or cut-off node neither answers nor resets its connection. While a reply is outstanding, the client first
 // gets its routes elsewhere, then sends a ping to tell slow calls from a dead connection, and then reconnects.
-export const DOUBT_DELAY_MS = 250;
+export const SUSPICION_DELAY_MS = 250;
 export const PING_DELAY_MS = 1000;
 export const SILENCE_TIMEOUT_MS = 3000;
 const MIN_UPLOAD_BYTES_PER_MS = 256;
@@ -25,7 +25,7 @@ export interface LinkOwner {
   /** Returns the calls of a link in the order of their submission. */
   listCalls(link: Link): Call[];
   scheduleSweep(at: number): void;
-  doubtRoutes(): void;
+  revalidateRoutes(): void;
   handleAnnouncement(link: Link, mapVersion: number): void;
   handleRouteUpdate(link: Link, update: Buffer): void;
 }
@@ -98,7 +98,7 @@ export class Link implements ConnectionListener {
     }
     const silenceMs = now - this.#silentSince;
     if (silenceMs > PING_DELAY_MS || (this.failure && this.#hasQueuedCalls)) {
-      this.#owner.doubtRoutes();
+      this.#owner.revalidateRoutes();
     }
     if (silenceMs > PING_DELAY_MS && this.connection) {
       this.#probeConnection(this.connection, now);
@@ -198,7 +198,7 @@ export class Link implements ConnectionListener {
       call.succeed(body);
     }
     if (budget && call.budget !== budget) {
-      budget.rewardRetry();
+      budget.refillAfterRetry();
       this.#releaseRetries(performance.now());
     }
   }
@@ -228,7 +228,7 @@ export class Link implements ConnectionListener {
     call.retryAt = now + drawBackoffMs(now - call.refusedSince, failure.retryAfterMs);
     this.#owner.scheduleSweep(call.retryAt);
     if (failure.code !== "buffer_full" && (cause === CAUSE_NONE || cause === CAUSE_SHARD)) {
-      this.#owner.doubtRoutes();
+      this.#owner.revalidateRoutes();
     }
   }
 

@@ -22,7 +22,7 @@ export class RetryBudget {
   /** When the budget had, or will have, exactly no token. */
   #emptyAt = Number.NEGATIVE_INFINITY;
 
-  rewardRetry(): void {
+  refillAfterRetry(): void {
     this.#emptyAt -= TOKENS_PER_ACCEPTED_RETRY * TOKEN_INTERVAL_MS;
   }
 

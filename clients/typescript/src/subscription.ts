@@ -4,7 +4,7 @@ import type { Connection } from "./connection.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { type Failure, isCredentialFailure, type QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
-import { DOUBT_DELAY_MS, type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
+import { SUSPICION_DELAY_MS, type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
 import { drawBackoffMs } from "./retry.js";
 import { decodeRoutes } from "./routes.js";
 
@@ -17,7 +17,7 @@ const NEVER = Number.POSITIVE_INFINITY;
 const Rank = { announcer: 0, fallback: 1, member: 2, endpoint: 3, suspect: 4 } as const;
 
 /**
- * Keeps the client subscribed to the routes of one node, the source. When that or the routes are in doubt, a search
+ * Keeps the client subscribed to the routes of one node, the source. When that or the routes may be stale, a search
  * asks further nodes until one answers, which becomes the source.
  */
 export class RouteSubscription {
@@ -29,7 +29,7 @@ export class RouteSubscription {
   #source: { link: Link; connection: Connection; callId: number } | undefined;
   /** The newest version that a node has announced. The source has until the deadline to push it. */
   #announcement: { link: Link; mapVersion: number; deadline: number } | undefined;
-  #isInDoubt = false;
+  #needsRevalidation = false;
   #searchStartedAt = NEVER;
   #askAt = 0;
   #nextSearchAt = 0;
@@ -42,14 +42,14 @@ export class RouteSubscription {
     return this.#unanswered.size;
   }
 
-  doubtRoutes(): void {
-    this.#isInDoubt = true;
+  revalidateRoutes(): void {
+    this.#needsRevalidation = true;
   }
 
   handleAnnouncement(link: Link, mapVersion: number): void {
     if (mapVersion > Math.max(this.#dispatcher.routes.mapVersion, this.#announcement?.mapVersion ?? 0)) {
       const willBePushed = this.#source && this.#source.link !== link && !this.#source.connection.isLegacy;
-      this.#announcement = { link, mapVersion, deadline: performance.now() + (willBePushed ? DOUBT_DELAY_MS : 0) };
+      this.#announcement = { link, mapVersion, deadline: performance.now() + (willBePushed ? SUSPICION_DELAY_MS : 0) };
     }
   }
 
@@ -61,7 +61,7 @@ export class RouteSubscription {
     if (this.#searchStartedAt === NEVER || now < this.#askAt) {
       return;
     }
-    this.#askAt = now + DOUBT_DELAY_MS + Math.min(now - this.#searchStartedAt, PING_DELAY_MS - DOUBT_DELAY_MS);
+    this.#askAt = now + SUSPICION_DELAY_MS + Math.min(now - this.#searchStartedAt, PING_DELAY_MS - SUSPICION_DELAY_MS);
     const [best] = this.#dispatcher
       .listLinks()
       .filter((link) => !this.#unanswered.has(link))
@@ -80,15 +80,15 @@ export class RouteSubscription {
     if (!source || source.link.connection !== source.connection) {
       return true;
     }
-    const isInDoubt = this.#isInDoubt || source.link.isSuspect(now, DOUBT_DELAY_MS);
+    const needsRevalidation = this.#needsRevalidation || source.link.isSuspect(now, SUSPICION_DELAY_MS);
     if (this.#announcement) {
-      return isInDoubt || now >= this.#announcement.deadline;
+      return needsRevalidation || now >= this.#announcement.deadline;
     }
-    return isInDoubt && now >= this.#nextSearchAt;
+    return needsRevalidation && now >= this.#nextSearchAt;
   }
 
   #rankLink(link: Link, now: number): number {
-    if (link.isSuspect(now, DOUBT_DELAY_MS)) {
+    if (link.isSuspect(now, SUSPICION_DELAY_MS)) {
       return Rank.suspect;
     }
     if (link === this.#announcement?.link) {
@@ -131,11 +131,11 @@ export class RouteSubscription {
       this.#dispatcher.handleRouteUpdate(link, body);
     }
     this.failure = undefined;
-    this.#isInDoubt = false;
+    this.#needsRevalidation = false;
     this.#searchStartedAt = NEVER;
     const now = performance.now();
     const latencyMs = now - Math.max(this.#askedAt.get(link) ?? 0, link.connection?.openedAt ?? 0);
-    this.#nextSearchAt = now + Math.min(DOUBT_DELAY_MS + LATENCY_FACTOR * latencyMs, MAX_SEARCH_INTERVAL_MS);
+    this.#nextSearchAt = now + Math.min(SUSPICION_DELAY_MS + LATENCY_FACTOR * latencyMs, MAX_SEARCH_INTERVAL_MS);
   }
 
   #handleFailure(failure: Failure): void {

@@ -28,8 +28,8 @@ type latencyTracker struct {
 	samples     [latencySampleCount]time.Duration
 	sampleCount int
 	tail        time.Duration
-	// hedgeDebt is the part of maxHedgeBudget that is used.
-	hedgeDebt float64
+	// usedHedgeBudget is the part of maxHedgeBudget that is used.
+	usedHedgeBudget float64
 }
 
 // record takes the latency of an attempt that was answered. An attempt that hangs leaves no sample,
@@ -39,7 +39,7 @@ func (t *latencyTracker) record(latency time.Duration) {
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%latencySampleCount] = latency
 	t.sampleCount++
-	t.hedgeDebt = max(0, t.hedgeDebt-hedgesPerRequest)
+	t.usedHedgeBudget = max(0, t.usedHedgeBudget-hedgesPerRequest)
 	var slowest [tailRank]time.Duration // In ascending order.
 	for _, sample := range t.samples {
 		if sample > slowest[0] {
@@ -63,10 +63,10 @@ func (t *latencyTracker) getTail() time.Duration {
 func (t *latencyTracker) spendHedge() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.hedgeDebt+1 > maxHedgeBudget {
+	if t.usedHedgeBudget+1 > maxHedgeBudget {
 		return false
 	}
-	t.hedgeDebt++
+	t.usedHedgeBudget++
 	return true
 }
 

@@ -13,7 +13,7 @@ import (
 
 type payloadKey struct{}
 
-// payload lends the data of one PUT attempt to net/http, which may still be reading a body after
+// payload exposes the data of one PUT attempt to net/http, which may still be reading a body after
 // the response has arrived or the request was cancelled.
 type payload struct {
 	progress *progress
@@ -41,8 +41,8 @@ type payloadReader struct {
 
 func (r *payloadReader) countUnread() int { return len(r.data) - r.offset }
 
-// lend passes unread data to consume, which must not block.
-func (r *payloadReader) lend(consume func(unread []byte) (int, error)) (int, error) {
+// consumeUnread passes unread data to consume, which must not block.
+func (r *payloadReader) consumeUnread(consume func(unread []byte) (int, error)) (int, error) {
 	maxBytes := r.upload.waitForTurn(r.countUnread())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -62,7 +62,7 @@ func (r *payloadReader) Read(buffer []byte) (int, error) {
 	if r.countUnread() == 0 {
 		return 0, io.EOF
 	}
-	return r.lend(func(unread []byte) (int, error) { return copy(buffer, unread), nil })
+	return r.consumeUnread(func(unread []byte) (int, error) { return copy(buffer, unread), nil })
 }
 
 func (r *payloadReader) Close() error { return nil }
@@ -77,7 +77,7 @@ func (r *payloadReader) send(connection *net.TCPConn) (sentBytes int64, err erro
 	startOffset := r.offset
 	waitErr := socket.Write(func(fd uintptr) (isDone bool) {
 		for err = nil; r.countUnread() > 0 && (err == nil || errors.Is(err, syscall.EINTR)); {
-			_, err = r.lend(func(unread []byte) (int, error) {
+			_, err = r.consumeUnread(func(unread []byte) (int, error) {
 				count, err := syscall.Write(int(fd), unread)
 				return count, os.NewSyscallError("write", err)
 			})

@@ -72,7 +72,7 @@ func (r *rateLimit) getWait(now time.Time) time.Duration {
 	return time.Duration(-r.tokens/r.getRate(now)*float64(time.Second)) + 1
 }
 
-// charge follows a getWait that returned 0. The next request waits until the debt is repaid.
+// charge follows a getWait that returned 0. The next request waits until the tokens are refilled.
 func (r *rateLimit) charge(requestCount float64) {
 	r.tokens -= requestCount
 	r.acceptedRate += requestCount / usageTimeConstant.Seconds()

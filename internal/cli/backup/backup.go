@@ -236,7 +236,7 @@ func (r *backupRun) copyGroup(ctx context.Context, current *clustermap.Map, shar
 	}
 	return r.runtime.RunParallel(ctx, len(shards), parallelShardCount, func(ctx context.Context, index int) error {
 		garbage, err := r.copyShard(ctx, &logs[index])
-		logs[index].runs = nil
+		logs[index].fragments = nil
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if record.IsCorruption(err) {

@@ -94,18 +94,18 @@ func TestBackupSurvivesTheLossOfOneCatalog(t *testing.T) {
 	}
 }
 
-// newRun returns entries of the given epochs after the position (previousEpoch, previousIndex).
-func newRun(previousEpoch record.Epoch, previousIndex uint64, epochs ...record.Epoch) record.Run {
-	run := record.Run{Previous: record.Position{Epoch: previousEpoch, Index: previousIndex}}
+// newFragment returns entries of the given epochs after the position (previousEpoch, previousIndex).
+func newFragment(previousEpoch record.Epoch, previousIndex uint64, epochs ...record.Epoch) record.Fragment {
+	fragment := record.Fragment{Previous: record.Position{Epoch: previousEpoch, Index: previousIndex}}
 	for _, epoch := range epochs {
-		run.Entries = append(run.Entries, record.NewEntry(record.Position{Epoch: epoch, Index: run.End().Index + 1}, record.EntryStart, nil))
+		fragment.Entries = append(fragment.Entries, record.NewEntry(record.Position{Epoch: epoch, Index: fragment.End().Index + 1}, record.EntryStart, nil))
 	}
-	return run
+	return fragment
 }
 
 func TestTailIsTheHighestChainAndNeverALowerOne(t *testing.T) {
-	stale, current := newRun(1, 1, 1, 1, 1, 1, 1), newRun(1, 3, 2, 2)
-	log := flushedLog{runs: []record.Run{current, stale}}
+	stale, current := newFragment(1, 1, 1, 1, 1, 1, 1), newFragment(1, 3, 2, 2)
+	log := flushedLog{fragments: []record.Fragment{current, stale}}
 	log.LogEnd = current.End()
 	tail, err := log.assembleTail(record.Position{Epoch: 1, Index: 2})
 	if err != nil || len(tail.Entries) != 3 || tail.Entries[1].Position().Epoch != 2 {
@@ -139,7 +139,7 @@ func TestEpochExceedsThoseOfTheSourceAndOfEarlierRestores(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	for _, encoded := range [][]byte{
 		(&catalog{clusterID: "a", runCount: 2, generations: []generation{{runNumber: 2, snapshotRuns: []uint64{1, 2}}}}).encode(),
-		(&snapshot{manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeRun(newRun(0, 0, 1, 2))}}).encode(),
+		(&snapshot{manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(newFragment(0, 0, 1, 2))}}).encode(),
 		(&inventory{1, listing{"key": {Key: "key", SizeBytes: 1, ETag: "a"}}}).encode(),
 	} {
 		f.Add(encoded[5 : len(encoded)-4])

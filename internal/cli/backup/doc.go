@@ -15,7 +15,7 @@
 //   - backup-copy: the same, for when that is damaged.
 //   - shards/SHARD/snapshots/RUN: QBSH. Payload: the manifest bytes, list<previous position, end
 //     position, deletes an account bool> of the log after its checkpoint.
-//   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, run.
+//   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, fragment.
 //   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
 //   - shards/SHARD/inventory/RUN: QBIN. Payload: the run of the last full check varint, list<key bytes,
 //     size varint, ETag bytes> of the tables and log objects that are known to be intact.

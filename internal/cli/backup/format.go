@@ -161,8 +161,8 @@ type logRange struct {
 	hasDeletion bool
 }
 
-func describeRun(run record.Run) logRange {
-	return logRange{run.Previous, run.End(), slices.ContainsFunc(run.Entries, func(entry record.Entry) bool {
+func describeFragment(fragment record.Fragment) logRange {
+	return logRange{fragment.Previous, fragment.End(), slices.ContainsFunc(fragment.Entries, func(entry record.Entry) bool {
 		return entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount
 	})}
 }
@@ -250,18 +250,18 @@ func loadSnapshot(ctx context.Context, client bucket.Client, clusterID string, s
 	return loadObject(ctx, client, getSnapshotKey(shard, runNumber), snapshotFormat, func(d *codec.Decoder) *snapshot { return decodeSnapshot(d, clusterID, shard) })
 }
 
-func encodeLog(clusterID string, shard record.ShardID, run record.Run) []byte {
-	return logFormat.End(record.AppendRun(codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard)), run), 0)
+func encodeLog(clusterID string, shard record.ShardID, fragment record.Fragment) []byte {
+	return logFormat.End(record.AppendFragment(codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard)), fragment), 0)
 }
 
-func loadLog(ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, stored logRange) (record.Run, error) {
-	return loadObject(ctx, client, stored.getKey(shard), logFormat, func(d *codec.Decoder) record.Run {
+func loadLog(ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, stored logRange) (record.Fragment, error) {
+	return loadObject(ctx, client, stored.getKey(shard), logFormat, func(d *codec.Decoder) record.Fragment {
 		isOwn := d.ReadString() == clusterID && record.ShardID(d.ReadUint32()) == shard
-		run := record.ReadRun(d, nil)
-		if !isOwn || stored.previous != run.Previous || stored.end != run.End() {
+		fragment := record.ReadFragment(d, nil)
+		if !isOwn || stored.previous != fragment.Previous || stored.end != fragment.End() {
 			d.Fail()
 		}
-		return run
+		return fragment
 	})
 }
 

@@ -28,8 +28,8 @@ var errLogsTooLarge = errors.New("the logs of the group of shards exceed the mem
 
 // flushedLog is what the source's streams hold of one shard.
 type flushedLog struct {
-	integrity.Evidence
-	runs []record.Run
+	integrity.Constraint
+	fragments []record.Fragment
 	// hiddenEnd names an object whose loss hides where the log ends, and damage any other segment that is lost.
 	hiddenEnd error
 	damage    *record.Error
@@ -45,7 +45,7 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 	logs, streamShards := make([]flushedLog, len(shards)), map[clustermap.Incarnation][]record.ShardID{}
 	for index, id := range shards {
 		shard := &current.Shards[id]
-		logs[index].Evidence = integrity.Evidence{Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		logs[index].Constraint = integrity.Constraint{Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
 		for _, config := range shard.Configs {
 			for _, replica := range config.Replicas {
 				streamShards[replica] = append(streamShards[replica], id)
@@ -76,28 +76,28 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 func (l *flushedLog) addStream(contents *logstream.Contents, err error) {
 	l.Floor, l.hiddenEnd = l.Floor.Merge(contents.GetFloor(l.Shard)), cmp.Or(l.hiddenEnd, err)
 	if log := contents.Logs[l.Shard]; log != nil {
-		l.runs, l.LogEnd, l.damage = append(l.runs, log.Runs...), record.MaxPosition(l.LogEnd, log.End), cmp.Or(l.damage, log.Damage)
+		l.fragments, l.LogEnd, l.damage = append(l.fragments, log.Fragments...), record.MaxPosition(l.LogEnd, log.End), cmp.Or(l.damage, log.Damage)
 	}
 }
 
 // assembleTail returns the log after checkpoint, by the rule of a recovery: the chain that ends at the
 // highest position, and never a lower one.
-func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Run, error) {
+func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Fragment, error) {
 	chain := shardlog.NewChain(record.MaxPosition(l.LogEnd, checkpoint))
-	for chain.Missing().Index > checkpoint.Index && chain.MaybePrependAny(l.runs) {
+	for chain.Missing().Index > checkpoint.Index && chain.MaybePrependAny(l.fragments) {
 	}
-	tail, isLinked := cutRun(chain.GetRun(), checkpoint)
+	tail, isLinked := cutFragment(chain.GetFragment(), checkpoint)
 	if !isLinked {
 		return tail, cmp.Or(l.damage, record.Errorf(record.CodeDataCorrupt, "no log stream links revision %v to the checkpoint at revision %v", chain.Missing(), checkpoint))
 	}
 	return tail, l.hiddenEnd
 }
 
-// cutRun returns the part of run after position, if position is in run or directly precedes it.
-func cutRun(run record.Run, position record.Position) (rest record.Run, isFound bool) {
-	count := position.Index - run.Previous.Index
-	if count > uint64(len(run.Entries)) || (record.Run{Previous: run.Previous, Entries: run.Entries[:count]}).End() != position {
-		return run, false
+// cutFragment returns the part of fragment after position, if position is in fragment or directly precedes it.
+func cutFragment(fragment record.Fragment, position record.Position) (rest record.Fragment, isFound bool) {
+	count := position.Index - fragment.Previous.Index
+	if count > uint64(len(fragment.Entries)) || (record.Fragment{Previous: fragment.Previous, Entries: fragment.Entries[:count]}).End() != position {
+		return fragment, false
 	}
-	return record.Run{Previous: position, Entries: run.Entries[count:]}, true
+	return record.Fragment{Previous: position, Entries: fragment.Entries[count:]}, true
 }

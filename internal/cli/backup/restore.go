@@ -16,8 +16,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-// minEpochGap is the least by which chooseEpoch raises the epochs.
-const minEpochGap = 1 << 20
+// minEpochSkip is the least by which chooseEpoch raises the epochs.
+const minEpochSkip = 1 << 20
 
 var errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' again")
 
@@ -203,20 +203,20 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 	var ranges []logRange
 	for shard := range r.shards {
 		for _, stored := range r.shards[shard].log {
-			stream.AddRun(record.ShardID(shard), stored.end)
+			stream.AddFragment(record.ShardID(shard), stored.end)
 			ranges = append(ranges, stored)
 		}
 	}
 	if err := r.runtime.RunParallel(ctx, len(ranges), parallelShardCount, func(ctx context.Context, index int) error {
-		key, shard := stream.DescribeRun(index)
+		key, shard := stream.DescribeFragment(index)
 		if present.has(key) {
 			r.countReused(present[key].SizeBytes)
 			return nil
 		}
 		return r.withBuffer(ctx, maxLogObjectBytes, func() error {
-			run, err := loadLog(ctx, r.source, r.sourceClusterID, shard, ranges[index])
+			fragment, err := loadLog(ctx, r.source, r.sourceClusterID, shard, ranges[index])
 			if err == nil {
-				_, err = r.storeObject(ctx, key, stream.EncodeRun(index, run), "")
+				_, err = r.storeObject(ctx, key, stream.EncodeFragment(index, fragment), "")
 			}
 			return err
 		})
@@ -250,10 +250,10 @@ func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
 // chooseEpoch returns an epoch above those that the source has used since g, whatever the clock says.
 // It also follows the clock, so that it is above those of a cluster that an earlier restore made.
 func chooseEpoch(g *generation, now time.Time) (record.Epoch, error) {
-	epoch := int64(g.maxEpoch) + minEpochGap + clustermap.CountEpochs(g.getStartTime(), now)
+	epoch := int64(g.maxEpoch) + minEpochSkip + clustermap.CountEpochs(g.getStartTime(), now)
 	epoch = max(epoch, clustermap.CountEpochs(clustermap.EpochOrigin, now))
-	if epoch > math.MaxUint32-minEpochGap {
-		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock", epoch, math.MaxUint32-minEpochGap)
+	if epoch > math.MaxUint32-minEpochSkip {
+		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock", epoch, math.MaxUint32-minEpochSkip)
 	}
 	return record.Epoch(epoch), nil
 }

@@ -159,7 +159,7 @@ func (c *shardCopy) canReusePrevious(m *manifest.Manifest, end record.Position) 
 func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 	var missingKey string
 	for {
-		m, err := integrity.ReadManifest(ctx, c.source, c.catalog.clusterID, c.log.Evidence)
+		m, err := integrity.ReadManifest(ctx, c.source, c.catalog.clusterID, c.log.Constraint)
 		if err != nil {
 			return nil, err
 		}
@@ -193,17 +193,17 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 }
 
 // copyTail adds tail to next. It reuses the previous snapshot's log as far as tail has the same entries.
-func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Run) error {
+func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Fragment) error {
 	if c.previous != nil && c.previous.manifest.Checkpoint.Position.Index <= tail.Previous.Index {
 		for _, stored := range c.previous.log {
 			isErased := stored.hasDeletion && stored.previous.Index < next.manifest.ErasedIndex
 			continuesLog := stored.previous.Index <= tail.Previous.Index && tail.Previous.Index < stored.end.Index
-			rest, isFound := cutRun(tail, stored.end)
+			rest, isFound := cutFragment(tail, stored.end)
 			if !isFound || !continuesLog || isErased {
 				continue
 			}
 			if stored.previous == tail.Previous {
-				part := record.Run{Previous: tail.Previous, Entries: tail.Entries[:len(tail.Entries)-len(rest.Entries)]}
+				part := record.Fragment{Previous: tail.Previous, Entries: tail.Entries[:len(tail.Entries)-len(rest.Entries)]}
 				if err := c.storeLog(ctx, part); err != nil {
 					return err
 				}
@@ -218,9 +218,9 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Ru
 		for sizeBytes := 0; count < len(tail.Entries) && sizeBytes < maxLogObjectBytes; count++ {
 			sizeBytes += len(tail.Entries[count])
 		}
-		part := record.Run{Previous: tail.Previous, Entries: tail.Entries[:count]}
-		stored := describeRun(part)
-		next.log, tail = append(next.log, stored), record.Run{Previous: stored.end, Entries: tail.Entries[count:]}
+		part := record.Fragment{Previous: tail.Previous, Entries: tail.Entries[:count]}
+		stored := describeFragment(part)
+		next.log, tail = append(next.log, stored), record.Fragment{Previous: stored.end, Entries: tail.Entries[count:]}
 		// An interrupted run may have stored the object.
 		if err := c.checkReused(ctx, next); err != nil {
 			return err
@@ -233,8 +233,8 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Ru
 }
 
 // storeLog stores part as one object, unless that is intact.
-func (c *shardCopy) storeLog(ctx context.Context, part record.Run) (err error) {
-	key := describeRun(part).getKey(c.log.Shard)
+func (c *shardCopy) storeLog(ctx context.Context, part record.Fragment) (err error) {
+	key := describeFragment(part).getKey(c.log.Shard)
 	if !c.intact.has(key) {
 		c.intact[key], err = c.storeObject(ctx, key, encodeLog(c.catalog.clusterID, c.log.Shard, part), c.listed[key].ETag)
 	}

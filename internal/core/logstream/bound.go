@@ -64,34 +64,34 @@ func readFloors(d *codec.Decoder, version uint8) Floors {
 	return floors
 }
 
-// lowerBound says that the segments below sequence may be deleted, and which checkpoints and remnants replace them.
+// lowerBound says that the segments below sequence may be deleted, and which checkpoints and relocated logs replace them.
 type lowerBound struct {
 	sequence Sequence
 	floors   Floors
-	// remnants is sorted, and has none that floors covers.
-	remnants []remnant
+	// relocated logs is sorted, and has none that floors covers.
+	relocatedLogs []relocatedLog
 }
 
 // merge makes b replace all that other does. It is commutative, so trims need no coordination.
 func (b *lowerBound) merge(other lowerBound) {
 	b.sequence = max(b.sequence, other.sequence)
 	b.floors.merge(other.floors)
-	remnants := slices.DeleteFunc(slices.Concat(b.remnants, other.remnants), b.covers)
-	slices.SortFunc(remnants, compareRemnants)
-	b.remnants = slices.CompactFunc(remnants, func(first, second remnant) bool { return compareRemnants(first, second) == 0 })
+	relocatedLogs := slices.DeleteFunc(slices.Concat(b.relocatedLogs, other.relocatedLogs), b.covers)
+	slices.SortFunc(relocatedLogs, compareRelocatedLogs)
+	b.relocatedLogs = slices.CompactFunc(relocatedLogs, func(first, second relocatedLog) bool { return compareRelocatedLogs(first, second) == 0 })
 }
 
 func (b *lowerBound) isEqual(other *lowerBound) bool {
-	return b.sequence == other.sequence && maps.Equal(b.floors.Positions, other.floors.Positions) && slices.CompareFunc(b.remnants, other.remnants, compareRemnants) == 0
+	return b.sequence == other.sequence && maps.Equal(b.floors.Positions, other.floors.Positions) && slices.CompareFunc(b.relocatedLogs, other.relocatedLogs, compareRelocatedLogs) == 0
 }
 
-func (b *lowerBound) covers(kept remnant) bool {
+func (b *lowerBound) covers(kept relocatedLog) bool {
 	return !kept.end.IsAfter(b.floors.Positions[kept.shard])
 }
 
 func (s Stream) encodeBound(bound lowerBound) []byte {
 	data := codec.AppendUint64(codec.AppendUint64(boundFormat.Begin(nil), uint64(bound.sequence)), uint64(s.ID))
-	return boundFormat.End(appendRemnants(appendFloors(data, bound.floors), bound.remnants), 0)
+	return boundFormat.End(appendRelocatedLogs(appendFloors(data, bound.floors), bound.relocatedLogs), 0)
 }
 
 func (s Stream) decodeBound(data []byte) (lowerBound, error) {
@@ -103,7 +103,7 @@ func (s Stream) decodeBound(data []byte) (lowerBound, error) {
 	sequence, streamErr, floors := Sequence(d.ReadUint64()), s.readStreamID(&d, version), readFloors(&d, version)
 	bound := lowerBound{sequence: sequence, floors: floors}
 	if version > 1 {
-		bound.remnants = readRemnants(&d)
+		bound.relocatedLogs = readRelocatedLogs(&d)
 	}
 	if err := d.Finish(); err != nil {
 		return lowerBound{}, err

@@ -10,15 +10,15 @@ import (
 )
 
 // trim stores bound, and deletes the listed objects that it replaces or for which isUnused, unless nil,
-// returns true. The result is bound with the stored floors and remnants.
+// returns true. The result is bound with the stored floors and relocated logs.
 func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isUnused func(key string) bool) (lowerBound, error) {
-	bound.merge(lowerBound{remnants: listRemnants(objects)})
+	bound.merge(lowerBound{relocatedLogs: listRelocatedLogs(objects)})
 	previous, stored, err := s.raiseBound(ctx, bound)
 	if err != nil {
 		return bound, err
 	}
-	// Another trim may have added remnants since the listing.
-	for _, kept := range previous.remnants {
+	// Another trim may have added relocated logs since the listing.
+	for _, kept := range previous.relocatedLogs {
 		if key := kept.getKey(s.ID); stored.covers(kept) && !slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool { return object.Key == key }) {
 			objects = append(objects, bucket.ObjectInfo{Key: key})
 		}
@@ -34,7 +34,7 @@ func (b *lowerBound) listGarbage(objects []bucket.ObjectInfo, isUnused func(key 
 		if isSlot && IsSeal(int(object.SizeBytes)) {
 			continue
 		}
-		if kept, isRemnant := parseRemnantKey(object.Key); isRemnant && b.covers(kept) || isSlot && sequence < b.sequence || isUnused != nil && isUnused(object.Key) {
+		if kept, isRelocatedLog := parseRelocatedLogKey(object.Key); isRelocatedLog && b.covers(kept) || isSlot && sequence < b.sequence || isUnused != nil && isUnused(object.Key) {
 			keys = append(keys, object.Key)
 		}
 	}
@@ -66,7 +66,7 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 		return false, cmp.Or(err, expiryErr)
 	}
 	if found.isSealed || found.afterGap == 0 {
-		return len(bound.remnants) == 0, expiryErr
+		return len(bound.relocatedLogs) == 0, expiryErr
 	}
 	if isTaken, err := s.maybeFillGap(ctx, &found, m, expiry); !isTaken {
 		return false, cmp.Or(err, expiryErr)

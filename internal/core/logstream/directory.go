@@ -11,36 +11,36 @@ import (
 )
 
 // groupSegmentCount consecutive segments form a group. Each repeats the directories of the earlier
-// ones in its group, so one GET locates the runs of all. See journal/segment-directories.md.
+// ones in its group, so one GET locates the fragments of all. See journal/segment-directories.md.
 const groupSegmentCount = 16
 
-// runInfo describes a stored run.
-type runInfo struct {
+// fragmentInfo describes a stored fragment.
+type fragmentInfo struct {
 	shard      record.ShardID
 	first      record.Position
 	entryCount uint64
 	sizeBytes  int64
 }
 
-// directory lists the runs of a segment in their stored order. The last one ends the object.
+// directory lists the fragments of a segment in their stored order. The last one ends the object.
 type directory struct {
 	// timeMs is the Unix time of the flush, or 0 if unknown.
-	timeMs int64
-	runs   []runInfo
+	timeMs    int64
+	fragments []fragmentInfo
 	// isCollected stands for the directory of a segment that a trim has overtaken.
 	isCollected bool
 }
 
-func newDirectory(runs []ShardRun, timeMs int64) directory {
-	infos := make([]runInfo, len(runs))
-	for index, run := range runs {
-		infos[index] = runInfo{run.Shard, run.First(), uint64(len(run.Entries)), countRunBytes(run.Run)}
+func newDirectory(fragments []ShardFragment, timeMs int64) directory {
+	infos := make([]fragmentInfo, len(fragments))
+	for index, fragment := range fragments {
+		infos[index] = fragmentInfo{fragment.Shard, fragment.First(), uint64(len(fragment.Entries)), countFragmentBytes(fragment.Fragment)}
 	}
-	return directory{timeMs: timeMs, runs: infos}
+	return directory{timeMs: timeMs, fragments: infos}
 }
 
 func (d *directory) countBytes() (sizeBytes int64) {
-	for _, info := range d.runs {
+	for _, info := range d.fragments {
 		sizeBytes += info.sizeBytes
 	}
 	return sizeBytes
@@ -49,8 +49,8 @@ func (d *directory) countBytes() (sizeBytes int64) {
 func appendDirectories(dst []byte, directories []directory) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(directories)))
 	for _, listed := range directories {
-		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(listed.timeMs)), uint64(len(listed.runs)))
-		for _, info := range listed.runs {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(listed.timeMs)), uint64(len(listed.fragments)))
+		for _, info := range listed.fragments {
 			dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.shard)), uint64(info.first.Epoch))
 			dst = codec.AppendUvarint(dst, info.first.Index)
 			dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.entryCount), uint64(info.sizeBytes))
@@ -69,14 +69,14 @@ func readDirectories(d *codec.Decoder, sequence Sequence) []directory {
 	directories := make([]directory, count)
 	for index := range directories {
 		listed := &directories[index]
-		listed.timeMs, listed.runs = int64(d.ReadUvarint()), make([]runInfo, d.ReadCount())
-		for runIndex := range listed.runs {
+		listed.timeMs, listed.fragments = int64(d.ReadUvarint()), make([]fragmentInfo, d.ReadCount())
+		for fragmentIndex := range listed.fragments {
 			shard, first := record.ShardID(d.ReadUvarint()), record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
 			entryCount, sizeBytes := d.ReadUvarint(), d.ReadUvarint()
-			if sizeBytes <= runOverheadBytes || sizeBytes > math.MaxUint32 || entryCount > sizeBytes {
+			if sizeBytes <= fragmentOverheadBytes || sizeBytes > math.MaxUint32 || entryCount > sizeBytes {
 				d.Fail()
 			}
-			listed.runs[runIndex] = runInfo{shard, first, entryCount, int64(sizeBytes)}
+			listed.fragments[fragmentIndex] = fragmentInfo{shard, first, entryCount, int64(sizeBytes)}
 		}
 	}
 	return directories

@@ -6,36 +6,36 @@
 // stream for good, and a lower bound records which segments may have been deleted. Whatever drops
 // entries, from the extents or from the bucket, records their floor.
 //
-// A header, seal, bound or remnant is an envelope; docs/formats.md defines it and the notation.
+// A header, seal, bound or relocated log is an envelope; docs/formats.md defines it and the notation.
 //
 // # Segment
 //
-//	segment    = header, stored_run for each row of the last directory
+//	segment    = header, stored for each row of the last directory
 //	header     = header_size u32, incarnation u64, sequence varint, flushed_count varint, list<extent>,
 //	             floors, list<lowest>, list<directory>
 //	extent     = shard varint, first_sequence varint, last_sequence varint, end position, durable position
 //	floors     = is_partial bool, list<shard varint, position>
 //	lowest     = shard varint, position
 //	directory  = unix_time_ms varint, list<shard varint, first_epoch varint, first_index varint, entry_count varint, size varint>
-//	stored_run = run, checksum u32
-//	run        = previous position, list<entry as bytes>
+//	stored     = fragment, checksum u32
+//	fragment   = previous position, list<entry as bytes>
 //
-// Version 1 is one envelope, with the fields from incarnation to the extents, and then list<shard varint, run>.
+// Version 1 is one envelope, with the fields from incarnation to the extents, and then list<shard varint, fragment>.
 //
 //   - incarnation and sequence must match the key.
 //   - flushed_count is the length of the gap-free prefix that the writer knew to be stored.
 //   - Each segment has an extent for every shard with entries in the stream that the writer did not
 //     know to be checkpointed. end is the highest position written, and durable the highest durable
 //     point known at that time. A recovery reads the last header, one more for each group of
-//     segments in the extents of its shards, and then only the runs that it lacks.
+//     segments in the extents of its shards, and then only the fragments that it lacks.
 //   - The directories are those of consecutive segments of one group, and end with this one's.
-//   - header_size includes the envelope. A run's checksum is that of computeRunChecksum.
+//   - header_size includes the envelope. A fragment's checksum is that of computeFragmentChecksum.
 //   - A floor is the highest position of a shard that the stream has dropped. A segment has those that
 //     may not be in the bound yet. is_partial marks a stream that began in version 1.
 //   - lowest has each shard's lowest position in the segments that the writer had not deleted. It
 //     tells whether a stopped process's stream may hold a deleted account. Without any element, it may.
-//   - A run's indexes are contiguous from previous, and its epochs never fall. A segment may hold
-//     uncommitted entries: a shard's log is the chain of runs that ends at the highest position.
+//   - A fragment's indexes are contiguous from previous, and its epochs never fall. A segment may hold
+//     uncommitted entries: a shard's log is the chain of fragments that ends at the highest position.
 //
 // # Seal and bound
 //
@@ -51,15 +51,15 @@
 // like the end of the stream.
 //
 // A silent process may leave a free slot before a stored segment, and only death permits a seal. Once
-// checkpoints cover the extents that span the gap, a trim stores a filler there: a segment without runs.
+// checkpoints cover the extents that span the gap, a trim stores a filler there: a segment without fragments.
 //
-// # Remnant
+// # Relocated log
 //
-//	remnant   = list<run>
+//	relocated = list<fragment>
 //	reference = shard varint, first_epoch varint, first_index varint, end position, xxh64 u64, size u32
 //
-// A segment expires shortly after its shards' checkpoints are due. The runs of a shard that has none by
-// then are copied to a remnant, before the bound rises and names it. So a shard that waits or is
-// quarantined keeps no other shard's deleted account in the bucket. A remnant is deleted once the
+// A segment expires shortly after its shards' checkpoints are due. The fragments of a shard that has none by
+// then are copied to a relocated log, before the bound rises and names it. So a shard that waits or is
+// marked corrupt keeps no other shard's deleted account in the bucket. A relocated log is deleted once the
 // bound's floor covers its end.
 package logstream

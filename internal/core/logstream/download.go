@@ -15,18 +15,18 @@ import (
 type selection struct {
 	Extent
 	log *ShardLog
-	// plannedBytes is the memory of the planned runs that Request.Admit has yet to be asked for. A collected
-	// run is subtracted, so that the remnant which replaces it gets its memory.
+	// plannedBytes is the memory of the planned fragments that Request.Admit has yet to be asked for. A collected
+	// fragment is subtracted, so that the relocated log which replaces it gets its memory.
 	plannedBytes, admittedBytes int64
 	isRefused                   bool
 }
 
-func countRunMemory(entryCount uint64, sizeBytes int64) int64 {
-	return sizeBytes - runOverheadBytes + int64(entryCount)*shardlog.EntryOverheadBytes
+func countFragmentMemory(entryCount uint64, sizeBytes int64) int64 {
+	return sizeBytes - fragmentOverheadBytes + int64(entryCount)*shardlog.EntryOverheadBytes
 }
 
-// download reads the runs of one request. It plans its GETs from the directories, so it reads neither
-// the runs of other shards nor those for which there is no memory.
+// download reads the fragments of one request. It plans its GETs from the directories, so it reads neither
+// the fragments of other shards nor those for which there is no memory.
 type download struct {
 	Stream
 	request     *Request
@@ -34,19 +34,19 @@ type download struct {
 	directories directoryIndex
 	selections  []*selection
 	byShard     map[record.ShardID]*selection
-	// remnants are those that were considered already.
-	remnants map[remnant]bool
+	// relocated logs are those that were considered already.
+	relocatedLogs map[relocatedLog]bool
 
 	// mutex guards the remaining fields, and the content of selections and parts, while GETs run.
 	mutex sync.Mutex
 	parts []*part
-	// hasMetTrim says that a part was collected, so its runs may be in a remnant that found lacks.
+	// hasMetTrim says that a part was collected, so its fragments may be in a relocated log that found lacks.
 	hasMetTrim bool
 }
 
-// downloadLogs returns the logs of the requested shards in the extents and remnants of found.
+// downloadLogs returns the logs of the requested shards in the extents and relocated logs of found.
 func (s Stream) downloadLogs(ctx context.Context, found *layout, directories directoryIndex, request *Request) (map[record.ShardID]*ShardLog, error) {
-	d := &download{Stream: s, request: request, found: found, directories: directories, byShard: map[record.ShardID]*selection{}, remnants: map[remnant]bool{}}
+	d := &download{Stream: s, request: request, found: found, directories: directories, byShard: map[record.ShardID]*selection{}, relocatedLogs: map[relocatedLog]bool{}}
 	logs := map[record.ShardID]*ShardLog{}
 	for _, extent := range found.extents {
 		if !slices.Contains(request.Shards, extent.Shard) {
@@ -64,8 +64,8 @@ func (s Stream) downloadLogs(ctx context.Context, found *layout, directories dir
 		return nil, err
 	}
 	for _, p := range d.parts {
-		for _, run := range p.runs {
-			logs[run.Shard].Runs = append(logs[run.Shard].Runs, run.Run)
+		for _, fragment := range p.fragments {
+			logs[fragment.Shard].Fragments = append(logs[fragment.Shard].Fragments, fragment.Fragment)
 		}
 	}
 	return logs, nil
@@ -77,7 +77,7 @@ func (d *download) readSelections(ctx context.Context) error {
 	})
 	err := d.loadDirectories(ctx, d.directories, sequences, d.request)
 	for bound := d.found.bound; err == nil; sequences, d.hasMetTrim = nil, false {
-		if err = d.readParts(ctx, d.planParts(bound.remnants, sequences)); err != nil || !d.hasMetTrim {
+		if err = d.readParts(ctx, d.planParts(bound.relocatedLogs, sequences)); err != nil || !d.hasMetTrim {
 			break
 		}
 		bound, _, err = d.readBound(ctx)
@@ -85,7 +85,7 @@ func (d *download) readSelections(ctx context.Context) error {
 	return err
 }
 
-// findSelection returns nil unless a run of shard that ends at endIndex is needed.
+// findSelection returns nil unless a fragment of shard that ends at endIndex is needed.
 func (d *download) findSelection(shard record.ShardID, endIndex uint64) *selection {
 	if selected := d.byShard[shard]; selected != nil && endIndex > d.request.HeldIndexes[shard] {
 		return selected
@@ -93,9 +93,9 @@ func (d *download) findSelection(shard record.ShardID, endIndex uint64) *selecti
 	return nil
 }
 
-// visitNeededRuns calls visit with each needed run in the directory of a segment. It reports false
+// visitNeededFragments calls visit with each needed fragment in the directory of a segment. It reports false
 // if there is no directory that fits the object.
-func (d *download) visitNeededRuns(sequence Sequence, visit func(*selection, runInfo, locatedRun)) bool {
+func (d *download) visitNeededFragments(sequence Sequence, visit func(*selection, fragmentInfo, locatedFragment)) bool {
 	listed := d.directories[sequence]
 	if listed == nil {
 		return false
@@ -106,48 +106,48 @@ func (d *download) visitNeededRuns(sequence Sequence, visit func(*selection, run
 	if offset <= sealBytes {
 		return false
 	}
-	for _, info := range listed.runs {
+	for _, info := range listed.fragments {
 		if selected := d.findSelection(info.shard, info.first.Index-1+info.entryCount); selected != nil && selected.contains(sequence) {
-			visit(selected, info, locatedRun{info.shard, offset, offset + info.sizeBytes, info.entryCount})
+			visit(selected, info, locatedFragment{info.shard, offset, offset + info.sizeBytes, info.entryCount})
 		}
 		offset += info.sizeBytes
 	}
 	return true
 }
 
-// planParts asks for the memory of the needed runs, and returns the GETs of the shards that get it.
-func (d *download) planParts(remnants []remnant, sequences []Sequence) (parts []*part) {
-	for _, kept := range remnants {
-		if selected := d.findSelection(kept.shard, kept.end.Index); selected != nil && !d.remnants[kept] {
-			selected.plannedBytes += countRunMemory(kept.countEntries(), kept.sizeBytes)
-			parts, d.remnants[kept] = append(parts, &part{remnant: &kept, sizeBytes: kept.sizeBytes}), true
+// planParts asks for the memory of the needed fragments, and returns the GETs of the shards that get it.
+func (d *download) planParts(relocatedLogs []relocatedLog, sequences []Sequence) (parts []*part) {
+	for _, kept := range relocatedLogs {
+		if selected := d.findSelection(kept.shard, kept.end.Index); selected != nil && !d.relocatedLogs[kept] {
+			selected.plannedBytes += countFragmentMemory(kept.countEntries(), kept.sizeBytes)
+			parts, d.relocatedLogs[kept] = append(parts, &part{relocatedLog: &kept, sizeBytes: kept.sizeBytes}), true
 		}
 	}
 	for _, sequence := range sequences {
-		d.visitNeededRuns(sequence, func(selected *selection, info runInfo, _ locatedRun) {
-			selected.plannedBytes += countRunMemory(info.entryCount, info.sizeBytes)
+		d.visitNeededFragments(sequence, func(selected *selection, info fragmentInfo, _ locatedFragment) {
+			selected.plannedBytes += countFragmentMemory(info.entryCount, info.sizeBytes)
 		})
 	}
 	for _, selected := range d.selections {
 		d.admitBytes(selected, max(selected.plannedBytes, 0))
 		selected.plannedBytes = min(selected.plannedBytes, 0)
 	}
-	parts = slices.DeleteFunc(parts, func(p *part) bool { return d.byShard[p.remnant.shard].isRefused })
+	parts = slices.DeleteFunc(parts, func(p *part) bool { return d.byShard[p.relocatedLog.shard].isRefused })
 	for _, sequence := range sequences {
 		parts = append(parts, d.planSegment(sequence)...)
 	}
 	return parts
 }
 
-// planSegment gives runs one GET if the gap between them costs less than another GET would.
+// planSegment gives fragments one GET if the gap between them costs less than another GET would.
 func (d *download) planSegment(sequence Sequence) (parts []*part) {
 	var last *part
 	var start, end int64
-	isListed := d.visitNeededRuns(sequence, func(selected *selection, _ runInfo, located locatedRun) {
+	isListed := d.visitNeededFragments(sequence, func(selected *selection, _ fragmentInfo, located locatedFragment) {
 		if selected.isRefused {
 			return
 		}
-		if window := d.request.Window; last == nil || located.start-end > window.getMaxGapBytes() || located.end-start > window.getMaxRangeBytes() {
+		if window := d.request.Window; last == nil || located.start-end > window.getMaxSkippedBytes() || located.end-start > window.getMaxRangeBytes() {
 			last, start = &part{sequence: sequence}, located.start
 			parts = append(parts, last)
 		}
@@ -159,7 +159,7 @@ func (d *download) planSegment(sequence Sequence) (parts []*part) {
 	return parts
 }
 
-// admitBytes reports whether selected may hold sizeBytes more, and otherwise drops its runs.
+// admitBytes reports whether selected may hold sizeBytes more, and otherwise drops its fragments.
 func (d *download) admitBytes(selected *selection, sizeBytes int64) bool {
 	if (d.request.Admit == nil || d.request.Admit(selected.Shard, sizeBytes)) && !selected.isRefused {
 		selected.admittedBytes += sizeBytes
@@ -167,7 +167,7 @@ func (d *download) admitBytes(selected *selection, sizeBytes int64) bool {
 	}
 	if selected.admittedBytes > 0 {
 		for _, p := range d.parts {
-			p.runs = slices.DeleteFunc(p.runs, func(run ShardRun) bool { return run.Shard == selected.Shard })
+			p.fragments = slices.DeleteFunc(p.fragments, func(fragment ShardFragment) bool { return fragment.Shard == selected.Shard })
 		}
 		if d.request.OnDrop != nil {
 			d.request.OnDrop(selected.Shard, selected.admittedBytes)
@@ -177,7 +177,7 @@ func (d *download) admitBytes(selected *selection, sizeBytes int64) bool {
 	return false
 }
 
-// getWindowBytes returns how much of the window p takes. A larger range is a single run, whose
+// getWindowBytes returns how much of the window p takes. A larger range is a single fragment, whose
 // memory is admitted already, so it does not make the download serial.
 func (d *download) getWindowBytes(p *part) int64 {
 	if p.isWholeSegment() {
@@ -197,42 +197,42 @@ func (d *download) readParts(ctx context.Context, parts []*part) error {
 	return d.Client.Runtime.RunParallel(ctx, len(parts), int(limit), func(ctx context.Context, index int) error {
 		p := parts[index]
 		return d.handleResult(p, d.runWindowed(ctx, d.request, d.getWindowBytes(p), func(ctx context.Context, windowed Stream) error {
-			return windowed.readPart(ctx, p, func(run ShardRun, err error) { d.maybeKeepRun(p, run, err) })
+			return windowed.readPart(ctx, p, func(fragment ShardFragment, err error) { d.maybeKeepFragment(p, fragment, err) })
 		}))
 	})
 }
 
-// maybeKeepRun copies a needed run, so that the buffer of p can be reused.
-func (d *download) maybeKeepRun(p *part, run ShardRun, err error) {
+// maybeKeepFragment copies a needed fragment, so that the buffer of p can be reused.
+func (d *download) maybeKeepFragment(p *part, fragment ShardFragment, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err != nil {
-		log := d.byShard[run.Shard].log
+		log := d.byShard[fragment.Shard].log
 		log.Damage = cmp.Or(log.Damage, record.ConvertError(err))
 		return
 	}
-	selected := d.findSelection(run.Shard, run.End().Index)
+	selected := d.findSelection(fragment.Shard, fragment.End().Index)
 	if selected == nil || p.isWholeSegment() && !selected.contains(p.sequence) {
 		return
 	}
-	// A planned run needs no more memory, but its admission may have been withdrawn since.
+	// A planned fragment needs no more memory, but its admission may have been withdrawn since.
 	var extraBytes int64
 	if p.isWholeSegment() {
-		extraBytes = shardlog.CountEntryBytes(run.Entries)
+		extraBytes = shardlog.CountEntryBytes(fragment.Entries)
 	}
 	if d.admitBytes(selected, extraBytes) {
-		shardlog.DetachEntries(run.Entries)
-		p.runs = append(p.runs, run)
+		shardlog.DetachEntries(fragment.Entries)
+		p.fragments = append(p.fragments, fragment)
 	}
 }
 
 func (d *download) recordCollection(p *part) {
 	d.hasMetTrim = true
-	if kept := p.remnant; kept != nil {
-		d.byShard[kept.shard].plannedBytes -= countRunMemory(kept.countEntries(), kept.sizeBytes)
+	if kept := p.relocatedLog; kept != nil {
+		d.byShard[kept.shard].plannedBytes -= countFragmentMemory(kept.countEntries(), kept.sizeBytes)
 	}
 	for _, located := range p.ranged {
-		d.byShard[located.shard].plannedBytes -= countRunMemory(located.entryCount, located.end-located.start)
+		d.byShard[located.shard].plannedBytes -= countFragmentMemory(located.entryCount, located.end-located.start)
 	}
 }
 
@@ -249,8 +249,8 @@ func (d *download) handleResult(p *part, err error) error {
 		return err
 	}
 	for _, selected := range d.selections {
-		if p.isWholeSegment() && selected.contains(p.sequence) || p.remnant != nil && p.remnant.shard == selected.Shard ||
-			slices.ContainsFunc(p.ranged, func(located locatedRun) bool { return located.shard == selected.Shard }) {
+		if p.isWholeSegment() && selected.contains(p.sequence) || p.relocatedLog != nil && p.relocatedLog.shard == selected.Shard ||
+			slices.ContainsFunc(p.ranged, func(located locatedFragment) bool { return located.shard == selected.Shard }) {
 			selected.log.Damage = cmp.Or(selected.log.Damage, damage)
 		}
 	}

@@ -16,22 +16,22 @@ func (f *fixture) mustDownload(request *Request) Contents {
 	return contents
 }
 
-func TestReadDownloadsOnlyNeededRuns(t *testing.T) {
+func TestReadDownloadsOnlyNeededFragments(t *testing.T) {
 	const groupCount, bodyBytes = 4, 256 << 10
 	const segmentCount = groupCount * groupSegmentCount
 	f := newFixture(t)
 	f.bodyBytes = bodyBytes
 	f.flushAllShards(segmentCount)
 	for name, test := range map[string]struct {
-		shards                     []record.ShardID
-		heldIndex                  uint64
-		windowBytes                int64
-		getCount, downloadRunCount int64
+		shards                          []record.ShardID
+		heldIndex                       uint64
+		windowBytes                     int64
+		getCount, downloadFragmentCount int64
 	}{
 		"one shard":       {[]record.ShardID{1}, 0, 16 << 20, segmentCount, segmentCount},
 		"held prefix":     {[]record.ShardID{1}, segmentCount - 3, 16 << 20, 3, 3},
 		"adjacent shards": {[]record.ShardID{0, 1}, 0, 16 << 20, segmentCount, 2 * segmentCount},
-		"large runs":      {[]record.ShardID{0, 1}, 0, 4 << 20, 2 * segmentCount, 2 * segmentCount},
+		"large fragments": {[]record.ShardID{0, 1}, 0, 4 << 20, 2 * segmentCount, 2 * segmentCount},
 		"large gap":       {[]record.ShardID{0, 2}, 0, 16 << 20, 2 * segmentCount, 2 * segmentCount},
 		"small gap":       {[]record.ShardID{0, 2}, 0, 64 << 20, segmentCount, 3 * segmentCount},
 	} {
@@ -45,10 +45,10 @@ func TestReadDownloadsOnlyNeededRuns(t *testing.T) {
 		}
 		// The bound and each group's header take one GET.
 		if actual := f.readerStore.getCount.Swap(0) - 1 - groupCount; actual != test.getCount {
-			t.Errorf("%s: the runs took %d GETs, expected %d", name, actual, test.getCount)
+			t.Errorf("%s: the fragments took %d GETs, expected %d", name, actual, test.getCount)
 		}
-		if actual := (f.readerStore.readBytes.Swap(0) - groupCount*headerReadBytes) / bodyBytes; actual != test.downloadRunCount {
-			t.Errorf("%s: %d runs were downloaded, expected %d", name, actual, test.downloadRunCount)
+		if actual := (f.readerStore.readBytes.Swap(0) - groupCount*headerReadBytes) / bodyBytes; actual != test.downloadFragmentCount {
+			t.Errorf("%s: %d fragments were downloaded, expected %d", name, actual, test.downloadFragmentCount)
 		}
 	}
 }
@@ -77,16 +77,16 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 			OnDrop: func(_ record.ShardID, sizeBytes int64) { heldBytes -= sizeBytes },
 		})
 		f.expectIndexes(contents, 0)
-		if runCount := len(contents.Logs[1].Runs); runCount != segmentCount || requestedBytes/bodyBytes != segmentCount || heldBytes != 0 {
-			t.Errorf("shard 1 has %d runs, and shard 0 requested %d bytes and holds %d; expected %d runs, their size, and 0", runCount, requestedBytes, heldBytes, segmentCount)
+		if fragmentCount := len(contents.Logs[1].Fragments); fragmentCount != segmentCount || requestedBytes/bodyBytes != segmentCount || heldBytes != 0 {
+			t.Errorf("shard 1 has %d fragments, and shard 0 requested %d bytes and holds %d; expected %d fragments, their size, and 0", fragmentCount, requestedBytes, heldBytes, segmentCount)
 		}
-		if runCount := f.readerStore.readBytes.Load() / bodyBytes; !isVersion1 && runCount != segmentCount {
-			t.Errorf("%d runs were downloaded, expected the %d of shard 1", runCount, segmentCount)
+		if fragmentCount := f.readerStore.readBytes.Load() / bodyBytes; !isVersion1 && fragmentCount != segmentCount {
+			t.Errorf("%d fragments were downloaded, expected the %d of shard 1", fragmentCount, segmentCount)
 		}
 	}
 }
 
-func TestRemnantTakesMemoryOfCollectedRuns(t *testing.T) {
+func TestRelocatedLogTakesMemoryOfCollectedFragments(t *testing.T) {
 	f := newExpiringFixture(t)
 	var requestedBytes int64
 	request := &Request{Shards: []record.ShardID{0}, ShouldSeal: true, Window: &Window{}, Admit: func(_ record.ShardID, sizeBytes int64) bool {
@@ -102,7 +102,7 @@ func TestRemnantTakesMemoryOfCollectedRuns(t *testing.T) {
 	}
 }
 
-func TestWithdrawnAdmissionDropsRuns(t *testing.T) {
+func TestWithdrawnAdmissionDropsFragments(t *testing.T) {
 	f, callCount := newFixture(t), 0
 	f.flush(0, 0, 0)
 	admit := func(record.ShardID, int64) bool { callCount++; return callCount <= 2 }
@@ -114,12 +114,12 @@ func TestDamagedHeaderSparesItsGroup(t *testing.T) {
 	f.flushAllShards(groupSegmentCount + 1)
 	f.damage(key, func(data []byte) []byte { data[20] ^= 1; return data })
 	log := f.mustRead(true).Logs[0]
-	if f.expectCorruption(log.Damage, key); len(log.Runs) != groupSegmentCount {
-		t.Errorf("got %d runs, expected %d", len(log.Runs), groupSegmentCount)
+	if f.expectCorruption(log.Damage, key); len(log.Fragments) != groupSegmentCount {
+		t.Errorf("got %d fragments, expected %d", len(log.Fragments), groupSegmentCount)
 	}
 }
 
-func TestDamagedRunSparesOthersInItsRange(t *testing.T) {
+func TestDamagedFragmentSparesOthersInItsRange(t *testing.T) {
 	f, key := newFixture(t), getSlotKey(testStreamID, 0)
 	f.flushAllShards(1)
 	f.damage(key, func(data []byte) []byte { data[getHeaderBytes(data)] ^= 1; return data })
@@ -145,7 +145,7 @@ func TestRangeOfForeignSegmentIsRejected(t *testing.T) {
 func TestHeaderLargerThanFirstRead(t *testing.T) {
 	f, segment := newFixture(t), *exampleSegment
 	segment.Sequence, segment.Extents = 0, make([]Extent, headerReadBytes/20)
-	segment.Extents[0] = Extent{Shard: 200, End: segment.Runs[0].End()}
+	segment.Extents[0] = Extent{Shard: 200, End: segment.Fragments[0].End()}
 	if err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, 0), AppendSegment(nil, &segment)); err != nil {
 		t.Fatal(err)
 	}

@@ -7,24 +7,24 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// RemnantListing is the remnants that a stream had at one time.
-type RemnantListing struct{ remnants []remnant }
+// RelocatedLogListing is the relocated logs that a stream had at one time.
+type RelocatedLogListing struct{ relocatedLogs []relocatedLog }
 
-// HoldsEntries reports whether a remnant has an entry of shard that is not after limit.
-func (l RemnantListing) HoldsEntries(shard record.ShardID, limit record.Position) bool {
-	return holdsRemnant(l.remnants, shard, limit)
+// HoldsEntries reports whether a relocated log has an entry of shard that is not after limit.
+func (l RelocatedLogListing) HoldsEntries(shard record.ShardID, limit record.Position) bool {
+	return holdsRelocatedLog(l.relocatedLogs, shard, limit)
 }
 
-// ListRemnants reads the listing from the bucket.
-func (s Stream) ListRemnants(ctx context.Context) (RemnantListing, error) {
-	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID)+remnantPrefix)
-	return RemnantListing{listRemnants(objects)}, err
+// ListRelocatedLogs reads the listing from the bucket.
+func (s Stream) ListRelocatedLogs(ctx context.Context) (RelocatedLogListing, error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID)+relocatedLogPrefix)
+	return RelocatedLogListing{listRelocatedLogs(objects)}, err
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.
 func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit record.Position) (bool, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
-	if err != nil || holdsRemnant(listRemnants(objects), shard, limit) {
+	if err != nil || holdsRelocatedLog(listRelocatedLogs(objects), shard, limit) {
 		return true, err
 	}
 	var sequences []Sequence
@@ -52,7 +52,7 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit 
 	directories.addHeader(last.Sequence, last.directories)
 	mayHold := func(sequence Sequence) bool {
 		listed := directories[sequence]
-		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.runs, func(info runInfo) bool { return info.shard == shard && !info.first.IsAfter(limit) })
+		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.fragments, func(info fragmentInfo) bool { return info.shard == shard && !info.first.IsAfter(limit) })
 	}
 	for _, searched := range [][]Sequence{sequences[:min(len(sequences), groupSegmentCount)], sequences} {
 		if err := s.loadDirectories(ctx, directories, searched, newBackgroundRequest()); err != nil || slices.ContainsFunc(searched, mayHold) {

@@ -109,7 +109,7 @@ func TestAbandonedEntryPrecedesLowerIndexOfLaterEpoch(t *testing.T) {
 	if mayHold, err := f.reader.MayHoldEntries(t.Context(), 0, deletion); !mayHold || err != nil || !f.writer.HoldsEntries(0, deletion) {
 		t.Errorf("MayHoldEntries = %v, %v and HoldsEntries = %v; expected both to find the entry", mayHold, err, f.writer.HoldsEntries(0, deletion))
 	}
-	if !holdsRemnant([]remnant{{firstEpoch: 1, firstIndex: 1}}, 0, deletion) {
-		t.Error("expected holdsRemnant to find the entry")
+	if !holdsRelocatedLog([]relocatedLog{{firstEpoch: 1, firstIndex: 1}}, 0, deletion) {
+		t.Error("expected holdsRelocatedLog to find the entry")
 	}
 }

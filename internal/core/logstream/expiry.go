@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// An expiry copies the runs of up to expiryShardCount shards at once, through a window of backgroundWindowBytes.
+// An expiry copies the fragments of up to expiryShardCount shards at once, through a window of backgroundWindowBytes.
 const (
 	expiryShardCount      = 4
 	backgroundWindowBytes = 4 << 20
@@ -23,7 +23,7 @@ type Expiry struct {
 	// NowMs is the Unix time.
 	NowMs int64
 	// CheckpointAge is the age at which an entry's checkpoint is due. A segment expires one margin later:
-	// it is deleted, and its runs that are not checkpointed are copied to remnants. With 0, none expires.
+	// it is deleted, and its fragments that are not checkpointed are copied to relocated logs. With 0, none expires.
 	CheckpointAge time.Duration
 	// ReadCheckpoint returns the checkpoint in a shard's manifest. It is task code.
 	ReadCheckpoint func(context.Context, record.ShardID) (record.Position, error)
@@ -84,7 +84,7 @@ func (s Stream) openAndExpire(ctx context.Context, bound *lowerBound, unexpired 
 	return s.expireSegments(ctx, &found, found.indexDirectories(), bound, min(unexpired, found.end), expiry)
 }
 
-// expireSegments raises bound to unexpired, or to the first segment with a damaged run that no checkpoint
+// expireSegments raises bound to unexpired, or to the first segment with a damaged fragment that no checkpoint
 // covers, and then returns that damage. Such a segment stays, so that putting it back repairs its shard.
 func (s Stream) expireSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
 	err := s.replaceSegments(ctx, found, directories, bound, unexpired, expiry)
@@ -97,19 +97,19 @@ func (s Stream) expireSegments(ctx context.Context, found *layout, directories d
 }
 
 // replaceSegments raises bound to unexpired. It reads the manifest of each shard that is in the way or
-// has a remnant, since the caller may have missed a checkpoint, and copies the runs after that. After
+// has a relocated log, since the caller may have missed a checkpoint, and copies the fragments after that. After
 // an error, bound is unchanged.
 func (s Stream) replaceSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
 	next, request := lowerBound{sequence: unexpired}, newBackgroundRequest()
-	next.merge(lowerBound{floors: found.bound.floors, remnants: found.bound.remnants})
+	next.merge(lowerBound{floors: found.bound.floors, relocatedLogs: found.bound.relocatedLogs})
 	next.merge(*bound)
 	first := max(bound.sequence, found.bound.sequence)
 	if err := s.loadDirectories(ctx, directories, listSequences(first, unexpired), request); err != nil {
 		return err
 	}
 	overdue := slices.DeleteFunc(slices.Clone(found.extents), func(extent Extent) bool {
-		hasExpiredRuns := max(extent.First, first) < min(extent.Last+1, unexpired) && extent.End.IsAfter(next.floors.Positions[extent.Shard])
-		return !hasExpiredRuns && !slices.ContainsFunc(next.remnants, func(kept remnant) bool { return kept.shard == extent.Shard })
+		hasExpiredFragments := max(extent.First, first) < min(extent.Last+1, unexpired) && extent.End.IsAfter(next.floors.Positions[extent.Shard])
+		return !hasExpiredFragments && !slices.ContainsFunc(next.relocatedLogs, func(kept relocatedLog) bool { return kept.shard == extent.Shard })
 	})
 	expired := layout{bound: lowerBound{sequence: found.bound.sequence}, end: unexpired, segmentBytes: found.segmentBytes, extents: overdue}
 	results := make([]lowerBound, len(overdue))
@@ -120,10 +120,10 @@ func (s Stream) replaceSegments(ctx context.Context, found *layout, directories 
 		if err != nil && !record.IsCorruption(err) {
 			return err
 		}
-		// A floor can end an abandoned branch of the log, so only the checkpoint's index excludes runs.
+		// A floor can end an abandoned branch of the log, so only the checkpoint's index excludes fragments.
 		floor := record.MaxPosition(checkpoint, next.floors.Positions[shard])
 		results[index].floors.raise(shard, floor)
-		results[index].remnants, err = s.copyRuns(ctx, &expired, maps.Clone(directories), floor, &Request{
+		results[index].relocatedLogs, err = s.copyFragments(ctx, &expired, maps.Clone(directories), floor, &Request{
 			Shards: []record.ShardID{shard}, HeldIndexes: map[record.ShardID]uint64{shard: checkpoint.Index}, Window: request.Window,
 		})
 		return err
@@ -137,8 +137,8 @@ func (s Stream) replaceSegments(ctx context.Context, found *layout, directories 
 	return nil
 }
 
-// copyRuns stores the runs of the one shard of request that end after floor, if there are any.
-func (s Stream) copyRuns(ctx context.Context, expired *layout, directories directoryIndex, floor record.Position, request *Request) ([]remnant, error) {
+// copyFragments stores the fragments of the one shard of request that end after floor, if there are any.
+func (s Stream) copyFragments(ctx context.Context, expired *layout, directories directoryIndex, floor record.Position, request *Request) ([]relocatedLog, error) {
 	logs, err := s.downloadLogs(ctx, expired, directories, request)
 	if err != nil {
 		return nil, err
@@ -147,10 +147,10 @@ func (s Stream) copyRuns(ctx context.Context, expired *layout, directories direc
 	if log.Damage != nil {
 		return nil, log.Damage
 	}
-	runs := slices.DeleteFunc(log.Runs, func(run record.Run) bool { return !run.End().IsAfter(floor) })
-	if len(runs) == 0 {
+	fragments := slices.DeleteFunc(log.Fragments, func(fragment record.Fragment) bool { return !fragment.End().IsAfter(floor) })
+	if len(fragments) == 0 {
 		return nil, nil
 	}
-	kept, err := s.writeRemnant(ctx, request.Shards[0], runs)
-	return []remnant{kept}, err
+	kept, err := s.writeRelocatedLog(ctx, request.Shards[0], fragments)
+	return []relocatedLog{kept}, err
 }

@@ -40,8 +40,8 @@ func (f *fixture) trimAsController(delay time.Duration) {
 	}
 }
 
-func (f *fixture) listRemnantKeys() (keys []string) {
-	objects, _ := f.store.List(f.Context(), getStreamPrefix(testStreamID)+remnantPrefix)
+func (f *fixture) listRelocatedLogKeys() (keys []string) {
+	objects, _ := f.store.List(f.Context(), getStreamPrefix(testStreamID)+relocatedLogPrefix)
 	for _, object := range objects {
 		keys = append(keys, object.Key)
 	}
@@ -83,30 +83,30 @@ func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
 			}
 
 			f.released = f.flushed
-			if trim(f, time.Second); len(f.listRemnantKeys()) > 0 {
-				t.Errorf("the remnants %v outlive their checkpoints", f.listRemnantKeys())
+			if trim(f, time.Second); len(f.listRelocatedLogKeys()) > 0 {
+				t.Errorf("the relocated logs %v outlive their checkpoints", f.listRelocatedLogKeys())
 			}
 		})
 	}
 }
 
-func TestRemnantsOutliveBound(t *testing.T) {
+func TestRelocatedLogsOutliveBound(t *testing.T) {
 	f := newExpiringFixture(t)
 	f.trimAsWriter(time.Hour)
 	f.damage(getBoundKey(testStreamID), func([]byte) []byte { return nil })
 	f.expectIndexes(f.mustRead(true), 0, 1, 2)
 }
 
-func TestDamagedRemnantIsReported(t *testing.T) {
+func TestDamagedRelocatedLogIsReported(t *testing.T) {
 	for name, change := range map[string]func([]byte) []byte{
 		"lost":      func([]byte) []byte { return nil },
 		"truncated": func(data []byte) []byte { return data[:len(data)-1] },
-		"foreign":   func([]byte) []byte { return wrapPayload(remnantFormat, []byte{0}) },
+		"foreign":   func([]byte) []byte { return wrapPayload(relocatedLogFormat, []byte{0}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newExpiringFixture(t)
 			f.trimAsWriter(time.Hour)
-			key := f.listRemnantKeys()[0]
+			key := f.listRelocatedLogKeys()[0]
 			f.damage(key, change)
 			contents := f.mustRead(false)
 			f.expectCorruption(contents.Logs[0].Damage, key)
@@ -120,7 +120,7 @@ func TestDamagedRemnantIsReported(t *testing.T) {
 	}
 }
 
-func TestSegmentWithDamagedRunDoesNotExpire(t *testing.T) {
+func TestSegmentWithDamagedFragmentDoesNotExpire(t *testing.T) {
 	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 0)
 	f.damage(key, func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
 	f.executor.Time += time.Hour
@@ -129,7 +129,7 @@ func TestSegmentWithDamagedRunDoesNotExpire(t *testing.T) {
 	f.expectSlots(0, 1)
 }
 
-func TestDamagedRunKeepsNeitherEarlierSegmentsNorRemnantsOfOtherShards(t *testing.T) {
+func TestDamagedFragmentKeepsNeitherEarlierSegmentsNorRelocatedLogsOfOtherShards(t *testing.T) {
 	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 2)
 	f.flushAllShards(2)
 	flipLastBit := func(data []byte) []byte { data[len(data)-1] ^= 1; return data }
@@ -141,8 +141,8 @@ func TestDamagedRunKeepsNeitherEarlierSegmentsNorRemnantsOfOtherShards(t *testin
 
 	f.released[0], f.released[1] = f.flushed[0], f.flushed[1]
 	_, err = f.collect(f.getExpiry())
-	if f.expectCorruption(err, key); len(f.listRemnantKeys()) != 1 {
-		t.Errorf("the remnants are %v, expected only that of shard 2", f.listRemnantKeys())
+	if f.expectCorruption(err, key); len(f.listRelocatedLogKeys()) != 1 {
+		t.Errorf("the relocated logs are %v, expected only that of shard 2", f.listRelocatedLogKeys())
 	}
 
 	f.damage(key, flipLastBit)
@@ -152,13 +152,13 @@ func TestDamagedRunKeepsNeitherEarlierSegmentsNorRemnantsOfOtherShards(t *testin
 }
 
 // The floor of an abandoned branch has a higher index than the entries that replace it.
-func TestExpiryWithoutManifestKeepsRunsAfterFloor(t *testing.T) {
+func TestExpiryWithoutManifestKeepsFragmentsAfterFloor(t *testing.T) {
 	f := newExpiringFixture(t)
 	f.flush(0)
 	start := record.Position{Epoch: 2, Index: 2}
 	for _, previous := range []record.Position{newPosition(1), start} {
 		entry := record.NewEntry(record.Position{Epoch: 2, Index: previous.Index + 1}, record.EntryStart, nil)
-		f.writer.Submit(Batch{Runs: []ShardRun{{0, record.Run{Previous: previous, Entries: []record.Entry{entry}}}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+		f.writer.Submit(Batch{Fragments: []ShardFragment{{0, record.Fragment{Previous: previous, Entries: []record.Entry{entry}}}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
 		f.writer.Release(0, record.Position{Epoch: 2})
 	}
 	f.executor.RunTasks()
@@ -181,17 +181,17 @@ func TestReadSkipsGroupsThatExpireMeanwhile(t *testing.T) {
 	f.trimAsController(time.Hour)
 	f.readerStore.getCount.Store(0)
 	log := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}}).Logs[0]
-	if getCount := f.readerStore.getCount.Load(); uint64(len(log.Runs)) != f.flushed[0] || getCount >= groupSegmentCount {
-		t.Errorf("got %d runs in %d GETs, expected %d in fewer than %d", len(log.Runs), getCount, f.flushed[0], groupSegmentCount)
+	if getCount := f.readerStore.getCount.Load(); uint64(len(log.Fragments)) != f.flushed[0] || getCount >= groupSegmentCount {
+		t.Errorf("got %d fragments in %d GETs, expected %d in fewer than %d", len(log.Fragments), getCount, f.flushed[0], groupSegmentCount)
 	}
 }
 
-func TestTrimDeletesRemnantsOfConcurrentTrim(t *testing.T) {
+func TestTrimDeletesRelocatedLogsOfConcurrentTrim(t *testing.T) {
 	f := newExpiringFixture(t)
 	objects, _ := f.store.List(t.Context(), KeyPrefix)
 	f.trimAsController(time.Hour)
 	bound := lowerBound{sequence: 2, floors: Floors{Positions: map[record.ShardID]record.Position{0: newPosition(2)}}}
-	if stored, err := f.reader.trim(t.Context(), objects, bound, nil); err != nil || len(stored.remnants) != 1 || len(f.listRemnantKeys()) != 1 {
-		t.Errorf("trim = %+v, %v, and left %v; expected only the remnant of shard 2", stored, err, f.listRemnantKeys())
+	if stored, err := f.reader.trim(t.Context(), objects, bound, nil); err != nil || len(stored.relocatedLogs) != 1 || len(f.listRelocatedLogKeys()) != 1 {
+		t.Errorf("trim = %+v, %v, and left %v; expected only the relocated log of shard 2", stored, err, f.listRelocatedLogKeys())
 	}
 }

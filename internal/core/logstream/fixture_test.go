@@ -94,8 +94,8 @@ func (f *fixture) submit(shards ...record.ShardID) {
 	for _, shard := range shards {
 		f.submitted[shard]++
 		index := f.submitted[shard]
-		run := record.Run{Previous: newPosition(index - 1), Entries: []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, make([]byte, f.bodyBytes))}}
-		batch.Runs, batch.DurablePoints = append(batch.Runs, ShardRun{shard, run}), append(batch.DurablePoints, newPosition(f.flushed[shard]))
+		fragment := record.Fragment{Previous: newPosition(index - 1), Entries: []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, make([]byte, f.bodyBytes))}}
+		batch.Fragments, batch.DurablePoints = append(batch.Fragments, ShardFragment{shard, fragment}), append(batch.DurablePoints, newPosition(f.flushed[shard]))
 	}
 	submitted := f.submitted
 	batch.OnFlushed = func() { f.flushed = submitted }
@@ -123,9 +123,9 @@ func (f *fixture) convertToVersion1() {
 				payload = codec.AppendUvarint(codec.AppendUvarint(payload, uint64(extent.Shard)), uint64(extent.First))
 				payload = record.AppendPosition(record.AppendPosition(codec.AppendUvarint(payload, uint64(extent.Last)), extent.End), extent.Durable)
 			}
-			payload = codec.AppendUvarint(payload, uint64(len(segment.Runs)))
-			for _, run := range segment.Runs {
-				payload = record.AppendRun(codec.AppendUvarint(payload, uint64(run.Shard)), run.Run)
+			payload = codec.AppendUvarint(payload, uint64(len(segment.Fragments)))
+			for _, fragment := range segment.Fragments {
+				payload = record.AppendFragment(codec.AppendUvarint(payload, uint64(fragment.Shard)), fragment.Fragment)
 			}
 			return wrapPayload(version1Format, payload)
 		})
@@ -173,8 +173,8 @@ func (f *fixture) mustRead(shouldSeal bool) Contents {
 
 func listIndexes(contents Contents, shard record.ShardID) (indexes []uint64) {
 	if log := contents.Logs[shard]; log != nil {
-		for _, run := range log.Runs {
-			indexes = append(indexes, run.End().Index)
+		for _, fragment := range log.Fragments {
+			indexes = append(indexes, fragment.End().Index)
 		}
 	}
 	return indexes

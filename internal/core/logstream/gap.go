@@ -12,7 +12,7 @@ import (
 
 var errNotCheckpointed = errors.New("no checkpoint covers the extent")
 
-// encodeFiller returns the segment without runs that replaces a redundant one which was never stored.
+// encodeFiller returns the segment without fragments that replaces a redundant one which was never stored.
 // Its time makes it expired from the start.
 func (s Stream) encodeFiller(sequence Sequence) []byte {
 	return AppendSegment(nil, &Segment{Stream: s.ID, Sequence: sequence, directories: []directory{{timeMs: 1}}})

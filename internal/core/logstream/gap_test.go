@@ -110,8 +110,8 @@ func TestFillerRacesWithWriterAndSeal(t *testing.T) {
 	}
 }
 
-// The reader lists the stream before a trim moves shard 1 to a remnant, and seals it after the trim's first filler.
-func TestSealDuringFillingKeepsEndOfRemnant(t *testing.T) {
+// The reader lists the stream before a trim moves shard 1 to a relocated log, and seals it after the trim's first filler.
+func TestSealDuringFillingKeepsEndOfRelocatedLog(t *testing.T) {
 	f := newFixture(t)
 	f.checkpointAge = time.Minute
 	f.flush(1)

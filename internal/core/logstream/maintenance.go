@@ -27,8 +27,8 @@ type maintenance struct {
 	// segments and submitTimes describe the flushed segments from bound on.
 	segments    []bucket.ObjectInfo
 	submitTimes []time.Duration
-	// remnants are those that the last trim left.
-	remnants []remnant
+	// relocated logs are those that the last trim left.
+	relocatedLogs []relocatedLog
 
 	isRunning               bool
 	nextTrimAt, nextAuditAt time.Duration
@@ -40,7 +40,7 @@ type maintenance struct {
 
 // hasLeftovers reports whether a trim is needed even if the bound stays.
 func (m *maintenance) hasLeftovers() bool {
-	return m.damage != nil || len(m.remnants) > 0 || m.trimErr != nil
+	return m.damage != nil || len(m.relocatedLogs) > 0 || m.trimErr != nil
 }
 
 // Tick deletes the prefix of the stream that is released or expired, and audits the rest.
@@ -63,10 +63,10 @@ func (w *Writer) Tick() {
 func (w *Writer) selectBound() lowerBound {
 	bound := lowerBound{sequence: w.flushedCount}
 	for shard := range w.histories {
-		// The runs below the stored bound are in remnants.
-		runs := w.histories[shard].runs
-		if index := slices.IndexFunc(runs, func(run writtenRun) bool { return run.sequence >= w.maintenance.bound }); index >= 0 {
-			bound.sequence = min(bound.sequence, runs[index].sequence)
+		// The fragments below the stored bound are in relocated logs.
+		fragments := w.histories[shard].fragments
+		if index := slices.IndexFunc(fragments, func(fragment writtenFragment) bool { return fragment.sequence >= w.maintenance.bound }); index >= 0 {
+			bound.sequence = min(bound.sequence, fragments[index].sequence)
 		}
 		bound.floors.raise(record.ShardID(shard), w.histories[shard].floor)
 	}
@@ -88,10 +88,10 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), w.config.Stream.ID}
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
-	unexpired, expiry, remnants := w.findUnexpired(), w.config.GetExpiry(), m.remnants
+	unexpired, expiry, relocatedLogs := w.findUnexpired(), w.config.GetExpiry(), m.relocatedLogs
 	w.executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
-		objects, err := stream.audit(ctx, knownBound, segments, remnants)
+		objects, err := stream.audit(ctx, knownBound, segments, relocatedLogs)
 		damage, isDamaged := errors.AsType[*record.Error](err)
 		isAudited := err == nil || isDamaged
 		if isDamaged && !wasDamaged {
@@ -99,7 +99,7 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 		}
 		var expiryErr error
 		if isAudited && bound != nil {
-			if unexpired > bound.sequence || len(remnants) > 0 {
+			if unexpired > bound.sequence || len(relocatedLogs) > 0 {
 				expiryErr = stream.openAndExpire(ctx, bound, unexpired, expiry)
 			}
 			*bound, err = stream.trim(ctx, objects, *bound, nil)
@@ -125,9 +125,9 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 }
 
 // audit lists the stream's objects. It returns a *record.Error, with the listing, unless the stored
-// bound is at least knownBound, and those of segments and remnants that it does not replace are
+// bound is at least knownBound, and those of segments and relocated logs that it does not replace are
 // unchanged. segments begins at knownBound.
-func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo, remnants []remnant) ([]bucket.ObjectInfo, error) {
+func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo, relocatedLogs []relocatedLog) ([]bucket.ObjectInfo, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
 	if err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucke
 			return objects, record.NewCorruptionError(segment.Key, err)
 		}
 	}
-	for _, kept := range remnants {
+	for _, kept := range relocatedLogs {
 		if err := checkListed(objects, bucket.ObjectInfo{Key: kept.getKey(s.ID), SizeBytes: kept.sizeBytes}); err != nil && !stored.covers(kept) {
 			return objects, record.NewCorruptionError(kept.getKey(s.ID), err)
 		}
@@ -181,13 +181,13 @@ func (w *Writer) setDamage(damage *record.Error) {
 
 func (w *Writer) finishTrim(bound lowerBound) {
 	m, deletedCount := &w.maintenance, bound.sequence-w.maintenance.bound
-	m.bound, m.remnants, m.segments, m.submitTimes = bound.sequence, bound.remnants, m.segments[deletedCount:], m.submitTimes[deletedCount:]
+	m.bound, m.relocatedLogs, m.segments, m.submitTimes = bound.sequence, bound.relocatedLogs, m.segments[deletedCount:], m.submitTimes[deletedCount:]
 	for shard := range record.ShardID(len(w.histories)) {
 		if position, hasFloor := bound.floors.Positions[shard]; hasFloor {
 			// A floor from a manifest can exceed the checkpoint that this process knew.
 			w.Release(shard, position)
 			w.histories[shard].storedFloor = position
-			w.histories[shard].forgetRuns(bound.sequence)
+			w.histories[shard].forgetFragments(bound.sequence)
 		}
 	}
 }

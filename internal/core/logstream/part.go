@@ -8,32 +8,32 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// part is what one GET reads: a remnant, a range of a segment, or else a whole segment.
+// part is what one GET reads: a relocated log, a range of a segment, or else a whole segment.
 type part struct {
-	remnant  *remnant
-	sequence Sequence
-	// ranged has the runs to read in the range, which begins with the first of them.
-	ranged    []locatedRun
+	relocatedLog *relocatedLog
+	sequence     Sequence
+	// ranged has the fragments to read in the range, which begins with the first of them.
+	ranged    []locatedFragment
 	sizeBytes int64
-	// runs is the result.
-	runs []ShardRun
+	// fragments is the result.
+	fragments []ShardFragment
 }
 
-// locatedRun is the range of a shard's run in its segment.
-type locatedRun struct {
+// locatedFragment is the range of a shard's fragment in its segment.
+type locatedFragment struct {
 	shard      record.ShardID
 	start, end int64
 	entryCount uint64
 }
 
-func (p *part) isWholeSegment() bool { return p.remnant == nil && p.ranged == nil }
+func (p *part) isWholeSegment() bool { return p.relocatedLog == nil && p.ranged == nil }
 
-// readPart calls visit with each run of p, which is valid only during the call. A run that is damaged
+// readPart calls visit with each fragment of p, which is valid only during the call. A fragment that is damaged
 // by itself has only its shard, and an error.
-func (s Stream) readPart(ctx context.Context, p *part, visit func(ShardRun, error)) error {
+func (s Stream) readPart(ctx context.Context, p *part, visit func(ShardFragment, error)) error {
 	ctx = bucket.WithAllocator(ctx, bufferpool.Get)
-	if p.remnant != nil {
-		return s.readRemnant(ctx, *p.remnant, func(run ShardRun) { visit(run, nil) })
+	if p.relocatedLog != nil {
+		return s.readRelocatedLog(ctx, *p.relocatedLog, func(fragment ShardFragment) { visit(fragment, nil) })
 	}
 	var byteRange bucket.Range
 	if p.ranged != nil {
@@ -49,17 +49,17 @@ func (s Stream) readPart(ctx context.Context, p *part, visit func(ShardRun, erro
 		if err != nil {
 			return err
 		}
-		for _, run := range segment.Runs {
-			visit(run, nil)
+		for _, fragment := range segment.Fragments {
+			visit(fragment, nil)
 		}
 	}
 	for _, located := range p.ranged {
 		end := min(located.end-byteRange.Offset, int64(len(data)))
-		run, err := decodeRun(data[min(located.start-byteRange.Offset, end):end], s.ID, p.sequence, located.shard)
+		fragment, err := decodeFragment(data[min(located.start-byteRange.Offset, end):end], s.ID, p.sequence, located.shard)
 		if err != nil {
 			err = record.NewCorruptionError(getSlotKey(s.ID, p.sequence), err)
 		}
-		visit(run, err)
+		visit(fragment, err)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Plan is a stream whose content is known in advance, with one run in each segment. The segments can
+// Plan is a stream whose content is known in advance, with one fragment in each segment. The segments can
 // be stored in any order, and the same plan always gives the same objects.
 type Plan struct {
 	ID      clustermap.Incarnation
@@ -16,8 +16,8 @@ type Plan struct {
 	extents []Extent
 }
 
-// AddRun plans the next segment. The runs of a shard must be added together, in log order.
-func (p *Plan) AddRun(shard record.ShardID, end record.Position) {
+// AddFragment plans the next segment. The fragments of a shard must be added together, in log order.
+func (p *Plan) AddFragment(shard record.ShardID, end record.Position) {
 	sequence := Sequence(len(p.shards))
 	if sequence == 0 || p.shards[sequence-1] != shard {
 		p.extents = append(p.extents, Extent{Shard: shard, First: sequence})
@@ -26,14 +26,14 @@ func (p *Plan) AddRun(shard record.ShardID, end record.Position) {
 	p.shards, extent.Last, extent.End = append(p.shards, shard), sequence, end
 }
 
-// DescribeRun returns the key of the segment with the given index, and the shard of its run.
-func (p *Plan) DescribeRun(index int) (key string, shard record.ShardID) {
+// DescribeFragment returns the key of the segment with the given index, and the shard of its fragment.
+func (p *Plan) DescribeFragment(index int) (key string, shard record.ShardID) {
 	return getSlotKey(p.ID, Sequence(index)), p.shards[index]
 }
 
-// EncodeRun returns the segment with the given index.
-func (p *Plan) EncodeRun(index int, run record.Run) []byte {
-	return AppendSegment(nil, &Segment{Stream: p.ID, Sequence: Sequence(index), Runs: []ShardRun{{p.shards[index], run}}})
+// EncodeFragment returns the segment with the given index.
+func (p *Plan) EncodeFragment(index int, fragment record.Fragment) []byte {
+	return AppendSegment(nil, &Segment{Stream: p.ID, Sequence: Sequence(index), Fragments: []ShardFragment{{p.shards[index], fragment}}})
 }
 
 // Finish follows the planned segments with one that has the extents, and with a clean seal.

@@ -11,10 +11,10 @@ import (
 type Request struct {
 	Shards []record.ShardID
 	// HeldIndexes has, for some shards, an index through which the reader holds the committed log. The
-	// read omits the runs that end at or before it.
+	// read omits the fragments that end at or before it.
 	HeldIndexes map[record.ShardID]uint64
-	// Admit, unless nil, is asked for the memory of each run, from any task: before the download if a
-	// directory gives its size, and then again for 0 bytes. If it refuses, the read returns no run of the
+	// Admit, unless nil, is asked for the memory of each fragment, from any task: before the download if a
+	// directory gives its size, and then again for 0 bytes. If it refuses, the read returns no fragment of the
 	// shard, but still reports every size. OnDrop, unless nil, then gets the size that was admitted.
 	Admit  func(shard record.ShardID, sizeBytes int64) bool
 	OnDrop func(shard record.ShardID, sizeBytes int64)
@@ -30,10 +30,10 @@ type Request struct {
 
 // ShardLog is what a stream holds of one shard beyond the checkpoints that its writer knew.
 type ShardLog struct {
-	// Runs is in the order written.
-	Runs         []record.Run
+	// Fragments is in the order written.
+	Fragments    []record.Fragment
 	End, Durable record.Position
-	// Damage, unless nil, names a missing or damaged object that may have held runs of the shard.
+	// Damage, unless nil, names a missing or damaged object that may have held fragments of the shard.
 	// End is exact even then, so a reader can tell whether it lacks an entry.
 	Damage *record.Error
 }

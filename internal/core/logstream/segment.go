@@ -16,14 +16,14 @@ var segmentFormat = codec.Format{Magic: "QSEG", Version: 2}
 
 const (
 	versionOffset, headerSizeOffset = 4, 5
-	// runOverheadBytes is the size of a stored run's previous position and checksum.
-	runOverheadBytes = 12 + 4
+	// fragmentOverheadBytes is the size of a stored fragment's previous position and checksum.
+	fragmentOverheadBytes = 12 + 4
 )
 
-// ShardRun is a run of one shard's log.
-type ShardRun struct {
+// ShardFragment is a fragment of one shard's log.
+type ShardFragment struct {
 	Shard record.ShardID
-	record.Run
+	record.Fragment
 }
 
 // Extent says where a stream holds entries of a shard that its writer did not know to be
@@ -44,8 +44,8 @@ type LowestPosition struct {
 	Position record.Position
 }
 
-// Segment is the content of one slot. It is stored as a header with all but Runs, followed by the
-// runs. Each part has its own checksum, so a ranged GET can read it alone.
+// Segment is the content of one slot. It is stored as a header with all but Fragments, followed by the
+// fragments. Each part has its own checksum, so a ranged GET can read it alone.
 type Segment struct {
 	Stream   clustermap.Incarnation
 	Sequence Sequence
@@ -55,24 +55,24 @@ type Segment struct {
 	Extents      []Extent
 	// Floors has those that the writer did not know to be in the stored bound.
 	Floors Floors
-	// LowestPositions covers the runs of this segment, and of the earlier ones that the writer had not
+	// LowestPositions covers the fragments of this segment, and of the earlier ones that the writer had not
 	// deleted. It is optional: empty means unknown.
 	LowestPositions []LowestPosition
 	// directories describes consecutive segments that end with this one. Format version 1 has none.
 	directories []directory
-	Runs        []ShardRun
+	Fragments   []ShardFragment
 }
 
 // AppendSegment appends the stored form of segment.
 func AppendSegment(dst []byte, segment *Segment) []byte {
 	dst = segment.appendHeader(dst)
-	for index, run := range segment.Runs {
-		if index+1 < len(segment.Runs) {
-			prefetchRun(&segment.Runs[index+1])
+	for index, fragment := range segment.Fragments {
+		if index+1 < len(segment.Fragments) {
+			prefetchFragment(&segment.Fragments[index+1])
 		}
 		start := len(dst)
-		dst = record.AppendRun(dst, run.Run)
-		dst = codec.AppendUint32(dst, computeRunChecksum(dst[start:], segment.Stream, segment.Sequence, run.Shard))
+		dst = record.AppendFragment(dst, fragment.Fragment)
+		dst = codec.AppendUint32(dst, computeFragmentChecksum(dst[start:], segment.Stream, segment.Sequence, fragment.Shard))
 	}
 	return dst
 }
@@ -93,49 +93,49 @@ func (s *Segment) appendHeader(dst []byte) []byte {
 	}
 	directories := s.directories
 	if len(directories) == 0 {
-		directories = []directory{newDirectory(s.Runs, 0)}
+		directories = []directory{newDirectory(s.Fragments, 0)}
 	}
 	dst = appendDirectories(dst, directories)
 	binary.LittleEndian.PutUint32(dst[start+headerSizeOffset:], uint32(len(dst)-start+4))
 	return segmentFormat.End(dst, start)
 }
 
-// prefetchRun loads the start of a run, whose entries left the CPU cache long ago.
-func prefetchRun(run *ShardRun) {
+// prefetchFragment loads the start of a fragment, whose entries left the CPU cache long ago.
+func prefetchFragment(fragment *ShardFragment) {
 	remainingBytes := 32 << 10
-	for index := 0; index < len(run.Entries) && remainingBytes > 0; index++ {
-		prefetch.LoadBytes(run.Entries[index], remainingBytes)
-		remainingBytes -= len(run.Entries[index])
+	for index := 0; index < len(fragment.Entries) && remainingBytes > 0; index++ {
+		prefetch.LoadBytes(fragment.Entries[index], remainingBytes)
+		remainingBytes -= len(fragment.Entries[index])
 	}
 }
 
 func countUvarintBytes(value int) int { return (bits.Len(uint(value)|1) + 6) / 7 }
 
-// countRunBytes returns the size of run in a segment.
-func countRunBytes(run record.Run) int64 {
-	sizeBytes := runOverheadBytes + countUvarintBytes(len(run.Entries))
-	for _, entry := range run.Entries {
+// countFragmentBytes returns the size of fragment in a segment.
+func countFragmentBytes(fragment record.Fragment) int64 {
+	sizeBytes := fragmentOverheadBytes + countUvarintBytes(len(fragment.Entries))
+	for _, entry := range fragment.Entries {
 		sizeBytes += countUvarintBytes(len(entry)) + len(entry)
 	}
 	return int64(sizeBytes)
 }
 
-// computeRunChecksum includes where the run belongs, because a ranged GET does not see the header.
-func computeRunChecksum(encoded []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) uint32 {
+// computeFragmentChecksum includes where the fragment belongs, because a ranged GET does not see the header.
+func computeFragmentChecksum(encoded []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15
 	identity := ((uint64(stream)*multiplier+uint64(sequence))*multiplier + uint64(shard)) * multiplier
 	return codec.Checksum(encoded) ^ uint32(identity>>32)
 }
 
-// decodeRun decodes a stored run of shard. The entries alias data.
-func decodeRun(data []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) (ShardRun, error) {
+// decodeFragment decodes a stored fragment of shard. The entries alias data.
+func decodeFragment(data []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) (ShardFragment, error) {
 	end := len(data) - 4
-	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != computeRunChecksum(data[:end], stream, sequence, shard) {
-		return ShardRun{Shard: shard}, fmt.Errorf("%w: the run of shard %d has a wrong checksum", codec.ErrMalformed, shard)
+	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != computeFragmentChecksum(data[:end], stream, sequence, shard) {
+		return ShardFragment{Shard: shard}, fmt.Errorf("%w: the fragment of shard %d has a wrong checksum", codec.ErrMalformed, shard)
 	}
 	d := codec.NewDecoder(data[:end])
-	run := record.ReadRun(&d, nil)
-	return ShardRun{shard, run}, d.Finish()
+	fragment := record.ReadFragment(&d, nil)
+	return ShardFragment{shard, fragment}, d.Finish()
 }
 
 // getHeaderBytes returns the size of the header of a segment that begins with prefix. It returns 0 if
@@ -147,7 +147,7 @@ func getHeaderBytes(prefix []byte) int {
 	return int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:]))
 }
 
-// decodeHeader decodes the envelope that data begins with, and returns the rest. Only format version 1 has Runs there.
+// decodeHeader decodes the envelope that data begins with, and returns the rest. Only format version 1 has Fragments there.
 func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	headerBytes := min(cmp.Or(getHeaderBytes(data), len(data)), len(data))
 	payload, version, err := segmentFormat.OpenAnyVersion(data[:headerBytes])
@@ -172,7 +172,7 @@ func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	segment.Floors = readFloors(&d, version)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		if shard := record.ShardID(d.ReadUvarint()); version == 1 {
-			segment.Runs = append(segment.Runs, ShardRun{shard, record.ReadRun(&d, nil)})
+			segment.Fragments = append(segment.Fragments, ShardFragment{shard, record.ReadFragment(&d, nil)})
 		} else {
 			segment.LowestPositions = append(segment.LowestPositions, LowestPosition{shard, record.ReadPosition(&d)})
 		}
@@ -190,12 +190,12 @@ func DecodeSegment(data []byte) (*Segment, error) {
 		return segment, err
 	}
 	d := codec.NewDecoder(rest)
-	for _, info := range segment.directories[len(segment.directories)-1].runs {
-		run, err := decodeRun(d.ReadFixed(int(info.sizeBytes)), segment.Stream, segment.Sequence, info.shard)
+	for _, info := range segment.directories[len(segment.directories)-1].fragments {
+		fragment, err := decodeFragment(d.ReadFixed(int(info.sizeBytes)), segment.Stream, segment.Sequence, info.shard)
 		if err != nil {
 			return nil, err
 		}
-		segment.Runs = append(segment.Runs, run)
+		segment.Fragments = append(segment.Fragments, fragment)
 	}
 	return segment, d.Finish()
 }

@@ -12,7 +12,7 @@ import (
 var exampleSegment = &Segment{
 	Stream: testStreamID, Sequence: 300, FlushedCount: 298,
 	Extents: []Extent{{Shard: 200, First: 5, Last: 300, End: record.Position{Epoch: 2, Index: 9}, Durable: newPosition(7)}},
-	Runs: []ShardRun{{200, record.Run{Previous: newPosition(7), Entries: []record.Entry{
+	Fragments: []ShardFragment{{200, record.Fragment{Previous: newPosition(7), Entries: []record.Entry{
 		record.NewEntry(newPosition(8), record.EntryWrite, []byte("body")),
 		record.NewEntry(record.Position{Epoch: 2, Index: 9}, record.EntryStart, nil),
 	}}}},
@@ -25,7 +25,7 @@ func wrapPayload(format codec.Format, payload []byte) []byte {
 func TestSegmentRoundTrips(t *testing.T) {
 	encoded := AppendSegment([]byte("prefix"), exampleSegment)[len("prefix"):]
 	expected := *exampleSegment
-	expected.directories = []directory{newDirectory(expected.Runs, 0)}
+	expected.directories = []directory{newDirectory(expected.Fragments, 0)}
 	if actual, err := DecodeSegment(encoded); err != nil || !reflect.DeepEqual(actual, &expected) {
 		t.Errorf("got %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -63,9 +63,9 @@ func FuzzDecodeSegment(f *testing.F) {
 		payload, _ := segmentFormat.Open(header)
 		f.Add(payload, AppendSegment(nil, segment)[len(header):])
 	}
-	f.Fuzz(func(t *testing.T, payload, runs []byte) {
+	f.Fuzz(func(t *testing.T, payload, fragments []byte) {
 		_, _ = DecodeSegment(wrapPayload(version1Format, payload))
-		first, err := DecodeSegment(append(wrapPayload(segmentFormat, payload), runs...))
+		first, err := DecodeSegment(append(wrapPayload(segmentFormat, payload), fragments...))
 		if err != nil {
 			return
 		}
@@ -84,7 +84,7 @@ func FuzzReadStream(f *testing.F) {
 		{getSlotKey(testStreamID, 1), segmentFormat}, {getSlotKey(testStreamID, 2), segmentFormat},
 		{getSlotKey(testStreamID, 3), sealFormat}, {getBoundKey(testStreamID), boundFormat},
 	}
-	segment, _ := segmentFormat.Open((&Segment{Stream: testStreamID, Sequence: 2, Extents: []Extent{{Last: 2, End: newPosition(2)}}, Runs: []ShardRun{{}}}).appendHeader(nil))
+	segment, _ := segmentFormat.Open((&Segment{Stream: testStreamID, Sequence: 2, Extents: []Extent{{Last: 2, End: newPosition(2)}}, Fragments: []ShardFragment{{}}}).appendHeader(nil))
 	for index, payload := range [][]byte{segment, segment, {1}, codec.AppendUint64(nil, 2)} {
 		f.Add(uint8(index), payload)
 	}

@@ -23,7 +23,7 @@ type Stream struct {
 const headerReadBytes = 64 << 10
 
 // errCollected reports that an object was deleted while it was being read. Every entry in it is then
-// in a remnant or a checkpoint, which is why a recovery reads the manifest after the streams.
+// in a relocated log or a checkpoint, which is why a recovery reads the manifest after the streams.
 var errCollected = errors.New("object is below the stream's lower bound")
 
 // layout is the gap-free prefix of a stream: segments in [bound.sequence, end).
@@ -74,7 +74,7 @@ func (s Stream) readSlot(ctx context.Context, sequence Sequence, byteRange bucke
 	return object.Data, nil
 }
 
-// readHeader returns a segment that is known to have been written, without its runs.
+// readHeader returns a segment that is known to have been written, without its fragments.
 func (s Stream) readHeader(ctx context.Context, sequence Sequence) (*Segment, error) {
 	data, err := s.readSlot(ctx, sequence, bucket.Range{Length: headerReadBytes})
 	if headerBytes := getHeaderBytes(data); len(data) == headerReadBytes && (headerBytes == 0 || headerBytes > len(data)) {
@@ -115,8 +115,8 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 	if err != nil {
 		return layout{}, err
 	}
-	// The listed remnants count too, so that the loss of the bound cannot hide them.
-	bound.merge(lowerBound{remnants: listRemnants(objects)})
+	// The listed relocated logs count too, so that the loss of the bound cannot hide them.
+	bound.merge(lowerBound{relocatedLogs: listRelocatedLogs(objects)})
 	found := layout{bound: bound, end: bound.sequence}
 	var lastListed, lastSeal Sequence
 	for _, object := range objects {
@@ -251,8 +251,8 @@ func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) err
 	}
 	found.bound.merge(lowerBound{floors: last.Floors})
 	found.extents, found.directories = last.Extents, last.directories
-	// A shard that has only remnants gets an extent without segments, from the one with the highest end.
-	for _, kept := range slices.Backward(found.bound.remnants) {
+	// A shard that has only relocated logs gets an extent without segments, from the one with the highest end.
+	for _, kept := range slices.Backward(found.bound.relocatedLogs) {
 		if !slices.ContainsFunc(found.extents, func(extent Extent) bool { return extent.Shard == kept.shard }) {
 			found.extents = append(found.extents, Extent{Shard: kept.shard, First: 1, End: kept.end})
 		}

@@ -34,7 +34,7 @@ type Summary struct {
 	Floors  Floors
 }
 
-// Verify reads the flushed segments and the remnants of every stream, or those that onlyShard needs unless it is nil.
+// Verify reads the flushed segments and the relocated logs of every stream, or those that onlyShard needs unless it is nil.
 // It changes nothing. An error means that the bucket could not be read.
 func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID) (Report, error) {
 	streams, err := listStreams(ctx, client)
@@ -73,15 +73,15 @@ func (s Stream) verify(ctx context.Context, onlyShard *record.ShardID, window *W
 			parts = append(parts, part{sequence: sequence, sizeBytes: found.getSegmentBytes(sequence)})
 		}
 	}
-	for _, kept := range found.bound.remnants {
+	for _, kept := range found.bound.relocatedLogs {
 		if onlyShard == nil || kept.shard == *onlyShard {
-			parts = append(parts, part{remnant: &kept, sizeBytes: kept.sizeBytes})
+			parts = append(parts, part{relocatedLog: &kept, sizeBytes: kept.sizeBytes})
 		}
 	}
 	results, request := make([]error, len(parts)), &Request{Window: window}
 	err = s.Client.Runtime.RunParallel(ctx, len(parts), verifyObjectCount, func(ctx context.Context, index int) error {
 		results[index] = s.runWindowed(ctx, request, parts[index].sizeBytes, func(ctx context.Context, windowed Stream) error {
-			return windowed.readPart(ctx, &parts[index], func(ShardRun, error) {})
+			return windowed.readPart(ctx, &parts[index], func(ShardFragment, error) {})
 		})
 		return ctx.Err()
 	})

@@ -29,14 +29,14 @@ type Window struct {
 	queue limiter.Queue
 }
 
-// getMaxRangeBytes returns the size up to which runs share a GET.
+// getMaxRangeBytes returns the size up to which fragments share a GET.
 func (w *Window) getMaxRangeBytes() int64 { return w.LimitBytes / minParallelReads }
 
-// getMaxGapBytes returns the size of the unneeded data that delays a read as much as another GET does.
-func (w *Window) getMaxGapBytes() int64 { return w.LimitBytes / maxParallelReads }
+// getMaxSkippedBytes returns the size of the unneeded data that delays a read as much as another GET does.
+func (w *Window) getMaxSkippedBytes() int64 { return w.LimitBytes / maxParallelReads }
 
-// run calls download once sizeBytes fit, unless isCancelled returns true first.
-func (w *Window) run(ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error) error {
+// runDownload calls download once sizeBytes fit, unless isCancelled returns true first.
+func (w *Window) runDownload(ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error) error {
 	var hasStarted atomic.Bool
 	hasEnded := false
 	maybeRelease := func() {
@@ -81,7 +81,7 @@ type windowedStore struct {
 
 // Get implements bucket.Store.
 func (s windowedStore) Get(ctx context.Context, key string, byteRange bucket.Range) (object bucket.Object, err error) {
-	err = s.request.Window.run(ctx, s.runtime, s.sizeBytes, s.request.IsCancelled.Load, func() (err error) {
+	err = s.request.Window.runDownload(ctx, s.runtime, s.sizeBytes, s.request.IsCancelled.Load, func() (err error) {
 		object, err = s.Store.Get(ctx, key, byteRange)
 		return err
 	})

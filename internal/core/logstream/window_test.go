@@ -16,7 +16,7 @@ import (
 
 func TestConcurrentReadsShareWindow(t *testing.T) {
 	t.Run("whole segments", func(t *testing.T) { checkSharedWindow(t, true, 2) })
-	t.Run("runs", func(t *testing.T) { checkSharedWindow(t, false, minParallelReads) })
+	t.Run("fragments", func(t *testing.T) { checkSharedWindow(t, false, minParallelReads) })
 }
 
 // checkSharedWindow runs several reads through a window of two segments.
@@ -45,8 +45,8 @@ func checkSharedWindow(t *testing.T, isVersion1 bool, maxGetCount int32) {
 	for range readCount {
 		reads.Go(func() {
 			contents, err := stream.Read(t.Context(), &Request{Shards: []record.ShardID{0}, Window: window})
-			if err != nil || len(contents.Logs[0].Runs) != segmentCount {
-				t.Errorf("got %+v and error %v, expected %d runs", contents, err, segmentCount)
+			if err != nil || len(contents.Logs[0].Fragments) != segmentCount {
+				t.Errorf("got %+v and error %v, expected %d fragments", contents, err, segmentCount)
 			}
 		})
 	}
@@ -104,8 +104,8 @@ func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
 		result <- err
 	}()
 	<-store.hasFailed
-	if contents, err := stream.Read(ctx, &Request{Shards: []record.ShardID{1}, Window: window}); err != nil || len(contents.Logs[1].Runs) != 2 {
-		t.Errorf("got %+v and error %v, expected 2 runs", contents, err)
+	if contents, err := stream.Read(ctx, &Request{Shards: []record.ShardID{1}, Window: window}); err != nil || len(contents.Logs[1].Fragments) != 2 {
+		t.Errorf("got %+v and error %v, expected 2 fragments", contents, err)
 	}
 	failing.IsCancelled.Store(true)
 	if err := <-result; err == nil || ctx.Err() != nil {

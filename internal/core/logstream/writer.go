@@ -19,7 +19,7 @@ import (
 const (
 	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
 	maxPendingSegments = 16
-	// extentBytes estimates the encoding of an extent, of a run without its entries, or of two directory rows.
+	// extentBytes estimates the encoding of an extent, of a fragment without its entries, or of two directory rows.
 	extentBytes = 40
 )
 
@@ -44,8 +44,8 @@ type WriterConfig struct {
 
 // Batch is the content of the next segment.
 type Batch struct {
-	Runs []ShardRun
-	// DurablePoints has the durable point of the shard of each run.
+	Fragments []ShardFragment
+	// DurablePoints has the durable point of the shard of each fragment.
 	DurablePoints []record.Position
 	SizeBytes     int64
 	// OnFlushed runs once the segment and all before it are stored.
@@ -59,20 +59,20 @@ type pendingSegment struct {
 	object      bucket.ObjectInfo
 }
 
-type writtenRun struct {
+type writtenFragment struct {
 	sequence   Sequence
 	first, end record.Position
 }
 
-// shardHistory lists a shard's runs that are not known to be checkpointed.
+// shardHistory lists a shard's fragments that are not known to be checkpointed.
 type shardHistory struct {
-	runs         []writtenRun
+	fragments    []writtenFragment
 	end, durable record.Position
-	// floor is the end of the released runs, and storedFloor its value in the stored bound.
+	// floor is the end of the released fragments, and storedFloor its value in the stored bound.
 	floor, storedFloor record.Position
-	// released has the runs that are checkpointed, until their segments are deleted.
-	released []writtenRun
-	// lowest is the lowest position in released and runs, or zero if both are empty.
+	// released has the fragments that are checkpointed, until their segments are deleted.
+	released []writtenFragment
+	// lowest is the lowest position in released and fragments, or zero if both are empty.
 	lowest record.Position
 }
 
@@ -82,12 +82,12 @@ func (h *shardHistory) includePosition(position record.Position) {
 	}
 }
 
-// forgetRuns drops the released runs whose segments, those below bound, are deleted.
-func (h *shardHistory) forgetRuns(bound Sequence) {
-	h.released, h.lowest = slices.DeleteFunc(h.released, func(run writtenRun) bool { return run.sequence < bound }), record.Position{}
-	for _, runs := range [...][]writtenRun{h.released, h.runs} {
-		for _, run := range runs {
-			h.includePosition(run.first)
+// forgetFragments drops the released fragments whose segments, those below bound, are deleted.
+func (h *shardHistory) forgetFragments(bound Sequence) {
+	h.released, h.lowest = slices.DeleteFunc(h.released, func(fragment writtenFragment) bool { return fragment.sequence < bound }), record.Position{}
+	for _, fragments := range [...][]writtenFragment{h.released, h.fragments} {
+		for _, fragment := range fragments {
+			h.includePosition(fragment.first)
 		}
 	}
 }
@@ -135,18 +135,18 @@ func (w *Writer) GetPendingAge() time.Duration {
 // every later segment.
 func (w *Writer) Submit(batch Batch) {
 	segment := &Segment{
-		Stream: w.config.Stream.ID, Sequence: w.flushedCount + Sequence(len(w.pending)), FlushedCount: w.flushedCount, Runs: batch.Runs,
+		Stream: w.config.Stream.ID, Sequence: w.flushedCount + Sequence(len(w.pending)), FlushedCount: w.flushedCount, Fragments: batch.Fragments,
 	}
 	if segment.Sequence%groupSegmentCount == 0 {
 		w.directories = nil
 	}
-	w.directories = append(w.directories, newDirectory(batch.Runs, w.config.GetExpiry().NowMs))
+	w.directories = append(w.directories, newDirectory(batch.Fragments, w.config.GetExpiry().NowMs))
 	segment.directories = w.directories
-	for index, run := range batch.Runs {
-		history := &w.histories[run.Shard]
-		history.runs = append(history.runs, writtenRun{segment.Sequence, run.First(), run.End()})
-		history.includePosition(run.First())
-		history.end = record.MaxPosition(history.end, run.End())
+	for index, fragment := range batch.Fragments {
+		history := &w.histories[fragment.Shard]
+		history.fragments = append(history.fragments, writtenFragment{segment.Sequence, fragment.First(), fragment.End()})
+		history.includePosition(fragment.First())
+		history.end = record.MaxPosition(history.end, fragment.End())
 		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
 	}
 	for shard := range w.histories {
@@ -157,8 +157,8 @@ func (w *Writer) Submit(batch Batch) {
 		if !history.lowest.IsZero() {
 			segment.LowestPositions = append(segment.LowestPositions, LowestPosition{record.ShardID(shard), history.lowest})
 		}
-		if len(history.runs) > 0 {
-			first, last := history.runs[0].sequence, history.runs[len(history.runs)-1].sequence
+		if len(history.fragments) > 0 {
+			first, last := history.fragments[0].sequence, history.fragments[len(history.fragments)-1].sequence
 			segment.Extents = append(segment.Extents, Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
@@ -166,9 +166,9 @@ func (w *Writer) Submit(batch Batch) {
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
-		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Runs) + len(segment.LowestPositions)
+		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Fragments) + len(segment.LowestPositions)
 		for _, listed := range segment.directories {
-			elementCount += len(listed.runs)/2 + 1
+			elementCount += len(listed.fragments)/2 + 1
 		}
 		buffer := bufferpool.Get(int(batch.SizeBytes) + elementCount*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
@@ -225,9 +225,9 @@ func (w *Writer) SealCleanly(done func(error)) {
 // Release records that the tables of shard make its entries through checkpointed redundant.
 func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 	history := &w.histories[shard]
-	for len(history.runs) > 0 && !history.runs[0].end.IsAfter(checkpointed) {
-		history.released = append(history.released, history.runs[0])
-		history.floor, history.runs = record.MaxPosition(history.floor, history.runs[0].end), history.runs[1:]
+	for len(history.fragments) > 0 && !history.fragments[0].end.IsAfter(checkpointed) {
+		history.released = append(history.released, history.fragments[0])
+		history.floor, history.fragments = record.MaxPosition(history.floor, history.fragments[0].end), history.fragments[1:]
 	}
 }
 
@@ -235,5 +235,5 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 // An index would not do as limit: an abandoned entry of an earlier epoch can have a higher one.
 func (w *Writer) HoldsEntries(shard record.ShardID, limit record.Position) bool {
 	lowest := w.histories[shard].lowest
-	return !lowest.IsZero() && !lowest.IsAfter(limit) || holdsRemnant(w.maintenance.remnants, shard, limit)
+	return !lowest.IsZero() && !lowest.IsAfter(limit) || holdsRelocatedLog(w.maintenance.relocatedLogs, shard, limit)
 }

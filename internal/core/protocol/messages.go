@@ -37,18 +37,18 @@ type Append struct {
 	Round      uint64
 	Durable    record.Position
 	Checkpoint record.Checkpoint
-	Run        record.Run
+	Fragment   record.Fragment
 }
 
 // AppendTo appends the payload of a FrameAppend.
 func (m *Append) AppendTo(dst []byte) []byte {
 	dst = record.AppendPosition(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.Durable)
-	return record.AppendRun(record.AppendCheckpoint(dst, m.Checkpoint), m.Run)
+	return record.AppendFragment(record.AppendCheckpoint(dst, m.Checkpoint), m.Fragment)
 }
 
-// ReadAppend decodes an Append whose run reuses scratch.
+// ReadAppend decodes an Append whose fragment reuses scratch.
 func ReadAppend(d *codec.Decoder, scratch []record.Entry) Append {
-	return Append{Round: d.ReadUint64(), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d), Run: record.ReadRun(d, scratch)}
+	return Append{Round: d.ReadUint64(), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d), Fragment: record.ReadFragment(d, scratch)}
 }
 
 // Hedge carries entries to a witness.
@@ -57,18 +57,18 @@ type Hedge struct {
 	Round uint64
 	// Base is the position through which the witness may drop entries. Durable is not after it.
 	Base, Durable record.Position
-	Run           record.Run
+	Fragment      record.Fragment
 }
 
 // AppendTo appends the payload of a FrameHedge.
 func (m *Hedge) AppendTo(dst []byte) []byte {
 	dst = record.AppendPosition(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.Base)
-	return record.AppendRun(record.AppendPosition(dst, m.Durable), m.Run)
+	return record.AppendFragment(record.AppendPosition(dst, m.Durable), m.Fragment)
 }
 
-// ReadHedge decodes a Hedge whose run reuses scratch.
+// ReadHedge decodes a Hedge whose fragment reuses scratch.
 func ReadHedge(d *codec.Decoder, scratch []record.Entry) Hedge {
-	return Hedge{Round: d.ReadUint64(), Base: record.ReadPosition(d), Durable: record.ReadPosition(d), Run: record.ReadRun(d, scratch)}
+	return Hedge{Round: d.ReadUint64(), Base: record.ReadPosition(d), Durable: record.ReadPosition(d), Fragment: record.ReadFragment(d, scratch)}
 }
 
 // AppendReply answers the Append or the Hedge with the same Round.
@@ -76,23 +76,23 @@ type AppendReply struct {
 	Header
 	Round      uint64
 	IsAccepted bool
-	// NeedsCheckpoint says that the follower has no memory for the entries before FloorIndex.
+	// NeedsCheckpoint says that the follower has no memory for the entries before BaseIndex.
 	NeedsCheckpoint bool
-	// End is the end of the accepted run, or else of the sender's log.
+	// End is the end of the accepted fragment, or else of the sender's log.
 	End record.Position
-	// FloorIndex is where the sender's log starts, or the durable point of a follower that rejects.
-	FloorIndex uint64
+	// BaseIndex is where the sender's log starts, or the durable point of a follower that rejects.
+	BaseIndex uint64
 }
 
 // AppendTo appends the payload of a FrameAppendReply or a FrameHedgeReply.
 func (m *AppendReply) AppendTo(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.IsAccepted), m.NeedsCheckpoint)
-	return codec.AppendUint64(record.AppendPosition(dst, m.End), m.FloorIndex)
+	return codec.AppendUint64(record.AppendPosition(dst, m.End), m.BaseIndex)
 }
 
 // ReadAppendReply decodes an AppendReply.
 func ReadAppendReply(d *codec.Decoder) AppendReply {
-	return AppendReply{Round: d.ReadUint64(), IsAccepted: d.ReadBool(), NeedsCheckpoint: d.ReadBool(), End: record.ReadPosition(d), FloorIndex: d.ReadUint64()}
+	return AppendReply{Round: d.ReadUint64(), IsAccepted: d.ReadBool(), NeedsCheckpoint: d.ReadBool(), End: record.ReadPosition(d), BaseIndex: d.ReadUint64()}
 }
 
 // Confirmation asks a peer which map it has, on behalf of the reads of all shards that the two
@@ -113,8 +113,8 @@ func ReadConfirmation(d *codec.Decoder) Confirmation {
 	return Confirmation{d.ReadUint64(), time.Duration(d.ReadUint64()), d.ReadUint64()}
 }
 
-// WitnessRun describes the entries in (Base.Index, End.Index] that a process holds as a witness of Epoch.
-type WitnessRun struct {
+// WitnessFragment describes the entries in (Base.Index, End.Index] that a process holds as a witness of Epoch.
+type WitnessFragment struct {
 	Epoch     record.Epoch
 	Base, End record.Position
 	// Durable is the last durable point that the owner of Epoch has sent with a hedge.
@@ -127,17 +127,17 @@ type LogAnswer struct {
 	Header
 	Base, End, Durable record.Position
 	Checkpoint         record.Checkpoint
-	WitnessRuns        []WitnessRun
+	WitnessFragments   []WitnessFragment
 }
 
 // AppendTo appends the payload of a FrameLogAnswer.
 func (m *LogAnswer) AppendTo(dst []byte) []byte {
 	dst = record.AppendPosition(record.AppendPosition(m.Header.AppendTo(dst), m.Base), m.End)
 	dst = record.AppendCheckpoint(record.AppendPosition(dst, m.Durable), m.Checkpoint)
-	dst = codec.AppendUvarint(dst, uint64(len(m.WitnessRuns)))
-	for _, run := range m.WitnessRuns {
-		dst = record.AppendPosition(record.AppendPosition(codec.AppendUint32(dst, uint32(run.Epoch)), run.Base), run.End)
-		dst = record.AppendPosition(dst, run.Durable)
+	dst = codec.AppendUvarint(dst, uint64(len(m.WitnessFragments)))
+	for _, fragment := range m.WitnessFragments {
+		dst = record.AppendPosition(record.AppendPosition(codec.AppendUint32(dst, uint32(fragment.Epoch)), fragment.Base), fragment.End)
+		dst = record.AppendPosition(dst, fragment.Durable)
 	}
 	return dst
 }
@@ -146,7 +146,7 @@ func (m *LogAnswer) AppendTo(dst []byte) []byte {
 func ReadLogAnswer(d *codec.Decoder, header Header) *LogAnswer {
 	m := &LogAnswer{Header: header, Base: record.ReadPosition(d), End: record.ReadPosition(d), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d)}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		m.WitnessRuns = append(m.WitnessRuns, WitnessRun{record.Epoch(d.ReadUint32()), record.ReadPosition(d), record.ReadPosition(d), record.ReadPosition(d)})
+		m.WitnessFragments = append(m.WitnessFragments, WitnessFragment{record.Epoch(d.ReadUint32()), record.ReadPosition(d), record.ReadPosition(d), record.ReadPosition(d)})
 	}
 	return m
 }
@@ -157,16 +157,16 @@ type Fetch struct {
 	Header
 	Last       record.Position
 	AfterIndex uint64
-	Run        record.Run
+	Fragment   record.Fragment
 }
 
 // AppendTo appends the payload of a FrameFetch, a FrameBackfill, or the reply to either.
 func (m *Fetch) AppendTo(dst []byte) []byte {
 	dst = codec.AppendUint64(record.AppendPosition(m.Header.AppendTo(dst), m.Last), m.AfterIndex)
-	return record.AppendRun(dst, m.Run)
+	return record.AppendFragment(dst, m.Fragment)
 }
 
 // ReadFetch decodes a Fetch.
 func ReadFetch(d *codec.Decoder) Fetch {
-	return Fetch{Last: record.ReadPosition(d), AfterIndex: d.ReadUint64(), Run: record.ReadRun(d, nil)}
+	return Fetch{Last: record.ReadPosition(d), AfterIndex: d.ReadUint64(), Fragment: record.ReadFragment(d, nil)}
 }

@@ -12,23 +12,23 @@
 //
 //  1. An entry commits on the sets in docs/architecture.md. Nothing commits before the epoch's start
 //     entry does. The same sets confirm a read.
-//  2. A witness's run starts after max(durable point, min(F1, F2, commit index)), its base.
-//  3. A witness keeps one contiguous run for each epoch, apart from any log of its own, until that
-//     epoch is superseded. It refuses a gap and drops entries through the base, but an emptied run
+//  2. A witness's fragment starts after max(durable point, min(F1, F2, commit index)), its base.
+//  3. A witness keeps one contiguous fragment for each epoch, apart from any log of its own, until that
+//     epoch is superseded. It refuses a gap and drops entries through the base, but an emptied fragment
 //     still reports its end. A full witness refuses.
 //  4. A process that has adopted a later epoch stores and confirms nothing for an earlier one.
 //  5. A new owner needs the answers in docs/architecture.md.
 //  6. One follower's answer and the sealed streams of a dead pair suffice only once every witness has
 //     answered or is dead, or if one of the pair stopped cleanly. Three dead replicas need no witness.
-//  7. A witness's run counts as a log end only with the answer of a follower of its configuration.
+//  7. A witness's fragment counts as a log end only with the answer of a follower of its configuration.
 //  8. If the entries up to the highest end cannot be fetched, the recovery discards all answers and
 //     starts again. It never takes a lower end.
 //  9. An owner goes on serving into the next epoch if no other epoch was active in between. It forgets
 //     all acknowledgements.
-//  10. A stored answer holds the log's end, the durable point and the witness runs with their entries.
+//  10. A stored answer holds the log's end, the durable point and the witness fragments with their entries.
 //     It is written only after the log that it describes is flushed.
 //  11. It counts only for the epochs below the one that its writer had adopted.
-//  12. A witness never flushes a run. Its entries enter a stream only through the log of a new owner
+//  12. A witness never flushes a fragment. Its entries enter a stream only through the log of a new owner
 //     that has chosen its end, and holds all entries from a durable point to that end.
 //  13. The answer stays until the epochs that it covers are superseded, or its writer is dead and its
 //     stream is collected.

@@ -51,27 +51,27 @@ func ExpectStatus(state clustermap.MemberState) Status {
 	return [...]Status{clustermap.Up: Answered, clustermap.Down: Silent, clustermap.Dead: Sealed}[state]
 }
 
-// Evidence returns the status of a participant of epoch.
-type Evidence func(process clustermap.Incarnation, epoch record.Epoch) Status
+// StatusFunc returns the status of a participant of epoch.
+type StatusFunc func(process clustermap.Incarnation, epoch record.Epoch) Status
 
-// Coverage says whether evidence reveals the entries that a configuration committed.
+// Coverage says whether the answers reveal the entries that a configuration committed.
 type Coverage uint8
 
 const (
-	// Insufficient evidence may miss an entry that a live process holds.
+	// Insufficient coverage may miss an entry that a live process holds.
 	Insufficient Coverage = iota
-	// Lossy evidence misses only unflushed entries whose replicas are all dead.
+	// Lossy coverage misses only unflushed entries whose replicas are all dead.
 	Lossy
-	// Complete evidence misses none.
+	// Complete coverage misses none.
 	Complete
 )
 
-// Assess returns how well evidence covers the entries that config committed.
-func Assess(config *clustermap.Config, evidence Evidence) Coverage {
+// Assess returns how well the answers cover the entries that config committed.
+func Assess(config *clustermap.Config, getStatus StatusFunc) Coverage {
 	coverage, hasFollower := Complete, false
 	for _, follower := range config.Followers() {
-		coverage = min(coverage, AssessPair(config, follower, evidence))
-		hasFollower = hasFollower || follower != 0 && evidence(follower, config.Epoch) == Answered
+		coverage = min(coverage, AssessPair(config, follower, getStatus))
+		hasFollower = hasFollower || follower != 0 && getStatus(follower, config.Epoch) == Answered
 	}
 	commitCount := CountCommitWitnesses(config)
 	if coverage == Complete || !hasFollower || commitCount == 0 {
@@ -79,7 +79,7 @@ func Assess(config *clustermap.Config, evidence Evidence) Coverage {
 	}
 	unansweredCount, hasSilentWitness := 0, false
 	for _, witness := range config.Witnesses[:config.CountWitnesses()] {
-		if status := evidence(witness, config.Epoch); status != Answered {
+		if status := getStatus(witness, config.Epoch); status != Answered {
 			unansweredCount, hasSilentWitness = unansweredCount+1, hasSilentWitness || status == Silent
 		}
 	}
@@ -93,12 +93,12 @@ func Assess(config *clustermap.Config, evidence Evidence) Coverage {
 	return coverage
 }
 
-// AssessPair returns how well evidence covers the entries that config's owner and follower both held.
-func AssessPair(config *clustermap.Config, follower clustermap.Incarnation, evidence Evidence) Coverage {
+// AssessPair returns how well the answers cover the entries that config's owner and follower both held.
+func AssessPair(config *clustermap.Config, follower clustermap.Incarnation, getStatus StatusFunc) Coverage {
 	if follower == 0 {
 		return Complete
 	}
-	first, second := evidence(config.Owner(), config.Epoch), evidence(follower, config.Epoch)
+	first, second := getStatus(config.Owner(), config.Epoch), getStatus(follower, config.Epoch)
 	switch low, high := min(first, second), max(first, second); {
 	case high == Answered, low >= Sealed && high == SealedCleanly:
 		return Complete
@@ -111,11 +111,11 @@ func AssessPair(config *clustermap.Config, follower clustermap.Incarnation, evid
 // AssessEarlier returns the lowest coverage of the earlier configurations, and the newest one that
 // is Insufficient, if any. highestEpoch is the epoch of the highest log end seen. A log that ends in
 // an epoch contains everything committed before it, so older configurations need no answers.
-func AssessEarlier(earlier []clustermap.Config, highestEpoch record.Epoch, evidence Evidence) (coverage Coverage, blocking *clustermap.Config) {
+func AssessEarlier(earlier []clustermap.Config, highestEpoch record.Epoch, getStatus StatusFunc) (coverage Coverage, blocking *clustermap.Config) {
 	coverage = Complete
 	for index := len(earlier) - 1; index >= 0; index-- {
 		config := &earlier[index]
-		if coverage = min(coverage, Assess(config, evidence)); coverage == Insufficient {
+		if coverage = min(coverage, Assess(config, getStatus)); coverage == Insufficient {
 			return coverage, config
 		}
 		if highestEpoch >= config.Epoch {

@@ -71,7 +71,7 @@ func checkIntersection(t *testing.T, config *clustermap.Config) {
 			sealed := holders & replicas & s.selectProcesses(Sealed, SealedCleanly)
 			isRead := sealed&1 == 1 && bits.OnesCount(sealed) >= 2
 			isFlushed := sealed&s.selectProcesses(SealedCleanly, SealedCleanly) != 0
-			// A witness's run is usable only with a follower's answer.
+			// A witness's fragment is usable only with a follower's answer.
 			mayBeFound := answered&replicas != 0 && holders&s.selectProcesses(Silent, Silent) != 0
 			if holders&answered == 0 && (coverage == Complete && !isFlushed || coverage == Lossy && (!isRead || mayBeFound)) {
 				t.Fatalf("%+v: statuses %v have coverage %d, but miss the commit set %06b", config, s, coverage, holders)

@@ -37,9 +37,9 @@ type assembly struct {
 	// streams lists the requested streams, of which pendingStreamCount are not read yet.
 	streams            []clustermap.Incarnation
 	pendingStreamCount int
-	// runs are the entries found in streams. damage names a segment that may have held more.
-	runs   []record.Run
-	damage *record.Error
+	// fragments are the entries found in streams. damage names a segment that may have held more.
+	fragments []record.Fragment
+	damage    *record.Error
 }
 
 func (r *Recovery) beginAssembly() bool {
@@ -96,9 +96,9 @@ func (r *Recovery) assembleChain() bool {
 
 func (r *Recovery) extendChain() bool {
 	chain := &r.assembly.chain
-	return chain.MaybePrepend(r.local.FindRun(chain.Missing(), r.checkpoint.Position.Index, math.MaxInt64)) ||
-		chain.MaybePrependAny(r.assembly.runs) ||
-		slices.ContainsFunc(r.answers, func(source answer) bool { return slices.ContainsFunc(source.runs, chain.MaybePrepend) })
+	return chain.MaybePrepend(r.local.FindFragment(chain.Missing(), r.checkpoint.Position.Index, math.MaxInt64)) ||
+		chain.MaybePrependAny(r.assembly.fragments) ||
+		slices.ContainsFunc(r.answers, func(source answer) bool { return slices.ContainsFunc(source.fragments, chain.MaybePrepend) })
 }
 
 // handleMissingEntry starts again if the streams may have grown since they were read, and otherwise fails.
@@ -119,7 +119,7 @@ func (a *assembly) mayHold(source answer) bool {
 		return base.Index < missing.Index && missing.Index <= end.Index && missing.Epoch <= end.Epoch
 	}
 	return source.link != nil && source.lacking != missing && (spans(source.Base, source.End) ||
-		slices.ContainsFunc(source.WitnessRuns, func(run protocol.WitnessRun) bool { return spans(run.Base, run.End) }))
+		slices.ContainsFunc(source.WitnessFragments, func(fragment protocol.WitnessFragment) bool { return spans(fragment.Base, fragment.End) }))
 }
 
 func isReachable(link *peer.Link) bool { return link.IsConnected() && !link.IsSuspected() }
@@ -164,25 +164,25 @@ func (r *Recovery) getOwnAnswer() *answer { return r.findAnswer(r.manager.config
 
 // HandleFetchReply processes a FrameFetchReply of the recovery's epoch.
 func (r *Recovery) HandleFetchReply(from *peer.Link, reply *protocol.Fetch) {
-	a, source, run := r.assembly, r.findAnswer(from.Incarnation), reply.Run
+	a, source, fragment := r.assembly, r.findAnswer(from.Incarnation), reply.Fragment
 	if r.phase != phaseAssembling || source == nil || reply.Last != a.chain.Missing() {
 		return
 	}
 	a.source = nil
-	if len(run.Entries) == 0 || run.End() != reply.Last {
+	if len(fragment.Entries) == 0 || fragment.End() != reply.Last {
 		source.lacking = reply.Last
 		r.Advance()
 		return
 	}
 	// Entries beyond the durable point are within the buffer limit, and never make a failover wait.
-	sizeBytes := shardlog.CountEntryBytes(run.Entries)
-	if run.Previous.Index < r.durable.Index && !a.memory.take(sizeBytes) {
-		remainingCount := run.Previous.Index - min(reply.AfterIndex, run.Previous.Index)
-		r.requeue(sizeBytes / int64(len(run.Entries)) * int64(remainingCount))
+	sizeBytes := shardlog.CountEntryBytes(fragment.Entries)
+	if fragment.Previous.Index < r.durable.Index && !a.memory.take(sizeBytes) {
+		remainingCount := fragment.Previous.Index - min(reply.AfterIndex, fragment.Previous.Index)
+		r.requeue(sizeBytes / int64(len(fragment.Entries)) * int64(remainingCount))
 		return
 	}
-	shardlog.DetachEntries(run.Entries)
-	a.chain.MaybePrepend(run)
+	shardlog.DetachEntries(fragment.Entries)
+	a.chain.MaybePrepend(fragment)
 	r.Advance()
 }
 
@@ -266,7 +266,7 @@ func (r *Recovery) addEntries(contents logstream.Contents) {
 	a := r.assembly
 	a.pendingStreamCount--
 	if log := contents.Logs[r.header.Shard]; log != nil {
-		a.runs, r.durable = append(a.runs, log.Runs...), record.MaxPosition(r.durable, log.Durable)
+		a.fragments, r.durable = append(a.fragments, log.Fragments...), record.MaxPosition(r.durable, log.Durable)
 		if log.Damage != nil {
 			r.manager.config.Logger.Error("a log segment is missing or damaged", "shard", r.header.Shard, "error", log.Damage)
 			a.damage = log.Damage

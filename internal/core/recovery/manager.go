@@ -24,7 +24,7 @@ type Config struct {
 	Bucket bucket.Client
 	Peers  *peer.Table
 	// ReadCheckpoint is storage.Engine.ReadCheckpoint.
-	ReadCheckpoint func(context.Context, integrity.Evidence) (record.Checkpoint, error)
+	ReadCheckpoint func(context.Context, integrity.Constraint) (record.Checkpoint, error)
 	// StreamReadBytes bounds what recoveries download from streams at once.
 	StreamReadBytes int64
 	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will
@@ -39,11 +39,11 @@ type Config struct {
 type Holder interface {
 	// DescribeLog returns the process's answer in the shard's current epoch.
 	DescribeLog() *protocol.LogAnswer
-	// FindRun returns the entries after afterIndex that end at last, up to about maxBytes, or none.
-	FindRun(last record.Position, afterIndex uint64, maxBytes int64) record.Run
+	// FindFragment returns the entries after afterIndex that end at last, up to about maxBytes, or none.
+	FindFragment(last record.Position, afterIndex uint64, maxBytes int64) record.Fragment
 	// AdoptTail makes the log end with tail, which follows a durable point. If the log lacks that
 	// point, it is reset there.
-	AdoptTail(tail record.Run) (isReset bool)
+	AdoptTail(tail record.Fragment) (isReset bool)
 }
 
 // Result is a recovered log, which contains every entry that an earlier epoch committed.

@@ -57,7 +57,7 @@ type Recovery struct {
 
 // attempt is all that a recovery has learned. A new attempt starts from nothing.
 type attempt struct {
-	evidence
+	responses
 	phase              phase
 	queriedAt, timerAt time.Duration
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
@@ -87,7 +87,7 @@ func (r *Recovery) BeginNextEpoch() {
 	loaded := r.assembly
 	r.header = r.local.DescribeLog().Header
 	if r.beginAttempt(); loaded != nil {
-		loaded.runs, loaded.source, loaded.isInherited = append(loaded.runs, loaded.chain.GetRun()), nil, true
+		loaded.fragments, loaded.source, loaded.isInherited = append(loaded.fragments, loaded.chain.GetFragment()), nil, true
 		r.assembly = loaded
 	}
 }
@@ -128,8 +128,8 @@ func (r *Recovery) complete() {
 	if !r.checkEnd() {
 		return
 	}
-	run := r.assembly.chain.GetRun()
-	result := Result{r.checkpoint, run.Entries[r.checkpoint.Position.Index-run.Previous.Index:], r.durable}
+	fragment := r.assembly.chain.GetFragment()
+	result := Result{r.checkpoint, fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:], r.durable}
 	r.onComplete(result)
 	// The entries now count against the limit, so it falls before their claim is released.
 	r.manager.refreshMemoryLimit()
@@ -184,7 +184,7 @@ func (r *Recovery) isManifestCurrent() bool {
 	}
 	r.needsManifest, r.isReadingManifest = false, true
 	config, current := &r.manager.config, r.attempt
-	known := integrity.Evidence{
+	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
 		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
 		Floor:  r.floor.Merge(record.Floor{Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough())}),

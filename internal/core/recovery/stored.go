@@ -25,20 +25,20 @@ const (
 
 var answersFormat = codec.Format{Magic: "QANS", Version: 1}
 
-// StoredAnswer is an answer with the entries of its witness runs. Those of its log are in the
+// StoredAnswer is an answer with the entries of its witness fragments. Those of its log are in the
 // process's stream.
 type StoredAnswer struct {
 	*protocol.LogAnswer
-	Runs []record.Run
+	Fragments []record.Fragment
 }
 
 // EncodeAnswers returns the object that holds the answers of process.
 func EncodeAnswers(process clustermap.Incarnation, answers []StoredAnswer) []byte {
 	data := codec.AppendUvarint(codec.AppendUint64(answersFormat.Begin(nil), uint64(process)), uint64(len(answers)))
 	for _, stored := range answers {
-		data = codec.AppendUvarint(stored.AppendTo(data), uint64(len(stored.Runs)))
-		for _, run := range stored.Runs {
-			data = record.AppendRun(data, run)
+		data = codec.AppendUvarint(stored.AppendTo(data), uint64(len(stored.Fragments)))
+		for _, fragment := range stored.Fragments {
+			data = record.AppendFragment(data, fragment)
 		}
 	}
 	return answersFormat.End(data, 0)
@@ -56,8 +56,8 @@ func DecodeAnswers(process clustermap.Incarnation, data []byte) (answers []Store
 	}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		stored := StoredAnswer{LogAnswer: protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d))}
-		for runCount := d.ReadCount(); runCount > 0 && !d.Failed(); runCount-- {
-			stored.Runs = append(stored.Runs, record.ReadRun(&d, nil))
+		for fragmentCount := d.ReadCount(); fragmentCount > 0 && !d.Failed(); fragmentCount-- {
+			stored.Fragments = append(stored.Fragments, record.ReadFragment(&d, nil))
 		}
 		answers = append(answers, stored)
 	}
@@ -111,7 +111,7 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 func (r *Recovery) handleStoredAnswer(process clustermap.Incarnation, stored StoredAnswer) {
 	// An answer to a later epoch may omit what that epoch has superseded.
 	if r.phase == phaseQuerying && stored.Epoch <= r.header.Epoch && !r.hasAnswered(process, stored.Epoch-1) {
-		r.addAnswer(answer{LogAnswer: stored.LogAnswer, process: process, runs: stored.Runs})
+		r.addAnswer(answer{LogAnswer: stored.LogAnswer, process: process, fragments: stored.Fragments})
 		r.Advance()
 	}
 }

@@ -13,8 +13,8 @@ func FuzzDecodeAnswers(f *testing.F) {
 	const process = 7
 	first := record.Position{Epoch: 1, Index: 1}
 	seed, _ := answersFormat.Open(EncodeAnswers(process, []StoredAnswer{{
-		LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Shard: 3, Epoch: 2}, End: first, WitnessRuns: []protocol.WitnessRun{{Epoch: 1, End: first}}},
-		Runs:      []record.Run{{Entries: []record.Entry{record.NewEntry(first, record.EntryStart, nil)}}},
+		LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Shard: 3, Epoch: 2}, End: first, WitnessFragments: []protocol.WitnessFragment{{Epoch: 1, End: first}}},
+		Fragments: []record.Fragment{{Entries: []record.Entry{record.NewEntry(first, record.EntryStart, nil)}}},
 	}}))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, payload []byte) {

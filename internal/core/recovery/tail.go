@@ -18,19 +18,19 @@ func (r *Recovery) maybeAdoptTail() {
 	if a.pendingStreamCount == 0 || own.End == r.end || r.end == r.durable || a.chain.Missing().Index > r.durable.Index {
 		return
 	}
-	tail, isFound := a.chain.FindRunAfter(r.durable)
+	tail, isFound := a.chain.FindFragmentAfter(r.durable)
 	if !isFound {
 		return
 	}
-	held := r.local.FindRun(own.End, r.checkpoint.Position.Index, math.MaxInt64)
+	held := r.local.FindFragment(own.End, r.checkpoint.Position.Index, math.MaxInt64)
 	if isReset := r.local.AdoptTail(tail); isReset {
-		a.retainRun(held)
+		a.retainFragment(held)
 	}
 	own.LogAnswer = r.local.DescribeLog()
 }
 
-// retainRun keeps entries that the log has dropped, because the running stream reads omit them.
-func (a *assembly) retainRun(run record.Run) {
-	a.runs = append(a.runs, run)
-	a.memory.grow(shardlog.CountEntryBytes(run.Entries))
+// retainFragment keeps entries that the log has dropped, because the running stream reads omit them.
+func (a *assembly) retainFragment(fragment record.Fragment) {
+	a.fragments = append(a.fragments, fragment)
+	a.memory.grow(shardlog.CountEntryBytes(fragment.Entries))
 }

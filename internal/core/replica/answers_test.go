@@ -45,9 +45,9 @@ func (f *fixture) readStoredAnswers() []recovery.StoredAnswer {
 
 func TestStoredAnswerFollowsFlushAndStaysUntilSuperseded(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.receiveAppend(2, newRun(at(0, 0), 1, 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1, 1), at(0, 0))
 	f.beginEpoch(processes{2, 3, 4}, processes{1, 5, 6})
-	f.receiveHedge(at(1, 2), newRun(at(1, 2), 2))
+	f.receiveHedge(at(1, 2), newFragment(at(1, 2), 2))
 	f.beginEpoch(processes{3, 4, 5}, processes{})
 	if f.executor.RunTasks(); f.readStoredAnswers() != nil {
 		t.Fatal("a process that is up has stored answers")
@@ -55,12 +55,12 @@ func TestStoredAnswerFollowsFlushAndStaysUntilSuperseded(t *testing.T) {
 	f.setStates(clustermap.Down, self)
 	f.executor.RunTasks()
 	answers := f.readStoredAnswers()
-	if len(answers) != 1 || answers[0].Epoch != 3 || answers[0].End != at(1, 2) || len(answers[0].Runs) != 1 || answers[0].Runs[0].End() != at(2, 3) {
-		t.Fatalf("got the answers %+v, expected the log and the witness run for epoch 3", answers)
+	if len(answers) != 1 || answers[0].Epoch != 3 || answers[0].End != at(1, 2) || len(answers[0].Fragments) != 1 || answers[0].Fragments[0].End() != at(2, 3) {
+		t.Fatalf("got the answers %+v, expected the log and the witness fragment for epoch 3", answers)
 	}
 	contents, err := logstream.Stream{Client: f.host.Bucket, ID: self}.Read(f.Context(), &logstream.Request{Shards: []record.ShardID{0}, Window: &logstream.Window{}})
 	if log := contents.Logs[0]; err != nil || log == nil || log.End != at(1, 2) {
-		t.Errorf("the stream holds %+v with the error %v, expected the log without the witness run", log, err)
+		t.Errorf("the stream holds %+v with the error %v, expected the log without the witness fragment", log, err)
 	}
 	for durableEpoch, expectedCount := range []int{1, 1, 1, 0} {
 		f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = record.Epoch(durableEpoch) })

@@ -159,8 +159,8 @@ func (b *backfiller) getReplyBytes(s *shard) int64 {
 func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.Fetch) {
 	reply := protocol.Fetch{Header: s.getHeader(), Last: request.Last, AfterIndex: request.AfterIndex}
 	if maxBytes := b.getReplyBytes(s); from.IsConnected() && int64(from.Backlog()) < maxBytes && len(b.indexer.owners) == 0 {
-		reply.Run = s.log.FindRun(request.Last, request.AfterIndex, maxBytes)
-		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Run)
+		reply.Fragment = s.log.FindFragment(request.Last, request.AfterIndex, maxBytes)
+		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Fragment)
 	}
 	from.Send(wire.FrameBackfillReply, reply.AppendTo)
 }
@@ -170,12 +170,12 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	if t == nil || reply.Last != t.chain.Missing() {
 		return
 	}
-	shardlog.DetachEntries(reply.Run.Entries)
-	if !t.chain.MaybePrepend(reply.Run) && t.chain.Missing().Index > s.checkpoint.Position.Index {
+	shardlog.DetachEntries(reply.Fragment.Entries)
+	if !t.chain.MaybePrepend(reply.Fragment) && t.chain.Missing().Index > s.checkpoint.Position.Index {
 		t.requestAt = now + protocol.ResendInterval
 		return
 	}
-	sizeBytes := shardlog.CountEntryBytes(reply.Run.Entries)
+	sizeBytes := shardlog.CountEntryBytes(reply.Fragment.Entries)
 	t.sizeBytes, t.requestAt = t.sizeBytes+sizeBytes, now
 	b.meanReplyBytes = ((maxTransfersPerOwner-1)*cmp.Or(b.meanReplyBytes, sizeBytes) + sizeBytes) / maxTransfersPerOwner
 	b.memory.freeBytes -= sizeBytes
@@ -196,7 +196,7 @@ func (b *backfiller) endTransfer(s *shard) {
 		return
 	}
 	if t.chain.End() == s.log.Base() {
-		s.log.Prepend(t.chain.GetRun())
+		s.log.Prepend(t.chain.GetFragment())
 		b.memory.trimLog(s, s.checkpoint.Position.Index)
 		s.isEvicted = s.isEvicted && s.hasGap()
 	}

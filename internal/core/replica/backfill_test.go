@@ -11,13 +11,13 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// newSizedRun returns the entries of epoch 1 in (afterIndex, lastIndex], each with a body of bodyBytes.
-func newSizedRun(afterIndex, lastIndex uint64, bodyBytes int) record.Run {
-	run := record.Run{Previous: at(record.Epoch(min(afterIndex, 1)), afterIndex)}
+// newSizedFragment returns the entries of epoch 1 in (afterIndex, lastIndex], each with a body of bodyBytes.
+func newSizedFragment(afterIndex, lastIndex uint64, bodyBytes int) record.Fragment {
+	fragment := record.Fragment{Previous: at(record.Epoch(min(afterIndex, 1)), afterIndex)}
 	for index := afterIndex + 1; index <= lastIndex; index++ {
-		run.Entries = append(run.Entries, record.NewEntry(at(1, index), record.EntryStart, make([]byte, bodyBytes)))
+		fragment.Entries = append(fragment.Entries, record.NewEntry(at(1, index), record.EntryStart, make([]byte, bodyBytes)))
 	}
-	return run
+	return fragment
 }
 
 func (f *fixture) setLearners(learners processes) {
@@ -32,7 +32,7 @@ func (f *fixture) serveBackfill(bodyBytes int) bool {
 	d := f.takeLast(2, wire.FrameBackfill)
 	if d != nil {
 		last := protocol.ReadFetch(d).Last
-		f.receive(2, wire.FrameBackfillReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Run: newSizedRun(last.Index-1, last.Index, bodyBytes)})
+		f.receive(2, wire.FrameBackfillReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Fragment: newSizedFragment(last.Index-1, last.Index, bodyBytes)})
 	}
 	return d != nil
 }
@@ -41,7 +41,7 @@ func TestLearnerBackfillsAtBoundedRateAndTakesOverFromMemory(t *testing.T) {
 	const entryCount, bodyBytes = 64, 100_000
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.setLearners(processes{1})
-	f.receiveAppend(2, newRun(at(1, entryCount), 1), at(1, entryCount))
+	f.receiveAppend(2, newFragment(at(1, entryCount), 1), at(1, entryCount))
 	startedAt := f.executor.Time
 	for f.host.shards[0].hasGap() && f.executor.Time-startedAt < time.Second {
 		f.advance(100 * time.Microsecond)
@@ -50,7 +50,7 @@ func TestLearnerBackfillsAtBoundedRateAndTakesOverFromMemory(t *testing.T) {
 	if elapsed, expected := f.executor.Time-startedAt, entryCount*bodyBytes*time.Second/backfillBytesPerSecond; elapsed < expected*9/10 || elapsed > expected*11/10 {
 		t.Errorf("the backfill took %v, expected about %v", elapsed, expected)
 	}
-	if reply := f.receiveAppend(2, newRun(at(1, entryCount+1)), at(1, entryCount)); reply.FloorIndex != 0 || reply.NeedsCheckpoint {
+	if reply := f.receiveAppend(2, newFragment(at(1, entryCount+1)), at(1, entryCount)); reply.BaseIndex != 0 || reply.NeedsCheckpoint {
 		t.Errorf("got %+v after the backfill, expected no gap", reply)
 	}
 	f.beginEpoch(processes{1, 5, 6}, processes{})
@@ -66,7 +66,7 @@ func TestBackfillStartsWithShardThatHasNoCompleteFollower(t *testing.T) {
 		}
 	})
 	for id := range record.ShardID(2) {
-		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: id, Epoch: 2}, Durable: at(1, 10), Run: newRun(at(1, 10), 2)})
+		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: id, Epoch: 2}, Durable: at(1, 10), Fragment: newFragment(at(1, 10), 2)})
 	}
 	f.advance(0)
 	if transfers := f.host.backfiller.transfers; len(transfers) != 1 || transfers[0].shard.id != 1 {
@@ -77,14 +77,14 @@ func TestBackfillStartsWithShardThatHasNoCompleteFollower(t *testing.T) {
 func TestFollowerWithoutMemoryAsksForCheckpoint(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	f.host.Limits.FollowerLogBytes = 100_000
-	f.receiveAppend(2, newRun(at(1, 1000)), at(1, 1000))
+	f.receiveAppend(2, newFragment(at(1, 1000)), at(1, 1000))
 	for f.advance(0); f.serveBackfill(10_000); {
 		f.advance(time.Millisecond)
 	}
 	if sizeBytes := f.host.shards[0].log.SizeBytes(); sizeBytes == 0 || sizeBytes > f.host.Limits.FollowerLogBytes {
 		t.Errorf("the log has %d bytes, expected part of the gap within the limit", sizeBytes)
 	}
-	if reply := f.receiveAppend(2, newRun(at(1, 1000)), at(1, 1000)); !reply.NeedsCheckpoint {
+	if reply := f.receiveAppend(2, newFragment(at(1, 1000)), at(1, 1000)); !reply.NeedsCheckpoint {
 		t.Errorf("got %+v, expected a request for a checkpoint", reply)
 	}
 }
@@ -106,7 +106,7 @@ func TestLearnerCountsForNothingAndIsReportedWhenReady(t *testing.T) {
 func TestRemovedLearnerDropsItsLog(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.setLearners(processes{1})
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.expectLogEnd(at(1, 1))
 	if f.setLearners(processes{}); len(f.host.held) != 0 {
 		t.Error("the former learner still holds the shard")
@@ -122,10 +122,10 @@ func TestLearnerFlushesOnlyEntriesOfEarlierEpochs(t *testing.T) {
 			t.Fatalf("flushed through index %d, expected %d", f.host.shards[0].submittedIndex, expected)
 		}
 	}
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.beginEpoch(processes{2, 3, 4}, processes{})
 	f.setLearners(processes{1})
-	f.receiveAppend(2, newRun(at(1, 1), 2, 2), at(0, 0))
+	f.receiveAppend(2, newFragment(at(1, 1), 2, 2), at(0, 0))
 	if expectFlushedIndex(1); f.host.shards[0].newStoredAnswer().End != at(1, 1) {
 		t.Error("the stored answer ends in entries that are not flushed")
 	}
@@ -143,15 +143,15 @@ func TestEmptyLearnerStartsAtDurablePoint(t *testing.T) {
 	f.setLearners(processes{4})
 	probe := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil)
 	f.receive(4, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: probe.Round})
-	if run := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil).Run; run.Previous != at(1, 1) || run.End() != at(1, 2) {
-		t.Errorf("the learner got the entries in (%v, %v], expected only the unflushed one", run.Previous, run.End())
+	if fragment := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil).Fragment; fragment.Previous != at(1, 1) || fragment.End() != at(1, 2) {
+		t.Errorf("the learner got the entries in (%v, %v], expected only the unflushed one", fragment.Previous, fragment.End())
 	}
 }
 
 func TestStoppedLearnerStaysFlushedInNextEpoch(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.setLearners(processes{1})
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.host.Stop()
 	f.advance(promptFlushDelay)
 	f.executor.RunTasks()
@@ -165,7 +165,7 @@ func TestOwnerServesBackfillOnlyAfterIndexing(t *testing.T) {
 	f := inheritLogs(t, 10*minIndexBatchCount)
 	countServedEntries := func() int {
 		f.receive(4, wire.FrameBackfill, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10)})
-		return len(protocol.ReadFetch(f.takeLast(4, wire.FrameBackfillReply)).Run.Entries)
+		return len(protocol.ReadFetch(f.takeLast(4, wire.FrameBackfillReply)).Fragment.Entries)
 	}
 	if entryCount := countServedEntries(); entryCount != 0 {
 		t.Errorf("served %d entries during indexing, expected none", entryCount)

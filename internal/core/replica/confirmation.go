@@ -28,7 +28,7 @@ type confirmations struct {
 	confirming []*recipient
 }
 
-func (c *confirmations) owesConfirmation() bool { return c.confirmedRound < c.requestedRound }
+func (c *confirmations) hasPendingConfirmation() bool { return c.confirmedRound < c.requestedRound }
 
 func (r *recipient) getConfirmedRound() uint64 { return r.channel.confirmedRound }
 
@@ -85,7 +85,7 @@ func (t *transmitter) sendConfirmations() {
 	}
 	request := protocol.Confirmation{Round: t.round, SentAt: t.Executor.Now()}
 	for _, c := range t.unconfirmed {
-		if !c.owesConfirmation() {
+		if !c.hasPendingConfirmation() {
 			c.awaitedSince = request.SentAt
 		}
 		c.requestedRound, c.requestedAt, c.isRequestDue = request.Round, request.SentAt, false

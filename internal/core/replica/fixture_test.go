@@ -129,7 +129,7 @@ func (f *fixture) acknowledge(follower clustermap.Incarnation) {
 		f.Fatalf("no append was sent to process %d", follower)
 	}
 	message := protocol.ReadAppend(d, nil)
-	f.receive(follower, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: message.Round, IsAccepted: true, End: message.Run.End()})
+	f.receive(follower, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: message.Round, IsAccepted: true, End: message.Fragment.End()})
 }
 
 // confirm answers the last request for a confirmation that was sent to process.
@@ -185,4 +185,4 @@ func (f *fixture) expectLogEnd(expected record.Position) {
 	}
 }
 
-var at, newRun = recordtest.NewPosition, recordtest.NewRun
+var at, newFragment = recordtest.NewPosition, recordtest.NewFragment

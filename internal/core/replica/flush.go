@@ -61,7 +61,7 @@ func (s *shard) getFlushEndIndex() uint64 {
 	if s.isReplica {
 		return s.log.End().Index
 	}
-	entries := s.log.GetRun(s.submittedIndex, s.log.End().Index).Entries
+	entries := s.log.GetFragment(s.submittedIndex, s.log.End().Index).Entries
 	return s.submittedIndex + uint64(sort.Search(len(entries), func(offset int) bool { return entries[offset].Position().Epoch == s.config.Epoch }))
 }
 
@@ -177,7 +177,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		}
 		endIndex := f.getEndIndex(s)
 		s.log.ShareEntries()
-		batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: s.id, Run: s.log.GetRun(s.submittedIndex, endIndex)})
+		batch.Fragments = append(batch.Fragments, logstream.ShardFragment{Shard: s.id, Fragment: s.log.GetFragment(s.submittedIndex, endIndex)})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
 		batch.SizeBytes += s.log.CountBytes(s.submittedIndex, endIndex)
 		s.submittedIndex = endIndex
@@ -186,10 +186,10 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		}
 	}
 	f.unsubmittedBytes, f.ages.unsubmitted, f.promptFlushAt = 0, 0, 0
-	if len(batch.Runs) == 0 && onFlushed == nil {
+	if len(batch.Fragments) == 0 && onFlushed == nil {
 		return false
 	}
-	if len(owners) < len(batch.Runs) {
+	if len(owners) < len(batch.Fragments) {
 		f.Stats.FollowerFlushCount++
 	}
 	f.lastSubmittedAt = f.Executor.Now()

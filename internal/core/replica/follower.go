@@ -16,29 +16,29 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 	if h.isStopped || from.Incarnation != s.config.Owner() || !s.receivesAppends(h.Self) {
 		return
 	}
-	run := message.Run
+	fragment := message.Fragment
 	switch {
 	// A full buffer refuses the entries that lead to the durable point, so only a skip can free it.
-	case run.Previous == message.Durable || h.memory.isFollowerBufferFull:
+	case fragment.Previous == message.Durable || h.memory.isFollowerBufferFull:
 		s.maybeSkipTo(message.Durable)
-	case run.Previous == message.Checkpoint.Position:
-		s.maybeSkipTo(run.Previous)
+	case fragment.Previous == message.Checkpoint.Position:
+		s.maybeSkipTo(fragment.Previous)
 	}
 	h.learnProgress(s, message)
 	// The buffer drains only as durable points move, and none can before its epoch's start commits.
 	hasStart := s.log.End().Epoch == s.config.Epoch
-	if h.memory.isFollowerBufferFull && hasStart && run.End().Index > s.log.End().Index {
+	if h.memory.isFollowerBufferFull && hasStart && fragment.End().Index > s.log.End().Index {
 		// Silence makes the owner treat this follower as late, and probe it again.
 		return
 	}
-	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: s.log.End(), FloorIndex: s.durable.Index}
+	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: s.log.End(), BaseIndex: s.durable.Index}
 	// The base is durable, so every owner's log agrees with this one up to it.
-	if run.Previous.Index < s.log.Base().Index || s.log.Contains(run.Previous) {
-		s.appendRun(run, &h.memory.chunks, h.Executor.Now())
+	if fragment.Previous.Index < s.log.Base().Index || s.log.Contains(fragment.Previous) {
+		s.appendFragment(fragment, &h.memory.chunks, h.Executor.Now())
 		h.learnProgress(s, message)
 		s.isFollowing = true
-		h.memory.unmeasuredBytes += shardlog.CountEntryBytes(run.Entries)
-		reply.IsAccepted, reply.End, reply.FloorIndex = true, run.End(), s.log.Base().Index
+		h.memory.unmeasuredBytes += shardlog.CountEntryBytes(fragment.Entries)
+		reply.IsAccepted, reply.End, reply.BaseIndex = true, fragment.End(), s.log.Base().Index
 		reply.NeedsCheckpoint = s.hasGap() && !h.memory.canBackfill(s)
 	}
 	from.Send(wire.FrameAppendReply, reply.AppendTo)
@@ -52,10 +52,10 @@ func (s *shard) maybeSkipTo(durable record.Position) {
 	}
 }
 
-// appendRun truncates only at an entry that conflicts. Dropping a longer matching suffix could
+// appendFragment truncates only at an entry that conflicts. Dropping a longer matching suffix could
 // drop acknowledged entries that the new owner has not resent yet.
-func (s *shard) appendRun(run record.Run, chunks *shardlog.ChunkPool, now time.Duration) {
-	for _, entry := range run.Entries {
+func (s *shard) appendFragment(fragment record.Fragment, chunks *shardlog.ChunkPool, now time.Duration) {
+	for _, entry := range fragment.Entries {
 		position := entry.Position()
 		if position.Index <= s.log.End().Index {
 			if position.Index <= s.log.Base().Index || s.log.Contains(position) {

@@ -11,9 +11,9 @@ import (
 )
 
 // receiveAppend returns the follower's reply, or nil.
-func (f *fixture) receiveAppend(from clustermap.Incarnation, run record.Run, durable record.Position) *protocol.AppendReply {
+func (f *fixture) receiveAppend(from clustermap.Incarnation, fragment record.Fragment, durable record.Position) *protocol.AppendReply {
 	f.Helper()
-	f.receive(from, wire.FrameAppend, &protocol.Append{Header: f.getHeader(), Durable: durable, Run: run})
+	f.receive(from, wire.FrameAppend, &protocol.Append{Header: f.getHeader(), Durable: durable, Fragment: fragment})
 	if d := f.takeLast(from, wire.FrameAppendReply); d != nil {
 		return new(protocol.ReadAppendReply(d))
 	}
@@ -22,16 +22,16 @@ func (f *fixture) receiveAppend(from clustermap.Incarnation, run record.Run, dur
 
 func TestFollowerAcceptsOnlyContiguousEntriesOfCurrentOwner(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	if reply := f.receiveAppend(2, newRun(at(0, 0), 1, 1), at(0, 0)); !reply.IsAccepted || reply.End != at(1, 2) {
+	if reply := f.receiveAppend(2, newFragment(at(0, 0), 1, 1), at(0, 0)); !reply.IsAccepted || reply.End != at(1, 2) {
 		t.Errorf("got %+v, expected an acceptance through index 2", reply)
 	}
-	if reply := f.receiveAppend(2, newRun(at(1, 3), 1), at(0, 0)); reply.IsAccepted || reply.End != at(1, 2) {
+	if reply := f.receiveAppend(2, newFragment(at(1, 3), 1), at(0, 0)); reply.IsAccepted || reply.End != at(1, 2) {
 		t.Errorf("got %+v after a gap, expected a rejection", reply)
 	}
-	if reply := f.receiveAppend(3, newRun(at(1, 2), 1), at(0, 0)); reply != nil {
+	if reply := f.receiveAppend(3, newFragment(at(1, 2), 1), at(0, 0)); reply != nil {
 		t.Errorf("a follower's append got the reply %+v", reply)
 	}
-	stale := &protocol.Append{Header: f.getHeader(), Run: newRun(at(1, 2), 1)}
+	stale := &protocol.Append{Header: f.getHeader(), Fragment: newFragment(at(1, 2), 1)}
 	f.beginEpoch(processes{2, 1, 4}, processes{})
 	if f.receive(2, wire.FrameAppend, stale); f.takeLast(2, wire.FrameAppendReply) != nil {
 		t.Error("an append of an older epoch got a reply")
@@ -41,17 +41,17 @@ func TestFollowerAcceptsOnlyContiguousEntriesOfCurrentOwner(t *testing.T) {
 
 func TestFollowerTruncatesOnlyAtConflictAndFlushesReplacement(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.receiveAppend(2, newRun(at(0, 0), 1, 1, 1, 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1, 1, 1, 1), at(0, 0))
 	f.advance(f.host.Stream.GetFollowerDelay())
 	if f.executor.RunTasks(); !f.host.IsFlushed() {
 		t.Fatal("the follower has not flushed entries that the owner did not")
 	}
 	f.beginEpoch(processes{3, 1, 4}, processes{})
-	if reply := f.receiveAppend(3, newRun(at(0, 0), 1), at(0, 0)); reply.End != at(1, 1) {
+	if reply := f.receiveAppend(3, newFragment(at(0, 0), 1), at(0, 0)); reply.End != at(1, 1) {
 		t.Errorf("acknowledged %v, beyond what the new owner sent", reply.End)
 	}
 	f.expectLogEnd(at(1, 4))
-	f.receiveAppend(3, newRun(at(1, 1), 1, 2), at(0, 0))
+	f.receiveAppend(3, newFragment(at(1, 1), 1, 2), at(0, 0))
 	if f.expectLogEnd(at(2, 3)); f.host.IsFlushed() {
 		t.Error("an entry that replaced a flushed one counts as flushed")
 	}
@@ -60,7 +60,7 @@ func TestFollowerTruncatesOnlyAtConflictAndFlushesReplacement(t *testing.T) {
 func TestFollowerFlushesOnceMapShowsOwnerAsDown(t *testing.T) {
 	for _, replicas := range []processes{{1, 3, 4}, {3, 1, 4}} {
 		f := newFixture(t, processes{2, 1, 3}, processes{})
-		f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+		f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 		f.beginEpoch(replicas, processes{})
 		f.changeMap(func(m *clustermap.Map) { m.FindMember(2).State = clustermap.Down })
 		f.advance(promptFlushDelay)
@@ -73,24 +73,24 @@ func TestFollowerFlushesOnceMapShowsOwnerAsDown(t *testing.T) {
 func TestFullFollowerResumesUnderContinuousLoad(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	large := record.NewEntry(at(1, 1), record.EntryStart, make([]byte, 2*testBufferBytes))
-	f.receiveAppend(2, record.Run{Entries: []record.Entry{large}}, at(0, 0))
+	f.receiveAppend(2, record.Fragment{Entries: []record.Entry{large}}, at(0, 0))
 	f.advance(time.Millisecond)
-	if reply := f.receiveAppend(2, newRun(at(1, 1), 1, 1), at(0, 0)); reply != nil {
+	if reply := f.receiveAppend(2, newFragment(at(1, 1), 1, 1), at(0, 0)); reply != nil {
 		t.Fatalf("a follower with a full buffer replied %+v", reply)
 	}
 	// The other follower commits, so the durable point passes this log but trails the owner's.
-	f.receiveAppend(2, newRun(at(1, 3), 1), at(1, 2))
+	f.receiveAppend(2, newFragment(at(1, 3), 1), at(1, 2))
 	f.advance(time.Millisecond)
-	if reply := f.receiveAppend(2, newRun(at(1, 4), 1), at(1, 2)); reply == nil || reply.IsAccepted || reply.End != at(1, 2) {
+	if reply := f.receiveAppend(2, newFragment(at(1, 4), 1), at(1, 2)); reply == nil || reply.IsAccepted || reply.End != at(1, 2) {
 		t.Fatalf("got %+v, expected a request for the entries after the durable point", reply)
 	}
 }
 
 func TestStoppedFollowerFlushesAndOnlyAnswersNewOwners(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.host.Stop()
-	if reply := f.receiveAppend(2, newRun(at(1, 1), 1), at(0, 0)); reply != nil {
+	if reply := f.receiveAppend(2, newFragment(at(1, 1), 1), at(0, 0)); reply != nil {
 		t.Errorf("a stopped follower replied %+v", reply)
 	}
 	f.advance(promptFlushDelay)

@@ -40,12 +40,12 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 	switch frameType {
 	case wire.FrameAppend:
 		if message := protocol.ReadAppend(d, h.entryBuffer); d.Finish() == nil {
-			h.entryBuffer = message.Run.Entries
+			h.entryBuffer = message.Fragment.Entries
 			h.handleAppend(s, from, &message)
 		}
 	case wire.FrameHedge:
 		if message := protocol.ReadHedge(d, h.entryBuffer); d.Finish() == nil {
-			h.entryBuffer = message.Run.Entries
+			h.entryBuffer = message.Fragment.Entries
 			h.handleHedge(s, from, &message)
 		}
 	case wire.FrameAppendReply, wire.FrameHedgeReply:
@@ -60,7 +60,7 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		}
 	case wire.FrameFetch:
 		if message := protocol.ReadFetch(d); d.Finish() == nil {
-			message.Header, message.Run = s.getHeader(), s.FindRun(message.Last, message.AfterIndex, h.Limits.TransferBytes)
+			message.Header, message.Fragment = s.getHeader(), s.FindFragment(message.Last, message.AfterIndex, h.Limits.TransferBytes)
 			from.Send(wire.FrameFetchReply, message.AppendTo)
 		}
 	case wire.FrameFetchReply:

@@ -239,13 +239,13 @@ func (o *owner) hedge(waited, limit time.Duration) time.Duration {
 	return limit
 }
 
-// getLateTime returns when a witness is overdue with what it owes, or with a request made now.
+// getLateTime returns when a witness is overdue with a pending reply, or with a request made now.
 func (r *recipient) getLateTime() time.Duration {
 	askedAt := r.owner.getNow()
-	if r.owesReply() {
+	if r.hasPendingReply() {
 		askedAt = r.progressAt
 	}
-	if r.isConfirming && r.channel.owesConfirmation() {
+	if r.isConfirming && r.channel.hasPendingConfirmation() {
 		askedAt = min(askedAt, r.channel.awaitedSince)
 	}
 	return askedAt + r.owner.host.transmitter.getHedgeDelay(r.channel)
@@ -258,9 +258,9 @@ func (r *recipient) sendHedge() {
 	o := r.owner
 	base := max(o.durable.Index, min(o.recipients[0].matchIndex, o.recipients[1].matchIndex, o.commitIndex))
 	r.sentIndex = max(r.sentIndex, base)
-	message := protocol.Hedge{Header: o.getHeader(), Round: r.sentRound, Base: o.log.GetPosition(base), Durable: o.durable, Run: o.log.GetRun(r.sentIndex, r.sentIndex)}
+	message := protocol.Hedge{Header: o.getHeader(), Round: r.sentRound, Base: o.log.GetPosition(base), Durable: o.durable, Fragment: o.log.GetFragment(r.sentIndex, r.sentIndex)}
 	if r.sentIndex < r.hedgedIndex {
-		message.Run = r.takeRun(&o.host.Stats.HedgeBytes)
+		message.Fragment = r.takeFragment(&o.host.Stats.HedgeBytes)
 	}
 	r.channel.Send(wire.FrameHedge, message.AppendTo)
 }

@@ -37,7 +37,7 @@ func (f *fixture) acknowledgeHedge(witness clustermap.Incarnation) protocol.Hedg
 		f.Fatalf("no hedge was sent to process %d", witness)
 	}
 	hedge := protocol.ReadHedge(d, nil)
-	f.receive(witness, wire.FrameHedgeReply, &protocol.AppendReply{Header: f.getHeader(), Round: hedge.Round, IsAccepted: true, End: hedge.Run.End(), FloorIndex: hedge.Base.Index})
+	f.receive(witness, wire.FrameHedgeReply, &protocol.AppendReply{Header: f.getHeader(), Round: hedge.Round, IsAccepted: true, End: hedge.Fragment.End(), BaseIndex: hedge.Base.Index})
 	return hedge
 }
 
@@ -51,20 +51,20 @@ func (f *fixture) expectNoHedge(witnesses ...clustermap.Incarnation) {
 }
 
 // receiveHedge returns the witness's reply to the current owner, or nil.
-func (f *fixture) receiveHedge(base record.Position, run record.Run) *protocol.AppendReply {
+func (f *fixture) receiveHedge(base record.Position, fragment record.Fragment) *protocol.AppendReply {
 	f.Helper()
 	owner := f.current.Shards[0].Current().Owner()
-	f.receive(owner, wire.FrameHedge, &protocol.Hedge{Header: f.getHeader(), Base: base, Run: run})
+	f.receive(owner, wire.FrameHedge, &protocol.Hedge{Header: f.getHeader(), Base: base, Fragment: fragment})
 	if d := f.takeLast(owner, wire.FrameHedgeReply); d != nil {
 		return new(protocol.ReadAppendReply(d))
 	}
 	return nil
 }
 
-func (f *fixture) expectWitnessRuns(expected ...protocol.WitnessRun) {
+func (f *fixture) expectWitnessFragments(expected ...protocol.WitnessFragment) {
 	f.Helper()
 	f.receive(2, wire.FrameLogQuery, f.getHeader())
-	if actual := protocol.ReadLogAnswer(f.takeLast(2, wire.FrameLogAnswer), f.getHeader()).WitnessRuns; !slices.Equal(actual, expected) {
+	if actual := protocol.ReadLogAnswer(f.takeLast(2, wire.FrameLogAnswer), f.getHeader()).WitnessFragments; !slices.Equal(actual, expected) {
 		f.Fatalf("the witness holds %v, expected %v", actual, expected)
 	}
 }
@@ -79,7 +79,7 @@ func TestLateFollowerIsReplacedByTwoWitnesses(t *testing.T) {
 		t.Errorf("the hedge is due after %v, expected %v", deadline-f.executor.Time, testRoundTrip)
 	}
 	f.advance(testRoundTrip)
-	if hedge := f.acknowledgeHedge(4); hedge.Base != at(1, 1) || hedge.Run.Previous != at(1, 1) || hedge.Run.End() != at(1, 2) {
+	if hedge := f.acknowledgeHedge(4); hedge.Base != at(1, 1) || hedge.Fragment.Previous != at(1, 1) || hedge.Fragment.End() != at(1, 2) {
 		t.Errorf("got the hedge %+v, expected only what the late follower lacks", hedge)
 	}
 	f.expectReplies()
@@ -100,7 +100,7 @@ func TestLateFollowerIsReplacedByTwoWitnesses(t *testing.T) {
 	f.advance(f.host.Stream.GetOwnerDelay())
 	f.executor.RunTasks()
 	f.advance(0)
-	if hedge := f.acknowledgeHedge(4); hedge.Base != at(1, 3) || len(hedge.Run.Entries) > 0 {
+	if hedge := f.acknowledgeHedge(4); hedge.Base != at(1, 3) || len(hedge.Fragment.Entries) > 0 {
 		t.Errorf("got %+v after the flush, expected the final base", hedge)
 	}
 }
@@ -221,26 +221,26 @@ func TestNewFollowerHasTimeToCatchUpBeforeHedge(t *testing.T) {
 	f.expectReplies(record.CodeOK)
 }
 
-func TestWitnessKeepsOneContiguousRunForEachEpoch(t *testing.T) {
+func TestWitnessKeepsOneContiguousFragmentForEachEpoch(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
-	f.receiveHedge(at(1, 2), newRun(at(1, 2), 1, 1, 1))
-	if reply := f.receiveHedge(at(1, 1), newRun(at(1, 1), 1, 1)); !reply.IsAccepted || reply.End != at(1, 3) {
+	f.receiveHedge(at(1, 2), newFragment(at(1, 2), 1, 1, 1))
+	if reply := f.receiveHedge(at(1, 1), newFragment(at(1, 1), 1, 1)); !reply.IsAccepted || reply.End != at(1, 3) {
 		t.Errorf("got %+v for a delayed hedge, expected an acceptance through index 3", reply)
 	}
-	if reply := f.receiveHedge(at(1, 2), newRun(at(1, 6), 1)); reply.IsAccepted {
+	if reply := f.receiveHedge(at(1, 2), newFragment(at(1, 6), 1)); reply.IsAccepted {
 		t.Error("the witness accepted a gap")
 	}
-	f.expectWitnessRuns(protocol.WitnessRun{Epoch: 1, Base: at(1, 2), End: at(1, 5)})
-	f.receiveHedge(at(1, 5), newRun(at(1, 5)))
-	emptied, stale := protocol.WitnessRun{Epoch: 1, Base: at(1, 5), End: at(1, 5)}, &protocol.Hedge{Header: f.getHeader(), Run: newRun(at(1, 5), 1)}
+	f.expectWitnessFragments(protocol.WitnessFragment{Epoch: 1, Base: at(1, 2), End: at(1, 5)})
+	f.receiveHedge(at(1, 5), newFragment(at(1, 5)))
+	emptied, stale := protocol.WitnessFragment{Epoch: 1, Base: at(1, 5), End: at(1, 5)}, &protocol.Hedge{Header: f.getHeader(), Fragment: newFragment(at(1, 5), 1)}
 
 	f.beginEpoch(processes{2, 3, 5}, processes{1, 4, 6})
 	f.receive(2, wire.FrameHedge, stale)
-	f.receiveHedge(at(1, 4), newRun(at(1, 4), 1, 2))
-	second := protocol.WitnessRun{Epoch: 2, Base: at(1, 4), End: at(2, 6)}
+	f.receiveHedge(at(1, 4), newFragment(at(1, 4), 1, 2))
+	second := protocol.WitnessFragment{Epoch: 2, Base: at(1, 4), End: at(2, 6)}
 	for _, replicas := range []processes{{2, 3, 1}, {2, 3, 4}} {
 		f.beginEpoch(replicas, processes{})
-		f.expectWitnessRuns(emptied, second)
+		f.expectWitnessFragments(emptied, second)
 	}
 	if f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = 4 }); len(f.host.held) != 0 {
 		t.Error("the witness still holds superseded epochs")
@@ -249,26 +249,26 @@ func TestWitnessKeepsOneContiguousRunForEachEpoch(t *testing.T) {
 
 func TestFullWitnessRefusesUntilItsBaseRises(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
-	f.receiveHedge(at(0, 0), record.Run{Entries: []record.Entry{record.NewEntry(at(1, 1), record.EntryStart, make([]byte, testBufferBytes))}})
-	if reply := f.receiveHedge(at(0, 0), newRun(at(1, 1), 1)); reply != nil {
+	f.receiveHedge(at(0, 0), record.Fragment{Entries: []record.Entry{record.NewEntry(at(1, 1), record.EntryStart, make([]byte, testBufferBytes))}})
+	if reply := f.receiveHedge(at(0, 0), newFragment(at(1, 1), 1)); reply != nil {
 		t.Errorf("a full witness replied %+v", reply)
 	}
-	if reply := f.receiveHedge(at(1, 1), newRun(at(1, 1), 1)); reply == nil || !reply.IsAccepted {
+	if reply := f.receiveHedge(at(1, 1), newFragment(at(1, 1), 1)); reply == nil || !reply.IsAccepted {
 		t.Errorf("got %+v after the base rose, expected an acceptance", reply)
 	}
 }
 
 func TestFullWitnessAcceptsEntriesThroughStartOfNextEpoch(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
-	inherited := newSizedRun(0, 1, testBufferBytes)
+	inherited := newSizedFragment(0, 1, testBufferBytes)
 	f.receiveHedge(at(0, 0), inherited)
 	f.beginEpoch(processes{2, 3, 4}, processes{1, 5, 6})
-	for _, run := range []record.Run{inherited, newRun(at(1, 1), 2)} {
-		if reply := f.receiveHedge(at(0, 0), run); reply == nil || !reply.IsAccepted {
-			t.Fatalf("got %+v for entry %v, expected an acceptance", reply, run.End())
+	for _, fragment := range []record.Fragment{inherited, newFragment(at(1, 1), 2)} {
+		if reply := f.receiveHedge(at(0, 0), fragment); reply == nil || !reply.IsAccepted {
+			t.Fatalf("got %+v for entry %v, expected an acceptance", reply, fragment.End())
 		}
 	}
-	if reply := f.receiveHedge(at(0, 0), newRun(at(2, 2), 2)); reply != nil {
+	if reply := f.receiveHedge(at(0, 0), newFragment(at(2, 2), 2)); reply != nil {
 		t.Errorf("a full witness replied %+v after the start", reply)
 	}
 }
@@ -279,7 +279,7 @@ func TestStoppedWitnessNeitherStoresNorConfirms(t *testing.T) {
 	if f.receive(2, wire.FrameConfirm, &protocol.Confirmation{Round: 1}); f.takeLast(2, wire.FrameConfirmReply) != nil {
 		t.Error("a stopped witness confirmed a read")
 	}
-	if reply := f.receiveHedge(at(0, 0), newRun(at(0, 0), 1)); reply != nil {
+	if reply := f.receiveHedge(at(0, 0), newFragment(at(0, 0), 1)); reply != nil {
 		t.Errorf("a stopped witness replied %+v", reply)
 	}
 }

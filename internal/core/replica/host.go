@@ -149,7 +149,7 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 		if h.adoptShard(s, entry); s.config.Owner() == h.Self {
 			h.owned = append(h.owned, s)
 		}
-		if hasRole || !s.log.End().IsZero() || len(s.witnessRuns) > 0 {
+		if hasRole || !s.log.End().IsZero() || len(s.witnessFragments) > 0 {
 			h.held = append(h.held, s)
 		} else {
 			h.shards[id] = nil

@@ -48,7 +48,7 @@ func (x *indexer) applyBatch(now time.Duration) bool {
 			continue
 		}
 		count := min(budget, o.countUnindexed())
-		for _, entry := range o.log.GetRun(o.appliedIndex, o.appliedIndex+count).Entries {
+		for _, entry := range o.log.GetFragment(o.appliedIndex, o.appliedIndex+count).Entries {
 			o.store.Apply(entry)
 		}
 		o.host.memory.unindexedBytes -= o.log.CountBytes(o.appliedIndex, o.appliedIndex+count)

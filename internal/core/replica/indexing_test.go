@@ -14,8 +14,8 @@ import (
 func inheritLogs(t *testing.T, entryCounts ...int) *fixture {
 	f := newShardedFixture(t, len(entryCounts), processes{2, 1, 3}, processes{})
 	for shard, count := range entryCounts {
-		run := newRun(at(0, 0), slices.Repeat([]record.Epoch{1}, count)...)
-		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 1}, Run: run})
+		fragment := newFragment(at(0, 0), slices.Repeat([]record.Epoch{1}, count)...)
+		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 1}, Fragment: fragment})
 	}
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	for shard := range entryCounts {

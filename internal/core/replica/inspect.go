@@ -13,11 +13,11 @@ type Message struct {
 	Epoch record.Epoch
 	Round uint64
 	// Run holds the frame's entries. It aliases the payload.
-	Run record.Run
-	// End is the end of a run, of a log, or of the entries to fetch.
+	Run record.Fragment
+	// End is the end of a fragment, of a log, or of the entries to fetch.
 	End, Durable record.Position
-	// FloorIndex is where the sender's log starts, the base of a hedge, or where a fetch stops.
-	FloorIndex uint64
+	// BaseIndex is where the sender's log starts, the base of a hedge, or where a fetch stops.
+	BaseIndex  uint64
 	IsAccepted bool
 }
 
@@ -35,19 +35,19 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	switch frameType {
 	case wire.FrameAppend:
 		message := protocol.ReadAppend(&d, nil)
-		m.Round, m.Durable, m.Run, m.End = message.Round, message.Durable, message.Run, message.Run.End()
+		m.Round, m.Durable, m.Run, m.End = message.Round, message.Durable, message.Fragment, message.Fragment.End()
 	case wire.FrameHedge:
 		message := protocol.ReadHedge(&d, nil)
-		m.Round, m.FloorIndex, m.Run, m.End = message.Round, message.Base.Index, message.Run, message.Run.End()
+		m.Round, m.BaseIndex, m.Run, m.End = message.Round, message.Base.Index, message.Fragment, message.Fragment.End()
 	case wire.FrameAppendReply, wire.FrameHedgeReply:
 		reply := protocol.ReadAppendReply(&d)
-		m.Round, m.IsAccepted, m.End, m.FloorIndex = reply.Round, reply.IsAccepted, reply.End, reply.FloorIndex
+		m.Round, m.IsAccepted, m.End, m.BaseIndex = reply.Round, reply.IsAccepted, reply.End, reply.BaseIndex
 	case wire.FrameLogAnswer:
 		answer := protocol.ReadLogAnswer(&d, header)
-		m.End, m.Durable, m.FloorIndex = answer.End, answer.Durable, answer.Base.Index
+		m.End, m.Durable, m.BaseIndex = answer.End, answer.Durable, answer.Base.Index
 	case wire.FrameFetch, wire.FrameFetchReply, wire.FrameBackfill, wire.FrameBackfillReply:
 		message := protocol.ReadFetch(&d)
-		m.End, m.FloorIndex, m.Run = message.Last, message.AfterIndex, message.Run
+		m.End, m.BaseIndex, m.Run = message.Last, message.AfterIndex, message.Fragment
 	}
 	return m, d.Finish()
 }

@@ -15,7 +15,7 @@ const marginDivisor = 8
 // logMemory is the one budget of log entries: the memtables' limit plus Limits.FollowerLogBytes. It goes,
 // in this order, to:
 //
-//  1. what cannot be dropped: memtables, unflushed entries, witness runs and the engine's buffers;
+//  1. what cannot be dropped: memtables, unflushed entries, witness fragments and the engine's buffers;
 //  2. recoveries, including those that still wait for it;
 //  3. new writes, up to the memtables' limit and, while checkpoints are late, a third of FollowerLogBytes.
 //     The rest is there for takeovers. Inherited entries stay in that rest until their checkpoint;
@@ -107,8 +107,8 @@ func (m *logMemory) beginSweep() { m.sizes = logSizes{arrivedBytes: m.unmeasured
 func (m *logMemory) visitShards(shards []*shard) {
 	sizes := &m.sizes
 	for _, s := range shards {
-		for _, run := range s.witnessRuns {
-			sizes.witnessBytes += run.SizeBytes()
+		for _, fragment := range s.witnessFragments {
+			sizes.witnessBytes += fragment.SizeBytes()
 		}
 		if s.owner != nil {
 			sizes.inheritedBytes += s.log.CountBytes(0, s.owner.inheritedIndex)

@@ -70,7 +70,7 @@ func TestDurablePointNeedsCommitAndFlush(t *testing.T) {
 
 func TestNewOwnerServesOnlyAfterSufficientAnswersAndStartEntry(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.sendRead("a")
 	if f.takeLast(4, wire.FrameAppend) != nil {
@@ -78,7 +78,7 @@ func TestNewOwnerServesOnlyAfterSufficientAnswersAndStartEntry(t *testing.T) {
 	}
 	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 3)})
 	request := protocol.ReadFetch(f.takeLast(3, wire.FrameFetch))
-	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: request.Last, Run: newRun(at(1, 1), 1, 1)})
+	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: request.Last, Fragment: newFragment(at(1, 1), 1, 1)})
 	f.expectLogEnd(at(2, 4))
 	f.confirm(4)
 	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 3)})
@@ -94,7 +94,7 @@ func TestRecoveryWithoutDeadPairWaitsForLossReport(t *testing.T) {
 	setPairState := func(state clustermap.MemberState) {
 		f.changeMap(func(m *clustermap.Map) { m.FindMember(2).State, m.FindMember(3).State = state, state })
 	}
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	setPairState(clustermap.Down)
 	f.beginEpoch(processes{1, 4, 5}, processes{})
 	f.advance(protocol.ResendInterval)

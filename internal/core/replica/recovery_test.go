@@ -23,8 +23,8 @@ import (
 func (f *fixture) recoverFromDamagedStream() (damagedKey string) {
 	client := f.host.Bucket
 	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: client, ID: 2}, ShardCount: 1}, &f.executor)
-	for _, run := range []record.Run{newRun(at(0, 0), 1), newRun(at(1, 1), 1)} {
-		writer.Submit(logstream.Batch{Runs: []logstream.ShardRun{{Run: run}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+	for _, fragment := range []record.Fragment{newFragment(at(0, 0), 1), newFragment(at(1, 1), 1)} {
+		writer.Submit(logstream.Batch{Fragments: []logstream.ShardFragment{{Fragment: fragment}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
 	}
 	f.executor.RunTasks()
 	objects, err := client.List(f.Context(), logstream.KeyPrefix)
@@ -58,7 +58,7 @@ func TestRecoveryFailsIfOnlyDamagedSegmentHeldAnEntry(t *testing.T) {
 
 func TestRecoveryTakesEntriesOfDamagedSegmentFromAnotherCopy(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.receiveAppend(2, newRun(at(0, 0), 1), at(0, 0))
+	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.recoverFromDamagedStream()
 	if report := f.host.ListShardReports()[0]; !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 2) {
 		t.Fatalf("got %+v, expected to start after index 2", report)
@@ -87,7 +87,7 @@ func TestRecoveryRepeatsLateFetchRarelyAndReadsStreamsLast(t *testing.T) {
 	}
 
 	f.host.Peers.HandleConnected(3, &f.senders[3])
-	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Run: newRun(at(0, 0), 1, 1, 1)})
+	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Fragment: newFragment(at(0, 0), 1, 1, 1)})
 	f.expectLogEnd(at(2, 4))
 	if count := f.host.recoveries.CountStreamReads(); count > 0 {
 		t.Errorf("%d stream reads go on after the recovery has ended", count)
@@ -117,7 +117,7 @@ func (f *fixture) writeStream(process clustermap.Incarnation, segmentCount uint6
 	for index := range segmentCount {
 		batch := logstream.Batch{DurablePoints: make([]record.Position, shardCount), OnFlushed: func() {}}
 		for shard := range record.ShardID(shardCount) {
-			batch.Runs = append(batch.Runs, logstream.ShardRun{Shard: shard, Run: newSizedRun(index, index+1, bodyBytes)})
+			batch.Fragments = append(batch.Fragments, logstream.ShardFragment{Shard: shard, Fragment: newSizedFragment(index, index+1, bodyBytes)})
 		}
 		writer.Submit(batch)
 	}
@@ -195,7 +195,7 @@ func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 	for range 20 {
 		if d := f.takeLast(2, wire.FrameFetch); d != nil {
 			last := protocol.ReadFetch(d).Last
-			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Run: newSizedRun(last.Index-1, last.Index, 1000)})
+			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Fragment: newSizedFragment(last.Index-1, last.Index, 1000)})
 		}
 		f.advance(time.Millisecond)
 	}
@@ -220,7 +220,7 @@ func TestFetchesFromOnePeerAreBounded(t *testing.T) {
 			t.Fatalf("%d fetches were sent at once, expected %d", len(headers), expectedCount)
 		}
 		for _, header := range headers {
-			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: header, Last: at(1, 1), Run: newSizedRun(0, 1, 0)})
+			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: header, Last: at(1, 1), Fragment: newSizedFragment(0, 1, 0)})
 		}
 	}
 	if _, recoveringCount, _ := f.host.CountShards(); recoveringCount != 0 {
@@ -262,13 +262,13 @@ func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
-	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10), Run: newSizedRun(4, 10, 0)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10), Fragment: newSizedFragment(4, 10, 0)})
 	f.senders[2].TakeFrames()
 	if f.beginEpoch(processes{1, 3, 5}, processes{}); f.takeLast(2, wire.FrameFetch) != nil {
 		t.Fatal("the recovery fetches before it has new answers")
 	}
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
-	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 4), Run: newSizedRun(0, 4, 0)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 4), Fragment: newSizedFragment(0, 4, 0)})
 	f.expectLogEnd(at(3, 11))
 }
 
@@ -284,7 +284,7 @@ func TestStreamReadThatEndsDuringActivationCountsInNextEpoch(t *testing.T) {
 	if f.host.recoveries.CountStreamReads() == 0 {
 		t.Fatal("no stream is read while the source is disconnected")
 	}
-	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Run: newSizedRun(0, 3, 0)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Fragment: newSizedFragment(0, 3, 0)})
 	if f.runFor(time.Second); !f.host.ListShardReports()[0].CanStart {
 		t.Fatalf("got %+v, expected to wait for activation", f.host.ListShardReports()[0])
 	}

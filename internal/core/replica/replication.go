@@ -28,12 +28,12 @@ type recipient struct {
 	// hedgedIndex is the last entry that a witness is to get. The others get all.
 	hedgedIndex             uint64
 	repliedRound, sentRound uint64
-	// firstFloorIndex, unless 0, is its baseIndex when the recipient first had no memory for its gap.
-	firstFloorIndex uint64
+	// firstBaseIndex, unless 0, is its baseIndex when the recipient first had no memory for its gap.
+	firstBaseIndex uint64
 	// Rejections through rewindRound concern messages that were resent from rewindIndex at rewoundAt.
 	rewindRound, rewindIndex uint64
 	rewoundAt                time.Duration
-	// progressAt is when the recipient last replied or was probed, or when it last owed nothing.
+	// progressAt is when the recipient last replied or was probed, or when it last had no pending reply.
 	progressAt time.Duration
 	// awaitedRound is the confirmation round that the owner wants from this recipient.
 	awaitedRound uint64
@@ -64,7 +64,7 @@ func (r *recipient) isReachable() bool { return r != nil && !r.channel.IsSuspect
 
 func (r *recipient) getMatchIndex() uint64 { return r.matchIndex }
 
-func (r *recipient) owesReply() bool {
+func (r *recipient) hasPendingReply() bool {
 	return r.matchIndex < r.sentIndex || r.repliedRound < r.sentRound
 }
 
@@ -88,7 +88,7 @@ func (r *recipient) hasUnsent() bool {
 
 // sendMessage sends the next entries, without waiting for the replies to earlier ones.
 func (r *recipient) sendMessage() {
-	if !r.owesReply() {
+	if !r.hasPendingReply() {
 		r.progressAt = r.owner.getNow()
 	}
 	r.sentRound, r.needsMessage = r.sentRound+1, false
@@ -99,22 +99,22 @@ func (r *recipient) sendMessage() {
 	}
 }
 
-// takeRun returns the entries for the next message, and adds their size to counter.
-func (r *recipient) takeRun(counter *uint64) record.Run {
+// takeFragment returns the entries for the next message, and adds their size to counter.
+func (r *recipient) takeFragment(counter *uint64) record.Fragment {
 	o := r.owner
-	run := o.log.GetRunAfter(r.sentIndex, o.host.Limits.TransferBytes/messagesPerBacklog)
-	r.sentIndex += uint64(len(run.Entries))
-	*counter += countWireBytes(&o.log, run)
-	return run
+	fragment := o.log.GetFragmentAfter(r.sentIndex, o.host.Limits.TransferBytes/messagesPerBacklog)
+	r.sentIndex += uint64(len(fragment.Entries))
+	*counter += countWireBytes(&o.log, fragment)
+	return fragment
 }
 
-// countWireBytes returns the length of the entries of run, which is part of log, without reading them.
-func countWireBytes(log *shardlog.Log, run record.Run) uint64 {
-	count := uint64(len(run.Entries))
+// countWireBytes returns the length of the entries of fragment, which is part of log, without reading them.
+func countWireBytes(log *shardlog.Log, fragment record.Fragment) uint64 {
+	count := uint64(len(fragment.Entries))
 	if count == 0 {
 		return 0
 	}
-	return uint64(log.CountBytes(run.Previous.Index, run.Previous.Index+count)) - count*shardlog.EntryOverheadBytes
+	return uint64(log.CountBytes(fragment.Previous.Index, fragment.Previous.Index+count)) - count*shardlog.EntryOverheadBytes
 }
 
 func (r *recipient) sendAppend() {
@@ -125,7 +125,7 @@ func (r *recipient) sendAppend() {
 	if r.sentIndex < o.durable.Index && (isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes) {
 		r.sentIndex = o.durable.Index
 	}
-	message := protocol.Append{Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint, Run: r.takeRun(&o.host.Stats.AppendBytes)}
+	message := protocol.Append{Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint, Fragment: r.takeFragment(&o.host.Stats.AppendBytes)}
 	r.channel.Send(wire.FrameAppend, message.AppendTo)
 }
 
@@ -156,7 +156,7 @@ func (o *owner) handleReply(from *peer.Link, isWitness bool, reply *protocol.App
 // handleRejection resends from where the recipient's log agrees with the owner's.
 func (r *recipient) handleRejection(reply *protocol.AppendReply) {
 	o := r.owner
-	index := min(reply.FloorIndex, o.log.End().Index)
+	index := min(reply.BaseIndex, o.log.End().Index)
 	if o.log.Contains(reply.End) {
 		index = reply.End.Index
 	}
@@ -172,11 +172,11 @@ func (r *recipient) handleAcceptance(reply *protocol.AppendReply) {
 	if r.slot < firstWitnessSlot && r.hasAccepted && reply.End.Index > r.matchIndex {
 		o.host.transmitter.recordRoundTrip(r.channel, o.getDelayAfter(r.matchIndex))
 	}
-	r.matchIndex, r.baseIndex = max(r.matchIndex, reply.End.Index), reply.FloorIndex
+	r.matchIndex, r.baseIndex = max(r.matchIndex, reply.End.Index), reply.BaseIndex
 	o.host.needsReport = o.host.needsReport || !r.isWitness() && (!r.hasAccepted || hadGap != r.hasGap())
 	r.hasAccepted = true
 	if reply.NeedsCheckpoint && r.hasGap() {
-		r.firstFloorIndex = cmp.Or(r.firstFloorIndex, r.baseIndex)
+		r.firstBaseIndex = cmp.Or(r.firstBaseIndex, r.baseIndex)
 		o.store.RequestCheckpoint(r.baseIndex)
 	}
 	o.advanceCommit()
@@ -198,7 +198,7 @@ func (o *owner) probeRecipients() {
 		if isCommitLate && slot < firstWitnessSlot && o.getDelayAfter(r.matchIndex) > admission.MaxDelay {
 			o.host.Peers.RecordLateEntries(r.channel.Link)
 		}
-		if (r.owesReply() || r.hasGap()) && r.channel.IsConnected() && !r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {
+		if (r.hasPendingReply() || r.hasGap()) && r.channel.IsConnected() && !r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {
 			r.probe()
 		}
 	}

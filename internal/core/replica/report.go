@@ -67,7 +67,7 @@ func (r *recipient) hasCaughtUp() bool {
 
 // hasClosedGap accepts a later gap from a recipient that is short of memory, which may never be without one.
 func (r *recipient) hasClosedGap() bool {
-	return !r.hasGap() || r.firstFloorIndex != 0 && r.firstFloorIndex <= r.owner.checkpoint.Position.Index
+	return !r.hasGap() || r.firstBaseIndex != 0 && r.firstBaseIndex <= r.owner.checkpoint.Position.Index
 }
 
 // isLagging gives a follower the time of a reply to accept a new epoch.

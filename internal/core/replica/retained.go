@@ -13,14 +13,14 @@ import (
 // off. When they return, backfill then fetches only what was written meanwhile. The entries count for
 // nothing else, and are the first to be dropped for memory. See journal/restarts.md.
 type retainedLogs struct {
-	runs      map[record.ShardID]retainedRun
+	fragments map[record.ShardID]retainedFragment
 	sizeBytes int64
-	// By expiresAt, checkpoints cover all runs.
+	// By expiresAt, checkpoints cover all fragments.
 	expiresAt time.Duration
 }
 
-type retainedRun struct {
-	record.Run
+type retainedFragment struct {
+	record.Fragment
 	sizeBytes int64
 }
 
@@ -28,8 +28,8 @@ type retainedRun struct {
 func (m *logMemory) dropLog(s *shard) {
 	if s.durable.Index > s.log.Base().Index && m.isTargetReplica(s.id) {
 		s.log.ShareEntries()
-		run := s.log.GetRun(s.log.Base().Index, s.durable.Index)
-		m.retained.addRun(s.id, retainedRun{run, s.log.CountBytes(0, s.durable.Index)})
+		fragment := s.log.GetFragment(s.log.Base().Index, s.durable.Index)
+		m.retained.addFragment(s.id, retainedFragment{fragment, s.log.CountBytes(0, s.durable.Index)})
 		m.retained.expiresAt = m.Executor.Now() + m.Engine.GetCheckpointAge()
 	}
 	s.resetLog(record.Position{})
@@ -45,39 +45,39 @@ func (e *environment) isTargetReplica(id record.ShardID) bool {
 	return slices.Contains(replicas[:], target.FindNode(member.ID))
 }
 
-func (r *retainedLogs) addRun(id record.ShardID, run retainedRun) {
-	r.dropRun(id)
-	if r.runs == nil {
-		r.runs = map[record.ShardID]retainedRun{}
+func (r *retainedLogs) addFragment(id record.ShardID, fragment retainedFragment) {
+	r.dropFragment(id)
+	if r.fragments == nil {
+		r.fragments = map[record.ShardID]retainedFragment{}
 	}
 	// A copy of the slice does not keep the later entries alive.
-	run.Entries = slices.Clone(run.Entries)
-	r.runs[id], r.sizeBytes = run, r.sizeBytes+run.sizeBytes
+	fragment.Entries = slices.Clone(fragment.Entries)
+	r.fragments[id], r.sizeBytes = fragment, r.sizeBytes+fragment.sizeBytes
 }
 
-func (r *retainedLogs) dropRun(id record.ShardID) {
-	r.sizeBytes -= r.runs[id].sizeBytes
-	delete(r.runs, id)
+func (r *retainedLogs) dropFragment(id record.ShardID) {
+	r.sizeBytes -= r.fragments[id].sizeBytes
+	delete(r.fragments, id)
 }
 
-// dropUnneeded drops the run of s unless it can fill a part of the gap.
+// dropUnneeded drops the fragment of s unless it can fill a part of the gap.
 func (r *retainedLogs) dropUnneeded(s *shard) {
-	if run, isFound := r.runs[s.id]; isFound && (!s.hasGap() || run.End().Index <= s.checkpoint.Position.Index) {
-		r.dropRun(s.id)
+	if fragment, isFound := r.fragments[s.id]; isFound && (!s.hasGap() || fragment.End().Index <= s.checkpoint.Position.Index) {
+		r.dropFragment(s.id)
 	}
 }
 
-// maybeExtend moves the shard's run to chain once chain has reached it, and returns the run's size or 0.
+// maybeExtend moves the shard's fragment to chain once chain has reached it, and returns the fragment's size or 0.
 func (r *retainedLogs) maybeExtend(id record.ShardID, chain *shardlog.Chain) (sizeBytes int64) {
-	run := r.runs[id]
-	if !chain.MaybePrepend(run.Run) {
+	fragment := r.fragments[id]
+	if !chain.MaybePrepend(fragment.Fragment) {
 		return 0
 	}
-	r.dropRun(id)
-	return run.sizeBytes
+	r.dropFragment(id)
+	return fragment.sizeBytes
 }
 
-// enforceLimit drops all runs once they have expired or exceed limitBytes.
+// enforceLimit drops all fragments once they have expired or exceed limitBytes.
 func (r *retainedLogs) enforceLimit(now time.Duration, limitBytes int64) {
 	if now >= r.expiresAt || r.sizeBytes > limitBytes {
 		*r = retainedLogs{}

@@ -30,8 +30,8 @@ type shard struct {
 	// durable entries were dropped for lack of memory, and that no checkpoint has covered them yet.
 	isFollowing, isEvicted bool
 	transfer               *transfer
-	// witnessRuns is in epoch order.
-	witnessRuns []*witnessRun
+	// witnessFragments is in epoch order.
+	witnessFragments []*witnessFragment
 
 	// At most one of owner and recovery is set.
 	owner    *owner
@@ -68,7 +68,7 @@ func (s *shard) cancelRecovery() {
 
 // dropSuperseded frees what no recovery can need from self any more.
 func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnation, memory *logMemory) {
-	s.witnessRuns = slices.DeleteFunc(s.witnessRuns, func(run *witnessRun) bool { return run.epoch < entry.DurableEpoch })
+	s.witnessFragments = slices.DeleteFunc(s.witnessFragments, func(fragment *witnessFragment) bool { return fragment.epoch < entry.DurableEpoch })
 	if s.config.Owner() == self || s.receivesAppends(self) {
 		return
 	}
@@ -81,18 +81,18 @@ func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnat
 // DescribeLog implements recovery.Holder.
 func (s *shard) DescribeLog() *protocol.LogAnswer {
 	answer := &protocol.LogAnswer{Header: s.getHeader(), Base: s.log.Base(), End: s.log.End(), Durable: s.durable, Checkpoint: s.checkpoint}
-	for _, run := range s.witnessRuns {
-		answer.WitnessRuns = append(answer.WitnessRuns, protocol.WitnessRun{Epoch: run.epoch, Base: run.Base(), End: run.End(), Durable: run.durable})
+	for _, fragment := range s.witnessFragments {
+		answer.WitnessFragments = append(answer.WitnessFragments, protocol.WitnessFragment{Epoch: fragment.epoch, Base: fragment.Base(), End: fragment.End(), Durable: fragment.durable})
 	}
 	return answer
 }
 
-// FindRun implements recovery.Holder.
-func (s *shard) FindRun(last record.Position, afterIndex uint64, maxBytes int64) record.Run {
-	found := s.log.FindRun(last, afterIndex, maxBytes)
-	for _, run := range s.witnessRuns {
+// FindFragment implements recovery.Holder.
+func (s *shard) FindFragment(last record.Position, afterIndex uint64, maxBytes int64) record.Fragment {
+	found := s.log.FindFragment(last, afterIndex, maxBytes)
+	for _, fragment := range s.witnessFragments {
 		if len(found.Entries) == 0 {
-			found = run.FindRun(last, afterIndex, maxBytes)
+			found = fragment.FindFragment(last, afterIndex, maxBytes)
 		}
 	}
 	return found
@@ -105,11 +105,11 @@ type recoveringShard struct {
 }
 
 // AdoptTail accepts tail as a follower would.
-func (s recoveringShard) AdoptTail(tail record.Run) (isReset bool) {
+func (s recoveringShard) AdoptTail(tail record.Fragment) (isReset bool) {
 	base := s.log.Base()
 	s.maybeSkipTo(tail.Previous)
 	s.setDurable(tail.Previous)
-	s.appendRun(tail, &s.host.memory.chunks, s.host.Executor.Now())
+	s.appendFragment(tail, &s.host.memory.chunks, s.host.Executor.Now())
 	s.log.ShareEntries()
 	return s.log.Base() != base
 }
@@ -117,8 +117,8 @@ func (s recoveringShard) AdoptTail(tail record.Run) (isReset bool) {
 func (s *shard) newStoredAnswer() recovery.StoredAnswer {
 	stored := recovery.StoredAnswer{LogAnswer: s.DescribeLog()}
 	stored.End = s.log.GetPosition(s.getFlushEndIndex())
-	for _, run := range s.witnessRuns {
-		stored.Runs = append(stored.Runs, run.GetRun(run.Base().Index, run.End().Index))
+	for _, fragment := range s.witnessFragments {
+		stored.Fragments = append(stored.Fragments, fragment.GetFragment(fragment.Base().Index, fragment.End().Index))
 	}
 	return stored
 }

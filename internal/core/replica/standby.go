@@ -108,7 +108,7 @@ func (b *standby) applyEntries(maxCount uint64) uint64 {
 	_, end := b.store.GetSpan()
 	count := min(maxCount, b.log.End().Index-end.Index)
 	b.log.ShareEntries()
-	b.store.Apply(b.log.GetRun(end.Index, end.Index+count).Entries)
+	b.store.Apply(b.log.GetFragment(end.Index, end.Index+count).Entries)
 	if count < maxCount && !b.hasCaughtUp {
 		b.hasCaughtUp, h.needsReport = true, true
 	}

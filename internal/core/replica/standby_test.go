@@ -16,9 +16,9 @@ func newStandbyFixture(t *testing.T) (f *fixture, lastWrite []byte) {
 	f = newFixture(t, processes{2, 1, 3}, processes{})
 	f.host.Limits.BufferBytes, f.host.Limits.TransferBytes = 1<<30, 1<<30
 	lastWrite = f.encodeWrite("a", 1)
-	run := newRun(at(0, 0), slices.Repeat([]record.Epoch{1}, standbyEntryCount-1)...)
-	run.Entries = append(run.Entries, record.NewWriteEntry(nil, at(1, standbyEntryCount), 1, lastWrite))
-	f.receiveAppend(2, run, at(0, 0))
+	fragment := newFragment(at(0, 0), slices.Repeat([]record.Epoch{1}, standbyEntryCount-1)...)
+	fragment.Entries = append(fragment.Entries, record.NewWriteEntry(nil, at(1, standbyEntryCount), 1, lastWrite))
+	f.receiveAppend(2, fragment, at(0, 0))
 	passCount := 0
 	for ; len(f.host.PrepareTakeovers([]record.ShardID{0})) == 0; passCount++ {
 		if f.advance(standbyInterval); passCount == standbyEntryCount {
@@ -45,7 +45,7 @@ func TestPreparedTakeoverServesAtOnceAndKnowsRequests(t *testing.T) {
 func TestTakeoverDiscardsStandbyOfReplacedEntries(t *testing.T) {
 	f, lastWrite := newStandbyFixture(t)
 	f.beginEpoch(processes{3, 1, 4}, processes{})
-	f.receiveAppend(3, newRun(at(1, standbyEntryCount-1), 2), at(0, 0))
+	f.receiveAppend(3, newFragment(at(1, standbyEntryCount-1), 2), at(0, 0))
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(2, standbyEntryCount)})
 	for !f.host.shards[0].owner.isIndexed() {
@@ -60,7 +60,7 @@ func TestStandbyReturnsItsMemory(t *testing.T) {
 		"cancelled move": func(f *fixture) { f.host.PrepareTakeovers(nil) },
 		"checkpoint": func(f *fixture) {
 			last := at(1, standbyEntryCount)
-			f.receive(2, wire.FrameAppend, &protocol.Append{Header: f.getHeader(), Run: newRun(last), Durable: last, Checkpoint: record.Checkpoint{Position: last}})
+			f.receive(2, wire.FrameAppend, &protocol.Append{Header: f.getHeader(), Fragment: newFragment(last), Durable: last, Checkpoint: record.Checkpoint{Position: last}})
 			f.advance(standbyInterval)
 		},
 		"ended ownership": func(f *fixture) {

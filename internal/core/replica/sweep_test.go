@@ -22,7 +22,7 @@ func TestSweepMeasuresEachShardOnceAcrossMapChange(t *testing.T) {
 	const shardCount = 5*sweepBatchCount + 1
 	f := newShardedFixture(t, shardCount, processes{2, 1, 3}, processes{})
 	for shard := range record.ShardID(shardCount) {
-		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: shard, Epoch: 1}, Run: newSizedRun(0, 1, 100)})
+		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: shard, Epoch: 1}, Fragment: newSizedFragment(0, 1, 100)})
 	}
 	f.advance(0)
 	f.host.AdoptMap(f.current.Clone())

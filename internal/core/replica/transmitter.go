@@ -81,7 +81,7 @@ func (t *transmitter) handleConnected(link *peer.Link) {
 			continue
 		}
 		for _, r := range s.owner.recipients {
-			if r != nil && r.channel == c && (r.owesReply() || r.hasUnsent()) {
+			if r != nil && r.channel == c && (r.hasPendingReply() || r.hasUnsent()) {
 				r.probe()
 			}
 		}

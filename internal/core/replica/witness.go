@@ -11,10 +11,10 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// witnessRun is what a witness holds of one epoch, apart from any log that it holds as a replica.
-// Its base and end only rise, and an emptied run still reports its end. It is never flushed: its
+// witnessFragment is what a witness holds of one epoch, apart from any log that it holds as a replica.
+// Its base and end only rise, and an emptied fragment still reports its end. It is never flushed: its
 // base may be known only to followers, so in a stream it could be an end that nothing leads to.
-type witnessRun struct {
+type witnessFragment struct {
 	shardlog.Log
 	epoch record.Epoch
 	// durable is the owner's durable point, which is never after the base.
@@ -26,23 +26,23 @@ func (h *Host) handleHedge(s *shard, from *peer.Link, message *protocol.Hedge) {
 	if h.isStopped || from.Incarnation != s.config.Owner() || !slices.Contains(s.config.Witnesses[:], h.Self) {
 		return
 	}
-	if len(s.witnessRuns) == 0 || s.witnessRuns[len(s.witnessRuns)-1].epoch != s.config.Epoch {
-		s.witnessRuns = append(s.witnessRuns, &witnessRun{epoch: s.config.Epoch})
+	if len(s.witnessFragments) == 0 || s.witnessFragments[len(s.witnessFragments)-1].epoch != s.config.Epoch {
+		s.witnessFragments = append(s.witnessFragments, &witnessFragment{epoch: s.config.Epoch})
 	}
-	run := s.witnessRuns[len(s.witnessRuns)-1]
-	h.memory.witnessBytes -= run.raiseBase(message.Base)
-	run.durable = record.MaxPosition(run.durable, message.Durable)
+	fragment := s.witnessFragments[len(s.witnessFragments)-1]
+	h.memory.witnessBytes -= fragment.raiseBase(message.Base)
+	fragment.durable = record.MaxPosition(fragment.durable, message.Durable)
 	// As for a follower, nothing drains before the epoch's start commits. The first epoch has none.
-	hasStart := max(run.End().Epoch, 1) == s.config.Epoch
-	if hasStart && message.Run.End().Index > run.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {
+	hasStart := max(fragment.End().Epoch, 1) == s.config.Epoch
+	if hasStart && message.Fragment.End().Index > fragment.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {
 		// Silence makes the owner turn to another witness, and probe this one again.
 		return
 	}
-	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: run.End(), FloorIndex: run.Base().Index}
-	if sent := message.Run; sent.Previous.Index <= run.End().Index {
-		entries := sent.Entries[min(run.End().Index-sent.Previous.Index, uint64(len(sent.Entries))):]
+	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: fragment.End(), BaseIndex: fragment.Base().Index}
+	if sent := message.Fragment; sent.Previous.Index <= fragment.End().Index {
+		entries := sent.Entries[min(fragment.End().Index-sent.Previous.Index, uint64(len(sent.Entries))):]
 		for _, entry := range entries {
-			run.Append(bytes.Clone(entry), h.Executor.Now())
+			fragment.Append(bytes.Clone(entry), h.Executor.Now())
 		}
 		h.memory.witnessBytes += shardlog.CountEntryBytes(entries)
 		reply.IsAccepted, reply.End = true, sent.End()
@@ -50,7 +50,7 @@ func (h *Host) handleHedge(s *shard, from *peer.Link, message *protocol.Hedge) {
 	from.Send(wire.FrameHedgeReply, reply.AppendTo)
 }
 
-func (r *witnessRun) raiseBase(base record.Position) (freedBytes int64) {
+func (r *witnessFragment) raiseBase(base record.Position) (freedBytes int64) {
 	sizeBytes := r.SizeBytes()
 	if base.Index > r.End().Index {
 		r.Log = shardlog.New(base)

@@ -60,7 +60,7 @@ func (s *Session) chargeCost(cost int64) {
 }
 
 func (s *Session) maybeGrantCredit() {
-	if s.isLegacy || s.isStarved {
+	if s.isLegacy || s.isOutOfCredit {
 		return
 	}
 	t, now := s.table, s.table.config.GetNow()
@@ -75,7 +75,7 @@ func (s *Session) maybeGrantCredit() {
 		s.sendNumber(wire.FrameCredit, uint64(s.creditLimit))
 	}
 	if s.creditLimit <= s.readCost {
-		s.isStarved, t.starved = true, append(t.starved, s)
+		s.isOutOfCredit, t.outOfCredit = true, append(t.outOfCredit, s)
 	}
 }
 
@@ -97,13 +97,13 @@ func (t *Table) updatePool(now time.Duration, factor float64) (sizeBytes int64, 
 
 // Advance grants credit to the sessions that have none, once the node can take calls again.
 func (t *Table) Advance() {
-	if len(t.starved) == 0 || t.config.GetCreditFactor() == 0 {
+	if len(t.outOfCredit) == 0 || t.config.GetCreditFactor() == 0 {
 		return
 	}
-	starved := t.starved
-	t.starved = nil
-	for _, s := range starved {
-		s.isStarved = false
+	outOfCredit := t.outOfCredit
+	t.outOfCredit = nil
+	for _, s := range outOfCredit {
+		s.isOutOfCredit = false
 		s.maybeGrantCredit()
 	}
 }

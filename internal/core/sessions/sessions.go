@@ -30,8 +30,8 @@ type Table struct {
 	activeCount recentSum
 	// pressure is how long after pressureAt the pool of credit regains its full size.
 	pressure, pressureAt time.Duration
-	// starved sessions have used all their credit, and were granted none.
-	starved []*Session
+	// outOfCredit sessions have used all their credit, and were granted none.
+	outOfCredit []*Session
 
 	routes routeHistory
 }
@@ -48,7 +48,7 @@ type Session struct {
 	// readCost is the total cost of the frames that have been read, and creditLimit the total granted.
 	readCost, creditLimit int64
 	recentCost            recentSum
-	isStarved             bool
+	isOutOfCredit         bool
 
 	// announcedVersion is the newest map version that the client is known to have heard of.
 	announcedVersion uint64
@@ -80,8 +80,8 @@ func (t *Table) Close(sender wire.Sender) {
 	t.sessions[lastIndex].index = s.index
 	t.sessions[s.index] = t.sessions[lastIndex]
 	t.sessions = slices.Delete(t.sessions, lastIndex, lastIndex+1)
-	if s.isStarved {
-		t.starved = slices.DeleteFunc(t.starved, func(other *Session) bool { return other == s })
+	if s.isOutOfCredit {
+		t.outOfCredit = slices.DeleteFunc(t.outOfCredit, func(other *Session) bool { return other == s })
 	}
 }
 

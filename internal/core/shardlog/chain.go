@@ -7,7 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Chain is the log that leads to a position, assembled backward. Each run names its predecessor,
+// Chain is the log that leads to a position, assembled backward. Each fragment names its predecessor,
 // so whatever a stale owner wrote is either a duplicate or never reached.
 type Chain struct {
 	// pieces holds the entries in (missing.Index, end.Index], newest piece first.
@@ -26,44 +26,44 @@ func (c *Chain) End() record.Position { return c.end }
 // Missing returns the position of the newest entry that the chain lacks.
 func (c *Chain) Missing() record.Position { return c.missing }
 
-// MaybePrepend takes the part of run that ends at the missing entry, if there is one.
-func (c *Chain) MaybePrepend(run record.Run) bool {
-	count := c.missing.Index - run.Previous.Index
-	if c.missing.Index <= run.Previous.Index || count > uint64(len(run.Entries)) || run.Entries[count-1].Position() != c.missing {
+// MaybePrepend takes the part of fragment that ends at the missing entry, if there is one.
+func (c *Chain) MaybePrepend(fragment record.Fragment) bool {
+	count := c.missing.Index - fragment.Previous.Index
+	if c.missing.Index <= fragment.Previous.Index || count > uint64(len(fragment.Entries)) || fragment.Entries[count-1].Position() != c.missing {
 		return false
 	}
-	c.pieces, c.missing = append(c.pieces, run.Entries[:count]), run.Previous
+	c.pieces, c.missing = append(c.pieces, fragment.Entries[:count]), fragment.Previous
 	return true
 }
 
-// MaybePrependAny searches runs backward from the last match, where a stream has the predecessor.
-func (c *Chain) MaybePrependAny(runs []record.Run) bool {
-	for range runs {
-		c.searchIndex = (c.searchIndex + len(runs) - 1) % len(runs)
-		if c.MaybePrepend(runs[c.searchIndex]) {
+// MaybePrependAny searches fragments backward from the last match, where a stream has the predecessor.
+func (c *Chain) MaybePrependAny(fragments []record.Fragment) bool {
+	for range fragments {
+		c.searchIndex = (c.searchIndex + len(fragments) - 1) % len(fragments)
+		if c.MaybePrepend(fragments[c.searchIndex]) {
 			return true
 		}
 	}
 	return false
 }
 
-// GetRun returns the entries of the chain in log order.
-func (c *Chain) GetRun() record.Run {
+// GetFragment returns the entries of the chain in log order.
+func (c *Chain) GetFragment() record.Fragment {
 	pieces := slices.Clone(c.pieces)
 	slices.Reverse(pieces)
-	return record.Run{Previous: c.missing, Entries: slices.Concat(pieces...)}
+	return record.Fragment{Previous: c.missing, Entries: slices.Concat(pieces...)}
 }
 
-// FindRunAfter returns the entries after previous, if the chain passes through it.
-func (c *Chain) FindRunAfter(previous record.Position) (run record.Run, isFound bool) {
+// FindFragmentAfter returns the entries after previous, if the chain passes through it.
+func (c *Chain) FindFragmentAfter(previous record.Position) (fragment record.Fragment, isFound bool) {
 	if previous.Index < c.missing.Index || previous.Index > c.end.Index {
-		return record.Run{}, false
+		return record.Fragment{}, false
 	}
-	run = c.GetRun()
+	fragment = c.GetFragment()
 	if count := previous.Index - c.missing.Index; count > 0 {
-		run = record.Run{Previous: run.Entries[count-1].Position(), Entries: run.Entries[count:]}
+		fragment = record.Fragment{Previous: fragment.Entries[count-1].Position(), Entries: fragment.Entries[count:]}
 	}
-	return run, run.Previous == previous
+	return fragment, fragment.Previous == previous
 }
 
 // CountEntryBytes returns the memory that entries take in a Log.

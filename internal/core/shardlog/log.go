@@ -104,43 +104,43 @@ func (l *Log) Append(entry record.Entry, now time.Duration) {
 	l.beforeEnd, l.end = l.end, entry.Position()
 }
 
-// GetRun returns the entries in (afterIndex, lastIndex].
-func (l *Log) GetRun(afterIndex, lastIndex uint64) record.Run {
-	return record.Run{Previous: l.GetPosition(afterIndex), Entries: l.entries[l.getOffset(afterIndex):l.getOffset(lastIndex)]}
+// GetFragment returns the entries in (afterIndex, lastIndex].
+func (l *Log) GetFragment(afterIndex, lastIndex uint64) record.Fragment {
+	return record.Fragment{Previous: l.GetPosition(afterIndex), Entries: l.entries[l.getOffset(afterIndex):l.getOffset(lastIndex)]}
 }
 
-// GetRunAfter returns the entries that follow index, up to about maxBytes but at least one.
-func (l *Log) GetRunAfter(index uint64, maxBytes int64) record.Run {
+// GetFragmentAfter returns the entries that follow index, up to about maxBytes but at least one.
+func (l *Log) GetFragmentAfter(index uint64, maxBytes int64) record.Fragment {
 	last := l.end.Index
 	if last > index+1 && l.CountBytesAfter(index) > maxBytes {
 		for last = index + 1; last < l.end.Index && l.CountBytes(index, last+1) <= maxBytes; {
 			last++
 		}
 	}
-	return l.GetRun(index, last)
+	return l.GetFragment(index, last)
 }
 
-// FindRun returns the entries after afterIndex that end at last, up to about maxBytes. It returns
+// FindFragment returns the entries after afterIndex that end at last, up to about maxBytes. It returns
 // none if the log does not contain last.
-func (l *Log) FindRun(last record.Position, afterIndex uint64, maxBytes int64) record.Run {
+func (l *Log) FindFragment(last record.Position, afterIndex uint64, maxBytes int64) record.Fragment {
 	if !l.Contains(last) {
-		return record.Run{}
+		return record.Fragment{}
 	}
 	index := last.Index
 	for index > max(l.base.Index, afterIndex) && l.CountBytes(index, last.Index) < maxBytes {
 		index--
 	}
-	return l.GetRun(index, last.Index)
+	return l.GetFragment(index, last.Index)
 }
 
-// Prepend adds run, which must end at the base, without copying its entries.
-func (l *Log) Prepend(run record.Run) {
-	infos := make([]entryInfo, len(run.Entries), len(run.Entries)+len(l.infos))
-	for offset, entry := range slices.Backward(run.Entries) {
+// Prepend adds fragment, which must end at the base, without copying its entries.
+func (l *Log) Prepend(fragment record.Fragment) {
+	infos := make([]entryInfo, len(fragment.Entries), len(fragment.Entries)+len(l.infos))
+	for offset, entry := range slices.Backward(fragment.Entries) {
 		infos[offset].totalBytes = l.baseBytes
 		l.baseBytes -= int64(len(entry)) + EntryOverheadBytes
 	}
-	l.base, l.entries, l.infos = run.Previous, slices.Concat(run.Entries, l.entries), append(infos, l.infos...)
+	l.base, l.entries, l.infos = fragment.Previous, slices.Concat(fragment.Entries, l.entries), append(infos, l.infos...)
 }
 
 // Truncate drops the entries after index.

@@ -33,14 +33,14 @@ func checkLog(t *testing.T, log *Log, model []record.Entry, maxBytes int64) {
 		for offset+expectedCount < len(model) && CountEntryBytes(model[offset:offset+expectedCount+1]) <= maxBytes {
 			expectedCount++
 		}
-		run := log.GetRunAfter(uint64(offset), maxBytes)
-		if !reflect.DeepEqual(run.Entries, model[offset:offset+expectedCount]) || offset > 0 && run.Previous != model[offset-1].Position() {
-			t.Fatalf("the run after index %d has %d entries after %v, expected %d", offset, len(run.Entries), run.Previous, expectedCount)
+		fragment := log.GetFragmentAfter(uint64(offset), maxBytes)
+		if !reflect.DeepEqual(fragment.Entries, model[offset:offset+expectedCount]) || offset > 0 && fragment.Previous != model[offset-1].Position() {
+			t.Fatalf("the fragment after index %d has %d entries after %v, expected %d", offset, len(fragment.Entries), fragment.Previous, expectedCount)
 		}
 	}
 }
 
-func TestLogMatchesModelAndNeverChangesEarlierRuns(t *testing.T) {
+func TestLogMatchesModelAndNeverChangesEarlierFragments(t *testing.T) {
 	for seed := range uint64(30) {
 		random, log, epoch := rand.New(rand.NewPCG(seed, 0)), New(record.Position{}), record.Epoch(1)
 		var model []record.Entry
@@ -53,10 +53,10 @@ func TestLogMatchesModelAndNeverChangesEarlierRuns(t *testing.T) {
 			case 1:
 				log.Trim(index)
 			case 2:
-				run := log.GetRun(log.base.Index, index)
+				fragment := log.GetFragment(log.base.Index, index)
 				log.Trim(index)
-				log.Prepend(run)
-				for offset, entry := range run.Entries {
+				log.Prepend(fragment)
+				for offset, entry := range fragment.Entries {
 					log.infos[offset].arrivedAt = time.Duration(len(entry))
 				}
 			default:
@@ -65,24 +65,24 @@ func TestLogMatchesModelAndNeverChangesEarlierRuns(t *testing.T) {
 				model = append(model, entry)
 			}
 			checkLog(t, &log, model, random.Int64N(1000))
-			entries := log.GetRun(log.base.Index, log.end.Index).Entries
+			entries := log.GetFragment(log.base.Index, log.end.Index).Entries
 			aliases, copies = append(aliases, entries), append(copies, slices.Clone(entries))
 		}
 		if !reflect.DeepEqual(aliases, copies) {
-			t.Fatalf("seed %d: a run that a flush task could hold was overwritten", seed)
+			t.Fatalf("seed %d: a fragment that a flush task could hold was overwritten", seed)
 		}
 	}
 }
 
-func TestChainFollowsPredecessorsAndSkipsStaleRuns(t *testing.T) {
+func TestChainFollowsPredecessorsAndSkipsStaleFragments(t *testing.T) {
 	// Epoch 1 wrote indexes 1 to 4, and epoch 2 took over after index 2.
-	runs := []record.Run{recordtest.NewRun(recordtest.NewPosition(0, 0), 1, 1, 1), recordtest.NewRun(recordtest.NewPosition(1, 2), 2, 2), recordtest.NewRun(recordtest.NewPosition(1, 3), 1), recordtest.NewRun(recordtest.NewPosition(2, 3), 2, 2, 2)}
+	fragments := []record.Fragment{recordtest.NewFragment(recordtest.NewPosition(0, 0), 1, 1, 1), recordtest.NewFragment(recordtest.NewPosition(1, 2), 2, 2), recordtest.NewFragment(recordtest.NewPosition(1, 3), 1), recordtest.NewFragment(recordtest.NewPosition(2, 3), 2, 2, 2)}
 	for seed := range uint64(20) {
-		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(runs), reflect.Swapper(runs))
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(fragments), reflect.Swapper(fragments))
 		c := NewChain(recordtest.NewPosition(2, 5))
-		for c.MaybePrependAny(runs) {
+		for c.MaybePrependAny(fragments) {
 		}
-		if actual, expected := c.GetRun().Entries, recordtest.NewRun(recordtest.NewPosition(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
+		if actual, expected := c.GetFragment().Entries, recordtest.NewFragment(recordtest.NewPosition(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: the chain is %v, expected %v", seed, actual, expected)
 		}
 	}

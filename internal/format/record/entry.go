@@ -109,15 +109,15 @@ func (e Entry) Rejection() Rejection {
 	return rejection
 }
 
-// Run is a contiguous part of a log. Previous names the predecessor of its first entry, which
-// links runs from different replicas and segments into one chain.
-type Run struct {
+// Fragment is a contiguous part of a log. Previous names the predecessor of its first entry, which
+// links fragments from different replicas and segments into one chain.
+type Fragment struct {
 	Previous Position
 	Entries  []Entry
 }
 
 // End returns the position of the last entry, or Previous if there is none.
-func (r Run) End() Position {
+func (r Fragment) End() Position {
 	if len(r.Entries) == 0 {
 		return r.Previous
 	}
@@ -125,35 +125,35 @@ func (r Run) End() Position {
 }
 
 // First returns the position of the first entry, or the lowest that one could have.
-func (r Run) First() Position {
+func (r Fragment) First() Position {
 	if len(r.Entries) == 0 {
 		return Position{Epoch: r.Previous.Epoch, Index: r.Previous.Index + 1}
 	}
 	return r.Entries[0].Position()
 }
 
-// AppendRun appends the encoding of run.
-func AppendRun(dst []byte, run Run) []byte {
-	dst = codec.AppendUvarint(AppendPosition(dst, run.Previous), uint64(len(run.Entries)))
-	for _, entry := range run.Entries {
+// AppendFragment appends the encoding of fragment.
+func AppendFragment(dst []byte, fragment Fragment) []byte {
+	dst = codec.AppendUvarint(AppendPosition(dst, fragment.Previous), uint64(len(fragment.Entries)))
+	for _, entry := range fragment.Entries {
 		dst = codec.AppendBytes(dst, entry)
 	}
 	return dst
 }
 
-// ReadRun decodes a run and checks that its positions are contiguous. The entries alias the
+// ReadFragment decodes a fragment and checks that its positions are contiguous. The entries alias the
 // decoder's buffer, and their slice reuses scratch.
-func ReadRun(d *codec.Decoder, scratch []Entry) Run {
-	run := Run{Previous: ReadPosition(d), Entries: scratch[:0]}
-	previous := run.Previous
+func ReadFragment(d *codec.Decoder, scratch []Entry) Fragment {
+	fragment := Fragment{Previous: ReadPosition(d), Entries: scratch[:0]}
+	previous := fragment.Previous
 	for range d.ReadCount() {
 		entry := Entry(d.ReadBytes())
 		if len(entry) < EntryHeaderBytes || entry.Position().Index != previous.Index+1 || entry.Position().Epoch < previous.Epoch {
 			d.Fail()
-			return Run{}
+			return Fragment{}
 		}
 		previous = entry.Position()
-		run.Entries = append(run.Entries, entry)
+		fragment.Entries = append(fragment.Entries, entry)
 	}
-	return run
+	return fragment
 }

@@ -50,16 +50,16 @@ func TestEntryBodies(t *testing.T) {
 	}
 }
 
-// encodeRun takes each entry's epoch and index, after the position (2, 10).
-func encodeRun(entryPositions ...[2]uint64) (record.Run, []byte) {
-	run := record.Run{Previous: record.Position{Epoch: 2, Index: 10}}
+// encodeFragment takes each entry's epoch and index, after the position (2, 10).
+func encodeFragment(entryPositions ...[2]uint64) (record.Fragment, []byte) {
+	fragment := record.Fragment{Previous: record.Position{Epoch: 2, Index: 10}}
 	for _, position := range entryPositions {
-		run.Entries = append(run.Entries, record.NewEntry(record.Position{Epoch: record.Epoch(position[0]), Index: position[1]}, record.EntryStart, nil))
+		fragment.Entries = append(fragment.Entries, record.NewEntry(record.Position{Epoch: record.Epoch(position[0]), Index: position[1]}, record.EntryStart, nil))
 	}
-	return run, record.AppendRun(nil, run)
+	return fragment, record.AppendFragment(nil, fragment)
 }
 
-func TestRunMustBeContiguous(t *testing.T) {
+func TestFragmentMustBeContiguous(t *testing.T) {
 	for _, test := range []struct {
 		positions [][2]uint64
 		isValid   bool
@@ -70,25 +70,25 @@ func TestRunMustBeContiguous(t *testing.T) {
 		{[][2]uint64{{2, 11}, {2, 13}}, false},
 		{[][2]uint64{{3, 11}, {2, 12}}, false},
 	} {
-		run, encoded := encodeRun(test.positions...)
+		fragment, encoded := encodeFragment(test.positions...)
 		d := codec.NewDecoder(encoded)
-		decoded := record.ReadRun(&d, nil)
+		decoded := record.ReadFragment(&d, nil)
 		if isValid := d.Finish() == nil; isValid != test.isValid {
-			t.Errorf("validity of run %v is %t", test.positions, isValid)
+			t.Errorf("validity of fragment %v is %t", test.positions, isValid)
 		} else if isValid {
-			expectSame(t, decoded, run)
+			expectSame(t, decoded, fragment)
 		}
 	}
 }
 
-func FuzzReadRun(f *testing.F) {
-	_, encoded := encodeRun([2]uint64{2, 11}, [2]uint64{3, 12})
+func FuzzReadFragment(f *testing.F) {
+	_, encoded := encodeFragment([2]uint64{2, 11}, [2]uint64{3, 12})
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		d := codec.NewDecoder(encoded)
-		run := record.ReadRun(&d, nil)
-		expectSame(t, run.End().Index, run.Previous.Index+uint64(len(run.Entries)))
-		for _, entry := range run.Entries {
+		fragment := record.ReadFragment(&d, nil)
+		expectSame(t, fragment.End().Index, fragment.Previous.Index+uint64(len(fragment.Entries)))
+		for _, entry := range fragment.Entries {
 			// The bodies are unchecked, so their accessors must tolerate any bytes.
 			write := entry.Write()
 			_, _ = collectOperations(&write), entry.Rejection()

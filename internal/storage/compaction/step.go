@@ -78,7 +78,7 @@ type Step struct {
 	// Replaces is the table that a step of an erasure rewrites, in the history or outside it.
 	Replaces    table.ID
 	IsInHistory bool
-	// IsInHeads says that the output needs the layout of heads, since no other can hold floor rows.
+	// IsInHeads says that the output needs the layout of heads, since no other can hold cutoff rows.
 	IsInHeads bool
 	// Overflow gets the replaced versions that do not fit in the output; see accountWriter. The caller must
 	// set it if the rules keep versions.

@@ -3,9 +3,9 @@
 // the recent tables, which hold the log after that index, they answer most reads, and their size
 // follows the number of accounts and not the shard's age. See journal/heads.md.
 //
-// A floor row marks a collection that has more records. Its name is the successor of the highest one
+// A cutoff row marks a collection that has more records. Its name is the successor of the highest one
 // that was left out, which no record can have, so no write replaces it. The heads lack no record
-// above a collection's highest floor. Any record that they hold is current as of HeadsIndex.
+// above a collection's highest cutoff. Any record that they hold is current as of HeadsIndex.
 package heads
 
 import (
@@ -94,13 +94,13 @@ func EstimateBytes(m *manifest.Manifest) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// IsFloor reports whether next is a floor row.
-func IsFloor(next *row.Row) bool { return len(next.Name) > 0 && next.Name[len(next.Name)-1] == 0 }
+// IsCutoff reports whether next is a cutoff row.
+func IsCutoff(next *row.Row) bool { return len(next.Name) > 0 && next.Name[len(next.Name)-1] == 0 }
 
-// CountRecordsBelow returns a lower bound of the records below a floor row, as of HeadsIndex.
-func CountRecordsBelow(floor *row.Row) int {
-	if len(floor.Value) == 0 {
+// CountRecordsBelow returns a lower bound of the records below a cutoff row, as of HeadsIndex.
+func CountRecordsBelow(cutoff *row.Row) int {
+	if len(cutoff.Value) == 0 {
 		return 0
 	}
-	return int(floor.Value[0])
+	return int(cutoff.Value[0])
 }

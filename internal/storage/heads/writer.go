@@ -12,19 +12,19 @@ import (
 const (
 	// MaxHeadBytes bounds the values of one collection's head.
 	MaxHeadBytes = 64 << 10
-	// maxFloorCount bounds a floor's count, and so the tombstones that a list checks it against.
-	maxFloorCount = 64
+	// maxCutoffCount bounds a cutoff's count, and so the tombstones that a list checks it against.
+	maxCutoffCount = 64
 )
 
-// RefillRowCount records are enough to fill a head and to place its new floor.
+// RefillRowCount records are enough to fill a head and to place its new cutoff.
 const RefillRowCount = table.MaxHeadRowCount + 1
 
-// Refills maps a floor row to the RefillRowCount highest records below it, or to all if there are
+// Refills maps a cutoff row to the RefillRowCount highest records below it, or to all if there are
 // fewer, the highest first. They replace the records that were deleted from its head.
 type Refills map[string][]record.Row
 
-// GetRefillKey returns the key of a floor row in Refills.
-func GetRefillKey(floor *row.Key) string { return string(row.AppendKey(nil, floor)) }
+// GetRefillKey returns the key of a cutoff row in Refills.
+func GetRefillKey(cutoff *row.Key) string { return string(row.AppendKey(nil, cutoff)) }
 
 // Writer reduces rows to heads. Its input is one key range of a merge, with its tombstones, of either
 // all runs or the recent runs and the previous heads.
@@ -33,11 +33,11 @@ type Writer struct {
 	Refills Refills
 
 	builder *table.Builder
-	// floor has the open collection, and a name once a record of it is left out.
-	floor      row.Row
-	floorCount int
+	// cutoff has the open collection, and a name once a record of it is left out.
+	cutoff      row.Row
+	cutoffCount int
 	// tombstoneCount counts those in the open collection, each of which may delete a record below
-	// the previous floor.
+	// the previous cutoff.
 	tombstoneCount int
 	// isContinued is true if the next collection may have begun before the key range, and isPartial
 	// if the open one may have.
@@ -69,22 +69,22 @@ func (w *Writer) Add(next *row.Row) {
 		}
 		return
 	}
-	if !bytes.Equal(next.Collection, w.floor.Collection) {
+	if !bytes.Equal(next.Collection, w.cutoff.Collection) {
 		w.Finish()
-		w.floor.Set(&row.Key{Account: next.Account, Collection: next.Collection})
-		w.floorCount, w.tombstoneCount, w.isPartial, w.isContinued = 0, 0, w.isContinued, false
+		w.cutoff.Set(&row.Key{Account: next.Account, Collection: next.Collection})
+		w.cutoffCount, w.tombstoneCount, w.isPartial, w.isContinued = 0, 0, w.isContinued, false
 	}
 	switch {
 	case next.IsTombstone:
 		w.tombstoneCount++
-	case IsFloor(next):
-		w.addFloor(next)
+	case IsCutoff(next):
+		w.addCutoff(next)
 	default:
 		w.addRecord(next)
 	}
 }
 
-func (w *Writer) addFloor(previous *row.Row) {
+func (w *Writer) addCutoff(previous *row.Row) {
 	for w.start < w.end {
 		w.dropLowest()
 	}
@@ -93,16 +93,16 @@ func (w *Writer) addFloor(previous *row.Row) {
 			return
 		}
 		// The records that were just dropped may be new versions of those that previous counts.
-		w.floorCount = max(w.floorCount, CountRecordsBelow(previous)-w.tombstoneCount)
+		w.cutoffCount = max(w.cutoffCount, CountRecordsBelow(previous)-w.tombstoneCount)
 	}
-	w.floor.Name, w.floor.Revision = append(w.floor.Name[:0], previous.Name...), previous.Revision
+	w.cutoff.Name, w.cutoff.Revision = append(w.cutoff.Name[:0], previous.Name...), previous.Revision
 }
 
-// refill replaces a floor with the records below it, if they are known.
+// refill replaces a cutoff with the records below it, if they are known.
 func (w *Writer) refill(previous *row.Row) bool {
 	records, isKnown := w.Refills[GetRefillKey(&previous.Key)]
 	if isKnown {
-		w.floor.Name, w.floorCount = w.floor.Name[:0], 0
+		w.cutoff.Name, w.cutoffCount = w.cutoff.Name[:0], 0
 	}
 	for _, next := range slices.Backward(records) {
 		w.addRecord(&row.Row{Key: row.Key{Name: next.Key}, Value: next.Value, Revision: next.Revision})
@@ -123,20 +123,20 @@ func (w *Writer) addRecord(next *row.Row) {
 
 func (w *Writer) dropLowest() {
 	lowest := w.getRecord(w.start)
-	w.start, w.valueBytes, w.floorCount = w.start+1, w.valueBytes-len(lowest.Value), w.floorCount+1
-	w.floor.Name, w.floor.Revision = append(append(w.floor.Name[:0], lowest.Name...), 0), lowest.Revision
+	w.start, w.valueBytes, w.cutoffCount = w.start+1, w.valueBytes-len(lowest.Value), w.cutoffCount+1
+	w.cutoff.Name, w.cutoff.Revision = append(append(w.cutoff.Name[:0], lowest.Name...), 0), lowest.Revision
 }
 
 // Finish writes the open collection. It must precede the builder's Finish.
 func (w *Writer) Finish() {
-	if len(w.floor.Name) > 0 {
-		w.floor.Value = append(w.floor.Value[:0], byte(min(w.floorCount, maxFloorCount)))
-		w.builder.Add(&w.floor)
+	if len(w.cutoff.Name) > 0 {
+		w.cutoff.Value = append(w.cutoff.Value[:0], byte(min(w.cutoffCount, maxCutoffCount)))
+		w.builder.Add(&w.cutoff)
 	}
 	for ; w.start < w.end; w.start++ {
 		kept := w.getRecord(w.start)
-		kept.Account, kept.Collection = w.floor.Account, w.floor.Collection
+		kept.Account, kept.Collection = w.cutoff.Account, w.cutoff.Collection
 		w.builder.Add(kept)
 	}
-	w.floor.Collection, w.floor.Name, w.valueBytes = w.floor.Collection[:0], w.floor.Name[:0], 0
+	w.cutoff.Collection, w.cutoff.Name, w.valueBytes = w.cutoff.Collection[:0], w.cutoff.Name[:0], 0
 }

@@ -44,10 +44,10 @@ type Verifier struct {
 	Client bucket.Client
 	// Shard, unless nil, is the only shard to check.
 	Shard *record.ShardID
-	// With a Map, manifests get the checks of a recovery. ReadEvidence must then return the floor and log
+	// With a Map, manifests get the checks of a recovery. ReadConstraints must then return the floor and log
 	// end of each shard of the map, from the streams. It is called after the listing.
-	Map          *clustermap.Map
-	ReadEvidence func(context.Context) ([]Evidence, error)
+	Map             *clustermap.Map
+	ReadConstraints func(context.Context) ([]Constraint, error)
 	// CheckedBytes of TotalBytes of tables have been read. Any goroutine may load them.
 	CheckedBytes, TotalBytes atomic.Int64
 }
@@ -58,11 +58,11 @@ func Verify(ctx context.Context, client bucket.Client) (Report, error) {
 }
 
 type shardCheck struct {
-	// evidence has only the shard until hasEvidence.
-	evidence    Evidence
-	hasEvidence bool
-	objects     []bucket.ObjectInfo
-	manifest    *manifest.Manifest
+	// constraint has only the shard until hasConstraint.
+	constraint    Constraint
+	hasConstraint bool
+	objects       []bucket.ObjectInfo
+	manifest      *manifest.Manifest
 	// manifestProblem ends the shard's check.
 	manifestProblem error
 	tables          map[table.ID]*tableCheck
@@ -84,18 +84,18 @@ func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	shards := groupByShard(objects)
-	var evidence []Evidence
+	var constraints []Constraint
 	err = v.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
 			err = v.checkShards(ctx, shards.listSorted())
 		} else if v.Map != nil {
 			// The streams take many sequential requests, which must not queue behind those for tables.
-			evidence, err = v.ReadEvidence(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+			constraints, err = v.ReadConstraints(bucket.WithPriority(ctx, bucket.PriorityRecovery))
 		}
 		return err
 	})
 	if err == nil && v.Map != nil {
-		err = v.applyEvidence(ctx, shards, evidence)
+		err = v.applyConstraints(ctx, shards, constraints)
 	}
 	if err != nil {
 		return report, err
@@ -106,30 +106,30 @@ func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
 	return report, nil
 }
 
-// applyEvidence checks a shard again if its manifest contradicts the evidence, which may only be newer.
-func (v *Verifier) applyEvidence(ctx context.Context, shards shardChecks, evidence []Evidence) error {
-	for _, known := range evidence {
+// applyConstraints checks a shard again if its manifest contradicts the constraint, which may only be newer.
+func (v *Verifier) applyConstraints(ctx context.Context, shards shardChecks, constraints []Constraint) error {
+	for _, known := range constraints {
 		needsManifest := CheckFloor(&manifest.Manifest{}, known.Floor.Position) != nil
 		if needsManifest && (v.Shard == nil || *v.Shard == known.Shard) || shards[known.Shard] != nil {
-			shards.getOrCreate(known.Shard).evidence = known
+			shards.getOrCreate(known.Shard).constraint = known
 		}
 	}
-	doubtful := shards.listSorted()
-	err := v.Client.Runtime.RunParallel(ctx, len(doubtful), verifyParallelism, func(ctx context.Context, index int) error {
-		shard := doubtful[index]
-		if shard.hasEvidence = true; shard.manifest != nil && v.checkEvidence(ctx, shard) == nil {
-			doubtful[index] = nil
+	suspects := shards.listSorted()
+	err := v.Client.Runtime.RunParallel(ctx, len(suspects), verifyParallelism, func(ctx context.Context, index int) error {
+		shard := suspects[index]
+		if shard.hasConstraint = true; shard.manifest != nil && v.checkConstraint(ctx, shard) == nil {
+			suspects[index] = nil
 		}
 		return nil
 	})
-	return cmp.Or(err, v.checkShards(ctx, slices.DeleteFunc(doubtful, func(shard *shardCheck) bool { return shard == nil })))
+	return cmp.Or(err, v.checkShards(ctx, slices.DeleteFunc(suspects, func(shard *shardCheck) bool { return shard == nil })))
 }
 
 func (v *Verifier) checkShards(ctx context.Context, shards []*shardCheck) (err error) {
 	// After a 404 the manifest is read again: only a table that it still names is lost.
 	for round, pending := 0, slices.Clone(shards); len(pending) > 0 && err == nil; round++ {
 		if round == maxManifestVersionCount {
-			return fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", pending[0].evidence.Shard, round)
+			return fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", pending[0].constraint.Shard, round)
 		}
 		err = v.Client.Runtime.RunParallel(ctx, len(pending), verifyParallelism, func(ctx context.Context, index int) error {
 			return v.checkManifest(ctx, pending[index])
@@ -180,23 +180,23 @@ func groupByShard(objects []bucket.ObjectInfo) shardChecks {
 
 func (c shardChecks) getOrCreate(id record.ShardID) *shardCheck {
 	if c[id] == nil {
-		c[id] = &shardCheck{evidence: Evidence{Shard: id}, tables: map[table.ID]*tableCheck{}}
+		c[id] = &shardCheck{constraint: Constraint{Shard: id}, tables: map[table.ID]*tableCheck{}}
 	}
 	return c[id]
 }
 
 func (c shardChecks) listSorted() []*shardCheck {
-	return slices.SortedFunc(maps.Values(c), func(a, b *shardCheck) int { return cmp.Compare(a.evidence.Shard, b.evidence.Shard) })
+	return slices.SortedFunc(maps.Values(c), func(a, b *shardCheck) int { return cmp.Compare(a.constraint.Shard, b.constraint.Shard) })
 }
 
-func (v *Verifier) checkEvidence(ctx context.Context, shard *shardCheck) error {
-	return checkEvidence(ctx, v.Client, shard.manifest, v.Map.ClusterID, shard.evidence, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
+func (v *Verifier) checkConstraint(ctx context.Context, shard *shardCheck) error {
+	return checkConstraint(ctx, v.Client, shard.manifest, v.Map.ClusterID, shard.constraint, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
 }
 
 func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
-	m, err := manifest.Load(ctx, v.Client, shard.evidence.Shard)
-	if shard.manifest, shard.manifestProblem, shard.unchecked = m, nil, nil; err == nil && shard.hasEvidence {
-		err = v.checkEvidence(ctx, shard)
+	m, err := manifest.Load(ctx, v.Client, shard.constraint.Shard)
+	if shard.manifest, shard.manifestProblem, shard.unchecked = m, nil, nil; err == nil && shard.hasConstraint {
+		err = v.checkConstraint(ctx, shard)
 	}
 	if record.IsCorruption(err) {
 		shard.manifestProblem = err

@@ -32,18 +32,18 @@ func getListRange(query *record.Query) row.Range {
 	return bounds
 }
 
-func (w *pageWriter) findResidentLayers(bounds row.Range, isReverse bool) (resident []layer, lowest floor, err error) {
+func (w *pageWriter) findResidentLayers(bounds row.Range, isReverse bool) (resident []layer, lowest cutoff, err error) {
 	resident, err = w.view.appendLayers(nil, w.source, residentRuns, bounds.GetOrigin(isReverse))
 	if count := len(resident); err == nil && count > 0 && resident[count-1].isHeads {
-		lowest, err = findFloor(w.source, resident[count-1], bounds)
+		lowest, err = findCutoff(w.source, resident[count-1], bounds)
 	}
 	return resident, lowest, err
 }
 
-// writeRange appends the records within bounds: those above the floor from the resident runs, and
+// writeRange appends the records within bounds: those above the cutoff from the resident runs, and
 // the others, if the page reaches them, from all runs.
 func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
-	defer w.closeGap()
+	defer w.closeEmptyRange()
 	if bounds.IsEmpty() {
 		return nil
 	}
@@ -64,7 +64,7 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 	if err = w.writeLayers(resident, above, true); err != nil || w.hasMore {
 		return err
 	}
-	if coversFloor := len(bounds.Start.Name) == 0 && lowest.key.Compare(&bounds.End) <= 0; coversFloor && w.rowCount == w.limit {
+	if coversCutoff := len(bounds.Start.Name) == 0 && lowest.key.Compare(&bounds.End) <= 0; coversCutoff && w.rowCount == w.limit {
 		if w.hasMore, err = w.hasRecordBelow(resident, below, lowest.recordCount); err != nil || w.hasMore {
 			return err
 		}
@@ -73,7 +73,7 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 }
 
 // hasRecordBelow reports whether the resident runs prove that a record is within below, all the keys
-// under a floor that counts recordCount.
+// under a cutoff that counts recordCount.
 func (w *pageWriter) hasRecordBelow(resident []layer, below row.Range, recordCount int) (bool, error) {
 	c := &scan{source: w.source, layers: resident[:len(resident)-1], bounds: below, isReverse: true, expectedRowCount: 1}
 	c.isKeysOnly = true
@@ -97,15 +97,15 @@ func (w *pageWriter) writeHistory(bounds row.Range, isReverse bool) error {
 	return w.writeLayers(layers, bounds, isReverse)
 }
 
-// writeLayers appends the records within bounds of the memtables and layers, and skips the gaps.
+// writeLayers appends the records within bounds of the memtables and layers, and skips the empty ranges.
 func (w *pageWriter) writeLayers(layers []layer, bounds row.Range, isReverse bool) error {
-	for gaps := w.view.Gaps.findOverlapping(&bounds); !gaps.IsEmpty(); {
-		gap, before := &w.view.Gaps[gaps.TakeNext(isReverse)], bounds
-		*before.GetOrigin(!isReverse), *bounds.GetOrigin(isReverse) = *gap.GetOrigin(isReverse), *gap.GetOrigin(!isReverse)
+	for emptyRanges := w.view.EmptyRanges.findOverlapping(&bounds); !emptyRanges.IsEmpty(); {
+		emptyRange, before := &w.view.EmptyRanges[emptyRanges.TakeNext(isReverse)], bounds
+		*before.GetOrigin(!isReverse), *bounds.GetOrigin(isReverse) = *emptyRange.GetOrigin(isReverse), *emptyRange.GetOrigin(!isReverse)
 		if err := w.writeScan(layers, before, isReverse); err != nil || w.hasMore {
 			return err
 		}
-		w.Recorder.extend(&gap.Start, &gap.End, false, isReverse)
+		w.Recorder.extend(&emptyRange.Start, &emptyRange.End, false, isReverse)
 	}
 	return w.writeScan(layers, bounds, isReverse)
 }
@@ -128,15 +128,15 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		switch err = w.countWork(1); {
 		case err != nil || next.Revision.IsZero():
 		case next.IsTombstone:
-			if w.tombstoneCount++; w.tombstoneCount >= minGapRowCount {
+			if w.tombstoneCount++; w.tombstoneCount >= minEmptyRangeRowCount {
 				if w.Recorder == nil {
-					return ErrUnknownGap
+					return ErrUnknownEmptyRange
 				}
 				c.plannedRowCount = max(c.plannedRowCount, w.tombstoneCount)
 			}
 			w.Recorder.extend(&next.Key, &next.Key, true, isReverse)
 		default:
-			w.closeGap()
+			w.closeEmptyRange()
 			c.expectedRowCount--
 			err = w.addRecord(next)
 		}
@@ -144,13 +144,13 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 	return err
 }
 
-func (w *pageWriter) closeGap() {
+func (w *pageWriter) closeEmptyRange() {
 	w.Recorder.close(w.tombstoneCount)
 	w.tombstoneCount = 0
 }
 
 // writeCollections seeks past each collection, so its cost does not depend on their sizes. One with a
-// record has a row in the resident runs, if only its floor.
+// record has a row in the resident runs, if only its cutoff.
 func (w *pageWriter) writeCollections() error {
 	bounds := getAccountRange(w.Query.Account, w.Query.Collection, row.MaxName)
 	resident, err := w.view.appendLayers(nil, w.source, residentRuns, &bounds.Start)

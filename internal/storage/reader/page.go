@@ -23,8 +23,8 @@ type Request struct {
 	Query *record.Query
 	// Snapshot is what the page of an export names.
 	Snapshot uint64
-	// Recorder may be nil. The read then fails with ErrUnknownGap instead of passing one.
-	Recorder *GapRecorder
+	// Recorder may be nil. The read then fails with ErrUnknownEmptyRange instead of passing one.
+	Recorder *EmptyRangeRecorder
 }
 
 // pageWriter appends rows to a page until it reaches its limits.

@@ -165,7 +165,7 @@ func (s *shard) refreshHeads() {
 func (s *shard) read(c *cache.Cache, query record.Query) record.Page {
 	view := reader.View{Manifest: &s.manifest}
 	view.AddMemtable(s.active, memtable.NewAccountKey(query.Account))
-	encoded, _, err := view.AppendPage(nil, s.newSource(c), reader.Request{Query: &query, Recorder: new(reader.GapRecorder)})
+	encoded, _, err := view.AppendPage(nil, s.newSource(c), reader.Request{Query: &query, Recorder: new(reader.EmptyRangeRecorder)})
 	if errors.Is(err, &record.Error{Code: record.CodeNotFound}) {
 		return record.Page{}
 	}

@@ -22,21 +22,21 @@ const (
 // Whatever it cannot read it leaves out, which only costs later lists of that collection a GET.
 func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Refills {
 	view := &View{Manifest: m}
-	var floors []row.Key
+	var cutoffs []row.Key
 	for _, collection := range listDeletingCollections(s, m, bounds) {
-		if len(floors) == maxRefillCount {
+		if len(cutoffs) == maxRefillCount {
 			break
 		}
 		if key, isShort := view.findShortHead(s, getCollectionRange(collection.Account, collection.Collection)); isShort {
-			floors = append(floors, key)
+			cutoffs = append(cutoffs, key)
 		}
 	}
-	pages := make([][]byte, len(floors))
-	_ = s.RunParallel(min(refillParallelism, len(floors)), func(source *Source, index int) error {
-		for ; index < len(floors); index += refillParallelism {
-			key := &floors[index]
+	pages := make([][]byte, len(cutoffs))
+	_ = s.RunParallel(min(refillParallelism, len(cutoffs)), func(source *Source, index int) error {
+		for ; index < len(cutoffs); index += refillParallelism {
+			key := &cutoffs[index]
 			query := &record.Query{Kind: record.QueryRecords, Account: key.Account, Collection: key.Collection, End: key.Name, Limit: heads.RefillRowCount, Reverse: true}
-			if page, _, _ := view.AppendPage(nil, source, Request{Query: query, Recorder: new(GapRecorder)}); len(page) <= heads.MaxHeadBytes {
+			if page, _, _ := view.AppendPage(nil, source, Request{Query: query, Recorder: new(EmptyRangeRecorder)}); len(page) <= heads.MaxHeadBytes {
 				pages[index] = page
 			}
 		}
@@ -46,7 +46,7 @@ func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Re
 	for index, encoded := range pages {
 		// A page this small has ended at its limit or at the lowest record.
 		if page, err := record.ParsePage(encoded, nil); err == nil {
-			refills[heads.GetRefillKey(&floors[index])] = page.Rows
+			refills[heads.GetRefillKey(&cutoffs[index])] = page.Rows
 		}
 	}
 	return refills
@@ -81,15 +81,15 @@ func listDeletingCollections(s *Source, m *manifest.Manifest, bounds *row.Range)
 	return slices.CompactFunc(collections, func(a, b row.Key) bool { return a.Compare(&b) == 0 })
 }
 
-// findShortHead returns the key of a collection's floor row if too few records are above it.
-func (v *View) findShortHead(s *Source, collection row.Range) (floorKey row.Key, isShort bool) {
-	w := pageWriter{Request: Request{Query: &record.Query{KeysOnly: true}, Recorder: new(GapRecorder)}, source: s, view: v, limit: table.MaxHeadRowCount}
+// findShortHead returns the key of a collection's cutoff row if too few records are above it.
+func (v *View) findShortHead(s *Source, collection row.Range) (cutoffKey row.Key, isShort bool) {
+	w := pageWriter{Request: Request{Query: &record.Query{KeysOnly: true}, Recorder: new(EmptyRangeRecorder)}, source: s, view: v, limit: table.MaxHeadRowCount}
 	resident, lowest, err := w.findResidentLayers(collection, true)
 	if err != nil || !lowest.isPresent {
 		return row.Key{}, false
 	}
 	err = w.writeLayers(resident, row.Range{Start: lowest.key, End: collection.End}, true)
-	floorKey = lowest.key.Clone()
-	floorKey.Name = floorKey.Name[:len(floorKey.Name)-1]
-	return floorKey, err == nil && w.rowCount < w.limit
+	cutoffKey = lowest.key.Clone()
+	cutoffKey.Name = cutoffKey.Name[:len(cutoffKey.Name)-1]
+	return cutoffKey, err == nil && w.rowCount < w.limit
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// maxNeighbourBytes bounds what a GET takes of an account's other records on each side.
 	maxNeighbourBytes = 128 << 10
-	// maxGapBytes is the most that a GET takes between values and keys to save another.
-	maxGapBytes = 128 << 10
+	// maxSkippedBytes is the most that a GET takes between values and keys to save another.
+	maxSkippedBytes = 128 << 10
 )
 
 // round collects the GETs that a read of one account sends together: for each table, one of keys and one
@@ -42,8 +42,8 @@ func (r *round) addBlock(block *part, partition *table.Partition) {
 
 func (r *round) addExtent(next extent, partition *table.Partition) {
 	index := slices.IndexFunc(r.extents, func(e extent) bool {
-		gapBytes := e.Cover(next.Location).StoredBytes - e.StoredBytes - next.StoredBytes
-		return e.info == next.info && (e.isInKeys() == next.isInKeys() || gapBytes <= maxGapBytes)
+		emptyRangeBytes := e.Cover(next.Location).StoredBytes - e.StoredBytes - next.StoredBytes
+		return e.info == next.info && (e.isInKeys() == next.isInKeys() || emptyRangeBytes <= maxSkippedBytes)
 	})
 	if index < 0 {
 		r.extents, r.partitions = append(r.extents, next), append(r.partitions, partition)

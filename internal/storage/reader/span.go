@@ -82,7 +82,7 @@ func (s Span) listLocations() []table.Location {
 		return nil
 	case values.StoredBytes == 0:
 		return []table.Location{blocks}
-	case blocks.Offset-values.End() <= maxGapBytes:
+	case blocks.Offset-values.End() <= maxSkippedBytes:
 		return []table.Location{values.Cover(blocks)}
 	default:
 		return []table.Location{values, blocks}

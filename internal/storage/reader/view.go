@@ -17,8 +17,8 @@ type View struct {
 	Memtables []memtable.Account
 	// Manifest is nil if the tables are unknown. A read that needs them then fails with ErrWouldBlock.
 	Manifest *manifest.Manifest
-	// Gaps are known to hold no record.
-	Gaps Gaps
+	// EmptyRanges are known to hold no record.
+	EmptyRanges EmptyRanges
 }
 
 // AddMemtable appends the account's part of a memtable that is older than those added before.
@@ -41,7 +41,7 @@ type runSet uint8
 const (
 	// allRuns has every record.
 	allRuns runSet = iota
-	// residentRuns, the recent runs and then the heads, has those above their collection's floor.
+	// residentRuns, the recent runs and then the heads, has those above their collection's cutoff.
 	residentRuns
 )
 
@@ -183,13 +183,13 @@ func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found ro
 func (v *View) findStoredRow(
 	s *Source, set runSet, key *row.Key, values valueFilter, dst *row.Row,
 ) (isFound bool, err error) {
-	keyHash, lowest := key.Hash(), floor{}
+	keyHash, lowest := key.Hash(), cutoff{}
 	err = v.visitLayers(s, set, key, &keyHash, func(l layer) (_ bool, err error) {
 		if l.partition.MayContain(keyHash) {
 			isFound, err = s.findRow(l.info, l.partition, key, values, dst)
 		}
 		if err == nil && !isFound && l.isHeads {
-			lowest, err = findFloor(s, l, row.Range{Start: *key, End: *key})
+			lowest, err = findCutoff(s, l, row.Range{Start: *key, End: *key})
 		}
 		return isFound, err
 	})
@@ -236,28 +236,28 @@ func (s *Source) findRow(
 	return true, nil
 }
 
-// floor is the lowest key from which the heads lack no record.
-type floor struct {
+// cutoff is the lowest key from which the heads lack no record.
+type cutoff struct {
 	isPresent bool
 	key       row.Key
 	// recordCount is a lower bound of the records below key in its collection, as of the heads.
 	recordCount int
 }
 
-// findFloor returns the floor of the heads for bounds, unless they lack no record from its Start on.
-func findFloor(s *Source, l layer, bounds row.Range) (floor, error) {
-	// maxRowCount bounds the search in an account with many collections, which a higher floor ends.
+// findCutoff returns the cutoff of the heads for bounds, unless they lack no record from its Start on.
+func findCutoff(s *Source, l layer, bounds row.Range) (cutoff, error) {
+	// maxRowCount bounds the search in an account with many collections, which a higher cutoff ends.
 	const maxRowCount = record.MaxPageLimit
 	bounds.End.Name = row.MaxName
 	c := &scan{source: s, layers: []layer{l}, bounds: bounds, isReverse: true, expectedRowCount: table.MaxHeadRowCount + 1}
 	for rows, rowCount := c.open(nil), 0; ; rowCount++ {
 		switch next, err := rows.Next(); {
 		case next == nil:
-			return floor{}, err
-		case heads.IsFloor(next):
-			return floor{true, row.Key{Account: next.Account, Collection: next.Collection, Name: row.GetSuccessor(next.Name)}, heads.CountRecordsBelow(next)}, nil
+			return cutoff{}, err
+		case heads.IsCutoff(next):
+			return cutoff{true, row.Key{Account: next.Account, Collection: next.Collection, Name: row.GetSuccessor(next.Name)}, heads.CountRecordsBelow(next)}, nil
 		case rowCount == maxRowCount:
-			return floor{isPresent: true, key: next.Key}, nil
+			return cutoff{isPresent: true, key: next.Key}, nil
 		}
 	}
 }

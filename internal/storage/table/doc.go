@@ -100,7 +100,7 @@
 // manifest's heads index it repeats the row of every live account and, of each collection, the 10
 // highest records, or as many as fit in 64 KiB. A table is recent if it has a row after that index.
 //
-// A collection with more records also has a floor row. Its name is that of the highest record left
+// A collection with more records also has a cutoff row. Its name is that of the highest record left
 // out, followed by a zero byte. Its value is one byte, a lower bound of the number of records below
 // it.
 package table

@@ -143,7 +143,7 @@ func TestOverlappingFaultsExemptOnlyShardsThatNeedThem(t *testing.T) {
 
 func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 	first, second := record.Position{Epoch: 1, Index: 7}, record.Position{Epoch: 2, Index: 8}
-	ranges := listRanges([]logstream.ShardRun{{Run: record.Run{Entries: []record.Entry{
+	ranges := listRanges([]logstream.ShardFragment{{Fragment: record.Fragment{Entries: []record.Entry{
 		record.NewEntry(first, record.EntryStart, nil), record.NewEntry(second, record.EntryStart, nil),
 	}}}})
 	for name, c := range map[string]struct {
@@ -169,8 +169,8 @@ func TestFlushMonitorRejectsLateAndMissingFlushes(t *testing.T) {
 
 func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 	position := record.Position{Epoch: 1, Index: 7}
-	runs := []logstream.ShardRun{
-		{Run: record.Run{Entries: []record.Entry{record.NewEntry(position, record.EntryStart, nil)}}},
+	fragments := []logstream.ShardFragment{
+		{Fragment: record.Fragment{Entries: []record.Entry{record.NewEntry(position, record.EntryStart, nil)}}},
 	}
 	for name, c := range map[string]struct {
 		// gapEndSecond is 0 if the first slot stays free.
@@ -182,7 +182,7 @@ func TestSegmentBeyondGapIsNotFlushed(t *testing.T) {
 	} {
 		monitor, r := newFlushMonitor("", ""), verdict.NewReporter(io.Discard)
 		monitor.recordAcknowledgement(0, position, getSecond(100))
-		monitor.addSegment(storedSegment{1, 1, listRanges(runs), getSecond(101)})
+		monitor.addSegment(storedSegment{1, 1, listRanges(fragments), getSecond(101)})
 		if c.gapEndSecond != 0 {
 			monitor.addSegment(storedSegment{1, 0, nil, getSecond(c.gapEndSecond)})
 		}

@@ -34,14 +34,14 @@ type entryRange struct {
 	First, Last record.Position
 }
 
-func listRanges(runs []logstream.ShardRun) (ranges []entryRange) {
-	for _, run := range runs {
-		for index, entry := range run.Entries {
+func listRanges(fragments []logstream.ShardFragment) (ranges []entryRange) {
+	for _, fragment := range fragments {
+		for index, entry := range fragment.Entries {
 			position := entry.Position()
 			if index > 0 && position.Epoch == ranges[len(ranges)-1].Last.Epoch {
 				ranges[len(ranges)-1].Last = position
 			} else {
-				ranges = append(ranges, entryRange{int(run.Shard), position, position})
+				ranges = append(ranges, entryRange{int(fragment.Shard), position, position})
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func (s *segmentScanner) readObject(path string) error {
 	if err != nil {
 		return fmt.Errorf("object %s: %w", metadata.Name, err)
 	}
-	s.onSegment(storedSegment{stream, sequence, listRanges(segment.Runs), metadata.CommitTime})
+	s.onSegment(storedSegment{stream, sequence, listRanges(segment.Fragments), metadata.CommitTime})
 	return nil
 }
 

@@ -18,12 +18,12 @@ func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
 	f.load(filepath.Join("testdata", "v1"))
 	stored, err := clustermap.Load(f.ctx, f.bucket)
 	f.check(err)
-	evidence := integrity.Evidence{Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
-	newest, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
+	constraint := integrity.Constraint{Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
+	newest, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, constraint)
 	f.check(err)
 	key := manifest.GetObjectKey(shard)
 	expectCorruption := func(fault string) {
-		_, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
+		_, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, constraint)
 		if damage, isDamage := errors.AsType[*record.Error](err); !isDamage || damage.ObjectKey != key {
 			t.Errorf("the %s manifest gave the error %v, expected data_corrupt for %s", fault, err, key)
 		}
@@ -36,7 +36,7 @@ func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
 	expectCorruption("missing")
 
 	// A first checkpoint that has not ended leaves tables too, but the log still has their entries.
-	evidence.LogEnd = newest.Checkpoint.Position
-	_, err = integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, evidence)
+	constraint.LogEnd = newest.Checkpoint.Position
+	_, err = integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, constraint)
 	f.check(err)
 }

@@ -92,8 +92,8 @@ func (f *fixture) checkCoverage() {
 			if f.check(err); contents.Logs[shard] == nil {
 				continue
 			}
-			for _, run := range contents.Logs[shard].Runs {
-				for _, entry := range run.Entries {
+			for _, fragment := range contents.Logs[shard].Fragments {
+				for _, entry := range fragment.Entries {
 					if entry.Position().IsAfter(tables.Checkpoint.Position) {
 						found[describeEntry(entry, contents)] = true
 					}

@@ -42,7 +42,7 @@ const (
 	quorumFile       = "core/quorum/quorum.go"
 	admissionFile    = "core/admission/requestid.go"
 	assemblyFile     = "core/recovery/assembly.go"
-	evidenceFile     = "core/recovery/evidence.go"
+	responsesFile    = "core/recovery/responses.go"
 	recoveryFile     = "core/recovery/recovery.go"
 	confirmationFile = "core/replica/confirmation.go"
 	flushFile        = "core/replica/flush.go"
@@ -77,8 +77,8 @@ var commitMutations = []mutation{
 	replace("commit_counts_learner", ownerFile, "return quorum.Commit(", "if r := o.recipients[firstLearnerSlot]; r != nil {\nvalues[0] = max(values[0], getValue(r))\n}\nreturn quorum.Commit("),
 	replace("epoch_check_admits_older", framesFile, "header.Epoch != s.config.Epoch", "header.Epoch > s.config.Epoch"),
 	acceptOlderEpoch("follower_accepts_older_epoch", "wire.FrameAppend"),
-	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.IsAccepted, reply.End = true, run.End()\nfrom.Send(wire.FrameAppendReply,"),
-	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.Contains(run.Previous) {", "|| run.Previous.Index <= s.log.End().Index {"),
+	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.IsAccepted, reply.End = true, fragment.End()\nfrom.Send(wire.FrameAppendReply,"),
+	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.Contains(fragment.Previous) {", "|| fragment.Previous.Index <= s.log.End().Index {"),
 	replace("follower_never_truncates", followerFile, "|| s.log.Contains(position) {", "|| true {"),
 	replace("follower_truncates_matching_suffix", followerFile, "position.Index <= s.log.Base().Index || s.log.Contains(position)", "position.Index <= s.durable.Index"),
 	replace("follower_accepts_after_stop", followerFile, "if h.isStopped || from", "if from"),
@@ -116,16 +116,16 @@ var recoveryMutations = []mutation{
 	replace("one_follower_sufficient", quorumFile, "commitCount := CountCommitWitnesses(config)", "commitCount := CountCommitWitnesses(config)\nif hasFollower && commitCount == 0 {\nreturn Complete\n}"),
 	replace("skip_earlier_configurations", quorumFile, "if highestEpoch >= config.Epoch {", "if true {"),
 	replace("one_sealed_stream_sufficient", quorumFile, "case low >= Sealed:", "case low >= Dead && high >= Sealed:"),
-	replace("skip_follower_stream", evidenceFile, "log := contents.Logs[r.header.Shard]; log != nil", "log := contents.Logs[r.header.Shard]; log != nil && process == r.getShard().Configs[0].Owner()"),
+	replace("skip_follower_stream", responsesFile, "log := contents.Logs[r.header.Shard]; log != nil", "log := contents.Logs[r.header.Shard]; log != nil && process == r.getShard().Configs[0].Owner()"),
 	replace("read_without_seal", "core/logstream/read.go", "s.open(ctx, request.ShouldSeal)", "s.open(ctx, false)").
 		andReplace("core/logstream/read.go", "IsSealed: found.isSealed", "IsSealed: request.ShouldSeal"),
-	replace("highest_index_wins", evidenceFile, "highest = record.MaxPosition(highest, source.End)", "if source.End.Index > highest.Index {\nhighest = source.End\n}"),
-	replace("chain_ignores_epoch", "core/shardlog/chain.go", " || run.Entries[count-1].Position() != c.missing", ""),
+	replace("highest_index_wins", responsesFile, "highest = record.MaxPosition(highest, source.End)", "if source.End.Index > highest.Index {\nhighest = source.End\n}"),
+	replace("chain_ignores_epoch", "core/shardlog/chain.go", " || fragment.Entries[count-1].Position() != c.missing", ""),
 	replace("manifest_not_read_after_streams", "core/recovery/streams.go", "r.needsManifest, r.floor = true,", "r.floor ="),
 	replace("manifest_read_after_first_stream_only", "core/recovery/streams.go", "reader.onRead(contents)",
 		"r.needsManifest = r.assembly == nil && !slices.ContainsFunc(r.deadStreams, func(other deadStream) bool { return other.status > 1 })\nr.isManifestCurrent()\nreader.onRead(contents)"),
 	replace("start_without_activation", recoveryFile, "r.getShard().Current().IsActive && ", ""),
-	disable("no_loss_report", evidenceFile, "coverage == quorum.Lossy"),
+	disable("no_loss_report", responsesFile, "coverage == quorum.Lossy"),
 	replace("drop_log_on_removal", heldShardFile, "if !wasReplica ||", "if true || !wasReplica ||"),
 	replace("recovery_ignores_memory", "core/recovery/memory.go", "p.willLimitRise = limitBytes,", "p.willLimitRise = 1<<50,"),
 }
@@ -140,20 +140,20 @@ var witnessMutations = []mutation{
 		"o.applyCommitRule(func(r *recipient) uint64 {\nif r.isWitness() {\nreturn 1 << 60\n}\nreturn r.getConfirmedRound()\n})"),
 	replace("rule_02_base_from_one_follower", hedgeFile, "o.recipients[0].matchIndex, o.recipients[1].matchIndex,", "max(o.recipients[0].matchIndex, o.recipients[1].matchIndex),"),
 	replace("rule_02_base_uncommitted", hedgeFile, "o.recipients[1].matchIndex, o.commitIndex)", "o.recipients[1].matchIndex)"),
-	replace("rule_03_run_restarts_at_gap", witnessFile, "reply := protocol.AppendReply{", "if message.Run.Previous.Index > run.End().Index {\nrun.raiseBase(message.Run.Previous)\n}\nreply := protocol.AppendReply{"),
-	replace("rule_03_last_hedge_wins", witnessFile, "reply.IsAccepted, reply.End =", "run.Truncate(max(sent.End().Index, run.Base().Index))\nreply.IsAccepted, reply.End ="),
-	replace("rule_03_empty_run_dropped", witnessFile, "from.Send(wire.FrameHedgeReply,", "if run.SizeBytes() == 0 {\ns.witnessRuns = s.witnessRuns[:len(s.witnessRuns)-1]\n}\nfrom.Send(wire.FrameHedgeReply,"),
-	replace("rule_03_earlier_runs_dropped", witnessFile, "append(s.witnessRuns, ", "append(s.witnessRuns[:0], "),
-	replace("rule_03_run_dropped_on_promotion", heldShardFile, "run.epoch < entry.DurableEpoch", "run.epoch < entry.DurableEpoch || s.config.HasReplica(self)"),
-	replace("rule_03_run_dropped_on_removal", hostFile, " || len(s.witnessRuns) > 0", ""),
+	replace("rule_03_fragment_restarts_at_gap", witnessFile, "reply := protocol.AppendReply{", "if message.Fragment.Previous.Index > fragment.End().Index {\nrun.raiseBase(message.Fragment.Previous)\n}\nreply := protocol.AppendReply{"),
+	replace("rule_03_last_hedge_wins", witnessFile, "reply.IsAccepted, reply.End =", "fragment.Truncate(max(sent.End().Index, fragment.Base().Index))\nreply.IsAccepted, reply.End ="),
+	replace("rule_03_empty_fragment_dropped", witnessFile, "from.Send(wire.FrameHedgeReply,", "if fragment.SizeBytes() == 0 {\ns.witnessFragments = s.witnessFragments[:len(s.witnessFragments)-1]\n}\nfrom.Send(wire.FrameHedgeReply,"),
+	replace("rule_03_earlier_fragments_dropped", witnessFile, "append(s.witnessFragments, ", "append(s.witnessFragments[:0], "),
+	replace("rule_03_fragment_dropped_on_promotion", heldShardFile, "fragment.epoch < entry.DurableEpoch", "fragment.epoch < entry.DurableEpoch || s.config.HasReplica(self)"),
+	replace("rule_03_fragment_dropped_on_removal", hostFile, " || len(s.witnessFragments) > 0", ""),
 	disable("rule_03_witness_memory_unbounded", witnessFile, "h.memory.witnessBytes >= h.Limits.BufferBytes"),
 	acceptOlderEpoch("rule_04_witness_accepts_older_epoch", "wire.FrameHedge"),
 	disable("rule_04_confirmation_ignores_map", confirmationFile, "reply.MapVersion > t.current.Version"),
 	replace("rule_05_one_witness_sufficient", quorumFile, "unansweredCount < commitCount", "unansweredCount <= commitCount"),
 	disable("rule_05_witnesses_never_sufficient", quorumFile, "unansweredCount < commitCount"),
 	replace("rule_06_dead_pair_ignores_witnesses", quorumFile, "case hasSilentWitness:", "case false:"),
-	replace("rule_07_run_counts_without_follower", evidenceFile, "if hasFollower {", "if hasFollower || true {"),
-	replace("rule_07_run_never_counts", evidenceFile, "if hasFollower {", "if hasFollower && false {"),
+	replace("rule_07_fragment_counts_without_follower", responsesFile, "if hasFollower {", "if hasFollower || true {"),
+	replace("rule_07_fragment_never_counts", responsesFile, "if hasFollower {", "if hasFollower && false {"),
 	replace("rule_08_fall_back_to_lower_end", assemblyFile, "case r.maybeFetch():",
 		"case r.maybeFetch():\ncase r.areStreamsRead() && r.isManifestCurrent():\nr.end = r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)"),
 	replace("rule_08_answers_never_discarded", assemblyFile, "r.handleMissingEntry()", "").andReplace(assemblyFile, "case r.hasLostSource() &&", "case false &&"),
@@ -167,14 +167,14 @@ var witnessMutations = []mutation{
 			}
 		}(o.recipients)`),
 	replace("rule_10_answer_omits_log_end", heldShardFile, "return stored", "stored.End, stored.Durable = record.Position{}, record.Position{}\nreturn stored"),
-	replace("rule_10_answer_omits_runs", heldShardFile, "return stored", "stored.WitnessRuns, stored.Runs = nil, nil\nreturn stored"),
+	replace("rule_10_answer_omits_runs", heldShardFile, "return stored", "stored.WitnessFragments, stored.Fragments = nil, nil\nreturn stored"),
 	replace("rule_10_answer_without_flush", flushFile, "if f.isFlushed() {", "if true {"),
-	replace("rule_11_answer_covers_own_epoch", evidenceFile, "found.Epoch > epoch", "found.Epoch >= epoch"),
-	replace("rule_12_runs_flushed_as_log", hostFile, "answers = append(answers,", `for _, run := range h.getShard(id).newStoredAnswer().Runs {
-			h.Stream.Submit(logstream.Batch{Runs: []logstream.ShardRun{{Shard: id, Run: run}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+	replace("rule_11_answer_covers_own_epoch", responsesFile, "found.Epoch > epoch", "found.Epoch >= epoch"),
+	replace("rule_12_fragments_flushed_as_log", hostFile, "answers = append(answers,", `for _, fragment := range h.getShard(id).newStoredAnswer().Fragments {
+			h.Stream.Submit(logstream.Batch{Fragments: []logstream.ShardFragment{{Shard: id, Fragment: fragment}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
 		}
 		answers = append(answers,`),
-	replace("rule_12_base_counts_as_durable", witnessFile, "(run.durable, message.Durable)", "(run.durable, message.Base)"),
+	replace("rule_12_base_counts_as_durable", witnessFile, "(fragment.durable, message.Durable)", "(fragment.durable, message.Base)"),
 	replace("rule_12_tail_not_flushed", recoveryFile, "r.maybeAdoptTail()", ""),
 	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
 }

@@ -65,7 +65,7 @@ func (call *Call) getAccountHash() uint64 {
 	return record.HashAccount(call.query.Account)
 }
 
-func (client *Client) refreshRoutes() { client.getDispatcher().DoubtRoutes() }
+func (client *Client) refreshRoutes() { client.getDispatcher().RevalidateRoutes() }
 
 // clientDriver implements dispatch.Driver. It acts in later events, because it must not call the dispatcher.
 type clientDriver struct{ *Client }

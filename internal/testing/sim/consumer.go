@@ -31,11 +31,11 @@ type consumer struct {
 
 // shardProgress is what a consumer has received of one shard.
 type shardProgress struct {
-	// last is the last write received. floorIndex is the last index that may precede the cursor's origin.
-	last       record.Position
-	floorIndex uint64
-	timeUs     int64
-	lossEpoch  record.Epoch
+	// last is the last write received. baseIndex is the last index that may precede the cursor's origin.
+	last      record.Position
+	baseIndex uint64
+	timeUs    int64
+	lossEpoch record.Epoch
 }
 
 // startConsumer starts at the beginning of history, or at the present if isPresent is set.
@@ -121,7 +121,7 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 		section := &reply.Sections[index]
 		s, itemCount := c.checker.shards[section.End.Shard], len(section.Items)
 		if c.recordFailure(p, section.Failure); c.sinceUs == 0 && c.cursor.FindPosition(s.id).NextIndex == 0 {
-			c.progress[s.id].floorIndex = s.highestIndex
+			c.progress[s.id].baseIndex = s.highestIndex
 		}
 		if !c.isCatchingUp && c.drawChance(0.3) {
 			itemCount = c.random.IntN(itemCount + 1)
@@ -204,7 +204,7 @@ func (c *consumer) checkNotErased(s *shardHistory, entry *logEntry, committed re
 // checkSkipped requires a committed deletion of its account for each write through end that the consumer has not received.
 func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
 	progress := &c.progress[s.id]
-	for entry := s.entries[end]; entry != nil && entry.Position().Index > max(progress.last.Index, progress.floorIndex); entry = s.entries[entry.previous] {
+	for entry := s.entries[end]; entry != nil && entry.Position().Index > max(progress.last.Index, progress.baseIndex); entry = s.entries[entry.previous] {
 		if entry.Kind() == record.EntryWrite && !s.isErased(entry, func(deletion *logEntry) bool {
 			_, isCommitted := s.findCommit(deletion.Position(), nil)
 			return isCommitted
@@ -255,7 +255,7 @@ func (w *workload) auditChanges() {
 				w.failf("changes", "shard %d emitted %v, which was lost later", s.id, tracePosition(c.progress[s.id].last))
 			}
 			for _, report := range s.lossReports {
-				if progress := &c.progress[s.id]; report.Epoch > progress.lossEpoch && report.Epoch <= end.Epoch && report.LastPosition.Index > progress.floorIndex {
+				if progress := &c.progress[s.id]; report.Epoch > progress.lossEpoch && report.Epoch <= end.Epoch && report.LastPosition.Index > progress.baseIndex {
 					w.failf("changes", "shard %d did not emit the loss report of epoch %d", s.id, report.Epoch)
 				}
 			}

@@ -41,7 +41,7 @@ const (
 	PathCompaction
 	PathTableDeletion
 	PathSegmentDeletion
-	PathRemnant
+	PathRelocatedLog
 	PathSilentNode
 	PathSilentPair
 	PathCutOffOwner
@@ -99,7 +99,7 @@ var pathNames = [PathCount]string{
 	PathCompaction:             "compaction request",
 	PathTableDeletion:          "table deletion",
 	PathSegmentDeletion:        "segment deletion",
-	PathRemnant:                "remnant of an expired segment",
+	PathRelocatedLog:           "relocated log of an expired segment",
 	PathSilentNode:             "one node stays silent",
 	PathSilentPair:             "two nodes stay silent",
 	PathCutOffOwner:            "an owner stays cut off",
@@ -155,7 +155,7 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 	switch {
 	case frame.Type == wire.FrameFetchReply && len(frame.Run.Entries) > 0:
 		k.Coverage[PathFetch]++
-		k.Coverage.countIf(PathChunkedFetch, frame.Run.Previous.Index > max(frame.FloorIndex, s.manifest.Checkpoint.Position.Index))
+		k.Coverage.countIf(PathChunkedFetch, frame.Run.Previous.Index > max(frame.BaseIndex, s.manifest.Checkpoint.Position.Index))
 	case frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0:
 		k.Coverage[PathBackfill]++
 	case frame.Type == wire.FrameAppend, frame.Type == wire.FrameLogAnswer:
@@ -163,9 +163,9 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 	case frame.Type == wire.FrameAppendReply && frame.IsAccepted:
 		previous := s.logEnds[frame.From]
 		s.logEnds[frame.From] = frame.End
-		hasGap := frame.FloorIndex > s.manifest.Checkpoint.Position.Index
-		k.Coverage.countIf(PathTruncation, frame.End.Epoch > previous.Epoch && !s.contains(frame.End, previous) && frame.FloorIndex < previous.Index)
-		k.Coverage.countIf(PathBackfillSkip, hasGap && frame.FloorIndex > previous.Index)
+		hasGap := frame.BaseIndex > s.manifest.Checkpoint.Position.Index
+		k.Coverage.countIf(PathTruncation, frame.End.Epoch > previous.Epoch && !s.contains(frame.End, previous) && frame.BaseIndex < previous.Index)
+		k.Coverage.countIf(PathBackfillSkip, hasGap && frame.BaseIndex > previous.Index)
 		k.Coverage.countIf(PathFollowerLogTrim, hasGap && s.getEpoch(frame.Epoch).config.Epoch == 1)
 	}
 }

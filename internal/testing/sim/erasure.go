@@ -163,14 +163,14 @@ func (w *workload) listLastDeletions() (deletions []*logEntry) {
 }
 
 // isOrphan reports whether a PUT that applies now creates an object that only a later listing finds, which
-// the guarantees exempt: a table of a replaced owner, a segment of a sealed stream, a remnant from a
+// the guarantees exempt: a table of a replaced owner, a segment of a sealed stream, a relocated log from a
 // controller that is not up, or an object whose sender has stopped waiting.
 func (k *checker) isOrphan(request *BucketRequest) bool {
 	isLate := request.hasReply || request.Process.isEnded
 	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot {
 		return k.getStream(id).isSealed || isLate && sequence < k.getStream(id).deletedCount
 	}
-	if id, _, isRemnant := logstream.ParseRemnantKey(request.Key); isRemnant && id != request.Process.Incarnation &&
+	if id, _, isRelocatedLog := logstream.ParseRelocatedLogKey(request.Key); isRelocatedLog && id != request.Process.Incarnation &&
 		k.current.GetState(request.Process.Incarnation) != clustermap.Up {
 		return true
 	}

@@ -153,9 +153,9 @@ func (k *checker) observeSent(frame *Frame) {
 	switch frame.Type {
 	case wire.FrameAppend:
 		s.getEpoch(frame.Epoch).hasAppend = true
-		k.observeRun(s, frame.Run)
+		k.observeFragment(s, frame.Run)
 	case wire.FrameHedge, wire.FrameFetchReply, wire.FrameBackfillReply:
-		k.observeRun(s, frame.Run)
+		k.observeFragment(s, frame.Run)
 	}
 	k.coverFrame(s, frame)
 }
@@ -196,10 +196,10 @@ func (k *checker) observeReceived(frame *Frame) {
 	}
 }
 
-// observeRun adds entries to the tree, and checks that no position ever names two entries.
-func (k *checker) observeRun(s *shardHistory, run record.Run) {
-	previous := run.Previous
-	for _, entry := range run.Entries {
+// observeFragment adds entries to the tree, and checks that no position ever names two entries.
+func (k *checker) observeFragment(s *shardHistory, fragment record.Fragment) {
+	previous := fragment.Previous
+	for _, entry := range fragment.Entries {
 		position := entry.Position()
 		if known := s.entries[position]; known == nil {
 			k.addEntry(s, &logEntry{Entry: bytes.Clone(entry), previous: previous, seenAt: k.now})

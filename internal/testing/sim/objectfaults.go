@@ -41,15 +41,15 @@ var getForeignBucket = sync.OnceValue(func() map[string][]byte {
 // classifyObject returns the kind of an object, such as "manifest".
 func classifyObject(key string, data []byte) string {
 	_, _, isSlot := parseSlotKey(key)
-	_, _, isRemnant := logstream.ParseRemnantKey(key)
+	_, _, isRelocatedLog := logstream.ParseRelocatedLogKey(key)
 	_, isTable := table.ParseObjectKey(key)
 	switch directory, _, _ := strings.Cut(key, "/"); {
 	case isSlot && logstream.IsSeal(len(data)):
 		return "seal"
 	case isSlot:
 		return "segment"
-	case isRemnant:
-		return "remnant"
+	case isRelocatedLog:
+		return "relocated log"
 	case isTable:
 		return "table"
 	case directory == "streams" || directory == "shards":

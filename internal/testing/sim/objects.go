@@ -25,8 +25,8 @@ type streamHistory struct {
 	wasClean bool
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
-	// remnants has the runs of each remnant that is stored, by key.
-	remnants map[string][]logstream.ShardRun
+	// relocated logs has the fragments of each relocated log that is stored, by key.
+	relocatedLogs map[string][]logstream.ShardFragment
 }
 
 // isUncollected reports whether a slot of the prefix has never been deleted.
@@ -37,7 +37,7 @@ func (s *streamHistory) isUncollected(sequence logstream.Sequence) bool {
 func (k *checker) getStream(id clustermap.Incarnation) *streamHistory {
 	if k.streams[id] == nil {
 		k.streams[id] = &streamHistory{
-			segments: map[logstream.Sequence]*logstream.Segment{}, submitted: map[logstream.Sequence][]byte{}, remnants: map[string][]logstream.ShardRun{},
+			segments: map[logstream.Sequence]*logstream.Segment{}, submitted: map[logstream.Sequence][]byte{}, relocatedLogs: map[string][]logstream.ShardFragment{},
 		}
 	}
 	return k.streams[id]
@@ -76,8 +76,8 @@ func (k *checker) observeStored(request *BucketRequest) {
 	var err error
 	if stream, sequence, isSlot := parseSlotKey(request.Key); isSlot {
 		err = k.observeSlot(request, stream, sequence)
-	} else if stream, shard, isRemnant := logstream.ParseRemnantKey(request.Key); isRemnant {
-		err = k.observeRemnant(request, k.getStream(stream), shard)
+	} else if stream, shard, isRelocatedLog := logstream.ParseRelocatedLogKey(request.Key); isRelocatedLog {
+		err = k.observeRelocatedLog(request, k.getStream(stream), shard)
 	} else if request.Key == clustermap.Key {
 		err = k.observeMap(request.Data)
 	} else if strings.HasSuffix(request.Key, "/manifest") {
@@ -103,41 +103,41 @@ func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation,
 	if err != nil {
 		return err
 	}
-	for _, run := range segment.Runs {
-		k.observeRun(k.shards[run.Shard], run.Run)
+	for _, fragment := range segment.Fragments {
+		k.observeFragment(k.shards[fragment.Shard], fragment.Fragment)
 	}
 	if replaced := stream.submitted[sequence]; replaced != nil && request.Process.Incarnation != id {
 		missing, err := logstream.DecodeSegment(replaced)
 		if err != nil {
 			return err
 		}
-		k.checkCheckpointed(request.Process, request.Key, missing.Runs)
+		k.checkCheckpointed(request.Process, request.Key, missing.Fragments)
 	}
 	delete(stream.submitted, sequence)
 	stream.segments[sequence] = segment
 	for ; !stream.isSealed && stream.segments[stream.flushedCount] != nil; stream.flushedCount++ {
-		for _, run := range stream.segments[stream.flushedCount].Runs {
-			for _, entry := range run.Entries {
-				k.observeFlushed(k.shards[run.Shard].getEpoch(entry.Position().Epoch), entry.Position().Index, id)
+		for _, fragment := range stream.segments[stream.flushedCount].Fragments {
+			for _, entry := range fragment.Entries {
+				k.observeFlushed(k.shards[fragment.Shard].getEpoch(entry.Position().Epoch), entry.Position().Index, id)
 			}
 		}
 	}
 	return nil
 }
 
-func (k *checker) observeRemnant(request *BucketRequest, stream *streamHistory, shard record.ShardID) error {
-	runs, err := logstream.DecodeRemnant(request.Data)
-	for _, run := range runs {
-		stream.remnants[request.Key] = append(stream.remnants[request.Key], logstream.ShardRun{Shard: shard, Run: run})
+func (k *checker) observeRelocatedLog(request *BucketRequest, stream *streamHistory, shard record.ShardID) error {
+	fragments, err := logstream.DecodeRelocatedLog(request.Data)
+	for _, fragment := range fragments {
+		stream.relocatedLogs[request.Key] = append(stream.relocatedLogs[request.Key], logstream.ShardFragment{Shard: shard, Fragment: fragment})
 	}
-	k.Coverage[PathRemnant]++
+	k.Coverage[PathRelocatedLog]++
 	return err
 }
 
-// hasCopy reports whether a stored remnant has run.
-func (s *streamHistory) hasCopy(run logstream.ShardRun) bool {
-	for _, runs := range s.remnants {
-		if slices.ContainsFunc(runs, func(other logstream.ShardRun) bool { return reflect.DeepEqual(other, run) }) {
+// hasCopy reports whether a stored relocated log has run.
+func (s *streamHistory) hasCopy(fragment logstream.ShardFragment) bool {
+	for _, fragments := range s.relocatedLogs {
+		if slices.ContainsFunc(fragments, func(other logstream.ShardFragment) bool { return reflect.DeepEqual(other, fragment) }) {
 			return true
 		}
 	}
@@ -307,9 +307,9 @@ func (k *checker) observeDeletion(p *Process, key string) {
 	}
 	if id, sequence, isSlot := parseSlotKey(key); isSlot {
 		k.checkSlotDeletion(p, key, k.getStream(id), sequence)
-	} else if id, _, isRemnant := logstream.ParseRemnantKey(key); isRemnant {
-		k.checkCheckpointed(p, key, k.getStream(id).remnants[key])
-		delete(k.getStream(id).remnants, key)
+	} else if id, _, isRelocatedLog := logstream.ParseRelocatedLogKey(key); isRelocatedLog {
+		k.checkCheckpointed(p, key, k.getStream(id).relocatedLogs[key])
+		delete(k.getStream(id).relocatedLogs, key)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
 	} else if !k.isUnusedRegistration(key) && (!strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey) {
@@ -333,15 +333,15 @@ func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistor
 	if sequence >= stream.flushedCount {
 		return
 	}
-	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Runs), stream.hasCopy))
+	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Fragments), stream.hasCopy))
 }
 
-// checkCheckpointed checks that the tables have the runs that p has deleted with key, or replaced by a filler.
-func (k *checker) checkCheckpointed(p *Process, key string, runs []logstream.ShardRun) {
-	for _, run := range runs {
-		if checkpointed := k.shards[run.Shard].manifest.Checkpoint.Position; run.End().IsAfter(checkpointed) {
+// checkCheckpointed checks that the tables have the fragments that p has deleted with key, or replaced by a filler.
+func (k *checker) checkCheckpointed(p *Process, key string, fragments []logstream.ShardFragment) {
+	for _, fragment := range fragments {
+		if checkpointed := k.shards[fragment.Shard].manifest.Checkpoint.Position; fragment.End().IsAfter(checkpointed) {
 			k.failf("P4", "%v deleted %s, which holds shard %d through %v, but the checkpoint ends at %v",
-				p, key, run.Shard, tracePosition(run.End()), tracePosition(checkpointed))
+				p, key, fragment.Shard, tracePosition(fragment.End()), tracePosition(checkpointed))
 		}
 	}
 }

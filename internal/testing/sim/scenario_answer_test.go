@@ -46,7 +46,7 @@ func TestScenarioStoredAnswerWithNothingToFlush(t *testing.T) {
 	})
 }
 
-func TestScenarioStoredAnswerHoldsWitnessRun(t *testing.T) {
+func TestScenarioStoredAnswerHoldsWitnessFragment(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.putHedged()
 		s.crashPair()

@@ -245,8 +245,8 @@ func TestScenarioOwnerIsKilledDuringFlushAndCheckpoint(t *testing.T) {
 		s.owner.Crash()
 		s.requireAcknowledgedValues()
 		s.RunFor(2 * FailoverDeadline)
-		remnantCount := len(s.ListKeys(getStreamPrefix(s.owner) + "remnants/"))
-		s.require(s.countSegments(s.owner) == 0 && remnantCount == 1, "the expired segment's run to stay while no checkpoint covers it")
+		relocatedLogCount := len(s.ListKeys(getStreamPrefix(s.owner) + "remnants/"))
+		s.require(s.countSegments(s.owner) == 0 && relocatedLogCount == 1, "the expired segment's run to stay while no checkpoint covers it")
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
 	runScenario(t, newCheckpointSettings(), func(s *scenario) {
 		checkpoints := s.matchRequests(Drop, isManifestPut)
-		s.put("only in a remnant", "value")
+		s.put("only in a relocated log", "value")
 		s.waitForFlush(s.owner)
 		replicas := []*Process{s.owner, s.first, s.second}
 		for _, p := range replicas {
@@ -24,7 +24,7 @@ func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
 			p.Node.Restart()
 		}
 		s.requireAcknowledgedValues()
-		s.waitUntil("the deletion of the remnant", func() bool { return len(s.ListKeys(getStreamPrefix(s.owner)+"remnants/")) == 0 })
+		s.waitUntil("the deletion of the relocated log", func() bool { return len(s.ListKeys(getStreamPrefix(s.owner)+"remnants/")) == 0 })
 	})
 }
 

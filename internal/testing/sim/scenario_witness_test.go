@@ -130,12 +130,12 @@ func TestScenarioDeadPairWaitsForSilentWitnesses(t *testing.T) {
 	})
 }
 
-// The write is durable, so the witnesses have dropped it. Only the ends of their runs show that it exists.
+// The write is durable, so the witnesses have dropped it. Only the ends of their fragments show that it exists.
 func TestScenarioEmptiedRunKeepsItsEnd(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		revision := s.putOnPair("key")
 		emptied := s.matchFrames(Pass, func(frame *Frame) bool {
-			return frame.Type == wire.FrameHedgeReply && frame.FloorIndex == revision.Index
+			return frame.Type == wire.FrameHedgeReply && frame.BaseIndex == revision.Index
 		})
 		s.waitUntil("the final base", func() bool { return emptied.matchCount >= 2 })
 		s.RunFor(settleTime / 10)
@@ -168,7 +168,7 @@ func TestScenarioWitnessedWriteIsFlushedDuringStreamRead(t *testing.T) {
 	})
 }
 
-// Both followers of epoch 3 hold an inherited entry, which epoch 4 truncates. The run of epoch 3 must include it.
+// Both followers of epoch 3 hold an inherited entry, which epoch 4 truncates. The fragment of epoch 3 must include it.
 func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 	settings := newInSyncScenarioSettings()
 	settings.Limits.TransferBytes = 1000
@@ -199,14 +199,14 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 			s.publishInSyncEpoch(replicas[0], s.second, replicas[1])
 		}
 		s.RunFor(2 * settleTime)
-		s.require(stored.hasMatched() && inherited.matchCount == 2, "a run of epoch 3, and the survivor to accept the inherited entry and its replacement")
+		s.require(stored.hasMatched() && inherited.matchCount == 2, "a fragment of epoch 3, and the survivor to accept the inherited entry and its replacement")
 		s.crashPair()
 		s.publishInSyncEpoch(s.second, s.spares[1], s.spares[2])
 		s.waitForEpochStart(5)
 	})
 }
 
-// A witness's run starts after an entry that died with all three replicas, so it cannot be the log's end.
+// A witness's fragment starts after an entry that died with all three replicas, so it cannot be the log's end.
 func TestScenarioRunWithoutFollowerIsIgnored(t *testing.T) {
 	for name, isIsolated := range map[string]bool{"in memory": false, "in the bucket": true} {
 		t.Run(name, func(t *testing.T) {
@@ -230,8 +230,8 @@ func TestScenarioRunWithoutFollowerIsIgnored(t *testing.T) {
 	}
 }
 
-// Epoch 2 never commits and dies, so the write is only in the witnesses' runs of epoch 1.
-func TestScenarioWitnessKeepsRunsOfTwoEpochs(t *testing.T) {
+// Epoch 2 never commits and dies, so the write is only in the witnesses' fragments of epoch 1.
+func TestScenarioWitnessKeepsFragmentsOfTwoEpochs(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.putHedged()
 		frozen := s.freezeMap()
@@ -239,7 +239,7 @@ func TestScenarioWitnessKeepsRunsOfTwoEpochs(t *testing.T) {
 		s.dropEntriesTo(s.spares[1])
 		replies := s.matchFramesTo(Drop, wire.FrameHedgeReply, s.spares[0])
 		s.publishInSyncEpoch(s.spares[0], s.spares[1], s.first)
-		s.waitUntil("runs of epoch 2", func() bool { return replies.matchCount >= len(s.witnesses) })
+		s.waitUntil("fragments of epoch 2", func() bool { return replies.matchCount >= len(s.witnesses) })
 		s.owner.CrashSilently()
 		frozen.Remove()
 		s.restartAndAwaitDeath(s.spares[0], s.spares[1], s.first)

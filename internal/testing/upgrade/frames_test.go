@@ -42,7 +42,7 @@ func fillValue(value reflect.Value, path string) {
 	number := uint64(codec.Checksum([]byte(path))%100 + 1)
 	switch kind := value.Kind(); {
 	case !value.CanSet():
-	case value.Type() == reflect.TypeFor[record.Run]():
+	case value.Type() == reflect.TypeFor[record.Fragment]():
 		value.Set(reflect.ValueOf(newRun()))
 	case kind == reflect.Struct:
 		for index := range value.NumField() {
@@ -74,7 +74,7 @@ func newFilled[T any]() *T {
 }
 
 // newRun returns an entry of each kind.
-func newRun() record.Run {
+func newRun() record.Fragment {
 	getPosition := func(index uint64) record.Position { return record.Position{Epoch: 3, Index: index} }
 	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{
 		ID: record.RequestID{1, 2}, Account: []byte("alice"), OperationCount: 3,
@@ -88,7 +88,7 @@ func newRun() record.Run {
 		encoded = record.AppendOperation(encoded, &operation)
 	}
 	write := record.ViewWrite(encoded)
-	return record.Run{Previous: record.Position{Epoch: 2, Index: 6}, Entries: []record.Entry{
+	return record.Fragment{Previous: record.Position{Epoch: 2, Index: 6}, Entries: []record.Entry{
 		record.NewEntry(getPosition(7), record.EntryStart, nil),
 		record.NewWriteEntry(nil, getPosition(8), 1234, encoded),
 		record.NewEntry(getPosition(9), record.EntryRejection, record.EncodeRejection(&write, 1)),

@@ -1,4 +1,4 @@
-// Package recordtest builds log positions and runs for tests.
+// Package recordtest builds log positions and fragments for tests.
 package recordtest
 
 import "github.com/wuhollow/qshard/internal/format/record"
@@ -8,11 +8,11 @@ func NewPosition(epoch record.Epoch, index uint64) record.Position {
 	return record.Position{Epoch: epoch, Index: index}
 }
 
-// NewRun returns a run after previous that has one entry without a body for each of epochs.
-func NewRun(previous record.Position, epochs ...record.Epoch) record.Run {
-	run := record.Run{Previous: previous}
+// NewFragment returns a fragment after previous that has one entry without a body for each of epochs.
+func NewFragment(previous record.Position, epochs ...record.Epoch) record.Fragment {
+	fragment := record.Fragment{Previous: previous}
 	for _, epoch := range epochs {
-		run.Entries = append(run.Entries, record.NewEntry(NewPosition(epoch, run.End().Index+1), record.EntryStart, nil))
+		fragment.Entries = append(fragment.Entries, record.NewEntry(NewPosition(epoch, fragment.End().Index+1), record.EntryStart, nil))
 	}
-	return run
+	return fragment
 }

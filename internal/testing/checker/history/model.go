@@ -15,9 +15,9 @@ const accountCell = KeyCount
 // with a zero revision, which the first read to see one fills in.
 type state struct {
 	cells [KeyCount + 1]Cell
-	// floors holds, for a cell without a revision, the highest revision known to precede it.
-	floors  [KeyCount + 1]record.Position
-	highest record.Position
+	// lowerBounds holds, for a cell without a revision, the highest revision known to precede it.
+	lowerBounds [KeyCount + 1]record.Position
+	highest     record.Position
 }
 
 // step is an operation with the result that all its attempts amount to.
@@ -69,12 +69,12 @@ func (s *state) observeCell(index int, found Cell) bool {
 	if current.Writer == 0 || current.Writer != found.Writer || !current.Revision.IsZero() {
 		return current == found
 	}
-	if !found.Revision.IsAfter(s.floors[index]) {
+	if !found.Revision.IsAfter(s.lowerBounds[index]) {
 		return false
 	}
 	for other := range s.cells {
 		if s.cells[other] == current {
-			s.cells[other], s.floors[other] = found, record.Position{}
+			s.cells[other], s.lowerBounds[other] = found, record.Position{}
 		}
 	}
 	s.highest = record.MaxPosition(s.highest, found.Revision)
@@ -104,23 +104,23 @@ func (s *state) applyWrite(write *Operation, result Attempt) bool {
 			return !isAcknowledged
 		}
 	}
-	floor := s.highest
+	lowerBound := s.highest
 	if isAcknowledged {
 		if !result.Revision.IsAfter(s.highest) {
 			return false
 		}
-		s.highest, floor = result.Revision, record.Position{}
+		s.highest, lowerBound = result.Revision, record.Position{}
 	}
 	if write.DeleteAccount {
 		*s = state{highest: s.highest}
 		return true
 	}
 	written := Cell{write.ID, result.Revision}
-	s.cells[accountCell], s.floors[accountCell] = written, floor
+	s.cells[accountCell], s.lowerBounds[accountCell] = written, lowerBound
 	for _, change := range write.Changes {
-		s.cells[change.Key], s.floors[change.Key] = written, floor
+		s.cells[change.Key], s.lowerBounds[change.Key] = written, lowerBound
 		if change.Delete {
-			s.cells[change.Key], s.floors[change.Key] = Cell{}, record.Position{}
+			s.cells[change.Key], s.lowerBounds[change.Key] = Cell{}, record.Position{}
 		}
 	}
 	return true

@@ -17,8 +17,8 @@ type answer struct {
 	process clustermap.Incarnation
 	// link is nil unless the answer came from a peer, from which entries can then be fetched.
 	link *peer.Link
-	// runs are the witness runs of an answer that came through the bucket.
-	runs []record.Run
+	// fragments are the witness fragments of an answer that came through the bucket.
+	fragments []record.Fragment
 	// lacking is the last entry that the process has failed to supply.
 	lacking record.Position
 }
@@ -32,8 +32,8 @@ type deadStream struct {
 	layout *logstream.SealedLayout
 }
 
-// evidence is what the participants of earlier epochs, and the streams of the dead ones, have shown.
-type evidence struct {
+// responses are what the participants of earlier epochs, and the streams of the dead ones, have shown.
+type responses struct {
 	answers     []answer
 	deadStreams []deadStream
 	durable     record.Position
@@ -41,64 +41,64 @@ type evidence struct {
 	// floor is what the streams have dropped, and so what the manifest must cover.
 	floor record.Floor
 
-	// waitingFor names the processes that are down and without which the evidence cannot suffice.
+	// waitingFor names the processes that are down and without which the responses cannot suffice.
 	// awaitedAnswers names those that are up and should answer soon.
 	waitingFor, awaitedAnswers []clustermap.Incarnation
 }
 
-func (e *evidence) findAnswer(process clustermap.Incarnation) *answer {
-	if index := slices.IndexFunc(e.answers, func(other answer) bool { return other.process == process }); index >= 0 {
-		return &e.answers[index]
+func (r *responses) findAnswer(process clustermap.Incarnation) *answer {
+	if index := slices.IndexFunc(r.answers, func(other answer) bool { return other.process == process }); index >= 0 {
+		return &r.answers[index]
 	}
 	return nil
 }
 
-func (e *evidence) findDeadStream(process clustermap.Incarnation) *deadStream {
-	if index := slices.IndexFunc(e.deadStreams, func(other deadStream) bool { return other.process == process }); index >= 0 {
-		return &e.deadStreams[index]
+func (r *responses) findDeadStream(process clustermap.Incarnation) *deadStream {
+	if index := slices.IndexFunc(r.deadStreams, func(other deadStream) bool { return other.process == process }); index >= 0 {
+		return &r.deadStreams[index]
 	}
 	return nil
 }
 
-func (e *evidence) addAnswer(next answer) {
-	if previous := e.findAnswer(next.process); previous != nil {
+func (r *responses) addAnswer(next answer) {
+	if previous := r.findAnswer(next.process); previous != nil {
 		*previous = next
 	} else {
-		e.answers = append(e.answers, next)
+		r.answers = append(r.answers, next)
 	}
-	e.durable, e.checkpoint = record.MaxPosition(e.durable, next.Durable), record.MaxCheckpoint(e.checkpoint, next.Checkpoint)
-	for _, run := range next.WitnessRuns {
-		e.durable = record.MaxPosition(e.durable, run.Durable)
+	r.durable, r.checkpoint = record.MaxPosition(r.durable, next.Durable), record.MaxCheckpoint(r.checkpoint, next.Checkpoint)
+	for _, fragment := range next.WitnessFragments {
+		r.durable = record.MaxPosition(r.durable, fragment.Durable)
 	}
 }
 
 // hasAnswered reports whether process has answered for epoch, which it must have left by then.
-func (e *evidence) hasAnswered(process clustermap.Incarnation, epoch record.Epoch) bool {
-	found := e.findAnswer(process)
+func (r *responses) hasAnswered(process clustermap.Incarnation, epoch record.Epoch) bool {
+	found := r.findAnswer(process)
 	return found != nil && found.Epoch > epoch
 }
 
-// findHighest returns the highest log end. A witness's run counts only with the answer of a follower
-// of its configuration, which holds the entries up to the run's base.
-func (e *evidence) findHighest(earlier []clustermap.Config) (highest record.Position) {
-	for _, stream := range e.deadStreams {
+// findHighest returns the highest log end. A witness's fragment counts only with the answer of a follower
+// of its configuration, which holds the entries up to the fragment's base.
+func (r *responses) findHighest(earlier []clustermap.Config) (highest record.Position) {
+	for _, stream := range r.deadStreams {
 		highest = record.MaxPosition(highest, stream.end)
 	}
-	for _, source := range e.answers {
+	for _, source := range r.answers {
 		highest = record.MaxPosition(highest, source.End)
-		for _, run := range source.WitnessRuns {
+		for _, fragment := range source.WitnessFragments {
 			hasFollower := slices.ContainsFunc(earlier, func(config clustermap.Config) bool {
-				return config.Epoch == run.Epoch && (e.hasAnswered(config.Replicas[1], run.Epoch) || e.hasAnswered(config.Replicas[2], run.Epoch))
+				return config.Epoch == fragment.Epoch && (r.hasAnswered(config.Replicas[1], fragment.Epoch) || r.hasAnswered(config.Replicas[2], fragment.Epoch))
 			})
 			if hasFollower {
-				highest = record.MaxPosition(highest, run.End)
+				highest = record.MaxPosition(highest, fragment.End)
 			}
 		}
 	}
 	return highest
 }
 
-// getStatus implements quorum.Evidence.
+// getStatus implements quorum.StatusFunc.
 func (r *Recovery) getStatus(process clustermap.Incarnation, epoch record.Epoch) quorum.Status {
 	switch stream := r.findDeadStream(process); {
 	case r.hasAnswered(process, epoch):
@@ -138,8 +138,8 @@ func (r *Recovery) sendQueries(link *peer.Link) {
 	}
 }
 
-func (e *evidence) hasPeerAnswer(process clustermap.Incarnation) bool {
-	found := e.findAnswer(process)
+func (r *responses) hasPeerAnswer(process clustermap.Incarnation) bool {
+	found := r.findAnswer(process)
 	return found != nil && found.link != nil
 }
 
@@ -151,14 +151,14 @@ func (r *Recovery) HandleAnswer(from *peer.Link, message *protocol.LogAnswer) {
 	}
 }
 
-// chooseEnd fixes the end of the log, and reports true, once the evidence is sufficient.
+// chooseEnd fixes the end of the log, and reports true, once the responses are sufficient.
 func (r *Recovery) chooseEnd() bool {
 	earlier := listEarlierConfigs(r.getShard())
 	highest := r.findHighest(earlier)
 	r.waitingFor, r.awaitedAnswers = nil, nil
 	coverage, blocking := quorum.AssessEarlier(earlier, highest.Epoch, r.getStatus)
 	if blocking != nil {
-		r.seekEvidence(blocking)
+		r.fallBackToStreams(blocking)
 		return false
 	}
 	if !r.isManifestCurrent() {
@@ -168,8 +168,8 @@ func (r *Recovery) chooseEnd() bool {
 	return r.checkEnd()
 }
 
-// seekEvidence turns to the bucket for the participants of config that do not answer.
-func (r *Recovery) seekEvidence(config *clustermap.Config) {
+// fallBackToStreams turns to the bucket for the participants of config that do not answer.
+func (r *Recovery) fallBackToStreams(config *clustermap.Config) {
 	current := r.manager.current
 	for _, follower := range config.Followers() {
 		if quorum.AssessPair(config, follower, r.getStatus) == quorum.Insufficient &&

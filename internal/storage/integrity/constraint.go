@@ -27,8 +27,8 @@ import (
 // maxParallelGetCount bounds the unreferenced tables that one check reads at once.
 const maxParallelGetCount = 16
 
-// Evidence is what a recovery knows about a shard before it reads the manifest.
-type Evidence struct {
+// Constraint is what a recovery knows about a shard before it reads the manifest.
+type Constraint struct {
 	Shard record.ShardID
 	// Epoch is the last active one.
 	Epoch record.Epoch
@@ -37,15 +37,15 @@ type Evidence struct {
 	LogEnd record.Position
 }
 
-// ReadManifest reads a shard's manifest and checks it against evidence.
-func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, evidence Evidence) (*manifest.Manifest, error) {
-	m, err := manifest.Load(ctx, client, evidence.Shard)
+// ReadManifest reads a shard's manifest and checks it against constraint.
+func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, constraint Constraint) (*manifest.Manifest, error) {
+	m, err := manifest.Load(ctx, client, constraint.Shard)
 	if err != nil {
 		return nil, err
 	}
-	err = checkEvidence(ctx, client, m, clusterID, evidence, func() ([]bucket.ObjectInfo, error) {
+	err = checkConstraint(ctx, client, m, clusterID, constraint, func() ([]bucket.ObjectInfo, error) {
 		objects, err := client.List(ctx, table.GetKeyPrefix(m.Shard))
-		if damage := AuditTables(m, objects, evidence.Epoch).CheckManifest(); err == nil && damage != nil {
+		if damage := AuditTables(m, objects, constraint.Epoch).CheckManifest(); err == nil && damage != nil {
 			return nil, damage
 		}
 		return objects, err
@@ -53,24 +53,24 @@ func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, e
 	if record.IsCorruption(err) {
 		// The listing contradicts the manifest only if no owner has replaced that meanwhile.
 		if later, laterErr := manifest.Load(ctx, client, m.Shard); laterErr == nil && later.ETag != m.ETag {
-			return ReadManifest(ctx, client, clusterID, evidence)
+			return ReadManifest(ctx, client, clusterID, constraint)
 		}
 	}
 	return m, err
 }
 
-// checkEvidence applies rules 1 to 3. It calls listTables only where a manifest is absent, or format
+// checkConstraint applies rules 1 to 3. It calls listTables only where a manifest is absent, or format
 // version 1 has stored no floor or cluster ID.
-func checkEvidence(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, evidence Evidence, listTables func() ([]bucket.ObjectInfo, error)) error {
-	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, evidence.Epoch), CheckFloor(m, evidence.Floor.Position))
-	if err != nil || !evidence.Floor.IsPartial && m.ClusterID != "" {
+func checkConstraint(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, constraint Constraint, listTables func() ([]bucket.ObjectInfo, error)) error {
+	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, constraint.Epoch), CheckFloor(m, constraint.Floor.Position))
+	if err != nil || !constraint.Floor.IsPartial && m.ClusterID != "" {
 		return err
 	}
 	objects, err := listTables()
 	if err != nil {
 		return err
 	}
-	return AuditTables(m, objects, evidence.Epoch).checkLogEnd(ctx, client, evidence.LogEnd)
+	return AuditTables(m, objects, constraint.Epoch).checkLogEnd(ctx, client, constraint.LogEnd)
 }
 
 func NewManifestError(m *manifest.Manifest, format string, arguments ...any) *record.Error {
