@@ -66,3 +66,27 @@ One run each, on 12 cores of a shared machine:
 
 The rehearsal size flatters a cache: a node's memory holds most of its 110 MB, and Zipf touches all 12,000 accounts within seconds. The full size, 91 million records
 and 10.5 GB, built in 134 s.
+
+## That mix on 12 machines
+
+Nodes of 4 vCPUs and 7 GiB with 100,000 accounts each, 70 GB in all; 12 generators and 12 stand-in machines. The network is tunnelled in user space, and processors
+differ. One run each, from empty disks, with the new client for both releases. No answer was wrong.
+
+| Disk for everything, 92 GETs/s a node | `df8b505` | `423436e` |
+|---|---|---|
+| The start | 105 MB/s a node for 120 s, with a write p99 of 85 to 217 ms. 7.6% of the reads of the first 20 s failed, and none waited for the bucket after 40 s | 13% of the reads of 90 s failed |
+| The normal rate, once filled | Write and read p99 of 37 to 50 ms in each 20 s; 0.03 to 0.2 GETs for 100 reads | |
+| The spike | No failure; 0.075 GETs for 100 reads; write p99 187 ms, **read p99 11 s**, or 391 ms for all calls of ordinary accounts | 13% of the reads failed |
+| The uniform spike, directly after it | Write and read p99 1.4 and 1.5 s | |
+| Moved shards' reads after a kill | None waited for the bucket, and the longest took 453 ms | 14% waited, and 11% failed |
+
+The spike's slow reads were on four generators, presumably those with the hottest accounts. I did not separate the link from the shard's bound on bytes in flight, which
+changed afterwards. The uniform phase inherited that backlog, and probably a placement made for Zipf: one node ended with 4 shards and others with 92.
+
+| Disk for a third, normal rate, no GET limit, seconds 90 to 109 | `cd4372c` | `423436e` |
+|---|---|---|
+| GETs for 100 reads; MB/s | **10.8; 582** | 8.7; 61 |
+| Reads; conditional writes that waited for the bucket | 7.9%; 0.06% | 5.5%; 0.46% |
+| Write p99 | 87 ms | 43 ms |
+
+Both were still improving. With the limit turned on for the next 30 s, 1.8% of the new release's reads failed.
