@@ -74,8 +74,10 @@ type configPlanner struct {
 	// handoffCounts counts, for each member, the unprepared takeovers in this call.
 	// actingCounts counts the shards that it owns, whatever their goal.
 	handoffCounts, actingCounts []int
-	initialOwnedCounts          []int
-	relief                      relief
+	// targetCounts counts the shards that the target gives it.
+	targetCounts       []int
+	initialOwnedCounts []int
+	relief             relief
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -86,6 +88,7 @@ func PlanConfigs(input Input) (plan Plan) {
 	p := configPlanner{
 		Input: input, selector: newSelector(m, input.Loads),
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
+		targetCounts: make([]int, len(m.Members)),
 	}
 	p.relief = newRelief(input.Loads, len(m.Members), p.stableCount)
 	if len(m.Target.Shards) == 0 {
@@ -104,6 +107,7 @@ func PlanConfigs(input Input) (plan Plan) {
 		s := getState(id)
 		p.addUsage(id, s.current, 1)
 		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
+		emptySet.withSlot(0, s.target.replicas[0]).addTo(p.targetCounts, 1)
 		p.relief.addShard(&s, input.Loads[id])
 		isAtTarget[id] = s.current.isSameAs(s.target) && p.isComplete(s.current)
 	}
@@ -223,12 +227,14 @@ func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
 	case slices.ContainsFunc(survivors[:], func(node int) bool { return p.holdsLog(s, node) }):
 		next = s.current
 		next.replicas = p.fillReplicas(s, survivors.withFirst(p.chooseSuccessor(s, survivors)), p.listCandidates(s, sampleCount))
-		next.replicas = next.replicas.withFirst(p.avoidOverload(s, next.replicas))
+		next.replicas = p.replaceOverloadedOwner(s, next.replicas)
 		next.witnesses = p.chooseWitnesses(s, next.replicas)
 	case p.IsAwaitingNodes && s.Current().Epoch > 0 && s.target.replicas.countNodes() < min(len(survivors), len(p.Map.Target.Nodes)):
 		return next, false
 	default:
 		next = p.chooseGoal(s)
+		next.replicas = p.replaceOverloadedOwner(s, next.replicas)
+		next.witnesses = p.chooseWitnesses(s, next.replicas)
 	}
 	next.replicas = p.addDrainingMembers(next.replicas)
 	return next, next.replicas.countNodes() >= MinReplicaCount
@@ -260,13 +266,40 @@ func (p *configPlanner) isStuck(s *shardState) bool {
 // avoidOverload returns the first of replicas, unless it is overloaded and has yet to take over. It
 // then returns the one with the fewest shards, which may have to fetch the whole log.
 func (p *configPlanner) avoidOverload(s *shardState, replicas nodeSet) int {
-	if !p.isOverloaded(replicas[0]) || replicas[0] == s.current.replicas[0] && !p.isStuck(s) {
+	if replicas[0] == noNode || !p.isOverloaded(replicas[0]) || replicas[0] == s.current.replicas[0] && !p.isStuck(s) {
 		return replicas[0]
 	}
 	return chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
-		isUnfit := p.isOverloaded(node) || !p.Map.Members[node].IsAvailable() || p.Map.Members[node].IsQuarantined
+		isUnfit := p.isUnfitToOwn(node)
 		return rank{toPenalty(isUnfit), toPenalty(isUnfit && node != replicas[0]), p.actingCounts[node]}
 	})
+}
+
+func (p *configPlanner) isUnfitToOwn(node int) bool {
+	return p.isOverloaded(node) || !p.Map.Members[node].IsAvailable() || p.Map.Members[node].IsQuarantined
+}
+
+// replaceOverloadedOwner applies avoidOverload. If no survivor has room, the slot of a new replica goes to the
+// member with the fewest shards, which takes over. All idle members then share the logs that must be fetched.
+func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) nodeSet {
+	owner := p.avoidOverload(s, replicas)
+	isNew := func(node int) bool { return node == noNode || !s.current.replicas.contains(node) }
+	isSettled := owner == noNode || owner == s.current.replicas[0] ||
+		!p.isOverloaded(owner) && (owner == replicas[0] || !isNew(owner))
+	replicas = replicas.withFirst(owner)
+	slot := slices.IndexFunc(replicas[:], isNew)
+	if isSettled || slot < 0 {
+		return replicas
+	}
+	others := replicas.withSlot(slot, noNode)
+	candidates := slices.DeleteFunc(p.listCandidates(s, sampleCount), p.isUnfitToOwn)
+	owner = chooseNode(candidates, others, emptySet, func(node int) rank {
+		return rank{p.getReplicaOverlap(others, slot, node), p.actingCounts[node]}
+	})
+	if owner == noNode {
+		return replicas
+	}
+	return replicas.withSlot(slot, owner).withFirst(owner)
 }
 
 // mayStartEpoch keeps a controller on the small side of a partition from disturbing the shards that
@@ -342,6 +375,12 @@ func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
 
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
+	isFull := p.isOverloaded(nextOwner) && p.actingCounts[nextOwner] > p.targetCounts[nextOwner]
+	if isFull && p.mayOwn(s.current.replicas, s.current.replicas[0]) {
+		// It first hands off the shards that it holds for others.
+		// Members above their target cannot all wait for each other.
+		return false
+	}
 	if slices.Contains(p.findReport(nextOwner).WarmShards, s.id) {
 		return true
 	}
