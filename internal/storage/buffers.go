@@ -10,7 +10,7 @@ func (e *Engine) CountExcessBufferBytes() int64 {
 	// Reads may exceed their share on a node that is smaller than a few pages. They wait for the bucket,
 	// and no checkpoint frees their memory, so they must not stop writes.
 	readBytes := min(e.readPool.GetUsedBytes(), e.config.MemtableLimitBytes/4)
-	usedBytes := e.checkpointMemory.GetUsedBytes() + e.compactionMemory.GetUsedBytes() + readBytes +
+	usedBytes := e.pipelines.CheckpointMemory.GetUsedBytes() + e.pipelines.CompactionMemory.GetUsedBytes() + readBytes +
 		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.tailBytes
 	for _, loaded := range e.intervals {
 		usedBytes += loaded.sizeBytes

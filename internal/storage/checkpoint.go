@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
@@ -152,7 +153,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	state.target, state.isScheduled, state.isRunning = end.Position, false, true
 	s.noteCheckpointed()
 	e.checkpointCount++
-	s.newCheckpointJob(count, end, hasWrites && e.config.HistoryRetention > 0).start()
+	s.newCheckpointJob(count, end, hasWrites && e.config.HistoryRetention > 0).Start()
 }
 
 // newCheckpointJob returns the job that writes the first count frozen memtables, which reach end.
@@ -170,8 +171,8 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bo
 		}
 	}
 	e.pacedCheckpointBytes += pacedBytes
-	j := &job{shard: s, isCheckpoint: true}
-	j.plan = func(*reader.Source) ([]*compaction.Step, error) {
+	j := s.newJob(pipeline.Pipeline{IsCheckpoint: true})
+	j.Plan = func(*reader.Source) ([]*compaction.Step, error) {
 		return compaction.PlanCheckpoint(memtables, rules, int64(e.config.TableBytes)), nil
 	}
 	j.edit = func(next *manifest.Manifest) bool {
@@ -179,7 +180,7 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bo
 			return false
 		}
 		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
-		runs := j.getOutput().ListRuns()
+		runs := j.GetOutput().ListRuns()
 		if next.ReplaceRuns(0, 0, runs); isRetained {
 			next.History.Append(manifest.Interval{EndIndex: end.Position.Index, EndTimeUs: end.TimeUs, Runs: runs})
 		}
@@ -194,7 +195,7 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bo
 			return
 		}
 		e.stats.CheckpointCount++
-		e.stats.CheckpointBytes += j.listTables().SizeBytes()
+		e.stats.CheckpointBytes += j.ListTables().SizeBytes()
 		if isUrgent {
 			e.pressure.observeCheckpoint(e.executor.Now() - scheduledAt)
 		}

@@ -41,7 +41,7 @@ type garbageTable struct {
 func listReplacedTables(jobs []*job, previous, next *manifest.Manifest) (ids []table.ID) {
 	tables, live := slices.Collect(previous.AllTables()), next.CollectTableIDs()
 	for _, j := range jobs {
-		tables = append(tables, j.listTables()...)
+		tables = append(tables, j.ListTables()...)
 	}
 	for _, info := range tables {
 		if !live[info.ID] {

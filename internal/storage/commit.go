@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -45,14 +46,21 @@ func (s *Shard) enqueueCommit(j *job) {
 	s.maybeCommit()
 }
 
+// enqueueEdit commits a job that writes no table.
+func (s *Shard) enqueueEdit(edit func(next *manifest.Manifest) bool, finish func(error)) {
+	j := s.newJob(pipeline.Pipeline{})
+	j.edit, j.finish = edit, finish
+	s.enqueueCommit(j)
+}
+
 // enqueueEmptyCommit writes a new version of the manifest, and calls done when that has succeeded or failed.
 func (s *Shard) enqueueEmptyCommit(done func()) {
-	s.enqueueCommit(&job{shard: s, edit: func(*manifest.Manifest) bool { return true }, finish: func(err error) {
+	s.enqueueEdit(func(*manifest.Manifest) bool { return true }, func(err error) {
 		if errors.Is(err, manifest.ErrInvalid) {
 			s.noteJobResult(status.JobCollection, err)
 		}
 		done()
-	}})
+	})
 }
 
 func (s *Shard) maybeCommit() {
@@ -66,7 +74,7 @@ func (s *Shard) maybeCommit() {
 	var applied, rejected []*job
 	for len(state.queue) > 0 && (len(applied) == 0 || !state.isIsolating) {
 		j := state.queue[0]
-		if state.queue = slices.Delete(state.queue, 0, 1); !j.hasFailed() && j.edit(&next) {
+		if state.queue = slices.Delete(state.queue, 0, 1); !j.HasFailed() && j.edit(&next) {
 			applied = append(applied, j)
 		} else {
 			rejected = append(rejected, j)
@@ -137,8 +145,8 @@ func (s *Shard) hasUnfinishedCommit() bool {
 func describeChange(jobs []*job, previous *manifest.Manifest) manifest.Change {
 	change := manifest.Change{Previous: previous}
 	for _, j := range jobs {
-		if change.Outputs = append(change.Outputs, j.listTables()...); !j.isHeads {
-			change.Inputs = append(change.Inputs, compaction.ListInputTables(j.steps)...)
+		if change.Outputs = append(change.Outputs, j.ListTables()...); !j.IsHeads {
+			change.Inputs = append(change.Inputs, compaction.ListInputTables(j.Steps)...)
 		}
 	}
 	return change
@@ -149,7 +157,7 @@ func (s *Shard) rejectCommit(jobs []*job, err error) {
 	state := &s.commits
 	s.engine.stats.InvalidManifestCount++
 	if len(jobs) == 1 {
-		jobs[0].err = err
+		jobs[0].Err = err
 	}
 	state.queue, state.isRunning, state.isIsolating = append(jobs, state.queue...), false, len(jobs) > 1
 	// The delay paces jobs that have no retry time of their own.
@@ -187,7 +195,7 @@ func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifes
 	}
 	live := current.CollectTableIDs()
 	for _, j := range jobs {
-		j.mayBeCommitted = !current.IsSuccessorOf(previous) || slices.ContainsFunc(j.listTables(), func(info *table.Info) bool { return live[info.ID] })
+		j.mayBeCommitted = !current.IsSuccessorOf(previous) || slices.ContainsFunc(j.ListTables(), func(info *table.Info) bool { return live[info.ID] })
 	}
 }
 
@@ -204,8 +212,8 @@ func (s *Shard) releaseTables(j *job) (ids []table.ID) {
 
 // abandonJob finishes j with its error, and deletes its tables unless a manifest may name them.
 func (s *Shard) abandonJob(j *job) {
-	if !j.hasFailed() {
-		j.err = errSuperseded
+	if !j.HasFailed() {
+		j.Err = errSuperseded
 	}
 	ids := s.releaseTables(j)
 	if !j.mayBeCommitted {
@@ -215,7 +223,7 @@ func (s *Shard) abandonJob(j *job) {
 		// A PUT that failed may still be applied after the DELETE.
 		s.requireCollection(s.engine.executor.Now())
 	}
-	s.explainFailure(j.err, j.finish)
+	s.explainFailure(j.Err, j.finish)
 }
 
 // explainFailure passes the error of a background task to done. For a 404 it first reloads the

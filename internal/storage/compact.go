@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -168,8 +169,8 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 	for _, run := range runs {
 		state.busyRuns = append(state.busyRuns, run[0].ID)
 	}
-	j := &job{shard: s, shouldCommit: s.newRangeLimit()}
-	j.plan = func(source *reader.Source) ([]*compaction.Step, error) {
+	j := s.newJob(pipeline.Pipeline{ShouldCommit: s.newRangeLimit()})
+	j.Plan = func(source *reader.Source) ([]*compaction.Step, error) {
 		return compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
 	}
 	j.edit = func(next *manifest.Manifest) bool {
@@ -177,8 +178,8 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 		if start < 0 {
 			return false
 		}
-		nextKey, isComplete := j.getProgress()
-		progress := manifest.Merge{Start: start, End: start + len(runs), NextKey: nextKey, Output: merge.Output.Extend(j.getOutput())}
+		nextKey, isComplete := j.GetProgress()
+		progress := manifest.Merge{Start: start, End: start + len(runs), NextKey: nextKey, Output: merge.Output.Extend(j.GetOutput())}
 		if isComplete {
 			next.FinishMerge(progress)
 		} else {
@@ -215,12 +216,12 @@ func (s *Shard) startCompaction(j *job, finish func(error)) {
 		state.needsReview = true
 		if err == nil {
 			e.stats.CompactionCount++
-			e.stats.CompactionBytes += j.listTables().SizeBytes()
+			e.stats.CompactionBytes += j.ListTables().SizeBytes()
 		}
 		s.noteCompactionResult(err)
 		finish(err)
 	}
-	j.start()
+	j.Start()
 }
 
 func (s *Shard) noteCompactionResult(err error) {

@@ -118,9 +118,8 @@ const (
 	takeoverDelayDivisor = 20
 	// mergeCommitInterval after the start of a range, a merge starts no more steps and commits those that it has.
 	mergeCommitInterval = 30 * time.Second
-	// maxStepCount bounds the steps in flight of each kind, and maxJobStepCount those of one job.
-	maxStepCount    = 256
-	maxJobStepCount = 8
+	// maxStepCount bounds the steps in flight of each kind.
+	maxStepCount = 256
 	// maxInspectionCount bounds the tasks that warm metadata, estimate garbage or list orphans.
 	maxInspectionCount = 16
 	// stallRunCount is the number of runs at which a shard's checkpoints wait for its compactions.

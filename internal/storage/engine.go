@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -62,12 +63,12 @@ type Engine struct {
 	intervals []*loadedInterval
 	tailBytes int64
 
-	checkpointCount, compactionCount   int
-	listingCount                       int
-	pacedCheckpointBytes               int64
-	checkpointMemory, compactionMemory limiter.Queue
-	processors, inspections            limiter.Queue
-	garbage                            garbageQueue
+	checkpointCount, compactionCount int
+	listingCount                     int
+	pacedCheckpointBytes             int64
+	pipelines                        pipeline.Resources
+	inspections                      limiter.Queue
+	garbage                          garbageQueue
 }
 
 // NewEngine returns an engine with no open shard, at the newest cluster version.
@@ -76,12 +77,15 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	limitBytes := config.MemtableLimitBytes
 	e := &Engine{
 		config: config, executor: executor, client: client,
-		pressure:         newPressure(executor.Now()),
-		readState:        newReadState(&config),
-		checkpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 4},
-		compactionMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: min(limitBytes/3, maxCompactionBytes)},
-		processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
-		inspections:      limiter.Queue{MaxCount: maxInspectionCount},
+		pressure:    newPressure(executor.Now()),
+		readState:   newReadState(&config),
+		inspections: limiter.Queue{MaxCount: maxInspectionCount},
+	}
+	e.pipelines = pipeline.Resources{
+		Executor: executor, Client: e.client, NewSource: e.newBackgroundSource,
+		CheckpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 4},
+		CompactionMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: min(limitBytes/3, maxCompactionBytes)},
+		Processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
 	}
 	e.SetClusterVersion(clusterversion.Newest)
 	return e

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
@@ -132,9 +133,9 @@ func (s *Shard) noteErased(now time.Duration) {
 func (s *Shard) startErasure() {
 	e, state, m := s.engine, &s.compactions.erasure, s.manifest
 	state.isRunning = true
-	j := &job{shard: s, isUrgent: true}
+	j := s.newJob(pipeline.Pipeline{IsUrgent: true})
 	var deletions map[string]uint64
-	j.plan = func(source *reader.Source) (_ []*compaction.Step, err error) {
+	j.Plan = func(source *reader.Source) (_ []*compaction.Step, err error) {
 		if deletions, err = compaction.FindDeletions(source, m); err != nil {
 			return nil, err
 		}
@@ -142,11 +143,11 @@ func (s *Shard) startErasure() {
 	}
 	j.edit = func(next *manifest.Manifest) bool {
 		current, retained := manifest.Replacements{}, manifest.Replacements{}
-		for index, step := range j.steps {
+		for index, step := range j.Steps {
 			if step.IsInHistory {
-				retained[step.Replaces] = j.outputs[index].main
+				retained[step.Replaces] = j.Outputs[index].Main
 			} else {
-				current[step.Replaces] = j.outputs[index].main
+				current[step.Replaces] = j.Outputs[index].Main
 			}
 		}
 		next.ReplaceTables(current)

@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -117,7 +118,7 @@ func (s *Shard) maybeRemoveHeads() {
 	if areNeeded && m.NextHeads.Index == 0 {
 		return
 	}
-	j := &job{shard: s, plan: func(*reader.Source) ([]*compaction.Step, error) { return nil, nil }}
+	j := s.newJob(pipeline.Pipeline{Plan: func(*reader.Source) ([]*compaction.Step, error) { return nil, nil }})
 	j.edit = func(next *manifest.Manifest) bool {
 		next.NextHeads = manifest.NextHeads{}
 		if !areNeeded {
@@ -156,8 +157,8 @@ func (s *Shard) startRefresh() {
 	progress.Index = cmp.Or(progress.Index, input.Checkpoint.Position.Index)
 	input.Runs = input.Runs[countRunsAfter(input.Runs, progress.Index):]
 	state.runningIndex = progress.Index
-	j := &job{shard: s, isHeads: true, isUrgent: input.HeadsIndex > 0, shouldCommit: s.newRangeLimit()}
-	j.plan = func(source *reader.Source) ([]*compaction.Step, error) {
+	j := s.newJob(pipeline.Pipeline{IsHeads: true, IsUrgent: input.HeadsIndex > 0, ShouldCommit: s.newRangeLimit()})
+	j.Plan = func(source *reader.Source) ([]*compaction.Step, error) {
 		runs, start := input.Runs, progress.NextKey
 		if input.HeadsIndex > 0 {
 			runs = append(slices.Clip(runs[:countRecentRuns(&input)]), input.Heads)
@@ -169,13 +170,13 @@ func (s *Shard) startRefresh() {
 		rules := compaction.Rules{Range: compaction.MergeRange{Start: start, SizeBytes: e.config.MergeRangeBytes}}
 		steps, err := compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
 		if err == nil {
-			j.refills = reader.CollectRefills(source, &input, &row.Range{Start: start, End: steps[len(steps)-1].GetEndKey()})
+			j.Refills = reader.CollectRefills(source, &input, &row.Range{Start: start, End: steps[len(steps)-1].GetEndKey()})
 		}
 		return steps, err
 	}
 	j.edit = func(next *manifest.Manifest) bool {
-		run := slices.Concat(progress.Run, j.getOutput().Main)
-		if nextKey, isComplete := j.getProgress(); isComplete {
+		run := slices.Concat(progress.Run, j.GetOutput().Main)
+		if nextKey, isComplete := j.GetProgress(); isComplete {
 			next.Heads, next.HeadsIndex, next.NextHeads = run, progress.Index, manifest.NextHeads{}
 		} else {
 			next.NextHeads = manifest.NextHeads{Index: progress.Index, NextKey: nextKey, Run: run}

@@ -1,0 +1,82 @@
+package pipeline
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// TableOptions identify a new table and choose its format.
+type TableOptions struct {
+	ID            table.ID
+	BlockBytes    int
+	SeparatesKeys bool
+}
+
+// tableOutput passes a table from one task of a step to the next. It has no builder until its first row.
+type tableOutput struct {
+	TableOptions
+	expectedBytes int64
+
+	builder *table.Builder
+	info    *table.Info
+	object  []byte
+}
+
+func (p *Pipeline) newTableOutput(expectedBytes int64) tableOutput {
+	return tableOutput{TableOptions: p.Destination.AllocateTable(), expectedBytes: expectedBytes}
+}
+
+func (o *tableOutput) getBuilder() *table.Builder {
+	if o.builder == nil {
+		o.builder = table.NewBuilder(o.ID, o.BlockBytes, o.expectedBytes)
+		if o.SeparatesKeys {
+			o.builder.SeparateKeys()
+		}
+	}
+	return o.builder
+}
+
+// Add implements compaction.Output.
+func (o *tableOutput) Add(next *row.Row) { o.getBuilder().Add(next) }
+
+// AddContinuedAccount implements compaction.Output.
+func (o *tableOutput) AddContinuedAccount(account *row.Row) {
+	o.getBuilder().AddContinuedAccount(account)
+}
+
+func (o *tableOutput) finish() {
+	if o.builder != nil {
+		o.info, o.object = o.builder.Finish()
+	}
+}
+
+// storeTable uploads output, unless it has no rows, and then calls next.
+func (p *Pipeline) storeTable(output *tableOutput, next func()) {
+	if output.info == nil {
+		next()
+		return
+	}
+	p.Destination.BeginUpload(output.ID)
+	client := p.Resources.Client.WithMaxAttempts(bucket.JobAttemptCount)
+	p.run(func(ctx context.Context) error {
+		return client.Create(bucket.WithPriority(ctx, p.getPriority()), output.ID.ObjectKey(), output.object)
+	}, func() {
+		if !p.HasFailed() {
+			p.Destination.CacheTable(p.describeOutput(output), output.builder.Release)
+		}
+		next()
+	})
+}
+
+func (p *Pipeline) describeOutput(output *tableOutput) cache.NewTable {
+	inputs := slices.DeleteFunc(compaction.ListInputTables(p.Steps), func(input *table.Info) bool {
+		return input.Last.Compare(&output.info.First) < 0 || input.First.Compare(&output.info.Last) > 0
+	})
+	return cache.NewTable{Info: output.info, Object: output.object, Inputs: inputs}
+}

@@ -1,0 +1,239 @@
+// Package pipeline writes the tables of a checkpoint, merge, erasure or refresh of heads.
+//
+// A Pipeline is planned in one task. Each step then fetches, merges and uploads in three more, so that
+// only merging holds one of the node's processors, and the wait for each resource happens on the loop.
+// The caller commits the tables to the manifest. All methods and callbacks belong to the event loop,
+// except those marked as task code.
+package pipeline
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/limiter"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/heads"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+// maxStepCount bounds the steps in flight of one Pipeline.
+const maxStepCount = 8
+
+// Resources are shared by the pipelines of a node.
+type Resources struct {
+	Executor task.Executor
+	Client   bucket.Client
+	// NewSource is task code.
+	NewSource func(context.Context, bucket.Priority) *reader.Source
+
+	CheckpointMemory, CompactionMemory, Processors limiter.Queue
+}
+
+// Destination takes the tables of one Pipeline.
+type Destination interface {
+	// CheckCancelled returns the error that ends the pipeline before its next task, or nil.
+	CheckCancelled() error
+	// AllocateTable returns the options of a new table, whose ID no other has.
+	AllocateTable() TableOptions
+	// BeginUpload precedes the PUT of a table, which may exist from then on.
+	BeginUpload(table.ID)
+	// CacheTable takes a stored table, and calls release once it no longer needs the object's bytes.
+	CacheTable(added cache.NewTable, release func())
+	// EndPipeline runs once, when no step is left.
+	EndPipeline()
+}
+
+// Pipeline writes the tables of one job. The caller sets the fields up to ShouldCommit.
+type Pipeline struct {
+	Resources   *Resources
+	Destination Destination
+	// IsCheckpoint is true if the input is in memory.
+	IsCheckpoint bool
+	// IsHeads reduces the output to heads.
+	IsHeads bool
+	Refills heads.Refills
+	// IsUrgent lets the steps pass those of other pipelines.
+	IsUrgent bool
+	// Plan is task code.
+	Plan func(*reader.Source) ([]*compaction.Step, error)
+	// ShouldCommit, unless nil, ends the pipeline early: Steps is cut to those that have started, at least one.
+	ShouldCommit func() bool
+
+	Steps []*compaction.Step
+	// Outputs has the tables of each of Steps.
+	Outputs []StepTables
+	// Err is the first failure.
+	Err error
+
+	startedCount, runningCount int
+}
+
+// StepTables is the result of a step. A table that got no row is nil.
+type StepTables struct{ Main, Overflow *table.Info }
+
+// GetOutput returns the runs that the pipeline has written.
+func (p *Pipeline) GetOutput() (output manifest.Output) {
+	for _, written := range p.Outputs {
+		if written.Main != nil {
+			output.Main = append(output.Main, written.Main)
+		}
+		if written.Overflow != nil {
+			output.Overflow = append(output.Overflow, written.Overflow)
+		}
+	}
+	return output
+}
+
+// GetProgress returns the key at which the steps of a merge end, and whether no row follows it.
+func (p *Pipeline) GetProgress() (nextKey row.Key, isComplete bool) {
+	nextKey = p.Steps[len(p.Steps)-1].GetEndKey()
+	return nextKey, nextKey.Compare(&row.Everything.End) == 0
+}
+
+// ListTables returns the tables that the pipeline has written.
+func (p *Pipeline) ListTables() manifest.Run { return slices.Concat(p.GetOutput().ListRuns()...) }
+
+func (p *Pipeline) getPriority() bucket.Priority {
+	if p.IsCheckpoint {
+		return bucket.PriorityCheckpoint
+	}
+	if p.IsHeads || p.IsUrgent {
+		// Cold reads can use all of the bucket's rate. They must starve neither the job that ends them, nor an erasure.
+		return bucket.PriorityRead
+	}
+	return bucket.PriorityCompaction
+}
+
+func (p *Pipeline) newSource(ctx context.Context) *reader.Source {
+	return p.Resources.NewSource(ctx, p.getPriority())
+}
+
+// Start plans the steps and runs them.
+func (p *Pipeline) Start() {
+	plan := func(ctx context.Context) error {
+		var err error
+		p.Steps, err = p.Plan(p.newSource(ctx))
+		return err
+	}
+	startSteps := func() {
+		p.Outputs = make([]StepTables, len(p.Steps))
+		p.advance()
+	}
+	if p.IsCheckpoint {
+		p.runOnProcessor(plan, startSteps)
+	} else {
+		p.run(plan, startSteps)
+	}
+}
+
+// HasFailed reports whether Err is set, after asking the Destination.
+func (p *Pipeline) HasFailed() bool {
+	if p.Err == nil {
+		p.Err = p.Destination.CheckCancelled()
+	}
+	return p.Err != nil
+}
+
+// run calls work in a task unless the pipeline has failed, and then next on the loop in either case.
+func (p *Pipeline) run(work func(context.Context) error, next func()) {
+	if p.HasFailed() {
+		next()
+		return
+	}
+	p.Resources.Executor.Spawn(func(ctx context.Context) func() {
+		err := work(ctx)
+		return func() {
+			if p.Err == nil {
+				p.Err = err
+			}
+			next()
+		}
+	})
+}
+
+func (p *Pipeline) runOnProcessor(work func(context.Context) error, next func()) {
+	processors := &p.Resources.Processors
+	processors.Acquire(0, func() {
+		p.run(work, func() {
+			processors.Release(0)
+			next()
+		})
+	})
+}
+
+// advance starts more steps, or ends the pipeline once none is left.
+func (p *Pipeline) advance() {
+	// A step that ends within runStep calls advance again, so this call holds a count of its own.
+	p.runningCount++
+	for !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount <= maxStepCount {
+		p.startedCount++
+		p.runningCount++
+		p.runStep(p.startedCount - 1)
+	}
+	if p.runningCount--; p.runningCount > 0 {
+		return
+	}
+	p.Destination.EndPipeline()
+}
+
+func (p *Pipeline) runStep(index int) {
+	step := p.Steps[index]
+	// A step waits with its input and then with its output, and has both only during the short merge.
+	memory := &p.Resources.CompactionMemory
+	if p.IsCheckpoint {
+		memory = &p.Resources.CheckpointMemory
+	}
+	acquire := memory.Acquire
+	if p.IsUrgent {
+		acquire = memory.AcquireUrgently
+	}
+	var main, overflow tableOutput
+	finishStep := func() {
+		p.Outputs[index] = StepTables{main.info, overflow.info}
+		memory.Release(step.InputBytes)
+		p.runningCount--
+		p.advance()
+	}
+	merge := func() {
+		main, overflow = p.newTableOutput(step.InputBytes), p.newTableOutput(0)
+		p.runOnProcessor(func(context.Context) error { return p.buildTables(step, &main, &overflow) }, func() {
+			p.storeTable(&main, func() { p.storeTable(&overflow, finishStep) })
+		})
+	}
+	acquire(step.InputBytes, func() {
+		// Steps get their memory in order, so those that are left out are the last.
+		if index > 0 && p.ShouldCommit != nil && p.ShouldCommit() {
+			p.Steps = p.Steps[:min(index, len(p.Steps))]
+		}
+		switch {
+		case index >= len(p.Steps):
+			finishStep()
+		case p.IsCheckpoint:
+			merge()
+		default:
+			p.run(func(ctx context.Context) error { return step.Fetch(p.newSource(ctx)) }, merge)
+		}
+	})
+}
+
+func (p *Pipeline) buildTables(step *compaction.Step, main, overflow *tableOutput) error {
+	defer main.finish()
+	defer overflow.finish()
+	if p.IsHeads {
+		writer := heads.NewWriter(main.getBuilder())
+		writer.Refills = p.Refills
+		defer writer.Finish()
+		return step.Merge(writer)
+	}
+	if step.IsInHeads {
+		main.getBuilder().UseHeadLayout()
+	}
+	step.Overflow = overflow
+	return step.Merge(main)
+}
