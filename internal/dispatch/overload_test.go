@@ -20,7 +20,7 @@ func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
 			m.runSteps(1)
 		}
 		// While a backlog drains, a new call waits for one window in the socket.
-		maxStepCount := 12
+		maxStepCount := 4
 		if isFailFast {
 			maxStepCount = 0
 		}

@@ -64,7 +64,7 @@ func (l *clientLoad) sendCalls(callsPerSecond int, duration time.Duration) *load
 			}
 		}
 		drawOne(l.random, l.clients...).Start(call, FailoverDeadline)
-		// The check for livelock assumes the light load of a seed.
+		// The check for livelock assumes the light load of a seed. A healthy call takes about 13 steps.
 		const stepsPerCall = 20
 		l.stepCount -= stepsPerCall
 	}
