@@ -200,15 +200,6 @@ func (c *Cluster) Signal(nodeIndex int, signal syscall.Signal) error {
 	return c.getNode(nodeIndex).sendSignal(signal)
 }
 
-// SignalBucket sends a signal to the stand-in, unless it has ended.
-func (c *Cluster) SignalBucket(signal syscall.Signal) error {
-	standIn, _ := c.getProcesses()
-	if standIn == nil {
-		return errNoStandIn
-	}
-	return standIn.sendSignal(signal)
-}
-
 // WaitForExit waits until a node's process ends. It returns an *ExitError unless the exit code is 0.
 func (c *Cluster) WaitForExit(ctx context.Context, nodeIndex int) error {
 	node := c.getNode(nodeIndex)

@@ -77,7 +77,7 @@ type configPlanner struct {
 	// targetCounts counts the shards that the target gives it.
 	targetCounts       []int
 	initialOwnedCounts []int
-	relief             relief
+	memberLoads        memberLoads
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -90,7 +90,7 @@ func PlanConfigs(input Input) (plan Plan) {
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
 		targetCounts: make([]int, len(m.Members)),
 	}
-	p.relief = newRelief(input.Loads, len(m.Members), p.stableCount)
+	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.stableCount)
 	if len(m.Target.Shards) == 0 {
 		return plan
 	}
@@ -108,19 +108,19 @@ func PlanConfigs(input Input) (plan Plan) {
 		p.addUsage(id, s.current, 1)
 		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
 		emptySet.withSlot(0, s.target.replicas[0]).addTo(p.targetCounts, 1)
-		p.relief.addShard(&s, input.Loads[id])
+		p.memberLoads.addShard(&s, input.Loads[id])
 		isAtTarget[id] = s.current.isSameAs(s.target) && p.isComplete(s.current)
 	}
 	p.initialOwnedCounts = slices.Clone(p.ownedCounts)
 	for id := range record.ShardID(len(m.Shards)) {
-		if isAtTarget[id] && !p.relief.isCandidate(p.byTargetNode[m.Target.Shards[id].Owner], input.Loads[id]) {
+		if isAtTarget[id] && !p.memberLoads.isCandidate(p.byTargetNode[m.Target.Shards[id].Owner], input.Loads[id]) {
 			continue
 		}
 		s := getState(id)
 		previous := s.current
 		p.addUsage(s.id, s.current, -1)
 		emptySet.withSlot(0, previous.replicas[0]).addTo(p.actingCounts, -1)
-		p.maybeRelieve(&s)
+		p.maybeOffload(&s)
 		next, goal, isPlanned := p.planShard(&s)
 		if next != previous {
 			s.current = previous
@@ -313,7 +313,7 @@ func (p *configPlanner) isPromotion(s *shardState, owner int) bool {
 	if p.isServing(s.current.replicas[0]) || !s.Current().IsActive || !p.holdsLog(s, owner) {
 		return false
 	}
-	return p.hasMajority() && p.rankGap(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
+	return p.hasMajority() && p.rankDistance(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
 }
 
 func (p *configPlanner) hasMajority() bool { return 2*len(p.Reports) > len(p.Map.Target.Nodes) }
@@ -326,15 +326,15 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	}
 	return chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
 		return rank{
-			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), toPenalty(p.isOverloaded(node)), p.rankGap(s, node),
+			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), toPenalty(p.isOverloaded(node)), p.rankDistance(s, node),
 			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.actingCounts[node],
 		}
 	})
 }
 
-// rankGap is 0 for a follower that has the whole log, and rises with what it would have to fetch
+// rankDistance is 0 for a follower that has the whole log, and rises with what it would have to fetch
 // before it could take over. Without a word from the owner, that is judged by the epochs that it missed.
-func (p *configPlanner) rankGap(s *shardState, follower int) (penalty int) {
+func (p *configPlanner) rankDistance(s *shardState, follower int) (penalty int) {
 	switch config := s.Current(); {
 	case s.recentReport != nil && !s.recentReport.IsRecovering:
 		return int(s.recentReport.GapBytes[slices.Index(s.current.replicas[1:], follower)])
@@ -361,7 +361,7 @@ func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
 		case node == noNode || node == s.current.replicas[0]:
 			return false
 		case s.current.replicas.contains(node):
-			return p.findReport(node) == nil || node == goal.replicas[0] && p.rankGap(s, node) > 0
+			return p.findReport(node) == nil || node == goal.replicas[0] && p.rankDistance(s, node) > 0
 		}
 		return p.findReport(node) == nil || !s.current.learners.contains(node) || !slices.Contains(report.ReadyLearners, p.Map.Members[node].Incarnation)
 	})

@@ -45,7 +45,7 @@ func runBucketFlood(h *harness) {
 	const getsPerNode = 92
 	h.WaitUntilSettled()
 	h.AbortOnError("write old records", h.writeOldRecords())
-	h.Sleep(floodCheckpointAge + reliefDeadline)
+	h.Sleep(floodCheckpointAge + overloadRecoveryDeadline)
 	getRate := float64(getsPerNode * h.config.NodeCount)
 	h.ImpairBucket("few GETs", func(s *bucketserver.Settings) { s.GetLimitPerS = getRate })
 	overHTTP, err := httpclient.New(h.GetClientOptions())
@@ -130,9 +130,9 @@ func (h *harness) checkBucketFlood(name string, c recordClient, floodRate float6
 	}
 }
 
-// offerCalls starts calls at a fixed rate. Those that are pending reliefDeadline after the last one fail.
+// offerCalls starts calls at a fixed rate. Those that are pending overloadRecoveryDeadline after the last one fail.
 func (h *harness) offerCalls(rate float64, duration time.Duration, call func(context.Context) error) bench.Latency {
-	ctx, cancel := context.WithTimeout(h.Context, duration+reliefDeadline)
+	ctx, cancel := context.WithTimeout(h.Context, duration+overloadRecoveryDeadline)
 	defer cancel()
 	recorder, start := newLatencyRecorder(), time.Now()
 	var calls sync.WaitGroup

@@ -55,7 +55,7 @@ func runManyClients(h *harness) {
 	h.SignalNodes(syscall.SIGSTOP, node)
 	paused, pausedBytes := load.sendCalls(pauseDuration)
 	h.SignalNodes(syscall.SIGCONT, node)
-	resumed, resumedBytes := load.sendCalls(reliefDeadline)
+	resumed, resumedBytes := load.sendCalls(overloadRecoveryDeadline)
 	after, afterBytes := load.sendCalls(phaseDuration)
 	load.calls.Wait()
 
@@ -65,7 +65,7 @@ func runManyClients(h *harness) {
 		h.AddViolation(verdict.Timing, "%d calls failed because of the pause", count)
 	}
 	h.checkUnaffected("calls from 3 s after the pause", after.histogram.Summarize(), normal.histogram.Summarize())
-	expectedBytes := normalBytes * float64(pauseDuration+reliefDeadline+phaseDuration) / float64(phaseDuration)
+	expectedBytes := normalBytes * float64(pauseDuration+overloadRecoveryDeadline+phaseDuration) / float64(phaseDuration)
 	controlRatio := 1 - expectedBytes/(pausedBytes+resumedBytes+afterBytes)
 	h.AddFigure("bytes caused by the pause", "%.1f%%", 100*controlRatio)
 	if controlRatio > maxControlRatio {

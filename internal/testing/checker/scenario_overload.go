@@ -15,8 +15,8 @@ import (
 
 const (
 	overloadPhaseDuration = 4 * time.Second
-	// reliefDeadline after an overload, its effects must have ended.
-	reliefDeadline = 3 * time.Second
+	// overloadRecoveryDeadline after an overload, its effects must have ended.
+	overloadRecoveryDeadline = 3 * time.Second
 )
 
 // latencyRecorder is a bench.Histogram that is safe for concurrent use.
@@ -73,7 +73,7 @@ func runProcessorOverload(h *harness) {
 		return
 	}
 	h.AddFigure("highest sustained rate", "%.0f writes/s", highestRate)
-	h.Sleep(reliefDeadline)
+	h.Sleep(overloadRecoveryDeadline)
 	normal, _ := h.offerLoad(0.8*highestRate, 0)
 	if count := countFailures(&normal); count > 0 {
 		h.AddViolation(verdict.Timing, "%d calls failed at 80%% of the highest rate: %v", count, normal.FailureCounts)
@@ -83,7 +83,7 @@ func runProcessorOverload(h *harness) {
 		h.AddViolation(verdict.Timing, "at 3 times %.0f writes/s, %.0f were served with %v; expected 90%% within %d ms",
 			highestRate, overload.WritesPerSecond, accepted, maxAcceptedP99Ms)
 	}
-	h.Sleep(reliefDeadline)
+	h.Sleep(overloadRecoveryDeadline)
 	after, _ := h.offerLoad(0.8*highestRate, 0)
 	h.checkUnaffected("writes after the overload", after.Write, normal.Write)
 	h.CheckMemory("overload")

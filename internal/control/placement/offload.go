@@ -4,39 +4,39 @@ package placement
 // the log nor time to warm their caches. The target stays, so the shards return when the load ends.
 // See journal/hot-nodes.md.
 const (
-	// A replica that costs reliefShare of a node's mean requests starts the relief, and half of that sustains it.
-	reliefShare = 0.5
+	// A replica that costs offloadShare of a node's mean requests starts the offloading, and half of that sustains it.
+	offloadShare = 0.5
 	// Each move delays some requests, so only a shard with peakShare of the hottest one's load starts any.
 	peakShare = 0.6
 	// followerCost is what a request costs a follower, relative to the owner.
 	followerCost = 0.25
-	// A successor takes a shard only if it stays below maxReliefRatio of the owner's load.
-	maxReliefRatio = 0.85
+	// A successor takes a shard only if it stays below maxOffloadRatio of the owner's load.
+	maxOffloadRatio = 0.85
 )
 
 var slotCosts = [len(emptySet)]float64{1, followerCost, followerCost}
 
-// relief has the loads of the members, in requests a second.
-type relief struct {
+// memberLoads has the loads of the members, in requests a second.
+type memberLoads struct {
 	hotLoad, maxLoad float64
 	// peakLoads has the load of each member's hottest replica in the target. isStarting says that it starts moves.
 	nodeLoads, peakLoads []float64
 	isStarting           []bool
 }
 
-func newRelief(loads []float64, memberCount, stableCount int) relief {
+func newMemberLoads(loads []float64, memberCount, stableCount int) memberLoads {
 	var total, maxLoad float64
 	for _, load := range loads {
 		total, maxLoad = total+load, max(maxLoad, load)
 	}
-	return relief{
-		hotLoad: max(reliefShare*total/float64(stableCount), hotRequestsPerSecond), maxLoad: maxLoad,
+	return memberLoads{
+		hotLoad: max(offloadShare*total/float64(stableCount), hotRequestsPerSecond), maxLoad: maxLoad,
 		isStarting: make([]bool, memberCount),
 		nodeLoads:  make([]float64, memberCount), peakLoads: make([]float64, memberCount),
 	}
 }
 
-func (r *relief) addShard(s *shardState, load float64) {
+func (r *memberLoads) addShard(s *shardState, load float64) {
 	for slot, node := range s.current.replicas.withFirst(s.current.getFutureOwner()) {
 		if node != noNode {
 			r.nodeLoads[node] += slotCosts[slot] * load
@@ -51,21 +51,21 @@ func (r *relief) addShard(s *shardState, load float64) {
 }
 
 // isCandidate reports whether a shard with load is not hot itself, but its owner in the target has a hot replica.
-func (r *relief) isCandidate(owner int, load float64) bool {
+func (r *memberLoads) isCandidate(owner int, load float64) bool {
 	return owner != noNode && r.peakLoads[owner] >= r.hotLoad/2 && load < r.hotLoad/2
 }
 
-// maybeRelieve exchanges the owner and the successor in s.target. A shard that has moved stays while it
+// maybeOffload exchanges the owner and the successor in s.target. A shard that has moved stays while it
 // is a candidate, so that noise in the loads moves nothing back and forth.
-func (p *configPlanner) maybeRelieve(s *shardState) {
-	r, load := &p.relief, p.Loads[s.id]
+func (p *configPlanner) maybeOffload(s *shardState) {
+	r, load := &p.memberLoads, p.Loads[s.id]
 	owner, successor := s.target.replicas[0], s.target.replicas[1]
 	if !r.isCandidate(owner, load) || !p.mayOwn(s.target.replicas, successor) {
 		return
 	}
 	if futureOwner := s.current.getFutureOwner(); futureOwner != successor {
 		shiftedLoad := (1 - followerCost) * load
-		isGain := r.nodeLoads[successor]+shiftedLoad < maxReliefRatio*r.nodeLoads[owner]
+		isGain := r.nodeLoads[successor]+shiftedLoad < maxOffloadRatio*r.nodeLoads[owner]
 		hasRoom := p.ownedCounts[successor]+1 < p.ownedLimits.overload
 		if futureOwner != owner || !r.isStarting[owner] || load < 1 || !isGain || !hasRoom {
 			return

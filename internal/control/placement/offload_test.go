@@ -56,7 +56,7 @@ func TestReplicasOfHotShardHandTheirOtherShardsToSuccessors(t *testing.T) {
 	c.requireTarget()
 }
 
-func TestReliefLeavesNoOwnerOnFeedOfItsFollower(t *testing.T) {
+func TestOffloadingLeavesNoOwnerOnFeedOfItsFollower(t *testing.T) {
 	c := newCluster(t, newNodes(60, 6, 2), productionShardCount)
 	c.Loads = getZipfLoads(rand.New(rand.NewPCG(1, 2)), productionShardCount, 540_000)
 	c.converge(c.requireNoneMisplaced)
