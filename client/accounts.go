@@ -37,7 +37,8 @@ type AccountPage struct {
 func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (AccountPage, error) {
 	after, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || cursor != "" && record.ValidateAccount(after) != nil {
-		return AccountPage{}, record.Errorf(record.CodeInvalidArgument, "cursor %.64q does not come from a list of accounts", cursor)
+		return AccountPage{}, record.Errorf(record.CodeInvalidArgument,
+			"cursor %.64q does not come from a list of accounts", cursor)
 	}
 	query := record.Query{Kind: record.QueryAccounts, Account: after, Limit: cmp.Or(limit, record.DefaultPageLimit)}
 	if err := query.Validate(); err != nil {
@@ -56,7 +57,9 @@ func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (Ac
 		return AccountPage{Accounts: accounts}, err
 	}
 	lastName := accounts[query.Limit-1].Name
-	return AccountPage{Accounts: accounts[:query.Limit], Cursor: base64.RawURLEncoding.EncodeToString([]byte(lastName))}, nil
+	return AccountPage{
+		Accounts: accounts[:query.Limit], Cursor: base64.RawURLEncoding.EncodeToString([]byte(lastName)),
+	}, nil
 }
 
 // Accounts iterates over all accounts. An error ends the iteration.

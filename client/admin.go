@@ -70,7 +70,9 @@ func (c *Client) Drain(ctx context.Context, node string) (Impact, error) {
 // DeclareDead declares that a node's process has ended. A false declaration can lose acknowledged
 // writes. With dryRun it only reports the impact.
 func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Impact, error) {
-	return administer[Impact](ctx, c, status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: dryRun}, !dryRun)
+	return administer[Impact](ctx, c, status.Request{
+		Action: status.ActionDeclareDead, Node: node, DryRun: dryRun,
+	}, !dryRun)
 }
 
 // AcknowledgeLosses records that an operator has dealt with the loss reports up to the time through,
@@ -83,20 +85,26 @@ func (c *Client) AcknowledgeLosses(ctx context.Context, through time.Time) (Ackn
 	request.Through = acknowledged.Through
 	for pending := acknowledged; err == nil && pending.ReportCount > 0; {
 		sleep(ctx, adminRetryDelay)
-		if pending, err = administer[Acknowledgement](ctx, c, request, true); err != nil {
-			err = attachCause(record.Errorf(record.CodeOutcomeUnknown, "the acknowledgement is not in the cluster map yet: %v", err), ctx.Err())
+		pending, err = administer[Acknowledgement](ctx, c, request, true)
+		if err != nil {
+			err = attachCause(record.Errorf(record.CodeOutcomeUnknown,
+				"the acknowledgement is not in the cluster map yet: %v", err), ctx.Err())
 		}
 	}
 	return acknowledged, err
 }
 
 // administer repeats an idempotent request until some node answers it or ctx ends.
-func administer[Report any](ctx context.Context, c *Client, request status.Request, isMutation bool) (report Report, err error) {
+func administer[Report any](
+	ctx context.Context, c *Client, request status.Request, isMutation bool,
+) (report Report, err error) {
 	payload, err := json.Marshal(request)
 	if err != nil {
 		return report, err
 	}
-	hedged := hedgedRequest{frameType: wire.FrameAdmin, payload: payload, isMutation: isMutation, hedgeDelay: reportHedgeDelay}
+	hedged := hedgedRequest{
+		frameType: wire.FrameAdmin, payload: payload, isMutation: isMutation, hedgeDelay: reportHedgeDelay,
+	}
 	if isMutation {
 		hedged.hedgeDelay = changeHedgeDelay
 	}
@@ -135,7 +143,8 @@ func (c *Client) followRedirect(ctx context.Context, table *routeTable, payload,
 	}
 	ctx, cancel := context.WithTimeout(ctx, promptReplyTimeout)
 	defer cancel()
-	if redirected, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), table.findNode(origin.Redirect)); err == nil {
+	redirected, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), table.findNode(origin.Redirect))
+	if err == nil {
 		return redirected
 	}
 	return body
@@ -182,7 +191,8 @@ func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*l
 			if !isSettled {
 				body, failure = result.body, result.failure
 			}
-			if isSettled = isSettled || failure == nil || !isTransient(failure) || ctx.Err() != nil; isSettled {
+			isSettled = isSettled || failure == nil || !isTransient(failure) || ctx.Err() != nil
+			if isSettled {
 				nodes = nil
 				cancel()
 			}

@@ -73,7 +73,9 @@ func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*B
 // has deleted the account since. The write must have no ID and no condition. Once the time has left the
 // history, Write gives ErrCursorExpired.
 func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResult, err error) {
-	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool { return o.IfAbsent || o.IfRevision != "" })
+	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool {
+		return o.IfAbsent || o.IfRevision != ""
+	})
 	if hasCondition || write.IfAccountRevision != "" || write.ID != (RequestID{}) {
 		return result, record.Errorf(record.CodeInvalidArgument, "a write of a backfill takes no ID and no condition")
 	}

@@ -35,7 +35,8 @@ func (n *pacedNode) handleRequest(request *wiretest.Request) {
 	case string(request.Write().Account) != hotAccount:
 		acknowledge(request)
 	case delay > maxPacingDelay:
-		request.Fail(record.NewRefusal(record.CodeUnavailable, n.cause, maxPacingDelay/2, "the account's queue is full"))
+		request.Fail(record.NewRefusal(record.CodeUnavailable,
+			n.cause, maxPacingDelay/2, "the account's queue is full"))
 	default:
 		retained := request.Clone()
 		n.lastReplyTime = now.Add(delay)
@@ -59,7 +60,8 @@ func (r *writeResults) startWrite(t *testing.T, c *client.Client, account string
 		defer r.pending.Done()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.longestWait = max(r.longestWait, time.Since(startTime)); errors.Is(err, client.ErrBufferFull) {
+		r.longestWait = max(r.longestWait, time.Since(startTime))
+		if errors.Is(err, client.ErrBufferFull) {
 			r.refusalCount++
 		} else if err != nil {
 			t.Errorf("a write to account %s failed: %v", account, err)
@@ -82,36 +84,47 @@ func TestBacklogOfHotAccountBoundsEveryWait(t *testing.T) {
 		{1500 * time.Millisecond, 7 * time.Second, 250, record.CauseAccount},
 		{1500 * time.Millisecond, 2 * time.Second, 1000, record.CauseAccount},
 	} {
-		t.Run(fmt.Sprintf("outage=%v,rate=%d,cause=%d", test.outage, test.answersPerSecond, test.cause), func(t *testing.T) {
+		t.Run(fmt.Sprintf("outage=%v,rate=%d,cause=%d",
+			test.outage, test.answersPerSecond, test.cause), func(t *testing.T) {
 			versions := []int{1, 1, 1}
 			if test.cause == record.CauseNone {
 				versions = []int{0, 0, 0}
 			}
-			runScriptedWith(t, versions, client.Options{FailFastWhenFull: true}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
-				loadRoutes(t, c, hotAccount, cluster.Nodes[0])
-				successor := &pacedNode{readyTime: time.Now().Add(test.outage), interval: time.Second / time.Duration(test.answersPerSecond)}
-				successor.cause = test.cause
-				cluster.Nodes[0].SetHandler(func(*wiretest.Request) {})
-				cluster.Nodes[0].SetPaused(true)
-				cluster.Nodes[1].SetHandler(successor.handleRequest)
-				time.AfterFunc(detectionTime, func() { cluster.Announce(cluster.AssignShards(1)) })
-				var hot, others writeResults
-				for index := range 15 * hotWritesPerSecond {
-					if hot.startWrite(t, c, hotAccount); index%hotWritesPerOther == 0 {
-						others.startWrite(t, c, strconv.Itoa(index))
+			runScriptedWith(t, versions, client.Options{FailFastWhenFull: true},
+				func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+					loadRoutes(t, c, hotAccount, cluster.Nodes[0])
+					successor := &pacedNode{
+						readyTime: time.Now().Add(test.outage),
+						interval:  time.Second / time.Duration(test.answersPerSecond),
 					}
-					time.Sleep(time.Second / hotWritesPerSecond)
-				}
-				hot.pending.Wait()
-				others.pending.Wait()
-				t.Logf("the hot account waited %v with %d refusals, and the others %v with %d", hot.longestWait, hot.refusalCount, others.longestWait, others.refusalCount)
-				if mayRefuse := test.answersPerSecond < hotWritesPerSecond; hot.longestWait > test.maxHotWait || hot.refusalCount > 0 && !mayRefuse {
-					t.Errorf("expected the hot account to wait at most %v, and refusals only beyond the node's rate", test.maxHotWait)
-				}
-				if maxWait := test.outage + 500*time.Millisecond; others.longestWait > maxWait || others.refusalCount > 0 {
-					t.Errorf("expected the other accounts to wait at most %v, with no refusal", maxWait)
-				}
-			})
+					successor.cause = test.cause
+					cluster.Nodes[0].SetHandler(func(*wiretest.Request) {})
+					cluster.Nodes[0].SetPaused(true)
+					cluster.Nodes[1].SetHandler(successor.handleRequest)
+					time.AfterFunc(detectionTime, func() { cluster.Announce(cluster.AssignShards(1)) })
+					var hot, others writeResults
+					for index := range 15 * hotWritesPerSecond {
+						hot.startWrite(t, c, hotAccount)
+						if index%hotWritesPerOther == 0 {
+							others.startWrite(t, c, strconv.Itoa(index))
+						}
+						time.Sleep(time.Second / hotWritesPerSecond)
+					}
+					hot.pending.Wait()
+					others.pending.Wait()
+					t.Logf("the hot account waited %v with %d refusals, and the others %v with %d",
+						hot.longestWait, hot.refusalCount, others.longestWait, others.refusalCount)
+					mayRefuse := test.answersPerSecond < hotWritesPerSecond
+					if hot.longestWait > test.maxHotWait || hot.refusalCount > 0 && !mayRefuse {
+						t.Errorf(
+							"expected the hot account to wait at most %v, "+
+								"and refusals only beyond the node's rate", test.maxHotWait)
+					}
+					maxWait := test.outage + 500*time.Millisecond
+					if others.longestWait > maxWait || others.refusalCount > 0 {
+						t.Errorf("expected the other accounts to wait at most %v, with no refusal", maxWait)
+					}
+				})
 		})
 	}
 }

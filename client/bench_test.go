@@ -42,7 +42,8 @@ func BenchmarkNodeProcess(b *testing.B) {
 }
 
 func connectToNodeProcess(b *testing.B, nodeCount int) *client.Client {
-	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkNodeProcess$", "-test.benchtime=1x", "-test.cpu=2")
+	command := exec.Command(os.Args[0],
+		"-test.run=^$", "-test.bench=^BenchmarkNodeProcess$", "-test.benchtime=1x", "-test.cpu=2")
 	command.Env = append(os.Environ(), fmt.Sprintf("%s=%d", nodeCountVariable, nodeCount))
 	input, _ := command.StdinPipe()
 	output, _ := command.StdoutPipe()
@@ -82,7 +83,9 @@ func BenchmarkWriteAsync(b *testing.B) {
 		for _, rate := range []int{60_000, 250_000, 0} {
 			b.Run(fmt.Sprintf("nodes=%d/rate=%d", nodeCount, rate), func(b *testing.B) {
 				c := connectToNodeProcess(b, nodeCount)
-				operations := []client.Operation{{Collection: "app.bsky.feed.post", Key: "3jzfcijpj2z2a", Value: make([]byte, 1024)}}
+				operations := []client.Operation{
+					{Collection: "app.bsky.feed.post", Key: "3jzfcijpj2z2a", Value: make([]byte, 1024)},
+				}
 				var pending sync.WaitGroup
 				done := func(_ client.Revision, err error) {
 					if err != nil {
@@ -98,7 +101,9 @@ func BenchmarkWriteAsync(b *testing.B) {
 						pending.Wait()
 					}
 					pending.Add(1)
-					c.WriteAsync(client.Write{Account: accounts[index%len(accounts)], Operations: operations}, start.Add(time.Hour), done)
+					c.WriteAsync(client.Write{
+						Account: accounts[index%len(accounts)], Operations: operations,
+					}, start.Add(time.Hour), done)
 				}
 				pending.Wait()
 			})

@@ -11,7 +11,8 @@ func FuzzDecodeReplies(f *testing.F) {
 	f.Add(record.AppendPageTrailer(record.AppendRow(nil, &record.Row{Key: []byte("1")}), record.Position{}, 0, true))
 	f.Add(record.AppendPageTrailer(nil, record.Position{}, 0, true))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if page, err := decodePage("posts", false, body, nil); err == nil && page.Cursor != "" && len(page.Records) == 0 {
+		page, err := decodePage("posts", false, body, nil)
+		if err == nil && page.Cursor != "" && len(page.Records) == 0 {
 			t.Error("an empty page has a cursor")
 		}
 		if _, err := decodeRecord("posts", "1", body, nil); err != nil && !errors.Is(err, ErrUnavailable) {

@@ -25,7 +25,8 @@ func TestReadEndsWithItsCaller(t *testing.T) {
 
 			const timeout = time.Second
 			c.GetAsync("alice", "posts", "1", time.Now().Add(timeout), func(client.Record, error) {})
-			if request = owner.Receive(); request.Query().Timeout <= 0 || request.Query().Timeout > timeout {
+			request = owner.Receive()
+			if request.Query().Timeout <= 0 || request.Query().Timeout > timeout {
 				t.Errorf("the query's timeout is %v, expected at most %v", request.Query().Timeout, timeout)
 			}
 			owner.WaitForCancellation(request)
@@ -42,7 +43,9 @@ func TestAbandonedExportReleasesItsSnapshot(t *testing.T) {
 			}
 			return nil
 		})
-		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{{Collection: []byte("c"), Key: []byte("k")}}, Snapshot: 9, HasMore: true})
+		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{
+			Rows: []record.Row{{Collection: []byte("c"), Key: []byte("k")}}, Snapshot: 9, HasMore: true,
+		})
 		pending.expect()
 		query := cluster.Nodes[0].Receive().Query()
 		if query.Kind == record.QueryExport {

@@ -74,10 +74,12 @@ type ChangePage struct {
 // ErrDataCorrupt, but only when no other shard has a change.
 func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (ChangePage, error) {
 	if options.Limit < 0 || options.Limit > MaxChangeLimit {
-		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "limit is %d, expected 1 to %d", options.Limit, MaxChangeLimit)
+		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "limit is %d, expected 1 to %d",
+			options.Limit, MaxChangeLimit)
 	}
 	if options.Wait < 0 {
-		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "wait is %v, but must not be negative", options.Wait)
+		return ChangePage{}, record.Errorf(record.CodeInvalidArgument,
+			"wait is %v, but must not be negative", options.Wait)
 	}
 	waitEnd := time.Now().Add(options.Wait)
 	cursor, err := c.resolveCursor(ctx, &options)
@@ -102,12 +104,15 @@ func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*ch
 	}
 	clusterID, partitionCount := *cmp.Or(c.clusterID.Load(), new(string)), cmp.Or(options.PartitionCount, 1)
 	if options.Cursor == "" {
-		return change.NewCursor(clusterID, len(table.owners), options.Partition, partitionCount, convertTime(options.Since))
+		return change.NewCursor(clusterID, len(table.owners),
+			options.Partition, partitionCount, convertTime(options.Since))
 	}
 	cursor, err := change.ParseCursor(options.Cursor, clusterID, len(table.owners))
 	isPartitionGiven := options.Partition != 0 || options.PartitionCount != 0
-	if err == nil && isPartitionGiven && (cursor.Partition != options.Partition || cursor.PartitionCount != partitionCount) {
-		return nil, record.Errorf(record.CodeInvalidArgument, "the cursor belongs to partition %d of %d, not to partition %d of %d",
+	if err == nil && isPartitionGiven &&
+		(cursor.Partition != options.Partition || cursor.PartitionCount != partitionCount) {
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"the cursor belongs to partition %d of %d, not to partition %d of %d",
 			cursor.Partition, cursor.PartitionCount, options.Partition, partitionCount)
 	}
 	return cursor, err
@@ -134,7 +139,9 @@ func (c *Client) FollowChanges(ctx context.Context, options ChangeOptions) iter.
 		page, err := c.ReadChanges(ctx, options)
 		for err == nil {
 			options.Cursor, options.Wait = page.Cursor, wait
-			next := startPrefetch(ctx, func(ctx context.Context) (ChangePage, error) { return c.ReadChanges(ctx, options) })
+			next := startPrefetch(ctx, func(ctx context.Context) (ChangePage, error) {
+				return c.ReadChanges(ctx, options)
+			})
 			if !yield(page, nil) {
 				next.abandon()
 				return
@@ -148,12 +155,16 @@ func (c *Client) FollowChanges(ctx context.Context, options ChangeOptions) iter.
 // CatchUpChanges is FollowChanges that ends once it has passed every write that was acknowledged before
 // it began. It waits for those that are not durable yet, and for stalled shards, but ends with
 // ErrUnavailable if it has had nothing else to do for stallTimeout.
-func (c *Client) CatchUpChanges(ctx context.Context, options ChangeOptions, stallTimeout time.Duration) iter.Seq2[ChangePage, error] {
+func (c *Client) CatchUpChanges(
+	ctx context.Context, options ChangeOptions, stallTimeout time.Duration,
+) iter.Seq2[ChangePage, error] {
 	return c.readChangesUntil(ctx, options, nil, stallTimeout)
 }
 
 // readChangesUntil ends at end or, for the shards that it lacks, at their position when they first answer.
-func (c *Client) readChangesUntil(ctx context.Context, options ChangeOptions, end *change.Cursor, stallTimeout time.Duration) iter.Seq2[ChangePage, error] {
+func (c *Client) readChangesUntil(
+	ctx context.Context, options ChangeOptions, end *change.Cursor, stallTimeout time.Duration,
+) iter.Seq2[ChangePage, error] {
 	options.Wait = cmp.Or(options.Wait, loadWait)
 	return func(yield func(ChangePage, error) bool) {
 		end, progressTime, lastDistance := end, time.Now(), uint64(0)
@@ -172,7 +183,8 @@ func (c *Client) readChangesUntil(ctx context.Context, options ChangeOptions, en
 				} else if distance != lastDistance || page.HasMore && len(page.Changes) == 0 {
 					progressTime, lastDistance = time.Now(), distance
 				} else if time.Since(progressTime) > stallTimeout {
-					err = record.Errorf(record.CodeUnavailable, "the remaining changes have not arrived in %v: %d shards are stalled, or their writes are not flushed",
+					err = record.Errorf(record.CodeUnavailable, "the remaining changes have not arrived in %v: "+
+						"%d shards are stalled, or their writes are not flushed",
 						stallTimeout, page.StalledShardCount)
 				}
 			}

@@ -18,19 +18,26 @@ const scriptedLogLength = 200
 func serveChanges(request *wiretest.Request) {
 	parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
 	section := change.Section{End: parsed.Positions[0]}
-	for section.End.NextIndex = max(section.End.NextIndex, 1); section.End.NextIndex <= scriptedLogLength; section.End.NextIndex++ {
+	for section.End.NextIndex = max(section.End.NextIndex,
+		1); section.End.NextIndex <= scriptedLogLength; section.End.NextIndex++ {
 		if len(section.Items) == min(parsed.MaxCount, 7) {
 			section.State = change.HasMore
 			break
 		}
-		write := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte(findAccount(section.End.Shard)), DeleteAccount: true})
-		section.Items = append(section.Items, change.Item{Revision: record.Position{Epoch: 1, Index: section.End.NextIndex}, Write: write})
+		write := record.AppendWriteHeader(nil, &record.WriteHeader{
+			Account: []byte(findAccount(section.End.Shard)), DeleteAccount: true,
+		})
+		section.Items = append(section.Items, change.Item{
+			Revision: record.Position{Epoch: 1, Index: section.End.NextIndex}, Write: write,
+		})
 	}
 	replyWithSection(request, section)
 }
 
 func replyWithSection(request *wiretest.Request, section change.Section) {
-	request.Reply(change.AppendReply(nil, &change.Reply{NowUs: time.Now().UnixMicro(), Sections: []change.Section{section}}))
+	request.Reply(change.AppendReply(nil, &change.Reply{
+		NowUs: time.Now().UnixMicro(), Sections: []change.Section{section},
+	}))
 }
 
 // consumer checks that each shard's entries arrive once and in order.
@@ -52,13 +59,18 @@ func runWithConsumer(t *testing.T, test func(*testing.T, *wiretest.Cluster, *con
 func (c *consumer) readPage(limit int, wait time.Duration) (client.ChangePage, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), wiretest.Timeout)
 	defer cancel()
-	page, err := c.client.ReadChanges(ctx, client.ChangeOptions{Cursor: c.cursor, Since: time.Unix(1, 0), Limit: limit, Wait: wait})
+	page, err := c.client.ReadChanges(ctx, client.ChangeOptions{
+		Cursor: c.cursor, Since: time.Unix(1, 0), Limit: limit, Wait: wait,
+	})
 	if err != nil {
 		return page, err
 	}
 	for _, changed := range page.Changes {
-		if c.counts[changed.Shard]++; string(changed.Revision) != (record.Position{Epoch: 1, Index: c.counts[changed.Shard]}).String() || len(page.Changes) > limit {
-			c.t.Errorf("change %d of shard %d has revision %s, in a page of %d for limit %d", c.counts[changed.Shard], changed.Shard, changed.Revision, len(page.Changes), limit)
+		c.counts[changed.Shard]++
+		if string(changed.Revision) != (record.Position{Epoch: 1, Index: c.counts[changed.Shard]}).String() ||
+			len(page.Changes) > limit {
+			c.t.Errorf("change %d of shard %d has revision %s, in a page of %d for limit %d",
+				c.counts[changed.Shard], changed.Shard, changed.Revision, len(page.Changes), limit)
 		}
 	}
 	c.cursor = page.Cursor
@@ -75,7 +87,8 @@ func (c *consumer) drain(expectedCounts [scriptedShardCount]uint64, expectedStal
 		expectError(c.t, err)
 	}
 	if c.counts != expectedCounts || page.StalledShardCount != expectedStalledCount {
-		c.t.Errorf("the consumer has %v changes and %d stalled shards, expected %v and %d", c.counts, page.StalledShardCount, expectedCounts, expectedStalledCount)
+		c.t.Errorf("the consumer has %v changes and %d stalled shards, expected %v and %d",
+			c.counts, page.StalledShardCount, expectedCounts, expectedStalledCount)
 	}
 }
 
@@ -93,7 +106,9 @@ func TestGapsAreErrors(t *testing.T) {
 	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
 		failShard := func(code record.Code) {
 			cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
-				replyWithSection(request, change.Section{End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(code, "scripted")})
+				replyWithSection(request, change.Section{
+					End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(code, "scripted"),
+				})
 			})
 		}
 		failShard(record.CodeDataCorrupt)
@@ -122,7 +137,8 @@ func TestLongPollEndsWithFirstChangeAndCancelsTheOthers(t *testing.T) {
 		}
 		idle := cluster.Nodes[0].Receive()
 		serveChanges(cluster.Nodes[1].Receive())
-		if pending.expect(); c.counts != [...]uint64{0, 1} {
+		pending.expect()
+		if c.counts != [...]uint64{0, 1} {
 			t.Errorf("the consumer has %v changes", c.counts)
 		}
 		cluster.Nodes[0].WaitForCancellation(idle)
@@ -133,7 +149,9 @@ func TestRollbackBeginsAfterSlowFailover(t *testing.T) {
 	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
 		servePresent := func(request *wiretest.Request) {
 			parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
-			replyWithSection(request, change.Section{End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: 1}})
+			replyWithSection(request, change.Section{
+				End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: 1},
+			})
 		}
 		cluster.Nodes[0].SetHandler(servePresent)
 		servingAt := time.Now().Add(4 * time.Second)
@@ -155,7 +173,9 @@ func TestRollbackBeginsAfterSlowFailover(t *testing.T) {
 // serveLog answers like an owner whose log has scriptedLogLength recent writes.
 func serveLog(request *wiretest.Request) {
 	if parsed, _ := change.ParseRequest(request.Body, scriptedShardCount); parsed.IsOpening() {
-		replyWithSection(request, change.Section{End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: scriptedLogLength + 1}})
+		replyWithSection(request, change.Section{
+			End: change.Position{Shard: parsed.Positions[0].Shard, NextIndex: scriptedLogLength + 1},
+		})
 	} else {
 		serveChanges(request)
 	}
@@ -176,7 +196,8 @@ func TestRollbackBeginsAcrossChangeOfRoutes(t *testing.T) {
 		cluster.Nodes[0].SetHandler(nil)
 		var rollback *client.Rollback
 		pending := startCall(t, func(ctx context.Context) (err error) {
-			rollback, err = c.client.BeginRollback(ctx, client.RollbackOptions{At: time.Unix(1, 0), StepTimeout: wiretest.Timeout / 2})
+			rollback, err = c.client.BeginRollback(ctx,
+				client.RollbackOptions{At: time.Unix(1, 0), StepTimeout: wiretest.Timeout / 2})
 			return err
 		})
 		moveShardAfterFirstReply(cluster)
@@ -196,7 +217,8 @@ func TestNewCursorSkipsEarlierWritesAcrossChangeOfRoutes(t *testing.T) {
 			return err
 		})
 		moveShardAfterFirstReply(cluster)
-		if pending.expect(); len(page.Changes) > 0 {
+		pending.expect()
+		if len(page.Changes) > 0 {
 			t.Errorf("a cursor for the present gave %d earlier changes", len(page.Changes))
 		}
 	})
@@ -210,7 +232,11 @@ func TestRollbackFindsAccountsWithoutDroppedLossReports(t *testing.T) {
 				parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
 				switch position := parsed.Positions[0]; {
 				case parsed.IsOpening():
-					replyWithSection(request, change.Section{End: change.Position{Shard: position.Shard, NextIndex: scriptedLogLength + 1, LossEpoch: lossEpoch}})
+					replyWithSection(request, change.Section{
+						End: change.Position{
+							Shard: position.Shard, NextIndex: scriptedLogLength + 1, LossEpoch: lossEpoch,
+						},
+					})
 				case position.LossEpoch < lossEpoch:
 					request.Refuse(record.CodeCursorExpired)
 				default:
@@ -236,17 +262,26 @@ func TestRollbackKeepsRacingWriteAtReusedIndex(t *testing.T) {
 		cluster.Nodes[0].SetHandler(nil)
 		var result client.RollbackResult
 		pending := startCall(t, func(ctx context.Context) (err error) {
-			result, err = c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
+			result, err = c.client.RollBackAccount(ctx, findAccount(0),
+				client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
 			return err
 		})
-		replyWithSection(cluster.Nodes[0].Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
+		replyWithSection(cluster.Nodes[0].Receive(),
+			change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
 		// Epoch 3 begins with the loss of the entries after index 90.
 		created := record.AppendDifference(nil, record.Difference{ExistsNow: true})
 		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{
-			{Collection: []byte("posts"), Key: []byte("earlier"), Revision: record.Position{Epoch: 2, Index: 90}, Value: created},
-			{Collection: []byte("posts"), Key: []byte("racing"), Revision: record.Position{Epoch: 3, Index: 92}, Value: created},
+			{
+				Collection: []byte("posts"), Key: []byte("earlier"), Revision: record.Position{Epoch: 2, Index: 90},
+				Value: created,
+			},
+			{
+				Collection: []byte("posts"), Key: []byte("racing"), Revision: record.Position{Epoch: 3, Index: 92},
+				Value: created,
+			},
 		}})
-		if pending.expect(); result.Deleted.Count != 1 || result.Conflicts.Count != 1 || result.Conflicts.Names[0].Key != "racing" {
+		pending.expect()
+		if result.Deleted.Count != 1 || result.Conflicts.Count != 1 || result.Conflicts.Names[0].Key != "racing" {
 			t.Errorf("the result is %+v, expected one deletion, and a conflict for the key racing", result)
 		}
 	})
@@ -257,7 +292,8 @@ func TestRollbackFailsIfAccountIsDeletedBetweenPages(t *testing.T) {
 		node := cluster.Nodes[0]
 		node.SetHandler(nil)
 		pending := startCall(t, func(ctx context.Context) error {
-			_, err := c.client.RollBackAccount(ctx, findAccount(0), client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
+			_, err := c.client.RollBackAccount(ctx, findAccount(0),
+				client.RollbackOptions{At: time.Unix(1, 0), DryRun: true})
 			return err
 		})
 		replyWithSection(node.Receive(), change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 1}})
@@ -268,7 +304,8 @@ func TestRollbackFailsIfAccountIsDeletedBetweenPages(t *testing.T) {
 		node.Receive().ReplyWithPage(record.Page{Rows: []record.Row{last}, HasMore: true})
 		second := node.Receive()
 		if query, err := record.ParseQuery(second.Body); err != nil || query.CursorRevision != last.Revision {
-			t.Errorf("the second query has the cursor revision %v and the error %v, expected %v", query.CursorRevision, err, last.Revision)
+			t.Errorf("the second query has the cursor revision %v and the error %v, expected %v",
+				query.CursorRevision, err, last.Revision)
 		}
 		second.Refuse(record.CodeNotFound)
 		pending.expect(client.ErrConditionFailed)

@@ -93,10 +93,12 @@ func New(options Options) (*Client, error) {
 		return nil, record.Errorf(record.CodeInvalidArgument, "Options.Endpoints is empty")
 	}
 	if options.MaxPendingBytes < 0 {
-		return nil, record.Errorf(record.CodeInvalidArgument, "Options.MaxPendingBytes is %d, expected 0 or more", options.MaxPendingBytes)
+		return nil, record.Errorf(record.CodeInvalidArgument, "Options.MaxPendingBytes is %d, expected 0 or more",
+			options.MaxPendingBytes)
 	}
 	if options.Token != "" && options.TLS == nil {
-		return nil, record.Errorf(record.CodeInvalidArgument, "Options.Token is set without Options.TLS, and would be sent in plaintext")
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"Options.Token is set without Options.TLS, and would be sent in plaintext")
 	}
 	for _, endpoint := range options.Endpoints {
 		if err := validateEndpoint(endpoint, options.TLS != nil); err != nil {

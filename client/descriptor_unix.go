@@ -35,7 +35,9 @@ func newNonblockingWriter(raw syscall.RawConn) func([]byte) (int, error) {
 func duplicateDescriptor(raw syscall.RawConn) (*descriptor, error) {
 	var err error
 	var d descriptor
-	controlErr := raw.Control(func(original uintptr) { d.number, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(func(original uintptr) {
+		d.number, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+	})
 	if err := errors.Join(controlErr, os.NewSyscallError("fcntl", err)); err != nil {
 		return nil, err
 	}

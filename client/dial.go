@@ -28,7 +28,8 @@ func isURL(endpoint string) bool { return strings.Contains(endpoint, "://") }
 func validateEndpoint(endpoint string, hasTLS bool) error {
 	if !isURL(endpoint) {
 		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
-			return record.Errorf(record.CodeInvalidArgument, "endpoint %q is neither an HTTP URL nor host:port", endpoint)
+			return record.Errorf(record.CodeInvalidArgument, "endpoint %q is neither an HTTP URL nor host:port",
+				endpoint)
 		}
 		return nil
 	}
@@ -37,10 +38,12 @@ func validateEndpoint(endpoint string, hasTLS bool) error {
 	case err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
 		return record.Errorf(record.CodeInvalidArgument, "endpoint %q is not a valid http or https URL", endpoint)
 	case hasTLS && parsed.Scheme == "http":
-		return record.Errorf(record.CodeInvalidArgument, "endpoint %q must use https, because TLS is configured", endpoint)
+		return record.Errorf(record.CodeInvalidArgument, "endpoint %q must use https, because TLS is configured",
+			endpoint)
 	case !hasTLS && parsed.Scheme == "https":
 		// The binary connections would otherwise carry the token in plaintext.
-		return record.Errorf(record.CodeInvalidArgument, "endpoint %q uses https, but no TLS configuration (CA certificate) is given", endpoint)
+		return record.Errorf(record.CodeInvalidArgument,
+			"endpoint %q uses https, but no TLS configuration (CA certificate) is given", endpoint)
 	}
 	return nil
 }
@@ -71,7 +74,8 @@ func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error
 func (c *Client) openConnection(ctx context.Context, address string) (*connection, error) {
 	if isURL(address) {
 		var err error
-		if address, err = c.discoverAddress(ctx, address); err != nil {
+		address, err = c.discoverAddress(ctx, address)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -130,14 +134,17 @@ func (c *Client) checkClusterID(clusterID string) error {
 
 // discoverAddress asks a node's HTTP API for the address of its binary protocol.
 func (c *Client) discoverAddress(ctx context.Context, baseURL string) (string, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(baseURL, "/")+"/v1/discovery", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
+		strings.TrimSuffix(baseURL, "/")+"/v1/discovery", nil)
 	if err != nil {
 		return "", err
 	}
 	if c.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
-	response, err := (&http.Transport{DialContext: c.dialContext, TLSClientConfig: c.options.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{
+		DialContext: c.dialContext, TLSClientConfig: c.options.TLS, DisableKeepAlives: true,
+	}).RoundTrip(request)
 	if err != nil {
 		return "", err
 	}

@@ -21,7 +21,8 @@ func (c *Client) IsErased(ctx context.Context, account string, deletion Revision
 	query := record.Query{Kind: record.QueryErasure, Account: []byte(account), Deletion: position}
 	for {
 		isErased, err := c.askAllAboutErasure(ctx, &query)
-		if err == nil || !isTransient(record.ConvertError(err)) || errors.Is(err, ErrClosed) || !sleep(ctx, adminRetryDelay) {
+		if err == nil || !isTransient(record.ConvertError(err)) ||
+			errors.Is(err, ErrClosed) || !sleep(ctx, adminRetryDelay) {
 			return isErased, err
 		}
 	}
@@ -38,13 +39,15 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 	owner := table.getOwner(record.HashAccount(query.Account))
 	state := record.ErasedFromStream
 	if owner != nil {
-		if state, err = c.askAboutErasure(ctx, *query, owner); err != nil || state == record.ErasurePending {
+		state, err = c.askAboutErasure(ctx, *query, owner)
+		if err != nil || state == record.ErasurePending {
 			return false, err
 		}
 	}
 	if state != record.ErasedByOwner {
 		c.revalidateRoutes()
-		return false, record.Errorf(record.CodeUnavailable, "the account's shard is moving or recovering, or the members have changed")
+		return false, record.Errorf(record.CodeUnavailable,
+			"the account's shard is moving or recovering, or the members have changed")
 	}
 	var group errgroup.Group
 	others := slices.DeleteFunc(slices.Clone(table.nodes), func(node *link) bool { return node == owner })

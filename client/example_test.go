@@ -76,7 +76,9 @@ func ExampleClient_WriteAsync() {
 	for index := range 1000 {
 		pending.Add(1)
 		like := client.Operation{Collection: "likes", Key: fmt.Sprint(index)}
-		c.WriteAsync(client.Write{Account: "bob", Operations: []client.Operation{like}}, deadline, func(_ client.Revision, err error) {
+		c.WriteAsync(client.Write{
+			Account: "bob", Operations: []client.Operation{like},
+		}, deadline, func(_ client.Revision, err error) {
 			defer pending.Done()
 			if err != nil {
 				log.Panic(err)

@@ -49,7 +49,12 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 // that did not exist then, or was deleted since, gives ErrNotFound. A time outside the history
 // gives the errors of CheckPastTime.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
-	s := &Snapshot{client: c, query: record.Query{Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at)}}
+	s := &Snapshot{
+		client: c,
+		query: record.Query{
+			Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at),
+		},
+	}
 	err := record.ValidateAccount(s.query.Account)
 	if err == nil && s.query.AtUs != 0 {
 		s.start, err = c.readPresent(ctx, s.query.Account)
@@ -65,7 +70,8 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 	if err != nil {
 		return nil, err
 	}
-	if s.revision = page.Revision; s.query.AtUs == 0 || !page.Revision.IsZero() {
+	s.revision = page.Revision
+	if s.query.AtUs == 0 || !page.Revision.IsZero() {
 		s.Revision = Revision(page.Revision.String())
 	}
 	s.setPage(page)
@@ -81,7 +87,8 @@ func convertTime(t time.Time) (unixUs int64) {
 }
 
 func (s *Snapshot) setPage(page record.Page) {
-	if s.page, s.query.Snapshot = page, 0; page.HasMore {
+	s.page, s.query.Snapshot = page, 0
+	if page.HasMore {
 		s.query.Snapshot = page.Snapshot
 	}
 }
@@ -97,7 +104,9 @@ func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 			if rows := s.page.Rows; len(rows) > 0 {
 				next.Collection, next.Key = rows[len(rows)-1].Collection, rows[len(rows)-1].Key
 			}
-			prefetch := startPrefetch(ctx, func(ctx context.Context) (record.Page, error) { return s.readPage(ctx, &next) })
+			prefetch := startPrefetch(ctx, func(ctx context.Context) (record.Page, error) {
+				return s.readPage(ctx, &next)
+			})
 			if !s.yieldRows(yield) {
 				prefetch.abandon()
 				return
@@ -118,7 +127,10 @@ func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) 
 	rows := s.page.Rows
 	s.page.Rows = nil
 	for index, row := range rows {
-		isContinued := yield(Record{Collection: string(row.Collection), Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value}, nil)
+		isContinued := yield(Record{
+			Collection: string(row.Collection), Key: string(row.Key), Revision: Revision(row.Revision.String()),
+			Value: row.Value,
+		}, nil)
 		if isLast := index == len(rows)-1; isLast || !isContinued {
 			s.query.Collection, s.query.Key = bytes.Clone(row.Collection), bytes.Clone(row.Key)
 			s.page.HasMore = s.page.HasMore || !isLast
@@ -136,8 +148,10 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 		query.Snapshot = 0
 		page, err = s.client.query(ctx, query)
 	}
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || err == nil && query.AtUs == 0 && page.Revision != s.revision {
-		return record.Page{}, record.Errorf(record.CodeUnavailable, "the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) ||
+		err == nil && query.AtUs == 0 && page.Revision != s.revision {
+		return record.Page{}, record.Errorf(record.CodeUnavailable,
+			"the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
 	}
 	if err == nil && query.AtUs != 0 && !page.HasMore {
 		err = s.checkLossEpoch(ctx, query.Account)
@@ -149,7 +163,8 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
 	present, err := s.client.readPresent(ctx, account)
 	if err == nil && present.LossEpoch != s.start.LossEpoch {
-		return record.Errorf(record.CodeUnavailable, "the account's shard has reported a loss in epoch %d, so the export must start again", present.LossEpoch)
+		return record.Errorf(record.CodeUnavailable,
+			"the account's shard has reported a loss in epoch %d, so the export must start again", present.LossEpoch)
 	}
 	return err
 }
@@ -160,7 +175,8 @@ func (s *Snapshot) Close() {
 	if s.query.Snapshot == 0 || s.query.AtUs != 0 {
 		return
 	}
-	now, release := time.Now(), record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: s.query.Snapshot}
+	now := time.Now()
+	release := record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: s.query.Snapshot}
 	if k, err := newQueryCall(&release, now.Add(releaseTimeout)); err == nil {
 		k.onPage = func(Page, error) {}
 		s.client.start(k, now, now.Add(releaseTimeout))

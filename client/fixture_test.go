@@ -62,7 +62,9 @@ func runOnFakeTime(t *testing.T, test func(*testing.T, *fakeNetwork)) {
 // It does so with current, previous and mixed versions of the protocol.
 func runScripted(t *testing.T, options client.Options, test func(*testing.T, *wiretest.Cluster, *client.Client)) {
 	for _, minorVersions := range [][]int{{1, 1, 1}, {0, 0, 0}, {1, 0, 1}, {0, 1, 1}} {
-		t.Run(fmt.Sprint("versions=", minorVersions), func(t *testing.T) { runScriptedWith(t, minorVersions, options, test) })
+		t.Run(fmt.Sprint("versions=", minorVersions), func(t *testing.T) {
+			runScriptedWith(t, minorVersions, options, test)
+		})
 	}
 }
 
@@ -82,14 +84,17 @@ func runScriptedWith(
 // findAccount returns an account of the given shard of a scripted cluster.
 func findAccount(shard record.ShardID) string {
 	for index := 0; ; index++ {
-		if account := fmt.Sprint("account", index); record.SelectShard(record.HashAccount([]byte(account)), scriptedShardCount) == shard {
+		account := fmt.Sprint("account", index)
+		if record.SelectShard(record.HashAccount([]byte(account)), scriptedShardCount) == shard {
 			return account
 		}
 	}
 }
 
 func newPut(account string) client.Write {
-	return client.Write{Account: account, Operations: []client.Operation{{Collection: "posts", Key: "1", Value: []byte("text")}}}
+	return client.Write{
+		Account: account, Operations: []client.Operation{{Collection: "posts", Key: "1", Value: []byte("text")}},
+	}
 }
 
 // pendingCall is a call that runs while the test scripts the nodes.
@@ -112,7 +117,9 @@ func startWrite(t *testing.T, c *client.Client, write client.Write) *pendingCall
 
 func startAsyncWrite(t *testing.T, c *client.Client, write client.Write, deadline time.Time) *pendingCall {
 	pending := &pendingCall{t: t, result: make(chan error, 1)}
-	c.WriteAsync(write, deadline, func(revision client.Revision, err error) { pending.result <- checkRevision(revision, err) })
+	c.WriteAsync(write, deadline, func(revision client.Revision, err error) {
+		pending.result <- checkRevision(revision, err)
+	})
 	return pending
 }
 

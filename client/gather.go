@@ -69,17 +69,24 @@ func (c *Client) openCursor(ctx context.Context, cursor *change.Cursor) (ChangeP
 }
 
 // gatherChanges advances cursor by up to limit changes.
-func (c *Client) gatherChanges(ctx context.Context, cursor *change.Cursor, limit int, wait time.Duration) (ChangePage, error) {
-	g := &gathering{client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), roomCount: limit, roomBytes: record.MaxPageBytes}
+func (c *Client) gatherChanges(
+	ctx context.Context, cursor *change.Cursor, limit int, wait time.Duration,
+) (ChangePage, error) {
+	g := &gathering{
+		client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), roomCount: limit,
+		roomBytes: record.MaxPageBytes,
+	}
 	g.replacement = c.replacement.Load()
 	for isFinished := false; !isFinished; {
 		var err error
-		if isFinished, err = g.gatherFromOwners(ctx, c.routes.Load()); err != nil {
+		isFinished, err = g.gatherFromOwners(ctx, c.routes.Load())
+		if err != nil {
 			return ChangePage{}, err
 		}
 	}
 	if len(g.changes) == 0 && (!g.hasReply || errors.Is(ctx.Err(), context.Canceled) || g.isCorrupt()) {
-		return ChangePage{}, attachCause(cmp.Or(g.failure, record.Errorf(record.CodeUnavailable, "no change has arrived")), ctx.Err())
+		return ChangePage{}, attachCause(
+			cmp.Or(g.failure, record.Errorf(record.CodeUnavailable, "no change has arrived")), ctx.Err())
 	}
 	page := ChangePage{Changes: g.changes, Cursor: cursor.String()}
 	for _, source := range g.sources {
@@ -142,10 +149,14 @@ func (g *gathering) isPageDue() bool {
 	now := time.Now()
 	if len(g.changes) > 0 {
 		return g.roomCount <= 0 || g.roomBytes <= 0 ||
-			!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore && !s.node.isSilent() })
+			!slices.ContainsFunc(g.sources, func(s *changeSource) bool {
+				return s.state == change.HasMore && !s.node.isSilent()
+			})
 	}
 	return g.hasReply && !now.Before(g.waitEnd) &&
-		!slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.state == change.HasMore || s.state == change.Loading })
+		!slices.ContainsFunc(g.sources, func(s *changeSource) bool {
+			return s.state == change.HasMore || s.state == change.Loading
+		})
 }
 
 func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult) {
@@ -155,7 +166,8 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 			continue
 		}
 		// A round ends before the next begins, so that a fast node cannot take the share of a slow one.
-		if readyCount++; len(g.changes) > 0 && source.isFetching && !source.node.isSilent() {
+		readyCount++
+		if len(g.changes) > 0 && source.isFetching && !source.node.isSilent() {
 			return
 		}
 	}
@@ -207,7 +219,8 @@ func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.R
 // applyResult returns the errors that no retry can overcome.
 func (g *gathering) applyResult(result fetchResult) error {
 	source := result.source
-	if source.isFetching = false; result.err != nil {
+	source.isFetching = false
+	if result.err != nil {
 		source.state, source.stalledShardCount = change.Failed, len(source.shards)
 		return g.recordFailure(result.err)
 	}
@@ -265,17 +278,24 @@ func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ 
 }
 
 func decodeChange(shard record.ShardID, item *change.Item) Change {
-	decoded := Change{Kind: ChangeLoss, Shard: int(shard), Revision: Revision(item.Revision.String()), Time: time.UnixMicro(item.TimeUs).UTC()}
+	decoded := Change{
+		Kind: ChangeLoss, Shard: int(shard), Revision: Revision(item.Revision.String()),
+		Time: time.UnixMicro(item.TimeUs).UTC(),
+	}
 	if item.LossEpoch != 0 {
 		return decoded
 	}
 	write := record.ViewWrite(item.Write)
-	if decoded.Kind, decoded.Account = ChangeAccountDeleted, string(write.Account); write.DeleteAccount {
+	decoded.Kind, decoded.Account = ChangeAccountDeleted, string(write.Account)
+	if write.DeleteAccount {
 		return decoded
 	}
 	decoded.Kind, decoded.Operations = ChangeWrite, make([]Operation, max(write.OperationCount, 0))
 	for index, operation := range write.Operations() {
-		decoded.Operations[index] = Operation{Collection: string(operation.Collection), Key: string(operation.Key), Value: operation.Value, Delete: operation.Delete}
+		decoded.Operations[index] = Operation{
+			Collection: string(operation.Collection), Key: string(operation.Key), Value: operation.Value,
+			Delete: operation.Delete,
+		}
 	}
 	// Tables do not keep the order within a write, and a change must not depend on where it was read.
 	slices.SortFunc(decoded.Operations, func(a, b Operation) int {

@@ -67,7 +67,8 @@ func recordGoldenRequests(t *testing.T) map[string][]byte {
 			return err
 		})
 		request := cluster.Nodes[0].Receive()
-		messages[name] = wire.EndFrame(append(wire.BeginRequest(nil, request.Type, wire.CauseCallFlag|1), request.Body...), 0)
+		messages[name] = wire.EndFrame(
+			append(wire.BeginRequest(nil, request.Type, wire.CauseCallFlag|1), request.Body...), 0)
 		request.Refuse(record.CodeNotFound)
 		pending.expect(client.ErrNotFound)
 	}
@@ -83,7 +84,9 @@ func addGoldenQueriesAndReplies(messages map[string][]byte) {
 	messages["erasure_query"] = record.AppendQuery(nil, &record.Query{
 		Kind: record.QueryErasure, Account: account, MapVersion: 200, Deletion: goldenPosition,
 	})
-	page := record.AppendRow(nil, &record.Row{Collection: collection, Key: key, Revision: goldenPosition, Value: account})
+	page := record.AppendRow(nil, &record.Row{
+		Collection: collection, Key: key, Revision: goldenPosition, Value: account,
+	})
 	messages["page_reply"] = wire.AppendReply(nil, 1, record.AppendPageTrailer(page, goldenPosition, 1<<64-1, true))
 	messages["condition_reply"] = wire.AppendErrorReply(nil, 2, record.NewConditionError(1))
 	refusal := record.NewRefusal(record.CodeBufferFull, record.CauseNode, 250*time.Millisecond, "full")

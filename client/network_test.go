@@ -37,7 +37,9 @@ func (n *fakeNetwork) newClient(t *testing.T, options client.Options) *client.Cl
 }
 
 func (n *fakeNetwork) listen() net.Listener {
-	listener := &fakeListener{address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(n.lastPort.Add(1))}, dialed: make(chan net.Conn)}
+	listener := &fakeListener{
+		address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(n.lastPort.Add(1))}, dialed: make(chan net.Conn),
+	}
 	listener.lifetime, listener.cancel = context.WithCancel(context.Background())
 	n.listeners.Store(listener.address.String(), listener)
 	return listener
@@ -118,13 +120,16 @@ func (s polledSocket) Write(data []byte) (totalBytes int, _ error) {
 	return totalBytes, nil
 }
 
-func (s polledSocket) retryUntilReady(transfer func(descriptor int, data []byte) (int, error), data []byte) (sizeBytes int, _ error) {
+func (s polledSocket) retryUntilReady(
+	transfer func(descriptor int, data []byte) (int, error), data []byte,
+) (sizeBytes int, _ error) {
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
 	for ; ; time.Sleep(socketPollInterval) {
-		if closeErr := raw.Control(func(descriptor uintptr) { sizeBytes, err = transfer(int(descriptor), data) }); closeErr != nil {
+		closeErr := raw.Control(func(descriptor uintptr) { sizeBytes, err = transfer(int(descriptor), data) })
+		if closeErr != nil {
 			return 0, closeErr
 		}
 		if !errors.Is(err, unix.EAGAIN) {
@@ -163,7 +168,8 @@ func (s *nodeSocket) Read(buffer []byte) (int, error) {
 func (s *nodeSocket) writeOrQueue(descriptor int, data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.backlog = append(s.backlog, data...); len(s.backlog) > 0 {
+	s.backlog = append(s.backlog, data...)
+	if len(s.backlog) > 0 {
 		writtenBytes, err := unix.Write(descriptor, s.backlog)
 		if err != nil && !errors.Is(err, unix.EAGAIN) {
 			return 0, err

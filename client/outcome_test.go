@@ -41,20 +41,43 @@ func TestWriteOutcomeAfterAttempts(t *testing.T) {
 		"oversized frame":    {attempts: attempts{sendRaw(0xff, 0xff, 0xff, 0xff, byte(wire.FrameReply)), acknowledge}},
 		"unknown frame type": {attempts: attempts{sendRaw(0, 0, 0, 0, 99), acknowledge}},
 		"truncated reply":    {attempts: attempts{sendRaw(1, 0, 0, 0, byte(wire.FrameReply), 0), acknowledge}},
-		"malformed revision": {attempts{func(request *wiretest.Request) { request.Reply([]byte{1}) }}, false, []error{client.ErrOutcomeUnknown}},
+		"malformed revision": {
+			attempts{func(request *wiretest.Request) { request.Reply([]byte{1}) }}, false,
+			[]error{client.ErrOutcomeUnknown},
+		},
 
-		"full buffer fails fast":             {attempts{refuseWith(record.CodeBufferFull)}, true, []error{client.ErrBufferFull}},
-		"full buffer after a lost reply":     {attempts{disconnect, refuseWith(record.CodeBufferFull), acknowledge}, true, nil},
-		"expiry of a fresh ID":               {attempts{refuseWith(record.CodeRequestExpired)}, false, []error{client.ErrRequestExpired}},
-		"expiry after a lost reply":          {attempts{disconnect, refuseWith(record.CodeRequestExpired)}, false, []error{client.ErrOutcomeUnknown}},
-		"corruption after a refusal":         {attempts{refuseWith(record.CodeNotOwner), refuseWith(record.CodeDataCorrupt)}, false, []error{client.ErrDataCorrupt}},
-		"corruption after an unknown reply":  {attempts{refuseWith(record.CodeOutcomeUnknown), refuseWith(record.CodeDataCorrupt)}, false, []error{client.ErrOutcomeUnknown}},
-		"failed condition after lost reply":  {attempts{disconnect, refuseWith(record.CodeConditionFailed)}, false, []error{client.ErrConditionFailed}},
-		"denied permission after lost reply": {attempts{disconnect, refuseWith(record.CodePermissionDenied)}, false, []error{client.ErrOutcomeUnknown}},
+		"full buffer fails fast": {
+			attempts{refuseWith(record.CodeBufferFull)}, true, []error{client.ErrBufferFull},
+		},
+		"full buffer after a lost reply": {
+			attempts{disconnect, refuseWith(record.CodeBufferFull), acknowledge}, true, nil,
+		},
+		"expiry of a fresh ID": {
+			attempts{refuseWith(record.CodeRequestExpired)}, false, []error{client.ErrRequestExpired},
+		},
+		"expiry after a lost reply": {
+			attempts{disconnect, refuseWith(record.CodeRequestExpired)}, false, []error{client.ErrOutcomeUnknown},
+		},
+		"corruption after a refusal": {
+			attempts{refuseWith(record.CodeNotOwner), refuseWith(record.CodeDataCorrupt)}, false,
+			[]error{client.ErrDataCorrupt},
+		},
+		"corruption after an unknown reply": {
+			attempts{refuseWith(record.CodeOutcomeUnknown), refuseWith(record.CodeDataCorrupt)}, false,
+			[]error{client.ErrOutcomeUnknown},
+		},
+		"failed condition after lost reply": {
+			attempts{disconnect, refuseWith(record.CodeConditionFailed)}, false, []error{client.ErrConditionFailed},
+		},
+		"denied permission after lost reply": {
+			attempts{disconnect, refuseWith(record.CodePermissionDenied)}, false, []error{client.ErrOutcomeUnknown},
+		},
 	} {
 		for _, isAsynchronous := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/async=%t", name, isAsynchronous), func(t *testing.T) {
-				runScripted(t, client.Options{FailFastWhenFull: test.failFast}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+				runScripted(t, client.Options{
+					FailFastWhenFull: test.failFast,
+				}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 					var pending *pendingCall
 					if isAsynchronous {
 						pending = startAsyncWrite(t, c, newPut("alice"), time.Time{})
@@ -89,7 +112,10 @@ func TestEndOfUnansweredCall(t *testing.T) {
 	})
 	t.Run("canceled read", func(t *testing.T) {
 		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
-			pending := startCall(t, func(ctx context.Context) error { _, err := c.Get(ctx, "alice", "posts", "1"); return err })
+			pending := startCall(t, func(ctx context.Context) error {
+				_, err := c.Get(ctx, "alice", "posts", "1")
+				return err
+			})
 			cluster.Nodes[0].Receive().Disconnect()
 			cluster.Nodes[0].Receive().Refuse(record.CodeOutcomeUnknown)
 			cluster.Nodes[0].Receive()
@@ -111,7 +137,8 @@ func TestEndOfUnansweredCall(t *testing.T) {
 	t.Run("unreachable cluster", func(t *testing.T) {
 		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 			cluster.Nodes[0].Stop()
-			message := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(client.ErrUnavailable, context.DeadlineExceeded)
+			message := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Second)).expect(
+				client.ErrUnavailable, context.DeadlineExceeded)
 			if !strings.Contains(message, cluster.Nodes[0].Address) {
 				t.Errorf("error %q does not name the endpoint", message)
 			}
@@ -133,7 +160,8 @@ func TestWriteReportedAsNotAppliedIsNeverSent(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, cancel)
 		_, err := c.Write(ctx, newPut("canceled"))
 		expectError(t, err, client.ErrUnavailable, context.Canceled)
-		startAsyncWrite(t, c, newPut("expired"), time.Now().Add(20*time.Millisecond)).expect(client.ErrUnavailable, context.DeadlineExceeded)
+		startAsyncWrite(t, c, newPut("expired"), time.Now().Add(20*time.Millisecond)).expect(
+			client.ErrUnavailable, context.DeadlineExceeded)
 
 		owner.Restart()
 		startWrite(t, c, newPut("later"))
@@ -212,7 +240,8 @@ func checkResultsAreTruthfulUnderRandomFaults(t *testing.T, options client.Optio
 					if worker == 0 {
 						cluster.Announce(cluster.AssignShards(random.IntN(4)-1, random.IntN(3)))
 					}
-					account, timeout := fmt.Sprint(worker, "-", round), time.Duration(random.IntN(50_000))*time.Microsecond
+					account := fmt.Sprint(worker, "-", round)
+					timeout := time.Duration(random.IntN(50_000)) * time.Microsecond
 					calls.Add(1)
 					c.WriteAsync(newPut("async"+account), time.Now().Add(timeout), func(_ client.Revision, err error) {
 						results.Store("async"+account, err)

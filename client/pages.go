@@ -10,7 +10,9 @@ import (
 
 // WithElementTimeout runs an iteration, such as Snapshot.Records, with a timeout for the wait for each
 // element. So the timeout bounds neither a long iteration nor a slow consumer.
-func WithElementTimeout[T any](ctx context.Context, timeout time.Duration, open func(context.Context) iter.Seq2[T, error]) iter.Seq2[T, error] {
+func WithElementTimeout[T any](
+	ctx context.Context, timeout time.Duration, open func(context.Context) iter.Seq2[T, error],
+) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
@@ -67,7 +69,9 @@ type cursorPage[T any] struct {
 
 // iteratePages concatenates the pages of fetchPage. It reads one page ahead once the caller has taken
 // readAheadCount elements, and so is unlikely to stop early.
-func iteratePages[T any](ctx context.Context, firstCursor string, fetchPage func(ctx context.Context, cursor string) (cursorPage[T], error)) iter.Seq2[T, error] {
+func iteratePages[T any](
+	ctx context.Context, firstCursor string, fetchPage func(ctx context.Context, cursor string) (cursorPage[T], error),
+) iter.Seq2[T, error] {
 	const readAheadCount = 500
 	return func(yield func(T, error) bool) {
 		page, err := fetchPage(ctx, firstCursor)
@@ -75,10 +79,13 @@ func iteratePages[T any](ctx context.Context, firstCursor string, fetchPage func
 			cursor := page.cursor
 			fetchNext, abandon := func() (cursorPage[T], error) { return fetchPage(ctx, cursor) }, func() {}
 			if cursor != "" && takenCount >= readAheadCount {
-				next := startPrefetch(ctx, func(ctx context.Context) (cursorPage[T], error) { return fetchPage(ctx, cursor) })
+				next := startPrefetch(ctx, func(ctx context.Context) (cursorPage[T], error) {
+					return fetchPage(ctx, cursor)
+				})
 				fetchNext, abandon = next.wait, next.abandon
 			}
-			if isStopped := slices.ContainsFunc(page.elements, func(element T) bool { return !yield(element, nil) }); isStopped || cursor == "" {
+			isStopped := slices.ContainsFunc(page.elements, func(element T) bool { return !yield(element, nil) })
+			if isStopped || cursor == "" {
 				abandon()
 				return
 			}

@@ -41,7 +41,8 @@ func (o *ListOptions) getBounds() (start, end string, err error) {
 	for index, bound := range [...]string{o.Start, o.End, o.Prefix} {
 		name := [...]string{"start", "end", "prefix"}[index]
 		if len(bound) > record.MaxKeyBytes {
-			return "", "", record.Errorf(record.CodeTooLarge, "%s has %d bytes, the limit is %d", name, len(bound), record.MaxKeyBytes)
+			return "", "", record.Errorf(record.CodeTooLarge, "%s has %d bytes, the limit is %d",
+				name, len(bound), record.MaxKeyBytes)
 		}
 	}
 	if !utf8.ValidString(o.Prefix) {
@@ -71,9 +72,12 @@ func (c *Client) Get(ctx context.Context, account, collection, key string) (Reco
 
 // GetIfChanged is Get for a caller that has the value of a revision. If the record still has that
 // revision, its value is neither sent nor returned.
-func (c *Client) GetIfChanged(ctx context.Context, account, collection, key string, known Revision) (_ Record, isChanged bool, err error) {
+func (c *Client) GetIfChanged(
+	ctx context.Context, account, collection, key string, known Revision,
+) (_ Record, isChanged bool, err error) {
 	query := newGetQuery(account, collection, key)
-	if query.IfNotRevision, err = parseCondition(known); err != nil {
+	query.IfNotRevision, err = parseCondition(known)
+	if err != nil {
 		return Record{}, false, err
 	}
 	k, err := newQueryCall(&query, getDeadline(ctx))
@@ -82,7 +86,8 @@ func (c *Client) GetIfChanged(ctx context.Context, account, collection, key stri
 	}
 	body, err := c.execute(ctx, k, nil)
 	stored, err := decodeRecord(collection, key, body, err)
-	if isChanged = err == nil && !strings.EqualFold(string(stored.Revision), string(known)); !isChanged {
+	isChanged = err == nil && !strings.EqualFold(string(stored.Revision), string(known))
+	if !isChanged {
 		stored.Value = nil
 	}
 	return stored, isChanged, err
@@ -120,7 +125,9 @@ func (c *Client) List(ctx context.Context, account, collection string, options L
 }
 
 // ListAsync is the asynchronous form of List.
-func (c *Client) ListAsync(account, collection string, options ListOptions, deadline time.Time, done func(Page, error)) {
+func (c *Client) ListAsync(
+	account, collection string, options ListOptions, deadline time.Time, done func(Page, error),
+) {
 	k, err := newListCall(account, collection, options, deadline)
 	if err != nil {
 		done(Page{}, err)
@@ -133,7 +140,9 @@ func (c *Client) ListAsync(account, collection string, options ListOptions, dead
 // Records iterates over a collection from options.Cursor to its end, in pages of options.Limit.
 // Each page is read at its own revision, in a long iteration one page ahead of the caller. An error
 // ends the iteration.
-func (c *Client) Records(ctx context.Context, account, collection string, options ListOptions) iter.Seq2[Record, error] {
+func (c *Client) Records(
+	ctx context.Context, account, collection string, options ListOptions,
+) iter.Seq2[Record, error] {
 	return iteratePages(ctx, options.Cursor, func(ctx context.Context, cursor string) (cursorPage[Record], error) {
 		pageOptions := options
 		pageOptions.Cursor = cursor
@@ -147,7 +156,8 @@ func (c *Client) Records(ctx context.Context, account, collection string, option
 func (c *Client) Collections(ctx context.Context, account string) iter.Seq2[string, error] {
 	return iteratePages(ctx, "", func(ctx context.Context, cursor string) (names cursorPage[string], err error) {
 		page, err := c.query(ctx, &record.Query{
-			Kind: record.QueryCollections, Account: []byte(account), Collection: []byte(cursor), Limit: record.MaxPageLimit,
+			Kind: record.QueryCollections, Account: []byte(account),
+			Collection: []byte(cursor), Limit: record.MaxPageLimit,
 		})
 		for _, row := range page.Rows {
 			names.elements = append(names.elements, string(row.Collection))
@@ -160,7 +170,9 @@ func (c *Client) Collections(ctx context.Context, account string) iter.Seq2[stri
 }
 
 func newGetQuery(account, collection, key string) record.Query {
-	return record.Query{Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(collection), Key: []byte(key)}
+	return record.Query{
+		Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(collection), Key: []byte(key),
+	}
 }
 
 func newListCall(account, collection string, options ListOptions, deadline time.Time) (*call, error) {
@@ -169,7 +181,8 @@ func newListCall(account, collection string, options ListOptions, deadline time.
 		return nil, err
 	}
 	return newQueryCall(&record.Query{
-		Kind: record.QueryRecords, Account: []byte(account), Collection: []byte(collection), Key: []byte(options.Cursor),
+		Kind: record.QueryRecords, Account: []byte(account),
+		Collection: []byte(collection), Key: []byte(options.Cursor),
 		Limit: cmp.Or(options.Limit, record.DefaultPageLimit), Reverse: options.Reverse,
 		Start: []byte(start), End: []byte(end), KeysOnly: options.KeysOnly,
 	}, deadline)
@@ -177,7 +190,8 @@ func newListCall(account, collection string, options ListOptions, deadline time.
 
 func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 	// A longer call gets the owner's default for each attempt.
-	if query.Timeout = time.Until(cmp.Or(deadline, noDeadline)); query.Timeout > record.DefaultQueryTimeout {
+	query.Timeout = time.Until(cmp.Or(deadline, noDeadline))
+	if query.Timeout > record.DefaultQueryTimeout {
 		query.Timeout = 0
 	}
 	if err := query.Validate(); err != nil {
@@ -227,7 +241,9 @@ func decodeRecord(collection, key string, body []byte, err error) (Record, error
 	if len(page.Rows) != 1 {
 		return Record{}, newMalformedReplyError(fmt.Errorf("it has %d rows, expected 1", len(page.Rows)))
 	}
-	return Record{Collection: collection, Key: key, Revision: Revision(page.Rows[0].Revision.String()), Value: page.Rows[0].Value}, nil
+	return Record{
+		Collection: collection, Key: key, Revision: Revision(page.Rows[0].Revision.String()), Value: page.Rows[0].Value,
+	}, nil
 }
 
 func decodePage(collection string, isKeysOnly bool, body []byte, err error) (Page, error) {
@@ -241,7 +257,9 @@ func decodePage(collection string, isKeysOnly bool, body []byte, err error) (Pag
 		if isKeysOnly {
 			row.Value = nil
 		}
-		page.Records[index] = Record{Collection: collection, Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value}
+		page.Records[index] = Record{
+			Collection: collection, Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value,
+		}
 	}
 	if rows.HasMore {
 		page.Cursor = page.Records[len(page.Records)-1].Key

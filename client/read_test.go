@@ -61,7 +61,8 @@ func TestInvalidCallsAreNotSent(t *testing.T) {
 		}
 		expectError(t, write(client.Operation{Value: make([]byte, record.MaxValueBytes+1)}), client.ErrTooLarge)
 		expectError(t, write(client.Operation{Value: make([]byte, 64<<20)}), client.ErrTooLarge)
-		expectError(t, getError(c.Get(ctx, strings.Repeat("a", record.MaxAccountBytes+1), "posts", "1")), client.ErrTooLarge)
+		expectError(t, getError(c.Get(ctx, strings.Repeat("a", record.MaxAccountBytes+1), "posts", "1")),
+			client.ErrTooLarge)
 	})
 }
 
@@ -93,9 +94,10 @@ func checkConcurrentRepliesOfAnySizeReachTheirCalls(t *testing.T, options client
 			calls.Add(3)
 			go func() { check(c.Get(t.Context(), "alice", "posts", key)) }()
 			c.GetAsync("alice", "posts", key, time.Time{}, check)
-			c.ListAsync("alice", "posts", client.ListOptions{Cursor: key}, time.Time{}, func(page client.Page, err error) {
-				check(append(page.Records, client.Record{})[0], err)
-			})
+			c.ListAsync("alice", "posts", client.ListOptions{Cursor: key},
+				time.Time{}, func(page client.Page, err error) {
+					check(append(page.Records, client.Record{})[0], err)
+				})
 		}
 		calls.Wait()
 	})
@@ -105,7 +107,9 @@ func TestExportIsNeverTorn(t *testing.T) {
 	replyWithRow := func(key string, index uint64, hasMore bool) func(*wiretest.Request) {
 		return func(request *wiretest.Request) {
 			rows := []record.Row{{Collection: []byte("posts"), Key: []byte(key)}}
-			request.ReplyWithPage(record.Page{Rows: rows, Revision: record.Position{Epoch: 1, Index: index}, Snapshot: 9, HasMore: hasMore})
+			request.ReplyWithPage(record.Page{
+				Rows: rows, Revision: record.Position{Epoch: 1, Index: index}, Snapshot: 9, HasMore: hasMore,
+			})
 		}
 	}
 	type replies = []func(*wiretest.Request)
@@ -144,7 +148,8 @@ func TestExportIsNeverTorn(t *testing.T) {
 				if !test.isComplete {
 					expectedKeys, expectedErrors = "1", []error{client.ErrUnavailable}
 				}
-				if pending.expect(expectedErrors...); keys != expectedKeys {
+				pending.expect(expectedErrors...)
+				if keys != expectedKeys {
 					t.Errorf("exported keys are %q, expected %q", keys, expectedKeys)
 				}
 			})
@@ -168,11 +173,17 @@ func TestPastExportIsNeverTornByLoss(t *testing.T) {
 				return nil
 			})
 			owner, rows := cluster.Nodes[0], []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}
-			replyWithSection(owner.Receive(), change.Section{End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: 2}})
+			replyWithSection(owner.Receive(),
+				change.Section{End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: 2}})
 			owner.Receive().ReplyWithPage(record.Page{Rows: rows, Snapshot: 9, HasMore: true})
 			owner.Receive().ReplyWithPage(record.Page{})
-			replyWithSection(owner.Receive(), change.Section{End: change.Position{Shard: 1}, State: change.Failed, Failure: record.Errorf(record.CodeUnavailable, "scripted")})
-			replyWithSection(owner.Receive(), change.Section{End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: finalLossEpoch}})
+			replyWithSection(owner.Receive(), change.Section{
+				End: change.Position{Shard: 1}, State: change.Failed,
+				Failure: record.Errorf(record.CodeUnavailable, "scripted"),
+			})
+			replyWithSection(owner.Receive(), change.Section{
+				End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: finalLossEpoch},
+			})
 			pending.expect(expected...)
 		})
 	}
@@ -188,7 +199,9 @@ func TestExportReadsAheadAndStopsWithTheCaller(t *testing.T) {
 			}
 			return errors.New("the export has no record")
 		})
-		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{Rows: []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}, HasMore: true})
+		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{
+			Rows: []record.Row{{Collection: []byte("posts"), Key: []byte("1")}}, HasMore: true,
+		})
 		cluster.Nodes[0].Receive()
 		close(isSecondPageRequested)
 		pending.expect()
@@ -218,7 +231,8 @@ func serveAccounts(node *wiretest.Node, shardCount, accountCount int) []string {
 
 func TestListAccountsReturnsEachAccountOnce(t *testing.T) {
 	for _, test := range []struct{ shardCount, accountCount, limit int }{
-		{4096, 0, 100}, {4096, 10, 5}, {4096, 3000, 1000}, {64, 2000, 100}, {256, 4000, 1000}, {1, 2001, 1000}, {8, 20, 1},
+		{4096, 0, 100}, {4096, 10, 5}, {4096, 3000, 1000},
+		{64, 2000, 100}, {256, 4000, 1000}, {1, 2001, 1000}, {8, 20, 1},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
@@ -231,8 +245,10 @@ func TestListAccountsReturnsEachAccountOnce(t *testing.T) {
 					page, err := c.ListAccounts(t.Context(), test.limit, cursor)
 					expectError(t, err)
 					remainingCount := len(expected) - len(names)
-					if len(page.Accounts) != min(test.limit, remainingCount) || (page.Cursor != "") != (remainingCount > test.limit) {
-						t.Fatalf("with %d accounts left, the page has %d and cursor %q", remainingCount, len(page.Accounts), page.Cursor)
+					if len(page.Accounts) != min(test.limit, remainingCount) ||
+						(page.Cursor != "") != (remainingCount > test.limit) {
+						t.Fatalf("with %d accounts left, the page has %d and cursor %q",
+							remainingCount, len(page.Accounts), page.Cursor)
 					}
 					for _, account := range page.Accounts {
 						names = append(names, account.Name)

@@ -45,9 +45,12 @@ func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(
 		for ; sentCount < min(index+windowSize, len(reads)); sentCount++ {
 			if isFull {
 				results[sentCount].Err = newDroppedReplyError()
-			} else if calls[sentCount], results[sentCount].Err = reads[sentCount].newCall(getDeadline(ctx)); calls[sentCount] != nil {
-				calls[sentCount].reserve = reserve
-				c.submit(ctx, calls[sentCount])
+			} else {
+				calls[sentCount], results[sentCount].Err = reads[sentCount].newCall(getDeadline(ctx))
+				if calls[sentCount] != nil {
+					calls[sentCount].reserve = reserve
+					c.submit(ctx, calls[sentCount])
+				}
 			}
 		}
 		if calls[index] == nil {

@@ -34,7 +34,8 @@ type RecordNames struct {
 }
 
 func (n *RecordNames) add(name RecordName) {
-	if n.Count++; n.Count <= MaxRollbackNameCount {
+	n.Count++
+	if n.Count <= MaxRollbackNameCount {
 		n.Names = append(n.Names, name)
 	}
 }
@@ -124,7 +125,8 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 	}
 	start := r.start.FindPosition(r.client.routes.Load().selectShard(record.HashAccount(query.Account)))
 	if start.NextIndex == 0 {
-		return result, record.Errorf(record.CodeUnavailable, "shard %d was not serving when the rollback began", start.Shard)
+		return result, record.Errorf(record.CodeUnavailable, "shard %d was not serving when the rollback began",
+			start.Shard)
 	}
 	for {
 		step, err := r.applyStep(ctx, &query, getCommitPoint(*start))
@@ -222,16 +224,20 @@ func planRollbackStep(account string, page *record.Page, start record.Position) 
 		if err != nil {
 			return step, newMalformedReplyError(err)
 		}
-		if valueBytes += len(difference.PastValue); valueBytes > record.MaxWriteValueBytes {
+		valueBytes += len(difference.PastValue)
+		if valueBytes > record.MaxWriteValueBytes {
 			step.hasMore = true
 			break
 		}
 		name := RecordName{string(row.Collection), string(row.Key)}
-		if step.last = row; row.Revision.IsAfter(start) {
+		step.last = row
+		if row.Revision.IsAfter(start) {
 			step.conflicts = append(step.conflicts, name)
 			continue
 		}
-		operation := Operation{Collection: name.Collection, Key: name.Key, Value: difference.PastValue, Delete: !difference.ExistedThen}
+		operation := Operation{
+			Collection: name.Collection, Key: name.Key, Value: difference.PastValue, Delete: !difference.ExistedThen,
+		}
 		if difference.ExistsNow {
 			operation.IfRevision = Revision(row.Revision.String())
 		} else {
@@ -269,7 +275,8 @@ func (r *Rollback) ChangedAccounts(ctx context.Context) iter.Seq2[string, error]
 				yield("", err)
 				return
 			}
-			for page, err := range r.client.readChangesUntil(ctx, ChangeOptions{Cursor: cursor, Limit: MaxChangeLimit}, r.start, r.options.StepTimeout) {
+			for page, err := range r.client.readChangesUntil(ctx,
+				ChangeOptions{Cursor: cursor, Limit: MaxChangeLimit}, r.start, r.options.StepTimeout) {
 				firstErr = cmp.Or(firstErr, err)
 				for _, changed := range page.Changes {
 					if changed.Kind != ChangeLoss && !isYielded[changed.Account] && !yield(changed.Account, nil) {
@@ -288,7 +295,9 @@ func (r *Rollback) ChangedAccounts(ctx context.Context) iter.Seq2[string, error]
 // newCursor starts at the rollback's time, but after all loss reports. A rollback does not need them, and
 // must not fail because the cluster has dropped one.
 func (r *Rollback) newCursor(ctx context.Context, partition, partitionCount int) (string, error) {
-	cursor, err := r.client.resolveCursor(ctx, &ChangeOptions{Since: r.options.At, Partition: partition, PartitionCount: partitionCount})
+	cursor, err := r.client.resolveCursor(ctx, &ChangeOptions{
+		Since: r.options.At, Partition: partition, PartitionCount: partitionCount,
+	})
 	if err != nil {
 		return "", err
 	}

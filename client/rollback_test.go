@@ -60,7 +60,8 @@ func TestRollbackReportsAppliedPartIfBufferStaysFull(t *testing.T) {
 		result, appliedCount, err := rollBackWithFullBuffer(t.Context(), cluster, c, time.Hour)
 		expectError(t, err, client.ErrOutcomeUnknown)
 		if result.Deleted.Count != 1 || appliedCount != 1 || !strings.Contains(err.Error(), "buffer_full") {
-			t.Errorf("%d writes applied, and the result is %+v with %v; expected 1 and the cause", appliedCount, result, err)
+			t.Errorf("%d writes applied, and the result is %+v with %v; expected 1 and the cause",
+				appliedCount, result, err)
 		}
 	})
 }

@@ -53,7 +53,8 @@ func TestNodesMayShareOneAddress(t *testing.T) {
 				routes.Nodes[index].Address = cluster.Nodes[0].Address
 			}
 		}))
-		pending := startWrite(t, network.newClient(t, client.Options{Endpoints: []string{cluster.Nodes[0].Address}}), newPut("alice"))
+		pending := startWrite(t, network.newClient(t, client.Options{Endpoints: []string{cluster.Nodes[0].Address}}),
+			newPut("alice"))
 		acknowledge(cluster.Nodes[0].Receive())
 		pending.expect()
 	})
@@ -128,7 +129,8 @@ func TestSlowCallOnALiveConnectionIsNotRepeated(t *testing.T) {
 		pending := startWrite(t, c, newPut("alice"))
 		request := cluster.Nodes[0].Receive()
 		// This call marks the passing of more than the silence timeout.
-		startAsyncWrite(t, c, newPut("bob"), time.Now().Add(4*time.Second)).expect(client.ErrOutcomeUnknown, context.DeadlineExceeded)
+		startAsyncWrite(t, c, newPut("bob"), time.Now().Add(4*time.Second)).expect(
+			client.ErrOutcomeUnknown, context.DeadlineExceeded)
 		acknowledge(request)
 		pending.expect()
 	})
@@ -207,14 +209,17 @@ func TestBootstrapSkipsUnusableEndpoints(t *testing.T) {
 		cluster.Nodes[0].Stop()
 		cluster.Nodes[1].SetPaused(true)
 		cluster.Nodes[2].Adopt(nil)
-		discovery := &httptest.Server{Listener: network.listen(), Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/v1/discovery" {
-				_, _ = w.Write([]byte(`{"address": "` + cluster.Nodes[3].Address + `"}`))
-			}
-		})}}
+		discovery := &httptest.Server{Listener: network.listen(),
+			Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/v1/discovery" {
+					_, _ = w.Write([]byte(`{"address": "` + cluster.Nodes[3].Address + `"}`))
+				}
+			})}}
 		discovery.Start()
 		defer discovery.Close()
-		endpoints := []string{cluster.Nodes[0].Address, cluster.Nodes[1].Address, cluster.Nodes[2].Address, discovery.URL + "/"}
+		endpoints := []string{
+			cluster.Nodes[0].Address, cluster.Nodes[1].Address, cluster.Nodes[2].Address, discovery.URL + "/",
+		}
 		loadRoutes(t, network.newClient(t, client.Options{Endpoints: endpoints}), "alice", cluster.Nodes[3])
 	})
 }
@@ -224,7 +229,9 @@ func TestRefusedCredentialIsNotRetried(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 				cluster.Announce(cluster.AssignShards(1))
-				cluster.Nodes[refusingNode].SetWelcome(wire.Welcome{Code: record.CodeUnauthenticated, Message: "wrong token"})
+				cluster.Nodes[refusingNode].SetWelcome(wire.Welcome{
+					Code: record.CodeUnauthenticated, Message: "wrong token",
+				})
 				for range 2 {
 					startWrite(t, c, newPut("alice")).expect(client.ErrUnauthenticated)
 				}
@@ -252,7 +259,8 @@ func TestReportsFallBackFromASilentController(t *testing.T) {
 		var report client.ClusterStatus
 		pending := startCall(t, func(ctx context.Context) (err error) { report, err = c.GetStatus(ctx); return err })
 		cluster.Nodes[0].Receive()
-		if pending.expect(); report.Controller != "fallback" {
+		pending.expect()
+		if report.Controller != "fallback" {
 			t.Errorf("the report is %+v, expected that of another node", report)
 		}
 	})
@@ -261,7 +269,9 @@ func TestReportsFallBackFromASilentController(t *testing.T) {
 func TestReportsFollowAnUnannouncedChangeOfController(t *testing.T) {
 	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		for index, node := range cluster.Nodes {
-			node.SetHandler(func(request *wiretest.Request) { request.Reply(fmt.Appendf(nil, `{"map_version": %d}`, index)) })
+			node.SetHandler(func(request *wiretest.Request) {
+				request.Reply(fmt.Appendf(nil, `{"map_version": %d}`, index))
+			})
 		}
 		for controller := range cluster.Nodes {
 			routes := cluster.ChangeRoutes(func(routes *wire.Routes) { routes.Controller = controller })

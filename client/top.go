@@ -39,7 +39,8 @@ func (c *Client) GetTop(ctx context.Context, limit int) (top Top, _ error) {
 	for index, node := range nodes {
 		calls.Go(func() {
 			body, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), node)
-			if errs[index] = err; err != nil {
+			errs[index] = err
+			if err != nil {
 				return
 			}
 			if err := json.Unmarshal(body, &parts[index]); err != nil {
@@ -49,7 +50,8 @@ func (c *Client) GetTop(ctx context.Context, limit int) (top Top, _ error) {
 	}
 	calls.Wait()
 	for index, part := range parts {
-		if top.Accounts, top.Shards = append(top.Accounts, part.Accounts...), append(top.Shards, part.Shards...); errs[index] != nil {
+		top.Accounts, top.Shards = append(top.Accounts, part.Accounts...), append(top.Shards, part.Shards...)
+		if errs[index] != nil {
 			top.SilentNodes = append(top.SilentNodes, nodes[index].Endpoint)
 		}
 	}

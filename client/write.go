@@ -48,12 +48,16 @@ type Write struct {
 
 // Put stores a record.
 func (c *Client) Put(ctx context.Context, account, collection, key string, value []byte) (Revision, error) {
-	return c.Write(ctx, Write{Account: account, Operations: []Operation{{Collection: collection, Key: key, Value: value}}})
+	return c.Write(ctx, Write{
+		Account: account, Operations: []Operation{{Collection: collection, Key: key, Value: value}},
+	})
 }
 
 // Delete removes a record. It succeeds if the record is absent.
 func (c *Client) Delete(ctx context.Context, account, collection, key string) (Revision, error) {
-	return c.Write(ctx, Write{Account: account, Operations: []Operation{{Collection: collection, Key: key, Delete: true}}})
+	return c.Write(ctx, Write{
+		Account: account, Operations: []Operation{{Collection: collection, Key: key, Delete: true}},
+	})
 }
 
 // DeleteAccount removes all records of an account.
@@ -85,7 +89,8 @@ func (c *Client) WriteAsync(write Write, deadline time.Time, done func(Revision,
 func newWriteCall(write *Write, now time.Time) (*call, error) {
 	sizeBytes := estimateEncodedBytes(write)
 	if sizeBytes > wire.MaxPayloadBytes {
-		return nil, record.Errorf(record.CodeTooLarge, "the write has about %d bytes in %d operations, the limits are %d bytes of values and %d operations",
+		return nil, record.Errorf(record.CodeTooLarge,
+			"the write has about %d bytes in %d operations, the limits are %d bytes of values and %d operations",
 			sizeBytes, len(write.Operations), record.MaxWriteValueBytes, record.MaxOperationCount)
 	}
 	k := newCall(wire.FrameWrite)
@@ -125,7 +130,8 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 	}
 	dst = record.AppendWriteHeader(dst, &record.WriteHeader{
 		ID: record.RequestID(write.ID), Account: []byte(write.Account), DeleteAccount: write.DeleteAccount,
-		HasIfAccountRevision: write.IfAccountRevision != "", IfAccountRevision: accountRevision, OperationCount: len(write.Operations),
+		HasIfAccountRevision: write.IfAccountRevision != "",
+		IfAccountRevision:    accountRevision, OperationCount: len(write.Operations),
 		IfUnchangedAfter: write.ifUnchangedAfter,
 	})
 	for index := range write.Operations {
@@ -138,7 +144,8 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 			return nil, err
 		}
 		dst = record.AppendOperation(dst, &record.Operation{
-			Collection: []byte(operation.Collection), Key: []byte(operation.Key), Value: operation.Value, Delete: operation.Delete,
+			Collection: []byte(operation.Collection), Key: []byte(operation.Key),
+			Value: operation.Value, Delete: operation.Delete,
 			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "", IfRevision: revision,
 		})
 	}

@@ -50,7 +50,8 @@ func (c *seedsCommand) Run() error {
 		}
 		if result.Err != nil {
 			fmt.Println(result.Err)
-			if failureCount++; failureCount >= c.MaxFailures {
+			failureCount++
+			if failureCount >= c.MaxFailures {
 				break
 			}
 		}
@@ -59,7 +60,8 @@ func (c *seedsCommand) Run() error {
 	for path := range sim.PathCount {
 		fmt.Printf("%12d %9d  %v\n", total[path], seedCounts[path], path)
 	}
-	fmt.Printf("%d seeds simulated %v in %v\n", runCount, simulatedTime.Round(time.Second), time.Since(startedAt).Round(time.Millisecond))
+	fmt.Printf("%d seeds simulated %v in %v\n",
+		runCount, simulatedTime.Round(time.Second), time.Since(startedAt).Round(time.Millisecond))
 	if failureCount > 0 {
 		return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
 	}
@@ -78,11 +80,13 @@ func (c *scaleCommand) Run() error {
 		if err != nil {
 			return fmt.Errorf("%d nodes: %w", nodeCount, err)
 		}
-		fmt.Printf("%d nodes, %d shards: ready after %v, map of %d bytes\n", nodeCount, c.Shards, report.StartTime.Round(time.Millisecond), report.MapBytes)
+		fmt.Printf("%d nodes, %d shards: ready after %v, map of %d bytes\n",
+			nodeCount, c.Shards, report.StartTime.Round(time.Millisecond), report.MapBytes)
 		printUsage("median node", report.Median)
 		printUsage("controller", report.Controller)
 		for _, failover := range report.Failovers {
-			fmt.Printf("  %s: %d shards serve again after %v\n", failover.Fault, failover.ShardCount, failover.Time.Round(time.Millisecond))
+			fmt.Printf("  %s: %d shards serve again after %v\n",
+				failover.Fault, failover.ShardCount, failover.Time.Round(time.Millisecond))
 			printUsage("  median node", failover.Median)
 			printUsage("  controller", failover.Controller)
 		}
@@ -91,7 +95,8 @@ func (c *scaleCommand) Run() error {
 }
 
 func printUsage(name string, usage sim.UsageRate) {
-	fmt.Printf("  %-14s %6.0f control frames/s %9.0f bytes/s %6.1f ms of CPU/s\n", name, usage.ControlFrames, usage.ControlBytes, usage.CPUSeconds*1000)
+	fmt.Printf("  %-14s %6.0f control frames/s %9.0f bytes/s %6.1f ms of CPU/s\n",
+		name, usage.ControlFrames, usage.ControlBytes, usage.CPUSeconds*1000)
 }
 
 func runCommand(parsed *kong.Context, profilePath string) error {
@@ -112,6 +117,7 @@ func runCommand(parsed *kong.Context, profilePath string) error {
 
 func main() {
 	var flags commands
-	parsed := kong.Parse(&flags, kong.Name("qshard-sim"), kong.Description("Simulate qshard clusters under faults, deterministically."))
+	parsed := kong.Parse(&flags, kong.Name("qshard-sim"),
+		kong.Description("Simulate qshard clusters under faults, deterministically."))
 	parsed.FatalIfErrorf(runCommand(parsed, flags.CPUProfile))
 }

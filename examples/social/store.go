@@ -85,7 +85,9 @@ func (s Store) ListNewestPosts(ctx context.Context, user string, limit int) ([]c
 
 // updateProfile applies change and others in one batch. The batch requires the profile that was
 // read, and starts again if another writer has changed it.
-func (s Store) updateProfile(ctx context.Context, user string, change func(*Profile), others ...client.Operation) error {
+func (s Store) updateProfile(
+	ctx context.Context, user string, change func(*Profile), others ...client.Operation,
+) error {
 	for {
 		profile, revision, err := s.GetProfile(ctx, user)
 		if err != nil {
@@ -96,9 +98,13 @@ func (s Store) updateProfile(ctx context.Context, user string, change func(*Prof
 		if err != nil {
 			return err
 		}
-		put := client.Operation{Collection: profileCollection, Key: profileKey, Value: value, IfRevision: revision, IfAbsent: revision == ""}
+		put := client.Operation{
+			Collection: profileCollection, Key: profileKey, Value: value, IfRevision: revision,
+			IfAbsent: revision == "",
+		}
 		err = s.write(ctx, user, append([]client.Operation{put}, others...)...)
-		if failure, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrConditionFailed) || failure.OperationIndex != 0 {
+		failure, _ := errors.AsType[*client.Error](err)
+		if !errors.Is(err, client.ErrConditionFailed) || failure.OperationIndex != 0 {
 			return err
 		}
 	}

@@ -18,7 +18,8 @@ func TestScenario(t *testing.T) {
 	t.Parallel()
 	var output strings.Builder
 	err := runScenario(clustertest.Start(t, devcluster.Config{}).GetEndpoints()[0], &output)
-	const expected = "alice: {DisplayName:Alice PostCount:1 FollowCount:0}\n  \"Hello, world\"\nbob: {DisplayName: PostCount:0 FollowCount:1}\n" +
+	const expected = "alice: {DisplayName:Alice PostCount:1 FollowCount:0}\n  \"Hello, " +
+		"world\"\nbob: {DisplayName: PostCount:0 FollowCount:1}\n" +
 		"  timeline: alice wrote \"Hello, world\"\n"
 	if err != nil || output.String() != expected {
 		t.Errorf("the output is %q with error %v, expected %q", output.String(), err, expected)
@@ -38,7 +39,9 @@ func TestCountsStayExactWhileTheOwnerIsKilled(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ownerIndex := slices.IndexFunc(cluster.Nodes, func(node devcluster.NodeDescription) bool { return node.ID == placement.Owner })
+	ownerIndex := slices.IndexFunc(cluster.Nodes, func(node devcluster.NodeDescription) bool {
+		return node.ID == placement.Owner
+	})
 
 	store := Store{c}
 	var writers sync.WaitGroup
@@ -61,7 +64,8 @@ func TestCountsStayExactWhileTheOwnerIsKilled(t *testing.T) {
 	profile, _, profileError := store.GetProfile(ctx, "alice")
 	posts, listError := store.ListNewestPosts(ctx, "alice", 1000)
 	expected := Profile{PostCount: writerCount * roundCount, FollowCount: roundCount}
-	if err := errors.Join(profileError, listError); err != nil || profile != expected || len(posts) != expected.PostCount {
+	if err := errors.Join(profileError, listError); err != nil ||
+		profile != expected || len(posts) != expected.PostCount {
 		t.Errorf("the profile is %+v with %d posts and error %v, expected %+v", profile, len(posts), err, expected)
 	}
 }

@@ -35,12 +35,15 @@ func (s Store) UpdateTimelines(ctx context.Context, firstTime time.Time) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	for page, err := range s.client.CatchUpChanges(ctx, client.ChangeOptions{Cursor: string(stored.Value), Since: firstTime}, attemptTimeout) {
+	for page, err := range s.client.CatchUpChanges(ctx,
+		client.ChangeOptions{Cursor: string(stored.Value), Since: firstTime}, attemptTimeout) {
 		for index := 0; err == nil && index < len(page.Changes); index++ {
 			err = s.applyChange(ctx, &page.Changes[index])
 		}
 		if err == nil {
-			err = s.write(ctx, cursorAccount, client.Operation{Collection: cursorCollection, Key: cursorKey, Value: []byte(page.Cursor)})
+			err = s.write(ctx, cursorAccount, client.Operation{
+				Collection: cursorCollection, Key: cursorKey, Value: []byte(page.Cursor),
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("update the timelines: %w", err)
@@ -76,7 +79,8 @@ func newTimelineEntry(author, postKey string, isDeleted bool) client.Operation {
 }
 
 func (s Store) fanOutPost(ctx context.Context, author, postKey string, isDeleted bool) error {
-	for follower, err := range s.client.Records(ctx, derivedAccountPrefix+author, followerCollection, client.ListOptions{KeysOnly: true}) {
+	for follower, err := range s.client.Records(ctx, derivedAccountPrefix+author,
+		followerCollection, client.ListOptions{KeysOnly: true}) {
 		if err == nil {
 			err = s.write(ctx, derivedAccountPrefix+follower.Key, newTimelineEntry(author, postKey, isDeleted))
 		}
@@ -90,7 +94,9 @@ func (s Store) fanOutPost(ctx context.Context, author, postKey string, isDeleted
 // addFollower also copies the author's newest posts. The stream orders only each account's own changes,
 // so a post can arrive before an earlier follow by someone else.
 func (s Store) addFollower(ctx context.Context, author, follower string, isDeleted bool) error {
-	if err := s.write(ctx, derivedAccountPrefix+author, client.Operation{Collection: followerCollection, Key: follower, Delete: isDeleted}); err != nil || isDeleted {
+	if err := s.write(ctx, derivedAccountPrefix+author, client.Operation{
+		Collection: followerCollection, Key: follower, Delete: isDeleted,
+	}); err != nil || isDeleted {
 		return err
 	}
 	posts, err := s.ListNewestPosts(ctx, author, 100)
@@ -106,7 +112,8 @@ func (s Store) addFollower(ctx context.Context, author, follower string, isDelet
 
 // ReadTimeline returns up to limit posts, newest first, in two round trips.
 func (s Store) ReadTimeline(ctx context.Context, user string, limit int) (posts []TimelinePost, _ error) {
-	page, err := s.client.List(ctx, derivedAccountPrefix+user, timelineCollection, client.ListOptions{Limit: limit, Reverse: true})
+	page, err := s.client.List(ctx, derivedAccountPrefix+user,
+		timelineCollection, client.ListOptions{Limit: limit, Reverse: true})
 	var reads []client.Read
 	for _, entry := range page.Records {
 		reads = append(reads, client.Read{Account: string(entry.Value), Collection: postCollection, Key: entry.Key})

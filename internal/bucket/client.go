@@ -46,7 +46,8 @@ func (e *ConflictError) Error() string { return "object " + e.Key + " was change
 
 // retry calls attempt until it reports a definite result.
 func (c Client) retry(ctx context.Context, operation, key string, attempt func() (isDefinite bool, err error)) error {
-	for attemptCount, delay := 1, initialRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
+	for attemptCount, delay := 1, initialRetryDelay; ; attemptCount, delay =
+		attemptCount+1, min(2*delay, maxRetryDelay) {
 		isDefinite, err := attempt()
 		if isDefinite || err == nil {
 			return err
@@ -98,7 +99,8 @@ func (c Client) Create(ctx context.Context, key string, data []byte) error {
 // Successive versions of a key must differ in content, because an ETag is a digest.
 func (c Client) Swap(ctx context.Context, key string, data []byte, expectedETag string) (etag string, err error) {
 	err = c.retry(ctx, "PUT", key, func() (bool, error) {
-		if etag, err = c.Store.Put(ctx, key, data, expectedETag); !errors.Is(err, ErrPreconditionFailed) {
+		etag, err = c.Store.Put(ctx, key, data, expectedETag)
+		if !errors.Is(err, ErrPreconditionFailed) {
 			return false, err
 		}
 		current, getErr := c.Store.Get(ctx, key, Range{})

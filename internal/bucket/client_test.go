@@ -90,7 +90,8 @@ func TestSwapResolvesUnknownOutcomes(t *testing.T) {
 				if !isCreate {
 					expectedETag = put(t, store.Store, "key", []byte("initial"), "")
 				}
-				etag, err := bucket.Client{Store: store, Runtime: instantRuntime{}}.Swap(t.Context(), "key", []byte("mine"), expectedETag)
+				etag, err := bucket.Client{Store: store, Runtime: instantRuntime{}}.Swap(t.Context(),
+					"key", []byte("mine"), expectedETag)
 				current, _ := store.Store.Get(t.Context(), "key", bucket.Range{})
 				conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 				switch {
@@ -108,7 +109,9 @@ func TestSwapResolvesUnknownOutcomes(t *testing.T) {
 
 func TestSwapReportsNoConflictWhileTheOutcomeIsUnknown(t *testing.T) {
 	store := &scriptedStore{Store: memstore.New(), script: strings.Fields("lost ok fails")}
-	err := bucket.Client{Store: store, Runtime: instantRuntime{}, MaxAttempts: 2}.Create(t.Context(), "key", []byte("mine"))
+	err := bucket.Client{
+		Store: store, Runtime: instantRuntime{}, MaxAttempts: 2,
+	}.Create(t.Context(), "key", []byte("mine"))
 	if !errors.Is(err, errTransient) {
 		t.Errorf("Create: %v, expected the transient error", err)
 	}
@@ -118,7 +121,8 @@ func TestClientStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	store := &scriptedStore{Store: memstore.New(), script: slices.Repeat([]string{"fails"}, 2)}
-	if _, err := (bucket.Client{Store: store, Runtime: instantRuntime{}}).Get(ctx, "key", bucket.Range{}); err == nil || len(store.script) != 1 {
+	_, err := (bucket.Client{Store: store, Runtime: instantRuntime{}}).Get(ctx, "key", bucket.Range{})
+	if err == nil || len(store.script) != 1 {
 		t.Errorf("Get: %v after %d attempts, expected an error after 1", err, 2-len(store.script))
 	}
 }
@@ -127,10 +131,13 @@ func TestClientStopsWithItsContext(t *testing.T) {
 // give exact results through the real client and the stand-in.
 func TestClientSurvivesEveryFault(t *testing.T) {
 	for name, server := range map[string]*servertest.Server{
-		"disk": servertest.Start(t, bucketserver.Config{Directory: t.TempDir()}), "spread": servertest.StartSpread(t, 2),
+		"disk":   servertest.Start(t, bucketserver.Config{Directory: t.TempDir()}),
+		"spread": servertest.StartSpread(t, 2),
 	} {
-		server.Configure(`{"put_error_ratio": 0.1, "put_lost_response_ratio": 0.2, "put_conflict_ratio": 0.1, "put_late_ratio": 0.1,
-			"put_late_delay_ms": [0, 5], "get_error_ratio": 0.2, "get_truncated_ratio": 0.2, "delete_key_error_ratio": 0.3, "list_page_limit": 30}`)
+		server.Configure(
+			`{"put_error_ratio": 0.1, "put_lost_response_ratio": 0.2, "put_conflict_ratio": 0.1, "put_late_ratio": 0.1,
+			"put_late_delay_ms": [0, 5], "get_error_ratio": 0.2, "get_truncated_ratio": 0.2,
+			"delete_key_error_ratio": 0.3, "list_page_limit": 30}`)
 		client := bucket.Client{Store: server.OpenStore("n0"), Runtime: instantRuntime{}}
 		var keys []string
 		etag := ""
@@ -138,10 +145,12 @@ func TestClientSurvivesEveryFault(t *testing.T) {
 			data := []byte(strings.Repeat(fmt.Sprint(version, ","), version*1000+1))
 			keys = append(keys, fmt.Sprintf("keys/%03d", version))
 			var err error
-			if etag, err = client.Swap(t.Context(), "counter", data, etag); err != nil {
+			etag, err = client.Swap(t.Context(), "counter", data, etag)
+			if err != nil {
 				t.Fatalf("%s: Swap: %v", name, err)
 			}
-			if object, err := client.Get(t.Context(), "counter", bucket.Range{}); err != nil || !slices.Equal(object.Data, data) || object.ETag != etag {
+			if object, err := client.Get(t.Context(), "counter", bucket.Range{}); err != nil ||
+				!slices.Equal(object.Data, data) || object.ETag != etag {
 				t.Fatalf("%s: Get returned %d bytes, %v; expected version %d", name, len(object.Data), err, version)
 			}
 			if err := client.Create(t.Context(), keys[version], nil); err != nil {

@@ -79,7 +79,8 @@ func expectData(t *testing.T, store bucket.Store, key string, byteRange bucket.R
 func expectKeys(t *testing.T, store bucket.Store, prefix string, expected []string) []bucket.ObjectInfo {
 	t.Helper()
 	objects, err := store.List(t.Context(), prefix)
-	if err != nil || !slices.EqualFunc(objects, expected, func(object bucket.ObjectInfo, key string) bool { return object.Key == key }) {
+	if err != nil || !slices.EqualFunc(objects, expected,
+		func(object bucket.ObjectInfo, key string) bool { return object.Key == key }) {
 		t.Fatalf("List(%q) = %.500s, %v; expected %.500s", prefix, fmt.Sprint(objects), err, fmt.Sprint(expected))
 	}
 	return objects
@@ -89,7 +90,8 @@ func checkConditions(t *testing.T, store bucket.Store) {
 	const key = "conditions/key"
 	expectRefusal := func(expectedETag string) {
 		t.Helper()
-		if _, err := store.Put(t.Context(), key, []byte("refused"), expectedETag); !errors.Is(err, bucket.ErrPreconditionFailed) {
+		_, err := store.Put(t.Context(), key, []byte("refused"), expectedETag)
+		if !errors.Is(err, bucket.ErrPreconditionFailed) {
 			t.Fatalf("Put over ETag %q: %v, expected ErrPreconditionFailed", expectedETag, err)
 		}
 	}
@@ -152,7 +154,8 @@ func checkRanges(t *testing.T, store bucket.Store) {
 	put(t, store, "ranges/empty", nil, "")
 	for byteRange, expected := range map[bucket.Range]string{
 		{Offset: 0, Length: 1}: "0", {Offset: 3, Length: 4}: "3456", {Offset: 0, Length: 10}: "0123456789",
-		{Offset: 9, Length: 5}: "9", {Offset: 10, Length: 1}: "", {Offset: 99, Length: 1}: "", {Offset: 2, Length: 0}: "",
+		{Offset: 9, Length: 5}: "9", {Offset: 10, Length: 1}: "",
+		{Offset: 99, Length: 1}: "", {Offset: 2, Length: 0}: "",
 		{Offset: 8, Length: math.MaxInt64}: "89",
 	} {
 		expectData(t, store, "ranges/digits", byteRange, []byte(expected))
@@ -170,12 +173,16 @@ func checkSizes(t *testing.T, store bucket.Store) {
 		clear(reusedBuffer)
 		clear(expectData(t, store, key, bucket.Range{}, data).Data)
 		offset, length := sizeBytes/3, (sizeBytes+1)/2
-		expectData(t, store, key, bucket.Range{Offset: int64(offset), Length: int64(length)}, data[offset:offset+length])
+		expectData(t, store, key, bucket.Range{
+			Offset: int64(offset), Length: int64(length),
+		}, data[offset:offset+length])
 	}
 }
 
 func checkKeyNames(t *testing.T, store bucket.Store) {
-	keys := []string{"names/ a", "names/%2F", "names/&<>'", "names/+", "names/?#=", "names/Z", "names/a", "names/é", "names/😀"}
+	keys := []string{
+		"names/ a", "names/%2F", "names/&<>'", "names/+", "names/?#=", "names/Z", "names/a", "names/é", "names/😀",
+	}
 	for _, key := range keys {
 		put(t, store, key, []byte(key), "")
 		expectData(t, store, key, bucket.Range{}, []byte(key))

@@ -68,7 +68,10 @@ func startSeaweedFS(t *testing.T) (running context.Context, endpoint string) {
 	var output bytes.Buffer
 	command := exec.CommandContext(t.Context(), binary, buildSeaweedArguments(directory, ports.First)...)
 	command.Dir, command.Stdout, command.Stderr = directory, &output, &output
-	command.Env = []string{"HOME=" + directory, "AWS_ACCESS_KEY_ID=" + servertest.Credential, "AWS_SECRET_ACCESS_KEY=" + servertest.Credential}
+	command.Env = []string{
+		"HOME=" + directory, "AWS_ACCESS_KEY_ID=" + servertest.Credential,
+		"AWS_SECRET_ACCESS_KEY=" + servertest.Credential,
+	}
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -101,7 +104,8 @@ func buildSeaweedArguments(directory string, firstPort int) []string {
 	}
 	for index, service := range []string{"s3", "master", "volume", "filer"} {
 		port := firstPort + 2*index
-		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, port), fmt.Sprintf("-%s.port.grpc=%d", service, port+1))
+		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, port),
+			fmt.Sprintf("-%s.port.grpc=%d", service, port+1))
 	}
 	return arguments
 }

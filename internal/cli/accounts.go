@@ -20,16 +20,18 @@ type AccountsCommand struct {
 // Run implements the command.
 func (c *AccountsCommand) Run(ctx context.Context, streams *Streams) error {
 	isEscaped := isTerminal(streams.Output)
-	return printElements(ctx, &c.ClientFlags, streams.Output, int(c.Limit), (*client.Client).Accounts, func(line []byte, account client.Account) []byte {
-		switch {
-		case c.JSON:
-			return fmt.Appendf(jsonl.AppendString(append(line, `{"account":`...), account.Name), `,"revision":%q}`+"\n", account.Revision)
-		case isEscaped:
-			return fmt.Appendln(line, escapeText(account.Name))
-		default:
-			return append(append(line, account.Name...), '\n')
-		}
-	})
+	return printElements(ctx, &c.ClientFlags, streams.Output, int(c.Limit),
+		(*client.Client).Accounts, func(line []byte, account client.Account) []byte {
+			switch {
+			case c.JSON:
+				return fmt.Appendf(jsonl.AppendString(append(line, `{"account":`...), account.Name),
+					`,"revision":%q}`+"\n", account.Revision)
+			case isEscaped:
+				return fmt.Appendln(line, escapeText(account.Name))
+			default:
+				return append(append(line, account.Name...), '\n')
+			}
+		})
 }
 
 // AccountSelection are the flags of a command that works on many accounts.

@@ -52,7 +52,9 @@ func (c *BackupCommand) Validate() error {
 
 // Run implements the command.
 func (c *BackupCommand) Run(ctx context.Context, streams *Streams) error {
-	return c.runTransfer(ctx, streams, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint}, func(transfer *backup.Transfer) (backup.Result, string, error) {
+	return c.runTransfer(ctx, streams, s3store.Config{
+		URL: c.Bucket, Endpoint: c.BucketEndpoint,
+	}, func(transfer *backup.Transfer) (backup.Result, string, error) {
 		result, err := transfer.Backup(ctx, c.Keep)
 		state := "is complete"
 		if len(result.SkippedShards) > 0 {
@@ -85,11 +87,15 @@ are higher than any of the original's. After an interruption, run the same comma
 
 // Run implements the command.
 func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
-	return c.runTransfer(ctx, streams, s3store.Config{URL: c.From, Endpoint: c.FromEndpoint}, func(transfer *backup.Transfer) (backup.Result, string, error) {
+	return c.runTransfer(ctx, streams, s3store.Config{
+		URL: c.From, Endpoint: c.FromEndpoint,
+	}, func(transfer *backup.Transfer) (backup.Result, string, error) {
 		transfer.AllowsSkippedShards = c.AllowSkippedShards
 		result, err := transfer.Restore(ctx, c.At)
-		return result, fmt.Sprintf("The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",
-			result.StartTime.Format(time.RFC3339Nano), result.ClusterID, escapeText(c.To), transfer.ShardCount.Load()), err
+		return result, fmt.Sprintf(
+			"The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",
+			result.StartTime.Format(time.RFC3339Nano), result.ClusterID,
+			escapeText(c.To), transfer.ShardCount.Load()), err
 	})
 }
 
@@ -126,12 +132,16 @@ func checkNesting(ctx context.Context, from, to s3store.Config) error {
 			store.Close()
 		}
 		if content != "" {
-			return fmt.Errorf("--to %s is inside %s, the prefix of %s; expected a prefix outside it", to.URL, parent.URL, content)
+			return fmt.Errorf("--to %s is inside %s, the prefix of %s; expected a prefix outside it",
+				to.URL, parent.URL, content)
 		}
 	}
 }
 
-func (f *DestinationFlags) runTransfer(ctx context.Context, streams *Streams, from s3store.Config, run func(*backup.Transfer) (backup.Result, string, error)) error {
+func (f *DestinationFlags) runTransfer(
+	ctx context.Context, streams *Streams, from s3store.Config,
+	run func(*backup.Transfer) (backup.Result, string, error),
+) error {
 	to := s3store.Config{URL: f.To, Endpoint: cmp.Or(f.ToEndpoint, from.Endpoint), Profile: f.ToProfile}
 	if f.ToEndpoint == "aws" {
 		to.Endpoint, to.IsAWS = "", true
@@ -174,8 +184,10 @@ func (f *DestinationFlags) runTransfer(ctx context.Context, streams *Streams, fr
 }
 
 func formatTransfer(p *backup.Progress) string {
-	return fmt.Sprintf("%d of %d shards: copied %d objects with %s, reused %d with %s", p.DoneShardCount.Load(), p.ShardCount.Load(),
-		p.CopiedCount.Load(), humanize.IBytes(uint64(p.CopiedBytes.Load())), p.ReusedCount.Load(), humanize.IBytes(uint64(p.ReusedBytes.Load())))
+	return fmt.Sprintf("%d of %d shards: copied %d objects with %s, reused %d with %s",
+		p.DoneShardCount.Load(), p.ShardCount.Load(),
+		p.CopiedCount.Load(), humanize.IBytes(uint64(p.CopiedBytes.Load())),
+		p.ReusedCount.Load(), humanize.IBytes(uint64(p.ReusedBytes.Load())))
 }
 
 // startProgress also shows progress in the log of a scheduled job.

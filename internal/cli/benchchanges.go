@@ -20,7 +20,8 @@ type BenchChangesCommand struct {
 // Validate is called by the parser.
 func (c *BenchChangesCommand) Validate() error {
 	if c.Consumers < 1 || c.PartitionCount < 1 || c.Duration <= 0 {
-		return fmt.Errorf("--consumers (%d), --partition-count (%d) and --duration (%v) must be positive", c.Consumers, c.PartitionCount, c.Duration)
+		return fmt.Errorf("--consumers (%d), --partition-count (%d) and --duration (%v) must be positive",
+			c.Consumers, c.PartitionCount, c.Duration)
 	}
 	return nil
 }
@@ -32,7 +33,8 @@ func (c *BenchChangesCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	report, err := bench.RunConsumers(ctx, bench.ConsumerConfig{
-		Client: options, ConsumerCount: c.Consumers, PartitionCount: c.PartitionCount, Since: c.Since.time, Duration: c.Duration,
+		Client: options, ConsumerCount: c.Consumers, PartitionCount: c.PartitionCount,
+		Since: c.Since.time, Duration: c.Duration,
 	})
 	if err != nil {
 		return err

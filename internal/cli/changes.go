@@ -76,12 +76,15 @@ func (c *ChangesCommand) printPages(
 }
 
 // readPages applies --timeout to a follower only until its first page, so that it outlasts any outage.
-func (c *ChangesCommand) readPages(ctx context.Context, cluster *client.Client, options client.ChangeOptions) iter.Seq2[client.ChangePage, error] {
+func (c *ChangesCommand) readPages(
+	ctx context.Context, cluster *client.Client, options client.ChangeOptions,
+) iter.Seq2[client.ChangePage, error] {
 	if !c.Follow {
 		// A stall has the more helpful error, so its timeout comes first.
-		return client.WithElementTimeout(ctx, c.Timeout+time.Second, func(ctx context.Context) iter.Seq2[client.ChangePage, error] {
-			return cluster.CatchUpChanges(ctx, options, c.Timeout)
-		})
+		return client.WithElementTimeout(ctx, c.Timeout+time.Second,
+			func(ctx context.Context) iter.Seq2[client.ChangePage, error] {
+				return cluster.CatchUpChanges(ctx, options, c.Timeout)
+			})
 	}
 	return func(yield func(client.ChangePage, error) bool) {
 		firstContext, cancel := context.WithTimeout(ctx, c.Timeout)

@@ -99,7 +99,8 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 		command.BindTo(client.WithTimingRecorder(ctx, &recorder), (*context.Context)(nil))
 		defer func() {
 			timing := recorder.GetLongest()
-			fmt.Fprintf(streams.Error, "queue %v, replication %v, bucket %v\n", timing.Queued, timing.Replicating, timing.Bucket)
+			fmt.Fprintf(streams.Error, "queue %v, replication %v, bucket %v\n",
+				timing.Queued, timing.Replicating, timing.Bucket)
 		}()
 	}
 	if err := command.Run(); err != nil {
@@ -128,7 +129,8 @@ func selectGrammar(name string) any {
 func newParser(ctx context.Context, grammar any, streams *Streams) *kong.Kong {
 	return kong.Must(grammar,
 		kong.Name("qshard"),
-		kong.Description("A sharded account-data store that acknowledges writes from replicated memory and keeps them in object storage."),
+		kong.Description("A sharded account-data store that acknowledges "+
+			"writes from replicated memory and keeps them in object storage."),
 		kong.DefaultEnvars("QSHARD"),
 		kong.Vars{"default_endpoint": defaultEndpoint, "default_bucket": devcluster.DefaultBucketURL},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

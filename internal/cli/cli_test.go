@@ -29,7 +29,8 @@ func parseArguments(t *testing.T, arguments ...string) *commands {
 
 func runArguments(t *testing.T, arguments ...string) (exitCode int, output, errorOutput string) {
 	var outputText, errorText strings.Builder
-	exitCode = Run(t.Context(), arguments, &Streams{Input: strings.NewReader(""), Output: &outputText, Error: &errorText})
+	exitCode = Run(t.Context(), arguments,
+		&Streams{Input: strings.NewReader(""), Output: &outputText, Error: &errorText})
 	return exitCode, outputText.String(), errorText.String()
 }
 
@@ -38,10 +39,13 @@ func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
 	t.Setenv("QSHARD_CACHE_LIMIT", "1GiB")
 	t.Setenv("QSHARD_HTTP_LISTEN", "127.0.0.1:1")
 	t.Setenv("QSHARD_LOG_LEVEL", "warn")
-	command := parseArguments(t, append(nodeArguments, "--cache-limit=2MiB", "--cache-limit", "256MiB", "--erasure-delay=1h", "--cache-dir=c")...).Node
+	command := parseArguments(t, append(nodeArguments,
+		"--cache-limit=2MiB", "--cache-limit", "256MiB", "--erasure-delay=1h", "--cache-dir=c")...).Node
 	expected := node.Config{
-		ID: "n", Rack: "r", Feed: "f", BucketURL: "s3://b/p", ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1",
-		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20, ShardCount: 4096, CommitPolicy: "in-sync", ErasureDelay: time.Hour,
+		ID: "n", Rack: "r", Feed: "f", BucketURL: "s3://b/p",
+		ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1",
+		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20,
+		ShardCount: 4096, CommitPolicy: "in-sync", ErasureDelay: time.Hour,
 		CacheDirectory: "c", Version: getVersion(),
 	}
 	if config := command.buildConfig(nil); !reflect.DeepEqual(config, expected) || command.LogLevel != slog.LevelWarn {
@@ -51,7 +55,9 @@ func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
 
 func TestEveryFlagHasItsVariable(t *testing.T) {
 	// A node's flags of the same names mean something else.
-	renamed := map[string]string{"bucket-server bucket": "QSHARD_BUCKET_NAME", "bucket-server memory-limit": "QSHARD_BUCKET_MEMORY_LIMIT"}
+	renamed := map[string]string{
+		"bucket-server bucket": "QSHARD_BUCKET_NAME", "bucket-server memory-limit": "QSHARD_BUCKET_MEMORY_LIMIT",
+	}
 	for _, command := range newParser(t.Context(), &commands{}, &Streams{}).Model.Leaves(false) {
 		for _, flag := range command.Flags {
 			expected := "QSHARD_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
@@ -68,11 +74,14 @@ func TestEveryFlagHasItsVariable(t *testing.T) {
 
 func TestArgumentsAreVerbatim(t *testing.T) {
 	put := parseArguments(t, "put", "--", "a,b", "${c}", "-k", "\xff<").Put
-	if actual, expected := []string{put.Account, put.Collection, put.Key, put.Value}, []string{"a,b", "${c}", "-k", "\xff<"}; !slices.Equal(actual, expected) {
+	actual := []string{put.Account, put.Collection, put.Key, put.Value}
+	expected := []string{"a,b", "${c}", "-k", "\xff<"}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("the arguments are %q, expected %q", actual, expected)
 	}
 	dev := parseArguments(t, "dev", "--bucket-flag=--a=1,2", "--nodes", "3", "--", "--b", "x,y", "--nodes").Dev
-	if dev.Nodes != 3 || !slices.Equal(dev.BucketFlag, []string{"--a=1,2"}) || !slices.Equal(dev.NodeFlags, []string{"--b", "x,y", "--nodes"}) {
+	if dev.Nodes != 3 || !slices.Equal(dev.BucketFlag, []string{"--a=1,2"}) ||
+		!slices.Equal(dev.NodeFlags, []string{"--b", "x,y", "--nodes"}) {
 		t.Errorf("dev's arguments are %+v", dev)
 	}
 }
@@ -115,8 +124,10 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{[]string{"dev", "--base-port=0"}, exitFailure, "--base-port is 0"},
 		{[]string{"dev", "--bucket=qshard"}, exitFailure, "s3://name/prefix"},
 	} {
-		if exitCode, _, errorOutput := runArguments(t, test.arguments...); exitCode != test.exitCode || !strings.Contains(errorOutput, test.cause) {
-			t.Errorf("%q exited with %d and printed %q, expected %d and %q", test.arguments, exitCode, errorOutput, test.exitCode, test.cause)
+		exitCode, _, errorOutput := runArguments(t, test.arguments...)
+		if exitCode != test.exitCode || !strings.Contains(errorOutput, test.cause) {
+			t.Errorf("%q exited with %d and printed %q, expected %d and %q",
+				test.arguments, exitCode, errorOutput, test.exitCode, test.cause)
 		}
 	}
 }
@@ -125,7 +136,8 @@ func TestEmptyConditionVariableIsRefused(t *testing.T) {
 	for _, name := range []string{"QSHARD_IF_REVISION", "QSHARD_IF_ABSENT"} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv(name, "")
-			if _, err := newParser(t.Context(), &commands{}, &Streams{}).Parse([]string{"put", "a", "c", "k", "v"}); err == nil || !strings.Contains(err.Error(), name) {
+			_, err := newParser(t.Context(), &commands{}, &Streams{}).Parse([]string{"put", "a", "c", "k", "v"})
+			if err == nil || !strings.Contains(err.Error(), name) {
 				t.Errorf("parsing returned %v, expected an error that names the variable", err)
 			}
 		})
@@ -150,7 +162,8 @@ func TestTokenIsSentOnlyWithTLS(t *testing.T) {
 
 func TestVersion(t *testing.T) {
 	for _, argument := range []string{"version", "--version"} {
-		if exitCode, output, _ := runArguments(t, argument); exitCode != 0 || !strings.HasPrefix(output, "qshard "+getVersion()) {
+		exitCode, output, _ := runArguments(t, argument)
+		if exitCode != 0 || !strings.HasPrefix(output, "qshard "+getVersion()) {
 			t.Errorf("%s exited with %d and printed %q", argument, exitCode, output)
 		}
 	}
@@ -159,12 +172,14 @@ func TestVersion(t *testing.T) {
 func TestEachCommandSelectsOnlyItsOwnGrammar(t *testing.T) {
 	all := newParser(t.Context(), selectGrammar("--help"), &Streams{}).Model.Leaves(false)
 	for _, command := range all {
-		if selected := newParser(t.Context(), selectGrammar(command.Name), &Streams{}).Model.Leaves(false); len(selected) != 1 || selected[0].Name != command.Name {
+		selected := newParser(t.Context(), selectGrammar(command.Name), &Streams{}).Model.Leaves(false)
+		if len(selected) != 1 || selected[0].Name != command.Name {
 			t.Errorf("%s selects %d commands, expected itself alone", command.Name, len(selected))
 		}
 	}
 	for _, name := range []string{"", "Get", "get-", "deleteaccount", "\xff"} {
-		if count := len(newParser(t.Context(), selectGrammar(name), &Streams{}).Model.Leaves(false)); count != len(all) || count < 2 {
+		count := len(newParser(t.Context(), selectGrammar(name), &Streams{}).Model.Leaves(false))
+		if count != len(all) || count < 2 {
 			t.Errorf("%q selects %d commands, expected all", name, count)
 		}
 	}

@@ -39,7 +39,8 @@ func (f *ClientFlags) Options() (client.Options, error) {
 	}
 	var err error
 	if f.TokenFile != "" {
-		if options.Token, err = security.ReadTokenFile(f.TokenFile); err != nil {
+		options.Token, err = security.ReadTokenFile(f.TokenFile)
+		if err != nil {
 			return options, err
 		}
 	}
@@ -61,7 +62,9 @@ func (f *ClientFlags) newClient() (*client.Client, error) {
 }
 
 // callCluster makes one request within --timeout.
-func callCluster[Result any](ctx context.Context, flags *ClientFlags, call func(context.Context, *client.Client) (Result, error)) (Result, error) {
+func callCluster[Result any](
+	ctx context.Context, flags *ClientFlags, call func(context.Context, *client.Client) (Result, error),
+) (Result, error) {
 	cluster, err := flags.newClient()
 	if err != nil {
 		var zero Result

@@ -20,7 +20,9 @@ func (c *CredentialsCommand) Run(streams *Streams) error {
 		if err := security.Renew(c.Directory, c.Hosts); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(streams.Output, "Renewed the node certificate. Copy %s to every node, then restart the nodes one at a time.\n", layout.NodeDirectory())
+		_, err := fmt.Fprintf(streams.Output,
+			"Renewed the node certificate. Copy %s to every node, then restart the nodes one at a time.\n",
+			layout.NodeDirectory())
 		return err
 	}
 	if err := security.Generate(c.Directory, c.Hosts); err != nil {

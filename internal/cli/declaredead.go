@@ -30,9 +30,10 @@ address has the same effect and needs no declaration.`
 
 // Run implements the command.
 func (c *DeclareDeadCommand) Run(ctx context.Context, streams *Streams) error {
-	impact, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (client.Impact, error) {
-		return cluster.DeclareDead(ctx, c.Node, c.DryRun)
-	})
+	impact, err := callCluster(ctx, &c.ClientFlags,
+		func(ctx context.Context, cluster *client.Client) (client.Impact, error) {
+			return cluster.DeclareDead(ctx, c.Node, c.DryRun)
+		})
 	if err != nil {
 		return err
 	}
@@ -57,7 +58,8 @@ func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 		}
 	})
 	if err != nil {
-		return "", fmt.Errorf("the declaration was sent, and is not in the cluster map yet but may still take effect; see 'qshard status': %w", err)
+		return "", fmt.Errorf("the declaration was sent, "+
+			"and is not in the cluster map yet but may still take effect; see 'qshard status': %w", err)
 	}
 	return outcome, nil
 }
@@ -76,7 +78,8 @@ func describeDeclaration(report *status.Cluster, id string) string {
 	case state == status.NodeDead:
 		return id + " is declared dead."
 	}
-	return fmt.Sprintf("No shard waits for an earlier process of %s any more. The declaration leaves the newest one %s.", id, state)
+	return fmt.Sprintf(
+		"No shard waits for an earlier process of %s any more. The declaration leaves the newest one %s.", id, state)
 }
 
 func formatRisk(impact client.Impact) string {

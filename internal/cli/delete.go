@@ -16,5 +16,6 @@ type DeleteCommand struct {
 
 // Run implements the command.
 func (c *DeleteCommand) Run(ctx context.Context, streams *Streams) error {
-	return c.applyOperation(ctx, &c.ClientFlags, streams, client.Operation{Delete: true, IfRevision: c.IfRevision.revision})
+	return c.applyOperation(ctx, &c.ClientFlags, streams,
+		client.Operation{Delete: true, IfRevision: c.IfRevision.revision})
 }

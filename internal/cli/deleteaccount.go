@@ -27,7 +27,9 @@ func (c *DeleteAccountCommand) Run(ctx context.Context, streams *Streams) error 
 	return c.printWithClient(streams.Output, func(cluster *client.Client, _ *bufio.Writer) error {
 		writeContext, cancel := context.WithTimeout(ctx, c.Timeout)
 		defer cancel()
-		revision, err := cluster.Write(writeContext, client.Write{Account: c.Account, DeleteAccount: true, IfAccountRevision: c.IfRevision.revision})
+		revision, err := cluster.Write(writeContext, client.Write{
+			Account: c.Account, DeleteAccount: true, IfAccountRevision: c.IfRevision.revision,
+		})
 		if err == nil {
 			err = c.printRevision(streams.Output, revision)
 		}
@@ -35,7 +37,9 @@ func (c *DeleteAccountCommand) Run(ctx context.Context, streams *Streams) error 
 			return err
 		}
 		startTime := time.Now()
-		defer newProgressLine(streams.Error).start(func() string { return fmt.Sprintf("waiting for erasure: %.0fs", time.Since(startTime).Seconds()) })()
+		defer newProgressLine(streams.Error).start(func() string {
+			return fmt.Sprintf("waiting for erasure: %.0fs", time.Since(startTime).Seconds())
+		})()
 		if err := c.waitUntilErased(ctx, cluster, revision); err != nil {
 			return fmt.Errorf("the account is deleted, but not yet known to be erased: %w", err)
 		}
@@ -43,13 +47,17 @@ func (c *DeleteAccountCommand) Run(ctx context.Context, streams *Streams) error 
 	})
 }
 
-func (c *DeleteAccountCommand) waitUntilErased(ctx context.Context, cluster *client.Client, revision client.Revision) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.WaitTimeout, fmt.Errorf("--wait-timeout (%v) has passed", c.WaitTimeout))
+func (c *DeleteAccountCommand) waitUntilErased(
+	ctx context.Context, cluster *client.Client, revision client.Revision,
+) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.WaitTimeout,
+		fmt.Errorf("--wait-timeout (%v) has passed", c.WaitTimeout))
 	defer cancel()
 	for {
 		pollContext, cancel := context.WithTimeout(ctx, c.Timeout)
 		isErased, err := cluster.IsErased(pollContext, c.Account, revision)
-		if cancel(); isErased || err != nil && !errors.Is(err, client.ErrUnavailable) {
+		cancel()
+		if isErased || err != nil && !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
 		select {

@@ -56,7 +56,8 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 		defer stop()
 	}
 
-	fmt.Fprintf(streams.Error, "starting %d nodes with %d shards; logs are in %s\n", c.Nodes, c.Shards, filepath.Join(c.Dir, "logs"))
+	fmt.Fprintf(streams.Error, "starting %d nodes with %d shards; logs are in %s\n",
+		c.Nodes, c.Shards, filepath.Join(c.Dir, "logs"))
 	cluster, err := devcluster.Start(ctx, c.buildConfig(streams))
 	if err != nil {
 		if ctx.Err() != nil {
@@ -70,7 +71,8 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 	<-ctx.Done()
 	fmt.Fprintln(streams.Error, "flushing and stopping")
 	timer := time.AfterFunc(slowStopDelay, func() {
-		fmt.Fprintln(streams.Error, `the nodes are still flushing; Ctrl-\ or SIGKILL ends them and loses their unflushed writes`)
+		fmt.Fprintln(streams.Error,
+			`the nodes are still flushing; Ctrl-\ or SIGKILL ends them and loses their unflushed writes`)
 	})
 	defer timer.Stop()
 	return cluster.Stop()
@@ -82,9 +84,11 @@ func (c *DevCommand) buildConfig(streams *Streams) devcluster.Config {
 		NodeCount: c.Nodes, RackCount: c.Racks, FeedCount: c.Feeds, ShardCount: c.Shards,
 		MaxNodeCount: maxDevNodeCount, BasePort: c.BasePort,
 		NodeArguments: c.NodeFlags, GetNodeArguments: c.getNodeArguments, CredentialsDirectory: c.CredentialsDir,
-		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint, BucketInMemory: c.BucketInMemory, BucketArguments: c.BucketFlag,
+		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint,
+		BucketInMemory: c.BucketInMemory, BucketArguments: c.BucketFlag,
 		OnExit: func(exit *devcluster.ExitError) {
-			fmt.Fprintf(streams.Error, "%s ended (%v) and is not restarted; its log is %s\n", exit.Name, exit.State, exit.LogFile)
+			fmt.Fprintf(streams.Error, "%s ended (%v) and is not restarted; its log is %s\n",
+				exit.Name, exit.State, exit.LogFile)
 		},
 	}
 }
@@ -120,7 +124,8 @@ Try, in another terminal:
 
 The status page is at %[4]s/ and the PIDs and command lines are in %[5]s.
 Ctrl-C flushes and stops the cluster.
-`, quoteForShell(filepath.Dir(node.Argv[0])), setup, curlFlags, node.HTTPURL, filepath.Join(c.Dir, devcluster.DescriptionFile))
+`, quoteForShell(filepath.Dir(node.Argv[0])), setup, curlFlags,
+		node.HTTPURL, filepath.Join(c.Dir, devcluster.DescriptionFile))
 }
 
 // quoteForShell makes text one word of a POSIX shell command.

@@ -20,15 +20,17 @@ type DrainCommand struct {
 
 // Run implements the command.
 func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
-	impact, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (client.Impact, error) {
-		return cluster.Drain(ctx, c.Node)
-	})
+	impact, err := callCluster(ctx, &c.ClientFlags,
+		func(ctx context.Context, cluster *client.Client) (client.Impact, error) {
+			return cluster.Drain(ctx, c.Node)
+		})
 	if err != nil {
 		return err
 	}
 	name := escapeText(c.Node)
 	if c.WaitTimeout <= 0 {
-		return c.printReport(streams.Output, impact, fmt.Sprintf("%s is draining %d replicas.", name, impact.ShardCount))
+		return c.printReport(streams.Output, impact,
+			fmt.Sprintf("%s is draining %d replicas.", name, impact.ShardCount))
 	}
 
 	var replicaCount atomic.Int64
@@ -39,7 +41,8 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	wasRunning := false
 	node, err := c.waitForNode(ctx, c.Node, c.WaitTimeout, func(node status.Node) bool {
 		replicaCount.Store(int64(node.ReplicaCount))
-		isRunning := node.State == status.NodeUp || node.State == status.NodeUnknown || node.State == status.NodeDraining
+		isRunning := node.State == status.NodeUp ||
+			node.State == status.NodeUnknown || node.State == status.NodeDraining
 		wasRunning = wasRunning || isRunning
 		return isRunning
 	})
@@ -49,11 +52,13 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
 	case node.State == status.NodeDrained:
 		return c.printReport(streams.Output, impact,
-			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and takes shards again if restarted.", name, impact.ShardCount))
+			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and takes shards again if restarted.",
+				name, impact.ShardCount))
 	case wasRunning:
 		return fmt.Errorf("%s became %s before it was drained; see 'qshard status'", c.Node, node.State)
 	default:
 		return c.printReport(streams.Output, impact,
-			fmt.Sprintf("%s is %s. It leaves the cluster once no shard waits for it and its log is checkpointed.", name, node.State))
+			fmt.Sprintf("%s is %s. It leaves the cluster once no shard waits for it and its log is checkpointed.",
+				name, node.State))
 	}
 }

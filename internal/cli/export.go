@@ -55,12 +55,15 @@ func (c *ExportCommand) checkTime(ctx context.Context, cluster *client.Client) e
 	return cluster.CheckPastTime(ctx, c.At.time)
 }
 
-func (c *ExportCommand) exportSelection(ctx context.Context, streams *Streams, job *exporter.Exporter, output *bufio.Writer) (err error) {
+func (c *ExportCommand) exportSelection(
+	ctx context.Context, streams *Streams, job *exporter.Exporter, output *bufio.Writer,
+) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	names, progress, absentCount := listAccountNames(ctx, job.Client, c.Timeout), newProgressLine(streams.Error), 0
 	if !c.All {
-		if names, err = readAccountFile(ctx, streams, c.Accounts); err != nil {
+		names, err = readAccountFile(ctx, streams, c.Accounts)
+		if err != nil {
 			return err
 		}
 		job.OnAbsent = func(account string) {
@@ -70,10 +73,12 @@ func (c *ExportCommand) exportSelection(ctx context.Context, streams *Streams, j
 	}
 	if startTime := time.Now(); !isTerminal(streams.Output) {
 		defer progress.start(func() string {
-			return fmt.Sprintf("%s accounts in %.0fs", humanize.Comma(job.GetAccountCount()), time.Since(startTime).Seconds())
+			return fmt.Sprintf("%s accounts in %.0fs",
+				humanize.Comma(job.GetAccountCount()), time.Since(startTime).Seconds())
 		})()
 	}
-	if err = job.ExportAccounts(ctx, names, output); err == nil && absentCount > 0 {
+	err = job.ExportAccounts(ctx, names, output)
+	if err == nil && absentCount > 0 {
 		return fmt.Errorf("listed accounts that were not found: %d", absentCount)
 	}
 	return err

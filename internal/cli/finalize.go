@@ -21,6 +21,7 @@ func (c *FinalizeUpgradeCommand) Run(ctx context.Context, streams *Streams) erro
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("The cluster is at version %d. Older releases can no longer start on it.", result.ClusterVersion)
+	text := fmt.Sprintf("The cluster is at version %d. Older releases can no longer start on it.",
+		result.ClusterVersion)
 	return c.printReport(streams.Output, result, text)
 }

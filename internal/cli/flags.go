@@ -13,13 +13,16 @@ import (
 )
 
 // flagsWithEmptyValue are those for which the empty string is a meaningful value: no bound, AWS, no cache.
-var flagsWithEmptyValue = []string{"cursor", "start", "prefix", "bucket-endpoint", "from-endpoint", "to-endpoint", "advertise", "cache-dir"}
+var flagsWithEmptyValue = []string{
+	"cursor", "start", "prefix", "bucket-endpoint", "from-endpoint", "to-endpoint", "advertise", "cache-dir",
+}
 
 // refuseEmptyFlags catches an unset shell variable, which would otherwise act as if its flag were absent.
 func refuseEmptyFlags(command *kong.Context) error {
 	for _, element := range command.Path {
 		flag := element.Flag
-		if flag != nil && flag.Target.Kind() == reflect.String && flag.Target.Len() == 0 && !slices.Contains(flagsWithEmptyValue, flag.Name) {
+		if flag != nil && flag.Target.Kind() == reflect.String &&
+			flag.Target.Len() == 0 && !slices.Contains(flagsWithEmptyValue, flag.Name) {
 			return fmt.Errorf("--%s is empty; give it a value or leave it out", flag.Name)
 		}
 	}

@@ -18,13 +18,14 @@ type GetCommand struct {
 
 // Run implements the command.
 func (c *GetCommand) Run(ctx context.Context, streams *Streams) error {
-	found, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (client.Record, error) {
-		found, isChanged, err := cluster.GetIfChanged(ctx, c.Account, c.Collection, c.Key, c.IfChanged.revision)
-		if err == nil && !isChanged {
-			err = record.Errorf(record.CodeConditionFailed, "the record still has revision %s", found.Revision)
-		}
-		return found, err
-	})
+	found, err := callCluster(ctx, &c.ClientFlags,
+		func(ctx context.Context, cluster *client.Client) (client.Record, error) {
+			found, isChanged, err := cluster.GetIfChanged(ctx, c.Account, c.Collection, c.Key, c.IfChanged.revision)
+			if err == nil && !isChanged {
+				err = record.Errorf(record.CodeConditionFailed, "the record still has revision %s", found.Revision)
+			}
+			return found, err
+		})
 	if err != nil {
 		return err
 	}

@@ -92,8 +92,10 @@ func (c *ImportCommand) importFile(ctx context.Context, streams *Streams, config
 	stopProgress()
 
 	counts := job.GetCounts()
-	if err != nil && config.Backfill != nil && c.StateFile == "" && counts.Put+counts.Deleted+counts.AccountsDeleted > 0 {
-		progress.printAbove("qshard: without --state-file, another run keeps what this one wrote, even against a later line")
+	if err != nil && config.Backfill != nil && c.StateFile == "" &&
+		counts.Put+counts.Deleted+counts.AccountsDeleted > 0 {
+		progress.printAbove(
+			"qshard: without --state-file, another run keeps what this one wrote, even against a later line")
 	}
 	if err == nil && counts.Bad > 0 {
 		err = fmt.Errorf("bad lines that were not imported: %d", counts.Bad)

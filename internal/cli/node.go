@@ -74,7 +74,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
 	case c.SlowRequestThreshold < 0:
 		return fmt.Errorf("--slow-request-threshold is %v, but must not be negative", c.SlowRequestThreshold)
-	case c.SilenceTimeout != 0 && (c.SilenceTimeout < membership.MinSilenceTimeout || c.SilenceTimeout > peer.SilenceTimeout):
+	case c.SilenceTimeout != 0 &&
+		(c.SilenceTimeout < membership.MinSilenceTimeout || c.SilenceTimeout > peer.SilenceTimeout):
 		return fmt.Errorf("--silence-timeout is %v, but must be from %v to %v",
 			c.SilenceTimeout, membership.MinSilenceTimeout, peer.SilenceTimeout)
 	case c.InitialNodes < 0:
@@ -82,7 +83,8 @@ func (c *NodeCommand) Validate() error {
 	case c.HistoryRetention != nil && *c.HistoryRetention < 0:
 		return fmt.Errorf("--history-retention is %v, but must not be negative", c.HistoryRetention)
 	case min(c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay) < 0:
-		return fmt.Errorf("--declare-dead-after (%v), --checkpoint-age (%v) and --erasure-delay (%v) must not be negative",
+		return fmt.Errorf(
+			"--declare-dead-after (%v), --checkpoint-age (%v) and --erasure-delay (%v) must not be negative",
 			c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay)
 	}
 	return nil
@@ -132,11 +134,13 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		ListenAddress: c.Listen, AdvertiseAddress: c.Advertise, HTTPListenAddress: c.HTTPListen,
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
 		CacheDirectory:   c.findCacheDirectory(logger),
-		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit), BufferLimitBytes: int64(c.BufferLimit),
-		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
+		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit),
+		BufferLimitBytes: int64(c.BufferLimit),
+		ProcessorCount:   c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
 		SilenceTimeout:   c.SilenceTimeout,
-		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge, ErasureDelay: c.ErasureDelay, HistoryRetention: c.HistoryRetention,
+		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge,
+		ErasureDelay: c.ErasureDelay, HistoryRetention: c.HistoryRetention,
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

@@ -14,7 +14,9 @@ const statusPollInterval = 200 * time.Millisecond
 
 // waitForNode polls the status of the node with this ID while isPending holds, for up to timeout,
 // and returns the last one. The cluster forgets only dead nodes, so one that it does not list is dead.
-func (f *ClientFlags) waitForNode(ctx context.Context, id string, timeout time.Duration, isPending func(status.Node) bool) (status.Node, error) {
+func (f *ClientFlags) waitForNode(
+	ctx context.Context, id string, timeout time.Duration, isPending func(status.Node) bool,
+) (status.Node, error) {
 	cluster, err := f.newClient()
 	if err != nil {
 		return status.Node{}, err
@@ -27,7 +29,8 @@ func (f *ClientFlags) waitForNode(ctx context.Context, id string, timeout time.D
 			return node, err
 		}
 		if time.Now().After(deadline) {
-			return node, fmt.Errorf("%s is still %s with %d replicas after %v", id, node.State, node.ReplicaCount, timeout)
+			return node, fmt.Errorf("%s is still %s with %d replicas after %v",
+				id, node.State, node.ReplicaCount, timeout)
 		}
 		select {
 		case <-time.After(statusPollInterval):

@@ -17,11 +17,14 @@ type RecordArguments struct {
 }
 
 // applyOperation applies operation to the named record, and prints the revision.
-func (a *RecordArguments) applyOperation(ctx context.Context, flags *ClientFlags, streams *Streams, operation client.Operation) error {
+func (a *RecordArguments) applyOperation(
+	ctx context.Context, flags *ClientFlags, streams *Streams, operation client.Operation,
+) error {
 	operation.Collection, operation.Key = a.Collection, a.Key
-	revision, err := callCluster(ctx, flags, func(ctx context.Context, cluster *client.Client) (client.Revision, error) {
-		return cluster.Write(ctx, client.Write{Account: a.Account, Operations: []client.Operation{operation}})
-	})
+	revision, err := callCluster(ctx, flags,
+		func(ctx context.Context, cluster *client.Client) (client.Revision, error) {
+			return cluster.Write(ctx, client.Write{Account: a.Account, Operations: []client.Operation{operation}})
+		})
 	if err != nil {
 		return err
 	}
@@ -59,7 +62,8 @@ func (c *PutCommand) readValue(ctx context.Context, streams *Streams) ([]byte, e
 		return nil, fmt.Errorf("read the value from standard input: %w", err)
 	}
 	if len(value) > record.MaxValueBytes {
-		return nil, record.Errorf(record.CodeTooLarge, "the value on standard input exceeds the limit of %d bytes", record.MaxValueBytes)
+		return nil, record.Errorf(record.CodeTooLarge, "the value on standard input exceeds the limit of %d bytes",
+			record.MaxValueBytes)
 	}
 	return value, nil
 }

@@ -35,7 +35,8 @@ func printElements[T any](ctx context.Context, flags *ClientFlags, output io.Wri
 			if err == nil {
 				_, err = output.Write(appendLine(output.AvailableBuffer(), element))
 			}
-			if count++; err != nil || count == limit {
+			count++
+			if err != nil || count == limit {
 				return err
 			}
 		}

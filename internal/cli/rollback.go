@@ -35,14 +35,18 @@ func (c *RollbackCommand) Validate() error {
 // Run implements the command.
 func (c *RollbackCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
-		rollback, err := cluster.BeginRollback(ctx, client.RollbackOptions{At: c.At.time, DryRun: c.DryRun, StepTimeout: c.Timeout})
+		rollback, err := cluster.BeginRollback(ctx,
+			client.RollbackOptions{At: c.At.time, DryRun: c.DryRun, StepTimeout: c.Timeout})
 		if err != nil {
 			return err
 		}
-		report := &rollbackReport{command: c, output: output, progress: newProgressLine(streams.Error), startTime: time.Now()}
+		report := &rollbackReport{
+			command: c, output: output, progress: newProgressLine(streams.Error), startTime: time.Now(),
+		}
 		names := rollback.ChangedAccounts(ctx)
 		if !c.All {
-			if names, err = readAccountFile(ctx, streams, c.Accounts); err != nil {
+			names, err = readAccountFile(ctx, streams, c.Accounts)
+			if err != nil {
 				return err
 			}
 		}
@@ -55,7 +59,9 @@ func (c *RollbackCommand) Run(ctx context.Context, streams *Streams) error {
 	})
 }
 
-func (c *RollbackCommand) applyAll(ctx context.Context, rollback *client.Rollback, names iter.Seq2[string, error], report *rollbackReport) error {
+func (c *RollbackCommand) applyAll(
+	ctx context.Context, rollback *client.Rollback, names iter.Seq2[string, error], report *rollbackReport,
+) error {
 	workers, workerContext := errgroup.WithContext(ctx)
 	workers.SetLimit(c.Concurrency)
 	for name, err := range names {
@@ -102,8 +108,10 @@ func (r *rollbackReport) addResult(result client.RollbackResult, err error) erro
 		r.progress.printAbove(fmt.Sprintf(format, result.Account))
 	case errors.Is(err, client.ErrNotFound):
 		r.absentCount++
-		r.progress.printAbove(fmt.Sprintf("qshard: account %q does not exist, or was deleted since; only a backup has it", result.Account))
-	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrCursorExpired), errors.Is(err, client.ErrPermissionDenied):
+		r.progress.printAbove(fmt.Sprintf(
+			"qshard: account %q does not exist, or was deleted since; only a backup has it", result.Account))
+	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrCursorExpired),
+		errors.Is(err, client.ErrPermissionDenied):
 		return err
 	default:
 		r.failedCount++
@@ -124,7 +132,8 @@ func (r *rollbackReport) printResult(result *client.RollbackResult) error {
 
 func printRecordNames(output io.Writer, action, account string, records client.RecordNames) {
 	for _, name := range records.Names {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", action, escapeText(account), escapeText(name.Collection), escapeText(name.Key))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", action, escapeText(account),
+			escapeText(name.Collection), escapeText(name.Key))
 	}
 	if omittedCount := records.Count - len(records.Names); omittedCount > 0 {
 		fmt.Fprintf(output, "%s\t%s\t\t(%d more)\n", action, escapeText(account), omittedCount)
@@ -138,7 +147,8 @@ func (r *rollbackReport) summarize() string {
 	if r.command.DryRun {
 		format = "dry run: %d of %d accounts differ: %d records to restore, %d to delete, %d in conflict, in %.1fs"
 	}
-	return fmt.Sprintf(format, r.changedCount, r.accountCount, r.restoredCount, r.deletedCount, r.conflictCount, time.Since(r.startTime).Seconds())
+	return fmt.Sprintf(format, r.changedCount, r.accountCount, r.restoredCount,
+		r.deletedCount, r.conflictCount, time.Since(r.startTime).Seconds())
 }
 
 func (r *rollbackReport) explainOutcome(err error) error {
@@ -149,7 +159,8 @@ func (r *rollbackReport) explainOutcome(err error) error {
 		err = fmt.Errorf("%w (the rollback is incomplete; the same command resumes it)", err)
 	}
 	if r.conflictCount > 0 {
-		err = errors.Join(err, fmt.Errorf("conflict: %d records were written during the rollback and are left as they are; another run would roll them back", r.conflictCount))
+		err = errors.Join(err, fmt.Errorf("conflict: %d records were written during the "+
+			"rollback and are left as they are; another run would roll them back", r.conflictCount))
 	}
 	if r.recreatedCount > 0 {
 		const format = "re-created accounts that were not rolled back: %d; they need a time after their deletion"

@@ -25,9 +25,10 @@ type StatusCommand struct {
 
 // Run implements the command.
 func (c *StatusCommand) Run(ctx context.Context, streams *Streams) error {
-	report, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (status.Cluster, error) {
-		return cluster.GetStatus(ctx)
-	})
+	report, err := callCluster(ctx, &c.ClientFlags,
+		func(ctx context.Context, cluster *client.Client) (status.Cluster, error) {
+			return cluster.GetStatus(ctx)
+		})
 	if err != nil {
 		return err
 	}
@@ -47,8 +48,11 @@ func formatStatus(report *status.Cluster) string {
 		count int
 		name  string
 	}{
-		{shards.ReadOnly, "of them refusing writes"}, {shards.Recovering - shards.Unknown, "recovering"}, {shards.Unknown, "unknown"}, {shards.Waiting, "waiting"},
-		{shards.UnderReplicated, "under-replicated"}, {shards.Exposed, "exposed to a double failure"}, {shards.Misplaced, "misplaced"},
+		{
+			shards.ReadOnly, "of them refusing writes",
+		}, {shards.Recovering - shards.Unknown, "recovering"}, {shards.Unknown, "unknown"}, {shards.Waiting, "waiting"},
+		{shards.UnderReplicated, "under-replicated"},
+		{shards.Exposed, "exposed to a double failure"}, {shards.Misplaced, "misplaced"},
 	} {
 		if class.count > 0 {
 			fmt.Fprintf(&text, ", %d %s", class.count, class.name)
@@ -68,15 +72,18 @@ func formatStatus(report *status.Cluster) string {
 
 func printNodeTable(text io.Writer, nodes []status.Node) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT P99\tREAD P99\tLOCAL\tWARM\tVERSION")
+	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT "+
+		"P99\tREAD P99\tLOCAL\tWARM\tVERSION")
 	for _, node := range nodes {
 		figures, reads := "-\t-\t-", status.ReadFigures{}
 		if !node.IsSilent && node.State != status.NodeDown {
-			figures = fmt.Sprintf("%s\t%d ms\t%.1f ms", humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
+			figures = fmt.Sprintf("%s\t%d ms\t%.1f ms",
+				humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
 			reads = node.ReadFigures
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n",
-			escapeText(node.ID), escapeText(node.State), escapeText(node.Rack), escapeText(node.Feed), escapeText(node.Address),
+			escapeText(node.ID), escapeText(node.State), escapeText(
+				node.Rack), escapeText(node.Feed), escapeText(node.Address),
 			node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads), escapeText(node.Version))
 	}
 	table.Flush()
@@ -110,7 +117,9 @@ func printFailures(text io.Writer, report *status.Cluster) {
 }
 
 func printLossReports(text io.Writer, reports []status.LossReport) {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(report status.LossReport) bool { return report.IsAcknowledged })
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report status.LossReport) bool {
+		return report.IsAcknowledged
+	})
 	if len(reports) == 0 {
 		return
 	}

@@ -35,7 +35,8 @@ func formatTop(top *client.Top) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	printRow := func(name string, r status.Rates, suffix string) {
 		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%s\t%s\t%.1f%s\n", name, r.WritesPerSecond, r.ReadsPerSecond,
-			humanize.IBytes(uint64(r.WrittenBytesPerSecond)), humanize.IBytes(uint64(r.ReadBytesPerSecond)), r.RefusalsPerSecond, suffix)
+			humanize.IBytes(uint64(r.WrittenBytesPerSecond)),
+			humanize.IBytes(uint64(r.ReadBytesPerSecond)), r.RefusalsPerSecond, suffix)
 	}
 	fmt.Fprintln(table, "ACCOUNT"+header+"\tNODE")
 	for _, load := range top.Accounts {
@@ -46,7 +47,8 @@ func formatTop(top *client.Top) string {
 		printRow(fmt.Sprint(load.Shard), load.Rates, "")
 	}
 	if len(top.SilentNodes) > 0 {
-		fmt.Fprintf(table, "\nThe load of these nodes is unknown, because they did not answer: %s\n", escapeText(strings.Join(top.SilentNodes, ", ")))
+		fmt.Fprintf(table, "\nThe load of these nodes is unknown, because they did not answer: %s\n",
+			escapeText(strings.Join(top.SilentNodes, ", ")))
 	}
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")

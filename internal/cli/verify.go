@@ -44,13 +44,16 @@ type verifyReport struct {
 
 // Run implements the command. It fails if any object is missing or damaged.
 func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
-	store, err := s3store.Open(ctx, s3store.Config{URL: c.Bucket, Endpoint: c.BucketEndpoint, Logger: slog.New(slog.DiscardHandler)})
+	store, err := s3store.Open(ctx, s3store.Config{
+		URL: c.Bucket, Endpoint: c.BucketEndpoint, Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	check := &bucketCheck{backup: backup.NewTransfer(store, nil)}
-	check.Client, check.Shard = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: bucket.JobAttemptCount}, c.Shard
+	check.Client = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: bucket.JobAttemptCount}
+	check.Shard = c.Shard
 	stopProgress := newProgressLine(streams.Error).start(check.formatProgress)
 	report, err := check.buildReport(ctx)
 	stopProgress()
@@ -83,7 +86,8 @@ func (c *bucketCheck) formatProgress() string {
 	if totalBytes == 0 {
 		return "Reading log streams and manifests"
 	}
-	return fmt.Sprintf("Checked %s of %s of tables", humanize.IBytes(uint64(c.CheckedBytes.Load())), humanize.IBytes(uint64(totalBytes)))
+	return fmt.Sprintf("Checked %s of %s of tables",
+		humanize.IBytes(uint64(c.CheckedBytes.Load())), humanize.IBytes(uint64(totalBytes)))
 }
 
 func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
@@ -153,7 +157,8 @@ func (r *verifyReport) setProblems(problems []error) {
 
 // readConstraints checks the streams, and returns what they and the map say about each shard.
 func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integrity.Constraint, err error) {
-	if c.streams, err = logstream.Verify(ctx, c.Client, c.Shard); err != nil {
+	c.streams, err = logstream.Verify(ctx, c.Client, c.Shard)
+	if err != nil {
 		return nil, err
 	}
 	// Only a map that is read after the streams has issued all their epochs.
@@ -162,7 +167,10 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 		return nil, err
 	}
 	for index, shard := range current.Shards {
-		known := integrity.Constraint{Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		known := integrity.Constraint{
+			Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch,
+			Floor: record.Floor{Position: shard.CheckpointedThrough()},
+		}
 		for _, stream := range c.streams.Streams {
 			// The map's floor covers the stream of a member that it has dropped.
 			if current.FindMember(stream.ID) != nil {
@@ -173,9 +181,11 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 	}
 	for _, stream := range c.streams.Streams {
 		for _, extent := range stream.Extents {
-			if int(extent.Shard) >= len(constraints) || extent.End.Epoch > current.Shards[extent.Shard].Current().Epoch {
+			if int(extent.Shard) >= len(constraints) ||
+				extent.End.Epoch > current.Shards[extent.Shard].Current().Epoch {
 				c.streams.Problems = append(c.streams.Problems, record.NewCorruptionError(clustermap.Key,
-					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v", extent.End.Epoch, extent.Shard, logstream.KeyPrefix, stream.ID)))
+					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v",
+						extent.End.Epoch, extent.Shard, logstream.KeyPrefix, stream.ID)))
 				break
 			}
 			constraints[extent.Shard].LogEnd = record.MaxPosition(constraints[extent.Shard].LogEnd, extent.End)
@@ -188,7 +198,8 @@ func printVerifyReport(output io.Writer, report *verifyReport) {
 	if report.GenerationCount > 0 {
 		fmt.Fprintf(output, "Backup generations: %d\n", report.GenerationCount)
 	}
-	fmt.Fprintf(output, "Manifests: %d\nTables: %d, with %d rows in %s\nUnreferenced tables: %d, with %s\nLog stream objects: %d\n",
+	fmt.Fprintf(output,
+		"Manifests: %d\nTables: %d, with %d rows in %s\nUnreferenced tables: %d, with %s\nLog stream objects: %d\n",
 		report.ManifestCount, report.TableCount, report.RowCount, humanize.IBytes(uint64(report.TableBytes)),
 		report.OrphanCount, humanize.IBytes(uint64(report.OrphanBytes)), report.StreamObjectCount)
 	for _, problem := range report.Problems {

@@ -11,7 +11,8 @@ type VersionCommand struct{}
 
 // Run implements the command.
 func (*VersionCommand) Run(streams *Streams) error {
-	_, err := fmt.Fprintf(streams.Output, "qshard %s (%s, %s/%s)\n", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Fprintf(streams.Output, "qshard %s (%s, %s/%s)\n",
+		getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }
 

@@ -47,7 +47,9 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	}
 	c.pendingAdminCount++
 	if request.Action == status.ActionStatus {
-		c.AwaitConfirmation(c.monitor.recordStatusRequest(c.config.Executor.Now()), func() { c.replyToAdmin(call, describe, func() {}) })
+		c.AwaitConfirmation(c.monitor.recordStatusRequest(c.config.Executor.Now()), func() {
+			c.replyToAdmin(call, describe, func() {})
+		})
 		return
 	}
 	if request.Action != status.ActionShards {
@@ -57,7 +59,8 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	// A list of all shards takes megabytes, so only one is built at a time.
 	c.shardListings = append(c.shardListings, func() {
 		c.replyToAdmin(call, describe, func() {
-			if c.shardListings = slices.Delete(c.shardListings, 0, 1); len(c.shardListings) > 0 {
+			c.shardListings = slices.Delete(c.shardListings, 0, 1)
+			if len(c.shardListings) > 0 {
 				c.shardListings[0]()
 			}
 		})
@@ -91,20 +94,25 @@ func encodeAdminReply(reply any) ([]byte, *record.Error) {
 	case err != nil:
 		return nil, record.Errorf(record.CodeUnavailable, "%v", err)
 	case len(encoded) > wire.MaxReplyBodyBytes:
-		return nil, record.Errorf(record.CodeTooLarge, "the reply has %d bytes, the limit is %d", len(encoded), wire.MaxReplyBodyBytes)
+		return nil, record.Errorf(record.CodeTooLarge, "the reply has %d bytes, the limit is %d",
+			len(encoded), wire.MaxReplyBodyBytes)
 	}
 	return encoded, nil
 }
 
-func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(health.View) any, failure *record.Error) {
+func (c *Core) acceptAdmin(
+	body []byte, request *status.Request,
+) (describe func(health.View) any, failure *record.Error) {
 	if len(body) > status.MaxRequestBytes {
-		return nil, record.Errorf(record.CodeTooLarge, "the request has %d bytes, the limit is %d", len(body), status.MaxRequestBytes)
+		return nil, record.Errorf(record.CodeTooLarge, "the request has %d bytes, the limit is %d",
+			len(body), status.MaxRequestBytes)
 	}
 	if err := json.Unmarshal(body, request); err != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the request is malformed: %v", err)
 	}
 	if c.pendingAdminCount >= maxPendingAdminCount {
-		return nil, record.Errorf(record.CodeUnavailable, "%d administrative requests are in progress", c.pendingAdminCount)
+		return nil, record.Errorf(record.CodeUnavailable, "%d administrative requests are in progress",
+			c.pendingAdminCount)
 	}
 	switch request.Action {
 	case status.ActionStatus:
@@ -113,7 +121,8 @@ func (c *Core) acceptAdmin(body []byte, request *status.Request) (describe func(
 		return func(view health.View) any { return view.ListShards() }, nil
 	case status.ActionPlacement:
 		if request.Shard < 0 || request.Shard >= len(c.current.Shards) {
-			return nil, record.Errorf(record.CodeInvalidArgument, "shard is %d, expected 0 to %d", request.Shard, len(c.current.Shards)-1)
+			return nil, record.Errorf(record.CodeInvalidArgument, "shard is %d, expected 0 to %d",
+				request.Shard, len(c.current.Shards)-1)
 		}
 		return func(view health.View) any { return view.GetShard(record.ShardID(request.Shard)) }, nil
 	case status.ActionTop:
@@ -160,7 +169,9 @@ func (c *Core) acceptOperatorRequest(request status.Request) ([]*clustermap.Memb
 		c.reporter.requests = slices.DeleteFunc(c.reporter.requests, func(earlier operatorRequest) bool {
 			return earlier.action == request.Action && earlier.member == member.Incarnation
 		})
-		c.reporter.requests = append(c.reporter.requests, operatorRequest{request.Action, member.Incarnation, c.config.Executor.Now() + operatorRequestLifetime})
+		c.reporter.requests = append(c.reporter.requests, operatorRequest{
+			request.Action, member.Incarnation, c.config.Executor.Now() + operatorRequestLifetime,
+		})
 	}
 	c.reporter.needsReport = true
 	return members, nil
@@ -177,7 +188,8 @@ func (c *Core) countOtherAvailable(excluded clustermap.Incarnation) (count int) 
 
 func (c *Core) checkDrain(member *clustermap.Member) *record.Error {
 	if count := c.countOtherAvailable(member.Incarnation); member.IsAvailable() && count < minRemainingNodeCount {
-		return record.Errorf(record.CodeInvalidArgument, "draining %s would leave %d nodes, and three replicas need %d", member.ID, count, minRemainingNodeCount)
+		return record.Errorf(record.CodeInvalidArgument, "draining %s would leave %d nodes, and three replicas need %d",
+			member.ID, count, minRemainingNodeCount)
 	}
 	return nil
 }
@@ -189,7 +201,8 @@ func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		id := member.Incarnation
-		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self || reports.Find(id) != nil || c.peers.IsRecentlyHeard(id) {
+		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self ||
+			reports.Find(id) != nil || c.peers.IsRecentlyHeard(id) {
 			continue
 		}
 		if member.State == clustermap.Down || len(members) == 0 && c.peers.Get(id).IsSuspected() {
@@ -202,7 +215,8 @@ func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.
 	case newest.State == clustermap.Dead:
 		return []*clustermap.Member{newest}, nil
 	}
-	return nil, record.Errorf(record.CodeInvalidArgument, "node %s is visibly alive; stop its process first, or use drain", newest.ID)
+	return nil, record.Errorf(record.CodeInvalidArgument,
+		"node %s is visibly alive; stop its process first, or use drain", newest.ID)
 }
 
 func (c *Core) listOperatorRequests() (drain, declareDead []clustermap.Incarnation) {
@@ -213,7 +227,8 @@ func (c *Core) listOperatorRequests() (drain, declareDead []clustermap.Incarnati
 			return true
 		case request.action == status.ActionDrain && !member.IsDecommissioned:
 			drain = append(drain, request.member)
-		case request.action == status.ActionDeclareDead && member.State != clustermap.Dead && !c.peers.IsRecentlyHeard(request.member):
+		case request.action == status.ActionDeclareDead &&
+			member.State != clustermap.Dead && !c.peers.IsRecentlyHeard(request.member):
 			declareDead = append(declareDead, request.member)
 		default:
 			return true
@@ -232,7 +247,8 @@ func (c *Core) acknowledgeLosses(through time.Time) (acknowledgement status.Ackn
 			continue
 		}
 		pending.losses = append(pending.losses, nodereport.LossID{Shard: loss.Shard, Epoch: loss.Epoch})
-		if acknowledgement.ReportCount++; lossTime.After(acknowledgement.Through) {
+		acknowledgement.ReportCount++
+		if lossTime.After(acknowledgement.Through) {
 			acknowledgement.Through = lossTime
 		}
 	}

@@ -107,24 +107,31 @@ func New(config Config, initial clustermap.Stored) *Core {
 	store := health.NewBucketMonitor(config.Store, config.Executor)
 	c := &Core{config: config, monitor: monitor{bucket: store}, self: config.Identity.Incarnation}
 	executor, logger, shardCount := config.Executor, config.Logger, len(initial.Shards)
-	c.guard = bucketguard.New(bucketguard.Config{Self: c.self, Store: store, Executor: executor, Logger: logger}, initial)
+	c.guard = bucketguard.New(bucketguard.Config{
+		Self: c.self, Store: store, Executor: executor, Logger: logger,
+	}, initial)
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
-	c.peers = peer.NewTable(peer.Config{Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger}, executor, initial)
+	c.peers = peer.NewTable(peer.Config{
+		Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger,
+	}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
-		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
+		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
+		TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.MaxLogBytes = logWindowCount * config.Limits.StreamReadBytes
 	config.Storage.ClusterID = initial.ClusterID
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
-		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
+		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
+		Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
 	}, shardCount)
 	c.history = c.newHistory()
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
-		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
-		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
+		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount,
+		DeclareDeadAfter: config.DeclareDeadAfter,
+		SilenceTimeout:   config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
 	}, executor, initial)
 	c.adoptMap(initial)
@@ -273,7 +280,9 @@ func (c *Core) tick() {
 	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
 	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
 	c.tickGuard()
-	if isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.controller.IsStalled() || c.guard.GetMapFault() != nil; isStalled != c.peers.IsBucketStalled {
+	isStalled := c.stream.GetPendingAge() > controller.StallTimeout ||
+		c.controller.IsStalled() || c.guard.GetMapFault() != nil
+	if isStalled != c.peers.IsBucketStalled {
 		c.peers.IsBucketStalled, c.reporter.needsReport = isStalled, true
 		c.chooseTarget()
 	}

@@ -39,8 +39,11 @@ func TestAdminRequests(t *testing.T) {
 func TestShardListBeyondFrameLimitIsRefused(t *testing.T) {
 	f := newFixture(t)
 	// Process 2 is a replica of every shard.
-	frame := encodeMapFrame(func(m *clustermap.Map) { m.Members[1].ID += strings.Repeat("a", wire.MaxPayloadBytes/testShardCount) })
-	err := errors.Join(f.core.HandlePeerFrame(2, wire.FrameMap, frame), f.sendRequest(wire.FrameAdmin, []byte(`{"action":"shards"}`)))
+	frame := encodeMapFrame(func(m *clustermap.Map) {
+		m.Members[1].ID += strings.Repeat("a", wire.MaxPayloadBytes/testShardCount)
+	})
+	err := errors.Join(f.core.HandlePeerFrame(2, wire.FrameMap, frame),
+		f.sendRequest(wire.FrameAdmin, []byte(`{"action":"shards"}`)))
 	f.advance(0)
 	if actual := f.takeCodes(); err != nil || !slices.Equal(actual, []record.Code{record.CodeTooLarge}) {
 		t.Errorf("got %v, %v; expected too_large", actual, err)
@@ -50,7 +53,10 @@ func TestShardListBeyondFrameLimitIsRefused(t *testing.T) {
 // One read from a socket can hold 20,000 such requests, and all are answered before the next write.
 func TestPipelinedRoutesRequestsAreRefusedAtBacklogLimit(t *testing.T) {
 	f := newFixture(t)
-	if err := f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[1].Address = strings.Repeat("a", 5000) })); err != nil {
+	err := f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) {
+		m.Members[1].Address = strings.Repeat("a", 5000)
+	}))
+	if err != nil {
 		t.Fatal(err)
 	}
 	for range 20_000 {
@@ -61,7 +67,8 @@ func TestPipelinedRoutesRequestsAreRefusedAtBacklogLimit(t *testing.T) {
 	if f.client.Backlog() > 2*wire.MaxPayloadBytes {
 		t.Fatalf("the replies take %d bytes", f.client.Backlog())
 	}
-	if codes := f.takeCodes(); !slices.Equal(slices.Compact(codes), []record.Code{record.CodeOK, record.CodeUnavailable}) {
+	codes := f.takeCodes()
+	if !slices.Equal(slices.Compact(codes), []record.Code{record.CodeOK, record.CodeUnavailable}) {
 		t.Errorf("got %v, expected routes and then refusals", slices.Compact(codes))
 	}
 }
@@ -72,7 +79,8 @@ func TestProcessExitsOnceMapExcludesIt(t *testing.T) {
 		"removed": func(m *clustermap.Map) { m.Members = m.Members[1:]; m.IndexMembers() },
 	} {
 		f := newFixture(t)
-		err := errors.Join(f.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)), f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(change)))
+		err := errors.Join(f.sendRequest(wire.FrameWrite, encodeWrite(ownedShard)),
+			f.core.HandlePeerFrame(2, wire.FrameMap, encodeMapFrame(change)))
 		if err != nil || len(f.exitErrs) != 1 || f.exitErrs[0] == nil {
 			t.Errorf("%s: got error %v and exits %v, expected one exit with an error", name, err, f.exitErrs)
 		}
@@ -100,10 +108,12 @@ func TestIsolatedProcessStopsWithCleanSeal(t *testing.T) {
 	if f.core.CheckReady() == nil {
 		t.Error("a stopping node is ready")
 	}
-	if f.advance(2 * drainTimeout); len(f.exitErrs) != 1 || f.exitErrs[0] != nil {
+	f.advance(2 * drainTimeout)
+	if len(f.exitErrs) != 1 || f.exitErrs[0] != nil {
 		t.Fatalf("got exits %v, expected one clean exit", f.exitErrs)
 	}
-	contents, err := logstream.Stream{Client: f.core.bucket, ID: 1}.Read(t.Context(), &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{ownedShard}})
+	contents, err := logstream.Stream{Client: f.core.bucket, ID: 1}.Read(t.Context(),
+		&logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{ownedShard}})
 	if err != nil || !contents.IsClean || contents.Logs[ownedShard] == nil {
 		t.Errorf("the stream holds %+v, %v; expected the write and a clean seal", contents, err)
 	}

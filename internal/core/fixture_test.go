@@ -48,19 +48,26 @@ func (*fixture) Disconnect(clustermap.Incarnation)   {}
 
 func newMap() *clustermap.Map {
 	newShard := func(replicas, witnesses processes) clustermap.Shard {
-		return clustermap.Shard{Configs: []clustermap.Config{{Epoch: 1, Replicas: replicas, Witnesses: witnesses, IsActive: true}}, DurableEpoch: 1}
+		return clustermap.Shard{
+			Configs:      []clustermap.Config{{Epoch: 1, Replicas: replicas, Witnesses: witnesses, IsActive: true}},
+			DurableEpoch: 1,
+		}
 	}
-	m := &clustermap.Map{ClusterVersion: clusterversion.Newest, ClusterID: "cluster", Version: 1, Controller: 1, IsInSync: true, Shards: []clustermap.Shard{
-		ownedShard:      newShard(processes{1, 2, 3}, processes{4, 5, 6}),
-		followedShard:   newShard(processes{2, 1, 3}, processes{4, 5, 6}),
-		recoveringShard: newShard(processes{2, 3, 4}, processes{}),
-		witnessedShard:  newShard(processes{2, 3, 4}, processes{1, 5, 6}),
-	}}
+	m := &clustermap.Map{ClusterVersion: clusterversion.Newest, ClusterID: "cluster",
+		Version: 1, Controller: 1, IsInSync: true, Shards: []clustermap.Shard{
+			ownedShard:      newShard(processes{1, 2, 3}, processes{4, 5, 6}),
+			followedShard:   newShard(processes{2, 1, 3}, processes{4, 5, 6}),
+			recoveringShard: newShard(processes{2, 3, 4}, processes{}),
+			witnessedShard:  newShard(processes{2, 3, 4}, processes{1, 5, 6}),
+		}}
 	recovering := &m.Shards[recoveringShard]
-	recovering.Configs = append(recovering.Configs, clustermap.Config{Epoch: 2, Replicas: processes{1, 2, 3}, IsActive: true})
+	recovering.Configs = append(recovering.Configs,
+		clustermap.Config{Epoch: 2, Replicas: processes{1, 2, 3}, IsActive: true})
 	for process := clustermap.Incarnation(1); process <= processCount; process++ {
 		name := string(rune('0' + process))
-		m.Members = append(m.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: process, ID: "n" + name, Rack: name, Feed: name, Endpoint: name}})
+		m.Members = append(m.Members, clustermap.Member{
+			Identity: clustermap.Identity{Incarnation: process, ID: "n" + name, Rack: name, Feed: name, Endpoint: name},
+		})
 	}
 	m.IndexMembers()
 	return m
@@ -74,7 +81,10 @@ func newFixture(t testing.TB) *fixture {
 	}
 	f.core = New(Config{
 		Identity: initial.Members[0].Identity, IsInSync: true, Executor: &f.executor, Store: store, Network: f,
-		Limits:        replica.Limits{BufferBytes: 1 << 20, FollowerLogBytes: 1 << 20, SegmentBytes: 1 << 18, MaxResendBytes: 1 << 18, TransferBytes: 1 << 18},
+		Limits: replica.Limits{
+			BufferBytes: 1 << 20, FollowerLogBytes: 1 << 20, SegmentBytes: 1 << 18, MaxResendBytes: 1 << 18,
+			TransferBytes: 1 << 18,
+		},
 		GetWallTimeMs: func() int64 { return testTimeMs },
 		OnExit:        func(err error) { f.exitErrs = append(f.exitErrs, err) }, Logger: slog.New(slog.DiscardHandler),
 	}, initial)
@@ -89,7 +99,8 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) advance(duration time.Duration) {
 	for end := f.executor.Time + duration; len(f.exitErrs) == 0; f.executor.Time += tickInterval {
 		f.core.Advance()
-		if f.executor.RunTasks(); f.executor.Time >= end {
+		f.executor.RunTasks()
+		if f.executor.Time >= end {
 			return
 		}
 	}
@@ -126,7 +137,8 @@ func encodeWrite(shard record.ShardID) []byte {
 		header.ID[5-index] = byte(int64(testTimeMs) >> (8 * index))
 	}
 	header.ID[6], header.ID[8] = 0x70, 0x80
-	return record.AppendOperation(record.AppendWriteHeader(nil, &header), &record.Operation{Collection: []byte("c"), Key: []byte("k"), Value: []byte("v"), IfAbsent: true})
+	return record.AppendOperation(record.AppendWriteHeader(nil, &header),
+		&record.Operation{Collection: []byte("c"), Key: []byte("k"), Value: []byte("v"), IfAbsent: true})
 }
 
 func findAccount(shard record.ShardID) []byte {

@@ -17,7 +17,9 @@ func FuzzHandleClientFrame(f *testing.F) {
 		f.Add(uint8(wire.FrameWrite), encodeWrite(shard))
 	}
 	for kind := range record.QueryExport + 1 {
-		query := record.Query{Kind: kind, Account: findAccount(ownedShard), Collection: []byte("c"), Key: []byte("k"), Limit: 10}
+		query := record.Query{
+			Kind: kind, Account: findAccount(ownedShard), Collection: []byte("c"), Key: []byte("k"), Limit: 10,
+		}
 		f.Add(uint8(wire.FrameQuery), record.AppendQuery(nil, &query))
 	}
 	for _, action := range []string{"status", "shards", "placement", "drain", "declare-dead"} {
@@ -53,29 +55,44 @@ func encodeStep(from byte, frameType wire.FrameType, payloadParts ...[]byte) []b
 func listPeerSeeds() [][]byte {
 	header := func(shard, epoch uint32) []byte { return codec.AppendUint32(codec.AppendUint32(nil, shard), epoch) }
 	fragment := func(shard record.ShardID) []byte {
-		return record.AppendFragment(nil, record.Fragment{Entries: []record.Entry{record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite, encodeWrite(shard))}})
+		return record.AppendFragment(nil, record.Fragment{
+			Entries: []record.Entry{
+				record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite, encodeWrite(shard)),
+			},
+		})
 	}
-	first, zero := record.AppendPosition(nil, record.Position{Epoch: 1, Index: 1}), record.AppendPosition(nil, record.Position{})
-	round, index, checkpoint := codec.AppendUint64(nil, 1), codec.AppendUint64(nil, 0), record.AppendCheckpoint(nil, record.Checkpoint{})
+	first := record.AppendPosition(nil, record.Position{Epoch: 1, Index: 1})
+	zero := record.AppendPosition(nil, record.Position{})
+	round := codec.AppendUint64(nil, 1)
+	index := codec.AppendUint64(nil, 0)
+	checkpoint := record.AppendCheckpoint(nil, record.Checkpoint{})
 	accepted := encodeStep(2, wire.FrameAppendReply, header(ownedShard, 1), round, []byte{1, 0}, first, index)
-	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, fragment(followedShard))
+	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1),
+		round, first, checkpoint, fragment(followedShard))
 	hedgeReply := slices.Concat(header(ownedShard, 1), round, []byte{1, 0}, first, index)
 	return [][]byte{
 		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round, []byte{1, 0, 0}),
 		encodeStep(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[5].State = clustermap.Down })),
-		encodeStep(2, wire.FrameReport, []byte(`{"MapController":1,"Replaces":[3],"Suspected":[4],"Drain":[5],"DeclareDead":[4],"RequestCounts":[[1,9]],`+
-			`"Join":{"Incarnation":2,"ID":"n2"},"Shards":[{"Shard":1,"Epoch":1,"DurableEpoch":1,"CheckpointEpoch":1,"CanStart":true,"LossAfter":{"Index":1}}]}`)),
+		encodeStep(2, wire.FrameReport, []byte(
+			`{"MapController":1,"Replaces":[3],"Suspected":[4],"Drain":[5],"DeclareDead":[4],"RequestCounts":[[1,9]],`+
+				`"Join":{"Incarnation":2,"ID":"n2"},"Shards":[{"Shard":1,"Epoch":1,"DurableEpoch":1,`+
+				`"CheckpointEpoch":1,"CanStart":true,"LossAfter":{"Index":1}}]}`)),
 		slices.Concat(appended, appended, encodeStep(3, wire.FrameLogQuery, header(followedShard, 1)),
 			encodeStep(3, wire.FrameFetch, header(followedShard, 1), first, index, zero, []byte{0})),
-		slices.Concat(accepted, encodeStep(4, wire.FrameHedgeReply, hedgeReply), encodeStep(5, wire.FrameHedgeReply, hedgeReply)),
-		slices.Concat(encodeStep(2, wire.FrameLogAnswer, header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
+		slices.Concat(accepted, encodeStep(4, wire.FrameHedgeReply, hedgeReply),
+			encodeStep(5, wire.FrameHedgeReply, hedgeReply)),
+		slices.Concat(encodeStep(2, wire.FrameLogAnswer,
+			header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
 			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, fragment(recoveringShard))),
-		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1), round, zero, zero, fragment(witnessedShard)),
+		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1),
+			round, zero, zero, fragment(witnessedShard)),
 			encodeStep(3, wire.FrameFetch, header(witnessedShard, 1), first, index, zero, []byte{0})),
-		slices.Concat(encodeStep(2, wire.FrameAppend, header(followedShard, 1), round, first, checkpoint, first, []byte{0}),
+		slices.Concat(encodeStep(2, wire.FrameAppend, header(followedShard, 1),
+			round, first, checkpoint, first, []byte{0}),
 			encodeStep(2, wire.FrameBackfillReply, header(followedShard, 1), first, index, fragment(followedShard)),
 			encodeStep(2, wire.FrameBackfill, header(ownedShard, 1), first, index, zero, []byte{0})),
-		slices.Concat(encodeStep(2, wire.FrameConfirm, round, index, index), encodeStep(2, wire.FrameConfirmReply, round, index, round)),
+		slices.Concat(encodeStep(2, wire.FrameConfirm, round, index, index),
+			encodeStep(2, wire.FrameConfirmReply, round, index, round)),
 	}
 }
 
@@ -86,7 +103,9 @@ func runPeerSteps(t testing.TB, steps []byte) (refusedCount int) {
 		t.Fatal(err)
 	}
 	for d := codec.NewDecoder(steps); d.Len() > 0 && len(node.exitErrs) == 0; node.advance(tickInterval) {
-		from, frameType, payload := 2+clustermap.Incarnation(d.ReadUint8()%processCount), wire.FrameType(d.ReadUint8()), d.ReadBytes()
+		from := 2 + clustermap.Incarnation(d.ReadUint8()%processCount)
+		frameType := wire.FrameType(d.ReadUint8())
+		payload := d.ReadBytes()
 		if node.core.HandlePeerFrame(from, frameType, payload) != nil {
 			refusedCount++
 		}

@@ -48,7 +48,8 @@ type observer struct {
 }
 
 func (c *Core) listFailures() []status.Failure {
-	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(), c.engine.ListFailures(), c.stream.ListFailures(), c.host.ListFailures(),
+	return slices.Concat(c.guard.ListFailures(), c.monitor.bucket.ListFailures(),
+		c.engine.ListFailures(), c.stream.ListFailures(), c.host.ListFailures(),
 		c.controller.ListFailures())
 }
 
@@ -56,12 +57,14 @@ func (c *Core) addHealth(report *nodereport.Report) {
 	figures := c.getFigures()
 	report.Figures = figures
 	report.PutLatency, report.GetLatency = c.monitor.bucket.GetLatencies()
-	report.IsFlushOverdue, report.IsFlushTooSlow = figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
+	report.IsFlushOverdue, report.IsFlushTooSlow =
+		figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
 	attemptCount, coldCount := c.countReads()
 	report.Recent = c.monitor.calls.GetRecent(nodereport.Calls{
 		ReadAttemptCount: attemptCount, ColdReadCount: coldCount,
 		WriteCount: figures.WriteCount, FailedWriteCount: figures.RefusedCount + figures.UnknownOutcomeCount,
-		ReadCount: figures.ReadCount, FailedReadCount: figures.FailedReadCount, BufferFullCount: c.host.Stats.WriteResults[record.CodeBufferFull],
+		ReadCount: figures.ReadCount, FailedReadCount: figures.FailedReadCount,
+		BufferFullCount: c.host.Stats.WriteResults[record.CodeBufferFull],
 	}, c.config.Executor.Now())
 	health.SetFailures(&report.Health, c.listFailures())
 	report.AcknowledgedLosses = c.listAcknowledgedLosses()
@@ -73,14 +76,16 @@ func (c *Core) getFigures() status.Figures {
 		m.latenciesTakenAt, m.commitP50Ms, m.commitP99Ms = now, 0, 0
 		if stats.CommitLatency.Count() > m.earlierLatencies.Count() {
 			recent := stats.CommitLatency.Subtract(&m.earlierLatencies)
-			m.commitP50Ms, m.commitP99Ms = recent.GetQuantile(0.5).Seconds()*1000, recent.GetQuantile(0.99).Seconds()*1000
+			m.commitP50Ms, m.commitP99Ms = recent.GetQuantile(0.5).Seconds()*1000,
+				recent.GetQuantile(0.99).Seconds()*1000
 			m.earlierLatencies = stats.CommitLatency
 		}
 	}
 	unflushedBytes, unflushedAge := c.host.GetUnflushed()
 	figures := status.Figures{
 		UnflushedBytes: unflushedBytes, UnflushedAgeMs: unflushedAge.Milliseconds(), FailedCalls: c.monitor.failedCalls,
-		WriteCount: stats.WriteResults[record.CodeOK], ReadCount: stats.ReadResults[record.CodeOK] + stats.ReadResults[record.CodeNotFound],
+		WriteCount:  stats.WriteResults[record.CodeOK],
+		ReadCount:   stats.ReadResults[record.CodeOK] + stats.ReadResults[record.CodeNotFound],
 		CommitP50Ms: m.commitP50Ms, CommitP99Ms: m.commitP99Ms, StoredBytes: c.engine.GetStats().StoredBytes,
 		HedgeCount: stats.HedgeCount, HedgeBytes: stats.HedgeBytes, AppendBytes: stats.AppendBytes,
 		ReadFigures: c.getReadFigures(),
@@ -147,7 +152,8 @@ func (c *Core) getView() health.View {
 		reports = slices.Insert(slices.Clip(reports), index, own)
 	}
 	return health.View{
-		Map: c.current.Map, Reports: reports, Self: c.config.Identity, Collector: c.succession.target, IsBucketConfirmed: c.monitor.bucket.IsConfirmed(),
+		Map: c.current.Map, Reports: reports, Self: c.config.Identity,
+		Collector: c.succession.target, IsBucketConfirmed: c.monitor.bucket.IsConfirmed(),
 	}
 }
 
@@ -172,9 +178,11 @@ func (c *Core) GetSnapshot() Snapshot {
 	c.monitor.needsConfirmation = c.isCollector()
 	_, suspected := c.peers.ListWatched()
 	snapshot := Snapshot{
-		Figures: c.getFigures(), Replication: c.host.Stats, Storage: c.engine.GetStats(), FlushLatency: c.stream.PutLatency,
+		Figures: c.getFigures(), Replication: c.host.Stats,
+		Storage: c.engine.GetStats(), FlushLatency: c.stream.PutLatency,
 		View: c.getView(), Failures: c.listFailures(), SuspectedPeers: len(suspected),
-		MapVersion: c.current.Version, IsController: c.controller.IsActing(), Failovers: c.controller.GetFailoverStats(),
+		MapVersion: c.current.Version, IsController: c.controller.IsActing(),
+		Failovers: c.controller.GetFailoverStats(),
 	}
 	snapshot.ChangeDelay = c.history.Delay
 	snapshot.OwnedShards, snapshot.RecoveringShards, snapshot.WaitingShards = c.host.CountShards()

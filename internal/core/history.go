@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each erasureCheckParallelism streams at a time.
+	// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each
+	// erasureCheckParallelism streams at a time.
 	maxErasureCheckCount    = 2
 	erasureCheckParallelism = 4
 	// maxRelocatedLogQueryCount bounds the memory of the queries that wait for a slow listing. It is high, because a
@@ -94,7 +95,8 @@ func (h *history) expireRemovedMembers() {
 
 func (c *Core) newHistory() history {
 	return history{getNow: c.config.Executor.Now, Feed: changefeed.New(changefeed.Config{
-		FindSource: c.host.FindChangeSource, GetMap: c.GetMap, GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
+		FindSource: c.host.FindChangeSource, GetMap: c.GetMap,
+		GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		Retention: c.engine.GetHistoryRetention(),
 	})}
 }
@@ -137,7 +139,8 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	switch {
 	case c.current.GetState(c.self) != clustermap.Up || query.MapVersion < c.history.admissionVersion:
 		// The client's routes mean an earlier process at this address, whose stream this one does not know.
-		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeUnavailable, "this process is not up in map version %d", query.MapVersion)))
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID,
+			record.Errorf(record.CodeUnavailable, "this process is not up in map version %d", query.MapVersion)))
 	case c.stream.HoldsEntries(shard, deletion):
 		pending.reply(false)
 	case !isOwner:
@@ -180,7 +183,8 @@ func (c *Core) purgeShard(query erasureQuery) {
 	})
 }
 
-// checkOwnRelocatedLogs is the last check of every query. It finds the relocated logs that the stream's writer does not know.
+// checkOwnRelocatedLogs is the last check of every query. It finds the relocated logs that the stream's
+// writer does not know.
 func (c *Core) checkOwnRelocatedLogs(query erasureQuery) {
 	switch h := &c.history; {
 	case !h.wasDown:
@@ -188,7 +192,8 @@ func (c *Core) checkOwnRelocatedLogs(query erasureQuery) {
 	case len(h.relocatedLogQueries) == maxRelocatedLogQueryCount:
 		query.reply(false)
 	default:
-		if h.relocatedLogQueries = append(h.relocatedLogQueries, query); len(h.relocatedLogQueries) == 1 {
+		h.relocatedLogQueries = append(h.relocatedLogQueries, query)
+		if len(h.relocatedLogQueries) == 1 {
 			c.answerRelocatedLogQueries()
 		}
 	}
@@ -196,14 +201,16 @@ func (c *Core) checkOwnRelocatedLogs(query erasureQuery) {
 
 // answerRelocatedLogQueries shares one listing among the queries that arrived before it began.
 func (c *Core) answerRelocatedLogQueries() {
-	stream, queryCount := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}, len(c.history.relocatedLogQueries)
+	stream := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}
+	queryCount := len(c.history.relocatedLogQueries)
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		listing, err := stream.ListRelocatedLogs(ctx)
 		return func() {
 			for _, query := range c.history.relocatedLogQueries[:queryCount] {
 				query.reply(err == nil && !listing.HoldsEntries(query.shard, query.deletion))
 			}
-			if c.history.relocatedLogQueries = slices.Delete(c.history.relocatedLogQueries, 0, queryCount); len(c.history.relocatedLogQueries) > 0 {
+			c.history.relocatedLogQueries = slices.Delete(c.history.relocatedLogQueries, 0, queryCount)
+			if len(c.history.relocatedLogQueries) > 0 {
 				c.answerRelocatedLogQueries()
 			}
 		}
@@ -222,16 +229,17 @@ func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) 
 	}
 	client, current := c.bucket.WithMaxAttempts(1), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		err := client.Runtime.RunParallel(ctx, len(members), erasureCheckParallelism, func(ctx context.Context, index int) error {
-			stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
-			if members[index].IsCollected {
-				return stream.Sweep(ctx, current)
-			}
-			if mayHold, err := stream.MayHoldEntries(ctx, query.shard, query.deletion); !mayHold {
-				return err
-			}
-			return errErasurePending
-		})
+		err := client.Runtime.RunParallel(ctx, len(members),
+			erasureCheckParallelism, func(ctx context.Context, index int) error {
+				stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
+				if members[index].IsCollected {
+					return stream.Sweep(ctx, current)
+				}
+				if mayHold, err := stream.MayHoldEntries(ctx, query.shard, query.deletion); !mayHold {
+					return err
+				}
+				return errErasurePending
+			})
 		return func() { done(err == nil) }
 	})
 }

@@ -10,7 +10,10 @@ import (
 // sendErasureQueries asks about a deletion that precedes every entry of shard.
 func (f *fixture) sendErasureQueries(shard record.ShardID, queryCount int) {
 	f.Helper()
-	query := record.Query{Kind: record.QueryErasure, Account: findAccount(shard), Deletion: record.Position{Epoch: 1}, MapVersion: f.core.GetMap().Version}
+	query := record.Query{
+		Kind: record.QueryErasure, Account: findAccount(shard), Deletion: record.Position{Epoch: 1},
+		MapVersion: f.core.GetMap().Version,
+	}
 	for range queryCount {
 		if err := f.sendRequest(wire.FrameQuery, record.AppendQuery(nil, &query)); err != nil {
 			f.Fatal(err)

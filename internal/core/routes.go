@@ -54,5 +54,7 @@ func buildRoutes(m *clustermap.Map) *wire.Routes {
 
 func haveRoutesChanged(previous, next *clustermap.Map) bool {
 	return previous.Controller != next.Controller || !slices.Equal(previous.Members, next.Members) ||
-		!slices.EqualFunc(previous.Shards, next.Shards, func(a, b clustermap.Shard) bool { return a.Current().Owner() == b.Current().Owner() })
+		!slices.EqualFunc(previous.Shards, next.Shards, func(a, b clustermap.Shard) bool {
+			return a.Current().Owner() == b.Current().Owner()
+		})
 }

@@ -84,7 +84,8 @@ func (c *Core) isCleanedUp() bool {
 
 // isHandoffOverdue leaves the last quarter of drainTimeout for a handoff that waits for no learner or cache.
 func (c *Core) isHandoffOverdue() bool {
-	return c.shutdown.phase > phaseDraining || c.shutdown.phase == phaseDraining && c.config.Executor.Now()-c.shutdown.phaseStartedAt > drainTimeout*3/4
+	return c.shutdown.phase > phaseDraining ||
+		c.shutdown.phase == phaseDraining && c.config.Executor.Now()-c.shutdown.phaseStartedAt > drainTimeout*3/4
 }
 
 // isDrained reports whether the handoff is complete, or has nowhere to go.
@@ -93,7 +94,8 @@ func (c *Core) isDrained() bool {
 	if member == nil || c.countOtherAvailable(c.self) < minHandoffNodeCount {
 		return true
 	}
-	return (member.IsDraining || member.State == clustermap.Down) && !c.controller.IsActing() && !c.current.IsNeeded(c.self)
+	return (member.IsDraining || member.State == clustermap.Down) &&
+		!c.controller.IsActing() && !c.current.IsNeeded(c.self)
 }
 
 func (c *Core) completeSeal(err error) {
@@ -119,7 +121,8 @@ func (c *Core) exitAsDead() {
 func (c *Core) checkOwnSeal() {
 	c.sealCheckCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		isSealed, err := logstream.Stream{Client: c.bucket, ID: c.self}.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+		isSealed, err := logstream.Stream{Client: c.bucket, ID: c.self}.HasSeal(
+			bucket.WithPriority(ctx, bucket.PriorityRecovery))
 		return func() {
 			c.sealCheckCount--
 			c.reporter.needsReport = true

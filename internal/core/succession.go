@@ -46,7 +46,8 @@ func (c *Core) updateSuccession() {
 	for index := range m.Shards {
 		shard := &m.Shards[index]
 		owner := shard.Current().Owner()
-		if shard.Current().NextOwner == c.self || owner != c.self && node != clustermap.NoNode && m.Target.Shards[index].Owner == node {
+		if shard.Current().NextOwner == c.self ||
+			owner != c.self && node != clustermap.NoNode && m.Target.Shards[index].Owner == node {
 			s.incoming = append(s.incoming, record.ShardID(index))
 		}
 		for _, config := range shard.Unsuperseded() {
@@ -90,7 +91,8 @@ func (c *Core) chooseTarget() {
 	}
 	// A suspected member stays watched, so that it is taken back only when this link works again.
 	c.peers.Unwatch(func(link *peer.Link) bool {
-		return !watched[link.Incarnation] && (!link.IsSuspected() || c.current.GetState(link.Incarnation) == clustermap.Dead)
+		return !watched[link.Incarnation] &&
+			(!link.IsSuspected() || c.current.GetState(link.Incarnation) == clustermap.Dead)
 	})
 }
 
@@ -136,7 +138,8 @@ func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
 			if link.Successor == c.self {
 				return c.self
 			}
-			if link = watch(link.Successor, member.Address); !link.IsSuspected() && c.current.FindMember(link.Incarnation) == nil {
+			link = watch(link.Successor, member.Address)
+			if !link.IsSuspected() && c.current.FindMember(link.Incarnation) == nil {
 				return link.Incarnation
 			}
 		}
@@ -159,7 +162,8 @@ func (c *Core) maybePollMap() {
 		return
 	}
 	interval := pollInterval
-	if c.isAdmitted && s.target == c.current.Controller && !c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
+	if c.isAdmitted && s.target == c.current.Controller &&
+		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
 			// Otherwise the controller's death would make every node read the map at the same moment.

@@ -143,7 +143,8 @@ func isCredentialFailure(failure *record.Error) bool {
 // detectReplacement fails all calls once an endpoint has answered for another cluster and a dial of every
 // other node has failed. The first alone is transient: any process may take the address of a node that has left.
 func (d *Dispatcher) detectReplacement(failed *Link) {
-	isMismatch := !IsTransient(failed.failure) && !isCredentialFailure(failed.failure) && slices.Contains(d.seeds, failed)
+	isMismatch := !IsTransient(failed.failure) &&
+		!isCredentialFailure(failed.failure) && slices.Contains(d.seeds, failed)
 	isAnyConnected := slices.ContainsFunc(d.links, func(l *Link) bool { return l.phase == connected })
 	if d.mismatch == nil && isMismatch && !isAnyConnected {
 		d.mismatch, d.mismatchAt = failed.failure, d.now

@@ -46,7 +46,9 @@ func newModel(t *testing.T) *model {
 		GetNow: func() time.Duration { return m.now }, GetCreditFactor: func() float64 { return m.creditFactor },
 		IsSaturated: func() bool { return m.now-m.idleAt > 100*time.Millisecond },
 	})
-	m.table.SetRoutes(&wire.Routes{MapVersion: 1, Nodes: []wire.RouteNode{{Address: "node"}}, Owners: make([]int, 2)}, true)
+	m.table.SetRoutes(&wire.Routes{
+		MapVersion: 1, Nodes: []wire.RouteNode{{Address: "node"}}, Owners: make([]int, 2),
+	}, true)
 	m.Submit(&Call{Request: Request{Deadline: Never, DriverState: func(*Call) {}}})
 	m.runSteps(3)
 	return m
@@ -77,7 +79,8 @@ func (m *model) submitWrite(accountHash uint64, isFailFast bool, onFinish func(*
 	id := m.newRequestID()
 	frame := binary.LittleEndian.AppendUint64(append(wire.BeginRequest(nil, wire.FrameWrite, 0), id[:]...), accountHash)
 	call := &Call{Request: Request{
-		Frame: wire.EndFrame(frame, 0), ShardHash: accountHash<<16 | accountHash&1, Deadline: Never, DriverState: onFinish,
+		Frame: wire.EndFrame(frame, 0), ShardHash: accountHash<<16 | accountHash&1,
+		Deadline: Never, DriverState: onFinish,
 		IsMutation: true, HasGeneratedID: true, IsFailFast: isFailFast, IsBounded: true,
 	}}
 	m.Submit(call)

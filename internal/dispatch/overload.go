@@ -117,7 +117,8 @@ func (l *Link) checkRoom(call *Call) *record.Error {
 	if limit := d.config.MaxPendingBytes; call.IsBounded && pendingCost >= limit {
 		isFirstOfAccount := !l.queue.isEmpty() && l.queue.getLaneCost(call.ShardHash) == 0
 		if !isFirstOfAccount || l.estimateCostAhead(call)+l.costs[sent] >= limit {
-			return record.Errorf(record.CodeBufferFull, "the calls that wait for one node exceed MaxPendingBytes (%d)", limit)
+			return record.Errorf(record.CodeBufferFull, "the calls that wait for one node exceed MaxPendingBytes (%d)",
+				limit)
 		}
 	}
 	switch {
@@ -187,7 +188,8 @@ func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBu
 		return false
 	case refusal.Code == record.CodeBufferFull:
 		return true
-	case refusal.Cause == record.CauseNone || refusal.Cause == record.CauseShard || call.isBacklog || call.budget != nil:
+	case refusal.Cause == record.CauseNone || refusal.Cause == record.CauseShard ||
+		call.isBacklog || call.budget != nil:
 		return false
 	}
 	// A stall of the network or of a follower also gets calls refused, for a moment.

@@ -43,7 +43,8 @@ type retryBudget struct {
 func (l *Link) findOrAddBudget(cause record.Cause) *retryBudget {
 	index := slices.IndexFunc(l.budgets, func(b *retryBudget) bool { return b.cause == cause })
 	if index < 0 {
-		index, l.budgets = len(l.budgets), append(l.budgets, &retryBudget{cause: cause, emptyAt: -Never, refusedAt: -Never})
+		index = len(l.budgets)
+		l.budgets = append(l.budgets, &retryBudget{cause: cause, emptyAt: -Never, refusedAt: -Never})
 	}
 	return l.budgets[index]
 }
@@ -72,7 +73,8 @@ func (l *Link) handleRefusal(call *Call, failure *record.Error) {
 		call.Failure = failure
 		d.finish(call)
 	case isRenewed:
-		call.lastFailure = record.Errorf(record.CodeUnavailable, "%s delayed the request until its ID expired", l.Endpoint)
+		call.lastFailure = record.Errorf(record.CodeUnavailable,
+			"%s delayed the request until its ID expired", l.Endpoint)
 		l.enqueue(call)
 	case !IsTransient(failure):
 		d.fail(call, l, nil)
@@ -80,7 +82,8 @@ func (l *Link) handleRefusal(call *Call, failure *record.Error) {
 		if failure.Cause == record.CauseAccount {
 			l.pauseAccount(call, failure)
 		}
-		if failure.Code != record.CodeBufferFull && (failure.Cause == record.CauseNone || failure.Cause == record.CauseShard) {
+		if failure.Code != record.CodeBufferFull &&
+			(failure.Cause == record.CauseNone || failure.Cause == record.CauseShard) {
 			d.revalidateRoutes(l)
 		}
 		l.retryOrFail(call, failure)

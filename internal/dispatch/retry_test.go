@@ -37,7 +37,8 @@ func TestCallsThatWaitForBucketOrShardDelayNoOthers(t *testing.T) {
 		retryCount := m.attemptCount - ordinaryAttemptCount - stepCount*floodPerStep
 		if ordinary.successCount < stepCount-1 || ordinary.maxStepCount > 1 || retryCount > stepCount*floodPerStep/20 ||
 			flood.refusalCount+flood.lateRefusalCount > 0 {
-			t.Errorf("cause %d: ordinary calls got %+v, and the flood %+v with %d retries", cause, ordinary, flood, retryCount)
+			t.Errorf("cause %d: ordinary calls got %+v, and the flood %+v with %d retries",
+				cause, ordinary, flood, retryCount)
 		}
 	}
 }
@@ -95,10 +96,15 @@ func TestErrorBetweenAttempts(t *testing.T) {
 		{[]record.Code{record.CodeNotOwner}, record.CodeUnavailable},
 		{[]record.Code{record.CodeUnavailable, record.CodeBufferFull}, record.CodeBufferFull},
 		{[]record.Code{record.CodeBufferFull, record.CodeUnavailable}, record.CodeUnavailable},
-		{[]record.Code{record.CodeOutcomeUnknown, record.CodeNotOwner, record.CodeBufferFull}, record.CodeOutcomeUnknown},
+		{
+			[]record.Code{record.CodeOutcomeUnknown, record.CodeNotOwner, record.CodeBufferFull},
+			record.CodeOutcomeUnknown,
+		},
 	} {
 		m := newModel(t)
-		m.decide = func(uint64) (int, *record.Error) { return 0, record.Errorf(test.attempts[m.attemptCount-1], "refused") }
+		m.decide = func(uint64) (int, *record.Error) {
+			return 0, record.Errorf(test.attempts[m.attemptCount-1], "refused")
+		}
 		call := m.submitWrite(hotAccount, false, func(*Call) {})
 		for m.attemptCount < len(test.attempts) {
 			m.runSteps(1)
@@ -106,7 +112,8 @@ func TestErrorBetweenAttempts(t *testing.T) {
 		m.Cancel(call, context.Canceled)
 		m.runSteps(100)
 		if call.Failure.Code != test.expected || !errors.Is(call.Cause, context.Canceled) {
-			t.Errorf("after %v the error is %v (%v), expected %v", test.attempts, call.Failure, call.Cause, test.expected)
+			t.Errorf("after %v the error is %v (%v), expected %v",
+				test.attempts, call.Failure, call.Cause, test.expected)
 		}
 	}
 }

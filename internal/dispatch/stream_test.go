@@ -33,7 +33,8 @@ func runBatches(m *model, roundTrip time.Duration, countNewCalls func(pendingCou
 		if m.timerAt <= m.now {
 			m.Advance()
 		}
-		if m.requests = m.link.TakeOutput(nil, false); m.requests != nil {
+		m.requests = m.link.TakeOutput(nil, false)
+		if m.requests != nil {
 			r.writeCount++
 			inFlight[m.now+roundTrip] = m.readRequests(len(m.requests))
 		}

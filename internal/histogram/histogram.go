@@ -56,7 +56,8 @@ func (h *Histogram) GetQuantile(quantile float64) time.Duration {
 	rank := max(uint64(math.Ceil(quantile*float64(h.count))), 1)
 	var total uint64
 	for index, count := range h.counts[:] {
-		if total += count; total >= rank {
+		total += count
+		if total >= rank {
 			return (getLowerBound(index) + getLowerBound(index+1)) / 2
 		}
 	}

@@ -10,7 +10,9 @@ import (
 )
 
 func drawDurations(t *rapid.T, label string) []time.Duration {
-	duration := rapid.Map(rapid.Int64Range(0, int64(maxDuration)), func(value int64) time.Duration { return time.Duration(value) })
+	duration := rapid.Map(rapid.Int64Range(0, int64(maxDuration)), func(value int64) time.Duration {
+		return time.Duration(value)
+	})
 	return rapid.SliceOfN(duration, 1, 200).Draw(t, label)
 }
 
@@ -54,7 +56,8 @@ func TestSubtractLeavesLaterObservations(t *testing.T) {
 		observeAll(&h, later)
 		observeAll(&expected, later)
 		actual := h.Subtract(&earlier)
-		if actual.counts != expected.counts || actual.Count() != expected.Count() || math.Abs(actual.SumSeconds()-expected.SumSeconds()) > 1e-6 {
+		if actual.counts != expected.counts || actual.Count() != expected.Count() ||
+			math.Abs(actual.SumSeconds()-expected.SumSeconds()) > 1e-6 {
 			t.Fatalf("the difference has %d observations and %v s, expected %d and %v s",
 				actual.Count(), actual.SumSeconds(), expected.Count(), expected.SumSeconds())
 		}
@@ -75,7 +78,8 @@ func TestDurationsOutOfRangeAreClamped(t *testing.T) {
 func BenchmarkObserve(b *testing.B) {
 	var h Histogram
 	b.ReportAllocs()
-	for duration := time.Duration(0); b.Loop(); duration = (duration + 7919*time.Microsecond) % (20 * time.Millisecond) {
+	for duration := time.Duration(
+		0); b.Loop(); duration = (duration + 7919*time.Microsecond) % (20 * time.Millisecond) {
 		h.Observe(duration)
 	}
 }

@@ -12,7 +12,9 @@ type testRequest struct {
 }
 
 func newTestQueue() *FairQueue[int, testRequest] {
-	return &FairQueue[int, testRequest]{Quantum: 10, TargetDelay: 100 * time.Millisecond, BurstDuration: time.Second / 2}
+	return &FairQueue[int, testRequest]{
+		Quantum: 10, TargetDelay: 100 * time.Millisecond, BurstDuration: time.Second / 2,
+	}
 }
 
 func TestFlowsGetEqualCostAndBlockedOnesDelayNone(t *testing.T) {

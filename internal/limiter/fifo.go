@@ -30,7 +30,8 @@ func (q *FIFO[T]) Peek() *T {
 // Pop removes the oldest item, which must exist.
 func (q *FIFO[T]) Pop() {
 	clear(q.items[q.head : q.head+1])
-	if q.head++; q.head == len(q.items) {
+	q.head++
+	if q.head == len(q.items) {
 		q.items, q.head = q.items[:0], 0
 	}
 }

@@ -42,7 +42,8 @@ func (q *Queue) Release(sizeBytes int64) {
 }
 
 func (q *Queue) startWaiting() {
-	for len(q.waiting) > 0 && (q.count == 0 || q.count < q.MaxCount && q.usedBytes+q.waiting[0].sizeBytes <= q.MaxBytes) {
+	for len(q.waiting) > 0 &&
+		(q.count == 0 || q.count < q.MaxCount && q.usedBytes+q.waiting[0].sizeBytes <= q.MaxBytes) {
 		next := q.waiting[0]
 		q.waiting[0], q.waiting = request{}, q.waiting[1:]
 		q.count, q.urgentCount = q.count+1, max(q.urgentCount-1, 0)

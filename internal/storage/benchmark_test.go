@@ -49,10 +49,12 @@ func (w *workload) generateWrite(tb testing.TB, account []byte, timeMs int64) *r
 	value := generateBytes(w.random, benchmarkValueBytes)
 	if w.isText {
 		for offset := 0; offset < len(value); {
-			offset += copy(value[offset:], pick(w.random, `"text":"`, "the ", "record ", `"createdAt":"2027-01-`, "bucket ", fmt.Sprint(w.random.Uint32())))
+			offset += copy(value[offset:], pick(w.random, `"text":"`, "the ", "record ",
+				`"createdAt":"2027-01-`, "bucket ", fmt.Sprint(w.random.Uint32())))
 		}
 	}
-	return encodeWrite(tb, record.WriteHeader{ID: newRequestID(timeMs, w.random), Account: account}, newPut(fmt.Sprintf("%013d", w.sequence), value))
+	return encodeWrite(tb, record.WriteHeader{ID: newRequestID(timeMs, w.random), Account: account},
+		newPut(fmt.Sprintf("%013d", w.sequence), value))
 }
 
 // BenchmarkWrite measures Evaluate and AppendWrite on a node that owns shardCount of 4,096 shards, with
@@ -61,7 +63,8 @@ func BenchmarkWrite(b *testing.B) {
 	const batchCount, batchSize = 1000, 200
 	for _, shardCount := range []int{1, 68, 683} {
 		b.Run(fmt.Sprint("shards_", shardCount), func(b *testing.B) {
-			w, p := newWorkload(40e6*float64(shardCount)/4096), &process{scheduler: &scheduler{random: rand.New(rand.NewPCG(1, 1))}}
+			w := newWorkload(40e6 * float64(shardCount) / 4096)
+			p := &process{scheduler: &scheduler{random: rand.New(rand.NewPCG(1, 1))}}
 			var elapsed time.Duration
 			for b.Loop() {
 				engine := storage.NewEngine(storage.Config{MemtableLimitBytes: 1 << 30}, p, bucket.Client{})
@@ -77,7 +80,8 @@ func BenchmarkWrite(b *testing.B) {
 						write := w.generateWrite(b, w.selectAccount(), startTimeMs+batch)
 						id := record.SelectShard(record.HashAccount(write.Account), shardCount)
 						indexes[id]++
-						positions[index], writes[index], owners[index] = record.Position{Epoch: 1, Index: indexes[id]}, *write, shards[id]
+						positions[index], writes[index], owners[index] =
+							record.Position{Epoch: 1, Index: indexes[id]}, *write, shards[id]
 					}
 					start := time.Now()
 					for index, position := range positions {
@@ -99,7 +103,11 @@ func BenchmarkRead(b *testing.B) {
 	const shardCount, runCount, recordCount = 683, 6, 400_000
 	for _, location := range []string{"memtable", "tables"} {
 		blocks, _ := cache.New(cache.Config{MemoryLimitBytes: 2 << 30})
-		f, w := newFixture(b, 1, storage.Config{MemtableLimitBytes: 2 << 30, Cache: blocks, CompactionPolicy: compaction.Policy{GrowthFactor: 99, MaxRunCount: 99}}), newWorkload(7e6)
+		f := newFixture(b, 1, storage.Config{
+			MemtableLimitBytes: 2 << 30, Cache: blocks,
+			CompactionPolicy: compaction.Policy{GrowthFactor: 99, MaxRunCount: 99},
+		})
+		w := newWorkload(7e6)
 		shards, positions := make([]*storage.Shard, shardCount), make([]record.Position, shardCount)
 		for id := range shards {
 			shards[id] = f.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {})
@@ -111,7 +119,9 @@ func BenchmarkRead(b *testing.B) {
 			positions[id] = record.Position{Epoch: 1, Index: positions[id].Index + 1}
 			shards[id].Apply(record.NewEntry(positions[id], record.EntryWrite, write.Encoded))
 			for _, operation := range write.Operations() {
-				queries = append(queries, record.Query{Shard: id, Account: write.Account, Collection: operation.Collection, Key: operation.Key})
+				queries = append(queries, record.Query{
+					Shard: id, Account: write.Account, Collection: operation.Collection, Key: operation.Key,
+				})
 			}
 			if location == "tables" && (index+1)%(recordCount/runCount) == 0 {
 				for id, shard := range shards {
@@ -124,10 +134,13 @@ func BenchmarkRead(b *testing.B) {
 		w.random.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
 		for index := range queries {
 			query := &queries[index]
-			query.Account, query.Collection, query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
+			query.Account, query.Collection, query.Key = bytes.Clone(query.Account),
+				bytes.Clone(query.Collection), bytes.Clone(query.Key)
 		}
 		for _, isList := range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s_list_%v", location, isList), func(b *testing.B) { measureReads(b, f, shards, queries, isList) })
+			b.Run(fmt.Sprintf("%s_list_%v", location, isList), func(b *testing.B) {
+				measureReads(b, f, shards, queries, isList)
+			})
 		}
 	}
 }
@@ -137,7 +150,8 @@ func measureReads(b *testing.B, f *fixture, shards []*storage.Shard, queries []r
 	var page []byte
 	selectQuery := func(index int) {
 		query = queries[index%len(queries)]
-		if query.Kind = record.QueryRecord; isList {
+		query.Kind = record.QueryRecord
+		if isList {
 			query.Kind, query.Key, query.Reverse, query.Limit = record.QueryRecords, nil, true, 10
 		}
 	}
@@ -150,7 +164,8 @@ func measureReads(b *testing.B, f *fixture, shards []*storage.Shard, queries []r
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
 		selectQuery(index)
-		if page, _, _ = shards[query.Shard].Read(&query, page[:0]); len(page) < benchmarkValueBytes {
+		page, _, _ = shards[query.Shard].Read(&query, page[:0])
+		if len(page) < benchmarkValueBytes {
 			b.Fatalf("the page has %d bytes, expected a record from memory", len(page))
 		}
 	}
@@ -192,7 +207,8 @@ func BenchmarkRewrite(b *testing.B) {
 		client := bucket.Client{Store: objects, Runtime: task.Goroutines{}}
 		runStep := func(step *compaction.Step, number int) (*table.Builder, *table.Info, []byte) {
 			builder := table.NewBuilder(table.ID{Number: uint64(number)}, 32<<10, step.InputBytes)
-			if err := errors.Join(step.Fetch(reader.NewSource(b.Context(), client, nil, nil)), step.Merge(builder)); err != nil {
+			err := errors.Join(step.Fetch(reader.NewSource(b.Context(), client, nil, nil)), step.Merge(builder))
+			if err != nil {
 				b.Fatal(err)
 			}
 			info, object := builder.Finish()
@@ -202,7 +218,8 @@ func BenchmarkRewrite(b *testing.B) {
 		var runs []manifest.Run
 		for index := range runCount {
 			memtables = append(memtables, fillMemtable(b, w, index*recordCount, recordCount))
-			_, info, object := runStep(compaction.PlanCheckpoint(memtables[index], compaction.Rules{}, tableBytes)[0], index)
+			_, info, object := runStep(
+				compaction.PlanCheckpoint(memtables[index], compaction.Rules{}, tableBytes)[0], index)
 			runs, objects.objects[info.ID.ObjectKey()] = append(runs, manifest.Run{info}), object
 		}
 		measure := func(name string, plan func() []*compaction.Step) {
@@ -225,7 +242,8 @@ func BenchmarkRewrite(b *testing.B) {
 			return steps
 		})
 		measure("merge", func() []*compaction.Step {
-			steps, err := compaction.PlanMerge(reader.NewSource(b.Context(), client, nil, nil), runs, compaction.Rules{HorizonMs: 2 * startTimeMs}, tableBytes)
+			steps, err := compaction.PlanMerge(reader.NewSource(b.Context(), client, nil, nil),
+				runs, compaction.Rules{HorizonMs: 2 * startTimeMs}, tableBytes)
 			if err != nil {
 				b.Fatal(err)
 			}

@@ -29,7 +29,8 @@ type billedNode struct {
 
 func newBilledNode(tb testing.TB, memtableBytes int64) *billedNode {
 	n := &billedNode{workload: newWorkload(0), fixture: newFixture(tb, 1, storage.Config{
-		MemtableLimitBytes: memtableBytes / billScale, TableBytes: int(min(memtableBytes/12, 64<<20) / billScale), BlockBytes: 4 << 10,
+		MemtableLimitBytes: memtableBytes / billScale,
+		TableBytes:         int(min(memtableBytes/12, 64<<20) / billScale), BlockBytes: 4 << 10,
 	})}
 	n.bucket.maxLatency = 180 * time.Millisecond
 	for id := range n.shards {
@@ -61,7 +62,8 @@ func (n *billedNode) runLoad(duration time.Duration) map[string]int {
 		n.advance(time.Second)
 	}
 	return map[string]int{
-		"write-class/s": n.bucket.putCount + n.bucket.otherCount, "DELETE/s": n.bucket.otherCount, "manifest-PUT/s": n.manifestCount,
+		"write-class/s": n.bucket.putCount + n.bucket.otherCount,
+		"DELETE/s":      n.bucket.otherCount, "manifest-PUT/s": n.manifestCount,
 		"heads-PUT/s": n.headTableCount, "checkpoints/s": int(n.owner.engine.GetStats().CheckpointCount),
 	}
 }

@@ -34,7 +34,9 @@ func newWarmFixture(tb testing.TB) (f *fixture, revisions map[string]record.Posi
 		}
 		f.checkpoint()
 	}
-	f.config.Cache = newCache(tb, cache.Config{MemoryLimitBytes: 64 << 20, DiskLimitBytes: 256 << 10, FileSystem: new(cachetest.FileSystem)})
+	f.config.Cache = newCache(tb, cache.Config{
+		MemoryLimitBytes: 64 << 20, DiskLimitBytes: 256 << 10, FileSystem: new(cachetest.FileSystem),
+	})
 	f.takeOver()
 	f.advance(5 * time.Second)
 	return f, revisions
@@ -46,12 +48,16 @@ func TestWarmShardNeedsFewRequests(t *testing.T) {
 	for account, revision := range revisions {
 		operation := newPut("0000030-new", nil)
 		operation.IfAbsent = true
-		header := record.WriteHeader{ID: newRequestID(f.getWallTimeMs(), f.random), Account: []byte(account), HasIfAccountRevision: true, IfAccountRevision: revision}
+		header := record.WriteHeader{
+			ID: newRequestID(f.getWallTimeMs(), f.random), Account: []byte(account), HasIfAccountRevision: true,
+			IfAccountRevision: revision,
+		}
 		if verdict := f.evaluate(encodeWrite(t, header, operation)); verdict.Kind != storage.VerdictAccept {
 			t.Fatalf("the verdict is %+v", verdict)
 		}
 	}
-	if getCount = f.bucket.getCount - getCount; getCount > 2 {
+	getCount = f.bucket.getCount - getCount
+	if getCount > 2 {
 		t.Errorf("%d conditional writes made %d GETs", len(revisions), getCount)
 	}
 
@@ -64,14 +70,16 @@ func TestWarmShardNeedsFewRequests(t *testing.T) {
 			t.Error("a repeated read needs a task")
 		}
 	}
-	if getCount = f.bucket.getCount - getCount; getCount > 30 {
+	getCount = f.bucket.getCount - getCount
+	if getCount > 30 {
 		t.Errorf("25 cold point reads made %d GETs", getCount)
 	}
 
 	for account := 25; account < 50; account++ {
 		start := f.now
 		page, _ := f.read(record.Query{
-			Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account), Collection: []byte("posts"), Limit: 100, Reverse: account%2 == 0,
+			Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account),
+			Collection: []byte("posts"), Limit: 100, Reverse: account%2 == 0,
 		})
 		// Two rounds take at least 2 x maxLatency.
 		if elapsed := f.now - start; len(page.Rows) != 100 || elapsed > 2*f.bucket.maxLatency+2*time.Millisecond {
@@ -97,7 +105,8 @@ func newDiskFixture(t *testing.T, directory string) *fixture {
 func (f *fixture) countGets(key int) int {
 	getCount := f.bucket.getCount
 	page, failure := f.read(newGet("alice", fmt.Sprintf("%07d", key)))
-	if expectCode(f.tb, failure, record.CodeOK); !bytes.HasSuffix(f.log[key], page.Rows[0].Value) {
+	expectCode(f.tb, failure, record.CodeOK)
+	if !bytes.HasSuffix(f.log[key], page.Rows[0].Value) {
 		f.tb.Errorf("record %d has another value", key)
 	}
 	return f.bucket.getCount - getCount
@@ -127,9 +136,11 @@ func TestDiskCacheServesOwnTablesAndSurvivesDamage(t *testing.T) {
 		// An open file outlives its deletion until the cache notices.
 		f.advance(time.Second)
 		if getCount := f.countGets(100); getCount == 0 || getCount > 2 {
-			t.Errorf("a read of a %s cache file made %d GETs, expected one for the index and one for the value", name, getCount)
+			t.Errorf("a read of a %s cache file made %d GETs, expected one for the index and one for the value",
+				name, getCount)
 		}
-		if f.advance(5 * time.Second); f.countGets(199) != 0 {
+		f.advance(5 * time.Second)
+		if f.countGets(199) != 0 {
 			t.Errorf("a %s cache file was not downloaded again", name)
 		}
 	}
@@ -140,7 +151,8 @@ func TestDiskCacheSurvivesRestart(t *testing.T) {
 	getCount := f.bucket.getCount
 	f.takeOver()
 	f.countGets(0)
-	if f.advance(5 * time.Second); f.bucket.getCount != getCount+1 {
+	f.advance(5 * time.Second)
+	if f.bucket.getCount != getCount+1 {
 		t.Errorf("a restart and a read made %d GETs, expected only the manifest's", f.bucket.getCount-getCount)
 	}
 }
@@ -191,7 +203,9 @@ func TestErasurePurgesDiskCaches(t *testing.T) {
 	formerDirectory, directory := t.TempDir(), t.TempDir()
 	f := newDiskFixture(t, formerDirectory)
 	f.shard.Close()
-	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{Directory: directory, DiskLimitBytes: 64 << 20}) }
+	f.newCache = func() *cache.Cache {
+		return newCache(t, cache.Config{Directory: directory, DiskLimitBytes: 64 << 20})
+	}
 	f.open(f.startNode(), f.checkpoints[len(f.checkpoints)-1])
 	hasAccount := func(directory string) bool {
 		return slices.ContainsFunc(listFiles(directory), func(path string) bool {
@@ -199,14 +213,17 @@ func TestErasurePurgesDiskCaches(t *testing.T) {
 			return bytes.Contains(content, []byte("alice"))
 		})
 	}
-	if f.advance(5 * time.Second); !hasAccount(formerDirectory) || !hasAccount(directory) {
+	f.advance(5 * time.Second)
+	if !hasAccount(formerDirectory) || !hasAccount(directory) {
 		t.Fatal("expected both caches to hold the account")
 	}
 	f.fill("bob", 0, 10)
 	f.write("alice")
 	f.markDurable()
-	if f.advance(30 * time.Minute); hasAccount(formerDirectory) || hasAccount(directory) {
-		t.Errorf("the erased account is in the former owner's cache: %v, in the owner's: %v", hasAccount(formerDirectory), hasAccount(directory))
+	f.advance(30 * time.Minute)
+	if hasAccount(formerDirectory) || hasAccount(directory) {
+		t.Errorf("the erased account is in the former owner's cache: %v, in the owner's: %v",
+			hasAccount(formerDirectory), hasAccount(directory))
 	}
 }
 
@@ -216,14 +233,18 @@ func BenchmarkCachedRead(b *testing.B) {
 	for name, query := range map[string]record.Query{
 		"record":  newGet("account-7", "0000010"),
 		"account": {Kind: record.QueryAccount, Account: []byte("account-7")},
-		"list_20": {Kind: record.QueryRecords, Account: []byte("account-7"), Collection: []byte("posts"), Limit: 20, Reverse: true},
+		"list_20": {
+			Kind: record.QueryRecords, Account: []byte("account-7"), Collection: []byte("posts"), Limit: 20,
+			Reverse: true,
+		},
 	} {
 		_, failure := f.read(query)
 		expectCode(b, failure, record.CodeOK)
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for page := []byte(nil); b.Loop(); {
-				if page, _, _ = f.shard.Read(&query, page[:0]); page == nil {
+				page, _, _ = f.shard.Read(&query, page[:0])
+				if page == nil {
 					b.Fatal("the read did not finish on the loop")
 				}
 			}

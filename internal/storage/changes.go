@@ -121,7 +121,8 @@ func (s *Shard) readStoredChanges(query ChangeQuery) (ChangePage, *record.Error)
 		return ChangePage{}, loaded.failure
 	}
 	offset := sort.Search(len(loaded.entries), func(offset int) bool {
-		return loaded.entries[offset].Position().Index > query.AfterIndex && loaded.entries[offset].TimeUs() >= query.SinceUs
+		return loaded.entries[offset].Position().Index > query.AfterIndex &&
+			loaded.entries[offset].TimeUs() >= query.SinceUs
 	})
 	page := s.selectChanges(query, loaded.entries[offset:], loaded.interval.EndIndex)
 	loaded.isConsumed = page.EndIndex >= loaded.interval.EndIndex
@@ -137,7 +138,8 @@ func (s *Shard) selectChanges(query ChangeQuery, entries []record.Entry, endInde
 		if index > s.durable.Index {
 			break
 		}
-		if isFull := len(page.Entries) >= query.MaxCount || sizeBytes >= query.MaxBytes; isFull && len(page.Entries) > 0 || scannedCount == maxScannedEntryCount {
+		isFull := len(page.Entries) >= query.MaxCount || sizeBytes >= query.MaxBytes
+		if isFull && len(page.Entries) > 0 || scannedCount == maxScannedEntryCount {
 			page.EndIndex, page.HasMore = index-1, true
 			break
 		}
@@ -184,11 +186,14 @@ func (s *Shard) keepTail(retired *memtable.Memtable) {
 		return
 	}
 	kept, start := tail{expiresAt: e.executor.Now() + tailDuration}, len(entries)
-	minTimeUs, freeBytes := e.getTimeUs()-tailDuration.Microseconds(), e.config.MemtableLimitBytes/tailLimitDivisor-e.tailBytes
-	for ; start > 0 && kept.sizeBytes < freeBytes && (entries[start-1].Kind() != record.EntryWrite || entries[start-1].TimeUs() >= minTimeUs); start-- {
+	minTimeUs := e.getTimeUs() - tailDuration.Microseconds()
+	freeBytes := e.config.MemtableLimitBytes/tailLimitDivisor - e.tailBytes
+	for ; start > 0 && kept.sizeBytes < freeBytes &&
+		(entries[start-1].Kind() != record.EntryWrite || entries[start-1].TimeUs() >= minTimeUs); start-- {
 		kept.sizeBytes += int64(len(entries[start-1]))
 	}
-	if kept.entries = slices.Clone(entries[start:]); len(kept.entries) > 0 {
+	kept.entries = slices.Clone(entries[start:])
+	if len(kept.entries) > 0 {
 		s.history.tails, e.tailBytes = append(s.history.tails, kept), e.tailBytes+kept.sizeBytes
 	}
 }

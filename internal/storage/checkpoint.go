@@ -97,7 +97,8 @@ func (s *Shard) maybeScheduleCheckpoint(now time.Duration) {
 	if state.isScheduled || s.memtableBytes == state.scheduledBytes {
 		return
 	}
-	isRequested := max(s.getCoveredIndex(), state.target.Index) < state.requestedIndex && state.requestedIndex <= s.applied.Index
+	isRequested := max(s.getCoveredIndex(), state.target.Index) < state.requestedIndex &&
+		state.requestedIndex <= s.applied.Index
 	switch {
 	case s.memtableBytes-state.scheduledBytes >= maxShardLogBytes:
 		s.scheduleUrgentCheckpoint(now)
@@ -134,10 +135,12 @@ func (s *Shard) scheduleUrgentCheckpoint(now time.Duration) {
 
 func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	e, state := s.engine, &s.checkpoints
-	if !state.isScheduled || state.isRunning || s.manifest == nil || state.target.IsAfter(s.durable) || now < state.retryAt {
+	if !state.isScheduled || state.isRunning || s.manifest == nil ||
+		state.target.IsAfter(s.durable) || now < state.retryAt {
 		return
 	}
-	isPaced := !state.isUrgent && (e.checkpointCount >= maxPacedCheckpointCount || e.pacedCheckpointBytes >= maxPacedCheckpointBytes)
+	isPaced := !state.isUrgent &&
+		(e.checkpointCount >= maxPacedCheckpointCount || e.pacedCheckpointBytes >= maxPacedCheckpointBytes)
 	waitsForMerge := len(s.manifest.Runs) >= stallRunCount && s.compactions.runningCount > 0
 	if isPaced || waitsForMerge {
 		return
@@ -145,7 +148,10 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	count, end, hasWrites := 0, s.manifest.Checkpoint, false
 	for ; count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable); count++ {
 		last := s.frozen[count].GetCheckpoint()
-		end = record.Checkpoint{Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs), TimeUs: end.TimeUs}
+		end = record.Checkpoint{
+			Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs),
+			TimeUs: end.TimeUs,
+		}
 		if write := findLastWrite(s.frozen[count].Entries()); write != nil {
 			hasWrites, end.TimeUs = true, max(end.TimeUs, write.TimeUs())
 		}
@@ -160,7 +166,8 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bool) *job {
 	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
 	rules := compaction.Rules{
-		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 && !isRetained, KeepsVersions: isRetained,
+		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
+			!isRetained, KeepsVersions: isRetained,
 		HorizonMs: min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
 	}
 	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent
@@ -181,7 +188,8 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bo
 		}
 		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
 		runs := j.GetOutput().ListRuns()
-		if next.ReplaceRuns(0, 0, runs); isRetained {
+		next.ReplaceRuns(0, 0, runs)
+		if isRetained {
 			next.History.Append(manifest.Interval{EndIndex: end.Position.Index, EndTimeUs: end.TimeUs, Runs: runs})
 		}
 		return true

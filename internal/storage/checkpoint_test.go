@@ -29,7 +29,8 @@ func TestBusyShardHasOneCheckpointInEachAge(t *testing.T) {
 		f.markDurable()
 		f.advance(time.Second)
 		// The log has one write a second, and a checkpoint takes less than that.
-		if count := uint64(len(f.log)) - f.checkpoints[len(f.checkpoints)-1].Position.Index; count > uint64(checkpointAge/time.Second)+1 {
+		count := uint64(len(f.log)) - f.checkpoints[len(f.checkpoints)-1].Position.Index
+		if count > uint64(checkpointAge/time.Second)+1 {
 			t.Fatalf("%d writes have no checkpoint after %v", count, f.now)
 		}
 	}

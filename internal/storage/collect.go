@@ -84,7 +84,8 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 	if queue.isRunning || len(queue.tables) == 0 || now < queue.retryAt {
 		return
 	}
-	if age := now - queue.tables[0].queuedAt; age < delay && (len(queue.tables) < maxDeleteCount && !queue.isAwaited || age < delay/8) {
+	age := now - queue.tables[0].queuedAt
+	if age < delay && (len(queue.tables) < maxDeleteCount && !queue.isAwaited || age < delay/8) {
 		return
 	}
 	var keys []string
@@ -100,7 +101,8 @@ func (e *Engine) maybeDeleteGarbage(now time.Duration) {
 	e.executor.Spawn(func(ctx context.Context) func() {
 		err := client.Delete(bucket.WithPriority(ctx, bucket.PriorityBackground), keys)
 		return func() {
-			if queue.isRunning, queue.err = false, err; err != nil {
+			queue.isRunning, queue.err = false, err
+			if err != nil {
 				e.stats.FailureCount++
 				e.config.Logger.Warn("deleting replaced tables failed", "count", len(keys), "error", err)
 				queue.retryAt = e.executor.Now() + e.executor.Jitter(failureDelay)
@@ -148,11 +150,13 @@ func (s *Shard) requireCollection(now time.Duration) {
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	e, state := s.engine, &s.collection
-	if !state.isNeeded || state.isRunning || s.loads.isNeeded || s.failures.manifestDamage != nil || now < state.retryAt {
+	if !state.isNeeded || state.isRunning || s.loads.isNeeded ||
+		s.failures.manifestDamage != nil || now < state.retryAt {
 		return
 	}
 	// The listing runs beside the job that will wait for it.
-	isAwaited := state.needsAudit && (s.checkpoints.isRunning || s.compactions.runningCount > 0 || len(s.commits.queue) > 0 || s.failures.auditDamage != nil)
+	isAwaited := state.needsAudit && (s.checkpoints.isRunning || s.compactions.runningCount > 0 ||
+		len(s.commits.queue) > 0 || s.failures.auditDamage != nil)
 	if !isAwaited && (now < state.dueAt && !s.isQuiet(now) || e.listingCount >= maxInspectionCount) {
 		return
 	}
@@ -168,11 +172,14 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 		audit := integrity.AuditTables(m, objects, epoch)
 		return func() {
 			e.listingCount--
-			switch state.retryAt = s.noteJobResult(status.JobCollection, err); {
+			state.retryAt = s.noteJobResult(status.JobCollection, err)
+			switch {
 			case err != nil || s.failure != nil:
 				state.isNeeded, state.isRunning = true, false
 			case len(audit.Damage) > 0:
-				s.reloadManifest(func(failure *record.Error) { s.finishAudit(audit, failure == nil && s.manifest == m) })
+				s.reloadManifest(func(failure *record.Error) {
+					s.finishAudit(audit, failure == nil && s.manifest == m)
+				})
 			default:
 				s.finishAudit(audit, s.manifest == m || s.commits.hasClaimed)
 			}
@@ -183,7 +190,8 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 // finishAudit reports the damage of audit and deletes its orphans, or lists again unless isConclusive.
 func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 	state := &s.collection
-	if state.isRunning = false; !isConclusive {
+	state.isRunning = false
+	if !isConclusive {
 		state.isNeeded = true
 		return
 	}

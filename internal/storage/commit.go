@@ -74,7 +74,8 @@ func (s *Shard) maybeCommit() {
 	var applied, rejected []*job
 	for len(state.queue) > 0 && (len(applied) == 0 || !state.isIsolating) {
 		j := state.queue[0]
-		if state.queue = slices.Delete(state.queue, 0, 1); !j.HasFailed() && j.edit(&next) {
+		state.queue = slices.Delete(state.queue, 0, 1)
+		if !j.HasFailed() && j.edit(&next) {
 			applied = append(applied, j)
 		} else {
 			rejected = append(rejected, j)
@@ -110,7 +111,8 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		var current *manifest.Manifest
 		if isConflict {
-			if current, err = manifest.Decode(next.Shard, conflict.Current); err == nil {
+			current, err = manifest.Decode(next.Shard, conflict.Current)
+			if err == nil {
 				err = integrity.CheckOrigin(ctx, client, current, next.ClusterID, next.Epoch)
 			}
 		}
@@ -145,7 +147,8 @@ func (s *Shard) hasUnfinishedCommit() bool {
 func describeChange(jobs []*job, previous *manifest.Manifest) manifest.Change {
 	change := manifest.Change{Previous: previous}
 	for _, j := range jobs {
-		if change.Outputs = append(change.Outputs, j.ListTables()...); !j.IsHeads {
+		change.Outputs = append(change.Outputs, j.ListTables()...)
+		if !j.IsHeads {
 			change.Inputs = append(change.Inputs, compaction.ListInputTables(j.Steps)...)
 		}
 	}
@@ -189,13 +192,15 @@ func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifes
 	}
 	s.noteCorruption(err)
 	s.noteJobResult(status.JobCheckpoint, nil)
-	if s.noteManifestResult(err); err != nil {
+	s.noteManifestResult(err)
+	if err != nil {
 		s.commits.retryAt = s.loads.retryAt
 		return
 	}
 	live := current.CollectTableIDs()
 	for _, j := range jobs {
-		j.mayBeCommitted = !current.IsSuccessorOf(previous) || slices.ContainsFunc(j.ListTables(), func(info *table.Info) bool { return live[info.ID] })
+		j.mayBeCommitted = !current.IsSuccessorOf(previous) ||
+			slices.ContainsFunc(j.ListTables(), func(info *table.Info) bool { return live[info.ID] })
 	}
 }
 

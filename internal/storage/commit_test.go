@@ -25,7 +25,8 @@ func TestInvalidManifestFailsOnlyItsJob(t *testing.T) {
 	}
 	f.expectedInvalidCount = 2
 	f.waitUntil("all jobs have ended", func() bool { return len(results) == 4 })
-	if !errors.Is(results["invalid"], manifest.ErrInvalid) || errors.Join(results["first"], results["before"], results["after"]) != nil {
+	if !errors.Is(results["invalid"], manifest.ErrInvalid) ||
+		errors.Join(results["first"], results["before"], results["after"]) != nil {
 		t.Errorf("the results are %v, expected only the invalid job to fail", results)
 	}
 	f.advance(5 * time.Minute)

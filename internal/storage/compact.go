@@ -33,7 +33,8 @@ type compactionState struct {
 	retryAt      time.Duration
 	// mergeAt is the earliest merge after a takeover.
 	mergeAt time.Duration
-	// needsReview is true if the policy has not seen the current runs. reviewedVersion is the cluster's at the last review.
+	// needsReview is true if the policy has not seen the current runs. reviewedVersion is the cluster's at
+	// the last review.
 	needsReview     bool
 	reviewedVersion clusterversion.Version
 
@@ -111,16 +112,20 @@ func (s *Shard) selectRuns() (start, end int) {
 	refreshStart, refreshEnd := s.findRefreshInput()
 	for index, run := range m.Runs {
 		// An adopted manifest can have a merge that still waits for a superseded job to end.
-		isInput := s.isBeingMerged(run) || m.FindMerge(index, index+1) != nil || refreshStart <= index && index < refreshEnd
-		if runBytes[index] = run.SizeBytes(); isInput || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
+		isInput := s.isBeingMerged(run) || m.FindMerge(index, index+1) != nil ||
+			refreshStart <= index && index < refreshEnd
+		runBytes[index] = run.SizeBytes()
+		if isInput || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
 			runBytes[index] = compaction.Busy
 		}
 	}
 	recentCount := countRecentRuns(m)
-	if start, end = policy.SelectRuns(runBytes[:recentCount]); start < end {
+	start, end = policy.SelectRuns(runBytes[:recentCount])
+	if start < end {
 		return start, end
 	}
-	if start, end = policy.SelectRuns(runBytes[recentCount:]); start < end {
+	start, end = policy.SelectRuns(runBytes[recentCount:])
+	if start < end {
 		return recentCount + start, recentCount + end
 	}
 	isOutdated := (*table.Info).IsVersion1
@@ -179,7 +184,9 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 			return false
 		}
 		nextKey, isComplete := j.GetProgress()
-		progress := manifest.Merge{Start: start, End: start + len(runs), NextKey: nextKey, Output: merge.Output.Extend(j.GetOutput())}
+		progress := manifest.Merge{
+			Start: start, End: start + len(runs), NextKey: nextKey, Output: merge.Output.Extend(j.GetOutput()),
+		}
 		if isComplete {
 			next.FinishMerge(progress)
 		} else {
@@ -226,7 +233,8 @@ func (s *Shard) startCompaction(j *job, finish func(error)) {
 
 func (s *Shard) noteCompactionResult(err error) {
 	state := &s.compactions
-	if state.retryAt = s.noteJobResult(status.JobCompaction, err); err != nil {
+	state.retryAt = s.noteJobResult(status.JobCompaction, err)
+	if err != nil {
 		state.quietEstimate = estimateInput{}
 	}
 }
@@ -242,15 +250,18 @@ func (s *Shard) maybeEstimateGarbage(now time.Duration) {
 		return
 	case isQuiet && input != state.quietEstimate:
 		state.quietEstimate, maxGarbage = input, maxQuietGarbage
-	case s.totals.SizeBytes <= state.estimated.SizeBytes/10*11+10 && s.totals.RowCount <= state.estimated.RowCount*11/10:
+	case s.totals.SizeBytes <= state.estimated.SizeBytes/10*11+10 &&
+		s.totals.RowCount <= state.estimated.RowCount*11/10:
 		return
 	}
 	state.isEstimating, state.estimated = true, s.totals
 	s.inspect(func(ctx context.Context) (func(), error) {
-		garbage, err := compaction.EstimateGarbage(e.newBackgroundSource(ctx, bucket.PriorityBackground), m, horizonMs, e.config.BlockBytes, isQuiet)
+		garbage, err := compaction.EstimateGarbage(e.newBackgroundSource(ctx, bucket.PriorityBackground),
+			m, horizonMs, e.config.BlockBytes, isQuiet)
 		return func() {
 			// A merge that has ended since then may have removed the garbage.
-			isCurrent := len(s.manifest.Runs) > 0 && s.manifest.Runs[len(s.manifest.Runs)-1].Equal(m.Runs[len(m.Runs)-1])
+			isCurrent := len(s.manifest.Runs) > 0 &&
+				s.manifest.Runs[len(s.manifest.Runs)-1].Equal(m.Runs[len(m.Runs)-1])
 			state.needsFullMerge = garbage > maxGarbage && isCurrent
 		}, err
 	}, func(err error) {

@@ -45,13 +45,15 @@ func (e *goroutineExecutor) runCompletions(maxRunningCount int) {
 func TestTasksShareNothingMutable(t *testing.T) {
 	executor, random := &goroutineExecutor{completions: make(chan func(), 4096)}, rand.New(rand.NewPCG(1, 1))
 	engine := storage.NewEngine(storage.Config{
-		MemtableLimitBytes: 256 << 10, TableBytes: 16 << 10, BlockBytes: 1024, ErasureDelay: 10 * time.Second, ReadParallelism: 1,
+		MemtableLimitBytes: 256 << 10, TableBytes: 16 << 10,
+		BlockBytes: 1024, ErasureDelay: 10 * time.Second, ReadParallelism: 1,
 		Cache: newCache(t, cache.Config{MemoryLimitBytes: 64 << 10, DiskLimitBytes: 256 << 10, Directory: t.TempDir()}),
 	}, executor, bucket.Client{Store: memstore.New(), Runtime: executor})
 	shard := engine.Open(0, 1, record.Checkpoint{}, func(record.Checkpoint) {})
 	for index := uint64(1); index <= 4000; index++ {
 		account, key := fmt.Sprint("account-", random.IntN(8)), fmt.Sprint(random.IntN(500))
-		header, operation := record.WriteHeader{ID: newRequestID(int64(index), random), Account: []byte(account)}, newPut(key, generateBytes(random, 100))
+		header := record.WriteHeader{ID: newRequestID(int64(index), random), Account: []byte(account)}
+		operation := newPut(key, generateBytes(random, 100))
 		position := record.Position{Epoch: 1, Index: index}
 		shard.Apply(record.NewEntry(position, record.EntryWrite, encodeWrite(t, header, operation).Encoded))
 		shard.SetDurable(position)
@@ -63,14 +65,16 @@ func TestTasksShareNothingMutable(t *testing.T) {
 				t.Errorf("query kind %d failed: %v", query.Kind, failure)
 			}
 		})
-		header.ID, operation.IfAbsent, operation.Key = newRequestID(int64(index), random), true, fmt.Append(nil, random.IntN(500))
+		header.ID, operation.IfAbsent, operation.Key =
+			newRequestID(int64(index), random), true, fmt.Append(nil, random.IntN(500))
 		startEvaluation(t, shard, encodeWrite(t, header, operation), func(storage.Verdict) {})
 		executor.now += 50 * time.Millisecond
 		engine.Tick(int64(index) - 100)
 		executor.runCompletions(8)
 	}
 	executor.runCompletions(0)
-	if executor.tasks.Wait(); engine.GetStats().CompactionCount == 0 || engine.GetStats().FailureCount != 0 {
+	executor.tasks.Wait()
+	if engine.GetStats().CompactionCount == 0 || engine.GetStats().FailureCount != 0 {
 		t.Errorf("expected compactions and no failure, got %+v", engine.GetStats())
 	}
 }

@@ -12,13 +12,16 @@ import (
 )
 
 func (f *fixture) hasFailure(job status.Job, object string) bool {
-	return slices.ContainsFunc(f.owner.engine.ListFailures(), func(failure status.Failure) bool { return failure.Job == job && failure.Object == object })
+	return slices.ContainsFunc(f.owner.engine.ListFailures(), func(failure status.Failure) bool {
+		return failure.Job == job && failure.Object == object
+	})
 }
 
 func (f *fixture) expectNoFailure() {
 	f.tb.Helper()
 	if failures := f.owner.engine.ListFailures(); len(failures) > 0 || f.shard.CheckWritable() != nil {
-		f.tb.Fatalf("the failures are %+v and CheckWritable returns %v, expected neither", failures, f.shard.CheckWritable())
+		f.tb.Fatalf("the failures are %+v and CheckWritable returns %v, expected neither",
+			failures, f.shard.CheckWritable())
 	}
 }
 
@@ -37,8 +40,10 @@ func TestManifestFromBeforeMergeIsCorrupt(t *testing.T) {
 	f.markDurable()
 	f.advance(time.Hour)
 	expectCode(t, f.shard.CheckWritable(), record.CodeDataCorrupt)
-	if !f.hasFailure(status.JobCheckpoint, key) || f.getObject(key).ETag != older.ETag || !slices.Contains(f.listTables(), merged[0]) || len(f.verify().Problems) != 3 {
-		t.Fatalf("got failures %+v, tables %v and %+v; expected no change to the bucket", f.owner.engine.ListFailures(), f.listTables(), f.verify())
+	if !f.hasFailure(status.JobCheckpoint, key) || f.getObject(key).ETag != older.ETag ||
+		!slices.Contains(f.listTables(), merged[0]) || len(f.verify().Problems) != 3 {
+		t.Fatalf("got failures %+v, tables %v and %+v; expected no change to the bucket",
+			f.owner.engine.ListFailures(), f.listTables(), f.verify())
 	}
 	f.replaceObject(key, newest.Data)
 	f.advance(10 * time.Second)

@@ -32,7 +32,8 @@ func newAgedFixture(b *testing.B, version clusterversion.Version) *agedFixture {
 	f.owner.engine.SetClusterVersion(version)
 	f.requestLifetime, f.positions = time.Second, make([]record.Position, f.shape.Shards)
 	for id := range f.shape.Shards {
-		f.shards = append(f.shards, f.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {}))
+		f.shards = append(f.shards,
+			f.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {}))
 	}
 	// Eight runs are the mean of the default policy. Each has the records between two of these percentages.
 	limits := []int{0, 30, 60, 75, 87, 93, 97, 99, 100}
@@ -56,7 +57,9 @@ func (f *agedFixture) writeRun(startPercent, endPercent int) {
 				if percent < startPercent || percent >= endPercent {
 					continue
 				}
-				put := record.Operation{Collection: []byte(kind.String()), Key: c.AppendKey(nil, key), Value: c.AppendValue(nil, key)}
+				put := record.Operation{
+					Collection: []byte(kind.String()), Key: c.AppendKey(nil, key), Value: c.AppendValue(nil, key),
+				}
 				f.positions[id] = record.Position{Epoch: 1, Index: f.positions[id].Index + 1}
 				f.shards[id].AppendWrite(f.positions[id], f.newWrite(account.GetName(), put))
 			}
@@ -76,8 +79,10 @@ func (f *agedFixture) drawQueries(kind dataset.Kind, minRecordCount int) (querie
 		account := f.shape.GetAccount(f.random.Uint32N(uint32(f.shape.CountAccounts())))
 		if c := account.GetCollection(kind); c.RecordCount >= minRecordCount {
 			queries = append(queries, record.Query{
-				Kind: record.QueryRecord, Shard: record.ShardID(f.shape.GetShard(account.Index)), Account: []byte(account.GetName()),
-				Collection: []byte(kind.String()), Key: c.AppendKey(nil, c.GetKey(minRecordCount-1+f.random.IntN(c.RecordCount+1-minRecordCount))),
+				Kind: record.QueryRecord, Shard: record.ShardID(f.shape.GetShard(account.Index)),
+				Account:    []byte(account.GetName()),
+				Collection: []byte(kind.String()),
+				Key:        c.AppendKey(nil, c.GetKey(minRecordCount-1+f.random.IntN(c.RecordCount+1-minRecordCount))),
 			})
 		}
 	}
@@ -108,7 +113,8 @@ func (f *agedFixture) measureReads(b *testing.B, name string, queries []record.Q
 	}
 	f.measure(b, name, len(queries), func(index int) bool {
 		page, failure, pending := f.shards[queries[index].Shard].Read(&queries[index], buffer)
-		if check(page, failure); pending != nil {
+		check(page, failure)
+		if pending != nil {
 			pending.Start(check)
 		}
 		return pending != nil
@@ -119,7 +125,9 @@ func (f *agedFixture) measureReads(b *testing.B, name string, queries []record.Q
 func (f *agedFixture) measureConditions(b *testing.B, name string, queries []record.Query, keySuffix string) {
 	var writes []*record.Write
 	for _, query := range queries {
-		put := record.Operation{Collection: query.Collection, Key: []byte(string(query.Key) + keySuffix), IfAbsent: true}
+		put := record.Operation{
+			Collection: query.Collection, Key: []byte(string(query.Key) + keySuffix), IfAbsent: true,
+		}
 		header := record.WriteHeader{ID: newRequestID(2*startTimeMs, f.random), Account: query.Account}
 		writes = append(writes, encodeWrite(b, header, put))
 	}

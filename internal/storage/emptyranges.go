@@ -54,12 +54,14 @@ func (s *Shard) noteWrite(write *record.Write) {
 	}
 	if write.DeleteAccount {
 		// The empty ranges are still empty, but their bounds are keys that erasure must remove.
-		if state.known, state.unwritten = nil, nil; !state.isRecording {
+		state.known, state.unwritten = nil, nil
+		if !state.isRecording {
 			delete(s.emptyRanges, string(write.Account))
 		}
 	}
 	for _, operation := range write.Operations() {
-		if key := (&row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}); !operation.Delete {
+		key := (&row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key})
+		if !operation.Delete {
 			state.known.Exclude(key)
 			state.unwritten.Exclude(key)
 		}
@@ -78,14 +80,19 @@ func (s *Shard) beginRecording(account []byte, p *pendingTask) (mayRecord bool, 
 	s.noteEmptyRangesUsed(state)
 	if !state.isRecording {
 		name := bytes.Clone(account)
-		state.isRecording, state.unwritten = true, reader.EmptyRanges{{Start: row.Key{Account: name}, End: row.Key{Account: name, Collection: row.MaxName}}}
+		state.isRecording = true
+		state.unwritten = reader.EmptyRanges{
+			{Start: row.Key{Account: name}, End: row.Key{Account: name, Collection: row.MaxName}},
+		}
 		return true, nil
 	}
 	if len(state.waiters) == maxEmptyRangeWaiterCount {
-		state.waiters[0].attempt(record.Errorf(record.CodeUnavailable, "%d reads of the account wait for a scan of its deleted records", maxEmptyRangeWaiterCount))
+		state.waiters[0].attempt(record.Errorf(record.CodeUnavailable,
+			"%d reads of the account wait for a scan of its deleted records", maxEmptyRangeWaiterCount))
 		state.waiters = state.waiters[1:]
 	}
-	if failure = s.checkPendingCount(true); failure == nil {
+	failure = s.checkPendingCount(true)
+	if failure == nil {
 		state.waiters = append(state.waiters, p)
 	}
 	return false, failure

@@ -81,7 +81,8 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 
 func (s *Shard) isErasureDue() bool {
 	state := &s.compactions.erasure
-	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < max(state.coveredIndex, s.base.Position.Index) && s.engine.executor.Now() >= state.retryAt
+	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < max(state.coveredIndex, s.base.Position.Index) &&
+		s.engine.executor.Now() >= state.retryAt
 }
 
 // updateUnerased brings erasureState.unerased up to date with the manifest.
@@ -91,7 +92,9 @@ func (s *Shard) updateUnerased() {
 		state.unerased = slices.Insert(state.unerased, 0, findOldestUnerased(m))
 	}
 	state.hasInherited = true
-	state.unerased = slices.DeleteFunc(state.unerased, func(batch deletionBatch) bool { return batch.lastIndex <= m.ErasedIndex })
+	state.unerased = slices.DeleteFunc(state.unerased, func(batch deletionBatch) bool {
+		return batch.lastIndex <= m.ErasedIndex
+	})
 }
 
 // findOldestUnerased dates the oldest deletions in the tables of m by the end of their checkpoint.
@@ -119,7 +122,8 @@ func (s *Shard) checkErasureDeadline() error {
 	if age <= e.config.ErasureDelay {
 		return nil
 	}
-	return fmt.Errorf("shard %d still has an account that was deleted %v ago, and the erasure delay is %v", s.id, age.Round(time.Second), e.config.ErasureDelay)
+	return fmt.Errorf("shard %d still has an account that was deleted %v ago, and the erasure delay is %v",
+		s.id, age.Round(time.Second), e.config.ErasureDelay)
 }
 
 // noteErased ends what else keeps replaced tables in the bucket: exports, and orphans of earlier owners.
@@ -136,7 +140,8 @@ func (s *Shard) startErasure() {
 	j := s.newJob(pipeline.Pipeline{IsUrgent: true})
 	var deletions map[string]uint64
 	j.Plan = func(source *reader.Source) (_ []*compaction.Step, err error) {
-		if deletions, err = compaction.FindDeletions(source, m); err != nil {
+		deletions, err = compaction.FindDeletions(source, m)
+		if err != nil {
 			return nil, err
 		}
 		return compaction.PlanErasure(source, m, deletions)
@@ -157,7 +162,8 @@ func (s *Shard) startErasure() {
 		return true
 	}
 	s.startCompaction(j, func(err error) {
-		if state.isRunning = false; err == nil {
+		state.isRunning = false
+		if err == nil {
 			e.stats.ErasureCount++
 			s.noteErased(e.executor.Now())
 		} else if isCorruption(err) {

@@ -42,7 +42,8 @@ func TestOverdueErasureIsListedByEachOwnerUntilItEnds(t *testing.T) {
 	f, repairTable := newBlockedErasure(t)
 	expectOverdue := func(delay time.Duration, expected bool) {
 		t.Helper()
-		if f.advance(delay); f.hasFailure(status.JobErasure, "") != expected {
+		f.advance(delay)
+		if f.hasFailure(status.JobErasure, "") != expected {
 			t.Fatalf("the failures are %+v, expected an overdue erasure: %t", f.owner.engine.ListFailures(), expected)
 		}
 	}
@@ -73,7 +74,8 @@ func TestDamagedHistoryStopsNeitherMergesNorExpiry(t *testing.T) {
 	expectCode(t, failure, record.CodeNotFound)
 
 	f.advance(testRetention * 9 / 8)
-	if f.expectNoFailure(); len(f.loadManifest().History.Intervals) > 0 {
+	f.expectNoFailure()
+	if len(f.loadManifest().History.Intervals) > 0 {
 		t.Errorf("the history %+v outlives its retention", f.loadManifest().History)
 	}
 }
@@ -100,7 +102,8 @@ func TestSupersededErasureStopsWritingTables(t *testing.T) {
 			t.Errorf("seed %d: ErasedIndex is %d, expected at least %d", seed, erasedIndex, deletion.Index)
 		}
 		if deletedCount := f.owner.engine.GetStats().DeletedTableCount; deletedCount > 3*int64(tableCount) {
-			t.Errorf("seed %d: the erasure of %d tables discarded %d, expected at most three times as many", seed, tableCount, deletedCount)
+			t.Errorf("seed %d: the erasure of %d tables discarded %d, expected at most three times as many",
+				seed, tableCount, deletedCount)
 		}
 	}
 }
@@ -121,7 +124,8 @@ func TestFrequentTakeoversDoNotDelayConfirmationOfErasure(t *testing.T) {
 		f.takeOver()
 		for deadline := f.now + takeoverInterval; f.shard.GetErasedIndex() < deletion.Index; f.advance(time.Second) {
 			f.shard.ExpediteErasure()
-			if f.write("bob", newPut("1", nil)); f.now > deadline {
+			f.write("bob", newPut("1", nil))
+			if f.now > deadline {
 				t.Fatalf("the owner of epoch %d has not confirmed the erasure within %v", f.epoch, takeoverInterval)
 			}
 		}
@@ -149,7 +153,8 @@ func TestReloadDuringSwapDoesNotConfirmErasure(t *testing.T) {
 	// A 404 makes the owner reload the manifest.
 	deleteErr := f.bucket.objects.Delete(t.Context(), []string{key})
 	_, failure := f.read(newGet("bob", "0000000"))
-	if _, putErr := f.bucket.objects.Put(t.Context(), key, replaced, ""); deleteErr != nil || failure != nil || putErr != nil {
+	_, putErr := f.bucket.objects.Put(t.Context(), key, replaced, "")
+	if deleteErr != nil || failure != nil || putErr != nil {
 		t.Fatal(deleteErr, failure, putErr)
 	}
 	if index := f.shard.GetErasedIndex(); index >= deletion.Index {

@@ -44,8 +44,10 @@ type Verdict struct {
 const maxInlineConditionCount = 32
 
 var (
-	errRequestExpired = record.Errorf(record.CodeRequestExpired, "the request ID is older than those that the shard remembers")
-	errRequestReused  = record.Errorf(record.CodeInvalidArgument, "the request ID was already used for a different write to this account")
+	errRequestExpired = record.Errorf(record.CodeRequestExpired,
+		"the request ID is older than those that the shard remembers")
+	errRequestReused = record.Errorf(record.CodeInvalidArgument,
+		"the request ID was already used for a different write to this account")
 )
 
 // Evaluate checks a write against the end of the log: first for a duplicate, then its conditions.
@@ -71,7 +73,10 @@ func (s *Shard) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
 	case request.isFound:
 		operationIndex, isRejection := request.outcome.GetRejection()
-		return Verdict{Kind: VerdictDuplicate, Position: request.outcome.Position(), IsRejection: isRejection, OperationIndex: operationIndex}
+		return Verdict{
+			Kind: VerdictDuplicate, Position: request.outcome.Position(), IsRejection: isRejection,
+			OperationIndex: operationIndex,
+		}
 	case !hasCondition(write):
 		return Verdict{Kind: VerdictAccept}
 	}
@@ -95,7 +100,8 @@ type requestResult struct {
 func (s *Shard) findRequest(key dedupe.Key, lookup *Lookup) (result requestResult, err error) {
 	requests := &s.engine.requests
 	if key.TimeMs() <= s.maxRequestTimeMs {
-		if result.outcome, result.isFound = requests.Find(s.scope, key); result.isFound {
+		result.outcome, result.isFound = requests.Find(s.scope, key)
+		if result.isFound {
 			return result, nil
 		}
 		if key.TimeMs() < requests.ForgottenBeforeMs() {
@@ -179,7 +185,8 @@ func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
 		if !isConditional(&operation) {
 			continue
 		}
-		if conditionCount++; conditionCount > maxInlineConditionCount {
+		conditionCount++
+		if conditionCount > maxInlineConditionCount {
 			view.Manifest = withoutTables(view.Manifest)
 		}
 		key := row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}
@@ -189,7 +196,8 @@ func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
 		} else if err != nil {
 			revision = lookup.revisions[index]
 		}
-		if operation.IfAbsent && !revision.IsZero() || operation.HasIfRevision && !matchesRevision(revision, operation.IfRevision) {
+		if operation.IfAbsent && !revision.IsZero() ||
+			operation.HasIfRevision && !matchesRevision(revision, operation.IfRevision) {
 			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index}
 		}
 	}

@@ -32,7 +32,8 @@ type event struct {
 
 func (s *scheduler) runAfter(delay time.Duration, run func()) {
 	at := s.now + delay
-	s.events = slices.Insert(s.events, sort.Search(len(s.events), func(index int) bool { return s.events[index].at > at }), event{at, run})
+	s.events = slices.Insert(s.events,
+		sort.Search(len(s.events), func(index int) bool { return s.events[index].at > at }), event{at, run})
 }
 
 func (s *scheduler) advance(duration time.Duration) {
@@ -127,7 +128,9 @@ func (p *process) Sleep(_ context.Context, duration time.Duration) error {
 	return nil
 }
 
-func (p *process) RunParallel(ctx context.Context, count, limit int, work func(context.Context, int) error) (firstErr error) {
+func (p *process) RunParallel(
+	ctx context.Context, count, limit int, work func(context.Context, int) error,
+) (firstErr error) {
 	parent, nextIndex, workerCount := p.current, 0, min(count, limit)
 	if count == 0 {
 		return nil
@@ -140,7 +143,8 @@ func (p *process) RunParallel(ctx context.Context, count, limit int, work func(c
 					firstErr = err
 				}
 			}
-			if workerCount--; workerCount == 0 {
+			workerCount--
+			if workerCount == 0 {
 				p.runWhenResumed(0, parent.resume)
 			}
 		})

@@ -59,9 +59,11 @@ func (s *Shard) getCorruption() *record.Error {
 // setCorruption sets or clears one of the two reasons in failureState.
 func (s *Shard) setCorruption(reason **record.Error, damage *record.Error) {
 	wasCorrupt := s.getCorruption() != nil
-	switch *reason = damage; {
+	*reason = damage
+	switch {
 	case damage != nil && !wasCorrupt:
-		s.engine.config.Logger.Error("a shard refuses writes until its manifest is restored", "shard", s.id, "error", damage)
+		s.engine.config.Logger.Error("a shard refuses writes until its manifest is restored",
+			"shard", s.id, "error", damage)
 	case wasCorrupt && s.getCorruption() == nil:
 		s.engine.config.Logger.Info("a shard's manifest was restored", "shard", s.id)
 		// The garbage that came due meanwhile was kept.
@@ -107,7 +109,8 @@ func (s *Shard) CheckWritable() *record.Error {
 	case s.getCorruption() != nil:
 		return s.getCorruption()
 	case s.memtableBytes > s.engine.FreeBytes():
-		return record.Errorf(record.CodeBufferFull, "shard %d has used its share of the node's memory, and its checkpoints fail", s.id)
+		return record.Errorf(record.CodeBufferFull,
+			"shard %d has used its share of the node's memory, and its checkpoints fail", s.id)
 	}
 	return nil
 }
@@ -159,7 +162,8 @@ func (s *Shard) describeFailure(err error) *record.Error {
 
 // noteCorruption records err if it names a damaged object.
 func (s *Shard) noteCorruption(err error) {
-	if damage, isDescribed := errors.AsType[*record.Error](err); isDescribed && damage.Code == record.CodeDataCorrupt && s.failure == nil {
+	damage, isDescribed := errors.AsType[*record.Error](err)
+	if isDescribed && damage.Code == record.CodeDataCorrupt && s.failure == nil {
 		s.noteDamage(damage)
 	}
 }
@@ -189,14 +193,17 @@ func (s *Shard) maybeCheckRepairs(now time.Duration) {
 		return
 	}
 	checkedCount, delay := len(state.damagedTables), bucket.RepairCheckInterval
-	tables := slices.DeleteFunc(slices.Collect(s.manifest.AllTables()), func(info *table.Info) bool { return !s.isDamaged(info.ID) })
+	tables := slices.DeleteFunc(slices.Collect(s.manifest.AllTables()), func(info *table.Info) bool {
+		return !s.isDamaged(info.ID)
+	})
 	client, checkpoint := e.client.WithMaxAttempts(bucket.JobAttemptCount), s.manifest.Checkpoint.Position
 	state.isChecking = true
 	s.inspect(func(ctx context.Context) (func(), error) {
 		remaining := map[table.ID]bool{}
 		for _, info := range tables {
 			err := integrity.VerifyTable(bucket.WithPriority(ctx, bucket.PriorityBackground), client, info, checkpoint)
-			if remaining[info.ID] = err != nil; isCorruption(err) {
+			remaining[info.ID] = err != nil
+			if isCorruption(err) {
 				delay += time.Duration(info.SizeBytes()) * time.Second / repairCheckBytesPerSecond
 			}
 		}
@@ -206,7 +213,9 @@ func (s *Shard) maybeCheckRepairs(now time.Duration) {
 
 func (s *Shard) forgetRepairedTables(checkedCount int, remaining map[table.ID]bool) {
 	state := &s.failures
-	kept := slices.DeleteFunc(slices.Clone(state.damagedTables[:checkedCount]), func(damaged damagedTable) bool { return !remaining[damaged.id] })
+	kept := slices.DeleteFunc(slices.Clone(state.damagedTables[:checkedCount]), func(damaged damagedTable) bool {
+		return !remaining[damaged.id]
+	})
 	if len(kept) == checkedCount {
 		return
 	}
@@ -241,7 +250,9 @@ func (s *Shard) appendFailures(failures []status.Failure) []status.Failure {
 	for _, damaged := range s.failures.damagedTables {
 		add(status.JobRead, damaged.damage, false)
 	}
-	for _, job := range [...]status.Job{status.JobRead, status.JobCheckpoint, status.JobCompaction, status.JobCollection} {
+	for _, job := range [...]status.Job{
+		status.JobRead, status.JobCheckpoint, status.JobCompaction, status.JobCollection,
+	} {
 		if err := s.failures.jobErrors[job]; err != nil {
 			add(job, err, job == status.JobCheckpoint && s.CheckWritable() != nil)
 		}

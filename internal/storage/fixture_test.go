@@ -59,7 +59,8 @@ func newFixture(tb testing.TB, seed uint64, config storage.Config) *fixture {
 	f := &fixture{
 		scheduler: &scheduler{random: rand.New(rand.NewPCG(seed, 0))}, tb: tb, config: config,
 		bucket:          &testBucket{objects: memstore.New(), maxLatency: 50 * time.Millisecond},
-		requestLifetime: record.RequestIDLifetime, checkpoints: []record.Checkpoint{{}}, clusterVersion: clusterversion.Newest,
+		requestLifetime: record.RequestIDLifetime,
+		checkpoints:     []record.Checkpoint{{}}, clusterVersion: clusterversion.Newest,
 	}
 	tb.Cleanup(f.stop)
 	f.open(f.startNode(), record.Checkpoint{})
@@ -79,7 +80,8 @@ func (f *fixture) stop() {
 	for _, n := range f.nodes {
 		n.isDead = true
 		if count := n.engine.GetStats().InvalidManifestCount; count != f.expectedInvalidCount {
-			f.tb.Errorf("InvalidManifestCount is %d, expected %d; the failures are %v", count, f.expectedInvalidCount, n.engine.ListFailures())
+			f.tb.Errorf("InvalidManifestCount is %d, expected %d; the failures are %v",
+				count, f.expectedInvalidCount, n.engine.ListFailures())
 		}
 	}
 	f.advance(time.Hour)
@@ -95,7 +97,8 @@ func (f *fixture) startNode() *node {
 	if f.newCache != nil {
 		f.config.Cache = f.newCache()
 	}
-	n.engine = storage.NewEngine(f.config, n.process, bucket.Client{Store: store{f.bucket, n.process}, Runtime: n.process})
+	n.engine = storage.NewEngine(f.config, n.process,
+		bucket.Client{Store: store{f.bucket, n.process}, Runtime: n.process})
 	n.engine.SetClusterVersion(f.clusterVersion)
 	var tick func()
 	tick = func() {
@@ -115,8 +118,10 @@ func (f *fixture) open(n *node, base record.Checkpoint) {
 	reported := base.Position
 	f.owner, f.shard = n, n.engine.Open(0, f.epoch, base, func(checkpoint record.Checkpoint) {
 		index := checkpoint.Position.Index
-		if !checkpoint.Position.IsAfter(reported) || index > uint64(len(f.log)) || f.log[index-1].Position() != checkpoint.Position {
-			f.tb.Fatalf("onCheckpoint reported %v after %v, with %d entries in the log", checkpoint, reported, len(f.log))
+		if !checkpoint.Position.IsAfter(reported) || index > uint64(len(f.log)) ||
+			f.log[index-1].Position() != checkpoint.Position {
+			f.tb.Fatalf("onCheckpoint reported %v after %v, with %d entries in the log",
+				checkpoint, reported, len(f.log))
 		}
 		reported, f.checkpoints = checkpoint.Position, append(f.checkpoints, checkpoint)
 	})
@@ -141,7 +146,8 @@ func (f *fixture) appendEntry(kind record.EntryKind, body []byte) record.Positio
 	} else {
 		position := entry.Position()
 		entry = f.shard.AppendWrite(position, new(entry.Write()))
-		if expected := record.NewWriteEntry(nil, position, entry.TimeUs(), body); !bytes.Equal(entry, expected) || entry.TimeUs() == 0 {
+		expected := record.NewWriteEntry(nil, position, entry.TimeUs(), body)
+		if !bytes.Equal(entry, expected) || entry.TimeUs() == 0 {
 			f.tb.Fatalf("AppendWrite returned %x, expected %x with a commit time", entry, expected)
 		}
 	}
@@ -169,7 +175,9 @@ func (f *fixture) checkpoint() {
 	f.tb.Helper()
 	f.markDurable()
 	f.shard.RequestCheckpoint(uint64(len(f.log)))
-	f.waitUntil("the log is checkpointed", func() bool { return f.checkpoints[len(f.checkpoints)-1].Position.Index == uint64(len(f.log)) })
+	f.waitUntil("the log is checkpointed", func() bool {
+		return f.checkpoints[len(f.checkpoints)-1].Position.Index == uint64(len(f.log))
+	})
 }
 
 func newRequestID(timeMs int64, random *rand.Rand) (id record.RequestID) {
@@ -194,7 +202,9 @@ func encodeWrite(tb testing.TB, header record.WriteHeader, operations ...record.
 
 // newWrite returns a write with a current request ID. Without operations it deletes the account.
 func (f *fixture) newWrite(account string, operations ...record.Operation) *record.Write {
-	header := record.WriteHeader{ID: newRequestID(f.getWallTimeMs(), f.random), Account: []byte(account), DeleteAccount: len(operations) == 0}
+	header := record.WriteHeader{
+		ID: newRequestID(f.getWallTimeMs(), f.random), Account: []byte(account), DeleteAccount: len(operations) == 0,
+	}
 	return encodeWrite(f.tb, header, operations...)
 }
 
@@ -207,7 +217,9 @@ func newPut(key string, value []byte) record.Operation {
 }
 
 func newGet(account, key string) record.Query {
-	return record.Query{Kind: record.QueryRecord, Account: []byte(account), Collection: []byte("posts"), Key: []byte(key)}
+	return record.Query{
+		Kind: record.QueryRecord, Account: []byte(account), Collection: []byte("posts"), Key: []byte(key),
+	}
 }
 
 func generateBytes(random *rand.Rand, size int) []byte {
@@ -278,7 +290,9 @@ func (f *fixture) verify() integrity.Report {
 	verifier := integrity.Verifier{Client: f.getAuditClient(), Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
 	verifier.ReadConstraints = func(context.Context) ([]integrity.Constraint, error) {
 		floor := record.Floor{Position: f.checkpoints[len(f.checkpoints)-1].Position}
-		return []integrity.Constraint{{Epoch: f.epoch, Floor: floor, LogEnd: record.Fragment{Entries: f.log}.End()}}, nil
+		return []integrity.Constraint{
+			{Epoch: f.epoch, Floor: floor, LogEnd: record.Fragment{Entries: f.log}.End()},
+		}, nil
 	}
 	report, err := verifier.Run(f.tb.Context())
 	if err != nil {

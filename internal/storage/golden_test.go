@@ -39,11 +39,14 @@ func saveGoldenBucket(t *testing.T, f *fixture) {
 	objects, _ := f.bucket.objects.List(t.Context(), "")
 	for _, object := range objects {
 		path := filepath.Join(goldenDirectory, object.Key)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, f.getObject(object.Key).Data, 0o644)); err != nil {
+		err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755),
+			os.WriteFile(path, f.getObject(object.Key).Data, 0o644))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	if err := os.WriteFile(goldenDirectory+".entries", record.AppendFragment(nil, record.Fragment{Entries: f.log}), 0o644); err != nil {
+	if err := os.WriteFile(goldenDirectory+".entries",
+		record.AppendFragment(nil, record.Fragment{Entries: f.log}), 0o644); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -82,7 +85,9 @@ func TestOpensGoldenBucket(t *testing.T) {
 	}
 	first := f.log[0].Write()
 	f.open(f.startNode(), stored.Checkpoint)
-	queries := []record.Query{newGet("alice", "0000005"), newGet("alice", "0000002"), newGet("bob", "text"), {Kind: record.QueryAccounts}}
+	queries := []record.Query{
+		newGet("alice", "0000005"), newGet("alice", "0000002"), newGet("bob", "text"), {Kind: record.QueryAccounts},
+	}
 	for _, account := range []string{"alice", "bob", "carol"} {
 		queries = append(queries, record.Query{Kind: record.QueryExport, Account: []byte(account)})
 	}
@@ -92,13 +97,17 @@ func TestOpensGoldenBucket(t *testing.T) {
 			t.Errorf("query %+v returned %s, expected %s", query, actual, state.answer(query))
 		}
 	}
-	if verdict := f.evaluate(&first); verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[0].Position() {
+	verdict := f.evaluate(&first)
+	if verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[0].Position() {
 		t.Errorf("the verdict on a stored request is %+v, expected a duplicate", verdict)
 	}
-	_, failure := f.readPast(record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1, AtUs: (startTimeMs - 1) * 1000})
+	_, failure := f.readPast(record.Query{
+		Kind: record.QueryExport, Account: []byte("alice"), Limit: 1, AtUs: (startTimeMs - 1) * 1000,
+	})
 	expectCode(t, failure, record.CodeCursorExpired)
 	f.markDurable()
-	if f.advance(5 * time.Minute); slices.ContainsFunc(slices.Collect(f.loadManifest().AllTables()), (*table.Info).IsVersion1) {
+	f.advance(5 * time.Minute)
+	if slices.ContainsFunc(slices.Collect(f.loadManifest().AllTables()), (*table.Info).IsVersion1) {
 		t.Error("the manifest still has a table of format version 1")
 	}
 }
@@ -110,7 +119,8 @@ func TestUpgradedShardWritesHeadsAtOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.open(f.startNode(), f.loadManifest().Checkpoint)
-	if f.advance(3 * time.Second); f.loadManifest().HeadsIndex == 0 {
+	f.advance(3 * time.Second)
+	if f.loadManifest().HeadsIndex == 0 {
 		t.Errorf("the manifest has no heads %v after the takeover", f.now)
 	}
 }

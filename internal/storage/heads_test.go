@@ -30,14 +30,19 @@ func TestNewOwnerListsNewestRecordsFromSmallDisk(t *testing.T) {
 		t.Fatalf("loading the manifest returned %v and %+v, expected heads in 1 to 4 tables", err, m)
 	}
 	f.config.Cache = newCache(t, cache.Config{
-		DiskLimitBytes: m.ComputeTotals().SizeBytes / 10, ChunkBytes: cachetest.HoleBytes, FileSystem: new(cachetest.FileSystem),
+		DiskLimitBytes: m.ComputeTotals().SizeBytes / 10,
+		ChunkBytes:     cachetest.HoleBytes, FileSystem: new(cachetest.FileSystem),
 	})
 	f.takeOver()
 	f.advance(2 * time.Second)
 	f.bucket.isDown = true
 	for account := range accountCount {
-		page, failure := f.read(record.Query{Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account), Collection: []byte("posts"), Limit: 10, Reverse: true})
-		if expectCode(t, failure, record.CodeOK); len(page.Rows) != 10 || string(page.Rows[9].Key) != "0000290" || !page.HasMore {
+		page, failure := f.read(record.Query{
+			Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account), Collection: []byte("posts"),
+			Limit: 10, Reverse: true,
+		})
+		expectCode(t, failure, record.CodeOK)
+		if len(page.Rows) != 10 || string(page.Rows[9].Key) != "0000290" || !page.HasMore {
 			t.Fatalf("account %d lists %d rows, with HasMore %v", account, len(page.Rows), page.HasMore)
 		}
 	}
@@ -45,7 +50,10 @@ func TestNewOwnerListsNewestRecordsFromSmallDisk(t *testing.T) {
 
 func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
 	const accountCount, recordCount = 150, 60
-	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10, MergeRangeBytes: 128 << 10, BlockBytes: 2 << 10, CheckpointAge: time.Minute, ErasureDelay: 4 * time.Minute})
+	f := newFixture(t, 1, storage.Config{
+		TableBytes: 64 << 10, MergeRangeBytes: 128 << 10, BlockBytes: 2 << 10, CheckpointAge: time.Minute,
+		ErasureDelay: 4 * time.Minute,
+	})
 	f.setClusterVersion(clusterversion.V2)
 	marker := generateBytes(f.random, 1000)
 	f.write("aaron", newPut("1", marker))
@@ -63,20 +71,27 @@ func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
 	f.takeOver()
 	f.markDurable()
 	f.advance(4 * time.Minute)
-	if next := f.loadManifest().NextHeads; next.Index != progress.Index || len(next.Run) <= len(progress.Run) || next.Run[1].ID != progress.Run[1].ID {
-		t.Fatalf("NextHeads has %d tables for index %d, expected it to extend the %d for index %d", len(next.Run), next.Index, len(progress.Run), progress.Index)
+	next := f.loadManifest().NextHeads
+	if next.Index != progress.Index || len(next.Run) <= len(progress.Run) || next.Run[1].ID != progress.Run[1].ID {
+		t.Fatalf("NextHeads has %d tables for index %d, expected it to extend the %d for index %d",
+			len(next.Run), next.Index, len(progress.Run), progress.Index)
 	}
 	if f.hasStoredBytes(marker[:100]) {
 		t.Fatal("the bucket still has the deleted account")
 	}
 	f.bucket.maxLatency = 50 * time.Millisecond
 	f.advance(5 * time.Minute)
-	if m, report := f.loadManifest(), f.verify(); m.HeadsIndex == 0 || len(report.Problems) > 0 || report.OrphanCount > 0 {
+	m, report := f.loadManifest(), f.verify()
+	if m.HeadsIndex == 0 || len(report.Problems) > 0 || report.OrphanCount > 0 {
 		t.Fatalf("HeadsIndex is %d, and the report is %+v", m.HeadsIndex, report)
 	}
 	for account := range accountCount {
-		page, failure := f.read(record.Query{Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account), Collection: []byte("posts"), Limit: 100, Reverse: true})
-		if expectCode(t, failure, record.CodeOK); len(page.Rows) != recordCount {
+		page, failure := f.read(record.Query{
+			Kind: record.QueryRecords, Account: fmt.Append(nil, "account-", account), Collection: []byte("posts"),
+			Limit: 100, Reverse: true,
+		})
+		expectCode(t, failure, record.CodeOK)
+		if len(page.Rows) != recordCount {
 			t.Fatalf("account %d lists %d rows, expected %d", account, len(page.Rows), recordCount)
 		}
 	}
@@ -84,7 +99,10 @@ func TestHeadsAreWrittenAcrossTakeoversAndErasures(t *testing.T) {
 
 func TestResidentTablesOfBusyShardFitDiskCache(t *testing.T) {
 	const diskLimitBytes = 2 << 20
-	f := newFixture(t, 1, storage.Config{TableBytes: 128 << 10, Cache: newCache(t, cache.Config{DiskLimitBytes: diskLimitBytes, FileSystem: new(cachetest.FileSystem)})})
+	f := newFixture(t, 1, storage.Config{
+		TableBytes: 128 << 10,
+		Cache:      newCache(t, cache.Config{DiskLimitBytes: diskLimitBytes, FileSystem: new(cachetest.FileSystem)}),
+	})
 	f.setClusterVersion(clusterversion.V2)
 	for round := range 50 {
 		f.fill("alice", 100*round, 100)
@@ -109,7 +127,9 @@ func TestOnlyASmallDiskHasHeads(t *testing.T) {
 		diskPercent int64
 		hasHeads    bool
 	}{{65, false}, {50, true}, {65, true}, {80, false}} {
-		f.config.Cache = newCache(t, cache.Config{DiskLimitBytes: sizeBytes * step.diskPercent / 100, FileSystem: new(cachetest.FileSystem)})
+		f.config.Cache = newCache(t, cache.Config{
+			DiskLimitBytes: sizeBytes * step.diskPercent / 100, FileSystem: new(cachetest.FileSystem),
+		})
 		f.takeOver()
 		f.markDurable()
 		f.advance(3 * time.Minute)

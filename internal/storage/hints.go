@@ -62,7 +62,8 @@ func (e *Engine) RequestCacheHint(id record.ShardID) {
 func (e *Engine) SendCacheHints(send func(*CacheHint)) {
 	now := e.executor.Now()
 	for _, s := range e.shards {
-		if s.manifest == nil || s.manifest.Sequence == 0 || s.manifest.Sequence == s.hints.sequence && now < s.hints.heatAt {
+		if s.manifest == nil || s.manifest.Sequence == 0 ||
+			s.manifest.Sequence == s.hints.sequence && now < s.hints.heatAt {
 			continue
 		}
 		hint := &CacheHint{Shard: s.id, Sequence: s.manifest.Sequence}

@@ -51,7 +51,8 @@ func (a *historyAuditor) checkManifest(key string, data []byte, expectedETag str
 	for info := range m.AllTables() {
 		for account, index := range a.findOldestIndexes(source, info) {
 			if index < erased[account] {
-				a.tb.Fatalf("table %v has a row of %s from index %d, which is erased through index %d", info.ID, account, index, erased[account])
+				a.tb.Fatalf("table %v has a row of %s from index %d, which is erased through index %d",
+					info.ID, account, index, erased[account])
 			}
 		}
 		a.checkKeyIsNotErased(info.First, erased)
@@ -65,7 +66,8 @@ func (a *historyAuditor) checkManifest(key string, data []byte, expectedETag str
 }
 
 func (a *historyAuditor) expectSuccess(err error) {
-	if a.tb.Helper(); err != nil {
+	a.tb.Helper()
+	if err != nil {
 		a.tb.Fatal(err)
 	}
 }
@@ -92,7 +94,8 @@ func (a *historyAuditor) findOldestIndexes(source *reader.Source, info *table.In
 	a.oldestIndexes[info.ID] = indexes
 	for rows := stored[0].IterateRows(&row.Everything); ; {
 		next, err := rows.Next()
-		if a.expectSuccess(err); next == nil {
+		a.expectSuccess(err)
+		if next == nil {
 			return indexes
 		}
 		if index, isKnown := indexes[string(next.Account)]; !isKnown || next.Revision.Index < index {
@@ -101,7 +104,8 @@ func (a *historyAuditor) findOldestIndexes(source *reader.Source, info *table.In
 	}
 }
 
-// checkKeyIsNotErased requires that a record which the manifest itself names was written after its account's erased deletion.
+// checkKeyIsNotErased requires that a record which the manifest itself names was written after its account's
+// erased deletion.
 func (a *historyAuditor) checkKeyIsNotErased(key row.Key, erased map[string]uint64) {
 	if key.IsVersion() {
 		key, _ = key.ParseVersionKey()
@@ -114,7 +118,8 @@ func (a *historyAuditor) checkKeyIsNotErased(key row.Key, erased map[string]uint
 		write := entry.Write()
 		for _, operation := range write.Operations() {
 			// A cutoff row and the end of a range are named by the successor of a key.
-			if bytes.Equal(operation.Collection, key.Collection) && bytes.Equal(operation.Key, bytes.TrimRight(key.Name, "\x00")) {
+			if bytes.Equal(operation.Collection, key.Collection) &&
+				bytes.Equal(operation.Key, bytes.TrimRight(key.Name, "\x00")) {
 				return
 			}
 		}
@@ -130,11 +135,13 @@ func (a *historyAuditor) checkIntervals(source *reader.Source, m *manifest.Manif
 		entries := a.log[startIndex:interval.EndIndex]
 		deleted := collectLastDeletions(entries)
 		expected := slices.DeleteFunc(slices.Clone(entries), func(entry record.Entry) bool {
-			return entry.Kind() != record.EntryWrite || entry.Position().Index < max(erased[string(entry.Write().Account)], deleted[string(entry.Write().Account)])
+			return entry.Kind() != record.EntryWrite || entry.Position().Index < max(
+				erased[string(entry.Write().Account)], deleted[string(entry.Write().Account)])
 		})
 		actual := a.readInterval(source, &interval)
 		if !slices.EqualFunc(actual, expected, func(a, b record.Entry) bool { return a.Position() == b.Position() }) {
-			a.tb.Fatalf("the interval after index %d through %d has %d writes, which are not the expected %d", startIndex, interval.EndIndex, len(actual), len(expected))
+			a.tb.Fatalf("the interval after index %d through %d has %d writes, which are not the expected %d",
+				startIndex, interval.EndIndex, len(actual), len(expected))
 		}
 		startIndex = interval.EndIndex
 	}
@@ -152,7 +159,8 @@ func (a *historyAuditor) readInterval(source *reader.Source, interval *manifest.
 	entries, err := history.ReadWrites(source, interval, math.MaxInt64)
 	a.expectSuccess(err)
 	for _, entry := range entries {
-		if actual, expected := describeChange(entry), describeChange(a.log[entry.Position().Index-1]); actual != expected {
+		actual, expected := describeChange(entry), describeChange(a.log[entry.Position().Index-1])
+		if actual != expected {
 			a.tb.Fatalf("the history has the write\n%.200s\nexpected\n%.200s", actual, expected)
 		}
 	}

@@ -17,7 +17,8 @@ func describeChange(entry record.Entry) string {
 	write := entry.Write()
 	var operations []string
 	for _, operation := range write.Operations() {
-		operations = append(operations, fmt.Sprintf("%s/%s %v %x", operation.Collection, operation.Key, operation.Delete, operation.Value))
+		operations = append(operations,
+			fmt.Sprintf("%s/%s %v %x", operation.Collection, operation.Key, operation.Delete, operation.Value))
 	}
 	slices.Sort(operations)
 	return fmt.Sprint(entry.Position(), entry.TimeUs(), string(write.Account), write.DeleteAccount, operations)
@@ -31,7 +32,9 @@ func listWrites(entries []record.Entry, account []byte) []record.Entry {
 }
 
 func hasDeletion(entries []record.Entry, account []byte) bool {
-	return slices.ContainsFunc(listWrites(entries, account), func(entry record.Entry) bool { return entry.Write().DeleteAccount })
+	return slices.ContainsFunc(listWrites(entries, account), func(entry record.Entry) bool {
+		return entry.Write().DeleteAccount
+	})
 }
 
 // getEngineTimeUs returns the time that the engine derives from the fixture's horizon.
@@ -68,7 +71,8 @@ func (r *modelRun) checkNextChanges() {
 	page, failure := r.shard.ReadChanges(query)
 	if query.SinceUs != 0 {
 		query.AfterIndex = uint64(len(r.log))
-		if index := slices.IndexFunc(r.log, func(entry record.Entry) bool { return entry.TimeUs() >= query.SinceUs }); index >= 0 {
+		index := slices.IndexFunc(r.log, func(entry record.Entry) bool { return entry.TimeUs() >= query.SinceUs })
+		if index >= 0 {
 			query.AfterIndex = uint64(index)
 		}
 	}
@@ -81,16 +85,19 @@ func (r *modelRun) checkNextChanges() {
 	case failure != nil || page.IsLoading:
 		return
 	case page.EndIndex > uint64(r.durableIndex) || len(page.Entries) > query.MaxCount:
-		r.tb.Fatalf("ReadChanges(%+v) returned %d entries through index %d, but the durable index is %d", query, len(page.Entries), page.EndIndex, r.durableIndex)
+		r.tb.Fatalf("ReadChanges(%+v) returned %d entries through index %d, but the durable index is %d",
+			query, len(page.Entries), page.EndIndex, r.durableIndex)
 	}
 	var actual, expected []string
 	for _, entry := range page.Entries {
-		if actual = append(actual, describeChange(entry)); hasDeletion(r.log[entry.Position().Index:], entry.Write().Account) {
+		actual = append(actual, describeChange(entry))
+		if hasDeletion(r.log[entry.Position().Index:], entry.Write().Account) {
 			r.tb.Fatalf("the change %v belongs to a deleted account", entry.Position())
 		}
 	}
 	for _, entry := range r.log[min(query.AfterIndex, page.EndIndex):page.EndIndex] {
-		if entry.Kind() == record.EntryWrite && !hasDeletion(r.log[entry.Position().Index:r.durableIndex], entry.Write().Account) {
+		if entry.Kind() == record.EntryWrite &&
+			!hasDeletion(r.log[entry.Position().Index:r.durableIndex], entry.Write().Account) {
 			expected = append(expected, describeChange(entry))
 		}
 	}
@@ -115,14 +122,18 @@ func (r *modelRun) listDifferences(account []byte, index int) (rows []record.Row
 	for _, entry := range listWrites(r.log[index:], account) {
 		write := entry.Write()
 		for _, operation := range write.Operations() {
-			changed[joinKey(operation.Collection, operation.Key)] = record.Row{Collection: operation.Collection, Key: operation.Key, Revision: entry.Position()}
+			changed[joinKey(operation.Collection, operation.Key)] = record.Row{
+				Collection: operation.Collection, Key: operation.Key, Revision: entry.Position(),
+			}
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(changed)) {
 		then, existedThen := past.records[key]
 		now, existsNow := current.records[key]
 		if next := changed[key]; existedThen != existsNow || !bytes.Equal(then.Value, now.Value) {
-			next.Value = record.AppendDifference(nil, record.Difference{ExistedThen: existedThen, ExistsNow: existsNow, PastValue: then.Value})
+			next.Value = record.AppendDifference(nil, record.Difference{
+				ExistedThen: existedThen, ExistsNow: existsNow, PastValue: then.Value,
+			})
 			rows = append(rows, next)
 		}
 	}
@@ -147,9 +158,13 @@ func (f *fixture) readPastPage(query *record.Query) (page record.Page, failure *
 		page, _ = record.ParsePage(encoded, nil)
 		failure, isDone = result, true
 	})
-	if f.waitUntil("the read ends", func() bool { return isDone }); page.HasMore {
+	f.waitUntil("the read ends", func() bool { return isDone })
+	if page.HasMore {
 		last := page.Rows[len(page.Rows)-1]
-		query.Collection, query.Key, query.CursorRevision, query.Snapshot = last.Collection, last.Key, last.Revision, page.Snapshot
+		query.Collection = last.Collection
+		query.Key = last.Key
+		query.CursorRevision = last.Revision
+		query.Snapshot = page.Snapshot
 	}
 	return page, failure
 }
@@ -159,8 +174,11 @@ func (r *modelRun) checkPast() { r.checkPastPages(func() {}) }
 
 // checkPastPages calls interleave between the pages.
 func (r *modelRun) checkPastPages(interleave func()) {
-	query := record.Query{Kind: pick(r.random, record.QueryExport, record.QueryDifference), Account: r.generateQuery().Account}
-	if query.AtUs = pick(r.random, r.log...).TimeUs(); query.AtUs == 0 {
+	query := record.Query{
+		Kind: pick(r.random, record.QueryExport, record.QueryDifference), Account: r.generateQuery().Account,
+	}
+	query.AtUs = pick(r.random, r.log...).TimeUs()
+	if query.AtUs == 0 {
 		return
 	}
 	query.AtUs -= r.random.Int64N(2)
@@ -193,20 +211,23 @@ func (r *modelRun) checkPastPage(query *record.Query, index int) bool {
 		// A write that was being evaluated has changed the expected result.
 	case failure == nil && !isDeleted:
 		// A page may end before its limit.
-		if expected.HasMore = actual.HasMore; actual.HasMore {
+		expected.HasMore = actual.HasMore
+		if actual.HasMore {
 			expected.Rows = expected.Rows[:min(len(expected.Rows), len(actual.Rows))]
 		}
 		if query.Kind == record.QueryExport && past.revision != current.revision {
 			expected.Revision = record.Position{}
 		}
 		if actual, expected := describeResult(actual, nil), describeResult(expected, nil); actual != expected {
-			r.tb.Fatalf("query kind %d of %s at index %d returned\n%s\nexpected\n%s", query.Kind, query.Account, index, actual, expected)
+			r.tb.Fatalf("query kind %d of %s at index %d returned\n%s\nexpected\n%s",
+				query.Kind, query.Account, index, actual, expected)
 		}
 		return actual.HasMore
 	case failure == nil:
 		r.tb.Fatalf("query kind %d at index %d found %s, which was deleted later", query.Kind, index, query.Account)
 	case failure.Code == record.CodeUnavailable && r.bucket.failureRatio > 0:
-	case failure.Code == record.CodeNotFound && (isDeleted || query.Kind == record.QueryExport && len(past.records) == 0):
+	case failure.Code == record.CodeNotFound &&
+		(isDeleted || query.Kind == record.QueryExport && len(past.records) == 0):
 	case failure.Code == record.CodeCursorExpired && r.mayHaveExpired(uint64(index)):
 	default:
 		r.tb.Fatalf("query kind %d of %s at index %d failed: %v", query.Kind, query.Account, index, failure)
@@ -214,7 +235,8 @@ func (r *modelRun) checkPastPage(query *record.Query, index int) bool {
 	return false
 }
 
-// TestHistoryMatchesModelBetweenPages puts writes, deletions, takeovers, merges and erasures between the pages of a read.
+// TestHistoryMatchesModelBetweenPages puts writes, deletions, takeovers, merges and erasures between the
+// pages of a read.
 func TestHistoryMatchesModelBetweenPages(t *testing.T) {
 	for seed := range *seedCount / 3 {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
@@ -231,7 +253,8 @@ func TestHistoryMatchesModelBetweenPages(t *testing.T) {
 				}
 			}
 			for stepCount < 700 {
-				if takeSteps(); len(r.log) > 0 {
+				takeSteps()
+				if len(r.log) > 0 {
 					r.checkPastPages(takeSteps)
 				}
 			}

@@ -16,7 +16,8 @@ func TestCheckpointCostsLiveConsumerNoGet(t *testing.T) {
 	for round := range 5 {
 		page, failure := f.shard.ReadChanges(query)
 		if failure != nil || page.IsLoading || len(page.Entries) != min(round, 1)*10 {
-			t.Fatalf("round %d gave %d entries, IsLoading %v and the failure %v", round, len(page.Entries), page.IsLoading, failure)
+			t.Fatalf("round %d gave %d entries, IsLoading %v and the failure %v",
+				round, len(page.Entries), page.IsLoading, failure)
 		}
 		query.AfterIndex = page.EndIndex
 		f.fill("alice", 0, 10)
@@ -56,8 +57,10 @@ func TestReplacedValueIsKeptForRetentionOnly(t *testing.T) {
 	query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 10}
 	for index, expected := range values {
 		query.AtUs = f.log[index].TimeUs()
-		if rows, failure := f.readPast(query); failure != nil || len(rows) != 1 || !bytes.Equal(rows[0].Value, expected) {
-			t.Fatalf("the export as of write %d gave %d rows and the failure %v, expected that write's value", index, len(rows), failure)
+		rows, failure := f.readPast(query)
+		if failure != nil || len(rows) != 1 || !bytes.Equal(rows[0].Value, expected) {
+			t.Fatalf("the export as of write %d gave %d rows and the failure %v, expected that write's value",
+				index, len(rows), failure)
 		}
 	}
 	f.advance(retention / 8)
@@ -78,7 +81,8 @@ func TestCompressibleIntervalsAreLoadedWithinMemory(t *testing.T) {
 	for id := range record.ShardID(shardCount) {
 		shard := f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {})
 		for index := range uint64(3) {
-			shard.SetDurable(shard.AppendWrite(record.Position{Epoch: 1, Index: index + 1}, f.newWrite("alice", newPut("1", make([]byte, 1<<20)))).Position())
+			shard.SetDurable(shard.AppendWrite(record.Position{Epoch: 1, Index: index + 1},
+				f.newWrite("alice", newPut("1", make([]byte, 1<<20)))).Position())
 		}
 		shards = append(shards, shard)
 		f.advance(time.Minute)
@@ -108,8 +112,11 @@ func TestPastReadFailsIfAccountIsRecreatedBetweenPages(t *testing.T) {
 		_, firstFailure := f.readPastPage(&query)
 		// A rollback writes between its pages.
 		f.write("alice", newPut("1", nil))
-		if rows, failure := f.readPast(query); firstFailure != nil || failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {
-			t.Fatalf("the second page of query kind %d has the rows %v after the failures %v and %v, expected the key 2", kind, rows, firstFailure, failure)
+		if rows, failure := f.readPast(query); firstFailure != nil ||
+			failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {
+			t.Fatalf(
+				"the second page of query kind %d has the rows %v after the failures %v and %v, "+
+					"expected the key 2", kind, rows, firstFailure, failure)
 		}
 		f.write("alice")
 		f.checkpoint()
@@ -138,7 +145,8 @@ func TestPastExportOmitsLaterWriteAtReusedIndex(t *testing.T) {
 		f.log = f.log[:1]
 		f.takeOver()
 		f.advance(time.Second)
-		if f.write("alice", newPut("3", nil)); isCheckpointed {
+		f.write("alice", newPut("3", nil))
+		if isCheckpointed {
 			f.checkpoint()
 		}
 		if rows, failure := f.readPast(query); failure != nil || len(rows) != 1 || string(rows[0].Key) != "2" {

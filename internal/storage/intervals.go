@@ -50,13 +50,15 @@ func (s *Shard) requestInterval(interval *manifest.Interval) *loadedInterval {
 	loadCount := 0
 	for _, loaded := range e.intervals {
 		// An erasure replaces the tables of an interval.
-		if loaded.shard == s && loaded.interval.EndIndex == interval.EndIndex && slices.EqualFunc(loaded.interval.Runs, interval.Runs, manifest.Run.Equal) {
+		if loaded.shard == s && loaded.interval.EndIndex == interval.EndIndex &&
+			slices.EqualFunc(loaded.interval.Runs, interval.Runs, manifest.Run.Equal) {
 			if loaded.failure == nil {
 				loaded.expiresAt = e.executor.Now() + intervalTimeout
 			}
 			return loaded
 		}
-		if usedBytes += loaded.sizeBytes; loaded.isLoading {
+		usedBytes += loaded.sizeBytes
+		if loaded.isLoading {
 			loadCount++
 		} else if loaded.isConsumed {
 			consumedBytes += loaded.sizeBytes
@@ -64,7 +66,8 @@ func (s *Shard) requestInterval(interval *manifest.Interval) *loadedInterval {
 	}
 	sizeBytes := max(s.history.expansionFactor, minExpansionFactor) * slices.Concat(interval.Runs...).SizeBytes()
 	limitBytes := e.config.MemtableLimitBytes / intervalLimitDivisor
-	if loadCount == maxIntervalLoadCount || usedBytes > consumedBytes && usedBytes-consumedBytes+sizeBytes > limitBytes {
+	if loadCount == maxIntervalLoadCount ||
+		usedBytes > consumedBytes && usedBytes-consumedBytes+sizeBytes > limitBytes {
 		return nil
 	}
 	e.intervals = slices.DeleteFunc(e.intervals, func(loaded *loadedInterval) bool {
@@ -111,9 +114,11 @@ func (l *loadedInterval) startLoad() {
 func (l *loadedInterval) finishLoad(err error) {
 	e := l.shard.engine
 	if tooLarge, isTooLarge := errors.AsType[*history.TooLargeError](err); isTooLarge {
-		l.shard.history.expansionFactor, err = tooLarge.DecodedBytes/slices.Concat(l.interval.Runs...).SizeBytes()+1, errSuperseded
+		l.shard.history.expansionFactor = tooLarge.DecodedBytes/slices.Concat(l.interval.Runs...).SizeBytes() + 1
+		err = errSuperseded
 	}
-	switch l.isLoading, l.expiresAt = false, e.executor.Now()+intervalTimeout; {
+	l.isLoading, l.expiresAt = false, e.executor.Now()+intervalTimeout
+	switch {
 	case errors.Is(err, errSuperseded):
 		e.intervals = slices.DeleteFunc(e.intervals, func(other *loadedInterval) bool { return other == l })
 	case err != nil:

@@ -16,7 +16,8 @@ import (
 //
 //  1. A table's bounds cover each account in its directory.
 //  2. No table has an account row from before an erased deletion of that account.
-//  3. The newest rows of all runs are the accounts at the checkpoint, and so are those of the recent tables and the heads.
+//  3. The newest rows of all runs are the accounts at the checkpoint, and so are those of the recent tables
+//     and the heads.
 func (r *modelRun) checkAccountRows(m *manifest.Manifest) {
 	erasedIndexes := map[string]uint64{}
 	for _, entry := range r.log[:m.ErasedIndex] {
@@ -26,7 +27,8 @@ func (r *modelRun) checkAccountRows(m *manifest.Manifest) {
 	}
 	for info := range m.AllTables() {
 		for _, account := range r.listAccountRows(info) {
-			if erasedIndex := erasedIndexes[string(account.Account)]; !info.CoversAccount(account.Account) || account.Revision.Index < erasedIndex {
+			erasedIndex := erasedIndexes[string(account.Account)]
+			if !info.CoversAccount(account.Account) || account.Revision.Index < erasedIndex {
 				r.tb.Fatalf("table %v with the bounds %q to %q has %s at %v, which is erased through index %d",
 					info.ID, info.First, info.Last, account.Account, account.Revision, erasedIndex)
 			}
@@ -57,7 +59,8 @@ func (r *modelRun) collectRevisions(tables []*table.Info) map[string]record.Posi
 	row.SortVersions(accounts)
 	revisions := map[string]record.Position{}
 	for _, account := range slices.Backward(accounts) {
-		if revisions[string(account.Account)] = account.Revision; account.IsDeletedAccount() {
+		revisions[string(account.Account)] = account.Revision
+		if account.IsDeletedAccount() {
 			delete(revisions, string(account.Account))
 		}
 	}
@@ -70,7 +73,8 @@ func (r *modelRun) listAccountRows(info *table.Info) []row.Row {
 	if isCached {
 		return rows
 	}
-	metadata, err := table.ParseMetadata(info, r.getObject(info.ID.ObjectKey()).Data[info.DataBytes:][:info.MetadataBytes])
+	metadata, err := table.ParseMetadata(info,
+		r.getObject(info.ID.ObjectKey()).Data[info.DataBytes:][:info.MetadataBytes])
 	if err != nil {
 		r.tb.Fatal(err)
 	}

@@ -43,7 +43,8 @@ func (f *fixture) checkKeysNeedNoValue() {
 		deletion.Delete, deletion.HasIfRevision, deletion.IfRevision = true, true, f.log[key].Position()
 		first, second := f.evaluate(f.newWrite("alice", create)), f.evaluate(f.newWrite("alice", deletion))
 		if first.Kind != storage.VerdictConditionFailed || second.Kind != storage.VerdictAccept {
-			f.tb.Fatalf("record %d: the verdict on a create is %+v, and on a conditional delete %+v", key, first, second)
+			f.tb.Fatalf("record %d: the verdict on a create is %+v, and on a conditional delete %+v",
+				key, first, second)
 		}
 	}
 	keys, unchanged := newReverseList(100), newGet("alice", "0000005")
@@ -72,17 +73,22 @@ func TestTablesKeepFormat2UntilFinalizationAndAreThenRewritten(t *testing.T) {
 	f.fill("bob", 0, 1)
 	f.checkpoint()
 	const versionOffset = 4
-	if version := f.getObject(manifest.GetObjectKey(0)).Data[versionOffset]; version != 2 || len(f.loadManifest().Heads) == 0 {
-		t.Fatalf("the manifest has version %d and the heads %v, expected version 2 with heads", version, f.loadManifest().Heads)
+	version := f.getObject(manifest.GetObjectKey(0)).Data[versionOffset]
+	if version != 2 || len(f.loadManifest().Heads) == 0 {
+		t.Fatalf("the manifest has version %d and the heads %v, expected version 2 with heads",
+			version, f.loadManifest().Heads)
 	}
 
 	f.setClusterVersion(clusterversion.V3)
 	f.advance(15 * time.Minute)
 	m, report := f.loadManifest(), f.verify()
-	if slices.ContainsFunc(m.ListCurrentTables(), (*table.Info).PrecedesVersion3) || len(report.Problems)+report.OrphanCount > 0 {
+	if slices.ContainsFunc(m.ListCurrentTables(), (*table.Info).PrecedesVersion3) ||
+		len(report.Problems)+report.OrphanCount > 0 {
 		t.Fatalf("the manifest is %+v and the report %+v, expected only intact tables of version 3", m, report)
 	}
-	past, failure := f.readPast(record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000, AtUs: f.log[299].TimeUs()})
+	past, failure := f.readPast(record.Query{
+		Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000, AtUs: f.log[299].TimeUs(),
+	})
 	if failure != nil || len(past) != 300 {
 		t.Errorf("an export as of the first run returned %d rows and %v, expected 300", len(past), failure)
 	}

@@ -52,11 +52,13 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 		if now >= state.retryAt {
 			s.reloadManifest(func(*record.Error) {})
 		}
-	case now-state.checkedAt >= bucket.AuditInterval && s.applied.Index > state.checkedIndex && known != nil && known.Sequence > 0:
+	case now-state.checkedAt >= bucket.AuditInterval &&
+		s.applied.Index > state.checkedIndex && known != nil && known.Sequence > 0:
 		state.checkedAt, state.checkedIndex = now, s.applied.Index
 		client := s.engine.client.WithMaxAttempts(maxAttemptCount)
 		s.engine.executor.Spawn(func(ctx context.Context) func() {
-			object, _ := client.Get(bucket.WithPriority(ctx, bucket.PriorityBackground), manifest.GetObjectKey(known.Shard), bucket.Range{Length: 1})
+			object, _ := client.Get(bucket.WithPriority(ctx, bucket.PriorityBackground),
+				manifest.GetObjectKey(known.Shard), bucket.Range{Length: 1})
 			return func() {
 				if object.ETag != known.ETag && s.manifest == known && !s.commits.isRunning {
 					s.reloadManifest(func(*record.Error) {})
@@ -130,11 +132,13 @@ func (s *Shard) noteManifestResult(err error) {
 // request, if it had one.
 func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 	if loaded.Epoch > s.epoch {
-		s.stop(record.Errorf(record.CodeNotOwner, "shard %d has an owner in epoch %d, after this node's epoch %d", s.id, loaded.Epoch, s.epoch))
+		s.stop(record.Errorf(record.CodeNotOwner, "shard %d has an owner in epoch %d, after this node's epoch %d",
+			s.id, loaded.Epoch, s.epoch))
 		return nil
 	}
 	if known != nil && !loaded.IsSuccessorOf(known) {
-		return integrity.NewManifestError(loaded, "version %d at revision %s was stored before", known.Sequence, known.Checkpoint.Position)
+		return integrity.NewManifestError(loaded, "version %d at revision %s was stored before",
+			known.Sequence, known.Checkpoint.Position)
 	}
 	if err := integrity.CheckFloor(loaded, s.base.Position); err != nil {
 		return err
@@ -191,7 +195,8 @@ func (s *Shard) resolveMissingTable(id table.ID, done func(*record.Error)) {
 
 // newBackgroundSource returns the Source of a background task.
 func (e *Engine) newBackgroundSource(ctx context.Context, priority bucket.Priority) *reader.Source {
-	return reader.NewSource(bucket.WithPriority(ctx, priority), e.client.WithMaxAttempts(bucket.JobAttemptCount), e.config.Cache, nil)
+	return reader.NewSource(bucket.WithPriority(ctx, priority),
+		e.client.WithMaxAttempts(bucket.JobAttemptCount), e.config.Cache, nil)
 }
 
 // ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if the shard has never had one.

@@ -46,7 +46,8 @@ func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error))
 	p.done = func(failure *record.Error) {
 		s.lookups = slices.DeleteFunc(s.lookups, func(other *Lookup) bool { return other == lookup })
 		lookup.evictedCount = s.engine.requests.EvictedCount()
-		if lookup.write, lookup.BucketWait = nil, p.bucketWait; failure != nil {
+		lookup.write, lookup.BucketWait = nil, p.bucketWait
+		if failure != nil {
 			done(nil, failure)
 		} else {
 			done(lookup, nil)
@@ -85,7 +86,9 @@ func (l *Lookup) findRevisions(source *reader.Source, view *reader.View) error {
 	var conditions []condition
 	for index, operation := range l.write.Operations() {
 		if isConditional(&operation) {
-			conditions = append(conditions, condition{index, row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key}})
+			conditions = append(conditions, condition{
+				index, row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key},
+			})
 		}
 	}
 	if len(conditions) == 0 {

@@ -9,7 +9,8 @@ import (
 const shortSeedCount = 10
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		*seedCount = shortSeedCount
 	}
 	m.Run()

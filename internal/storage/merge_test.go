@@ -27,7 +27,9 @@ func (f *fixture) loadManifest() *manifest.Manifest {
 
 func (f *fixture) hasStoredBytes(marker []byte) bool {
 	objects, _ := f.bucket.objects.List(f.tb.Context(), "")
-	return slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool { return bytes.Contains(f.getObject(object.Key).Data, marker) })
+	return slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool {
+		return bytes.Contains(f.getObject(object.Key).Data, marker)
+	})
 }
 
 // startLongMerge returns two minutes into a merge of one account, which takes over ten on its slow
@@ -56,7 +58,8 @@ func (f *fixture) finishLongMerge() {
 	f.markDurable()
 	f.advance(10 * time.Minute)
 	if report := f.verify(); len(f.loadManifest().Merges) > 0 || len(report.Problems) > 0 || report.OrphanCount > 0 {
-		f.tb.Fatalf("the manifest has %d unfinished merges, and the report is %+v", len(f.loadManifest().Merges), report)
+		f.tb.Fatalf("the manifest has %d unfinished merges, and the report is %+v",
+			len(f.loadManifest().Merges), report)
 	}
 	for key := 0; key < 4*longMergeKeyCount; key += 97 {
 		_, failure := f.read(newGet("bob", fmt.Sprintf("%07d", key)))
@@ -79,7 +82,8 @@ func TestNextOwnerContinuesMerge(t *testing.T) {
 	f.finishLongMerge()
 	kept := f.listTables()
 	if len(written) == 0 || slices.ContainsFunc(written, func(key string) bool { return !slices.Contains(kept, key) }) {
-		t.Errorf("expected the merged run to have all %d tables that were written a minute before the takeover", len(written))
+		t.Errorf("expected the merged run to have all %d tables that were written a minute before the takeover",
+			len(written))
 	}
 }
 
@@ -90,12 +94,15 @@ func TestErasureInterruptsMerge(t *testing.T) {
 	deletion := f.write("zoe")
 	for deadline := f.now + erasureDelay; f.shard.GetErasedIndex() < deletion.Index; f.advance(time.Second) {
 		f.write("carol", newPut("1", nil))
-		if f.markDurable(); f.now > deadline {
-			t.Fatalf("GetErasedIndex is %d after %v, expected %d", f.shard.GetErasedIndex(), erasureDelay, deletion.Index)
+		f.markDurable()
+		if f.now > deadline {
+			t.Fatalf("GetErasedIndex is %d after %v, expected %d",
+				f.shard.GetErasedIndex(), erasureDelay, deletion.Index)
 		}
 	}
 	if f.hasStoredBytes(marker[:100]) || len(f.loadManifest().Merges) == 0 {
-		t.Fatalf("expected no byte of the deleted accounts while the merge is unfinished; the manifest has %d merges", len(f.loadManifest().Merges))
+		t.Fatalf("expected no byte of the deleted accounts while the merge is unfinished; the manifest has %d merges",
+			len(f.loadManifest().Merges))
 	}
 	f.finishLongMerge()
 	for _, account := range []string{"aaron", "zoe"} {
@@ -122,7 +129,8 @@ func TestErasureKeepsCutoffsOfHeads(t *testing.T) {
 	f.checkpoint()
 	f.advance(5 * time.Minute)
 	if after := f.loadManifest(); after.HeadsIndex != before.HeadsIndex || after.Heads.Equal(before.Heads) {
-		t.Fatalf("the heads went from index %d to %d, expected only the erasure to rewrite them", before.HeadsIndex, after.HeadsIndex)
+		t.Fatalf("the heads went from index %d to %d, expected only the erasure to rewrite them",
+			before.HeadsIndex, after.HeadsIndex)
 	}
 	for account := 1; account < accountCount; account++ {
 		_, failure := f.read(newGet(fmt.Sprint(account), "0"))

@@ -37,7 +37,10 @@ func (m model) apply(entry record.Entry) model {
 		if key := joinKey(operation.Collection, operation.Key); operation.Delete {
 			delete(account.records, key)
 		} else {
-			account.records[key] = record.Row{Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Revision: entry.Position()}
+			account.records[key] = record.Row{
+				Collection: operation.Collection, Key: operation.Key, Value: operation.Value,
+				Revision: entry.Position(),
+			}
 		}
 	}
 	next[string(write.Account)] = account
@@ -58,7 +61,8 @@ func (m model) checkConditions(write *record.Write) storage.Verdict {
 	}
 	for index, operation := range write.Operations() {
 		found, isPresent := account.records[joinKey(operation.Collection, operation.Key)]
-		if operation.IfAbsent && isPresent || operation.HasIfRevision && (!isPresent || found.Revision != operation.IfRevision) {
+		if operation.IfAbsent && isPresent ||
+			operation.HasIfRevision && (!isPresent || found.Revision != operation.IfRevision) {
 			return storage.Verdict{Kind: storage.VerdictConditionFailed, OperationIndex: index}
 		}
 	}
@@ -70,12 +74,14 @@ func (m model) answer(query record.Query) string {
 	account, isPresent := m[string(query.Account)]
 	page, cursor := record.Page{}, joinKey(query.Collection, query.Key)
 	for _, next := range account.listRows() {
-		order, isSameCollection := strings.Compare(joinKey(next.Collection, next.Key), cursor), string(next.Collection) == string(query.Collection)
+		order := strings.Compare(joinKey(next.Collection, next.Key), cursor)
+		isSameCollection := string(next.Collection) == string(query.Collection)
 		switch {
 		case query.Kind == record.QueryRecord && order == 0, query.Kind == record.QueryExport && order > 0,
 			query.Kind == record.QueryRecords && isSameCollection && !query.Reverse && order > 0:
 			page.Rows = append(page.Rows, next)
-		case query.Kind == record.QueryRecords && isSameCollection && query.Reverse && (order < 0 || len(query.Key) == 0):
+		case query.Kind == record.QueryRecords && isSameCollection &&
+			query.Reverse && (order < 0 || len(query.Key) == 0):
 			page.Rows = slices.Insert(page.Rows, 0, next)
 		case query.Kind == record.QueryCollections && order > 0 && !isSameCollection:
 			page.Rows, query.Collection = append(page.Rows, record.Row{Collection: next.Collection}), next.Collection
@@ -89,10 +95,12 @@ func (m model) answer(query record.Query) string {
 	if query.Kind == record.QueryAccount || query.Kind == record.QueryExport {
 		page.Revision = account.revision
 	}
-	if query.Kind == record.QueryRecord && len(page.Rows) == 0 || (query.Kind == record.QueryAccount || query.Kind == record.QueryExport) && !isPresent {
+	if query.Kind == record.QueryRecord && len(page.Rows) == 0 ||
+		(query.Kind == record.QueryAccount || query.Kind == record.QueryExport) && !isPresent {
 		return record.CodeNotFound.String()
 	}
-	if page.HasMore = len(page.Rows) > query.Limit; page.HasMore {
+	page.HasMore = len(page.Rows) > query.Limit
+	if page.HasMore {
 		page.Rows = page.Rows[:query.Limit]
 	}
 	return describeResult(page, nil)

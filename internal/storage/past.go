@@ -28,14 +28,16 @@ type pastRead struct {
 // It holds nothing between pages, so another owner can continue an export.
 func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []byte, failure *record.Error)) {
 	r := &pastRead{shard: s, query: *query}
-	r.query.Account, r.query.Collection, r.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
+	r.query.Account, r.query.Collection, r.query.Key = bytes.Clone(query.Account),
+		bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	r.query.End = bytes.Clone(query.End)
-	r.task = pendingTask{shard: s, caller: caller, needsOwnManifest: true, prepare: r.prepare, done: func(failure *record.Error) {
-		if failure != nil {
-			r.page = nil
-		}
-		done(r.page, failure)
-	}}
+	r.task = pendingTask{shard: s, caller: caller, needsOwnManifest: true,
+		prepare: r.prepare, done: func(failure *record.Error) {
+			if failure != nil {
+				r.page = nil
+			}
+			done(r.page, failure)
+		}}
 	r.task.start(query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
 }
 
@@ -82,7 +84,8 @@ func (r *pastRead) resolveTime(interval *manifest.Interval) tableRead {
 	r.task.observe = func(err error) (shouldRepeat bool) {
 		waiters := state.timeWaiters[timeUs]
 		delete(state.timeWaiters, timeUs)
-		if r.task.observe = nil; err == nil {
+		r.task.observe = nil
+		if err == nil {
 			state.resolved = resolvedTime{timeUs, timeline.FindIndex(timeUs)}
 		}
 		for _, waiter := range waiters {

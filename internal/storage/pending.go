@@ -94,7 +94,8 @@ func (s *Shard) checkPendingCount(mustWait bool) *record.Error {
 	if int64(len(s.engine.pending)) <= limit {
 		return nil
 	}
-	return record.Errorf(record.CodeUnavailable, "the owner of shard %d has reached its limit of %d reads that wait for tables", s.id, limit)
+	return record.Errorf(record.CodeUnavailable,
+		"the owner of shard %d has reached its limit of %d reads that wait for tables", s.id, limit)
 }
 
 // attempt runs the task, unless what it has waited for has failed.
@@ -119,7 +120,8 @@ func (p *pendingTask) attempt(failure *record.Error) {
 		source := reader.NewSource(p.ctx, e.client.WithMaxAttempts(maxAttemptCount), e.config.Cache, e.readPool)
 		err := source.Run(read)
 		return func() {
-			if source.Close(); source.HasUsedBucket() {
+			source.Close()
+			if source.HasUsedBucket() {
 				p.bucketWait += e.executor.Now() - startedAt
 				p.noteBucketResult(err)
 			}
@@ -174,7 +176,8 @@ func (p *pendingTask) endAttempt(err error) {
 func (p *pendingTask) finish(failure *record.Error) {
 	e := p.shard.engine
 	p.cancel()
-	if delete(e.pending, p); e.callers[p.caller] == p {
+	delete(e.pending, p)
+	if e.callers[p.caller] == p {
 		delete(e.callers, p.caller)
 	}
 	if p.shard.failure != nil {

@@ -16,7 +16,9 @@ func (f *fixture) writeKeys(start, end int, isDelete bool) {
 	for ; start < end; start += record.MaxOperationCount {
 		var operations []record.Operation
 		for key := start; key < min(start+record.MaxOperationCount, end); key++ {
-			operations = append(operations, record.Operation{Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key), Delete: isDelete})
+			operations = append(operations, record.Operation{
+				Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key), Delete: isDelete,
+			})
 		}
 		f.write("alice", operations...)
 	}
@@ -30,30 +32,37 @@ func newDeletedFixture(t *testing.T, config storage.Config, areTombstonesInTable
 	f.fill("bob", 0, 2000)
 	f.writeKeys(0, deletedRecordCount+10, false)
 	f.checkpoint()
-	if f.writeKeys(5, deletedRecordCount+5, true); areTombstonesInTables {
+	f.writeKeys(5, deletedRecordCount+5, true)
+	if areTombstonesInTables {
 		f.checkpoint()
 	}
 	return f
 }
 
 func newListOfTen(isReverse bool) record.Query {
-	return record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10, Reverse: isReverse}
+	return record.Query{
+		Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10, Reverse: isReverse,
+	}
 }
 
 func TestListsShareOnePassOverTombstones(t *testing.T) {
 	for variant := range 4 {
-		f := newDeletedFixture(t, storage.Config{Cache: newCache(t, cache.Config{MemoryLimitBytes: 16 << 20})}, variant >= 2)
+		f := newDeletedFixture(t, storage.Config{
+			Cache: newCache(t, cache.Config{MemoryLimitBytes: 16 << 20}),
+		}, variant >= 2)
 		query, doneCount, getCount := newListOfTen(variant%2 == 1), 0, f.bucket.getCount
 		for range 50 {
 			startRead(t, f.shard, query, func(page record.Page, failure *record.Error) {
-				if doneCount++; failure != nil || len(page.Rows) != 10 || page.HasMore {
+				doneCount++
+				if failure != nil || len(page.Rows) != 10 || page.HasMore {
 					t.Errorf("variant %d: a list returned %d rows and %v", variant, len(page.Rows), failure)
 				}
 			})
 			f.advance(10 * time.Millisecond)
 		}
 		f.waitUntil("the lists end", func() bool { return doneCount == 50 })
-		if getCount = f.bucket.getCount - getCount; getCount > 100 {
+		getCount = f.bucket.getCount - getCount
+		if getCount > 100 {
 			t.Errorf("variant %d: 50 lists made %d GETs", variant, getCount)
 		}
 		// Work on the loop is bounded, so a list that finishes there has skipped the tombstones.
@@ -74,7 +83,8 @@ func TestPutAmongTombstonesIsListed(t *testing.T) {
 		f.writeKeys(7000, 7001, false)
 		f.advance(10 * time.Second)
 		for _, isReverse := range []bool{false, true} {
-			if page, _ := f.read(newListOfTen(isReverse)); len(page.Rows) != 10 || string(page.Rows[5].Key) != "0007000" || !page.HasMore {
+			page, _ := f.read(newListOfTen(isReverse))
+			if len(page.Rows) != 10 || string(page.Rows[5].Key) != "0007000" || !page.HasMore {
 				t.Errorf("a put %v after the first list is missing from %d rows", delay, len(page.Rows))
 			}
 		}
@@ -107,7 +117,9 @@ func TestReadEndsWithItsCallerOrShard(t *testing.T) {
 		start := f.now
 		f.waitUntil("the read ends", func() bool { return isDone })
 		// The test bucket finishes the round that is in flight.
-		if elapsed := f.now - start; elapsed <= 3*f.bucket.maxLatency == (test.expected == record.CodeOK) || f.owner.engine.GetStats().PendingReadCount != 0 {
+		elapsed := f.now - start
+		if elapsed <= 3*f.bucket.maxLatency == (test.expected == record.CodeOK) ||
+			f.owner.engine.GetStats().PendingReadCount != 0 {
 			t.Errorf("%s: the read ended after %v", name, elapsed)
 		}
 	}
@@ -120,7 +132,8 @@ func TestFailedReadIsReportedUntilOneSucceeds(t *testing.T) {
 	f.advance(time.Second)
 	for _, isDown := range []bool{true, false} {
 		f.bucket.isDown = isDown
-		if _, failure := f.read(newGet("alice", "0000000")); failure != nil != isDown || len(f.owner.engine.ListFailures()) > 0 != isDown {
+		_, failure := f.read(newGet("alice", "0000000"))
+		if failure != nil != isDown || len(f.owner.engine.ListFailures()) > 0 != isDown {
 			t.Errorf("isDown is %v, and the failures are %v", isDown, f.owner.engine.ListFailures())
 		}
 	}

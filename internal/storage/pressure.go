@@ -36,7 +36,8 @@ func (p *pressure) observe(now time.Duration) {
 		p.lastWriteAt = now
 	}
 	elapsed := now - p.observedAt
-	p.bytesPerSecond = (p.bytesPerSecond*rateWindow.Seconds() + float64(p.appliedBytes)) / (rateWindow + elapsed).Seconds()
+	p.bytesPerSecond = (p.bytesPerSecond*rateWindow.Seconds() + float64(
+		p.appliedBytes)) / (rateWindow + elapsed).Seconds()
 	p.appliedBytes, p.observedAt = 0, now
 }
 
@@ -72,12 +73,15 @@ func (e *Engine) reclaimMemory(now time.Duration) {
 	var candidates []candidate
 	for _, s := range e.shards {
 		state := &s.checkpoints
-		isStalled := s.getCorruption() != nil || now < state.retryAt || !state.isRunning && now-state.scheduledAt >= stallTimeout
+		isStalled := s.getCorruption() != nil || now < state.retryAt ||
+			!state.isRunning && now-state.scheduledAt >= stallTimeout
 		if !isStalled && (state.isUrgent || !state.isScheduled) {
 			excessBytes -= state.scheduledBytes
 		}
 		if sizeBytes := s.getReclaimableBytes(); sizeBytes > 0 && s.getCorruption() == nil {
-			candidates = append(candidates, candidate{s, sizeBytes, float64(sizeBytes) * (now - state.dirtyAt + time.Millisecond).Seconds()})
+			candidates = append(candidates, candidate{
+				s, sizeBytes, float64(sizeBytes) * (now - state.dirtyAt + time.Millisecond).Seconds(),
+			})
 		}
 	}
 	if excessBytes <= 0 {

@@ -50,9 +50,12 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	r.fixture = newFixture(t, seed, storage.Config{
 		MemtableLimitBytes: pick[int64](random, 8<<10, 64<<10, 1<<20),
 		CheckpointAge:      pick(random, 200*time.Millisecond, 2*time.Second), IdleDelay: 2 * time.Second,
-		ErasureDelay: pick(random, 4*time.Second, 40*time.Second), CollectionDelay: pick(random, time.Millisecond, time.Second),
-		BlockBytes: pick(random, 1, 200, 4096), TableBytes: pick(random, 700, 3000, 1<<20), SnapshotTimeout: 5 * time.Second,
-		MergeRangeBytes: pick[int64](random, 0, 8000), HistoryRetention: pick(random, 0, 5*time.Second, 20*time.Second, 24*time.Hour),
+		ErasureDelay:    pick(random, 4*time.Second, 40*time.Second),
+		CollectionDelay: pick(random, time.Millisecond, time.Second),
+		BlockBytes:      pick(random, 1, 200, 4096),
+		TableBytes:      pick(random, 700, 3000, 1<<20), SnapshotTimeout: 5 * time.Second,
+		MergeRangeBytes:  pick[int64](random, 0, 8000),
+		HistoryRetention: pick(random, 0, 5*time.Second, 20*time.Second, 24*time.Hour),
 		CompactionPolicy: pick(random, compaction.DefaultPolicy, compaction.Policy{GrowthFactor: 1.3, MaxRunCount: 3}),
 	})
 	if seed%3 == 2 {
@@ -99,7 +102,8 @@ func (r *modelRun) getState() model {
 
 func (r *modelRun) generateQuery() record.Query {
 	return record.Query{
-		Kind: record.QueryKind(r.random.IntN(int(record.QueryExport) + 1)), Limit: pick(r.random, 1, 3, 1000), Reverse: r.random.IntN(2) == 0,
+		Kind:  record.QueryKind(r.random.IntN(int(record.QueryExport) + 1)),
+		Limit: pick(r.random, 1, 3, 1000), Reverse: r.random.IntN(2) == 0,
 		Account:    fmt.Appendf(nil, "account-%d", r.random.IntN(1+r.random.IntN(r.accountCount))),
 		Collection: []byte(pick(r.random, "a", "ab", "b")), Key: fmt.Appendf(nil, "%d", r.random.IntN(r.keyCount)),
 	}
@@ -109,8 +113,10 @@ func (r *modelRun) generateWrite() *record.Write {
 	account := r.generateQuery().Account
 	current := r.getState()[string(account)]
 	header := record.WriteHeader{
-		ID: newRequestID(r.getWallTimeMs()+pick[int64](r.random, 0, 0, -500, 500), r.random), Account: account, DeleteAccount: r.random.IntN(40) == 0,
-		HasIfAccountRevision: r.random.IntN(6) == 0, IfAccountRevision: pick(r.random, r.states...)[string(account)].revision,
+		ID:      newRequestID(r.getWallTimeMs()+pick[int64](r.random, 0, 0, -500, 500), r.random),
+		Account: account, DeleteAccount: r.random.IntN(40) == 0,
+		HasIfAccountRevision: r.random.IntN(6) == 0,
+		IfAccountRevision:    pick(r.random, r.states...)[string(account)].revision,
 	}
 	if r.random.IntN(2) == 0 {
 		header.IfAccountRevision = current.revision
@@ -122,7 +128,10 @@ func (r *modelRun) generateWrite() *record.Write {
 	for count := pick(r.random, 1, 1, 1, 4, 50); count > 0 && !header.DeleteAccount; count-- {
 		query := r.generateQuery()
 		key, value := joinKey(query.Collection, query.Key), generateBytes(r.random, pick(r.random, 0, 8, 8, 100))
-		operation := record.Operation{Collection: query.Collection, Key: query.Key, Value: bytes.Repeat(value, pick(r.random, 1, 4)), Delete: r.random.IntN(4) == 0}
+		operation := record.Operation{
+			Collection: query.Collection, Key: query.Key, Value: bytes.Repeat(value, pick(r.random, 1, 4)),
+			Delete: r.random.IntN(4) == 0,
+		}
 		if found, isPresent := current.records[key]; header.ID[15]%3 == 0 {
 			operation.HasIfRevision, operation.IfRevision = isPresent != (r.random.IntN(40) == 0), found.Revision
 			operation.IfAbsent = !operation.HasIfRevision
@@ -144,7 +153,8 @@ func (r *modelRun) expectVerdict(write *record.Write) storage.Verdict {
 		switch entry.Kind() {
 		case record.EntryWrite:
 			if stored := entry.Write(); stored.ID == write.ID {
-				first.ID, first.AccountHash, first.Digest = stored.ID, record.HashAccount(stored.Account), stored.Digest()
+				first.ID, first.AccountHash, first.Digest = stored.ID,
+					record.HashAccount(stored.Account), stored.Digest()
 			}
 		case record.EntryRejection:
 			first = entry.Rejection()
@@ -156,7 +166,10 @@ func (r *modelRun) expectVerdict(write *record.Write) storage.Verdict {
 		if first.Digest != write.Digest() {
 			return storage.Verdict{Kind: storage.VerdictRefused}
 		}
-		return storage.Verdict{Kind: storage.VerdictDuplicate, Position: entry.Position(), IsRejection: entry.Kind() == record.EntryRejection, OperationIndex: first.OperationIndex}
+		return storage.Verdict{
+			Kind: storage.VerdictDuplicate, Position: entry.Position(),
+			IsRejection: entry.Kind() == record.EntryRejection, OperationIndex: first.OperationIndex,
+		}
 	}
 	return r.getState().checkConditions(write)
 }
@@ -172,7 +185,8 @@ func (r *modelRun) trackCall() func(*record.Error) bool {
 		if isDone {
 			r.tb.Fatal("a callback ran twice")
 		}
-		if isDone = true; owner == r.nodes[0] {
+		isDone = true
+		if owner == r.nodes[0] {
 			r.pendingCount--
 		}
 		if failure != nil && failure.Code == record.CodeDataCorrupt {
@@ -187,7 +201,8 @@ func (r *modelRun) submitWrite(write *record.Write) {
 	finish := r.trackCall()
 	startEvaluation(r.tb, r.shard, write, func(verdict storage.Verdict) {
 		isOld := write.ID.TimeMs() < r.getWallTimeMs()-r.requestLifetime.Milliseconds()
-		if !finish(verdict.Failure) || isOld && verdict.Failure != nil && verdict.Failure.Code == record.CodeRequestExpired {
+		if !finish(verdict.Failure) ||
+			isOld && verdict.Failure != nil && verdict.Failure.Code == record.CodeRequestExpired {
 			return
 		}
 		if verdict.Failure != nil && verdict.Failure.Code == record.CodeInvalidArgument {
@@ -219,11 +234,15 @@ func (r *modelRun) submitRead(query record.Query, snapshot model) {
 		}
 		index := slices.IndexFunc(candidates, func(state model) bool { return state.answer(query) == actual })
 		if index < 0 {
-			r.tb.Fatalf("query kind %d of %s/%s/%s returned\n%s\nexpected\n%s", query.Kind, query.Account, query.Collection, query.Key, actual, candidates[0].answer(query))
+			r.tb.Fatalf("query kind %d of %s/%s/%s returned\n%s\nexpected\n%s",
+				query.Kind, query.Account, query.Collection, query.Key, actual, candidates[0].answer(query))
 		}
 		if state := candidates[index]; query.Kind == record.QueryExport && page.HasMore {
 			last := page.Rows[len(page.Rows)-1]
-			query.Collection, query.Key, query.Snapshot, query.Limit = last.Collection, last.Key, page.Snapshot, query.Limit+3
+			query.Collection = last.Collection
+			query.Key = last.Key
+			query.Snapshot = page.Snapshot
+			query.Limit += 3
 			r.runAfter(pick(r.random, time.Millisecond, time.Second), func() {
 				if shard == r.shard && !r.owner.isDead {
 					r.submitRead(query, state)
@@ -303,9 +322,12 @@ func (r *modelRun) checkQuiescence() {
 	requestCount := r.bucket.getRequestCount()
 	r.advance(10 * time.Second)
 	report, stats := r.verify(), r.owner.engine.GetStats()
-	if r.bucket.getRequestCount() != requestCount || r.pendingCount != 0 || report.OrphanCount != 0 || len(report.Problems) != 0 ||
-		stats.MemtableBytes != 0 || stats.SnapshotCount != 0 || stats.PendingReadCount != 0 || stats.StoredBytes != report.StoredBytes {
-		r.tb.Fatalf("the idle engine made %d requests and has %d pending calls, %+v, %+v", r.bucket.getRequestCount()-requestCount, r.pendingCount, stats, report)
+	if r.bucket.getRequestCount() != requestCount || r.pendingCount != 0 ||
+		report.OrphanCount != 0 || len(report.Problems) != 0 ||
+		stats.MemtableBytes != 0 || stats.SnapshotCount != 0 ||
+		stats.PendingReadCount != 0 || stats.StoredBytes != report.StoredBytes {
+		r.tb.Fatalf("the idle engine made %d requests and has %d pending calls, %+v, %+v",
+			r.bucket.getRequestCount()-requestCount, r.pendingCount, stats, report)
 	}
 
 	var expected record.Page
@@ -314,7 +336,8 @@ func (r *modelRun) checkQuiescence() {
 		expected.Rows = append(expected.Rows, r.getState()[name].listRows()...)
 	}
 	if err != nil || describeResult(actual, nil) != describeResult(expected, nil) {
-		r.tb.Fatalf("the tables gave %d rows and %v, which differ from the model's %d", len(actual.Rows), err, len(expected.Rows))
+		r.tb.Fatalf("the tables gave %d rows and %v, which differ from the model's %d",
+			len(actual.Rows), err, len(expected.Rows))
 	}
 	m, _ := manifest.Decode(0, r.getObject(manifest.GetObjectKey(0)))
 	for info := range m.Tables() {
@@ -336,7 +359,8 @@ func runModel(t *testing.T, seed uint64) (traceHash uint64) {
 			r.setClusterVersion(clusterversion.V3)
 		}
 		r.takeStep()
-		if r.consumeChanges(); step%30 == 29 && len(r.log) > 0 {
+		r.consumeChanges()
+		if step%30 == 29 && len(r.log) > 0 {
 			r.checkPast()
 		}
 	}
@@ -375,7 +399,8 @@ func readStoredRecords(f *fixture) (record.Page, error) {
 	source := reader.NewSource(f.tb.Context(), f.getAuditClient(), nil, nil)
 	steps, err := compaction.PlanMerge(source, m.Runs, compaction.Rules{IsOldest: true}, 4<<20)
 	for index := 0; index < len(steps) && err == nil; index++ {
-		if err = steps[index].Fetch(source); err == nil {
+		err = steps[index].Fetch(source)
+		if err == nil {
 			err = steps[index].Merge(&output)
 		}
 	}
@@ -388,7 +413,9 @@ type recordCollector struct{ record.Page }
 func (c *recordCollector) Add(next *row.Row) {
 	if !next.IsRequest() && !next.IsAccount() {
 		key := next.Clone()
-		c.Rows = append(c.Rows, record.Row{Collection: key.Collection, Key: key.Name, Value: slices.Clone(next.Value), Revision: next.Revision})
+		c.Rows = append(c.Rows, record.Row{
+			Collection: key.Collection, Key: key.Name, Value: slices.Clone(next.Value), Revision: next.Revision,
+		})
 	}
 }
 

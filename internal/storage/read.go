@@ -12,13 +12,18 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-var errSnapshotExpired = record.Errorf(record.CodeRequestExpired, "the owner no longer holds the export's snapshot; start the export again")
+var errSnapshotExpired = record.Errorf(record.CodeRequestExpired,
+	"the owner no longer holds the export's snapshot; start the export again")
 
 // getView returns the current state of an account. It aliases account, and is valid until the next
 // call or Apply.
 func (s *Shard) getView(account []byte) reader.View {
-	view, key := reader.View{Memtables: s.engine.viewScratch[:0], Manifest: s.getReadManifest(), EmptyRanges: s.getEmptyRanges(account)}, memtable.NewAccountKey(account)
-	if s.indexActive(); s.active != nil {
+	view := reader.View{
+		Memtables: s.engine.viewScratch[:0], Manifest: s.getReadManifest(), EmptyRanges: s.getEmptyRanges(account),
+	}
+	key := memtable.NewAccountKey(account)
+	s.indexActive()
+	if s.active != nil {
 		view.AddMemtable(s.active, key)
 	}
 	for _, frozen := range slices.Backward(s.frozen) {
@@ -66,7 +71,8 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 		}
 	}
 	pending = &PendingRead{shard: s, query: *query, hasMetEmptyRange: errors.Is(err, reader.ErrUnknownEmptyRange)}
-	pending.query.Account, pending.query.Collection, pending.query.Key = bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
+	pending.query.Account, pending.query.Collection, pending.query.Key =
+		bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)
 	return nil, nil, pending
 }
@@ -121,7 +127,8 @@ func (r *PendingRead) prepare() (tableRead, *record.Error) {
 	s, query := r.shard, &r.query
 	if query.Kind == record.QueryAccounts {
 		memtables, m := slices.Clone(s.frozen), s.getReadManifest()
-		if s.indexActive(); s.active != nil {
+		s.indexActive()
+		if s.active != nil {
 			memtables = append(memtables, s.active.Snapshot())
 		}
 		return func(source *reader.Source) (err error) {
@@ -135,7 +142,8 @@ func (r *PendingRead) prepare() (tableRead, *record.Error) {
 			return nil, failure
 		}
 	}
-	if r.recorder = nil; r.hasMetEmptyRange || r.continuesExport() {
+	r.recorder = nil
+	if r.hasMetEmptyRange || r.continuesExport() {
 		r.recorder = new(reader.EmptyRangeRecorder)
 	}
 	var view reader.View
@@ -173,9 +181,12 @@ func (r *PendingRead) acquireSnapshot() *record.Error {
 	if r.query.Snapshot == 0 {
 		r.releaseSnapshot()
 		r.snapshot = s.createSnapshot(r.query.Account)
-	} else if r.snapshot = s.findSnapshot(&r.query); r.snapshot == nil || isRestart && r.snapshot.isDetached {
-		// On a restart, another owner has deleted a table that the snapshot cannot do without.
-		return errSnapshotExpired
+	} else {
+		r.snapshot = s.findSnapshot(&r.query)
+		if r.snapshot == nil || isRestart && r.snapshot.isDetached {
+			// On a restart, another owner has deleted a table that the snapshot cannot do without.
+			return errSnapshotExpired
+		}
 	}
 	r.snapshot.expiresAt = s.engine.executor.Now() + s.engine.config.SnapshotTimeout
 	return nil

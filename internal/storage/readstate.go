@@ -81,7 +81,8 @@ func (e *Engine) getReadStats() ReadStats {
 		cached.Owned.TotalBytes = e.stats.StoredBytes
 	}
 	return ReadStats{
-		PendingReadCount: int64(len(e.pending)), SnapshotCount: int64(len(e.snapshots.all)), ColdReadCount: e.coldReadCount,
+		PendingReadCount: int64(len(e.pending)),
+		SnapshotCount:    int64(len(e.snapshots.all)), ColdReadCount: e.coldReadCount,
 		CacheHits: cached.MemoryHits, CacheMisses: cached.MemoryMisses,
 		DiskStats: cached.DiskStats, FillCount: e.warming.fillCount, FillBytes: e.warming.fillBytes,
 	}

@@ -69,7 +69,8 @@ func (s *Shard) needsHeads(now time.Duration) bool {
 // them with older runs, because reads of the heads use only these.
 func countRunsAfter(runs []manifest.Run, headsIndex uint64) int {
 	count := len(runs)
-	for count > 0 && (headsIndex == 0 || !slices.ContainsFunc(runs[count-1], func(info *table.Info) bool { return info.MaxIndex > headsIndex })) {
+	for count > 0 && (headsIndex == 0 ||
+		!slices.ContainsFunc(runs[count-1], func(info *table.Info) bool { return info.MaxIndex > headsIndex })) {
 		count--
 	}
 	return count
@@ -100,7 +101,8 @@ func (s *Shard) maybeRefreshHeads(now time.Duration) {
 		s.maybeRemoveHeads()
 		return
 	}
-	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 && !s.compactions.hasRefreshed && countRecentRuns(m) > 0
+	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 &&
+		!s.compactions.hasRefreshed && countRecentRuns(m) > 0
 	isNeeded := s.isRefreshDue(now) || m.NextHeads.Index > 0 || state.isFragmented || precedesFullMerge
 	if isNeeded && state.runningIndex == 0 && len(s.failures.damagedTables) == 0 {
 		s.startRefresh()
@@ -170,7 +172,8 @@ func (s *Shard) startRefresh() {
 		rules := compaction.Rules{Range: compaction.MergeRange{Start: start, SizeBytes: e.config.MergeRangeBytes}}
 		steps, err := compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
 		if err == nil {
-			j.Refills = reader.CollectRefills(source, &input, &row.Range{Start: start, End: steps[len(steps)-1].GetEndKey()})
+			j.Refills = reader.CollectRefills(source, &input,
+				&row.Range{Start: start, End: steps[len(steps)-1].GetEndKey()})
 		}
 		return steps, err
 	}
@@ -184,11 +187,14 @@ func (s *Shard) startRefresh() {
 		return true
 	}
 	s.startCompaction(j, func(err error) {
-		if state.runningIndex = 0; err != nil || s.manifest.NextHeads.Index > 0 {
+		state.runningIndex = 0
+		if err != nil || s.manifest.NextHeads.Index > 0 {
 			return
 		}
-		if state.isFragmented = false; progress.Index > input.HeadsIndex {
-			state.refreshAt, s.compactions.hasRefreshed = e.executor.Now()+e.config.CheckpointAge, s.compactions.needsFullMerge
+		state.isFragmented = false
+		if progress.Index > input.HeadsIndex {
+			state.refreshAt = e.executor.Now() + e.config.CheckpointAge
+			s.compactions.hasRefreshed = s.compactions.needsFullMerge
 			run := s.manifest.Heads
 			state.isFragmented = int64(len(run)) > 2*(run.SizeBytes()/int64(e.config.TableBytes)+1)
 		}

@@ -51,7 +51,8 @@ func (s *Shard) listMemtableRequests() (requests memtableRequests) {
 // findRequest passes over all requests, so it belongs in a task.
 func (m memtableRequests) findRequest(key dedupe.Key) requestResult {
 	for _, requests := range m {
-		if index := slices.IndexFunc(requests, func(request dedupe.Request) bool { return request.Key == key }); index >= 0 {
+		index := slices.IndexFunc(requests, func(request dedupe.Request) bool { return request.Key == key })
+		if index >= 0 {
 			return requestResult{requests[index].Outcome, true}
 		}
 	}

@@ -16,12 +16,14 @@ func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
 			f.write("alice", newPut("1", nil))
 		}
 		f.markDurable()
-		if f.advance(time.Second); f.owner.engine.FreeBytes() <= 0 {
+		f.advance(time.Second)
+		if f.owner.engine.FreeBytes() <= 0 {
 			t.Fatalf("the memory is full after %v: %+v", f.now, f.owner.engine.GetStats())
 		}
 	}
 	for index := 0; index < len(f.log); index += 111 {
-		if verdict := f.evaluate(new(f.log[index].Write())); verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[index].Position() {
+		verdict := f.evaluate(new(f.log[index].Write()))
+		if verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[index].Position() {
 			t.Fatalf("the verdict on the retry of write %d is %+v, expected a duplicate", index, verdict)
 		}
 	}

@@ -21,7 +21,8 @@ const (
 func (e *Engine) getTimeUs() int64 {
 	clusterTimeUs := e.clockOffsetUs + e.executor.Now().Microseconds()
 	if e.config.GetWallTimeUs != nil {
-		if timeUs := e.config.GetWallTimeUs(); max(timeUs-clusterTimeUs, clusterTimeUs-timeUs) <= maxClockError.Microseconds() {
+		timeUs := e.config.GetWallTimeUs()
+		if max(timeUs-clusterTimeUs, clusterTimeUs-timeUs) <= maxClockError.Microseconds() {
 			return timeUs
 		}
 	}
@@ -75,7 +76,9 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 	e, history := s.engine, &next.History
 	history.StartTimeUs = max(history.StartTimeUs, s.history.minStartTimeUs)
 	if e.config.HistoryRetention == 0 {
-		*history = manifest.History{StartIndex: next.Checkpoint.Position.Index, StartTimeUs: max(history.StartTimeUs, next.Checkpoint.TimeUs)}
+		*history = manifest.History{
+			StartIndex: next.Checkpoint.Position.Index, StartTimeUs: max(history.StartTimeUs, next.Checkpoint.TimeUs),
+		}
 	}
 	history.Expire(e.getTimeUs() - e.config.HistoryRetention.Microseconds())
 }

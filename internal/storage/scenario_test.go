@@ -37,7 +37,8 @@ func TestEmptyShardMakesNoRequest(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{})
 	_, failure := f.read(newGet("alice", "1"))
 	expectCode(t, failure, record.CodeNotFound)
-	if f.advance(time.Hour); f.bucket.getRequestCount() != 0 {
+	f.advance(time.Hour)
+	if f.bucket.getRequestCount() != 0 {
 		t.Errorf("an empty shard made %d requests", f.bucket.getRequestCount())
 	}
 }
@@ -48,7 +49,8 @@ func TestWritesNeedNoBucketAfterTakeover(t *testing.T) {
 	f.checkpoint()
 	f.bucket.isDown = true
 	f.takeOver()
-	if verdict := f.shard.Evaluate(f.newWrite("alice", newPut("new", nil)), nil); verdict.Kind != storage.VerdictAccept {
+	verdict := f.shard.Evaluate(f.newWrite("alice", newPut("new", nil)), nil)
+	if verdict.Kind != storage.VerdictAccept {
 		t.Errorf("the verdict is %+v, expected acceptance", verdict)
 	}
 	_, failure := f.read(newGet("alice", "0000001"))
@@ -78,11 +80,13 @@ func TestDamageIsReportedWithObjectKey(t *testing.T) {
 				damage(f, key)
 				f.takeOver()
 				_, failure := f.read(newGet("alice", "0000001"))
-				if expectCode(t, failure, record.CodeDataCorrupt); !strings.Contains(failure.Message, key) {
+				expectCode(t, failure, record.CodeDataCorrupt)
+				if !strings.Contains(failure.Message, key) {
 					t.Errorf("the message %q does not name %s", failure.Message, key)
 				}
 				f.markDurable()
-				if f.advance(time.Hour); target == "manifest" && len(f.listTables()) != 1 {
+				f.advance(time.Hour)
+				if target == "manifest" && len(f.listTables()) != 1 {
 					t.Errorf("the tables are %v, expected the original to be kept", f.listTables())
 				}
 				report := f.verify()
@@ -119,12 +123,18 @@ func TestCloseEndsPendingCallsLater(t *testing.T) {
 	f.fill("alice", 0, 3)
 	f.checkpoint()
 	var failures []*record.Error
-	startRead(t, f.shard, newGet("alice", "0000001"), func(_ record.Page, failure *record.Error) { failures = append(failures, failure) })
-	f.shard.Prefetch(f.newWrite("alice"), func(_ *storage.Lookup, failure *record.Error) { failures = append(failures, failure) })
-	if f.shard.Close(); len(failures) != 0 {
+	startRead(t, f.shard, newGet("alice", "0000001"), func(_ record.Page, failure *record.Error) {
+		failures = append(failures, failure)
+	})
+	f.shard.Prefetch(f.newWrite("alice"), func(_ *storage.Lookup, failure *record.Error) {
+		failures = append(failures, failure)
+	})
+	f.shard.Close()
+	if len(failures) != 0 {
 		t.Fatal("a callback ran within Close")
 	}
-	if f.advance(time.Minute); len(failures) != 2 {
+	f.advance(time.Minute)
+	if len(failures) != 2 {
 		t.Fatalf("%d callbacks ran, expected 2", len(failures))
 	}
 	for _, failure := range failures {
@@ -154,7 +164,9 @@ func TestErasureMeetsItsDelay(t *testing.T) {
 	const erasureDelay = 4 * time.Minute
 	for _, condition := range []string{"idle", "busy", "taken over", "exported"} {
 		t.Run(condition, func(t *testing.T) {
-			f := newFixture(t, 1, storage.Config{ErasureDelay: erasureDelay, TableBytes: 64 << 10, SnapshotTimeout: time.Hour})
+			f := newFixture(t, 1, storage.Config{
+				ErasureDelay: erasureDelay, TableBytes: 64 << 10, SnapshotTimeout: time.Hour,
+			})
 			// Random bytes are stored as they are, so a search finds them.
 			marker := generateBytes(f.random, 1000)
 			f.fill("alice", 0, 300)
@@ -162,7 +174,9 @@ func TestErasureMeetsItsDelay(t *testing.T) {
 			f.fill("zoe", 0, 300)
 			f.checkpoint()
 			if condition == "exported" {
-				_, failure := f.read(record.Query{Kind: record.QueryExport, Account: []byte("erased-account"), Limit: 1})
+				_, failure := f.read(record.Query{
+					Kind: record.QueryExport, Account: []byte("erased-account"), Limit: 1,
+				})
 				expectCode(t, failure, record.CodeOK)
 			}
 			f.write("erased-account")
@@ -170,13 +184,15 @@ func TestErasureMeetsItsDelay(t *testing.T) {
 				if condition != "idle" {
 					f.write("bob", newPut("1", nil))
 				}
-				if f.markDurable(); condition == "taken over" && f.now/time.Second%70 == 50 {
+				f.markDurable()
+				if condition == "taken over" && f.now/time.Second%70 == 50 {
 					f.takeOver()
 				}
 			}
 			objects, _ := f.bucket.objects.List(t.Context(), "")
 			for _, object := range objects {
-				if data := f.getObject(object.Key).Data; bytes.Contains(data, marker[:100]) || bytes.Contains(data, []byte("erased-account")) {
+				data := f.getObject(object.Key).Data
+				if bytes.Contains(data, marker[:100]) || bytes.Contains(data, []byte("erased-account")) {
 					t.Errorf("%s still has bytes of the deleted account", object.Key)
 				}
 			}
@@ -197,7 +213,8 @@ func TestIdleShardReclaimsSpace(t *testing.T) {
 				liveCount := recordCount
 				for _, key := range f.random.Perm(recordCount)[:recordCount*percent/100] {
 					operation := newPut(fmt.Sprintf("%07d", key), generateBytes(f.random, 1000))
-					if operation.Delete = isDelete; isDelete {
+					operation.Delete = isDelete
+					if isDelete {
 						liveCount--
 					}
 					f.write("alice", operation)
@@ -217,10 +234,12 @@ func TestHotShardStaysWithinMemory(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes, TableBytes: limitBytes / 12})
 	f.requestLifetime, f.bucket.maxLatency = 5*time.Second, 250*time.Millisecond
 	for tick := range 1200 {
-		if f.fill("alice", tick*writesPerTick, writesPerTick); tick%20 == 0 {
+		f.fill("alice", tick*writesPerTick, writesPerTick)
+		if tick%20 == 0 {
 			f.markDurable()
 		}
-		if f.advance(tickInterval); f.owner.engine.FreeBytes() <= 0 {
+		f.advance(tickInterval)
+		if f.owner.engine.FreeBytes() <= 0 {
 			t.Fatalf("the memtables are full after %v", f.now)
 		}
 	}
@@ -259,8 +278,11 @@ func TestLargeValuesCutPages(t *testing.T) {
 		f.write("alice", newPut(fmt.Sprint(key), generateBytes(f.random, record.MaxValueBytes)))
 	}
 	for range 2 {
-		page, failure := f.read(record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 100})
-		if expectCode(t, failure, record.CodeOK); len(page.Rows) != 3 || !page.HasMore {
+		page, failure := f.read(record.Query{
+			Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 100,
+		})
+		expectCode(t, failure, record.CodeOK)
+		if len(page.Rows) != 3 || !page.HasMore {
 			t.Errorf("the page has %d rows and HasMore %v, expected 3 and true", len(page.Rows), page.HasMore)
 		}
 		f.checkpoint()
@@ -275,7 +297,8 @@ func TestExportSurvivesCompaction(t *testing.T) {
 	revision := f.log[9].Position()
 	for index := range 10 {
 		page, failure := f.read(query)
-		if expectCode(t, failure, record.CodeOK); page.Revision != revision || page.Rows[0].Revision != f.log[index].Position() {
+		expectCode(t, failure, record.CodeOK)
+		if page.Revision != revision || page.Rows[0].Revision != f.log[index].Position() {
 			t.Fatalf("page %d is not from the snapshot: %s", index, describeResult(page, nil))
 		}
 		query.Snapshot, query.Collection, query.Key = page.Snapshot, page.Rows[0].Collection, page.Rows[0].Key
@@ -283,7 +306,8 @@ func TestExportSurvivesCompaction(t *testing.T) {
 		f.checkpoint()
 		f.advance(2 * time.Second)
 	}
-	if f.advance(time.Minute); f.owner.engine.GetStats().CompactionCount == 0 || f.verify().OrphanCount != 0 {
+	f.advance(time.Minute)
+	if f.owner.engine.GetStats().CompactionCount == 0 || f.verify().OrphanCount != 0 {
 		t.Errorf("expected compactions and no garbage, got %+v and %+v", f.owner.engine.GetStats(), f.verify())
 	}
 	_, failure := f.read(query)
@@ -297,7 +321,8 @@ func TestBusyShardIsCheckpointedLongBeforeMemoryFills(t *testing.T) {
 		f.write("alice", newPut(fmt.Sprint(key), value))
 	}
 	f.markDurable()
-	if f.advance(10 * time.Second); len(f.listTables()) == 0 {
+	f.advance(10 * time.Second)
+	if len(f.listTables()) == 0 {
 		t.Error("a shard with 50 MiB of log has no table")
 	}
 }
@@ -314,29 +339,37 @@ func TestNewOwnerWaitsBeforeItMerges(t *testing.T) {
 	if count := f.owner.engine.GetStats().CompactionCount; count > 0 {
 		t.Errorf("%d merges ran within %v of the takeover", count, f.now)
 	}
-	if f.advance(time.Minute); f.owner.engine.GetStats().CompactionCount == 0 {
+	f.advance(time.Minute)
+	if f.owner.engine.GetStats().CompactionCount == 0 {
 		t.Error("no merge ran within a minute")
 	}
 }
 
 func TestMaxLogBytesCheckpointsOnlyLargeShard(t *testing.T) {
 	const maxLogBytes = 1 << 20
-	f := newFixture(t, 1, storage.Config{MaxLogBytes: maxLogBytes, CheckpointAge: 100 * time.Hour, IdleDelay: time.Hour})
+	f := newFixture(t, 1, storage.Config{
+		MaxLogBytes: maxLogBytes, CheckpointAge: 100 * time.Hour, IdleDelay: time.Hour,
+	})
 	f.fill("alice", 0, 1)
 	f.markDurable()
 	var end, checkpointed record.Position
-	large := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(checkpoint record.Checkpoint) { checkpointed = checkpoint.Position })
+	large := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(checkpoint record.Checkpoint) {
+		checkpointed = checkpoint.Position
+	})
 	appendToLarge := func(sizeBytes int) {
 		end = record.Position{Epoch: 1, Index: end.Index + 1}
 		large.AppendWrite(end, f.newWrite("bob", newPut("k", make([]byte, sizeBytes))))
 		large.SetDurable(end)
 		f.advance(10 * time.Second)
 	}
-	if appendToLarge(maxLogBytes * 2 / 3); !checkpointed.IsZero() {
+	appendToLarge(maxLogBytes * 2 / 3)
+	if !checkpointed.IsZero() {
 		t.Error("a checkpoint was written within MaxLogBytes")
 	}
-	if appendToLarge(maxLogBytes * 2 / 3); checkpointed != end || len(f.listTables()) != 1 {
-		t.Errorf("the large shard is checkpointed through %v, and there are %d tables; expected %v and 1", checkpointed, len(f.listTables()), end)
+	appendToLarge(maxLogBytes * 2 / 3)
+	if checkpointed != end || len(f.listTables()) != 1 {
+		t.Errorf("the large shard is checkpointed through %v, and there are %d tables; expected %v and 1",
+			checkpointed, len(f.listTables()), end)
 	}
 }
 
@@ -346,7 +379,8 @@ func TestRequestedCheckpointsArePacedByBytes(t *testing.T) {
 	f.bucket.maxLatency = 10 * time.Second
 	write := f.newWrite("alice", newPut("k", generateBytes(f.random, valueBytes)))
 	for id := range record.ShardID(shardCount) {
-		shard, position := f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {}), record.Position{Epoch: 1}
+		shard := f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {})
+		position := record.Position{Epoch: 1}
 		for range writeCount {
 			position.Index++
 			shard.AppendWrite(position, write)
@@ -354,8 +388,11 @@ func TestRequestedCheckpointsArePacedByBytes(t *testing.T) {
 		shard.SetDurable(position)
 		shard.RequestCheckpoint(position.Index)
 	}
-	if f.advance(2 * time.Second); f.bucket.putCount != 2 {
+	f.advance(2 * time.Second)
+	if f.bucket.putCount != 2 {
 		t.Errorf("%d checkpoints of 9 MiB run at once, expected 2", f.bucket.putCount)
 	}
-	f.waitUntil("all shards are checkpointed", func() bool { return f.owner.engine.GetStats().CheckpointCount == shardCount })
+	f.waitUntil("all shards are checkpointed", func() bool {
+		return f.owner.engine.GetStats().CheckpointCount == shardCount
+	})
 }

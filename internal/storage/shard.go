@@ -65,7 +65,9 @@ type Shard struct {
 // caller must Apply every entry after it. Writes are accepted at once; the manifest loads in the
 // background. onCheckpoint reports each higher checkpoint that is in the bucket and within the
 // applied entries. It runs in Tick or in a task's completion, never in a method of Shard.
-func (e *Engine) Open(shard record.ShardID, epoch record.Epoch, base record.Checkpoint, onCheckpoint func(record.Checkpoint)) *Shard {
+func (e *Engine) Open(
+	shard record.ShardID, epoch record.Epoch, base record.Checkpoint, onCheckpoint func(record.Checkpoint),
+) *Shard {
 	s := e.newShard(shard, base)
 	s.open(epoch, onCheckpoint)
 	return s
@@ -153,7 +155,8 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 func (s *Shard) Apply(entry record.Entry) {
 	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
-		if s.timeUs = max(s.timeUs, entry.TimeUs()); entry.TimeUs() == 0 {
+		s.timeUs = max(s.timeUs, entry.TimeUs())
+		if entry.TimeUs() == 0 {
 			s.noteUntimedWrites()
 		}
 		write := entry.Write()
@@ -170,7 +173,8 @@ func (s *Shard) Apply(entry record.Entry) {
 
 func (s *Shard) addWrite(entry record.Entry, position record.Position, request *dedupe.Request, write *record.Write) {
 	s.noteWrite(write)
-	if s.addEntry(entry, position, request, write.OperationCount); write.DeleteAccount && s.failure == nil {
+	s.addEntry(entry, position, request, write.OperationCount)
+	if write.DeleteAccount && s.failure == nil {
 		s.history.addDeletion(string(write.Account), position.Index)
 		s.requireErasure(write.ID.TimeMs())
 	}
@@ -211,7 +215,8 @@ func (s *Shard) indexActive() {
 }
 
 func (s *Shard) freezeActive() {
-	if s.indexActive(); s.active != nil {
+	s.indexActive()
+	if s.active != nil {
 		s.frozen, s.active = append(s.frozen, s.active), nil
 	}
 }
@@ -272,7 +277,8 @@ func (s *Shard) schedule(now time.Duration) {
 	}
 	s.maybeCollectOrphans(now)
 	s.advanceErasedIndex()
-	if checkpoint := s.manifest.Checkpoint; checkpoint.Position.IsAfter(s.reported) && checkpoint.Position.Index <= s.applied.Index {
+	checkpoint := s.manifest.Checkpoint
+	if checkpoint.Position.IsAfter(s.reported) && checkpoint.Position.Index <= s.applied.Index {
 		s.reported = checkpoint.Position
 		s.onCheckpoint(checkpoint)
 	}
@@ -280,5 +286,6 @@ func (s *Shard) schedule(now time.Duration) {
 
 // isQuiet reports whether all entries are in tables and no more are expected soon.
 func (s *Shard) isQuiet(now time.Duration) bool {
-	return s.memtableBytes == 0 && (s.engine.isIdle(now) || now-s.checkpoints.dirtyAt >= 2*s.engine.config.CheckpointAge)
+	return s.memtableBytes == 0 &&
+		(s.engine.isIdle(now) || now-s.checkpoints.dirtyAt >= 2*s.engine.config.CheckpointAge)
 }

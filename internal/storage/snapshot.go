@@ -45,13 +45,16 @@ type snapshotSet struct {
 // evictSnapshot releases one of the snapshots for which isCandidate is true: of the account that has
 // the most, the one that has been idle longest. Abandoned exports so give way to running ones.
 func (e *Engine) evictSnapshot(isCandidate func(*snapshot) bool) {
-	candidates := slices.DeleteFunc(slices.Clone(e.snapshots.all), func(held *snapshot) bool { return !isCandidate(held) })
+	candidates := slices.DeleteFunc(slices.Clone(e.snapshots.all), func(held *snapshot) bool {
+		return !isCandidate(held)
+	})
 	counts := map[string]int{}
 	for _, held := range candidates {
 		counts[string(held.account)]++
 	}
 	victim := slices.MinFunc(candidates, func(a, b *snapshot) int {
-		return cmp.Or(cmp.Compare(counts[string(b.account)], counts[string(a.account)]), cmp.Compare(a.expiresAt, b.expiresAt))
+		return cmp.Or(cmp.Compare(counts[string(b.account)], counts[string(a.account)]),
+			cmp.Compare(a.expiresAt, b.expiresAt))
 	})
 	e.releaseSnapshots(func(held *snapshot) bool { return held == victim })
 }

@@ -45,7 +45,9 @@ func TestVerifierReportsOnlyManifestsThatStayBelowTheirFloor(t *testing.T) {
 	} {
 		objects := &staleManifestStore{Store: f.bucket.objects, stale: stale}
 		objects.staleCount.Store(test.staleCount)
-		verifier := integrity.Verifier{Client: f.getAuditClient(), Shard: test.shard, Map: &clustermap.Map{ClusterID: f.config.ClusterID}}
+		verifier := integrity.Verifier{
+			Client: f.getAuditClient(), Shard: test.shard, Map: &clustermap.Map{ClusterID: f.config.ClusterID},
+		}
 		verifier.Client.Store = objects
 		verifier.ReadConstraints = func(context.Context) ([]integrity.Constraint, error) {
 			return []integrity.Constraint{{Epoch: f.epoch, Floor: floor}, {Shard: 1, Epoch: f.epoch, Floor: floor}}, nil

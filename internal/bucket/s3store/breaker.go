@@ -42,7 +42,8 @@ func (b *breaker) recordFailure(priority bucket.Priority, cause error) {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.failureCounts[priority]++; b.failureCounts[priority] == maxFailureCount {
+	b.failureCounts[priority]++
+	if b.failureCounts[priority] == maxFailureCount {
 		interval := foregroundProbeInterval
 		if priority >= bucket.PriorityCheckpoint {
 			interval = backgroundProbeInterval
@@ -95,7 +96,8 @@ func (b *breaker) wait(ctx context.Context, priority bucket.Priority) error {
 		case <-outage.ended:
 			return nil
 		case <-ctx.Done():
-			return fmt.Errorf("the request was held back after earlier ones failed: %s: %w", outage.cause.Error(), ctx.Err())
+			return fmt.Errorf("the request was held back after earlier ones failed: %s: %w",
+				outage.cause.Error(), ctx.Err())
 		}
 	}
 	return nil

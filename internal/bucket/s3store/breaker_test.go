@@ -22,7 +22,9 @@ func (n *modelNode) Put(ctx context.Context, _ string, _ []byte, _ string) (stri
 
 // measureOutage returns the mean request rate during outages in which five flushes and some
 // checkpoints are retried, and the mean time from the end of one until all those flushes are stored.
-func measureOutage(t *testing.T, hasBreaker bool, setFault func(b *modelBucket, ratio float64)) (ratePerS float64, recoveryTime time.Duration) {
+func measureOutage(
+	t *testing.T, hasBreaker bool, setFault func(b *modelBucket, ratio float64),
+) (ratePerS float64, recoveryTime time.Duration) {
 	const runCount = 200
 	for run := range runCount {
 		synctest.Test(t, func(t *testing.T) {
@@ -32,7 +34,8 @@ func measureOutage(t *testing.T, hasBreaker bool, setFault func(b *modelBucket, 
 				node.writeLane.breaker = nil
 			}
 			create := func(priority bucket.Priority) {
-				_ = bucket.Client{Store: node, Runtime: task.Goroutines{}}.Create(bucket.WithPriority(t.Context(), priority), "key", nil)
+				_ = bucket.Client{Store: node, Runtime: task.Goroutines{}}.Create(
+					bucket.WithPriority(t.Context(), priority), "key", nil)
 			}
 			for range initialTailLifetime {
 				create(bucket.PriorityFlush)
@@ -68,9 +71,11 @@ func TestOutageCausesNoRetryStorm(t *testing.T) {
 	} {
 		unlimitedPerS, unlimitedTime := measureOutage(t, false, setFault)
 		ratePerS, recoveryTime := measureOutage(t, true, setFault)
-		t.Logf("%s: %.1f requests a second and recovery in %v; without the breaker %.1f and %v", name, ratePerS, recoveryTime, unlimitedPerS, unlimitedTime)
+		t.Logf("%s: %.1f requests a second and recovery in %v; without the breaker %.1f and %v",
+			name, ratePerS, recoveryTime, unlimitedPerS, unlimitedTime)
 		if ratePerS > 3 || recoveryTime > unlimitedTime+foregroundProbeInterval {
-			t.Errorf("%s: expected at most 3 requests a second, and recovery within one probe interval of that without the breaker", name)
+			t.Errorf("%s: expected at most 3 requests a second, "+
+				"and recovery within one probe interval of that without the breaker", name)
 		}
 	}
 }
@@ -80,7 +85,8 @@ func TestFailingBackgroundRequestsDoNotDelayFlushes(t *testing.T) {
 	for range maxFailureCount {
 		b.recordFailure(bucket.PriorityBackground, errStalled)
 	}
-	if !b.allow(bucket.PriorityBackground) || b.allow(bucket.PriorityBackground) || !b.allow(bucket.PriorityFlush) || !b.allow(bucket.PriorityFlush) {
+	if !b.allow(bucket.PriorityBackground) || b.allow(bucket.PriorityBackground) ||
+		!b.allow(bucket.PriorityFlush) || !b.allow(bucket.PriorityFlush) {
 		t.Error("expected one background probe, and any number of flushes")
 	}
 }
@@ -103,7 +109,8 @@ func TestQueueTimeoutRefusesMostReadsAtOnce(t *testing.T) {
 		}
 		reads.Wait()
 		servedCount := node.completedCount[bucket.PriorityRead].Load()
-		t.Logf("%d reads served; refusals took %v at the median and %v at most", servedCount, refusals.getQuantile(0.5), refusals.getQuantile(1))
+		t.Logf("%d reads served; refusals took %v at the median and %v at most",
+			servedCount, refusals.getQuantile(0.5), refusals.getQuantile(1))
 		if servedCount < 1500 || refusals.getQuantile(0.5) > 0 || refusals.getQuantile(1) > 1100*time.Millisecond {
 			t.Error("expected 1500 reads served, most refusals at once, and none much after the timeout")
 		}

@@ -157,7 +157,9 @@ func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed
 
 // awaitOwnWrite follows a failed condition, whose cause may be the success of a pending attempt. It
 // gives up after timeout, because that attempt's response may be lost.
-func awaitOwnWrite[Result any](ctx context.Context, outcomes <-chan outcome[Result], pendingCount int, timeout time.Duration) (none Result, err error) {
+func awaitOwnWrite[Result any](
+	ctx context.Context, outcomes <-chan outcome[Result], pendingCount int, timeout time.Duration,
+) (none Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(timeout, minHedgeDelay))
 	defer cancel()
 	for ; pendingCount > 0 && ctx.Err() == nil; pendingCount-- {
@@ -207,7 +209,9 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 }
 
 // sendAttempt sends an admitted attempt and accounts for its outcome.
-func sendAttempt[Result any](ctx context.Context, s *Store, c call[Result], held demand, observed *progress) (Result, error) {
+func sendAttempt[Result any](
+	ctx context.Context, s *Store, c call[Result], held demand, observed *progress,
+) (Result, error) {
 	sendTime := time.Now()
 	c.attemptCount.Add(1)
 	result, err := c.send(ctx, observed)

@@ -42,7 +42,8 @@ func isSignedBy(r *http.Request, credentials aws.Credentials) bool {
 		}
 	}
 	signingTime, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
-	err := v4.NewSigner().SignHTTP(r.Context(), credentials, signed, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", signingTime)
+	err := v4.NewSigner().SignHTTP(r.Context(), credentials, signed,
+		r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", signingTime)
 	return err == nil && signed.Header.Get("Authorization") == authorization
 }
 
@@ -59,24 +60,30 @@ func TestRejectedCredentialsAreReloadedFromTheirFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "credentials")
 			for name, value := range map[string]string{
-				"AWS_SHARED_CREDENTIALS_FILE": path, "AWS_CONFIG_FILE": os.DevNull, "AWS_EC2_METADATA_DISABLED": "true", "AWS_REGION": "us-east-1",
-				"AWS_ACCESS_KEY_ID": test.environmentKey, "AWS_SECRET_ACCESS_KEY": test.environmentKey, "AWS_PROFILE": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "",
+				"AWS_SHARED_CREDENTIALS_FILE": path, "AWS_CONFIG_FILE": os.DevNull,
+				"AWS_EC2_METADATA_DISABLED": "true", "AWS_REGION": "us-east-1",
+				"AWS_ACCESS_KEY_ID": test.environmentKey, "AWS_SECRET_ACCESS_KEY": test.environmentKey,
+				"AWS_PROFILE": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "",
 			} {
 				t.Setenv(name, value)
 			}
 			var accepted atomic.Pointer[aws.Credentials]
 			rotateKey := func(keyID, secret string) {
 				accepted.Store(&aws.Credentials{AccessKeyID: keyID, SecretAccessKey: secret})
-				writeFile(t, path, fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", keyID, secret))
+				writeFile(t, path, fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n",
+					keyID, secret))
 			}
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if w.Header().Set("ETag", `"etag"`); !isSignedBy(r, *accepted.Load()) {
+				w.Header().Set("ETag", `"etag"`)
+				if !isSignedBy(r, *accepted.Load()) {
 					writeError(w, test.status, test.code)
 				}
 			}))
 			defer server.Close()
 			rotateKey("first", "first")
-			store, err := s3store.Open(t.Context(), s3store.Config{URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Minute})
+			store, err := s3store.Open(t.Context(), s3store.Config{
+				URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Minute,
+			})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -86,7 +93,8 @@ func TestRejectedCredentialsAreReloadedFromTheirFile(t *testing.T) {
 				t.Fatal(err)
 			}
 			rotateKey(test.nextKeyID, "next")
-			if err := client.WithMaxAttempts(2).Create(t.Context(), "after", []byte("data")); err != nil || store.GetCounts().Failed != 1 {
+			if err := client.WithMaxAttempts(2).Create(t.Context(), "after", []byte("data")); err != nil ||
+				store.GetCounts().Failed != 1 {
 				t.Errorf("got %v and %+v, expected success after one rejection", err, store.GetCounts())
 			}
 		})
@@ -101,7 +109,8 @@ func TestFlushAvoidsDeadConnections(t *testing.T) {
 	allArrived := make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
-		if w.Header().Set("ETag", `"etag"`); deadCount.Load() == 0 {
+		w.Header().Set("ETag", `"etag"`)
+		if deadCount.Load() == 0 {
 			if arrivedCount.Add(1) == connectionCount {
 				close(allArrived)
 			}
@@ -120,7 +129,9 @@ func TestFlushAvoidsDeadConnections(t *testing.T) {
 	caFile := filepath.Join(t.TempDir(), "ca.crt")
 	writeFile(t, caFile, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
 	t.Setenv("AWS_CA_BUNDLE", caFile)
-	store := servertest.OpenStore(t, s3store.Config{URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Millisecond})
+	store := servertest.OpenStore(t, s3store.Config{
+		URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Millisecond,
+	})
 	client := bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: 3}
 	put := func(priority bucket.Priority) {
 		if err := client.Create(bucket.WithPriority(t.Context(), priority), "key", []byte("data")); err != nil {
@@ -133,7 +144,8 @@ func TestFlushAvoidsDeadConnections(t *testing.T) {
 	}
 	requests.Wait()
 	deadCount.Store(acceptedCount.Load())
-	if put(bucket.PriorityFlush); lostCount.Load() > 1 {
+	put(bucket.PriorityFlush)
+	if lostCount.Load() > 1 {
 		t.Errorf("the flush used %d dead connections, expected at most 1", lostCount.Load())
 	}
 }

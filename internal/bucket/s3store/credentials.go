@@ -42,7 +42,8 @@ type sdkClient struct {
 func (s *Store) reloadCredentials(ctx context.Context) {
 	s.sdk.reloads.Do(func() {
 		// Keys in the environment hide the file and can never change, so the two take turns.
-		s.sdk.ignoresEnvironment = !s.sdk.ignoresEnvironment && os.Getenv(accessKeyVariable) != "" && os.Getenv(credentialsFileVariable) != ""
+		s.sdk.ignoresEnvironment = !s.sdk.ignoresEnvironment &&
+			os.Getenv(accessKeyVariable) != "" && os.Getenv(credentialsFileVariable) != ""
 		config := s.sdk.config
 		if s.sdk.ignoresEnvironment {
 			config.Profile = cmp.Or(config.Profile, os.Getenv(profileVariable), awsconfig.DefaultSharedConfigProfile)
@@ -74,8 +75,10 @@ func hasCredentialsFileProfile(ctx context.Context) bool {
 // isCredentialFailure reports whether other credentials may make a failed request succeed.
 func isCredentialFailure(err error) bool {
 	status := getStatus(err)
-	return status == http.StatusUnauthorized || status == http.StatusForbidden && getCode(err) != "RequestTimeTooSkewed" ||
-		slices.Contains([]string{"ExpiredToken", "InvalidToken", "TokenRefreshRequired"}, getCode(err)) || errors.Is(err, errNoCredentials)
+	return status == http.StatusUnauthorized ||
+		status == http.StatusForbidden && getCode(err) != "RequestTimeTooSkewed" ||
+		slices.Contains([]string{"ExpiredToken", "InvalidToken", "TokenRefreshRequired"}, getCode(err)) ||
+		errors.Is(err, errNoCredentials)
 }
 
 // markedProvider makes its errors recognizable, such as that for a file which was read while it was empty.

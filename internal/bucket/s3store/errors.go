@@ -61,8 +61,9 @@ func (s *Store) classifyError(err error, requestCount int) error {
 		// This 403 is transient: the SDK signs the next request with the time in the response.
 		return fmt.Errorf("this machine's clock differs from the bucket's: %w", err)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
-		return fmt.Errorf("%w: access to %s is denied; a node needs valid credentials with s3:GetObject, s3:PutObject, "+
-			"s3:DeleteObject and s3:ListBucket: %w", errMisconfigured, s.url, err)
+		return fmt.Errorf(
+			"%w: access to %s is denied; a node needs valid credentials with s3:GetObject, s3:PutObject, "+
+				"s3:DeleteObject and s3:ListBucket: %w", errMisconfigured, s.url, err)
 	case status == http.StatusMovedPermanently, code == "AuthorizationHeaderMalformed":
 		return fmt.Errorf("%w: %s is in another region than AWS_REGION: %w", errMisconfigured, s.url, err)
 	case status == http.StatusNotImplemented:

@@ -123,25 +123,31 @@ func parseBucketURL(text string) (bucketName, prefix string, err error) {
 	if !hasScheme || bucketName == "" || strings.ContainsAny(bucketName, ":@?# ") {
 		return "", "", errors.New("the bucket URL must have the form s3://name or s3://name/prefix")
 	}
-	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+	prefix = strings.Trim(prefix, "/")
+	if prefix != "" {
 		prefix += "/"
 	}
 	return bucketName, prefix, nil
 }
 
 func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
-	options := []func(*awsconfig.LoadOptions) error{awsconfig.WithHTTPClient(awshttp.NewBuildableClient()), awsconfig.WithSharedConfigProfile(config.Profile)}
+	options := []func(*awsconfig.LoadOptions) error{
+		awsconfig.WithHTTPClient(awshttp.NewBuildableClient()), awsconfig.WithSharedConfigProfile(config.Profile),
+	}
 	if config.Endpoint != "" {
 		endpoint, err := url.Parse(config.Endpoint)
-		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil {
-			return aws.Config{}, errors.New("the bucket endpoint must have the form http://host:port or https://host:port")
+		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" ||
+			endpoint.Host == "" || endpoint.User != nil {
+			return aws.Config{}, errors.New(
+				"the bucket endpoint must have the form http://host:port or https://host:port")
 		}
 		options = append(options, awsconfig.WithDefaultRegion(defaultEndpointRegion))
 		if !isAWSHost(endpoint.Hostname()) {
 			// An instance role is valid only at AWS.
 			options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 		}
-		hasCredentials := cmp.Or(config.AccessKeyID, config.Profile, os.Getenv(accessKeyVariable), os.Getenv(profileVariable)) != ""
+		hasCredentials := cmp.Or(config.AccessKeyID, config.Profile,
+			os.Getenv(accessKeyVariable), os.Getenv(profileVariable)) != ""
 		if isLoopback(endpoint.Hostname()) && !hasCredentials && !hasCredentialsFileProfile(ctx) {
 			config.AccessKeyID, config.SecretAccessKey = placeholderCredential, placeholderCredential
 		}
@@ -155,7 +161,8 @@ func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
 		return aws.Config{}, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	if sdkConfig.Region == "" {
-		return aws.Config{}, fmt.Errorf("the region of %s is unknown: set AWS_REGION, or --bucket-endpoint for another store than AWS", config.URL)
+		return aws.Config{}, fmt.Errorf(
+			"the region of %s is unknown: set AWS_REGION, or --bucket-endpoint for another store than AWS", config.URL)
 	}
 	return sdkConfig, nil
 }

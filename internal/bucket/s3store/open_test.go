@@ -32,7 +32,8 @@ func getAuthorization(t *testing.T, profile string) string {
 func TestLoopbackEndpointUsesCredentialsFileOnlyIfItHasProfile(t *testing.T) {
 	const packagedPath = "../../../packaging/debian/bucket-credentials"
 	filledPath := filepath.Join(t.TempDir(), "credentials")
-	err := os.WriteFile(filledPath, []byte("[default]\naws_access_key_id = file\naws_secret_access_key = secret\n"), 0o600)
+	err := os.WriteFile(filledPath,
+		[]byte("[default]\naws_access_key_id = file\naws_secret_access_key = secret\n"), 0o600)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +53,8 @@ func TestLoopbackEndpointUsesCredentialsFileOnlyIfItHasProfile(t *testing.T) {
 func TestProfileOverridesTheKeyAndRegionOfTheEnvironment(t *testing.T) {
 	const keys = "aws_access_key_id = profile\naws_secret_access_key = secret\n"
 	path := filepath.Join(t.TempDir(), "config")
-	if err := os.WriteFile(path, []byte("[profile a]\nregion = eu-west-2\n"+keys+"[profile b]\n"+keys), 0o600); err != nil {
+	err := os.WriteFile(path, []byte("[profile a]\nregion = eu-west-2\n"+keys+"[profile b]\n"+keys), 0o600)
+	if err != nil {
 		t.Fatal(err)
 	}
 	for name, value := range map[string]string{

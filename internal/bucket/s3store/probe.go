@@ -93,7 +93,8 @@ func (s *Store) expectRefused(ctx context.Context, key, expectedETag, descriptio
 	})
 	switch {
 	case err == nil:
-		return fmt.Errorf("%w: it accepted a PUT with %s, so a stale node could overwrite newer data", errMisconfigured, description)
+		return fmt.Errorf("%w: it accepted a PUT with %s, so a stale node could overwrite newer data",
+			errMisconfigured, description)
 	case errors.Is(err, bucket.ErrPreconditionFailed):
 		return nil
 	}

@@ -80,7 +80,8 @@ func (b *modelBucket) measure(duration time.Duration) (acceptedPerS, throttledPe
 	b.update(func() { b.acceptedCount, b.throttledCount = 0, 0 })
 	time.Sleep(duration)
 	b.update(func() {
-		acceptedPerS, throttledPerS = float64(b.acceptedCount)/duration.Seconds(), float64(b.throttledCount)/duration.Seconds()
+		acceptedPerS, throttledPerS = float64(b.acceptedCount)/duration.Seconds(),
+			float64(b.throttledCount)/duration.Seconds()
 	})
 	return acceptedPerS, throttledPerS
 }
@@ -93,7 +94,13 @@ type modelNode struct {
 }
 
 func newModelNode(target *modelBucket) *modelNode {
-	return &modelNode{Store: Store{readLane: newLane(readFairnessGain, maxDeferrableInFlight), writeLane: newWriteLane(maxDeferrableInFlight), httpClient: new(httpClient), logger: slog.New(slog.DiscardHandler)}, bucket: target}
+	return &modelNode{
+		Store: Store{
+			readLane: newLane(readFairnessGain, maxDeferrableInFlight), writeLane: newWriteLane(maxDeferrableInFlight),
+			httpClient: new(httpClient), logger: slog.New(slog.DiscardHandler),
+		},
+		bucket: target,
+	}
 }
 
 func (n *modelNode) request(ctx context.Context, priority bucket.Priority) error {
@@ -101,7 +108,8 @@ func (n *modelNode) request(ctx context.Context, priority bucket.Priority) error
 	if n.bucket.isReadClass {
 		selected = n.readLane
 	}
-	_, err := run(bucket.WithPriority(ctx, priority), &n.Store, call[struct{}]{selected, 1, &n.counters.put, n.bucket.send})
+	_, err := run(bucket.WithPriority(ctx, priority), &n.Store,
+		call[struct{}]{selected, 1, &n.counters.put, n.bucket.send})
 	if err == nil {
 		n.completedCount[priority].Add(1)
 	}
@@ -194,9 +202,12 @@ func TestNodesShareTheRateLimit(t *testing.T) {
 			for _, node := range nodes {
 				counts = append(counts, node.completedCount[bucket.PriorityRecovery].Load())
 			}
-			t.Logf("%s: accepted %.0f/s, throttled %.0f/s, %d to %d requests a node", test.name, accepted, throttled, slices.Min(counts), slices.Max(counts))
-			if accepted < float64(test.minimumPerS) || throttled > accepted/2 || slices.Min(counts) < slices.Max(counts)/8 {
-				t.Errorf("%s: expected at least %d/s accepted, at most half as many throttled, and an eighth of the busiest node's count for every node", test.name, test.minimumPerS)
+			t.Logf("%s: accepted %.0f/s, throttled %.0f/s, %d to %d requests a node",
+				test.name, accepted, throttled, slices.Min(counts), slices.Max(counts))
+			if accepted < float64(test.minimumPerS) || throttled > accepted/2 ||
+				slices.Min(counts) < slices.Max(counts)/8 {
+				t.Errorf("%s: expected at least %d/s accepted, at most half as many throttled, "+
+					"and an eighth of the busiest node's count for every node", test.name, test.minimumPerS)
 			}
 		})
 	}
@@ -208,7 +219,8 @@ func TestBackgroundWorkYieldsToOtherNodes(t *testing.T) {
 		var nodes []*modelNode
 		for index := range 20 {
 			nodes = append(nodes, newModelNode(target))
-			nodes[index].saturate(t.Context(), []bucket.Priority{bucket.PriorityRead, bucket.PriorityBackground}[index%2], 64)
+			nodes[index].saturate(t.Context(),
+				[]bucket.Priority{bucket.PriorityRead, bucket.PriorityBackground}[index%2], 64)
 		}
 		time.Sleep(30 * time.Second)
 		var readCount, backgroundCount int64
@@ -258,8 +270,10 @@ func TestSlowBucketCausesNoHedgingStorm(t *testing.T) {
 			during := node.GetCounts()
 			time.Sleep(60 * time.Second)
 			after := node.GetCounts()
-			t.Logf("%v PUTs: %d hedges before, %d in the first 20 s, %d in the next 60 s", latency, before.Hedged, during.Hedged-before.Hedged, after.Hedged-during.Hedged)
-			if during.Hedged > 12 || after.Hedged > during.Hedged || after.Failed > 0 || flushes.getQuantile(1) > latency {
+			t.Logf("%v PUTs: %d hedges before, %d in the first 20 s, %d in the next 60 s",
+				latency, before.Hedged, during.Hedged-before.Hedged, after.Hedged-during.Hedged)
+			if during.Hedged > 12 || after.Hedged > during.Hedged ||
+				after.Failed > 0 || flushes.getQuantile(1) > latency {
 				t.Errorf("counts are %+v and the slowest flush took %v", after, flushes.getQuantile(1))
 			}
 		})
@@ -357,14 +371,17 @@ func TestCallEndsWhileTheBucketThrottles(t *testing.T) {
 			start := time.Now()
 			err := newModelNode(newModelBucket(0)).request(t.Context(), priority)
 			if isDefinite(err) || time.Since(start) > admissionTimeout+time.Second {
-				t.Errorf("priority %d: %v after %v, expected a transient error after %v", priority, err, time.Since(start), admissionTimeout)
+				t.Errorf("priority %d: %v after %v, expected a transient error after %v",
+					priority, err, time.Since(start), admissionTimeout)
 			}
 		})
 	}
 }
 
 func TestHedgeWaitsForThePutThatFailedItsCondition(t *testing.T) {
-	for firstLatency, expected := range map[time.Duration]error{initialTail * 3 / 2: nil, time.Hour: bucket.ErrPreconditionFailed} {
+	for firstLatency, expected := range map[time.Duration]error{
+		initialTail * 3 / 2: nil, time.Hour: bucket.ErrPreconditionFailed,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			node, start := newModelNode(nil), time.Now()
 			send := func(ctx context.Context, _ *progress) (string, error) {
@@ -373,9 +390,12 @@ func TestHedgeWaitsForThePutThatFailedItsCondition(t *testing.T) {
 				}
 				return "etag", task.Goroutines{}.Sleep(ctx, firstLatency)
 			}
-			etag, err := run(bucket.WithPriority(t.Context(), bucket.PriorityFlush), &node.Store, call[string]{node.writeLane, 1, &node.counters.put, send})
-			if !errors.Is(err, expected) || (etag == "") != (err != nil) || node.GetCounts().Hedged != 1 || time.Since(start) > minForcedHedgeDelay {
-				t.Errorf("first PUT of %v: %q, %v after %v with %+v; expected %v", firstLatency, etag, err, time.Since(start), node.GetCounts(), expected)
+			etag, err := run(bucket.WithPriority(t.Context(), bucket.PriorityFlush),
+				&node.Store, call[string]{node.writeLane, 1, &node.counters.put, send})
+			if !errors.Is(err, expected) || (etag == "") != (err != nil) ||
+				node.GetCounts().Hedged != 1 || time.Since(start) > minForcedHedgeDelay {
+				t.Errorf("first PUT of %v: %q, %v after %v with %+v; expected %v",
+					firstLatency, etag, err, time.Since(start), node.GetCounts(), expected)
 			}
 		})
 	}

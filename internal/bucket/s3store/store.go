@@ -120,7 +120,9 @@ func growStack() {
 }
 
 // readBody returns all of byteRange or an error, never a part.
-func readBody(ctx context.Context, output *s3.GetObjectOutput, byteRange bucket.Range, progress *progress) ([]byte, error) {
+func readBody(
+	ctx context.Context, output *s3.GetObjectOutput, byteRange bucket.Range, progress *progress,
+) ([]byte, error) {
 	if output.ContentLength == nil || *output.ContentLength < 0 || *output.ContentLength > maxGetBytes {
 		return nil, fmt.Errorf("the response has no Content-Length from 0 to %d", int64(maxGetBytes))
 	}
@@ -149,9 +151,14 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
 	send := func(ctx context.Context, progress *progress) (string, error) {
 		growStack()
-		body := &payload{data: data, progress: progress, upload: upload{uplink: &s.uplink, priority: bucket.GetPriority(ctx)}}
+		body := &payload{
+			data: data, progress: progress, upload: upload{uplink: &s.uplink, priority: bucket.GetPriority(ctx)},
+		}
 		defer body.revoke()
-		input := &s3.PutObjectInput{Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(), ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum}
+		input := &s3.PutObjectInput{
+			Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(),
+			ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum,
+		}
 		if expectedETag == "" {
 			input.IfNoneMatch = new("*")
 		} else {
@@ -193,7 +200,9 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 			if len(objects) > 0 && key <= objects[len(objects)-1].Key {
 				return nil, fmt.Errorf("%w: %s lists key %q out of order", errMisconfigured, s.url, key)
 			}
-			objects = append(objects, bucket.ObjectInfo{Key: key, SizeBytes: aws.ToInt64(listed.Size), ETag: quoteETag(listed.ETag)})
+			objects = append(objects, bucket.ObjectInfo{
+				Key: key, SizeBytes: aws.ToInt64(listed.Size), ETag: quoteETag(listed.ETag),
+			})
 		}
 		// Only IsTruncated marks the end: a page may be short or empty. The SDK accepts an empty
 		// response body as a page without it.
@@ -218,13 +227,15 @@ func (s *Store) Delete(ctx context.Context, keys []string) error {
 	}
 	for len(pending) > 0 {
 		// While the bucket throttles, a batch is at most one second of this node's share.
-		batchSize := min(len(pending), int(max(1, min(maxDeleteBatchKeys, s.writeLane.getRate(bucket.GetPriority(ctx))))))
+		batchSize := min(len(pending),
+			int(max(1, min(maxDeleteBatchKeys, s.writeLane.getRate(bucket.GetPriority(ctx))))))
 		failures, err := s.deleteBatch(ctx, pending[:batchSize])
 		if len(failures) == 0 && err != nil {
 			return err
 		}
 		if len(failures) >= batchSize {
-			return fmt.Errorf("delete %s: %s: %s", aws.ToString(failures[0].Key), aws.ToString(failures[0].Code), aws.ToString(failures[0].Message))
+			return fmt.Errorf("delete %s: %s: %s",
+				aws.ToString(failures[0].Key), aws.ToString(failures[0].Code), aws.ToString(failures[0].Message))
 		}
 		pending = pending[batchSize:]
 		for _, failure := range failures {

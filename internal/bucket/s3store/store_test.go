@@ -37,7 +37,8 @@ func writeError(w http.ResponseWriter, status int, code string) {
 
 func expectTransient(t *testing.T, err error, expectedText string) {
 	t.Helper()
-	if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed) || !strings.Contains(err.Error(), expectedText) {
+	if err == nil || errors.Is(err, bucket.ErrNotFound) ||
+		errors.Is(err, bucket.ErrPreconditionFailed) || !strings.Contains(err.Error(), expectedText) {
 		t.Errorf("the error is %v, expected a transient one with %q", err, expectedText)
 	}
 }
@@ -85,7 +86,8 @@ func TestErrorsThatSayNothingAboutTheObject(t *testing.T) {
 func TestWritesCarryLengthAndChecksum(t *testing.T) {
 	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength <= 0 || r.Header.Get("X-Amz-Checksum-Crc32") == "" {
-			t.Errorf("%s has length %d and headers %v, expected a length and a CRC-32", r.Method, r.ContentLength, r.Header)
+			t.Errorf("%s has length %d and headers %v, expected a length and a CRC-32",
+				r.Method, r.ContentLength, r.Header)
 		}
 		w.Header().Set("ETag", `"etag"`)
 	})
@@ -114,7 +116,8 @@ func TestGetRefusesAWrongBody(t *testing.T) {
 
 func TestListFollowsEveryPage(t *testing.T) {
 	page := func(nextToken string, keys ...string) string {
-		text := fmt.Sprintf("<IsTruncated>%v</IsTruncated><NextContinuationToken>%s</NextContinuationToken>", nextToken != "", nextToken)
+		text := fmt.Sprintf("<IsTruncated>%v</IsTruncated><NextContinuationToken>%s</NextContinuationToken>",
+			nextToken != "", nextToken)
 		for _, key := range keys {
 			text += "<Contents><Key>" + key + "</Key><Size>1</Size></Contents>"
 		}
@@ -125,11 +128,13 @@ func TestListFollowsEveryPage(t *testing.T) {
 			_, _ = io.WriteString(w, pages[r.URL.Query().Get("continuation-token")])
 		}).List(t.Context(), "")
 	}
-	if objects, err := list(map[string]string{"": page("1", "a"), "1": page("2"), "2": page("", "b")}); err != nil || len(objects) != 2 {
+	if objects, err := list(map[string]string{"": page("1", "a"), "1": page("2"), "2": page("", "b")}); err != nil ||
+		len(objects) != 2 {
 		t.Errorf("List = %v, %v; expected both keys around the empty page", objects, err)
 	}
 	for expectedText, secondPage := range map[string]string{
-		"no IsTruncated": "", "no new continuation token": page("1"), "out of order": page("", "a"), "deserialization failed": page("", "c", "d")[:150],
+		"no IsTruncated": "", "no new continuation token": page("1"),
+		"out of order": page("", "a"), "deserialization failed": page("", "c", "d")[:150],
 	} {
 		_, err := list(map[string]string{"": page("1", "b"), "1": secondPage})
 		expectTransient(t, err, expectedText)
@@ -174,8 +179,10 @@ func TestLargePutArrivesIntact(t *testing.T) {
 	_, _ = rand.Read(data)
 	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
 		digest := sha256.New()
-		if receivedBytes, err := io.Copy(digest, r.Body); err != nil || [sha256.Size]byte(digest.Sum(nil)) != sha256.Sum256(data) {
-			t.Errorf("received %d bytes with the error %v, expected the %d that were put", receivedBytes, err, len(data))
+		receivedBytes, err := io.Copy(digest, r.Body)
+		if err != nil || [sha256.Size]byte(digest.Sum(nil)) != sha256.Sum256(data) {
+			t.Errorf("received %d bytes with the error %v, expected the %d that were put",
+				receivedBytes, err, len(data))
 		}
 		w.Header().Set("ETag", `"1"`)
 	})
@@ -206,7 +213,9 @@ func TestPutReleasesItsData(t *testing.T) {
 
 func TestCheckConditionsRefusesAnUnsafeBucket(t *testing.T) {
 	for expectedText, rewrite := range map[string]func(*http.Request){
-		"accepted a PUT with If-None-Match: * on an existing key": func(r *http.Request) { r.Header.Del("If-None-Match") },
+		"accepted a PUT with If-None-Match: * on an existing key": func(r *http.Request) {
+			r.Header.Del("If-None-Match")
+		},
 		"accepted a PUT with If-Match with another ETag": func(r *http.Request) {
 			if strings.HasSuffix(r.URL.Path, "-refusing") {
 				r.Header.Del("If-Match")
@@ -240,7 +249,9 @@ func TestCheckConditionsToleratesTransientErrors(t *testing.T) {
 	if stats := server.GetStats(); stats != (bucketserver.Stats{}) {
 		t.Errorf("Open made requests: %+v", stats)
 	}
-	server.Configure(`{"put_error_ratio": 0.15, "put_lost_response_ratio": 0.15, "put_conflict_ratio": 0.15, "get_error_ratio": 0.15}`)
+	server.Configure(
+		`{"put_error_ratio": 0.15, "put_lost_response_ratio": 0.15, ` +
+			`"put_conflict_ratio": 0.15, "get_error_ratio": 0.15}`)
 	for range 3 {
 		if err := store.CheckConditions(t.Context()); err != nil {
 			t.Error(err)
@@ -258,7 +269,9 @@ func TestOpenSelectsCredentialsForLoopback(t *testing.T) {
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	t.Setenv("AWS_PROFILE", "")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	for accessKeyID, expected := range map[string]string{"": "Credential=qshard/", "from-environment": "Credential=from-environment/"} {
+	for accessKeyID, expected := range map[string]string{
+		"": "Credential=qshard/", "from-environment": "Credential=from-environment/",
+	} {
 		t.Setenv("AWS_ACCESS_KEY_ID", accessKeyID)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !strings.Contains(r.Header.Get("Authorization"), expected) {

@@ -43,7 +43,8 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 // checkRedirect follows one 307 from a plaintext endpoint, which is how the stand-in spreads its
 // keys. A request that began under TLS is never sent elsewhere.
 func checkRedirect(next *http.Request, previous []*http.Request) error {
-	if next.Response.StatusCode != http.StatusTemporaryRedirect || len(previous) > 1 || previous[0].URL.Scheme != "http" {
+	if next.Response.StatusCode != http.StatusTemporaryRedirect ||
+		len(previous) > 1 || previous[0].URL.Scheme != "http" {
 		return http.ErrUseLastResponse
 	}
 	next.Header.Del("X-Amz-Security-Token")

@@ -13,13 +13,18 @@ func TestTablesYieldOnlyWhileFlushIsLate(t *testing.T) {
 		const partBytes = 4 * yieldBytes
 		var shared uplink
 		open := func(priority bucket.Priority) *payloadReader {
-			return (&payload{data: make([]byte, 10*partBytes), progress: new(progress), upload: upload{uplink: &shared, priority: priority}}).newReader()
+			return (&payload{
+				data: make([]byte, 10*partBytes), progress: new(progress),
+				upload: upload{uplink: &shared, priority: priority},
+			}).newReader()
 		}
 		expectRead := func(reader *payloadReader, expectedBytes int, expectedDelay time.Duration) {
 			t.Helper()
 			start := time.Now()
-			if count, err := reader.Read(make([]byte, partBytes)); err != nil || count != expectedBytes || time.Since(start) != expectedDelay {
-				t.Errorf("read %d bytes in %v with error %v, expected %d in %v", count, time.Since(start), err, expectedBytes, expectedDelay)
+			count, err := reader.Read(make([]byte, partBytes))
+			if err != nil || count != expectedBytes || time.Since(start) != expectedDelay {
+				t.Errorf("read %d bytes in %v with error %v, expected %d in %v",
+					count, time.Since(start), err, expectedBytes, expectedDelay)
 			}
 		}
 		flush, table := open(bucket.PriorityFlush), open(bucket.PriorityCheckpoint)

@@ -72,7 +72,10 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 		return Result{}, err
 	}
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
-	r.next = generation{runNumber: r.catalog.runCount, startTimeMs: startTime.UnixMilli(), snapshotRuns: make([]uint64, len(current.Shards))}
+	r.next = generation{
+		runNumber: r.catalog.runCount, startTimeMs: startTime.UnixMilli(),
+		snapshotRuns: make([]uint64, len(current.Shards)),
+	}
 	t.ShardCount.Store(int64(len(current.Shards)))
 	if err := r.copyShards(ctx, current.Map); err != nil {
 		return Result{}, err
@@ -143,7 +146,8 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err err
 		return err
 	}
 	if r.catalog.clusterID != clusterID {
-		return fmt.Errorf("the destination holds a backup of cluster %s, but the source is cluster %s", r.catalog.clusterID, clusterID)
+		return fmt.Errorf("the destination holds a backup of cluster %s, but the source is cluster %s",
+			r.catalog.clusterID, clusterID)
 	}
 	r.catalog.runCount, r.catalog.nonce = r.catalog.runCount+1, rand.Uint64()
 	if err := r.storeCatalog(ctx); err != nil {
@@ -184,9 +188,10 @@ func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) err
 		doneCount := r.DoneShardCount.Load()
 		r.damage = map[record.ShardID]error{}
 		groups := r.groupPendingShards(current)
-		if err := r.runtime.RunParallel(ctx, len(groups), parallelGroupCount, func(ctx context.Context, index int) error {
-			return r.copyGroup(ctx, current, groups[index])
-		}); err != nil {
+		if err := r.runtime.RunParallel(ctx, len(groups),
+			parallelGroupCount, func(ctx context.Context, index int) error {
+				return r.copyGroup(ctx, current, groups[index])
+			}); err != nil {
 			return err
 		}
 		failedPassCount++
@@ -202,7 +207,8 @@ func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) err
 		if err != nil {
 			return fmt.Errorf("read the source's map again: %w", err)
 		}
-		if current = later.Map; len(r.damage) == 0 {
+		current = later.Map
+		if len(r.damage) == 0 {
 			break
 		}
 	}

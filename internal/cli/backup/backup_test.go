@@ -25,7 +25,8 @@ func newStore(t *testing.T, key string, data []byte) bucket.Store {
 }
 
 func newEmptyCluster(t *testing.T, clusterID string) bucket.Store {
-	return newStore(t, clustermap.Key, clustermap.Encode(&clustermap.Map{ClusterID: clusterID, Version: 1, Shards: make([]clustermap.Shard, 2)}))
+	return newStore(t, clustermap.Key,
+		clustermap.Encode(&clustermap.Map{ClusterID: clusterID, Version: 1, Shards: make([]clustermap.Shard, 2)}))
 }
 
 func TestWrongLocationsAreRefused(t *testing.T) {
@@ -74,7 +75,8 @@ func TestBackupSurvivesTheLossOfOneCatalog(t *testing.T) {
 		t.Helper()
 		report, verifyErr := NewTransfer(copied, nil).Verify(t.Context(), nil)
 		_, restoreErr := NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{})
-		if err = errors.Join(err, verifyErr, restoreErr); err != nil || len(report.Problems) != expectedProblemCount {
+		err = errors.Join(err, verifyErr, restoreErr)
+		if err != nil || len(report.Problems) != expectedProblemCount {
 			t.Fatalf("got %v and %+v, expected %d problems", err, report, expectedProblemCount)
 		}
 	}
@@ -98,7 +100,8 @@ func TestBackupSurvivesTheLossOfOneCatalog(t *testing.T) {
 func newFragment(previousEpoch record.Epoch, previousIndex uint64, epochs ...record.Epoch) record.Fragment {
 	fragment := record.Fragment{Previous: record.Position{Epoch: previousEpoch, Index: previousIndex}}
 	for _, epoch := range epochs {
-		fragment.Entries = append(fragment.Entries, record.NewEntry(record.Position{Epoch: epoch, Index: fragment.End().Index + 1}, record.EntryStart, nil))
+		fragment.Entries = append(fragment.Entries,
+			record.NewEntry(record.Position{Epoch: epoch, Index: fragment.End().Index + 1}, record.EntryStart, nil))
 	}
 	return fragment
 }
@@ -138,8 +141,12 @@ func TestEpochExceedsThoseOfTheSourceAndOfEarlierRestores(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	for _, encoded := range [][]byte{
-		(&catalog{clusterID: "a", runCount: 2, generations: []generation{{runNumber: 2, snapshotRuns: []uint64{1, 2}}}}).encode(),
-		(&snapshot{manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(newFragment(0, 0, 1, 2))}}).encode(),
+		(&catalog{
+			clusterID: "a", runCount: 2, generations: []generation{{runNumber: 2, snapshotRuns: []uint64{1, 2}}},
+		}).encode(),
+		(&snapshot{
+			manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(newFragment(0, 0, 1, 2))},
+		}).encode(),
 		(&inventory{1, listing{"key": {Key: "key", SizeBytes: 1, ETag: "a"}}}).encode(),
 	} {
 		f.Add(encoded[5 : len(encoded)-4])
@@ -147,7 +154,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		d := codec.NewDecoder(payload)
 		if c := decodeCatalog(&d); d.Finish() == nil {
-			if again, err := decodeObject("", c.encode(), catalogFormat, decodeCatalog); err != nil || string(again.encode()) != string(c.encode()) {
+			again, err := decodeObject("", c.encode(), catalogFormat, decodeCatalog)
+			if err != nil || string(again.encode()) != string(c.encode()) {
 				t.Errorf("the catalog %+v became %+v, %v", c, again, err)
 			}
 		}
@@ -159,7 +167,8 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 		d = codec.NewDecoder(payload)
-		if s := decodeSnapshot(&d, "a", 0); d.Finish() == nil && s.getEnd().Index < s.manifest.Checkpoint.Position.Index {
+		s := decodeSnapshot(&d, "a", 0)
+		if d.Finish() == nil && s.getEnd().Index < s.manifest.Checkpoint.Position.Index {
 			t.Errorf("the snapshot %+v ends before its checkpoint", s)
 		}
 	})

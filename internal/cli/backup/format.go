@@ -76,10 +76,12 @@ func (g *generation) getCopyTimeMs(shard record.ShardID) int64 {
 func (g *generation) getStartTime() time.Time { return time.UnixMilli(g.startTimeMs).UTC() }
 
 func (c *catalog) encode() []byte {
-	data := codec.AppendUint64(codec.AppendUvarint(codec.AppendBytes(catalogFormat.Begin(nil), c.clusterID), c.runCount), c.nonce)
+	data := codec.AppendUint64(
+		codec.AppendUvarint(codec.AppendBytes(catalogFormat.Begin(nil), c.clusterID), c.runCount), c.nonce)
 	data = codec.AppendUvarint(data, uint64(len(c.generations)))
 	for _, g := range c.generations {
-		data = codec.AppendUint32(codec.AppendUint64(codec.AppendUvarint(data, g.runNumber), uint64(g.startTimeMs)), uint32(g.maxEpoch))
+		data = codec.AppendUint32(codec.AppendUint64(codec.AppendUvarint(data, g.runNumber), uint64(g.startTimeMs)),
+			uint32(g.maxEpoch))
 		data = codec.AppendUvarint(data, uint64(len(g.snapshotRuns)))
 		for _, runNumber := range g.snapshotRuns {
 			data = codec.AppendUvarint(data, runNumber)
@@ -97,13 +99,16 @@ func (c *catalog) encode() []byte {
 func decodeCatalog(d *codec.Decoder) *catalog {
 	c := &catalog{clusterID: d.ReadString(), runCount: d.ReadUvarint(), nonce: d.ReadUint64()}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		g := generation{runNumber: d.ReadUvarint(), startTimeMs: int64(d.ReadUint64()), maxEpoch: record.Epoch(d.ReadUint32())}
+		g := generation{
+			runNumber: d.ReadUvarint(), startTimeMs: int64(d.ReadUint64()), maxEpoch: record.Epoch(d.ReadUint32()),
+		}
 		for shardCount := d.ReadCount(); shardCount > 0 && !d.Failed(); shardCount-- {
 			g.snapshotRuns = append(g.snapshotRuns, d.ReadUvarint())
 		}
 		c.generations = append(c.generations, g)
 		shardCount := len(g.snapshotRuns)
-		if shardCount == 0 || shardCount > clustermap.MaxShardCount || shardCount != len(c.generations[0].snapshotRuns) {
+		if shardCount == 0 || shardCount > clustermap.MaxShardCount ||
+			shardCount != len(c.generations[0].snapshotRuns) {
 			d.Fail()
 		}
 	}
@@ -124,7 +129,8 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 	if record.IsCorruption(err) || errors.Is(err, bucket.ErrNotFound) {
 		copied, _, copyErr := loadCatalogObject(ctx, client, catalogCopyKey)
 		if copyErr == nil {
-			copied.damage = record.NewCorruptionError(catalogKey, errors.New("it is missing or damaged, but has a copy"))
+			copied.damage = record.NewCorruptionError(catalogKey,
+				errors.New("it is missing or damaged, but has a copy"))
 			c, err = copied, nil
 		} else if !errors.Is(copyErr, bucket.ErrNotFound) {
 			err = copyErr
@@ -162,9 +168,10 @@ type logRange struct {
 }
 
 func describeFragment(fragment record.Fragment) logRange {
-	return logRange{fragment.Previous, fragment.End(), slices.ContainsFunc(fragment.Entries, func(entry record.Entry) bool {
-		return entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount
-	})}
+	return logRange{fragment.Previous, fragment.End(), slices.ContainsFunc(
+		fragment.Entries, func(entry record.Entry) bool {
+			return entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount
+		})}
 }
 
 func getShardPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/", shard) }
@@ -186,7 +193,8 @@ func (s *snapshot) getEnd() record.Position {
 
 // hasDeletedData reports whether the snapshot may hold bytes of a deleted account.
 func (s *snapshot) hasDeletedData() bool {
-	return s.manifest.ComputeTotals().HasUnerasedDeletion || slices.ContainsFunc(s.log, func(stored logRange) bool { return stored.hasDeletion })
+	return s.manifest.ComputeTotals().HasUnerasedDeletion ||
+		slices.ContainsFunc(s.log, func(stored logRange) bool { return stored.hasDeletion })
 }
 
 // snapshotObject is a table, or else a range of the log.
@@ -224,7 +232,8 @@ func (s *snapshot) listKeys() (keys []string) {
 func (s *snapshot) encode() []byte {
 	data := codec.AppendUvarint(codec.AppendBytes(snapshotFormat.Begin(nil), s.manifest.Encode()), uint64(len(s.log)))
 	for _, stored := range s.log {
-		data = codec.AppendBool(record.AppendPosition(record.AppendPosition(data, stored.previous), stored.end), stored.hasDeletion)
+		data = codec.AppendBool(record.AppendPosition(record.AppendPosition(data, stored.previous), stored.end),
+			stored.hasDeletion)
 	}
 	return snapshotFormat.End(data, 0)
 }
@@ -246,15 +255,22 @@ func decodeSnapshot(d *codec.Decoder, clusterID string, shard record.ShardID) *s
 	return s
 }
 
-func loadSnapshot(ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, runNumber uint64) (*snapshot, error) {
-	return loadObject(ctx, client, getSnapshotKey(shard, runNumber), snapshotFormat, func(d *codec.Decoder) *snapshot { return decodeSnapshot(d, clusterID, shard) })
+func loadSnapshot(
+	ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, runNumber uint64,
+) (*snapshot, error) {
+	return loadObject(ctx, client, getSnapshotKey(shard, runNumber), snapshotFormat, func(d *codec.Decoder) *snapshot {
+		return decodeSnapshot(d, clusterID, shard)
+	})
 }
 
 func encodeLog(clusterID string, shard record.ShardID, fragment record.Fragment) []byte {
-	return logFormat.End(record.AppendFragment(codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard)), fragment), 0)
+	return logFormat.End(record.AppendFragment(
+		codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard)), fragment), 0)
 }
 
-func loadLog(ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, stored logRange) (record.Fragment, error) {
+func loadLog(
+	ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, stored logRange,
+) (record.Fragment, error) {
 	return loadObject(ctx, client, stored.getKey(shard), logFormat, func(d *codec.Decoder) record.Fragment {
 		isOwn := d.ReadString() == clusterID && record.ShardID(d.ReadUint32()) == shard
 		fragment := record.ReadFragment(d, nil)
@@ -266,7 +282,9 @@ func loadLog(ctx context.Context, client bucket.Client, clusterID string, shard 
 }
 
 // loadObject reads an object that must exist.
-func loadObject[T any](ctx context.Context, client bucket.Client, key string, format codec.Format, decode func(*codec.Decoder) T) (decoded T, _ error) {
+func loadObject[T any](
+	ctx context.Context, client bucket.Client, key string, format codec.Format, decode func(*codec.Decoder) T,
+) (decoded T, _ error) {
 	object, err := client.Get(ctx, key, bucket.Range{})
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = record.NewCorruptionError(key, err)
@@ -277,7 +295,9 @@ func loadObject[T any](ctx context.Context, client bucket.Client, key string, fo
 	return decodeObject(key, object.Data, format, decode)
 }
 
-func decodeObject[T any](key string, data []byte, format codec.Format, decode func(*codec.Decoder) T) (decoded T, _ error) {
+func decodeObject[T any](
+	key string, data []byte, format codec.Format, decode func(*codec.Decoder) T,
+) (decoded T, _ error) {
 	payload, err := format.Open(data)
 	if err == nil {
 		d := codec.NewDecoder(payload)

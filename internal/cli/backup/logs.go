@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// parallelGroupCount groups of shards each hold up to maxGroupLogBytes of log, and download streamWindowBytes at once.
+	// parallelGroupCount groups of shards each hold up to maxGroupLogBytes of log, and download
+	// streamWindowBytes at once.
 	parallelGroupCount = 4
 	maxGroupLogBytes   = 384 << 20
 	streamWindowBytes  = 64 << 20
@@ -37,7 +38,9 @@ type flushedLog struct {
 
 // readLogs reads the streams of all replicas that current keeps for shards, and seals none. Together
 // with a manifest that is read later, they hold every entry that was flushed before current was read.
-func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map, shards []record.ShardID) ([]flushedLog, error) {
+func readLogs(
+	ctx context.Context, client bucket.Client, current *clustermap.Map, shards []record.ShardID,
+) ([]flushedLog, error) {
 	var heldBytes atomic.Int64
 	admit := func(_ record.ShardID, sizeBytes int64) bool {
 		return heldBytes.Add(sizeBytes) <= maxGroupLogBytes || len(shards) == 1
@@ -45,7 +48,9 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 	logs, streamShards := make([]flushedLog, len(shards)), map[clustermap.Incarnation][]record.ShardID{}
 	for index, id := range shards {
 		shard := &current.Shards[id]
-		logs[index].Constraint = integrity.Constraint{Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()}}
+		logs[index].Constraint = integrity.Constraint{
+			Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()},
+		}
 		for _, config := range shard.Configs {
 			for _, replica := range config.Replicas {
 				streamShards[replica] = append(streamShards[replica], id)
@@ -55,28 +60,32 @@ func readLogs(ctx context.Context, client bucket.Client, current *clustermap.Map
 	delete(streamShards, 0)
 	var mutex sync.Mutex
 	streams, window := slices.Collect(maps.Keys(streamShards)), &logstream.Window{LimitBytes: streamWindowBytes}
-	return logs, client.Runtime.RunParallel(ctx, len(streams), parallelShardCount, func(ctx context.Context, index int) error {
-		request := &logstream.Request{Shards: slices.Compact(streamShards[streams[index]]), Admit: admit, Window: window}
-		contents, err := logstream.Stream{Client: client, ID: streams[index]}.Read(ctx, request)
-		if !admit(0, 0) {
-			return errLogsTooLarge
-		}
-		if err != nil && !record.IsCorruption(err) {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, shard := range request.Shards {
-			logs[slices.Index(shards, shard)].addStream(&contents, err)
-		}
-		return nil
-	})
+	return logs, client.Runtime.RunParallel(ctx, len(streams),
+		parallelShardCount, func(ctx context.Context, index int) error {
+			request := &logstream.Request{
+				Shards: slices.Compact(streamShards[streams[index]]), Admit: admit, Window: window,
+			}
+			contents, err := logstream.Stream{Client: client, ID: streams[index]}.Read(ctx, request)
+			if !admit(0, 0) {
+				return errLogsTooLarge
+			}
+			if err != nil && !record.IsCorruption(err) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, shard := range request.Shards {
+				logs[slices.Index(shards, shard)].addStream(&contents, err)
+			}
+			return nil
+		})
 }
 
 func (l *flushedLog) addStream(contents *logstream.Contents, err error) {
 	l.Floor, l.hiddenEnd = l.Floor.Merge(contents.GetFloor(l.Shard)), cmp.Or(l.hiddenEnd, err)
 	if log := contents.Logs[l.Shard]; log != nil {
-		l.fragments, l.LogEnd, l.damage = append(l.fragments, log.Fragments...), record.MaxPosition(l.LogEnd, log.End), cmp.Or(l.damage, log.Damage)
+		l.fragments, l.LogEnd, l.damage = append(l.fragments, log.Fragments...),
+			record.MaxPosition(l.LogEnd, log.End), cmp.Or(l.damage, log.Damage)
 	}
 }
 
@@ -88,7 +97,8 @@ func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Fragment, 
 	}
 	tail, isLinked := cutFragment(chain.GetFragment(), checkpoint)
 	if !isLinked {
-		return tail, cmp.Or(l.damage, record.Errorf(record.CodeDataCorrupt, "no log stream links revision %v to the checkpoint at revision %v", chain.Missing(), checkpoint))
+		return tail, cmp.Or(l.damage, record.Errorf(record.CodeDataCorrupt,
+			"no log stream links revision %v to the checkpoint at revision %v", chain.Missing(), checkpoint))
 	}
 	return tail, l.hiddenEnd
 }
@@ -96,7 +106,8 @@ func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Fragment, 
 // cutFragment returns the part of fragment after position, if position is in fragment or directly precedes it.
 func cutFragment(fragment record.Fragment, position record.Position) (rest record.Fragment, isFound bool) {
 	count := position.Index - fragment.Previous.Index
-	if count > uint64(len(fragment.Entries)) || (record.Fragment{Previous: fragment.Previous, Entries: fragment.Entries[:count]}).End() != position {
+	if count > uint64(len(fragment.Entries)) ||
+		(record.Fragment{Previous: fragment.Previous, Entries: fragment.Entries[:count]}).End() != position {
 		return fragment, false
 	}
 	return record.Fragment{Previous: position, Entries: fragment.Entries[count:]}, true

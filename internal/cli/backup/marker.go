@@ -52,7 +52,8 @@ func (r *restoreRun) claimDestination(ctx context.Context, sourceClusterID strin
 	case err != nil:
 		return err
 	case r.sourceClusterID != sourceClusterID:
-		return errors.New("the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
+		return errors.New(
+			"the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
 	case r.runNumber != r.generation.runNumber:
 		return r.changeGeneration(ctx)
 	}

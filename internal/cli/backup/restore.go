@@ -69,7 +69,8 @@ func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generati
 			continue
 		}
 		if len(g.skipped) > 0 && !t.AllowsSkippedShards {
-			return nil, fmt.Errorf("the generation of %s skipped %d of %d shards: %v; restore it with --allow-skipped-shards",
+			return nil, fmt.Errorf(
+				"the generation of %s skipped %d of %d shards: %v; restore it with --allow-skipped-shards",
 				formatTime(g.startTimeMs), len(g.skipped), len(g.snapshotRuns), g.skipped[0])
 		}
 		return &g, nil
@@ -235,13 +236,15 @@ func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{
-			Identity: clustermap.Identity{Incarnation: process, ID: "restore-" + m.ClusterID}, State: clustermap.Dead, IsDraining: true, IsDecommissioned: true,
+			Identity: clustermap.Identity{Incarnation: process, ID: "restore-" + m.ClusterID},
+			State:    clustermap.Dead, IsDraining: true, IsDecommissioned: true,
 		})
 	}
 	m.IndexMembers()
 	for index, shard := range r.shards {
 		m.Shards[index] = clustermap.Shard{DurableEpoch: shard.checkpointEpoch, Configs: []clustermap.Config{
-			{Epoch: shard.checkpointEpoch, Replicas: replicas, IsActive: true}, {Epoch: epoch, Replicas: replicas, IsActive: true},
+			{Epoch: shard.checkpointEpoch, Replicas: replicas, IsActive: true},
+			{Epoch: epoch, Replicas: replicas, IsActive: true},
 		}}
 	}
 	return m
@@ -253,7 +256,8 @@ func chooseEpoch(g *generation, now time.Time) (record.Epoch, error) {
 	epoch := int64(g.maxEpoch) + minEpochSkip + clustermap.CountEpochs(g.getStartTime(), now)
 	epoch = max(epoch, clustermap.CountEpochs(clustermap.EpochOrigin, now))
 	if epoch > math.MaxUint32-minEpochSkip {
-		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock", epoch, math.MaxUint32-minEpochSkip)
+		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock",
+			epoch, math.MaxUint32-minEpochSkip)
 	}
 	return record.Epoch(epoch), nil
 }

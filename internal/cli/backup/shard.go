@@ -203,7 +203,9 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Fr
 				continue
 			}
 			if stored.previous == tail.Previous {
-				part := record.Fragment{Previous: tail.Previous, Entries: tail.Entries[:len(tail.Entries)-len(rest.Entries)]}
+				part := record.Fragment{
+					Previous: tail.Previous, Entries: tail.Entries[:len(tail.Entries)-len(rest.Entries)],
+				}
 				if err := c.storeLog(ctx, part); err != nil {
 					return err
 				}
@@ -236,7 +238,8 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Fr
 func (c *shardCopy) storeLog(ctx context.Context, part record.Fragment) (err error) {
 	key := describeFragment(part).getKey(c.log.Shard)
 	if !c.intact.has(key) {
-		c.intact[key], err = c.storeObject(ctx, key, encodeLog(c.catalog.clusterID, c.log.Shard, part), c.listed[key].ETag)
+		c.intact[key], err = c.storeObject(ctx, key,
+			encodeLog(c.catalog.clusterID, c.log.Shard, part), c.listed[key].ETag)
 	}
 	return err
 }

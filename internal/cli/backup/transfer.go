@@ -68,7 +68,10 @@ func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 		return errHoldsCluster
 	}
 	objects, err := t.destination.WithMaxAttempts(firstAttemptCount).List(ctx, "")
-	if index := slices.IndexFunc(objects, func(object bucket.ObjectInfo) bool { return !strings.HasPrefix(object.Key, "probe/") }); index >= 0 {
+	index := slices.IndexFunc(objects, func(object bucket.ObjectInfo) bool {
+		return !strings.HasPrefix(object.Key, "probe/")
+	})
+	if index >= 0 {
 		return fmt.Errorf("the destination holds the object %s, expected an empty prefix", objects[index].Key)
 	}
 	return err

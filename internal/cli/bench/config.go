@@ -137,7 +137,8 @@ func (c *Config) applyDefaults() {
 
 func (c *Config) validate() error {
 	if c.Protocol != ProtocolBinary && c.Protocol != ProtocolHTTP && c.Protocol != ProtocolHTTPOwner {
-		return fmt.Errorf("protocol is %q, expected %q, %q or %q", c.Protocol, ProtocolBinary, ProtocolHTTP, ProtocolHTTPOwner)
+		return fmt.Errorf("protocol is %q, expected %q, %q or %q",
+			c.Protocol, ProtocolBinary, ProtocolHTTP, ProtocolHTTPOwner)
 	}
 	return errors.Join(
 		checkRange("rate", c.Rate, 0.001, maxRate),

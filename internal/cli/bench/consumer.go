@@ -57,8 +57,12 @@ func RunConsumers(ctx context.Context, config ConsumerConfig) (ConsumerReport, e
 	return ConsumerReport{count, computeRate(float64(count), time.Since(startTime)), delays.Summarize()}, err
 }
 
-func (c *ConsumerConfig) readPages(ctx context.Context, cluster *client.Client, partition int) iter.Seq2[client.ChangePage, error] {
-	options := client.ChangeOptions{Since: c.Since, Partition: partition, PartitionCount: c.PartitionCount, Limit: client.MaxChangeLimit}
+func (c *ConsumerConfig) readPages(
+	ctx context.Context, cluster *client.Client, partition int,
+) iter.Seq2[client.ChangePage, error] {
+	options := client.ChangeOptions{
+		Since: c.Since, Partition: partition, PartitionCount: c.PartitionCount, Limit: client.MaxChangeLimit,
+	}
 	if c.Since.IsZero() {
 		return cluster.FollowChanges(ctx, options)
 	}
@@ -80,7 +84,8 @@ func (c *ConsumerConfig) consumePartition(ctx context.Context, partition int, de
 		now := time.Now()
 		for _, change := range page.Changes {
 			if change.Kind != client.ChangeLoss && change.Revision <= lastRevisions[change.Shard] {
-				return fmt.Errorf("revision %s of shard %d arrived after %s", change.Revision, change.Shard, lastRevisions[change.Shard])
+				return fmt.Errorf("revision %s of shard %d arrived after %s",
+					change.Revision, change.Shard, lastRevisions[change.Shard])
 			}
 			lastRevisions[change.Shard] = change.Revision
 			delays.Record(max(now.Sub(change.Time), 0), false)

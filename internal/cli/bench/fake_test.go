@@ -52,7 +52,9 @@ func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revis
 		if f.records[name] == nil {
 			f.records[name] = map[string]client.Record{}
 		}
-		f.records[name][operation.Key] = client.Record{Key: operation.Key, Revision: revision, Value: slices.Clone(operation.Value)}
+		f.records[name][operation.Key] = client.Record{
+			Key: operation.Key, Revision: revision, Value: slices.Clone(operation.Value),
+		}
 	}
 	return revision, err
 }
@@ -76,7 +78,9 @@ func (f *fakeCluster) GetAsync(account, collection, key string, _ time.Time, don
 	}
 }
 
-func (f *fakeCluster) ListAsync(account, collection string, options client.ListOptions, _ time.Time, done func(client.Page, error)) {
+func (f *fakeCluster) ListAsync(
+	account, collection string, options client.ListOptions, _ time.Time, done func(client.Page, error),
+) {
 	var page client.Page
 	f.mutex.Lock()
 	records := f.records[[2]string{account, collection}]

@@ -85,7 +85,9 @@ type encodedHistogram struct {
 
 // MarshalJSON encodes the buckets that are not empty.
 func (h *Histogram) MarshalJSON() ([]byte, error) {
-	encoded := encodedHistogram{int(h.microseconds.SignificantFigures()), h.maxMicroseconds, h.failureCount, h.maxFailedMicroseconds, nil}
+	encoded := encodedHistogram{
+		int(h.microseconds.SignificantFigures()), h.maxMicroseconds, h.failureCount, h.maxFailedMicroseconds, nil,
+	}
 	for _, bar := range h.microseconds.Distribution() {
 		if bar.Count > 0 {
 			encoded.Buckets = append(encoded.Buckets, [2]int64{bar.From, bar.Count})
@@ -105,9 +107,12 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*h = *newHistogram(encoded.DigitCount)
-	h.maxMicroseconds, h.failureCount, h.maxFailedMicroseconds = encoded.MaxMicroseconds, encoded.FailureCount, encoded.MaxFailedMicroseconds
+	h.maxMicroseconds = encoded.MaxMicroseconds
+	h.failureCount = encoded.FailureCount
+	h.maxFailedMicroseconds = encoded.MaxFailedMicroseconds
 	for _, bucket := range encoded.Buckets {
-		if bucket[0] < 0 || bucket[1] < 0 || bucket[1] > maxCount || h.microseconds.RecordValues(bucket[0], bucket[1]) != nil {
+		if bucket[0] < 0 || bucket[1] < 0 || bucket[1] > maxCount ||
+			h.microseconds.RecordValues(bucket[0], bucket[1]) != nil {
 			return fmt.Errorf("histogram bucket %v is out of range", bucket)
 		}
 	}
@@ -140,7 +145,8 @@ type Latency struct {
 }
 
 func (l Latency) String() string {
-	text := fmt.Sprintf("p50 %.2f  p99 %.2f  p99.9 %.2f  p99.99 %.2f  max %.2f ms", l.P50, l.P99, l.P999, l.P9999, l.Max)
+	text := fmt.Sprintf("p50 %.2f  p99 %.2f  p99.9 %.2f  p99.99 %.2f  max %.2f ms",
+		l.P50, l.P99, l.P999, l.P9999, l.Max)
 	if l.FailedCount > 0 {
 		text += fmt.Sprintf("; longest wait %.2f ms", l.LongestWait)
 	}

@@ -97,10 +97,14 @@ type Getter interface {
 }
 
 // getWithRetries repeats a read that a client with FailFastWhenFull has refused, until deadline.
-func getWithRetries(getter Getter, account, collection, key string, deadline time.Time, done func(client.Record, error)) {
+func getWithRetries(
+	getter Getter, account, collection, key string, deadline time.Time, done func(client.Record, error),
+) {
 	getter.GetAsync(account, collection, key, deadline, func(found client.Record, err error) {
 		if errors.Is(err, client.ErrBufferFull) && time.Now().Before(deadline) {
-			time.AfterFunc(readBackRetryDelay, func() { getWithRetries(getter, account, collection, key, deadline, done) })
+			time.AfterFunc(readBackRetryDelay, func() {
+				getWithRetries(getter, account, collection, key, deadline, done)
+			})
 			return
 		}
 		done(found, err)
@@ -130,23 +134,24 @@ func (l *Ledger) ReadBack(ctx context.Context, getter Getter, timeout time.Durat
 		}
 		expected := newExpectation(l.Shape, receipt)
 		pending.Add(1)
-		getWithRetries(getter, expected.account, getCollection(l.HasFixedKeys), expected.key, time.Now().Add(timeout), func(found client.Record, err error) {
-			defer func() { <-slots; pending.Done() }()
-			if !isAnswer(err) {
-				return
-			}
-			mismatch := expected.checkGet(found, err == nil)
-			mutex.Lock()
-			defer mutex.Unlock()
-			counts.Unverified--
-			lastAnswer = time.Now()
-			if mismatch != nil {
-				counts.Wrong++
-				onMismatch(*mismatch)
-			} else if !expected.Position.IsZero() {
-				counts.Verified++
-			}
-		})
+		getWithRetries(getter, expected.account, getCollection(l.HasFixedKeys),
+			expected.key, time.Now().Add(timeout), func(found client.Record, err error) {
+				defer func() { <-slots; pending.Done() }()
+				if !isAnswer(err) {
+					return
+				}
+				mismatch := expected.checkGet(found, err == nil)
+				mutex.Lock()
+				defer mutex.Unlock()
+				counts.Unverified--
+				lastAnswer = time.Now()
+				if mismatch != nil {
+					counts.Wrong++
+					onMismatch(*mismatch)
+				} else if !expected.Position.IsZero() {
+					counts.Verified++
+				}
+			})
 	}
 	pending.Wait()
 	return counts

@@ -19,8 +19,11 @@ func (g *scriptedGetter) GetAsync(_, _, _ string, _ time.Time, done func(client.
 
 func TestRefusedReadBackIsRetriedUntilItsDeadline(t *testing.T) {
 	for timeout, expected := range map[time.Duration]error{time.Hour: client.ErrNotFound, 0: client.ErrBufferFull} {
-		getter, results := &scriptedGetter{client.ErrBufferFull, client.ErrBufferFull, client.ErrNotFound}, make(chan error, 1)
-		getWithRetries(getter, "a", "c", "k", time.Now().Add(timeout), func(_ client.Record, err error) { results <- err })
+		getter := &scriptedGetter{client.ErrBufferFull, client.ErrBufferFull, client.ErrNotFound}
+		results := make(chan error, 1)
+		getWithRetries(getter, "a", "c", "k", time.Now().Add(timeout), func(_ client.Record, err error) {
+			results <- err
+		})
 		if err := <-results; !errors.Is(err, expected) {
 			t.Errorf("a timeout of %v gave %v, expected %v", timeout, err, expected)
 		}

@@ -181,7 +181,8 @@ func (m *Measurements) WriteTimeline(w io.Writer) error {
 		latency := histogram.Summarize()
 		fmt.Fprintf(buffered, "%.1f,%d,%.0f,%.3f,%.3f,%.3f,%d",
 			float64(interval-intervals[0])*TimelineInterval.Seconds(), interval*TimelineInterval.Milliseconds(),
-			float64(histogram.countSuccesses())/TimelineInterval.Seconds(), latency.P50, latency.P99, latency.Max, histogram.failureCount)
+			float64(histogram.countSuccesses())/TimelineInterval.Seconds(),
+			latency.P50, latency.P99, latency.Max, histogram.failureCount)
 		endRow(m.OrdinaryWaits[interval].Milliseconds())
 	}
 	return buffered.Flush()

@@ -34,7 +34,8 @@ func (c *Config) getPeakWriteRate() float64 { return max(c.Rate, c.SpikeRate) }
 
 // chooseSendInterval grows with the rate, because the generators do too, and each writes to every node.
 func (c *Config) chooseSendInterval() time.Duration {
-	return cmp.Or(c.SendInterval, time.Duration(min(1, c.getPeakWriteRate()/maxSendIntervalRate)*float64(maxSendInterval)))
+	return cmp.Or(c.SendInterval,
+		time.Duration(min(1, c.getPeakWriteRate()/maxSendIntervalRate)*float64(maxSendInterval)))
 }
 
 func (c *Config) chooseGeneratorCount(ownerCount int) int {

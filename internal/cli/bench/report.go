@@ -89,7 +89,8 @@ func (m *Measurements) Summarize() Report {
 		WriteGroups: map[string]Latency{},
 		MaxOutage:   Milliseconds(m.MaxOutage.Microseconds()) / 1000,
 
-		GeneratorCPUMicrosecondsPerWrite: roundToHundredths(m.GeneratorCPU.Seconds() * 1e6 / float64(max(1, m.Acknowledged))),
+		GeneratorCPUMicrosecondsPerWrite: roundToHundredths(
+			m.GeneratorCPU.Seconds() * 1e6 / float64(max(1, m.Acknowledged))),
 
 		ClusterUsage: m.Cluster, Mismatches: m.Mismatches, FailureCounts: m.FailureCounts, Measurements: m,
 	}
@@ -108,7 +109,8 @@ func (r Report) CheckAnswers(isExhaustive bool) error {
 	case r.Wrong > 0:
 		return fmt.Errorf("the cluster gave %d wrong answers", r.Wrong)
 	case r.Verified == 0 || isExhaustive && r.Unverified > 0:
-		return fmt.Errorf("the check is incomplete: %d writes were read back, and %d could not be read", r.Verified, r.Unverified)
+		return fmt.Errorf("the check is incomplete: %d writes were read back, and %d could not be read",
+			r.Verified, r.Unverified)
 	}
 	return nil
 }
@@ -119,10 +121,12 @@ func (r Report) String() string {
 	addLine := func(label, format string, arguments ...any) {
 		fmt.Fprintf(&text, "%-14s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
-	addLine("writes", "%.0f/s: %d acknowledged, %d refused, %d unknown", r.WritesPerSecond, r.Acknowledged, r.Refused, r.Unknown)
+	addLine("writes", "%.0f/s: %d acknowledged, %d refused, %d unknown",
+		r.WritesPerSecond, r.Acknowledged, r.Refused, r.Unknown)
 	addLine("write latency", "%v", r.Write)
 	for _, group := range slices.Sorted(maps.Keys(r.WriteGroups)) {
-		addLine("  "+group, "%v (%d writes, %d failed)", r.WriteGroups[group], r.WriteGroups[group].Count, r.WriteGroups[group].FailedCount)
+		addLine("  "+group, "%v (%d writes, %d failed)",
+			r.WriteGroups[group], r.WriteGroups[group].Count, r.WriteGroups[group].FailedCount)
 	}
 	if r.Read.Count > 0 {
 		addLine("reads", "%.0f/s: %d gets, %d lists, %d failed", r.ReadsPerSecond, r.Gets, r.Lists, r.FailedReads)

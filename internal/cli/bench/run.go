@@ -62,7 +62,9 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	return runAgainst(ctx, &config, cluster, openTarget)
 }
 
-func runAgainst(ctx context.Context, config *Config, cluster statusSource, open func(*Config) (target, error)) (Report, error) {
+func runAgainst(
+	ctx context.Context, config *Config, cluster statusSource, open func(*Config) (target, error),
+) (Report, error) {
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	shards, err := cluster.GetShards(connectCtx)
@@ -151,7 +153,8 @@ func (r *runner) warmConnections(shards []status.Shard) {
 	for index := range uint32(len(shards) * warmReadsPerOwner) {
 		account, key := Write{AccountIndex: index}.formatNames(true)
 		owner := shards[SelectShard(account, len(shards))].Owner
-		if readCounts[owner]++; readCounts[owner] > warmReadsPerOwner {
+		readCounts[owner]++
+		if readCounts[owner] > warmReadsPerOwner {
 			continue
 		}
 		for _, g := range r.generators {
@@ -168,7 +171,8 @@ func (r *runner) measureLoad(ctx context.Context) (*Measurements, error) {
 	r.start = r.start.Add(max(0, r.config.StartAt.Sub(r.start)))
 	if r.config.RecordTimeline {
 		// A partial first or last interval would show as a dip in the rate.
-		r.start = r.start.Add((TimelineInterval - time.Duration(r.start.UnixNano())%TimelineInterval) % TimelineInterval)
+		r.start = r.start.Add(
+			(TimelineInterval - time.Duration(r.start.UnixNano())%TimelineInterval) % TimelineInterval)
 	}
 	loadCtx, stopLoad := context.WithDeadline(ctx, r.start.Add(r.config.Warmup+r.config.Duration))
 	defer stopLoad()

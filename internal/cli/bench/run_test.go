@@ -42,11 +42,13 @@ func TestCorrectClusterPasses(t *testing.T) {
 		for _, records := range cluster.records {
 			recordCount += len(records)
 		}
-		if keyCount == 0 && (report.Verified != report.Acknowledged || int64(recordCount) != report.Acknowledged) || keyCount > 0 && recordCount > keyCount {
+		if keyCount == 0 && (report.Verified != report.Acknowledged || int64(recordCount) != report.Acknowledged) ||
+			keyCount > 0 && recordCount > keyCount {
 			t.Errorf("keys=%d: %d records are stored:\n%v", keyCount, recordCount, report)
 		}
 		groups := report.WriteGroups
-		if len(groups) != 3 || groups[GroupOwned].Count+groups[GroupFollowed].Count+groups[GroupOther].Count != report.Acknowledged {
+		if len(groups) != 3 ||
+			groups[GroupOwned].Count+groups[GroupFollowed].Count+groups[GroupOther].Count != report.Acknowledged {
 			t.Errorf("keys=%d: groups are %v, expected a partition of %d writes", keyCount, groups, report.Acknowledged)
 		}
 	}
@@ -70,14 +72,17 @@ func TestWrongAnswersAreCounted(t *testing.T) {
 	for name, c := range cases {
 		config := newTestConfig()
 		config.KeyCount, config.ReadRatio = c.keyCount, c.readRatio
-		if report := runTestLoad(t, &fakeCluster{interceptWrite: c.intercept}, config); report.Wrong == 0 || len(report.Mismatches) == 0 {
+		report := runTestLoad(t, &fakeCluster{interceptWrite: c.intercept}, config)
+		if report.Wrong == 0 || len(report.Mismatches) == 0 {
 			t.Errorf("%s was not detected:\n%v", name, report)
 		}
 	}
 }
 
 func TestOpenOutageAndInfiniteLatency(t *testing.T) {
-	report := runTestLoad(t, &fakeCluster{interceptWrite: func(uint64) (bool, error) { return false, client.ErrBufferFull }}, newTestConfig())
+	report := runTestLoad(t, &fakeCluster{
+		interceptWrite: func(uint64) (bool, error) { return false, client.ErrBufferFull },
+	}, newTestConfig())
 	if report.Refused == 0 || report.Wrong != 0 || report.MaxOutage < 90 {
 		t.Errorf("expected refusals and an outage of the whole run:\n%v", report)
 	}
@@ -91,7 +96,8 @@ func TestInFlightLimitBoundsStalledRequests(t *testing.T) {
 	config := newTestConfig()
 	config.Timeout, config.InFlightBytes = 2*config.Duration, int64(10*(config.ValueBytes+requestOverheadBytes))
 	report := runTestLoad(t, &fakeCluster{isStalled: true}, config)
-	if report.Unsent == 0 || report.Unsent != report.Refused || report.Unknown < 10 || !math.IsInf(float64(report.Write.P50), 1) {
+	if report.Unsent == 0 || report.Unsent != report.Refused ||
+		report.Unknown < 10 || !math.IsInf(float64(report.Write.P50), 1) {
 		t.Errorf("expected 10 pending writes and the rest unsent:\n%v", report)
 	}
 }
@@ -116,7 +122,9 @@ func TestSavedMeasurementsMerge(t *testing.T) {
 	// Rates are rounded to hundredths.
 	const roundingError = 0.015
 	total := merged.Summarize()
-	if math.Abs(total.WritesPerSecond-2*report.WritesPerSecond) > roundingError || total.Write.Max != report.Write.Max || total.WriteGroups[GroupHot].Count != 2*report.WriteGroups[GroupHot].Count {
+	if math.Abs(total.WritesPerSecond-2*report.WritesPerSecond) > roundingError ||
+		total.Write.Max != report.Write.Max ||
+		total.WriteGroups[GroupHot].Count != 2*report.WriteGroups[GroupHot].Count {
 		t.Errorf("two copies of\n%vmerged into\n%v", report, total)
 	}
 	var timeline strings.Builder
@@ -125,8 +133,10 @@ func TestSavedMeasurementsMerge(t *testing.T) {
 	}
 	longest := slices.Max(slices.Collect(maps.Values(merged.OrdinaryWaits)))
 	expected := max(total.WriteGroups[GroupOrdinary].LongestWait, total.OrdinaryRead.LongestWait)
-	if Milliseconds(longest.Microseconds())/1000 != expected || !strings.Contains(timeline.String(), ",ordinary_max_ms\n") {
-		t.Errorf("the longest ordinary wait is %v, expected %v ms, in the timeline %q", longest, expected, timeline.String())
+	if Milliseconds(longest.Microseconds())/1000 != expected ||
+		!strings.Contains(timeline.String(), ",ordinary_max_ms\n") {
+		t.Errorf("the longest ordinary wait is %v, expected %v ms, in the timeline %q",
+			longest, expected, timeline.String())
 	}
 }
 
@@ -139,7 +149,8 @@ func TestMergedRunsCoverBothPeriods(t *testing.T) {
 			merged.Merge(run)
 		}
 		if rate := merged.Summarize().WritesPerSecond; rate != 100 || merged.Start.Unix() != 100 {
-			t.Errorf("runs at %v s merged into %v writes/s from %v, expected 100 from 100 s", startSeconds, rate, merged.Start)
+			t.Errorf("runs at %v s merged into %v writes/s from %v, expected 100 from 100 s",
+				startSeconds, rate, merged.Start)
 		}
 	}
 }
@@ -164,7 +175,9 @@ func TestRunThatCheckedTooLittleFails(t *testing.T) {
 func TestInvalidConfigIsRejected(t *testing.T) {
 	config := newTestConfig()
 	config.Rate, config.ListRatio = math.NaN(), 2
-	if _, err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "rate is NaN") || !strings.Contains(err.Error(), "list-ratio is 2") {
+	_, err := Run(t.Context(), config)
+	if err == nil || !strings.Contains(err.Error(), "rate is NaN") ||
+		!strings.Contains(err.Error(), "list-ratio is 2") {
 		t.Errorf("error is %v, expected both parameters", err)
 	}
 }

@@ -47,7 +47,9 @@ type httpTarget struct {
 	cancel context.CancelFunc
 }
 
-func startCall[Result any](ctx context.Context, deadline time.Time, done func(Result, error), call func(context.Context) (Result, error)) {
+func startCall[Result any](
+	ctx context.Context, deadline time.Time, done func(Result, error), call func(context.Context) (Result, error),
+) {
 	go func() {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
@@ -68,11 +70,17 @@ func (t *httpTarget) WriteAsync(write client.Write, deadline time.Time, done fun
 }
 
 func (t *httpTarget) GetAsync(account, collection, key string, deadline time.Time, done func(client.Record, error)) {
-	startCall(t.ctx, deadline, done, func(ctx context.Context) (client.Record, error) { return t.Get(ctx, account, collection, key) })
+	startCall(t.ctx, deadline, done, func(ctx context.Context) (client.Record, error) {
+		return t.Get(ctx, account, collection, key)
+	})
 }
 
-func (t *httpTarget) ListAsync(account, collection string, options client.ListOptions, deadline time.Time, done func(client.Page, error)) {
-	startCall(t.ctx, deadline, done, func(ctx context.Context) (client.Page, error) { return t.List(ctx, account, collection, options) })
+func (t *httpTarget) ListAsync(
+	account, collection string, options client.ListOptions, deadline time.Time, done func(client.Page, error),
+) {
+	startCall(t.ctx, deadline, done, func(ctx context.Context) (client.Page, error) {
+		return t.List(ctx, account, collection, options)
+	})
 }
 
 // Flush and Receive have nothing to do, since each request does its own I/O.

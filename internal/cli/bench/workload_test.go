@@ -44,7 +44,8 @@ func TestZipfMatchesExactProbabilities(t *testing.T) {
 
 func TestScheduleFollowsRateSteps(t *testing.T) {
 	config := Config{
-		Rate: 10_000, Warmup: time.Second, Duration: 3 * time.Second, SpikeRate: 30_000, SpikeAt: time.Second, SpikeDuration: time.Second,
+		Rate: 10_000, Warmup: time.Second, Duration: 3 * time.Second,
+		SpikeRate: 30_000, SpikeAt: time.Second, SpikeDuration: time.Second,
 		HotAccountRate: 2000, ReadRatio: 2, ListRatio: 0.25,
 	}
 	arrivals := newSchedule(&config, rand.New(rand.NewPCG(1, 2)), 2)
@@ -79,7 +80,8 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 	for _, size := range []int{1, 7, 8, 15, 16, 17, 250} {
 		value := make([]byte, size)
 		fillValue(value, "account", "key", 42)
-		if version, isValid := parseValue(value, "account", "key"); !isValid || size >= minVersionedValueBytes && version != 42 {
+		version, isValid := parseValue(value, "account", "key")
+		if !isValid || size >= minVersionedValueBytes && version != 42 {
 			t.Errorf("size %d: version is %d, valid is %t", size, version, isValid)
 		}
 		if _, isValid := parseValue(value, "account", "other"); isValid {
@@ -103,7 +105,9 @@ func TestCheckList(t *testing.T) {
 		e := newExpectation(shape, Receipt{Write{Version: version}, record.Position{Epoch: 1, Index: version}})
 		value := make([]byte, shape.ValueBytes)
 		fillValue(value, e.account, e.key, version)
-		records = append(records, client.Record{Key: e.key, Revision: client.Revision(e.Position.String()), Value: value})
+		records = append(records, client.Record{
+			Key: e.key, Revision: client.Revision(e.Position.String()), Value: value,
+		})
 		if version == 2 {
 			expected = e
 		}
@@ -134,7 +138,8 @@ func TestQuantilesCountFailuresAsInfinite(t *testing.T) {
 		histogram.Record(time.Duration(index+1)*time.Microsecond, index >= 995)
 	}
 	infinity := Milliseconds(math.Inf(1))
-	if actual, expected := histogram.Summarize(), (Latency{1000, 0.5, 0.99, infinity, infinity, infinity, 5, 1}); actual != expected {
+	actual, expected := histogram.Summarize(), (Latency{1000, 0.5, 0.99, infinity, infinity, infinity, 5, 1})
+	if actual != expected {
 		t.Errorf("latency is %v, expected %v", actual, expected)
 	}
 }

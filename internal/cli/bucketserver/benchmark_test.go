@@ -19,7 +19,9 @@ func BenchmarkTransfer(b *testing.B) {
 				b.Run(fmt.Sprintf("%s/%dKiB/%s", mode, sizeBytes>>10, method), func(b *testing.B) {
 					server := servertest.StartSpread(b, 2)
 					if mode != "spread" {
-						server = servertest.Start(b, bucketserver.Config{InMemory: mode == "memory", Directory: b.TempDir()})
+						server = servertest.Start(b, bucketserver.Config{
+							InMemory: mode == "memory", Directory: b.TempDir(),
+						})
 					}
 					benchmarkTransfer(b, server.OpenStore("benchmark"), method == "put", sizeBytes)
 				})

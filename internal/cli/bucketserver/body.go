@@ -69,7 +69,8 @@ func newBodyReader(body io.Reader, contentLength int64, header http.Header) *bod
 		r.chunkedStream = bufio.NewReader(body)
 		r.source = httputil.NewChunkedReader(r.chunkedStream)
 		decodedLength := header.Get("X-Amz-Decoded-Content-Length")
-		if r.expectedBytes, r.err = strconv.ParseInt(decodedLength, 10, 64); r.err != nil {
+		r.expectedBytes, r.err = strconv.ParseInt(decodedLength, 10, 64)
+		if r.err != nil {
 			r.err = newInvalidArgument("x-amz-decoded-content-length %q is not an integer", decodedLength)
 		}
 	}
@@ -103,12 +104,14 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 // verify returns io.EOF if the body is valid.
 func (r *bodyReader) verify() error {
 	if r.expectedBytes >= 0 && r.sizeBytes != r.expectedBytes {
-		return newError(http.StatusBadRequest, "IncompleteBody", "the body has %d bytes, expected %d", r.sizeBytes, r.expectedBytes)
+		return newError(http.StatusBadRequest, "IncompleteBody", "the body has %d bytes, expected %d",
+			r.sizeBytes, r.expectedBytes)
 	}
 	var trailer textproto.MIMEHeader
 	if r.chunkedStream != nil {
 		// A checksum that is lost to a malformed trailer is reported below.
-		trailer, _ = textproto.NewReader(bufio.NewReader(io.LimitReader(r.chunkedStream, maxTrailerBytes))).ReadMIMEHeader()
+		trailer, _ = textproto.NewReader(
+			bufio.NewReader(io.LimitReader(r.chunkedStream, maxTrailerBytes))).ReadMIMEHeader()
 	}
 	for name, checksum := range r.checksums {
 		expected := r.header.Get(name)
@@ -118,7 +121,8 @@ func (r *bodyReader) verify() error {
 			continue
 		}
 		if actual := base64.StdEncoding.EncodeToString(checksum.Sum(nil)); actual != expected {
-			return newError(http.StatusBadRequest, "BadDigest", "%s of the body is %q, expected %q", name, actual, expected)
+			return newError(http.StatusBadRequest, "BadDigest", "%s of the body is %q, expected %q",
+				name, actual, expected)
 		}
 	}
 	return io.EOF

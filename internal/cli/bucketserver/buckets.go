@@ -17,13 +17,16 @@ var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
 // createBucket succeeds if the bucket exists, as in the region us-east-1.
 func (s *server) createBucket(name string) error {
 	if !bucketNamePattern.MatchString(name) {
-		return newError(http.StatusBadRequest, "InvalidBucketName", "bucket name %q does not match %s", name, bucketNamePattern)
+		return newError(http.StatusBadRequest, "InvalidBucketName", "bucket name %q does not match %s",
+			name, bucketNamePattern)
 	}
 	empty, err := s.store.medium.writeBlob(strings.NewReader(""))
 	if err != nil {
 		return err
 	}
-	err = s.store.commit(&object{metadata: metadata{Name: bucketNamePrefix + name}, blob: empty}, condition{isCreate: true})
+	err = s.store.commit(&object{
+		metadata: metadata{Name: bucketNamePrefix + name}, blob: empty,
+	}, condition{isCreate: true})
 	if errors.Is(err, errPreconditionFailed) {
 		return nil
 	}
@@ -70,9 +73,12 @@ func (s *server) listBuckets(r *request) (response, error) {
 		Buckets []listedBucket `xml:"Buckets>Bucket"`
 	}
 	r.waitForDelay()
-	entries, err := s.store.listNames(r.Context(), listQuery{Prefix: bucketNamePrefix + r.query.Get("prefix"), Limit: math.MaxInt})
+	entries, err := s.store.listNames(r.Context(),
+		listQuery{Prefix: bucketNamePrefix + r.query.Get("prefix"), Limit: math.MaxInt})
 	for _, entry := range entries {
-		output.Buckets = append(output.Buckets, listedBucket{entry.Name[len(bucketNamePrefix):], entry.CommitTime.Format(timestampLayout)})
+		output.Buckets = append(output.Buckets, listedBucket{
+			entry.Name[len(bucketNamePrefix):], entry.CommitTime.Format(timestampLayout),
+		})
 	}
 	return response{document: output}, err
 }

@@ -35,7 +35,8 @@ type diskMedium struct {
 
 // openDiskMedium calls restore for each object in directory, and removes unfinished uploads.
 func openDiskMedium(directory, trashDirectory string, restore func(*object) error) (*diskMedium, error) {
-	if err := errors.Join(os.MkdirAll(directory, 0o700), os.MkdirAll(cmp.Or(trashDirectory, directory), 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(directory, 0o700),
+		os.MkdirAll(cmp.Or(trashDirectory, directory), 0o700)); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(directory)
@@ -64,7 +65,8 @@ func (d *diskMedium) load(restore func(*object) error) error {
 			err = file.remove()
 		case committedExtension:
 			restored := &object{blob: file}
-			if restored.metadata, err = file.readMetadata(); err == nil {
+			restored.metadata, err = file.readMetadata()
+			if err == nil {
 				err = restore(restored)
 			}
 		}
@@ -87,7 +89,8 @@ func (d *diskMedium) writeBlob(source io.Reader) (blob, error) {
 	defer copyBuffers.Put(buffer)
 	// Hiding the file's ReadFrom makes CopyBuffer use buffer.
 	_, err = io.CopyBuffer(struct{ io.Writer }{file}, source, buffer[:])
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return nil, errors.Join(err, result.remove())
 	}
 	return result, nil
@@ -108,7 +111,8 @@ func (b *fileBlob) commit(metadata metadata) error {
 		return err
 	}
 	_, err = file.Write(binary.BigEndian.AppendUint32(trailer, uint32(len(trailer))))
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
 	committedPath := b.path[:len(b.path)-len(uncommittedExtension)] + committedExtension

@@ -41,9 +41,12 @@ var (
 	errNoSuchBucket       = newError(http.StatusNotFound, "NoSuchBucket", "the bucket does not exist")
 	errNoSuchKey          = newError(http.StatusNotFound, "NoSuchKey", "the key does not exist")
 	errNoSuchUpload       = newError(http.StatusNotFound, "NoSuchUpload", "the multipart upload does not exist")
-	errPreconditionFailed = newError(http.StatusPreconditionFailed, "PreconditionFailed", "a condition of the request does not hold")
-	errSlowDown           = newError(http.StatusServiceUnavailable, "SlowDown", "the request rate is over the limit")
-	errInjected           = newError(http.StatusInternalServerError, "InternalError", "injected fault")
-	errConflict           = newError(http.StatusConflict, "ConditionalRequestConflict", "injected conflict with a concurrent request")
-	errTooLarge           = newError(http.StatusBadRequest, "EntityTooLarge", "the object is larger than %d bytes", maxObjectBytes)
+	errPreconditionFailed = newError(http.StatusPreconditionFailed,
+		"PreconditionFailed", "a condition of the request does not hold")
+	errSlowDown = newError(http.StatusServiceUnavailable, "SlowDown", "the request rate is over the limit")
+	errInjected = newError(http.StatusInternalServerError, "InternalError", "injected fault")
+	errConflict = newError(http.StatusConflict,
+		"ConditionalRequestConflict", "injected conflict with a concurrent request")
+	errTooLarge = newError(http.StatusBadRequest, "EntityTooLarge", "the object is larger than %d bytes",
+		maxObjectBytes)
 )

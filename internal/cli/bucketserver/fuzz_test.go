@@ -23,8 +23,11 @@ func FuzzParseRange(f *testing.F) {
 func FuzzChunkedBody(f *testing.F) {
 	f.Add([]byte("4;chunk-signature=0\r\n1234\r\n0\r\nname:value\r\n\r\n"), uint16(4))
 	f.Fuzz(func(t *testing.T, body []byte, decodedLength uint16) {
-		header := http.Header{"X-Amz-Content-Sha256": {"STREAMING-"}, "X-Amz-Decoded-Content-Length": {fmt.Sprint(decodedLength)}}
-		if data, err := io.ReadAll(newBodyReader(bytes.NewReader(body), -1, header)); err == nil && len(data) != int(decodedLength) {
+		header := http.Header{
+			"X-Amz-Content-Sha256": {"STREAMING-"}, "X-Amz-Decoded-Content-Length": {fmt.Sprint(decodedLength)},
+		}
+		data, err := io.ReadAll(newBodyReader(bytes.NewReader(body), -1, header))
+		if err == nil && len(data) != int(decodedLength) {
 			t.Errorf("decoded %d bytes, expected %d", len(data), decodedLength)
 		}
 	})

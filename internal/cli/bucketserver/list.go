@@ -45,7 +45,9 @@ type listParameters struct {
 
 func parseListParameters(query url.Values) (listParameters, error) {
 	parameters := listParameters{
-		listQuery:    listQuery{Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), After: query.Get("marker")},
+		listQuery: listQuery{
+			Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), After: query.Get("marker"),
+		},
 		isVersion2:   query.Get("list-type") == "2",
 		isURLEncoded: query.Get("encoding-type") == "url",
 	}
@@ -61,7 +63,8 @@ func parseListParameters(query url.Values) (listParameters, error) {
 		}
 		parameters.After = cmp.Or(string(token), query.Get("start-after"))
 	}
-	return parameters, errors.Join(validateKey(parameters.Prefix), validateKey(parameters.Delimiter), validateKey(parameters.After))
+	return parameters, errors.Join(validateKey(parameters.Prefix),
+		validateKey(parameters.Delimiter), validateKey(parameters.After))
 }
 
 func (p listParameters) encodeKey(key string) string {
@@ -86,8 +89,9 @@ func (s *server) listObjects(r *request) (response, error) {
 		return response{}, err
 	}
 	result := listResult{
-		Name: r.bucket, Prefix: parameters.encodeKey(parameters.Prefix), Delimiter: parameters.encodeKey(parameters.Delimiter),
-		MaxKeys: parameters.Limit, IsTruncated: len(entries) > pageLimit && pageLimit > 0,
+		Name: r.bucket, Prefix: parameters.encodeKey(parameters.Prefix),
+		Delimiter: parameters.encodeKey(parameters.Delimiter),
+		MaxKeys:   parameters.Limit, IsTruncated: len(entries) > pageLimit && pageLimit > 0,
 	}
 	if parameters.isURLEncoded {
 		result.EncodingType = "url"

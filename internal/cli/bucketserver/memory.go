@@ -94,7 +94,8 @@ func (m *memoryMedium) writeBlob(source io.Reader) (blob, error) {
 	var err error
 	for err == nil {
 		if len(unfilled) == 0 {
-			if unfilled, err = m.allocateChunk(); err != nil {
+			unfilled, err = m.allocateChunk()
+			if err != nil {
 				break
 			}
 			result.chunks = append(result.chunks, unfilled)

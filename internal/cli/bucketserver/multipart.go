@@ -60,11 +60,14 @@ func (s *server) endUpload(ended *upload) (err error) {
 }
 
 func (s *server) createUpload(r *request) (response, error) {
-	created := &upload{id: rand.Text(), name: r.getName(r.key), headers: selectStoredHeaders(r.Header), parts: map[int]*object{}}
+	created := &upload{
+		id: rand.Text(), name: r.getName(r.key), headers: selectStoredHeaders(r.Header), parts: map[int]*object{},
+	}
 	s.uploadTable.mutex.Lock()
 	defer s.uploadTable.mutex.Unlock()
 	if len(s.uploadTable.uploads) >= maxUploadCount {
-		return response{}, newError(http.StatusBadRequest, "InvalidRequest", "%d multipart uploads are unfinished", maxUploadCount)
+		return response{}, newError(http.StatusBadRequest, "InvalidRequest", "%d multipart uploads are unfinished",
+			maxUploadCount)
 	}
 	s.uploadTable.uploads[created.id] = created
 	return response{document: struct {
@@ -77,7 +80,8 @@ func (s *server) createUpload(r *request) (response, error) {
 func (s *server) uploadPart(r *request) (response, error) {
 	partNumber, err := strconv.Atoi(r.query.Get("partNumber"))
 	if err != nil || partNumber < 1 || partNumber > maxPartNumber {
-		return response{}, newInvalidArgument("partNumber is %q, expected 1 to %d", r.query.Get("partNumber"), maxPartNumber)
+		return response{}, newInvalidArgument("partNumber is %q, expected 1 to %d",
+			r.query.Get("partNumber"), maxPartNumber)
 	}
 	part, err := s.receiveObject(r)
 	if err != nil {
@@ -113,7 +117,8 @@ type completedPart struct {
 func (s *server) completeUpload(r *request) (response, error) {
 	var input struct{ Part []completedPart }
 	required, err := r.parseCondition()
-	if err = errors.Join(err, r.decodeXML(&input)); err != nil {
+	err = errors.Join(err, r.decodeXML(&input))
+	if err != nil {
 		return response{}, err
 	}
 	r.waitForDelay()
@@ -134,7 +139,9 @@ func (s *server) completeUpload(r *request) (response, error) {
 	return response{document: struct {
 		XMLName           xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
 		Bucket, Key, ETag string
-	}{Bucket: r.bucket, Key: r.key, ETag: completed.ETag}}, errors.Join(s.commitObject(r, completed, required), s.endUpload(current))
+	}{
+		Bucket: r.bucket, Key: r.key, ETag: completed.ETag,
+	}}, errors.Join(s.commitObject(r, completed, required), s.endUpload(current))
 }
 
 func (u *upload) selectParts(selection []completedPart) ([]*object, error) {
@@ -146,11 +153,14 @@ func (u *upload) selectParts(selection []completedPart) ([]*object, error) {
 		parts[index] = u.parts[selected.PartNumber]
 		switch {
 		case index > 0 && selected.PartNumber <= selection[index-1].PartNumber:
-			return nil, newError(http.StatusBadRequest, "InvalidPartOrder", "part %d is out of order", selected.PartNumber)
+			return nil, newError(http.StatusBadRequest, "InvalidPartOrder", "part %d is out of order",
+				selected.PartNumber)
 		case parts[index] == nil || !matchETag(selected.ETag, parts[index].ETag):
-			return nil, newError(http.StatusBadRequest, "InvalidPart", "no part %d has ETag %s", selected.PartNumber, selected.ETag)
+			return nil, newError(http.StatusBadRequest, "InvalidPart", "no part %d has ETag %s",
+				selected.PartNumber, selected.ETag)
 		case index < len(selection)-1 && parts[index].SizeBytes < minPartBytes:
-			return nil, newError(http.StatusBadRequest, "EntityTooSmall", "part %d has under %d bytes", selected.PartNumber, minPartBytes)
+			return nil, newError(http.StatusBadRequest, "EntityTooSmall", "part %d has under %d bytes",
+				selected.PartNumber, minPartBytes)
 		}
 	}
 	return parts, nil

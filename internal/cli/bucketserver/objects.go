@@ -22,7 +22,9 @@ func (s *server) writeObject(r *request, body *bodyReader) (*object, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &object{blob: data, metadata: metadata{Name: r.getName(r.key), SizeBytes: body.sizeBytes, ETag: body.getETag()}}, nil
+	return &object{
+		blob: data, metadata: metadata{Name: r.getName(r.key), SizeBytes: body.sizeBytes, ETag: body.getETag()},
+	}, nil
 }
 
 // receiveObject stores the request's body, and then waits for the injected delay.
@@ -136,7 +138,8 @@ func parseRange(headerValue string, sizeBytes int64) (start, end int64, isRange 
 
 func (s *server) deleteObject(r *request) (response, error) {
 	r.waitForDelay()
-	return response{status: http.StatusNoContent}, s.store.delete(r.getName(r.key), condition{etag: r.Header.Get("If-Match")})
+	return response{status: http.StatusNoContent}, s.store.delete(r.getName(r.key),
+		condition{etag: r.Header.Get("If-Match")})
 }
 
 type deletedKey struct {

@@ -44,7 +44,8 @@ func TestObjectRequests(t *testing.T) {
 	forEachMode(t, func(t *testing.T, server *servertest.Server) {
 		const path = "/qshard/a//../b%20c"
 		expectText(t, server.Expect(404, "PUT", path, "x", "If-Match", `"0"`).Body, "NoSuchKey")
-		etag := server.Expect(200, "PUT", path, "0123456789", "If-None-Match", "*", "X-Amz-Meta-Mtime", "7").Header.Get("ETag")
+		etag := server.Expect(200, "PUT", path, "0123456789", "If-None-Match", "*", "X-Amz-Meta-Mtime", "7").Header.Get(
+			"ETag")
 		server.Expect(412, "PUT", path, "x", "If-None-Match", "*")
 		server.Expect(412, "PUT", path, "x", "If-Match", `"0"`)
 		server.Expect(501, "PUT", path, "x", "If-None-Match", etag)
@@ -54,10 +55,13 @@ func TestObjectRequests(t *testing.T) {
 		server.Expect(304, "GET", path, "", "If-None-Match", etag)
 		server.Expect(412, "DELETE", path, "", "If-Match", `"0"`)
 		server.Expect(404, "GET", "/qshard/b%20c", "")
-		if header := server.Expect(200, "HEAD", path, "").Header; header.Get("Content-Length") != "10" || header.Get("X-Amz-Meta-Mtime") != "7" {
+		header := server.Expect(200, "HEAD", path, "").Header
+		if header.Get("Content-Length") != "10" || header.Get("X-Amz-Meta-Mtime") != "7" {
 			t.Errorf("HEAD returned %v", header)
 		}
-		for byteRange, expected := range map[string]string{"2-4": "234", "8-": "89", "8-99": "89", "-3": "789", "-99": "0123456789"} {
+		for byteRange, expected := range map[string]string{
+			"2-4": "234", "8-": "89", "8-99": "89", "-3": "789", "-99": "0123456789",
+		} {
 			if body := server.Expect(206, "GET", path, "", "Range", "bytes="+byteRange).Body; body != expected {
 				t.Errorf("range %s is %q, expected %q", byteRange, body, expected)
 			}
@@ -82,9 +86,11 @@ func TestBucketRequests(t *testing.T) {
 		server.Expect(404, "GET", "/qshard/key", "")
 		expectText(t, server.Expect(200, "GET", "/", "").Body, "<Name>other</Name>")
 		server.Expect(409, "DELETE", "/other", "")
-		server.Expect(400, "POST", "/other?delete", "<Delete>"+strings.Repeat("<Object><Key>key</Key></Object>", 1001)+"</Delete>")
+		server.Expect(400, "POST", "/other?delete",
+			"<Delete>"+strings.Repeat("<Object><Key>key</Key></Object>", 1001)+"</Delete>")
 		server.Expect(400, "POST", "/other?delete", "<Delete>")
-		expectText(t, server.Expect(200, "POST", "/other?delete", "<Delete><Object><Key>key</Key></Object></Delete>").Body, "<Deleted><Key>key</Key>")
+		expectText(t, server.Expect(200, "POST", "/other?delete",
+			"<Delete><Object><Key>key</Key></Object></Delete>").Body, "<Deleted><Key>key</Key>")
 		server.Expect(204, "DELETE", "/other", "")
 		server.Expect(404, "GET", "/other", "")
 	})
@@ -93,21 +99,29 @@ func TestBucketRequests(t *testing.T) {
 func TestChecksumsAndChunkedBodies(t *testing.T) {
 	server := startInMemory(t)
 	for _, algorithm := range []types.ChecksumAlgorithm{"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"} {
-		input := &s3.PutObjectInput{Bucket: new("qshard"), Key: new("sdk"), Body: strings.NewReader("data"), ChecksumAlgorithm: algorithm}
+		input := &s3.PutObjectInput{
+			Bucket: new("qshard"), Key: new("sdk"), Body: strings.NewReader("data"), ChecksumAlgorithm: algorithm,
+		}
 		if _, err := servertest.NewSDKClient(server.URL).PutObject(t.Context(), input); err != nil {
 			t.Errorf("%s: %v", algorithm, err)
 		}
-		expectText(t, server.Expect(400, "PUT", "/qshard/key", "data", "X-Amz-Checksum-"+string(algorithm), "AAAAAA==").Body, "BadDigest")
+		expectText(t, server.Expect(400,
+			"PUT", "/qshard/key", "data", "X-Amz-Checksum-"+string(algorithm), "AAAAAA==").Body, "BadDigest")
 	}
 	digest := md5.Sum([]byte("123456789"))
 	server.Expect(400, "PUT", "/qshard/key", "other", "Content-MD5", base64.StdEncoding.EncodeToString(digest[:]))
-	etag := server.Expect(200, "PUT", "/qshard/plain", "123456789", "Content-MD5", base64.StdEncoding.EncodeToString(digest[:])).Header.Get("ETag")
+	etag := server.Expect(200, "PUT", "/qshard/plain", "123456789", "Content-MD5",
+		base64.StdEncoding.EncodeToString(digest[:])).Header.Get("ETag")
 
 	headers := []string{
-		"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Decoded-Content-Length", "9", "X-Amz-Trailer", "x-amz-checksum-crc32",
+		"X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+		"X-Amz-Decoded-Content-Length", "9", "X-Amz-Trailer", "x-amz-checksum-crc32",
 	}
-	const chunks, trailer = "4;chunk-signature=0\r\n1234\r\n5\r\n56789\r\n0\r\n", "x-amz-checksum-crc32:y/Q5Jg==\r\n\r\n"
-	for _, invalid := range []string{chunks + "\r\n", chunks[:20], "4\r\n1234\r\n0\r\n" + trailer, strings.Replace(chunks, "9", "0", 1) + trailer} {
+	const chunks = "4;chunk-signature=0\r\n1234\r\n5\r\n56789\r\n0\r\n"
+	const trailer = "x-amz-checksum-crc32:y/Q5Jg==\r\n\r\n"
+	for _, invalid := range []string{
+		chunks + "\r\n", chunks[:20], "4\r\n1234\r\n0\r\n" + trailer, strings.Replace(chunks, "9", "0", 1) + trailer,
+	} {
 		server.Expect(400, "PUT", "/qshard/key", invalid, headers...)
 	}
 	server.Expect(404, "GET", "/qshard/key", "")
@@ -116,12 +130,14 @@ func TestChecksumsAndChunkedBodies(t *testing.T) {
 }
 
 func TestEmptyPutGetsContinue(t *testing.T) {
-	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(startInMemory(t).URL, "http://"))
+	connection, err := new(net.Dialer).DialContext(t.Context(),
+		"tcp", strings.TrimPrefix(startInMemory(t).URL, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	fmt.Fprint(connection, "PUT /qshard/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n")
+	fmt.Fprint(connection,
+		"PUT /qshard/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n")
 	statusLine, _ := bufio.NewReader(connection).ReadString('\n')
 	expectText(t, statusLine, "100 Continue")
 }
@@ -132,7 +148,8 @@ func TestMultipartUpload(t *testing.T) {
 			var created struct {
 				ID string `xml:"UploadId"`
 			}
-			if err := xml.Unmarshal([]byte(server.Expect(200, "POST", "/qshard/key?uploads", "").Body), &created); err != nil {
+			err := xml.Unmarshal([]byte(server.Expect(200, "POST", "/qshard/key?uploads", "").Body), &created)
+			if err != nil {
 				t.Fatal(err)
 			}
 			path = "/qshard/key?uploadId=" + created.ID
@@ -167,7 +184,8 @@ func listAllPages(t *testing.T, server *servertest.Server, query url.Values) (en
 			Keys                              []string `xml:"Contents>Key"`
 			Prefixes                          []string `xml:"CommonPrefixes>Prefix"`
 		}
-		if err := xml.Unmarshal([]byte(server.Expect(http.StatusOK, "GET", "/qshard?"+query.Encode(), "").Body), &page); err != nil {
+		err := xml.Unmarshal([]byte(server.Expect(http.StatusOK, "GET", "/qshard?"+query.Encode(), "").Body), &page)
+		if err != nil {
 			t.Fatal(err)
 		}
 		for _, encoded := range append(page.Keys, page.Prefixes...) {

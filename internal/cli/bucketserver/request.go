@@ -49,7 +49,10 @@ type request struct {
 
 func newRequest(serverContext context.Context, r *http.Request) *request {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	return &request{Request: r, bucket: bucket, key: key, query: r.URL.Query(), arrivalTime: time.Now(), serverContext: serverContext}
+	return &request{
+		Request: r, bucket: bucket, key: key, query: r.URL.Query(), arrivalTime: time.Now(),
+		serverContext: serverContext,
+	}
 }
 
 // getName returns the name of key in the index.
@@ -73,7 +76,8 @@ func (r *request) discardBody() {
 }
 
 func (r *request) decodeXML(target any) error {
-	document, err := io.ReadAll(newBodyReader(http.MaxBytesReader(nil, r.Body, maxDocumentBytes), r.ContentLength, r.Header))
+	document, err := io.ReadAll(
+		newBodyReader(http.MaxBytesReader(nil, r.Body, maxDocumentBytes), r.ContentLength, r.Header))
 	if err != nil {
 		return err
 	}
@@ -94,7 +98,8 @@ func (r *request) parseCondition() (condition, error) {
 func validateKey(key string) error {
 	switch {
 	case len(key) > maxKeyBytes:
-		return newError(http.StatusBadRequest, "KeyTooLongError", "the key has %d bytes, expected at most %d", len(key), maxKeyBytes)
+		return newError(http.StatusBadRequest, "KeyTooLongError", "the key has %d bytes, expected at most %d",
+			len(key), maxKeyBytes)
 	case !utf8.ValidString(key):
 		return newInvalidArgument("key %q is not valid UTF-8", key)
 	}

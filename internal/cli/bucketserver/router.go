@@ -82,17 +82,20 @@ func (r *router) forward(w http.ResponseWriter, admitted *request) {
 }
 
 // callUpstreams sends every upstream its input in parallel, and returns their outputs.
-func callUpstreams[Output any](ctx context.Context, r *router, method, path string, getInput func(upstreamIndex int) any) ([]Output, error) {
+func callUpstreams[Output any](
+	ctx context.Context, r *router, method, path string, getInput func(upstreamIndex int) any,
+) ([]Output, error) {
 	ctx, cancel := context.WithTimeout(ctx, upstreamCallTimeout)
 	defer cancel()
 	outputs := make([]Output, len(r.upstreams))
-	return outputs, task.Goroutines{}.RunParallel(ctx, len(outputs), len(outputs), func(ctx context.Context, index int) error {
-		target := r.upstreams[index].JoinPath(path).String()
-		if err := r.call(ctx, method, target, getInput(index), &outputs[index]); err != nil {
-			return fmt.Errorf("%s %s: %w", method, target, err)
-		}
-		return nil
-	})
+	return outputs, task.Goroutines{}.RunParallel(ctx, len(outputs),
+		len(outputs), func(ctx context.Context, index int) error {
+			target := r.upstreams[index].JoinPath(path).String()
+			if err := r.call(ctx, method, target, getInput(index), &outputs[index]); err != nil {
+				return fmt.Errorf("%s %s: %w", method, target, err)
+			}
+			return nil
+		})
 }
 
 func (r *router) call(ctx context.Context, method, target string, input, output any) error {
@@ -109,7 +112,8 @@ func (r *router) call(ctx context.Context, method, target string, input, output 
 		return err
 	}
 	defer reply.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(reply.Body, maxDocumentBytes)); err != nil {
+	body, err = io.ReadAll(io.LimitReader(reply.Body, maxDocumentBytes))
+	if err != nil {
 		return err
 	}
 	if reply.StatusCode != http.StatusOK {
@@ -122,7 +126,8 @@ func (r *router) listNames(ctx context.Context, query listQuery) ([]listEntry, e
 	pages, err := callUpstreams[[]listEntry](ctx, r, http.MethodPost, upstreamListPath, func(int) any { return query })
 	entries := slices.Concat(pages...)
 	slices.SortFunc(entries, func(a, b listEntry) int { return strings.Compare(a.Name, b.Name) })
-	entries = slices.CompactFunc(entries, func(a, b listEntry) bool { return a.Name == b.Name }) // Common prefixes repeat.
+	// Common prefixes repeat.
+	entries = slices.CompactFunc(entries, func(a, b listEntry) bool { return a.Name == b.Name })
 	return entries[:min(len(entries), query.Limit)], err
 }
 
@@ -132,7 +137,9 @@ func (r *router) deleteNames(ctx context.Context, names []string) error {
 		index := r.getUpstreamIndex(name)
 		namesByUpstream[index] = append(namesByUpstream[index], name)
 	}
-	_, err := callUpstreams[any](ctx, r, http.MethodPost, upstreamDeletePath, func(index int) any { return namesByUpstream[index] })
+	_, err := callUpstreams[any](ctx, r, http.MethodPost, upstreamDeletePath, func(index int) any {
+		return namesByUpstream[index]
+	})
 	return err
 }
 

@@ -78,7 +78,9 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 	defer listener.Close()
 	guard, err := security.NewGuard("", config.Insecure, listener.Addr().String())
 	if err != nil {
-		return fmt.Errorf("the bucket server has no authentication, so listening on %s, which is not loopback, requires --insecure", listener.Addr())
+		return fmt.Errorf(
+			"the bucket server has no authentication, so listening on %s, "+
+				"which is not loopback, requires --insecure", listener.Addr())
 	}
 	s, err := newServer(config)
 	if err != nil {
@@ -88,13 +90,15 @@ func Run(ctx context.Context, listener net.Listener, config Config) error {
 	defer cancel()
 	httpServer := &http.Server{
 		Handler: s.newHandler(ctx, guard), ConnState: s.trackConnection, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		ReadHeaderTimeout: readHeaderTimeout, ReadTimeout: requestTimeout,
+		WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
 	}
 	s.activity.Go(func() {
 		<-ctx.Done()
 		_ = httpServer.Close() // Serve reports the listener's errors.
 	})
-	if err = httpServer.Serve(listener); errors.Is(err, http.ErrServerClosed) {
+	err = httpServer.Serve(listener)
+	if errors.Is(err, http.ErrServerClosed) {
 		err = nil
 	}
 	cancel()

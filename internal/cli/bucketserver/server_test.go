@@ -51,7 +51,8 @@ func TestStartIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	servertest.Start(t, bucketserver.Config{Directory: directory}).GetStats()
 	for expected, config := range map[string]bucketserver.Config{
-		"requires one of": {}, "in use by another": {Directory: directory}, "InvalidBucketName": {InMemory: true, Bucket: "_"},
+		"requires one of": {}, "in use by another": {Directory: directory},
+		"InvalidBucketName":         {InMemory: true, Bucket: "_"},
 		"expected http://host:port": {Upstreams: []string{"host:1"}},
 		"put_error_ratio":           {InMemory: true, Settings: bucketserver.Settings{PutErrorRatio: 2}},
 	} {
@@ -63,7 +64,9 @@ func TestStartIsRefused(t *testing.T) {
 
 func TestWebPagesAreRefused(t *testing.T) {
 	server := startInMemory(t)
-	for _, headers := range [][]string{{"Host", "rebound.example"}, {"Origin", "http://page.example"}, {"Sec-Fetch-Site", "cross-site"}} {
+	for _, headers := range [][]string{
+		{"Host", "rebound.example"}, {"Origin", "http://page.example"}, {"Sec-Fetch-Site", "cross-site"},
+	} {
 		server.Expect(403, "GET", "/qshard", "", headers...)
 		server.Expect(403, "POST", "/_admin/config", `{"put_error_ratio": 1}`, headers...)
 	}
@@ -88,7 +91,8 @@ func TestObjectsSurviveARestart(t *testing.T) {
 	// A process that is killed can leave a replaced version and a partial upload.
 	entries, _ := os.ReadDir(firstFiles)
 	for _, entry := range entries {
-		if err := os.Rename(filepath.Join(firstFiles, entry.Name()), filepath.Join(config.Directory, entry.Name())); err != nil {
+		err := os.Rename(filepath.Join(firstFiles, entry.Name()), filepath.Join(config.Directory, entry.Name()))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -98,8 +102,10 @@ func TestObjectsSurviveARestart(t *testing.T) {
 	server = servertest.Start(t, config)
 	expectText(t, server.Expect(200, "GET", "/other", "").Body, listing)
 	expectText(t, server.Expect(200, "GET", "/other/key", "").Body, "second")
-	if entries, _ = os.ReadDir(config.Directory); len(entries) != 3 || server.GetStats().StoredBytes != 6 {
-		t.Errorf("the directory has %v and stats are %+v, expected two buckets and one object", entries, server.GetStats())
+	entries, _ = os.ReadDir(config.Directory)
+	if len(entries) != 3 || server.GetStats().StoredBytes != 6 {
+		t.Errorf("the directory has %v and stats are %+v, expected two buckets and one object",
+			entries, server.GetStats())
 	}
 	server.Stop()
 
@@ -153,7 +159,8 @@ func TestConditionIsCheckedAfterTheDelay(t *testing.T) {
 		if status := <-slowStatus; fast.Status == 200 && status == 412 {
 			return
 		} else if elapsed < delay || delay > 10*time.Second {
-			t.Fatalf("the PUT that started first got %d and the fast one %d (%v), expected 412 and 200", status, fast.Status, err)
+			t.Fatalf("the PUT that started first got %d and the fast one %d (%v), expected 412 and 200",
+				status, fast.Status, err)
 		}
 	}
 }
@@ -180,7 +187,8 @@ func TestLimitsAndStats(t *testing.T) {
 		server.Expect(206, "GET", "/qshard/key", "", "Range", "bytes=0-2")
 		server.Expect(404, "HEAD", "/qshard/absent", "")
 		server.Configure(`{"put_limit_per_s": 0.001}`)
-		expectText(t, server.Expect(200, "POST", "/qshard?delete", "<Delete><Object><Key>a</Key></Object><Object><Key>key</Key></Object></Delete>").Body,
+		expectText(t, server.Expect(200, "POST", "/qshard?delete",
+			"<Delete><Object><Key>a</Key></Object><Object><Key>key</Key></Object></Delete>").Body,
 			"<Error><Key>key</Key><Code>SlowDown</Code>")
 		server.Configure(`{"get_limit_per_s": 0.001}`) // The other limiter stays empty.
 		expectText(t, server.Expect(503, "PUT", "/qshard/other", "x").Body, "SlowDown")
@@ -188,7 +196,8 @@ func TestLimitsAndStats(t *testing.T) {
 		server.Expect(200, "HEAD", "/qshard/key", "")
 		server.Expect(503, "GET", "/qshard/key", "")
 		expected := bucketserver.Stats{
-			Put: 3, Get: 2, Head: 2, List: 1, Delete: 1, Throttled: 3, PreconditionFailed: 1, BytesIn: 7, BytesOut: 3, Objects: 1, StoredBytes: 5,
+			Put: 3, Get: 2, Head: 2, List: 1, Delete: 1, Throttled: 3,
+			PreconditionFailed: 1, BytesIn: 7, BytesOut: 3, Objects: 1, StoredBytes: 5,
 		}
 		if stats := server.GetStats(); stats != expected {
 			t.Errorf("stats are %+v, expected %+v", stats, expected)
@@ -201,7 +210,8 @@ func TestInvalidSettingsChangeNothing(t *testing.T) {
 	server.Configure(`{"put_latency_ms": [1, 2]}`)
 	before := server.Expect(200, "GET", "/_admin/config", "").Body
 	for _, settings := range []string{
-		``, `[]`, `{"unknown": 1}`, `{"put_latency_ms": [5, 1]}`, `{"put_latency_ms": [5]}`, `{"get_latency_ms": [-1, 1]}`,
+		``, `[]`, `{"unknown": 1}`, `{"put_latency_ms": [5, 1]}`,
+		`{"put_latency_ms": [5]}`, `{"get_latency_ms": [-1, 1]}`,
 		`{"put_latency_ms": [0, 0], "get_error_ratio": 1.5}`, `{"get_limit_per_s": -1}`, `{"list_page_limit": 1001}`,
 	} {
 		server.Expect(400, "POST", "/_admin/config", settings)
@@ -259,11 +269,14 @@ func TestSpreadDataBypassesTheRouter(t *testing.T) {
 	router.Configure(`{"put_latency_ms": [20, 20]}`)
 	store, start := router.OpenStore("n0"), time.Now()
 	for index := range 10 {
-		if _, err := store.Put(bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint), fmt.Sprint(index), make([]byte, 1<<20), ""); err != nil {
+		_, err := store.Put(bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint),
+			fmt.Sprint(index), make([]byte, 1<<20), "")
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	if stats := router.GetStats(); stats.Put != 10 || stats.StoredBytes != 10<<20 || time.Since(start) < 200*time.Millisecond {
+	stats := router.GetStats()
+	if stats.Put != 10 || stats.StoredBytes != 10<<20 || time.Since(start) < 200*time.Millisecond {
 		t.Errorf("stats are %+v after %v, expected 10 PUTs of at least 20 ms", stats, time.Since(start))
 	}
 	if upstreams[0].GetStats().Objects == 0 || upstreams[1].GetStats().Objects == 0 {

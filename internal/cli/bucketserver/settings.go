@@ -46,7 +46,8 @@ func (s Settings) validate() error {
 	for name, bounds := range map[string][]float64{
 		"put_latency_ms": s.PutLatencyMs, "get_latency_ms": s.GetLatencyMs, "put_late_delay_ms": s.PutLateDelayMs,
 	} {
-		isValid := bounds == nil || len(bounds) == 2 && 0 <= bounds[0] && bounds[0] <= bounds[1] && bounds[1] <= maxDelayMs
+		isValid := bounds == nil ||
+			len(bounds) == 2 && 0 <= bounds[0] && bounds[0] <= bounds[1] && bounds[1] <= maxDelayMs
 		if !isValid {
 			return fmt.Errorf("%s is %v, expected [min, max] with 0 <= min <= max <= %d", name, bounds, maxDelayMs)
 		}

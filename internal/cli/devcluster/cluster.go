@@ -96,7 +96,8 @@ func (c *Cluster) acquireResources() error {
 	if err := errors.Join(config.checkShardCount(), config.checkPorts(), config.divideResources()); err != nil {
 		return err
 	}
-	if c.prober, err = newProber(config.CredentialsDirectory); err != nil {
+	c.prober, err = newProber(config.CredentialsDirectory)
+	if err != nil {
 		return err
 	}
 	// A script that waits for the file must not find the previous run's PIDs.

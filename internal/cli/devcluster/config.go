@@ -95,14 +95,18 @@ func (c *Config) validate() error {
 	case c.NodeCount < minNodeCount:
 		return fmt.Errorf("the node count is %d, but three replicas need at least %d nodes", c.NodeCount, minNodeCount)
 	case c.NodeCount > c.MaxNodeCount:
-		return fmt.Errorf("the node count is %d, but each node needs two ports and the range of %d ports holds at most %d nodes",
+		return fmt.Errorf(
+			"the node count is %d, but each node needs two ports and the range of %d ports holds at most %d nodes",
 			c.NodeCount, c.countPorts(), c.MaxNodeCount)
 	case c.RackCount < 1 || c.FeedCount < 1 || c.ShardCount < 1:
-		return fmt.Errorf("the rack count %d, feed count %d and shard count %d must be at least 1", c.RackCount, c.FeedCount, c.ShardCount)
+		return fmt.Errorf("the rack count %d, feed count %d and shard count %d must be at least 1",
+			c.RackCount, c.FeedCount, c.ShardCount)
 	case c.BasePort < 0 || c.BasePort > math.MaxUint16+1-c.countPorts():
-		return fmt.Errorf("the base port is %d, but the %d ports from it must be between 1 and %d", c.BasePort, c.countPorts(), math.MaxUint16)
+		return fmt.Errorf("the base port is %d, but the %d ports from it must be between 1 and %d",
+			c.BasePort, c.countPorts(), math.MaxUint16)
 	case c.BucketEndpoint != "" && (c.BucketInMemory || len(c.BucketArguments) > 0):
-		return fmt.Errorf("the external store %s replaces the stand-in, so the stand-in's options do not apply", c.BucketEndpoint)
+		return fmt.Errorf("the external store %s replaces the stand-in, so the stand-in's options do not apply",
+			c.BucketEndpoint)
 	case c.getBucketName() == "":
 		return fmt.Errorf("the bucket URL %q does not have the form s3://name/prefix", c.BucketURL)
 	}
@@ -120,7 +124,8 @@ func (c *Config) divideResources() error {
 		shareBytes := min(totalBytes/100*percent/int64(c.NodeCount), maxBytes)
 		return max(shareBytes/mebibyte, 1) * mebibyte
 	}
-	c.MemoryLimitBytes = cmp.Or(c.MemoryLimitBytes, divide(sysinfo.GetMemoryBytes(), memoryPercent, maxMemoryLimitBytes))
+	c.MemoryLimitBytes = cmp.Or(c.MemoryLimitBytes,
+		divide(sysinfo.GetMemoryBytes(), memoryPercent, maxMemoryLimitBytes))
 	c.CacheLimitBytes = cmp.Or(c.CacheLimitBytes, divide(freeBytes, diskPercent, maxCacheLimitBytes))
 	return nil
 }

@@ -74,7 +74,9 @@ func (c *Config) describeBucket() BucketDescription {
 		storage = "--in-memory"
 	}
 	bucket.URL, bucket.LogFile = "http://"+address, c.getLogPath("bucket")
-	bucket.Argv = append([]string{c.Binary, "bucket-server", "--listen=" + address, "--bucket=" + bucket.Name, storage}, c.BucketArguments...)
+	bucket.Argv = append([]string{
+		c.Binary, "bucket-server", "--listen=" + address, "--bucket=" + bucket.Name, storage,
+	}, c.BucketArguments...)
 	return bucket
 }
 
@@ -100,7 +102,8 @@ func (c *Config) describeNode(index int) NodeDescription {
 	}
 	if c.CredentialsDirectory != "" {
 		node.HTTPURL = "https://" + httpAddress
-		node.Argv = append(node.Argv, "--credentials-dir", security.Layout{Directory: c.CredentialsDirectory}.NodeDirectory())
+		node.Argv = append(node.Argv,
+			"--credentials-dir", security.Layout{Directory: c.CredentialsDirectory}.NodeDirectory())
 	}
 	node.Argv = append(node.Argv, c.NodeArguments...)
 	if c.GetNodeArguments != nil {
@@ -118,7 +121,8 @@ func formatSize(byteCount int64) string {
 
 // StandInEnvironment gives the AWS SDK static credentials, which the stand-in ignores.
 var StandInEnvironment = []string{
-	"AWS_ACCESS_KEY_ID=qshard", "AWS_SECRET_ACCESS_KEY=qshard", "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
+	"AWS_ACCESS_KEY_ID=qshard",
+	"AWS_SECRET_ACCESS_KEY=qshard", "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
 }
 
 // buildEnvironment omits the QSHARD_* variables, so that argv alone configures a process. With

@@ -37,7 +37,8 @@ func (c *Config) checkPorts() error {
 	}
 	for _, port := range ports {
 		if err := checkPort(port); err != nil {
-			return fmt.Errorf("port %d is not available; stop the process that uses it or choose another base port: %w", port, err)
+			return fmt.Errorf("port %d is not available; stop the process that uses it or choose another base port: %w",
+				port, err)
 		}
 	}
 	return nil
@@ -70,7 +71,8 @@ func ReservePorts(portCount int) (*PortRange, error) {
 	err := errors.New("the range is too long")
 	for _, firstBlock := range rand.Perm(max(portBlockCount-blockCount+1, 0)) {
 		ports := &PortRange{First: firstReservablePort + firstBlock*portBlockSize}
-		if err = ports.acquire(portCount); err == nil {
+		err = ports.acquire(portCount)
+		if err == nil {
 			return ports, nil
 		}
 		ports.Release()

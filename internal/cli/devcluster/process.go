@@ -70,7 +70,9 @@ func (c *Config) startProcess(name string, argv []string, logPath string) (*proc
 			return
 		}
 		_ = p.command.Wait() // ProcessState has the result.
-		p.exit = &ExitError{Name: name, State: p.command.ProcessState, LogFile: logPath, LogTail: readLogTail(logPath, logOffset)}
+		p.exit = &ExitError{
+			Name: name, State: p.command.ProcessState, LogFile: logPath, LogTail: readLogTail(logPath, logOffset),
+		}
 		if c.OnExit != nil && !p.isExitExpected.Load() {
 			c.OnExit(p.exit)
 		}

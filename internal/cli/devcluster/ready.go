@@ -103,7 +103,8 @@ func newProber(credentialsDirectory string) (*prober, error) {
 	}
 	layout := security.Layout{Directory: credentialsDirectory}
 	var err error
-	if transport.TLSClientConfig, err = security.LoadClientTLS(layout.CAFile()); err != nil {
+	transport.TLSClientConfig, err = security.LoadClientTLS(layout.CAFile())
+	if err != nil {
 		return nil, err
 	}
 	p.token, err = security.ReadTokenFile(layout.TokenFile(security.RoleMonitor))

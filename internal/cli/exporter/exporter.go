@@ -89,7 +89,8 @@ func (r *readAhead) Write(line []byte) (int, error) {
 
 func (r *readAhead) run(ctx context.Context) {
 	defer close(r.finished)
-	if r.err = r.exporter.ExportAccount(ctx, r.account, r); r.err != nil {
+	r.err = r.exporter.ExportAccount(ctx, r.account, r)
+	if r.err != nil {
 		r.discardLines()
 	}
 }

@@ -51,7 +51,8 @@ func readBlocks(ctx context.Context, input io.Reader, blocks chan<- *block, pars
 	for hasMore := true; hasMore; {
 		b := &block{isParsed: make(chan struct{})}
 		var text []byte
-		if hasMore = scanner.Scan(); hasMore {
+		hasMore = scanner.Scan()
+		if hasMore {
 			text = bytes.Clone(scanner.Bytes())
 		} else {
 			b.readErr = scanner.Err()

@@ -152,7 +152,9 @@ func (i *Importer) queueLines(ctx context.Context, blocks <-chan *block) error {
 		}
 		if errors.Is(b.readErr, bufio.ErrTooLong) {
 			i.badCount.Add(1)
-			return &LineError{Line: i.lineNumber, Cause: fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes)}
+			return &LineError{
+				Line: i.lineNumber, Cause: fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes),
+			}
 		} else if b.readErr != nil {
 			return b.readErr
 		}

@@ -35,7 +35,9 @@ type fakeCluster struct {
 }
 
 func newFakeCluster(t *testing.T) *fakeCluster {
-	return &fakeCluster{t: t, decide: func(int) error { return nil }, records: map[recordName]string{}, inFlight: map[string]bool{}}
+	return &fakeCluster{
+		t: t, decide: func(int) error { return nil }, records: map[recordName]string{}, inFlight: map[string]bool{},
+	}
 }
 
 func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revision, error) {
@@ -67,8 +69,10 @@ func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revis
 			delete(f.records, recordName{write.Account, operation.Key})
 		}
 	}
-	if len(keys) != len(write.Operations) || write.DeleteAccount != (len(keys) == 0) || len(keys) > record.MaxOperationCount || valueBytes > record.MaxWriteValueBytes {
-		f.t.Errorf("invalid write: %d operations on %d keys with %d bytes", len(write.Operations), len(keys), valueBytes)
+	if len(keys) != len(write.Operations) || write.DeleteAccount != (len(keys) == 0) ||
+		len(keys) > record.MaxOperationCount || valueBytes > record.MaxWriteValueBytes {
+		f.t.Errorf("invalid write: %d operations on %d keys with %d bytes",
+			len(write.Operations), len(keys), valueBytes)
 	}
 	return "revision", nil
 }
@@ -78,7 +82,8 @@ func formatLine(account, key, value string) string {
 }
 
 func formatAccountEvent(account, status string) string {
-	return fmt.Sprintf(`{"did":%[1]q,"time_us":1,"kind":"account","account":{"active":false,"did":%[1]q,"status":%q}}`+"\n", account, status)
+	return fmt.Sprintf(`{"did":%[1]q,"time_us":1,"kind":"account","account":{"active":false,"did":%[1]q,"status":%q}}`+
+		"\n", account, status)
 }
 
 func importText(t *testing.T, config Config, text string) (Counts, error) {
@@ -87,7 +92,8 @@ func importText(t *testing.T, config Config, text string) (Counts, error) {
 	return job.GetCounts(), err
 }
 
-// generateLines returns puts, deletes and account deletions on few keys of skewed accounts, with their sequential result.
+// generateLines returns puts, deletes and account deletions on few keys of skewed accounts, with their
+// sequential result.
 func generateLines(random *rand.Rand) (lines []string, expected map[recordName]string) {
 	expected = map[recordName]string{}
 	for index := range 2000 {
@@ -97,7 +103,8 @@ func generateLines(random *rand.Rand) (lines []string, expected map[recordName]s
 			lines = append(lines, formatAccountEvent(name.account, "deleted"))
 			maps.DeleteFunc(expected, func(other recordName, _ string) bool { return other.account == name.account })
 		case choice <= 50:
-			lines = append(lines, fmt.Sprintf(`{"did":%q,"commit":{"operation":"delete","collection":"c","rkey":%q}}`+"\n", name.account, name.key))
+			lines = append(lines, fmt.Sprintf(
+				`{"did":%q,"commit":{"operation":"delete","collection":"c","rkey":%q}}`+"\n", name.account, name.key))
 			delete(expected, name)
 		default:
 			expected[name] = fmt.Sprint(index)
@@ -115,8 +122,10 @@ func TestImportEqualsSequentialApplicationUnderBackpressure(t *testing.T) {
 			cluster := newFakeCluster(t)
 			cluster.decide = func(int) error { return []error{nil, client.ErrBufferFull}[random.IntN(2)] }
 			counts, err := importText(t, Config{Writer: cluster, Concurrency: 4}, strings.Join(lines, ""))
-			if err != nil || counts.Put+counts.Deleted+counts.AccountsDeleted != int64(len(lines)) || !maps.Equal(cluster.records, expected) {
-				t.Fatalf("seed %d: error %v, counts %+v, records %v; expected %v", seed, err, counts, cluster.records, expected)
+			if err != nil || counts.Put+counts.Deleted+counts.AccountsDeleted != int64(len(lines)) ||
+				!maps.Equal(cluster.records, expected) {
+				t.Fatalf("seed %d: error %v, counts %+v, records %v; expected %v",
+					seed, err, counts, cluster.records, expected)
 			}
 			if cluster.maxInFlight != 4 {
 				t.Errorf("seed %d: at most %d writes were in flight, expected 4", seed, cluster.maxInFlight)
@@ -150,13 +159,18 @@ func TestResumeAfterFailedWriteGivesTheSameRecords(t *testing.T) {
 }
 
 func TestOnlyDeletedStatusDeletesAccount(t *testing.T) {
-	text := formatLine("a", "1", "v") + formatAccountEvent("a", "deleted") + formatLine("a", "2", "v") + formatAccountEvent("a", "deactivated")
-	for isKept, expected := range map[bool]Counts{false: {Put: 2, AccountsDeleted: 1, Skipped: 1}, true: {Put: 2, Skipped: 2}} {
+	text := formatLine("a", "1", "v") + formatAccountEvent("a",
+		"deleted") + formatLine("a", "2", "v") + formatAccountEvent("a", "deactivated")
+	for isKept, expected := range map[bool]Counts{
+		false: {Put: 2, AccountsDeleted: 1, Skipped: 1}, true: {Put: 2, Skipped: 2},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newFakeCluster(t)
 			counts, err := importText(t, Config{Writer: cluster, KeepDeletedAccounts: isKept}, text)
-			if _, hasFirst := cluster.records[recordName{"a", "1"}]; err != nil || counts != expected || hasFirst != isKept || cluster.records[recordName{"a", "2"}] != "v" {
-				t.Errorf("KeepDeletedAccounts %t: error %v, counts %+v, records %v", isKept, err, counts, cluster.records)
+			_, hasFirst := cluster.records[recordName{"a", "1"}]
+			if err != nil || counts != expected || hasFirst != isKept || cluster.records[recordName{"a", "2"}] != "v" {
+				t.Errorf("KeepDeletedAccounts %t: error %v, counts %+v, records %v",
+					isKept, err, counts, cluster.records)
 			}
 		})
 	}
@@ -167,11 +181,14 @@ func TestBadLineStopsAfterEarlierLinesUnlessHandled(t *testing.T) {
 		text := formatLine("a", "1", "v") + "\n{bad\n" + formatLine("a", "2", "v")
 		cluster := newFakeCluster(t)
 		counts, err := importText(t, Config{Writer: cluster}, text)
-		if err == nil || !strings.HasPrefix(err.Error(), "line 3: invalid JSON") || counts != (Counts{Put: 1, Bad: 1}) || len(cluster.records) != 1 {
+		if err == nil || !strings.HasPrefix(err.Error(), "line 3: invalid JSON") ||
+			counts != (Counts{Put: 1, Bad: 1}) || len(cluster.records) != 1 {
 			t.Errorf("error %v, counts %+v, records %v; expected a stop at line 3", err, counts, cluster.records)
 		}
 		var badLine int64
-		counts, err = importText(t, Config{Writer: cluster, OnBadLine: func(err *LineError) { badLine = err.Line }}, text)
+		counts, err = importText(t, Config{Writer: cluster, OnBadLine: func(err *LineError) {
+			badLine = err.Line
+		}}, text)
 		if err != nil || badLine != 3 || counts != (Counts{Put: 2, Bad: 1}) {
 			t.Errorf("error %v, bad line %d, counts %+v; expected only line 3 to be left out", err, badLine, counts)
 		}
@@ -186,8 +203,10 @@ func TestLineNumbersSpanBlocks(t *testing.T) {
 			text.WriteString(formatLine("a", fmt.Sprint(index), strings.Repeat("v", index%500*index%700)))
 		}
 		cluster := newFakeCluster(t)
-		_, err := importText(t, Config{Writer: cluster}, text.String()+"{bad\n"+strings.Repeat(formatLine("b", "k", "v"), goodLineCount))
-		if incomplete, ok := errors.AsType[*IncompleteError](err); !ok || incomplete.ResumeLine != goodLineCount+1 || len(cluster.records) != goodLineCount {
+		_, err := importText(t, Config{Writer: cluster},
+			text.String()+"{bad\n"+strings.Repeat(formatLine("b", "k", "v"), goodLineCount))
+		incomplete, ok := errors.AsType[*IncompleteError](err)
+		if !ok || incomplete.ResumeLine != goodLineCount+1 || len(cluster.records) != goodLineCount {
 			t.Errorf("error %v and %d records; expected a stop after line %d", err, len(cluster.records), goodLineCount)
 		}
 	})
@@ -232,11 +251,13 @@ func TestOneAccountIsBatchedAndPaced(t *testing.T) {
 			text.WriteString(formatLine("a", fmt.Sprint(index), "v"))
 		}
 		cluster, startTime := newFakeCluster(t), time.Now()
-		if _, err := importText(t, Config{Writer: cluster, Rate: rate}, text.String()); err != nil || len(cluster.records) != lineCount {
+		_, err := importText(t, Config{Writer: cluster, Rate: rate}, text.String())
+		if err != nil || len(cluster.records) != lineCount {
 			t.Fatalf("error %v and %d records, expected %d", err, len(cluster.records), lineCount)
 		}
 		if cluster.writeCount > lineCount/maxBatchLineCount+2 {
-			t.Errorf("%d lines took %d writes, expected full batches of %d", lineCount, cluster.writeCount, maxBatchLineCount)
+			t.Errorf("%d lines took %d writes, expected full batches of %d",
+				lineCount, cluster.writeCount, maxBatchLineCount)
 		}
 		if elapsed := time.Since(startTime).Round(time.Second); elapsed != lineCount/rate*time.Second {
 			t.Errorf("%d lines at %d a second took %v of fake time", lineCount, rate, elapsed)
@@ -276,7 +297,8 @@ func TestCancellationInterruptsBlockedInput(t *testing.T) {
 		defer cancel()
 		job := New(Config{Writer: newFakeCluster(t)})
 		incomplete, ok := errors.AsType[*IncompleteError](job.Run(ctx, reader))
-		if !ok || incomplete.ResumeLine != 2 || !errors.Is(incomplete, context.DeadlineExceeded) || job.GetCounts() != (Counts{Put: 1}) {
+		if !ok || incomplete.ResumeLine != 2 || !errors.Is(incomplete, context.DeadlineExceeded) ||
+			job.GetCounts() != (Counts{Put: 1}) {
 			t.Errorf("error %v, counts %+v; expected a cancellation at line 2", incomplete, job.GetCounts())
 		}
 	})

@@ -26,7 +26,8 @@ type change struct {
 var errNoCommit = errors.New("the event has no commit")
 
 // directiveName matches the members that ask for something other than a plain put of the value.
-var directiveName = regexp.MustCompile(`^if[A-Z]|(?i:^(if[_-].*|op|operations?|delete|deleted|(value[_-]?|content[_-]?)?encoding)$)`)
+var directiveName = regexp.MustCompile(
+	`^if[A-Z]|(?i:^(if[_-].*|op|operations?|delete|deleted|(value[_-]?|content[_-]?)?encoding)$)`)
 
 // inputLine is the union of both formats.
 type inputLine struct {
@@ -78,7 +79,8 @@ func parseLine(text []byte) (change, error) {
 	case line.DID != nil:
 		parsed, err = line.parseEvent()
 	default:
-		err = errors.New(`expected a record with "account", "collection", "key" and "value", or a Jetstream event with "did"`)
+		err = errors.New(
+			`expected a record with "account", "collection", "key" and "value", or a Jetstream event with "did"`)
 	}
 	if err != nil {
 		return change{}, err
@@ -105,8 +107,11 @@ func (l *inputLine) parseRecord() (change, error) {
 	err := json.Unmarshal(l.Account, &parsed.account)
 	if l.Value != nil {
 		parsed.operation.Value = []byte(*l.Value)
-	} else if parsed.operation.Value, err = base64.StdEncoding.DecodeString(*l.ValueBase64); err != nil {
-		err = fmt.Errorf(`"value_base64": %w`, err)
+	} else {
+		parsed.operation.Value, err = base64.StdEncoding.DecodeString(*l.ValueBase64)
+		if err != nil {
+			err = fmt.Errorf(`"value_base64": %w`, err)
+		}
 	}
 	return parsed, err
 }
@@ -126,7 +131,8 @@ func (l *inputLine) refuseDirectives() error {
 		case "null", "false", `"put"`, `"utf-8"`:
 		default:
 			if directiveName.MatchString(name) {
-				return fmt.Errorf("%.64q is not supported: an import applies each line unconditionally, and stores its value as it is", name)
+				return fmt.Errorf("%.64q is not supported: "+
+					"an import applies each line unconditionally, and stores its value as it is", name)
 			}
 		}
 	}
@@ -173,7 +179,8 @@ func (l *inputLine) parseEvent() (change, error) {
 	case "delete":
 		operation.Delete = true
 	default:
-		return change{}, fmt.Errorf(`"commit.operation" is %.64q, expected "create", "update" or "delete"`, commit.Operation)
+		return change{}, fmt.Errorf(`"commit.operation" is %.64q, expected "create", "update" or "delete"`,
+			commit.Operation)
 	}
 	return change{account: *l.DID, operation: operation}, nil
 }
@@ -184,7 +191,8 @@ func (c *change) validate() error {
 		return record.ValidateAccount([]byte(c.account))
 	}
 	if len(c.operation.Value) > record.MaxValueBytes {
-		return record.Errorf(record.CodeTooLarge, "value has %d bytes, the limit is %d", len(c.operation.Value), record.MaxValueBytes)
+		return record.Errorf(record.CodeTooLarge, "value has %d bytes, the limit is %d",
+			len(c.operation.Value), record.MaxValueBytes)
 	}
 	return cmp.Or(
 		record.ValidateAccount([]byte(c.account)),

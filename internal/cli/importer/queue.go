@@ -47,7 +47,8 @@ type keyLines struct{ putCount, deleteCount int64 }
 func (b *batch) add(c change, memoryBytes int64) {
 	b.lineCount++
 	b.memoryBytes += memoryBytes
-	if b.isAccountDeletion = c.isAccountDeletion; b.isAccountDeletion {
+	b.isAccountDeletion = c.isAccountDeletion
+	if b.isAccountDeletion {
 		return
 	}
 	operation := c.operation
@@ -68,7 +69,8 @@ func (b *batch) add(c change, memoryBytes int64) {
 }
 
 func (b *batch) hasRoom(memoryBytes int64) bool {
-	return !b.isTaken && !b.isAccountDeletion && b.lineCount < maxBatchLineCount && b.memoryBytes+memoryBytes <= maxBatchBytes
+	return !b.isTaken && !b.isAccountDeletion && b.lineCount < maxBatchLineCount &&
+		b.memoryBytes+memoryBytes <= maxBatchBytes
 }
 
 // queue hands batches from one reader to many writers. Only an account's oldest batch is ever
@@ -94,7 +96,8 @@ func newQueue() *queue {
 // push waits while the queue is full.
 func (q *queue) push(ctx context.Context, c change, lineNumber int64) error {
 	operation := c.operation
-	memoryBytes := int64(changeOverheadBytes + len(c.account) + len(operation.Collection) + len(operation.Key) + len(operation.Value))
+	memoryBytes := int64(changeOverheadBytes + len(c.account) + len(
+		operation.Collection) + len(operation.Key) + len(operation.Value))
 	if err := q.capacity.Acquire(ctx, memoryBytes); err != nil {
 		return err
 	}

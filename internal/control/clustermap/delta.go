@@ -29,7 +29,8 @@ func EncodeDelta(base, next *Map) []byte {
 	lastIndex := -1
 	for index := range next.Members {
 		member := &next.Members[index]
-		if baseIndex, ok := base.memberIndexes[member.Incarnation]; ok && baseIndex > lastIndex && base.Members[baseIndex] == *member {
+		baseIndex, ok := base.memberIndexes[member.Incarnation]
+		if ok && baseIndex > lastIndex && base.Members[baseIndex] == *member {
 			body, lastIndex = codec.AppendUvarint(body, uint64(baseIndex-lastIndex)), baseIndex
 		} else {
 			body = appendMember(codec.AppendUvarint(body, 0), member)
@@ -38,16 +39,19 @@ func EncodeDelta(base, next *Map) []byte {
 	for index := range next.Shards {
 		before, after := &base.Shards[index], &next.Shards[index]
 		isChanged := before.DurableEpoch != after.DurableEpoch || !slices.Equal(before.Configs, after.Configs)
-		if body = codec.AppendBool(body, isChanged); isChanged {
+		body = codec.AppendBool(body, isChanged)
+		if isChanged {
 			body = next.appendShard(body, after)
 		}
 	}
 	hasLossChanges := !slices.Equal(base.LossReports, next.LossReports)
-	if body = codec.AppendBool(body, hasLossChanges); hasLossChanges {
+	body = codec.AppendBool(body, hasLossChanges)
+	if hasLossChanges {
 		body = appendLossReports(body, next.LossReports)
 	}
 	hasTargetChanges := !base.Target.Equal(next.Target)
-	if body = codec.AppendBool(body, hasTargetChanges); hasTargetChanges {
+	body = codec.AppendBool(body, hasTargetChanges)
+	if hasTargetChanges {
 		body = appendTarget(body, next.Target)
 	}
 	return next.compressBody(deltaFormat, body)
@@ -132,7 +136,8 @@ func appendShardFields(dst []byte, shard *Shard) []byte {
 		config := &shard.Configs[index]
 		dst = codec.AppendBool(codec.AppendUint32(dst, uint32(config.Epoch)), config.IsActive)
 		for slot := range config.Replicas {
-			dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(config.Replicas[slot])), uint64(config.Witnesses[slot]))
+			dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(config.Replicas[slot])),
+				uint64(config.Witnesses[slot]))
 		}
 		for _, learner := range config.Learners {
 			dst = codec.AppendUvarint(dst, uint64(learner))

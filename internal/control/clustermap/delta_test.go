@@ -20,7 +20,9 @@ func generateSuccessor(tb testing.TB, base *Map, seed uint64, changeCount int) *
 	next.Members[random.IntN(len(next.Members))].State = Dead
 	if seed%2 == 1 {
 		index := random.IntN(len(next.Members))
-		next.Members, next.LossReports, next.Target = slices.Delete(next.Members, index, index+1), other.LossReports, other.Target
+		next.Members = slices.Delete(next.Members, index, index+1)
+		next.LossReports = other.LossReports
+		next.Target = other.Target
 	}
 	next.IndexMembers()
 	for range changeCount {
@@ -40,7 +42,8 @@ func TestChainOfDeltasGivesStoredMap(t *testing.T) {
 		for step := range 10 {
 			next := generateSuccessor(t, expected, 10*seed+uint64(step), step)
 			var err error
-			if actual, err = ApplyDelta(actual, EncodeDelta(expected, next)); err != nil || !reflect.DeepEqual(actual, next) {
+			actual, err = ApplyDelta(actual, EncodeDelta(expected, next))
+			if err != nil || !reflect.DeepEqual(actual, next) {
 				t.Fatalf("seed %d, step %d: got %+v, %v; expected %+v", seed, step, actual, err, next)
 			}
 			expected = next

@@ -117,11 +117,14 @@ func readHeader(d *decoder) (m *Map, memberCount int) {
 
 func appendMember(dst []byte, member *Member) []byte {
 	dst = codec.AppendUint64(dst, uint64(member.Incarnation))
-	for _, field := range []string{member.ID, member.Rack, member.Feed, member.Address, member.Endpoint, member.Version} {
+	for _, field := range []string{
+		member.ID, member.Rack, member.Feed, member.Address, member.Endpoint, member.Version,
+	} {
 		dst = codec.AppendBytes(dst, field)
 	}
 	dst = codec.AppendBool(append(dst, byte(member.State)), member.IsDraining)
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, member.IsDecommissioned), member.IsCollected), member.IsQuarantined)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, member.IsDecommissioned), member.IsCollected),
+		member.IsQuarantined)
 }
 
 func (m *Map) appendShard(dst []byte, shard *Shard) []byte {
@@ -211,7 +214,8 @@ func readMember(d *decoder) Member {
 			Incarnation: Incarnation(d.ReadUint64()), ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString(),
 			Address: d.ReadString(), Endpoint: d.ReadString(), Version: d.ReadString(),
 		},
-		State: MemberState(d.ReadUint8()), IsDraining: d.ReadBool(), IsDecommissioned: d.ReadBool(), IsCollected: d.ReadBool(),
+		State: MemberState(d.ReadUint8()), IsDraining: d.ReadBool(),
+		IsDecommissioned: d.ReadBool(), IsCollected: d.ReadBool(),
 		IsQuarantined: d.version > 1 && d.ReadBool(),
 	}
 }

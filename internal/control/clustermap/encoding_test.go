@@ -17,7 +17,9 @@ import (
 func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	random := rand.New(rand.NewPCG(seed, 0))
 	flip := func() bool { return random.IntN(2) == 0 }
-	m := &Map{ClusterID: "cluster", Version: random.Uint64(), Controller: Incarnation(random.Uint64()), IsInSync: flip()}
+	m := &Map{
+		ClusterID: "cluster", Version: random.Uint64(), Controller: Incarnation(random.Uint64()), IsInSync: flip(),
+	}
 	m.ClusterVersion = clusterversion.V2
 	if seed%4 != 0 {
 		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
@@ -25,11 +27,15 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	}
 	participants := []Incarnation{0}
 	for index := range memberCount {
-		identity := Identity{Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1", "v1"}
+		identity := Identity{
+			Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1",
+			"v1",
+		}
 		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip()})
 		participants = append(participants, identity.Incarnation)
 		m.Target.Nodes = append(m.Target.Nodes, Node{fmt.Sprintf("n%03d", index), "rack", "feed"})
-		m.Target.Copysets = append(m.Target.Copysets, Copyset{[3]int{index, index - 1, 0}, [3]int{random.IntN(memberCount), NoNode, NoNode}})
+		m.Target.Copysets = append(m.Target.Copysets,
+			Copyset{[3]int{index, index - 1, 0}, [3]int{random.IntN(memberCount), NoNode, NoNode}})
 	}
 	m.IndexMembers()
 	for index := range shardCount {
@@ -37,14 +43,19 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		for range random.IntN(4) {
 			config := Config{Epoch: shard.Current().Epoch + 1 + record.Epoch(random.IntN(300)), IsActive: flip()}
 			for slot := range 3 {
-				config.Replicas[slot], config.Witnesses[slot] = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
+				config.Replicas[slot], config.Witnesses[slot] =
+					participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
 			}
-			config.Learners[index%3], config.NextOwner = participants[random.IntN(len(participants))], participants[random.IntN(len(participants))]
+			config.Learners[index%3], config.NextOwner = participants[random.IntN(len(participants))],
+				participants[random.IntN(len(participants))]
 			shard = Shard{append(shard.Configs, config), shard.Current().Epoch}
 		}
 		m.Shards = append(m.Shards, shard)
 		if random.IntN(4) == 0 {
-			m.LossReports = append(m.LossReports, LossReport{record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64(), flip(), flip()})
+			m.LossReports = append(m.LossReports, LossReport{
+				record.ShardID(index), 7, record.Position{Epoch: 6, Index: random.Uint64()}, random.Int64(), flip(),
+				flip(),
+			})
 		}
 		if memberCount > 0 {
 			m.Target.Shards = append(m.Target.Shards, Assignment{random.IntN(memberCount), random.IntN(memberCount)})
@@ -96,12 +107,17 @@ func TestAppendingToDecodedConfigsLeavesOtherShardsIntact(t *testing.T) {
 }
 
 func TestShardHistory(t *testing.T) {
-	shard := Shard{Configs: []Config{{Epoch: 2, IsActive: true}, {Epoch: 4, IsActive: true}, {Epoch: 5}}, DurableEpoch: 4}
-	if shard.Current().Epoch != 5 || shard.LastActive().Epoch != 4 || !slices.Equal(shard.Unsuperseded(), shard.Configs[1:]) {
-		t.Errorf("current %v, last active %v, unsuperseded %v", shard.Current(), shard.LastActive(), shard.Unsuperseded())
+	shard := Shard{
+		Configs: []Config{{Epoch: 2, IsActive: true}, {Epoch: 4, IsActive: true}, {Epoch: 5}}, DurableEpoch: 4,
+	}
+	if shard.Current().Epoch != 5 || shard.LastActive().Epoch != 4 ||
+		!slices.Equal(shard.Unsuperseded(), shard.Configs[1:]) {
+		t.Errorf("current %v, last active %v, unsuperseded %v",
+			shard.Current(), shard.LastActive(), shard.Unsuperseded())
 	}
 	through := shard.CheckpointedThrough()
-	if !through.IsAfter(record.Position{Epoch: 1, Index: 1 << 60}) || !(record.Position{Epoch: 2, Index: 1}).IsAfter(through) {
+	if !through.IsAfter(record.Position{Epoch: 1, Index: 1 << 60}) ||
+		!(record.Position{Epoch: 2, Index: 1}).IsAfter(through) {
 		t.Errorf("CheckpointedThrough = %v, expected it to cover epoch 1 and nothing of epoch 2", through)
 	}
 }

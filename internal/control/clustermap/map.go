@@ -290,7 +290,8 @@ func (m *Map) HasLossReport(shard record.ShardID, epoch record.Epoch) bool {
 
 // FindLossReport returns the loss that is recorded for the start of epoch, or nil.
 func (m *Map) FindLossReport(shard record.ShardID, epoch record.Epoch) *LossReport {
-	if index, isFound := slices.BinarySearchFunc(m.LossReports, LossReport{Shard: shard, Epoch: epoch}, CompareLossReports); isFound {
+	index, isFound := slices.BinarySearchFunc(m.LossReports, LossReport{Shard: shard, Epoch: epoch}, CompareLossReports)
+	if isFound {
 		return &m.LossReports[index]
 	}
 	return nil
@@ -334,6 +335,7 @@ func CompareLossReports(a, b LossReport) int {
 // still shared and must be replaced rather than changed in place.
 func (m *Map) Clone() *Map {
 	clone := *m
-	clone.Members, clone.Shards, clone.LossReports = slices.Clone(m.Members), slices.Clone(m.Shards), slices.Clone(m.LossReports)
+	clone.Members, clone.Shards, clone.LossReports = slices.Clone(m.Members),
+		slices.Clone(m.Shards), slices.Clone(m.LossReports)
 	return &clone
 }

@@ -81,9 +81,11 @@ func Swap(ctx context.Context, client bucket.Client, next *Map, expectedETag str
 func checkVersion(clusterID string, minVersion uint64, found *Map) error {
 	switch {
 	case found.ClusterID != clusterID:
-		return record.NewCorruptionError(Key, fmt.Errorf("it belongs to cluster %s, expected cluster %s", found.ClusterID, clusterID))
+		return record.NewCorruptionError(Key,
+			fmt.Errorf("it belongs to cluster %s, expected cluster %s", found.ClusterID, clusterID))
 	case found.Version < minVersion:
-		return record.NewCorruptionError(Key, fmt.Errorf("it was rolled back to version %d, expected at least version %d", found.Version, minVersion))
+		return record.NewCorruptionError(Key,
+			fmt.Errorf("it was rolled back to version %d, expected at least version %d", found.Version, minVersion))
 	}
 	return nil
 }
@@ -96,10 +98,12 @@ func CheckLineage(known, found *Map) error {
 	// A map that was rolled back and then updated reuses versions, so its epochs must be compared too.
 	isContinuation := slices.EqualFunc(known.Shards, found.Shards, func(before, after Shard) bool {
 		earlier, later := before.Current(), after.Current()
-		return later.Epoch > earlier.Epoch || later.Epoch == earlier.Epoch && (later.Owner() == earlier.Owner() || later.Owner() == 0)
+		return later.Epoch > earlier.Epoch ||
+			later.Epoch == earlier.Epoch && (later.Owner() == earlier.Owner() || later.Owner() == 0)
 	})
 	if !isContinuation {
-		return record.NewCorruptionError(Key, fmt.Errorf("its version %d does not descend from version %d", found.Version, known.Version))
+		return record.NewCorruptionError(Key,
+			fmt.Errorf("its version %d does not descend from version %d", found.Version, known.Version))
 	}
 	return nil
 }
@@ -147,7 +151,8 @@ func LoadOrCreateVersion(
 		return Stored{}, err
 	}
 	if len(stored.Shards) != shardCount {
-		return Stored{}, fmt.Errorf("the cluster in this bucket has %d shards, but this node is configured for %d", len(stored.Shards), shardCount)
+		return Stored{}, fmt.Errorf("the cluster in this bucket has %d shards, but this node is configured for %d",
+			len(stored.Shards), shardCount)
 	}
 	return stored, register(ctx, client, self.Incarnation)
 }
@@ -158,7 +163,8 @@ func create(ctx context.Context, client bucket.Client, first *Map, remains []buc
 		if len(remains) > 0 {
 			break
 		}
-		if remains, err = client.List(ctx, prefix); err != nil {
+		remains, err = client.List(ctx, prefix)
+		if err != nil {
 			return Stored{}, err
 		}
 	}

@@ -55,7 +55,8 @@ func checkCopies(m *Map, copies []bucket.ObjectInfo) (err error) {
 			continue
 		}
 		hasOwnCopy = clusterID == m.ClusterID
-		if err = checkVersion(clusterID, version, m); err != nil {
+		err = checkVersion(clusterID, version, m)
+		if err != nil {
 			err = fmt.Errorf("%w; its newest copy is %s", err, object.Key)
 		}
 	}

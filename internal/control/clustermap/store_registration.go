@@ -34,9 +34,12 @@ func register(ctx context.Context, client bucket.Client, self Incarnation) error
 
 // RenewRegistration changes the ETag of the registration of self, and returns it. renewalCount must
 // rise with each call. An outdated expectedETag costs two more requests.
-func RenewRegistration(ctx context.Context, client bucket.Client, self Incarnation, renewalCount uint64, expectedETag string) (string, error) {
+func RenewRegistration(
+	ctx context.Context, client bucket.Client, self Incarnation, renewalCount uint64, expectedETag string,
+) (string, error) {
 	for {
-		etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), getRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
+		etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap),
+			getRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		if !isConflict {
 			return etag, err

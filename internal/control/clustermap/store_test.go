@@ -40,7 +40,8 @@ type interleavedStore struct {
 }
 
 func (s *interleavedStore) countRequest() {
-	if s.remainingCount--; s.remainingCount == -1 {
+	s.remainingCount--
+	if s.remainingCount == -1 {
 		s.interleave()
 	}
 }
@@ -118,7 +119,8 @@ func TestSwapReplacesOnlyItsPredecessor(t *testing.T) {
 		next.Version++
 		change(next)
 		stored, err := Swap(t.Context(), newClient(store), next, "the ETag before a restore")
-		if expected == "" && (err != nil || stored.Version != next.Version) || expected != "" && (err == nil || !strings.Contains(err.Error(), expected)) {
+		if expected == "" && (err != nil || stored.Version != next.Version) ||
+			expected != "" && (err == nil || !strings.Contains(err.Error(), expected)) {
 			t.Errorf("got %+v, %v; expected the error %q", stored.Map, err, expected)
 		}
 	}

@@ -34,12 +34,16 @@ type Assignment struct{ Copyset, Owner int }
 
 // Equal reports whether t and other are the same.
 func (t Target) Equal(other Target) bool {
-	return slices.Equal(t.Nodes, other.Nodes) && slices.Equal(t.Copysets, other.Copysets) && slices.Equal(t.Shards, other.Shards)
+	return slices.Equal(t.Nodes, other.Nodes) &&
+		slices.Equal(t.Copysets, other.Copysets) && slices.Equal(t.Shards, other.Shards)
 }
 
 // FindNode returns the index of the node with the given ID, or NoNode.
 func (t Target) FindNode(id string) int {
-	if index, isFound := slices.BinarySearchFunc(t.Nodes, id, func(node Node, id string) int { return strings.Compare(node.ID, id) }); isFound {
+	index, isFound := slices.BinarySearchFunc(t.Nodes, id, func(node Node, id string) int {
+		return strings.Compare(node.ID, id)
+	})
+	if isFound {
 		return index
 	}
 	return NoNode
@@ -99,7 +103,8 @@ func readTarget(d *codec.Decoder, shardCount int) (target Target) {
 		target.Copysets = append(target.Copysets, readCopyset())
 	}
 	for nodeCount > 0 && len(target.Shards) < shardCount {
-		target.Shards = append(target.Shards, Assignment{Copyset: readIndex(2 * nodeCount), Owner: readIndex(nodeCount)})
+		target.Shards = append(target.Shards,
+			Assignment{Copyset: readIndex(2 * nodeCount), Owner: readIndex(nodeCount)})
 	}
 	for len(target.Copysets) < 2*nodeCount && d.Len() > 0 && !d.Failed() {
 		target.Copysets = append(target.Copysets, readCopyset())

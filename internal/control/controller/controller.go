@@ -95,7 +95,10 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 	members.RaiseSilenceTimeout(config.SilenceTimeout)
 	return &Controller{
 		config: config, executor: executor, startedAt: executor.Now(), current: current, members: members,
-		target:  targetTracker{initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(), departureTimes: map[string]time.Duration{}},
+		target: targetTracker{
+			initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(),
+			departureTimes: map[string]time.Duration{},
+		},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
 		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},
 	}
@@ -129,7 +132,10 @@ func (c *Controller) RecordBucketAccess() { c.failingSwaps.Update(c.executor.Now
 // ListFailures returns the map update and the checks of log streams whose last attempt failed.
 func (c *Controller) ListFailures() (failures []status.Failure) {
 	if c.swapError != nil && c.failedVersion > c.current.Version {
-		failures = append(failures, status.Failure{Job: status.JobMap, Shard: status.NoShard, Message: "updating the cluster map failed: " + c.swapError.Error()})
+		failures = append(failures, status.Failure{
+			Job: status.JobMap, Shard: status.NoShard,
+			Message: "updating the cluster map failed: " + c.swapError.Error(),
+		})
 	}
 	return append(failures, c.listStreamFailures()...)
 }
@@ -166,7 +172,8 @@ func (c *Controller) Advance(isCandidate bool) {
 		c.checkStreams()
 	}
 	// Shards may be unavailable until an urgent update is stored.
-	isUrgent := !c.IsActing() || !slices.Equal(decision.Members, c.current.Members) || slices.ContainsFunc(view.Supporters, c.hasPendingActivation)
+	isUrgent := !c.IsActing() || !slices.Equal(decision.Members, c.current.Members) ||
+		slices.ContainsFunc(view.Supporters, c.hasPendingActivation)
 	if isUrgent || c.pending == nil && view.Now-c.lastPlanAt >= planInterval {
 		c.startUpdate(c.newUpdate(view, decision, isUrgent))
 	}
@@ -178,6 +185,7 @@ func (c *Controller) hasPendingActivation(report nodereport.Received) bool {
 			return false
 		}
 		config := c.current.Shards[shard.Shard].Current()
-		return config.Epoch == shard.Epoch && (!config.IsActive || shard.LossAfter != nil && !c.current.HasLossReport(shard.Shard, shard.Epoch))
+		return config.Epoch == shard.Epoch &&
+			(!config.IsActive || shard.LossAfter != nil && !c.current.HasLossReport(shard.Shard, shard.Epoch))
 	})
 }

@@ -57,7 +57,9 @@ func newSwapFixture(t *testing.T) *swapFixture {
 	m := &clustermap.Map{Version: 1, Controller: 1, Shards: []clustermap.Shard{newShard(processes{2, 3, 4})}}
 	m.Shards[0].DurableEpoch = 0
 	for id := clustermap.Incarnation(1); id <= swapTestMemberCount; id++ {
-		m.Members = append(m.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: id, ID: fmt.Sprint("n", id), Rack: id.String()}})
+		m.Members = append(m.Members, clustermap.Member{
+			Identity: clustermap.Identity{Incarnation: id, ID: fmt.Sprint("n", id), Rack: id.String()},
+		})
 	}
 	m.IndexMembers()
 	f := &swapFixture{t: t, tasks: tasktest.Executor{Time: time.Hour}}
@@ -97,8 +99,10 @@ func (f *swapFixture) expectTaskCount(expected int) {
 
 func (f *swapFixture) expectFailover(expectedVersion uint64) {
 	f.t.Helper()
-	if owner := f.current.Shards[0].Current().Owner(); f.current.Version != expectedVersion || owner == 2 || f.pending != nil {
-		f.t.Fatalf("the map has version %d and owner %v, expected version %d, another owner and no pending update", f.current.Version, owner, expectedVersion)
+	owner := f.current.Shards[0].Current().Owner()
+	if f.current.Version != expectedVersion || owner == 2 || f.pending != nil {
+		f.t.Fatalf("the map has version %d and owner %v, expected version %d, another owner and no pending update",
+			f.current.Version, owner, expectedVersion)
 	}
 }
 
@@ -155,18 +159,22 @@ func TestLateFailureOfStoredUpdateIsNoStall(t *testing.T) {
 	f.tasks.RunTask(0)
 	f.store.isFailing = true
 	f.tasks.RunTasks()
-	if f.tasks.Time += StallTimeout; f.IsStalled() {
+	f.tasks.Time += StallTimeout
+	if f.IsStalled() {
 		t.Error("the controller is stalled")
 	}
 }
 
 func TestMembersThatFailTogetherShareOneUpdate(t *testing.T) {
 	f := newSwapFixture(t)
-	f.deliverReports(nodereport.Report{Suspected: []clustermap.Incarnation{2}, Reachable: []clustermap.Incarnation{5}}, 2, 5)
+	f.deliverReports(nodereport.Report{
+		Suspected: []clustermap.Incarnation{2}, Reachable: []clustermap.Incarnation{5},
+	}, 2, 5)
 	f.expectTaskCount(0)
 	f.deliverReports(nodereport.Report{Suspected: []clustermap.Incarnation{2, 5}}, 2, 5)
 	f.tasks.RunTasks()
-	if f.expectFailover(2); f.current.GetState(5) != clustermap.Down {
+	f.expectFailover(2)
+	if f.current.GetState(5) != clustermap.Down {
 		t.Error("process 5 is not down")
 	}
 }
@@ -188,17 +196,23 @@ func TestOnlyStoredChangesOfStateAreLogged(t *testing.T) {
 }
 
 func TestLoadIsRequestRateAtEveryReportInterval(t *testing.T) {
-	for memberCount, expectedInterval := range map[int]time.Duration{60: minReportInterval, 200: time.Second, 600: maxReportInterval} {
+	for memberCount, expectedInterval := range map[int]time.Duration{
+		60: minReportInterval, 200: time.Second, 600: maxReportInterval,
+	} {
 		f := newSwapFixture(t)
 		f.current.Members = make([]clustermap.Member, memberCount)
 		for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += minReportInterval {
-			if f.tasks.Time += minReportInterval; elapsed%expectedInterval == 0 {
-				f.HandleReport(2, &nodereport.Report{RequestCounts: [][2]uint32{{0, uint32(expectedInterval.Milliseconds())}}})
+			f.tasks.Time += minReportInterval
+			if elapsed%expectedInterval == 0 {
+				f.HandleReport(2, &nodereport.Report{
+					RequestCounts: [][2]uint32{{0, uint32(expectedInterval.Milliseconds())}},
+				})
 			}
 			f.Tick()
 		}
 		if interval := f.GetReportInterval(); interval != expectedInterval || f.loads[0] < 850 || f.loads[0] > 1150 {
-			t.Errorf("%d members: the interval is %v and the load %.0f, expected %v and about 1000", memberCount, interval, f.loads[0], expectedInterval)
+			t.Errorf("%d members: the interval is %v and the load %.0f, expected %v and about 1000",
+				memberCount, interval, f.loads[0], expectedInterval)
 		}
 	}
 }
@@ -208,7 +222,8 @@ func TestReportedLoadsReplaceLowerAverages(t *testing.T) {
 	for _, load := range []uint32{500, 500, 20} {
 		f.HandleReport(2, &nodereport.Report{Loads: [][2]uint32{{0, load}, {9, load}}})
 	}
-	if loads := f.newUpdate(membership.View{}, membership.Decision{Members: f.current.Members}, true).loads; loads[0] != 500 {
+	loads := f.newUpdate(membership.View{}, membership.Decision{Members: f.current.Members}, true).loads
+	if loads[0] != 500 {
 		t.Errorf("the update is planned with a load of %v, expected 500", loads[0])
 	}
 }

@@ -22,14 +22,17 @@ type FailoverStats struct {
 
 // GetFailoverStats returns a copy of the measurements.
 func (c *Controller) GetFailoverStats() FailoverStats {
-	return FailoverStats{c.failoverCount, c.members.GetStalls(), min(c.members.GetSilenceTimeout(), peer.SilenceTimeout)}
+	return FailoverStats{
+		c.failoverCount, c.members.GetStalls(), min(c.members.GetSilenceTimeout(), peer.SilenceTimeout),
+	}
 }
 
 // countFailovers counts the members that are no longer up in next, although they had not begun to stop or drain.
 func countFailovers(previous, next *clustermap.Map) (count uint64) {
 	for index := range next.Members {
 		member := &next.Members[index]
-		if member.State != clustermap.Up && !member.IsDraining && previous.GetState(member.Incarnation) == clustermap.Up {
+		if member.State != clustermap.Up && !member.IsDraining &&
+			previous.GetState(member.Incarnation) == clustermap.Up {
 			count++
 		}
 	}

@@ -60,9 +60,12 @@ func (c *Controller) isWatchingRegistration(member clustermap.Incarnation) bool 
 // updateRegistrations follows a new map.
 func (c *Controller) updateRegistrations() {
 	registrations := c.liveness.registrations
-	maps.DeleteFunc(registrations, func(member clustermap.Incarnation, _ *registration) bool { return !c.isWatchingRegistration(member) })
+	maps.DeleteFunc(registrations, func(member clustermap.Incarnation, _ *registration) bool {
+		return !c.isWatchingRegistration(member)
+	})
 	for index := range c.current.Members {
-		if member := c.current.Members[index].Incarnation; c.isWatchingRegistration(member) && registrations[member] == nil {
+		member := c.current.Members[index].Incarnation
+		if c.isWatchingRegistration(member) && registrations[member] == nil {
 			registrations[member] = &registration{}
 		}
 	}
@@ -80,9 +83,11 @@ func (c *Controller) maybeRenewRegistration() {
 	l.renewalCount++
 	renewalCount, expectedETag := l.renewalCount, l.etag
 	c.executor.Spawn(func(ctx context.Context) func() {
-		etag, err := clustermap.RenewRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.config.Self, renewalCount, expectedETag)
+		etag, err := clustermap.RenewRegistration(ctx,
+			c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.config.Self, renewalCount, expectedETag)
 		return func() {
-			if l.isRenewing = false; err != nil {
+			l.isRenewing = false
+			if err != nil {
 				c.config.Logger.Warn("renewing the registration failed", "error", err)
 				return
 			}
@@ -103,7 +108,8 @@ func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
 	c.executor.Spawn(func(ctx context.Context) func() {
 		etag, err := clustermap.ReadRegistrationETag(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), member)
 		return func() {
-			switch known.isReading = false; {
+			known.isReading = false
+			switch {
 			case err != nil:
 				c.config.Logger.Warn("reading a registration failed", "incarnation", member, "error", err)
 			case known.readCount == 0 || etag != known.etag:

@@ -40,7 +40,9 @@ func (c *Controller) ListReports() nodereport.Set {
 
 func (c *Controller) expireReports() {
 	oldest := c.executor.Now() - reportLifetimeIntervals*c.GetReportInterval()
-	c.reports = slices.DeleteFunc(c.reports, func(report nodereport.Received) bool { return report.ReceivedAt < oldest })
+	c.reports = slices.DeleteFunc(c.reports, func(report nodereport.Received) bool {
+		return report.ReceivedAt < oldest
+	})
 }
 
 func (c *Controller) decayLoads() {

@@ -108,7 +108,8 @@ func (c *Controller) maybeCheckSeal(member *clustermap.Member, check *streamChec
 		if member.State != clustermap.Dead {
 			return stream.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
 		}
-		contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground), &logstream.Request{ShouldSeal: true})
+		contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityBackground),
+			&logstream.Request{ShouldSeal: true})
 		return contents.IsSealed, err
 	}, func(isSealed bool) { check.IsSealed = check.IsSealed || isSealed })
 }
@@ -116,7 +117,8 @@ func (c *Controller) maybeCheckSeal(member *clustermap.Member, check *streamChec
 // maybeTrimStream trims about as often as the member itself did, and sooner once no shard refers to the member.
 func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamCheck) {
 	now, current, isDead := c.executor.Now(), c.current.Map, member.State == clustermap.Dead
-	if check.IsCollected && (check.IsSealed || !isDead) || !check.trimming.isDue(now, streamCheckInterval) || c.streamTrimCount >= maxStreamTrimCount {
+	if check.IsCollected && (check.IsSealed || !isDead) ||
+		!check.trimming.isDue(now, streamCheckInterval) || c.streamTrimCount >= maxStreamTrimCount {
 		return
 	}
 	if check.mapVersion != current.Version {
@@ -133,22 +135,27 @@ func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamChe
 	}
 	c.streamTrimCount++
 	c.startStreamJob(&check.trimming, func(ctx context.Context, client bucket.Client) (bool, error) {
-		return logstream.Stream{Client: client, ID: member.Incarnation}.Collect(bucket.WithPriority(ctx, bucket.PriorityBackground), current, expiry)
+		return logstream.Stream{Client: client, ID: member.Incarnation}.Collect(
+			bucket.WithPriority(ctx, bucket.PriorityBackground), current, expiry)
 	}, func(isCollected bool) {
-		if c.streamTrimCount--; isCollected && !isReferenced {
+		c.streamTrimCount--
+		if isCollected && !isReferenced {
 			check.StreamState = membership.StreamState{IsSealed: isDead, IsCollected: true}
 		}
 	})
 }
 
 // startStreamJob runs work in a task, and then onEnd with its result, which is false after an error.
-func (c *Controller) startStreamJob(job *streamJob, work func(context.Context, bucket.Client) (bool, error), onEnd func(bool)) {
+func (c *Controller) startStreamJob(
+	job *streamJob, work func(context.Context, bucket.Client) (bool, error), onEnd func(bool),
+) {
 	job.isRunning = true
 	c.executor.Spawn(func(ctx context.Context) func() {
 		result, err := work(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount))
 		return func() {
 			*job = streamJob{endedAt: c.executor.Now(), err: err}
-			if onEnd(result && err == nil); err != nil {
+			onEnd(result && err == nil)
+			if err != nil {
 				c.config.Logger.Warn("checking a log stream failed", "error", err)
 			}
 		}
@@ -168,7 +175,9 @@ func (c *Controller) listStreamFailures() (failures []status.Failure) {
 }
 
 func describeStreamFailure(action string, err error) status.Failure {
-	failure := status.Failure{Job: status.JobCollection, Shard: status.NoShard, Message: fmt.Sprintf("%s failed: %v", action, err)}
+	failure := status.Failure{
+		Job: status.JobCollection, Shard: status.NoShard, Message: fmt.Sprintf("%s failed: %v", action, err),
+	}
 	if damage, ok := errors.AsType[*record.Error](err); ok {
 		failure.Object = damage.ObjectKey
 	}

@@ -23,14 +23,16 @@ const (
 func (c *Controller) newUpdate(view membership.View, decision membership.Decision, isUrgent bool) *update {
 	base := c.current
 	u := &update{
-		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports), reasons: decision.Reasons, loads: slices.Clone(c.loads),
+		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports),
+		reasons: decision.Reasons, loads: slices.Clone(c.loads),
 		timeMs: c.config.GetWallTimeMs(), clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
 		isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, decision.Members, c.config.IsInSync
 	u.next.IndexMembers()
 	u.next.Controller = c.members.ChooseController(u.next, view)
-	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
+	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller ||
+		u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
 	c.maybeFinalize(u)
 	c.target.prepareUpdate(view.Now, u)
 	return u
@@ -76,7 +78,8 @@ func (c *Controller) startSwaps(u *update) {
 		c.executor.Spawn(func(ctx context.Context) func() {
 			stored, err := clustermap.Swap(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), u.next, expectedETag)
 			return func() {
-				if runningCount--; err == nil {
+				runningCount--
+				if err == nil {
 					c.completeUpdate(u, stored)
 				} else if runningCount == 0 {
 					c.failUpdate(u, err)
@@ -100,7 +103,8 @@ func (c *Controller) completeUpdate(u *update, stored clustermap.Stored) {
 
 // logUpdate logs the changes of u, if they are the ones that were stored.
 func (c *Controller) logUpdate(u *update, stored *clustermap.Map) {
-	if stored.Version != u.next.Version || stored.Controller != u.next.Controller || !slices.Equal(stored.Members, u.next.Members) {
+	if stored.Version != u.next.Version || stored.Controller != u.next.Controller ||
+		!slices.Equal(stored.Members, u.next.Members) {
 		c.config.Logger.Info("another update of the cluster map was stored first", "version", stored.Version)
 		return
 	}
@@ -112,7 +116,8 @@ func (c *Controller) logUpdate(u *update, stored *clustermap.Map) {
 	}
 	for _, member := range stored.Members {
 		if reason, isChanged := u.reasons[member.Incarnation]; isChanged {
-			c.config.Logger.Info("changed a member's state", "member", member.ID, "incarnation", member.Incarnation, "state", member.State, "reason", reason)
+			c.config.Logger.Info("changed a member's state", "member", member.ID,
+				"incarnation", member.Incarnation, "state", member.State, "reason", reason)
 		}
 	}
 }

@@ -34,7 +34,9 @@ type targetTracker struct {
 }
 
 func (t *targetTracker) recordDepartures(now time.Duration, m *clustermap.Map) {
-	maps.DeleteFunc(t.departureTimes, func(id string, _ time.Duration) bool { return m.Target.FindNode(id) == clustermap.NoNode })
+	maps.DeleteFunc(t.departureTimes, func(id string, _ time.Duration) bool {
+		return m.Target.FindNode(id) == clustermap.NoNode
+	})
 	for member := range m.NewestMembers() {
 		if _, isKnown := t.departureTimes[member.ID]; member.IsAvailable() && !member.IsQuarantined {
 			delete(t.departureTimes, member.ID)
@@ -49,19 +51,22 @@ func (t *targetTracker) listNodes(now time.Duration, m *clustermap.Map) (nodes [
 	isFirst, areNodesJoining := len(m.Target.Nodes) == 0, now-t.lastArrivalAt < joinDelay
 	for member := range m.NewestMembers() {
 		departedAt, hasDeparted := t.departureTimes[member.ID]
-		stays := (isFirst || m.Target.FindNode(member.ID) != clustermap.NoNode) && (!hasDeparted || now-departedAt < absenceTimeout)
+		stays := (isFirst || m.Target.FindNode(member.ID) != clustermap.NoNode) &&
+			(!hasDeparted || now-departedAt < absenceTimeout)
 		isAdded := member.IsAvailable() && !member.IsQuarantined && !areNodesJoining
 		if member.IsDecommissioned || !stays && !isAdded {
 			continue
 		}
-		if nodes = append(nodes, member.GetNode()); !member.IsAvailable() {
+		nodes = append(nodes, member.GetNode())
+		if !member.IsAvailable() {
 			absentCount++
 		}
 	}
 	// The shards of a restored cluster are with decommissioned members.
 	owner := m.FindMember(m.Shards[0].Current().Owner())
 	isNewCluster := isFirst && (owner == nil || owner.IsDecommissioned)
-	if len(nodes) < placement.MinReplicaCount || isNewCluster && (len(nodes)-absentCount < t.initialNodeCount || t.initialNodeCount == 0 && areNodesJoining) {
+	if len(nodes) < placement.MinReplicaCount ||
+		isNewCluster && (len(nodes)-absentCount < t.initialNodeCount || t.initialNodeCount == 0 && areNodesJoining) {
 		return m.Target.Nodes, 0
 	}
 	return nodes, absentCount
@@ -70,13 +75,15 @@ func (t *targetTracker) listNodes(now time.Duration, m *clustermap.Map) (nodes [
 // prepareUpdate tells u which target to use or to plan.
 func (t *targetTracker) prepareUpdate(now time.Duration, u *update) {
 	nodes, absentCount := t.listNodes(now, u.next)
-	u.targetNodes, u.isAwaitingNodes = nodes, (now-t.lastArrivalAt)*time.Duration(len(nodes)) < arrivalTimeout*time.Duration(absentCount)
+	u.targetNodes = nodes
+	u.isAwaitingNodes = (now-t.lastArrivalAt)*time.Duration(len(nodes)) < arrivalTimeout*time.Duration(absentCount)
 	isGain := len(nodes) > 0 && slices.Equal(t.proposal.Nodes, nodes) &&
 		placement.GetPeakLoad(t.proposal, u.loads) < (1-minLoadGain)*placement.GetPeakLoad(u.next.Target, u.loads)
 	hasHotShard, hasLasted := placement.HasHotShard(u.loads), now-t.proposedAt >= loadGainPeriod
 	switch {
 	case !isGain || !hasHotShard:
-		if t.proposal, u.shouldPropose = (clustermap.Target{}), hasHotShard && hasLasted && !u.isUrgent; u.shouldPropose {
+		t.proposal, u.shouldPropose = (clustermap.Target{}), hasHotShard && hasLasted && !u.isUrgent
+		if u.shouldPropose {
 			t.proposedAt = now
 		}
 	case hasLasted:

@@ -17,7 +17,10 @@ type targetFixture struct {
 }
 
 func newTargetFixture(t *testing.T) *targetFixture {
-	f := &targetFixture{targetTracker{departureTimes: map[string]time.Duration{}}, time.Hour, newSwapFixture(t).current.Map, slices.Repeat([]float64{100}, 140)}
+	f := &targetFixture{
+		targetTracker{departureTimes: map[string]time.Duration{}}, time.Hour, newSwapFixture(t).current.Map,
+		slices.Repeat([]float64{100}, 140),
+	}
 	f.current.Shards = make([]clustermap.Shard, len(f.loads))
 	f.runUpdate()
 	return f
@@ -28,7 +31,8 @@ func (f *targetFixture) runUpdate() *update {
 	f.recordDepartures(f.now, f.current)
 	u := &update{next: f.current.Clone(), loads: f.loads}
 	f.prepareUpdate(f.now, u)
-	if u.plan(); u.shouldPropose {
+	u.plan()
+	if u.shouldPropose {
 		f.proposal = u.proposal
 	}
 	f.current = u.next
@@ -47,7 +51,8 @@ func TestNodeLeavesTargetWhenDrainedOrLongAbsent(t *testing.T) {
 	f := newTargetFixture(t)
 	f.current.Members[1].State = clustermap.Down
 	if elapsed := f.runUntilNewTarget(time.Hour); elapsed != absenceTimeout || len(f.current.Target.Nodes) != 6 {
-		t.Errorf("the target has %v after %v, expected 6 nodes after %v", f.current.Target.Nodes, elapsed, absenceTimeout)
+		t.Errorf("the target has %v after %v, expected 6 nodes after %v",
+			f.current.Target.Nodes, elapsed, absenceTimeout)
 	}
 	f.current.Members[2].IsDraining, f.current.Members[2].IsDecommissioned = true, true
 	if elapsed := f.runUntilNewTarget(time.Hour); elapsed != 0 || len(f.current.Target.Nodes) != 5 {

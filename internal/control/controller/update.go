@@ -69,7 +69,8 @@ func (u *update) plan() {
 	}
 	u.hasChanges = u.hasChanges || u.hasNewTarget
 	input := placement.Input{
-		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads, IsAwaitingNodes: u.isAwaitingNodes, HasNewInput: u.isUrgent || u.hasNewTarget,
+		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads,
+		IsAwaitingNodes: u.isAwaitingNodes, HasNewInput: u.isUrgent || u.hasNewTarget,
 	}
 	for index := range u.next.Shards {
 		if shard := &u.next.Shards[index]; shard.DurableEpoch < shard.Current().Epoch {
@@ -114,7 +115,9 @@ func (u *update) applyShardReport(report *nodereport.Shard) {
 		shard.Current().IsActive, u.hasChanges = true, true
 	}
 	if report.LossAfter != nil {
-		u.recordLoss(clustermap.LossReport{Shard: report.Shard, Epoch: report.Epoch, LastPosition: *report.LossAfter, TimeMs: u.timeMs})
+		u.recordLoss(clustermap.LossReport{
+			Shard: report.Shard, Epoch: report.Epoch, LastPosition: *report.LossAfter, TimeMs: u.timeMs,
+		})
 	}
 }
 
@@ -150,7 +153,9 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 	}
 	config.IsActive = config.IsActive || config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
 	// An inactive configuration can never become active now, and holds no entries.
-	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool { return !earlier.IsActive })
+	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool {
+		return !earlier.IsActive
+	})
 	configs = mergeSuperseded(configs, shard.DurableEpoch)
 	for index := range configs {
 		configs[index].Learners, configs[index].NextOwner = [3]clustermap.Incarnation{}, 0

@@ -13,7 +13,9 @@ import (
 type processes = [3]clustermap.Incarnation
 
 func newShard(replicas processes) clustermap.Shard {
-	return clustermap.Shard{Configs: []clustermap.Config{{Epoch: 1, Replicas: replicas, IsActive: true}}, DurableEpoch: 1}
+	return clustermap.Shard{
+		Configs: []clustermap.Config{{Epoch: 1, Replicas: replicas, IsActive: true}}, DurableEpoch: 1,
+	}
 }
 
 func newEmptyUpdate() *update { return &update{next: new(clustermap.Map)} }
@@ -26,9 +28,12 @@ func listEpochs(shard *clustermap.Shard) (epochs []record.Epoch) {
 }
 
 func TestEpochStartsActiveOnlyWithOwnerOrTwoReplicasKept(t *testing.T) {
-	for replicas, expected := range map[processes]bool{{2, 3, 4}: true, {1, 4, 5}: true, {2, 4, 5}: false, {4, 1, 0}: false, {4, 5, 6}: false} {
+	for replicas, expected := range map[processes]bool{
+		{2, 3, 4}: true, {1, 4, 5}: true, {2, 4, 5}: false, {4, 1, 0}: false, {4, 5, 6}: false,
+	} {
 		shard := newShard(processes{1, 2, 3})
-		if newEmptyUpdate().beginEpoch(&shard, clustermap.Config{Replicas: replicas}); shard.Current().IsActive != expected {
+		newEmptyUpdate().beginEpoch(&shard, clustermap.Config{Replicas: replicas})
+		if shard.Current().IsActive != expected {
 			t.Errorf("replicas %v: IsActive = %v, expected %v", replicas, shard.Current().IsActive, expected)
 		}
 	}
@@ -54,7 +59,8 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 	if !shard.Current().IsActive || shard.DurableEpoch != 2 || len(shard.Configs) != 2 {
 		t.Errorf("got %+v, expected epoch 2 active and durable, and epoch 1 kept until a checkpoint", shard)
 	}
-	if u.applyShardReport(&nodereport.Shard{Epoch: 2, CheckpointEpoch: 2}); len(shard.Configs) != 1 {
+	u.applyShardReport(&nodereport.Shard{Epoch: 2, CheckpointEpoch: 2})
+	if len(shard.Configs) != 1 {
 		t.Errorf("the epochs are %v after a checkpoint in epoch 2", listEpochs(shard))
 	}
 	if base.Shards[0].Current().IsActive || len(base.Shards[0].Configs) != 2 {
@@ -72,9 +78,14 @@ func TestHistoryGrowsOnlyWithOwnersAndKeepsThemUntilCheckpointed(t *testing.T) {
 	for _, test := range []struct {
 		checkpointEpoch record.Epoch
 		expected        []record.Epoch
-	}{{1, []record.Epoch{1, 2, 3, 4, 10, 20, 28, 29}}, {15, []record.Epoch{10, 20, 28, 29}}, {20, []record.Epoch{20, 28, 29}}} {
-		if u.applyShardReport(&nodereport.Shard{Epoch: 29, CheckpointEpoch: test.checkpointEpoch}); !reflect.DeepEqual(listEpochs(shard), test.expected) {
-			t.Errorf("the epochs are %v after a checkpoint in epoch %d, expected %v", listEpochs(shard), test.checkpointEpoch, test.expected)
+	}{
+		{1, []record.Epoch{1, 2, 3, 4, 10, 20, 28, 29}}, {15, []record.Epoch{10, 20, 28, 29}},
+		{20, []record.Epoch{20, 28, 29}},
+	} {
+		u.applyShardReport(&nodereport.Shard{Epoch: 29, CheckpointEpoch: test.checkpointEpoch})
+		if !reflect.DeepEqual(listEpochs(shard), test.expected) {
+			t.Errorf("the epochs are %v after a checkpoint in epoch %d, expected %v",
+				listEpochs(shard), test.checkpointEpoch, test.expected)
 		}
 	}
 }
@@ -96,7 +107,9 @@ func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
 	for shard := range record.ShardID(shardCount) {
 		u.beginEpoch(&u.next.Shards[shard], clustermap.Config{Replicas: processes{1, 2, 3}})
 		epoch := u.next.Shards[shard].Current().Epoch
-		u.reports[0].Shards = append(u.reports[0].Shards, nodereport.Shard{Shard: shard, Epoch: epoch, CanStart: true, LossAfter: new(record.Position)})
+		u.reports[0].Shards = append(u.reports[0].Shards, nodereport.Shard{
+			Shard: shard, Epoch: epoch, CanStart: true, LossAfter: new(record.Position),
+		})
 		u.timeMs = int64(epoch)
 	}
 	u.plan()
@@ -116,15 +129,19 @@ func TestRepeatedLossesOfOneShardAreAllKept(t *testing.T) {
 
 func TestDroppedLossReportIsOldestAndMarksItsSuccessor(t *testing.T) {
 	const shardCount = 4096
-	m := planLosses(&clustermap.Map{Shards: slices.Repeat([]clustermap.Shard{newShard(processes{1, 2, 3})}, shardCount+1)}, shardCount+1)
+	m := planLosses(&clustermap.Map{
+		Shards: slices.Repeat([]clustermap.Shard{newShard(processes{1, 2, 3})}, shardCount+1),
+	}, shardCount+1)
 	for range baseLossReportLimit / shardCount {
 		m = planLosses(m, shardCount)
 	}
 	if len(m.LossReports) != baseLossReportLimit || m.HasLossReport(1, 2) || !m.HasLossReport(shardCount, 2) {
-		t.Fatalf("the map has %d loss reports, expected %d, and epoch 2 only for the shard without a later one", len(m.LossReports), baseLossReportLimit)
+		t.Fatalf("the map has %d loss reports, expected %d, and epoch 2 only for the shard without a later one",
+			len(m.LossReports), baseLossReportLimit)
 	}
 	for _, report := range m.LossReports {
-		if expected := report.Epoch > 2 && !m.HasLossReport(report.Shard, report.Epoch-1); report.FollowsDropped != expected {
+		expected := report.Epoch > 2 && !m.HasLossReport(report.Shard, report.Epoch-1)
+		if report.FollowsDropped != expected {
 			t.Fatalf("got %+v, expected FollowsDropped %t", report, expected)
 		}
 	}

@@ -37,8 +37,9 @@ const (
 var (
 	methodNames = [methodCount]string{"PUT", "GET", "LIST", "DELETE"}
 	jobs        = [bucket.PriorityCount]status.Job{
-		bucket.PriorityMap: status.JobMap, bucket.PriorityFlush: status.JobFlush, bucket.PriorityRecovery: status.JobRecovery,
-		bucket.PriorityRead: status.JobRead, bucket.PriorityCheckpoint: status.JobCheckpoint,
+		bucket.PriorityMap: status.JobMap, bucket.PriorityFlush: status.JobFlush,
+		bucket.PriorityRecovery: status.JobRecovery,
+		bucket.PriorityRead:     status.JobRead, bucket.PriorityCheckpoint: status.JobCheckpoint,
 		bucket.PriorityCompaction: status.JobCompaction, bucket.PriorityBackground: status.JobCollection,
 	}
 )
@@ -84,7 +85,9 @@ func (m *BucketMonitor) Get(ctx context.Context, key string, byteRange bucket.Ra
 }
 
 // Put implements bucket.Store.
-func (m *BucketMonitor) Put(ctx context.Context, key string, data []byte, expectedETag string) (etag string, err error) {
+func (m *BucketMonitor) Put(
+	ctx context.Context, key string, data []byte, expectedETag string,
+) (etag string, err error) {
 	m.observeRequest(ctx, methodPut, key, func() error {
 		etag, err = m.store.Put(ctx, key, data, expectedETag)
 		return err
@@ -184,7 +187,8 @@ func (m *BucketMonitor) ListFailures() (failures []status.Failure) {
 		for priority, failing := range m.failing[method] {
 			if failing != nil && failing.lastFailedAt-failing.firstSentAt >= minFailureDuration {
 				failures = append(failures, status.Failure{
-					Job: jobs[priority], Shard: status.NoShard, Method: name, Message: fmt.Sprintf("%s %s: %v", name, failing.key, failing.err),
+					Job: jobs[priority], Shard: status.NoShard, Method: name,
+					Message: fmt.Sprintf("%s %s: %v", name, failing.key, failing.err),
 				})
 			}
 		}

@@ -29,7 +29,8 @@ func newMonitorFixture(deniedPrefix string) *monitorFixture {
 }
 
 func (f *monitorFixture) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
-	if f.putCount++; strings.HasPrefix(key, f.deniedPrefix) {
+	f.putCount++
+	if strings.HasPrefix(key, f.deniedPrefix) {
 		return "", errors.New("access denied")
 	}
 	return f.Store.Put(ctx, key, data, expectedETag)
@@ -49,20 +50,25 @@ func TestAbandonedRequestIsListedForAsLongAsItWouldFail(t *testing.T) {
 	}
 	f.advance(time.Minute)
 	_, err := f.monitor.Put(ctx, "other", nil, "")
-	expected := status.Failure{Job: status.JobCheckpoint, Shard: status.NoShard, Method: "PUT", Message: "PUT shards/0/manifest: access denied"}
+	expected := status.Failure{
+		Job: status.JobCheckpoint, Shard: status.NoShard, Method: "PUT",
+		Message: "PUT shards/0/manifest: access denied",
+	}
 	if failures := f.monitor.ListFailures(); err != nil || len(failures) != 1 || failures[0] != expected {
 		t.Errorf("after a PUT of another key (%v) the failures are %+v", err, failures)
 	}
 	f.deniedPrefix = "none"
 	f.advance(retryDelay)
 	if objects, _ := f.List(ctx, "shards/"); f.monitor.ListFailures() != nil || len(objects) > 0 {
-		t.Errorf("after the repair the failures are %+v, and the probes have stored %v", f.monitor.ListFailures(), objects)
+		t.Errorf("after the repair the failures are %+v, and the probes have stored %v",
+			f.monitor.ListFailures(), objects)
 	}
 }
 
 func TestBucketIsProbedOnlyOnDemand(t *testing.T) {
 	f := newMonitorFixture("none")
-	if f.advance(time.Minute); f.putCount > 0 || f.monitor.IsConfirmed() {
+	f.advance(time.Minute)
+	if f.putCount > 0 || f.monitor.IsConfirmed() {
 		t.Fatalf("an idle monitor has sent %d PUTs, or confirms the bucket", f.putCount)
 	}
 	pollFor := func(duration time.Duration) bool {
@@ -75,7 +81,8 @@ func TestBucketIsProbedOnlyOnDemand(t *testing.T) {
 	if isConfirmed := pollFor(5 * confirmationInterval); !isConfirmed || f.putCount != 5 {
 		t.Errorf("confirmed is %v after %d PUTs, expected true after 5", isConfirmed, f.putCount)
 	}
-	if f.deniedPrefix = ""; pollFor(confirmationLifetime) {
+	f.deniedPrefix = ""
+	if pollFor(confirmationLifetime) {
 		t.Error("a bucket that denies PUTs is confirmed")
 	}
 }

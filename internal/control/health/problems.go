@@ -30,7 +30,8 @@ type diagnosis struct {
 func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []status.Problem {
 	// What a process reports after its shards have left it endangers nothing, and shows only as its being down.
 	v.Reports = slices.DeleteFunc(slices.Clone(v.Reports), func(report nodereport.Received) bool {
-		return report.Sender != v.Self.Incarnation && v.Map.GetState(report.Sender) == clustermap.Down && !v.Map.IsNeeded(report.Sender)
+		return report.Sender != v.Self.Incarnation &&
+			v.Map.GetState(report.Sender) == clustermap.Down && !v.Map.IsNeeded(report.Sender)
 	})
 	d := &diagnosis{View: v, cluster: cluster, shards: shards, problems: []status.Problem{}}
 	d.failures, _ = v.listFailures()
@@ -73,7 +74,9 @@ var (
 )
 
 func (d *diagnosis) addProblem(kind status.Kind, rated rating, summary, action string) {
-	d.problems = append(d.problems, status.Problem{Kind: kind, Severity: rated.severity, BlocksStop: rated.blocksStop, Summary: summary, Action: action})
+	d.problems = append(d.problems, status.Problem{
+		Kind: kind, Severity: rated.severity, BlocksStop: rated.blocksStop, Summary: summary, Action: action,
+	})
 }
 
 // listReporters returns the sorted node IDs of the reports that match.

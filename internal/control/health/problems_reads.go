@@ -47,8 +47,10 @@ func (d *diagnosis) checkColdReads() {
 		actions = append(actions, "Wait: the disk cache is still filling.")
 	}
 	if isTooSmall {
-		actions = append(actions, fmt.Sprintf("The disk cache is too small: all reads are local with %s for each node. "+
-			"Give --cache-dir that space and raise --cache-limit, or add nodes.", humanize.IBytes(uint64(neededBytes))))
+		actions = append(actions,
+			fmt.Sprintf("The disk cache is too small: all reads are local with %s for each node. "+
+				"Give --cache-dir that space and raise --cache-limit, or add nodes.",
+				humanize.IBytes(uint64(neededBytes))))
 	}
 	d.addProblem(status.KindReadsCold, warning,
 		fmt.Sprintf("In the last %v, %d of %d reads on %s waited for the bucket. The read p99 is up to %.0f ms.",

@@ -19,7 +19,8 @@ const (
 	// maxFailedPercent of reads, or of writes, may fail without being a problem.
 	maxFailedPercent = 1
 
-	keepNodesRunning = "Do not kill or restart any node: acknowledged writes may be only in their memory, and none is lost while they run. "
+	keepNodesRunning = "Do not kill or restart any node: " +
+		"acknowledged writes may be only in their memory, and none is lost while they run. "
 )
 
 func (d *diagnosis) filterFailures(matches func(*status.Failure) bool) (failures []status.NodeFailure, nodes []string) {
@@ -44,7 +45,8 @@ func rateFailures(failures []status.NodeFailure) (worst rating, message string) 
 
 func rateFailure(failure *status.Failure) rating {
 	switch job := failure.Job; {
-	case failure.RefusesWrites, job == status.JobMap, job == status.JobFlush, job == status.JobRecovery, job == status.JobRead:
+	case failure.RefusesWrites, job == status.JobMap, job == status.JobFlush,
+		job == status.JobRecovery, job == status.JobRead:
 		return blockingCritical
 	case job == status.JobCheckpoint:
 		// The logs grow meanwhile, and a successor may have no memory for those that it inherits.
@@ -63,8 +65,10 @@ func (d *diagnosis) checkObjects() {
 		keys = append(keys, failure.Object)
 	}
 	d.addProblem(status.KindDataCorrupt, blockingCritical,
-		fmt.Sprintf("Bucket objects are missing, damaged, stale or from another cluster: %s. First error: %s", formatNames(sortUnique(keys)), failures[0].Message),
-		"Keep the nodes running: their memory may hold what the bucket has lost. Stop whatever else changes the bucket, run `qshard verify` "+
+		fmt.Sprintf("Bucket objects are missing, damaged, stale or from another cluster: %s. First error: %s",
+			formatNames(sortUnique(keys)), failures[0].Message),
+		"Keep the nodes running: their memory may hold what the bucket has lost. "+
+			"Stop whatever else changes the bucket, run `qshard verify` "+
 			"to find all such objects, and put back the newest version of each. Service then resumes by itself.")
 }
 
@@ -76,7 +80,8 @@ func (d *diagnosis) checkFlushes() {
 	})
 	if len(nodes) > 0 {
 		d.addProblem(status.KindFlushOverdue, blockingCritical,
-			fmt.Sprintf("Flushes to the bucket are overdue on %s. The oldest has waited %d s.", formatNames(nodes), oldestMs/1000),
+			fmt.Sprintf("Flushes to the bucket are overdue on %s. The oldest has waited %d s.",
+				formatNames(nodes), oldestMs/1000),
 			keepNodesRunning+"Check the bucket, its credentials and the network path to it.")
 	}
 }
@@ -96,7 +101,8 @@ func (d *diagnosis) checkBucketRequests() {
 		action = keepNodesRunning + action
 	}
 	d.addProblem(status.KindBucketErrors, rated,
-		fmt.Sprintf("Bucket requests keep failing on %s: %s. Error: %s", formatNames(nodes), formatNames(sortUnique(requests)), message), action)
+		fmt.Sprintf("Bucket requests keep failing on %s: %s. Error: %s",
+			formatNames(nodes), formatNames(sortUnique(requests)), message), action)
 }
 
 const slowBucketAction = "Postpone restarts and imports. " +
@@ -125,7 +131,8 @@ func (d *diagnosis) checkBucketLatency() {
 	isExplained := slices.ContainsFunc(d.problems, func(problem status.Problem) bool { return problem.BlocksStop })
 	if d.Collector == d.Self.Incarnation && !d.IsBucketConfirmed && !isExplained {
 		d.addProblem(status.KindBucketSlow, blockingUnknown,
-			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.", d.Self.ID), slowBucketAction)
+			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.",
+				d.Self.ID), slowBucketAction)
 	}
 }
 
@@ -140,18 +147,24 @@ func (d *diagnosis) checkJobs() {
 			continue
 		}
 		isReported[first.Job] = true
-		failures, nodes := d.filterFailures(func(failure *status.Failure) bool { return failure.Job == first.Job && failure.Object == "" })
+		failures, nodes := d.filterFailures(func(failure *status.Failure) bool {
+			return failure.Job == first.Job && failure.Object == ""
+		})
 		rated, message := rateFailures(failures)
-		d.addProblem(status.KindJobFailing, rated, fmt.Sprintf("The %s job keeps failing on %s. Error: %s", first.Job, formatNames(nodes), message),
+		d.addProblem(status.KindJobFailing, rated,
+			fmt.Sprintf("The %s job keeps failing on %s. Error: %s", first.Job, formatNames(nodes), message),
 			"Remove the cause that the error names. The job is retried by itself, and needs no restart.")
 	}
 }
 
 func (d *diagnosis) checkErasures() {
-	if failures, nodes := d.filterFailures(func(failure *status.Failure) bool { return failure.Job == status.JobErasure }); len(failures) > 0 {
+	failures, nodes := d.filterFailures(func(failure *status.Failure) bool { return failure.Job == status.JobErasure })
+	if len(failures) > 0 {
 		d.addProblem(status.KindErasureOverdue, warning,
-			fmt.Sprintf("The erasure of deleted accounts is overdue on %s: %s.", formatNames(nodes), failures[0].Message),
-			"Resolve any problem of the bucket first. Without one, nodes are still rewriting tables: wait, and avoid restarts, which discard that work.")
+			fmt.Sprintf("The erasure of deleted accounts is overdue on %s: %s.",
+				formatNames(nodes), failures[0].Message),
+			"Resolve any problem of the bucket first. Without one, "+
+				"nodes are still rewriting tables: wait, and avoid restarts, which discard that work.")
 	}
 }
 
@@ -161,12 +174,15 @@ func (d *diagnosis) checkRefusals() {
 			return refusesAllWrites(report) || len(report.ReadOnlyShards) > 0
 		})
 		d.addProblem(status.KindWritesRefused, blockingCritical,
-			fmt.Sprintf("%s all writes, because %s could not keep them.", formatShards(count, "refuses", "refuse"), formatNames(nodes)),
+			fmt.Sprintf("%s all writes, because %s could not keep them.",
+				formatShards(count, "refuses", "refuse"), formatNames(nodes)),
 			"Resolve the bucket's problem. Writes are then accepted again, with no restart.")
-	} else if nodes := d.listReporters(func(report *nodereport.Report) bool { return report.Recent.BufferFullCount > 0 }); len(nodes) > 0 {
+	} else if nodes := d.listReporters(
+		func(report *nodereport.Report) bool { return report.Recent.BufferFullCount > 0 }); len(nodes) > 0 {
 		d.addProblem(status.KindWritesRefused, warning,
 			fmt.Sprintf("Some writes got buffer_full on %s in the last %v.", formatNames(nodes), callWindow),
-			"Slow down imports, and the heaviest accounts that `qshard top` names. If the load is normal, add nodes or raise --buffer-limit and --memory-limit.")
+			"Slow down imports, and the heaviest accounts that `qshard top` names. "+
+				"If the load is normal, add nodes or raise --buffer-limit and --memory-limit.")
 	}
 }
 
@@ -175,8 +191,10 @@ func (d *diagnosis) checkCalls() {
 	var writeCount, failedWriteCount, readCount, failedReadCount uint64
 	for _, report := range d.Reports {
 		recent := &report.Recent
-		writeCount, failedWriteCount = writeCount+recent.WriteCount+recent.FailedWriteCount, failedWriteCount+recent.FailedWriteCount
-		readCount, failedReadCount = readCount+recent.ReadCount+recent.FailedReadCount, failedReadCount+recent.FailedReadCount
+		writeCount += recent.WriteCount + recent.FailedWriteCount
+		failedWriteCount += recent.FailedWriteCount
+		readCount += recent.ReadCount + recent.FailedReadCount
+		failedReadCount += recent.FailedReadCount
 	}
 	var failed []string
 	if 100*failedWriteCount > maxFailedPercent*writeCount {
@@ -186,8 +204,10 @@ func (d *diagnosis) checkCalls() {
 		failed = append(failed, fmt.Sprintf("%d of %d reads", failedReadCount, readCount))
 	}
 	if len(failed) > 0 {
-		d.addProblem(status.KindRequestsFailing, critical, fmt.Sprintf("In the last %v, callers got errors for %s.", callWindow, strings.Join(failed, " and ")),
-			"Resolve any other problem first. Without one, check for overloaded nodes, the clients' network and too short timeouts.")
+		d.addProblem(status.KindRequestsFailing, critical,
+			fmt.Sprintf("In the last %v, callers got errors for %s.", callWindow, strings.Join(failed, " and ")),
+			"Resolve any other problem first. Without one, "+
+				"check for overloaded nodes, the clients' network and too short timeouts.")
 	}
 }
 
@@ -195,7 +215,8 @@ func (d *diagnosis) checkLosses() {
 	count, newest := 0, time.Time{}
 	for _, loss := range d.cluster.LossReports {
 		if !loss.IsAcknowledged {
-			if count++; loss.Time.After(newest) {
+			count++
+			if loss.Time.After(newest) {
 				newest = loss.Time
 			}
 		}
@@ -204,6 +225,7 @@ func (d *diagnosis) checkLosses() {
 		d.addProblem(status.KindLossReported, warning,
 			fmt.Sprintf("%s may have lost unflushed writes, because all their holders had died. The last was at %s.",
 				english.Plural(count, "past recovery", "past recoveries"), newest.Format(time.RFC3339)),
-			"Replay the application's writes after each report's last revision, if it has them. Then run `qshard acknowledge-losses`.")
+			"Replay the application's writes after each report's last revision, "+
+				"if it has them. Then run `qshard acknowledge-losses`.")
 	}
 }

@@ -47,13 +47,15 @@ type CallWindow struct {
 
 // GetRecent must be called about once a second or more.
 func (w *CallWindow) GetRecent(totals nodereport.Calls, now time.Duration) nodereport.Calls {
-	for w.lastSampledAt = max(w.lastSampledAt, now-callWindow); now-w.lastSampledAt >= time.Second; w.lastSampledAt += time.Second {
+	for w.lastSampledAt = max(w.lastSampledAt,
+		now-callWindow); now-w.lastSampledAt >= time.Second; w.lastSampledAt += time.Second {
 		w.samples[copy(w.samples[:], w.samples[1:])] = totals
 	}
 	oldest := &w.samples[0]
 	return nodereport.Calls{
 		WriteCount: totals.WriteCount - oldest.WriteCount, ReadCount: totals.ReadCount - oldest.ReadCount,
-		FailedWriteCount: totals.FailedWriteCount - oldest.FailedWriteCount, FailedReadCount: totals.FailedReadCount - oldest.FailedReadCount,
+		FailedWriteCount: totals.FailedWriteCount - oldest.FailedWriteCount,
+		FailedReadCount:  totals.FailedReadCount - oldest.FailedReadCount,
 		ReadAttemptCount: totals.ReadAttemptCount - oldest.ReadAttemptCount,
 		ColdReadCount:    totals.ColdReadCount - oldest.ColdReadCount,
 		BufferFullCount:  totals.BufferFullCount - oldest.BufferFullCount,

@@ -26,12 +26,16 @@ const (
 )
 
 var shardStates = [conditionCount]string{
-	conditionServing: status.ShardServing, conditionRecovering: status.ShardRecovering, conditionOwnerSilent: status.ShardRecovering,
-	conditionAwaitingProcesses: status.ShardWaiting, conditionTooFewNodes: status.ShardWaiting, conditionRecoveryFailed: status.ShardWaiting,
+	conditionServing: status.ShardServing, conditionRecovering: status.ShardRecovering,
+	conditionOwnerSilent:       status.ShardRecovering,
+	conditionAwaitingProcesses: status.ShardWaiting,
+	conditionTooFewNodes:       status.ShardWaiting, conditionRecoveryFailed: status.ShardWaiting,
 }
 
 // classifyShard takes the owner's report about shard, which is nil if it has nothing to say.
-func (v View) classifyShard(shard *clustermap.Shard, report *nodereport.Shard) (_ condition, awaited []clustermap.Incarnation) {
+func (v View) classifyShard(
+	shard *clustermap.Shard, report *nodereport.Shard,
+) (_ condition, awaited []clustermap.Incarnation) {
 	config := shard.Current()
 	switch {
 	case config.Epoch == 0:
@@ -40,7 +44,8 @@ func (v View) classifyShard(shard *clustermap.Shard, report *nodereport.Shard) (
 			return conditionRecovering, nil
 		}
 		participants := shard.LastActive().Participants()
-		if awaited = v.filterMembers(shard.LastActive().Replicas[:], clustermap.Down); len(awaited) == 0 {
+		awaited = v.filterMembers(shard.LastActive().Replicas[:], clustermap.Down)
+		if len(awaited) == 0 {
 			awaited = v.filterMembers(participants[:], clustermap.Down)
 		}
 	case !v.IsReporting(config.Owner()):
@@ -63,7 +68,9 @@ func (v View) classifyShard(shard *clustermap.Shard, report *nodereport.Shard) (
 	return conditionAwaitingProcesses, awaited
 }
 
-func (v View) filterMembers(members []clustermap.Incarnation, state clustermap.MemberState) (matching []clustermap.Incarnation) {
+func (v View) filterMembers(
+	members []clustermap.Incarnation, state clustermap.MemberState,
+) (matching []clustermap.Incarnation) {
 	for _, member := range members {
 		if member != 0 && v.Map.GetState(member) == state {
 			matching = append(matching, member)
@@ -121,11 +128,13 @@ func (v View) summarizeShards() *shardSummary {
 
 func (v View) countRedundancy(s *shardSummary, shard *clustermap.Shard, report *nodereport.Shard, isServing bool) {
 	config := shard.Current()
-	isReplicated := v.countHealthy(config.Replicas[:]) == len(config.Replicas) && (report == nil || !report.HasLaggingFollower)
+	isReplicated := v.countHealthy(config.Replicas[:]) == len(config.Replicas) &&
+		(report == nil || !report.HasLaggingFollower)
 	witnessCount, isSettled := v.countHealthy(config.Witnesses[:]), true
 	for _, earlier := range shard.Unsuperseded() {
 		participants := earlier.Participants()
-		isSettled = isSettled && (earlier.Epoch == config.Epoch || v.countHealthy(participants[:]) == len(earlier.Replicas)+earlier.CountWitnesses())
+		isSettled = isSettled && (earlier.Epoch == config.Epoch ||
+			v.countHealthy(participants[:]) == len(earlier.Replicas)+earlier.CountWitnesses())
 	}
 	if isServing {
 		s.witnessCounts[witnessCount]++
@@ -143,7 +152,9 @@ func (v View) countRedundancy(s *shardSummary, shard *clustermap.Shard, report *
 // refusesAllWrites reports whether a process accepts no write for any shard.
 func refusesAllWrites(report *nodereport.Report) bool {
 	return report.IsFlushOverdue || report.IsFlushTooSlow ||
-		slices.ContainsFunc(report.Failures, func(failure status.Failure) bool { return failure.RefusesWrites && failure.Shard == status.NoShard })
+		slices.ContainsFunc(report.Failures, func(failure status.Failure) bool {
+			return failure.RefusesWrites && failure.Shard == status.NoShard
+		})
 }
 
 func (v View) findReadOnlyShards() []bool {
@@ -194,7 +205,8 @@ func (v View) describeShard(id record.ShardID, report *nodereport.Shard) status.
 	case condition == conditionRecoveryFailed:
 		described.Error = report.Failure
 	case owner != nil:
-		if index := slices.IndexFunc(owner.Failures, func(failure status.Failure) bool { return failure.Shard == int(id) }); index >= 0 {
+		index := slices.IndexFunc(owner.Failures, func(failure status.Failure) bool { return failure.Shard == int(id) })
+		if index >= 0 {
 			described.Error = owner.Failures[index].Message
 		}
 	}
@@ -206,7 +218,9 @@ func (v View) describeShard(id record.ShardID, report *nodereport.Shard) status.
 func (v View) GetImpact(members []*clustermap.Member) status.Impact {
 	impact := status.Impact{Node: members[0].ID, ShardsAtRisk: []int{}}
 	hasMember := func(incarnations []clustermap.Incarnation) bool {
-		return slices.ContainsFunc(members, func(member *clustermap.Member) bool { return slices.Contains(incarnations, member.Incarnation) })
+		return slices.ContainsFunc(members, func(member *clustermap.Member) bool {
+			return slices.Contains(incarnations, member.Incarnation)
+		})
 	}
 	for index, report := range v.Reports.IndexShards(v.Map) {
 		shard := &v.Map.Shards[index]
@@ -216,11 +230,12 @@ func (v View) GetImpact(members []*clustermap.Member) status.Impact {
 		// A recovery names whom it waits for one configuration at a time, but may need all of them.
 		condition, awaited := v.classifyShard(shard, report)
 		mayWait := shardStates[condition] == status.ShardWaiting || condition == conditionOwnerSilent
-		if hasMember(awaited) || mayWait && slices.ContainsFunc(shard.Unsuperseded(), func(config clustermap.Config) bool {
-			return hasMember(slices.DeleteFunc(config.Replicas[:], func(replica clustermap.Incarnation) bool {
-				return v.isHealthy(replica) || v.Map.GetState(replica) == clustermap.Dead
-			}))
-		}) {
+		if hasMember(awaited) || mayWait &&
+			slices.ContainsFunc(shard.Unsuperseded(), func(config clustermap.Config) bool {
+				return hasMember(slices.DeleteFunc(config.Replicas[:], func(replica clustermap.Incarnation) bool {
+					return v.isHealthy(replica) || v.Map.GetState(replica) == clustermap.Dead
+				}))
+			}) {
 			impact.ShardsAtRisk = append(impact.ShardsAtRisk, index)
 		}
 	}

@@ -55,7 +55,8 @@ func (v View) getOrigin() status.Origin {
 func (v View) GetCluster() status.Cluster {
 	m, shards := v.Map, v.summarizeShards()
 	cluster := status.Cluster{
-		ClusterID: m.ClusterID, Controller: v.getNodeID(m.Controller), MapVersion: m.Version, CommitPolicy: "quorum", Origin: v.getOrigin(),
+		ClusterID: m.ClusterID, Controller: v.getNodeID(m.Controller),
+		MapVersion: m.Version, CommitPolicy: "quorum", Origin: v.getOrigin(),
 		Health: status.SeverityOK, Shards: shards.ShardCounts, Nodes: v.listNodes(), LossReports: v.listLossReports(),
 		Awaited: v.listAwaited(shards.awaitingCounts),
 	}
@@ -64,7 +65,9 @@ func (v View) GetCluster() status.Cluster {
 	}
 	cluster.Failures, cluster.FailureCount = v.listFailures()
 	cluster.Problems = listProblems(v, &cluster, shards)
-	cluster.Ready = !slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool { return problem.BlocksStop })
+	cluster.Ready = !slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool {
+		return problem.BlocksStop
+	})
 	if len(cluster.Problems) > 0 {
 		cluster.Health = cluster.Problems[0].Severity
 	}

@@ -79,7 +79,8 @@ func (v View) countNonSupporters() (count int) {
 	ended := v.listEnded()
 	for index := range v.Map.Members {
 		member := &v.Map.Members[index]
-		if member.State == clustermap.Up && v.Supporters.Find(member.Incarnation) == nil && !v.hasEnded(member.Incarnation, ended) {
+		if member.State == clustermap.Up && v.Supporters.Find(member.Incarnation) == nil &&
+			!v.hasEnded(member.Incarnation, ended) {
 			count++
 		}
 	}

@@ -55,7 +55,8 @@ func (h *linkHistory) sampleWriteRate(report nodereport.Received) {
 	h.writeCount, h.recoveringCount, h.sampledAt = report.Figures.WriteCount, recoveringCount, report.ReceivedAt
 }
 
-// linkGraph has the peers to which each member has a bad link. The value says whether the member's own frames are affected.
+// linkGraph has the peers to which each member has a bad link. The value says whether the member's own frames
+// are affected.
 type linkGraph map[clustermap.Incarnation]map[clustermap.Incarnation]bool
 
 func (g linkGraph) addLink(sender, receiver clustermap.Incarnation) {
@@ -111,7 +112,8 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 		}
 		h.faulty.Update(d.Now, d.isUp(member))
 		h.lastFaultyAt = d.Now
-		if h.faulty.HasLasted(d.Now, evictionDelay) || slices.Contains(stalled, member) && h.faulty.HasLasted(d.Now, stallEvictionDelay) {
+		if h.faulty.HasLasted(d.Now, evictionDelay) ||
+			slices.Contains(stalled, member) && h.faulty.HasLasted(d.Now, stallEvictionDelay) {
 			h.wasEvicted, d.next.FindMember(member).IsQuarantined = true, true
 			d.setState(member, clustermap.Down, "its links to peers or to the bucket are broken or slow")
 		}
@@ -138,13 +140,15 @@ func (d *decider) buildLinkGraphs() (broken, slow linkGraph, stalled []clusterma
 	}
 	isRunning := func(member clustermap.Incarnation) bool {
 		state := d.next.GetState(member)
-		return state == clustermap.Up || state == clustermap.Down && (d.Supporters.Find(member) != nil || slices.Contains(redirected, member))
+		return state == clustermap.Up ||
+			state == clustermap.Down && (d.Supporters.Find(member) != nil || slices.Contains(redirected, member))
 	}
 	// A quarantined member's links matter only while it fills a role that no other member can.
 	cachedHasRoles := map[clustermap.Incarnation]bool{}
 	hasRoles := func(member clustermap.Incarnation) bool {
 		if _, isCached := cachedHasRoles[member]; !isCached {
-			cachedHasRoles[member] = d.isUp(member) && (!d.next.FindMember(member).IsQuarantined || d.Map.IsNeeded(member))
+			cachedHasRoles[member] = d.isUp(member) &&
+				(!d.next.FindMember(member).IsQuarantined || d.Map.IsNeeded(member))
 		}
 		return cachedHasRoles[member]
 	}
@@ -163,7 +167,8 @@ func (d *decider) buildLinkGraphs() (broken, slow linkGraph, stalled []clusterma
 		for _, receiver := range report.SlowTo {
 			add(slow, hasRoles, report.Sender, receiver)
 		}
-		if d.getHistory(report.Sender).links.sampleWriteRate(report); report.IsBucketStalled {
+		d.getHistory(report.Sender).links.sampleWriteRate(report)
+		if report.IsBucketStalled {
 			stalled = append(stalled, report.Sender)
 		}
 	}

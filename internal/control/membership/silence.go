@@ -103,5 +103,6 @@ func (t *Tracker) isSilent(member clustermap.Incarnation) bool {
 
 // hasTimedOut also consults View.IsHeard, which discounts the time in which this process did not run.
 func (t *Tracker) hasTimedOut(view View, member clustermap.Incarnation) bool {
-	return t.isSilent(member) && view.Now-t.silences.startTimes[member] >= t.GetSilenceTimeout() && !view.IsHeard(member)
+	return t.isSilent(member) && view.Now-t.silences.startTimes[member] >= t.GetSilenceTimeout() &&
+		!view.IsHeard(member)
 }

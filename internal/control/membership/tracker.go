@@ -89,7 +89,8 @@ type history struct {
 func NewTracker(self clustermap.Incarnation, declareDeadAfter time.Duration) *Tracker {
 	return &Tracker{
 		self: self, declareDeadAfter: declareDeadAfter, histories: map[clustermap.Incarnation]*history{},
-		returnTimes: map[string]time.Duration{}, silences: silences{startTimes: map[clustermap.Incarnation]time.Duration{}},
+		returnTimes: map[string]time.Duration{},
+		silences:    silences{startTimes: map[clustermap.Incarnation]time.Duration{}},
 	}
 }
 
@@ -100,10 +101,12 @@ func (t *Tracker) ResetTimers() {
 	clear(t.silences.startTimes)
 }
 
-// RecordArrivals notes the members that are up in next but not in previous. It reports whether any of them is not quarantined.
+// RecordArrivals notes the members that are up in next but not in previous. It reports whether any of them is
+// not quarantined.
 func (t *Tracker) RecordArrivals(now time.Duration, previous, next *clustermap.Map) (hasArrival bool) {
 	for index := range next.Members {
-		if member := &next.Members[index]; member.State == clustermap.Up && previous.GetState(member.Incarnation) != clustermap.Up {
+		member := &next.Members[index]
+		if member.State == clustermap.Up && previous.GetState(member.Incarnation) != clustermap.Up {
 			hasArrival = hasArrival || !member.IsQuarantined
 			if previous.FindNode(member.ID) != nil {
 				t.returnTimes[member.ID] = now
@@ -126,7 +129,9 @@ func (t *Tracker) Decide(view View) Decision {
 	maps.DeleteFunc(t.histories, func(member clustermap.Incarnation, _ *history) bool {
 		return view.Map.GetState(member) == clustermap.Dead
 	})
-	maps.DeleteFunc(t.returnTimes, func(_ string, returnedAt time.Duration) bool { return view.Now-returnedAt > 2*restartQuarantine })
+	maps.DeleteFunc(t.returnTimes, func(_ string, returnedAt time.Duration) bool {
+		return view.Now-returnedAt > 2*restartQuarantine
+	})
 	next := *view.Map
 	next.Members = slices.Clone(next.Members)
 	d := &decider{t, view, &next, map[clustermap.Incarnation]string{}}
@@ -158,7 +163,8 @@ func (d *decider) countMembers(matches func(*clustermap.Member) bool) (count int
 }
 
 func (d *decider) setState(incarnation clustermap.Incarnation, state clustermap.MemberState, reason string) {
-	if member := d.next.FindMember(incarnation); member != nil && member.State != clustermap.Dead && member.State != state {
+	member := d.next.FindMember(incarnation)
+	if member != nil && member.State != clustermap.Dead && member.State != state {
 		member.State, d.reasons[incarnation] = state, reason
 	}
 }
@@ -252,7 +258,8 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		case h.healthy.HasLasted(d.Now, readmissionDelay):
 			member.IsQuarantined = member.IsQuarantined || d.isFlapping(member.ID)
 			d.setState(id, clustermap.Up, "it is reachable again")
-		case d.GetStream(id).IsCollected && (!d.next.IsNewest(index) || member.IsDecommissioned) && !d.Map.IsReferenced(id):
+		case d.GetStream(id).IsCollected &&
+			(!d.next.IsNewest(index) || member.IsDecommissioned) && !d.Map.IsReferenced(id):
 			d.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
 		case h.silent.HasLasted(d.Now, d.declareDeadAfter) && d.GetBucketSilence(id) >= d.declareDeadAfter:
 			d.setState(id, clustermap.Dead, "it was silent for longer than --declare-dead-after")
@@ -278,13 +285,15 @@ func (d *decider) hasHalfOfNodes() bool {
 func (d *decider) isFlapping(id string) bool {
 	_, hasReturnedRecently := d.returnTimes[id]
 	isQuarantined := func(member *clustermap.Member) bool { return member.IsAvailable() && member.IsQuarantined }
-	return hasReturnedRecently && 3*(d.countMembers(isQuarantined)+1) <= d.countMembers((*clustermap.Member).IsAvailable)+1
+	return hasReturnedRecently &&
+		3*(d.countMembers(isQuarantined)+1) <= d.countMembers((*clustermap.Member).IsAvailable)+1
 }
 
 // admitJoiners adds new processes. One whose node ID belongs to a member that is up is not added.
 func (d *decider) admitJoiners() {
 	for _, report := range d.Supporters {
-		if report.Join == nil || report.Join.Incarnation != report.Sender || report.IsStopping || d.next.FindMember(report.Sender) != nil {
+		if report.Join == nil || report.Join.Incarnation != report.Sender ||
+			report.IsStopping || d.next.FindMember(report.Sender) != nil {
 			continue
 		}
 		// An older process can have read the map just before the upgrade was finalized.
@@ -294,11 +303,14 @@ func (d *decider) admitJoiners() {
 		if previous := d.next.FindNode(report.Join.ID); previous != nil && previous.State == clustermap.Up {
 			continue
 		}
-		index := slices.IndexFunc(d.next.Members, func(member clustermap.Member) bool { return member.ID > report.Join.ID })
+		index := slices.IndexFunc(d.next.Members, func(member clustermap.Member) bool {
+			return member.ID > report.Join.ID
+		})
 		if index < 0 {
 			index = len(d.next.Members)
 		}
-		d.next.Members = slices.Insert(d.next.Members, index, clustermap.Member{Identity: *report.Join, IsQuarantined: d.isFlapping(report.Join.ID)})
+		d.next.Members = slices.Insert(d.next.Members, index,
+			clustermap.Member{Identity: *report.Join, IsQuarantined: d.isFlapping(report.Join.ID)})
 		d.next.IndexMembers()
 	}
 }
@@ -309,7 +321,8 @@ func (d *decider) listUncollected() []clustermap.Member {
 	kept := d.next.Members[:0]
 	for index, member := range d.next.Members {
 		if member.State == clustermap.Dead && d.Map.GetState(member.Incarnation) == clustermap.Dead {
-			member.IsCollected = member.IsCollected || d.GetStream(member.Incarnation) == StreamState{IsSealed: true, IsCollected: true}
+			member.IsCollected = member.IsCollected ||
+				d.GetStream(member.Incarnation) == StreamState{IsSealed: true, IsCollected: true}
 		}
 		if !member.IsCollected || d.next.IsNewest(index) && !member.IsDecommissioned {
 			kept = append(kept, member)

@@ -27,12 +27,16 @@ type fixture struct {
 func newFixture(t *testing.T, memberCount int) *fixture {
 	m := &clustermap.Map{Controller: 1}
 	for id := range clustermap.Incarnation(memberCount) {
-		m.Members = append(m.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: id + 1, ID: fmt.Sprintf("n%02d", int(id+1))}})
+		m.Members = append(m.Members, clustermap.Member{
+			Identity: clustermap.Identity{Incarnation: id + 1, ID: fmt.Sprintf("n%02d", int(id+1))},
+		})
 	}
 	m.IndexMembers()
 	view := View{Now: time.Hour, Map: m, GetStream: func(clustermap.Incarnation) StreamState { return StreamState{} }}
 	view.GetBucketSilence = func(clustermap.Incarnation) time.Duration { return time.Hour }
-	return &fixture{Tracker: NewTracker(1, 0), View: view, t: t, fillReport: func(clustermap.Incarnation, *nodereport.Report) {}}
+	return &fixture{
+		Tracker: NewTracker(1, 0), View: view, t: t, fillReport: func(clustermap.Incarnation, *nodereport.Report) {},
+	}
 }
 
 func (f *fixture) decide(extra ...nodereport.Received) {
@@ -40,7 +44,8 @@ func (f *fixture) decide(extra ...nodereport.Received) {
 	for _, member := range f.Map.Members {
 		if id := member.Incarnation; member.State != clustermap.Dead && !slices.Contains(f.silent, id) {
 			index, _ := f.Supporters.Search(id)
-			f.Supporters = slices.Insert(f.Supporters, index, nodereport.Received{Report: &nodereport.Report{}, Sender: id, ReceivedAt: f.Now})
+			f.Supporters = slices.Insert(f.Supporters, index,
+				nodereport.Received{Report: &nodereport.Report{}, Sender: id, ReceivedAt: f.Now})
 			f.fillReport(id, f.Supporters[index].Report)
 		}
 	}
@@ -65,7 +70,9 @@ func (f *fixture) runUntilEviction() (down processes, elapsed time.Duration) {
 
 func (f *fixture) expectEviction(expected ...clustermap.Incarnation) {
 	f.t.Helper()
-	if down, elapsed := f.runUntilEviction(); !slices.Equal(down, expected) || down != nil && (elapsed < evictionDelay || elapsed > evictionDelay+2*time.Second) {
+	down, elapsed := f.runUntilEviction()
+	if !slices.Equal(down, expected) ||
+		down != nil && (elapsed < evictionDelay || elapsed > evictionDelay+2*time.Second) {
 		f.t.Fatalf("members %v were down after %v, expected %v after %v", down, elapsed, expected, evictionDelay)
 	}
 }
@@ -77,21 +84,27 @@ func TestEvictionCoversBadLinksWithFewMembers(t *testing.T) {
 		reports  reports
 		expected processes
 	}{
-		"owner cut off from its followers": {reports{2: {Suspected: processes{3, 4}}, 3: {Suspected: processes{2}}, 4: {Suspected: processes{2}}}, processes{2}},
-		"one broken direction":             {reports{3: {Suspected: processes{2}}}, processes{2}},
-		"two broken links":                 {reports{3: {Suspected: processes{2}}, 4: {Suspected: processes{5}}}, processes{2, 5}},
-		"controller suspected by one":      {reports{3: {Suspected: processes{1}}}, processes{3}},
-		"controller cut off from two":      {reports{1: {Suspected: processes{2, 3}}}, processes{1}},
-		"one slow link":                    {reports{2: {SlowTo: processes{3}}, 3: {SlowFrom: processes{2}}}, nil},
-		"two slow links":                   {reports{2: {SlowTo: processes{3, 4}}}, processes{2}},
-		"slow links beyond the budget":     {reports{2: {SlowTo: processes{3, 4}}, 5: {SlowTo: processes{6, 7}}}, nil},
-		"no bucket for most":               {reports{2: stalled, 3: stalled, 4: stalled, 5: stalled}, nil},
+		"owner cut off from its followers": {
+			reports{2: {Suspected: processes{3, 4}}, 3: {Suspected: processes{2}}, 4: {Suspected: processes{2}}},
+			processes{2},
+		},
+		"one broken direction": {reports{3: {Suspected: processes{2}}}, processes{2}},
+		"two broken links": {
+			reports{3: {Suspected: processes{2}}, 4: {Suspected: processes{5}}}, processes{2, 5},
+		},
+		"controller suspected by one":  {reports{3: {Suspected: processes{1}}}, processes{3}},
+		"controller cut off from two":  {reports{1: {Suspected: processes{2, 3}}}, processes{1}},
+		"one slow link":                {reports{2: {SlowTo: processes{3}}, 3: {SlowFrom: processes{2}}}, nil},
+		"two slow links":               {reports{2: {SlowTo: processes{3, 4}}}, processes{2}},
+		"slow links beyond the budget": {reports{2: {SlowTo: processes{3, 4}}, 5: {SlowTo: processes{6, 7}}}, nil},
+		"no bucket for most":           {reports{2: stalled, 3: stalled, 4: stalled, 5: stalled}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 7)
 			f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
 				*report = test.reports[sender]
-				report.Reachable = slices.DeleteFunc(processes{1, 2, 3, 4, 5, 6, 7}, func(peer clustermap.Incarnation) bool { return slices.Contains(report.Suspected, peer) })
+				report.Reachable = slices.DeleteFunc(processes{1, 2, 3, 4, 5, 6, 7},
+					func(peer clustermap.Incarnation) bool { return slices.Contains(report.Suspected, peer) })
 			}
 			f.expectEviction(test.expected...)
 		})
@@ -101,10 +114,15 @@ func TestEvictionCoversBadLinksWithFewMembers(t *testing.T) {
 func TestStalledMembersAreEvictedSoonerUnlessBucketWasDown(t *testing.T) {
 	for wasBucketDown, expected := range map[bool]time.Duration{false: stallEvictionDelay, true: evictionDelay} {
 		f := newFixture(t, 7)
-		f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = wasBucketDown }
+		f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) {
+			report.IsBucketStalled = wasBucketDown
+		}
 		f.expectEviction()
-		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = sender >= 6 }
-		if down, elapsed := f.runUntilEviction(); !slices.Equal(down, processes{6, 7}) || elapsed < expected || elapsed > expected+reportInterval {
+		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+			report.IsBucketStalled = sender >= 6
+		}
+		down, elapsed := f.runUntilEviction()
+		if !slices.Equal(down, processes{6, 7}) || elapsed < expected || elapsed > expected+reportInterval {
 			t.Errorf("members %v were down after %v, expected 6 and 7 after %v", down, elapsed, expected)
 		}
 	}
@@ -166,7 +184,8 @@ func TestMemberStaysDownWhileItsLinkIsBroken(t *testing.T) {
 	f := newFixture(t, 3)
 	suspected := processes{2}
 	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
-		if report.Reachable = (processes{2}); sender == 3 {
+		report.Reachable = (processes{2})
+		if sender == 3 {
 			report.Suspected = suspected
 		}
 	}
@@ -184,7 +203,10 @@ func TestMemberStaysDownWhileItsLinkIsBroken(t *testing.T) {
 // restartNode replaces the node's process, and reports whether the new one is quarantined.
 func (f *fixture) restartNode(id string) bool {
 	identity := clustermap.Identity{Incarnation: clustermap.Incarnation(len(f.Map.Members) + 1), ID: id}
-	f.decide(nodereport.Received{Sender: identity.Incarnation, Report: &nodereport.Report{Join: &identity, Replaces: processes{f.Map.FindNode(id).Incarnation}}})
+	f.decide(nodereport.Received{
+		Sender: identity.Incarnation,
+		Report: &nodereport.Report{Join: &identity, Replaces: processes{f.Map.FindNode(id).Incarnation}},
+	})
 	return f.Map.FindMember(identity.Incarnation).IsQuarantined
 }
 
@@ -195,13 +217,16 @@ func TestCrashLoopIsQuarantinedOnAtMostOneThirdOfNodes(t *testing.T) {
 			t.Fatalf("restart %d, of %s: IsQuarantined is %v", index, id, !expected)
 		}
 	}
-	if f.expectEviction(); f.Map.FindNode("n03").IsQuarantined || f.restartNode("n02") {
+	f.expectEviction()
+	if f.Map.FindNode("n03").IsQuarantined || f.restartNode("n02") {
 		t.Error("a node is quarantined a minute after its last restart")
 	}
 }
 
 func TestSilentMemberIsDeclaredDeadOnlyIfConfigured(t *testing.T) {
-	for declareDeadAfter, expected := range map[time.Duration]clustermap.MemberState{0: clustermap.Down, time.Minute: clustermap.Down, time.Second: clustermap.Dead} {
+	for declareDeadAfter, expected := range map[time.Duration]clustermap.MemberState{
+		0: clustermap.Down, time.Minute: clustermap.Down, time.Second: clustermap.Dead,
+	} {
 		f := newFixture(t, 3)
 		f.declareDeadAfter, f.silent = declareDeadAfter, processes{3}
 		f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Suspected = f.silent }
@@ -235,13 +260,16 @@ func TestTimeInIsolationDoesNotCountTowardDeath(t *testing.T) {
 func TestTimeOfReportingDoesNotCountTowardDeath(t *testing.T) {
 	f := newFixture(t, 3)
 	f.declareDeadAfter = 4 * reportInterval
-	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) { report.IsBucketStalled = sender == 3 }
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		report.IsBucketStalled = sender == 3
+	}
 	f.runUntilEviction()
 	for range 10 {
 		f.decide()
 	}
 	f.silent = processes{3}
-	if f.decide(); f.Map.GetState(3) != clustermap.Down {
+	f.decide()
+	if f.Map.GetState(3) != clustermap.Down {
 		t.Errorf("member 3 is %v after one missing report, expected %v", f.Map.GetState(3), clustermap.Down)
 	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // jsonOptions accepts invalid UTF-8, because the text of a failure can quote arbitrary bytes.
-var jsonOptions = json.JoinOptions(jsonv1.FormatDurationAsNano(true), jsonv1.OmitEmptyWithLegacySemantics(true), jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+var jsonOptions = json.JoinOptions(jsonv1.FormatDurationAsNano(true),
+	jsonv1.OmitEmptyWithLegacySemantics(true), jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
 
 // Encode returns the payload of a report frame, without the fields that version lacks.
 func Encode(report *Report, version clusterversion.Version) ([]byte, error) {

@@ -27,8 +27,11 @@ func encodeAndDecode(t *testing.T, report *Report) *Report {
 
 func TestReportRoundTrips(t *testing.T) {
 	expected := &Report{
-		Join: &clustermap.Identity{Incarnation: 1<<64 - 1, ID: "n1"}, MapController: 1<<63 + 1, RequestCounts: [][2]uint32{{1, 9}},
-		Shards:  []Shard{{Shard: 1, Epoch: 2, CanStart: true, LossAfter: &record.Position{}}, {GapBytes: [2]int64{0, 5}}},
+		Join:          &clustermap.Identity{Incarnation: 1<<64 - 1, ID: "n1"},
+		MapController: 1<<63 + 1, RequestCounts: [][2]uint32{{1, 9}},
+		Shards: []Shard{
+			{Shard: 1, Epoch: 2, CanStart: true, LossAfter: &record.Position{}}, {GapBytes: [2]int64{0, 5}},
+		},
 		Figures: status.Figures{WriteCount: 7, CommitP99Ms: 0.25},
 		Health:  Health{PutLatency: time.Second, Failures: []status.Failure{{Message: "timeout"}}},
 	}
@@ -38,7 +41,8 @@ func TestReportRoundTrips(t *testing.T) {
 }
 
 func TestEncodeReplacesInvalidUTF8(t *testing.T) {
-	if actual := encodeAndDecode(t, &Report{Shards: []Shard{{Failure: "a\xff"}}}).Shards[0].Failure; actual != "a\uFFFD" {
+	actual := encodeAndDecode(t, &Report{Shards: []Shard{{Failure: "a\xff"}}}).Shards[0].Failure
+	if actual != "a\uFFFD" {
 		t.Errorf("Failure is %q, expected a replacement character", actual)
 	}
 }

@@ -92,7 +92,8 @@ func (s Set) IndexShards(m *clustermap.Map) []*Shard {
 			if int(report.Shard) >= len(m.Shards) {
 				continue
 			}
-			if config := m.Shards[report.Shard].Current(); config.Epoch == report.Epoch && config.Owner() == received.Sender {
+			config := m.Shards[report.Shard].Current()
+			if config.Epoch == report.Epoch && config.Owner() == received.Sender {
 				indexed[report.Shard] = report
 			}
 		}

@@ -31,7 +31,8 @@ type Shard struct {
 	// GapBytes is how much each follower lacks between the checkpoint and its log. It would have to
 	// fetch that before it could take over.
 	GapBytes [2]int64 `json:",omitzero"`
-	// ReadyLearners hold the log from the checkpoint through the durable point, or as much of it as fits in their memory.
+	// ReadyLearners hold the log from the checkpoint through the durable point, or as much of it as fits in
+	// their memory.
 	ReadyLearners []clustermap.Incarnation `json:",omitzero"`
 }
 

@@ -141,7 +141,8 @@ func (p *configPlanner) planShard(s *shardState) (next, goal roles, isPlanned bo
 	next = s.current
 	isRepaired := p.needsRepair(s)
 	if isRepaired {
-		if next, isRepaired = p.repair(s); !isRepaired {
+		next, isRepaired = p.repair(s)
+		if !isRepaired {
 			return s.current, s.current, false
 		}
 	}
@@ -150,7 +151,8 @@ func (p *configPlanner) planShard(s *shardState) (next, goal roles, isPlanned bo
 		return next, next, false
 	}
 	s.current = next
-	if goal = p.getGoal(s, isRepaired); goal.replicas.countNodes() < MinReplicaCount {
+	goal = p.getGoal(s, isRepaired)
+	if goal.replicas.countNodes() < MinReplicaCount {
 		goal = roles{next.replicas, next.witnesses, emptySet, noNode}
 	}
 	next.learners, next.nextOwner = emptySet, noNode
@@ -165,7 +167,8 @@ func (p *configPlanner) planShard(s *shardState) (next, goal roles, isPlanned bo
 	if goal.replicas[0] != next.replicas[0] {
 		next.nextOwner = goal.replicas[0]
 	}
-	if isRepaired || next.isSameAs(goal) || !p.isCaughtUp(s, goal) || next.nextOwner != noNode && !p.admitHandoff(s, next.nextOwner) {
+	if isRepaired || next.isSameAs(goal) || !p.isCaughtUp(s, goal) ||
+		next.nextOwner != noNode && !p.admitHandoff(s, next.nextOwner) {
 		return next, goal, false
 	}
 	return goal, goal, true
@@ -194,7 +197,8 @@ func (p *configPlanner) findReport(node int) *nodereport.Received {
 func (p *configPlanner) needsRepair(s *shardState) bool {
 	replicas := s.current.replicas
 	switch {
-	case replicas[0] == noNode || slices.ContainsFunc(replicas[:], func(node int) bool { return node != noNode && !p.isServing(node) }):
+	case replicas[0] == noNode ||
+		slices.ContainsFunc(replicas[:], func(node int) bool { return node != noNode && !p.isServing(node) }):
 		return true
 	case p.isStuck(s) && p.avoidOverload(s, replicas) != replicas[0]:
 		return true
@@ -203,9 +207,12 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 		isDelayed := s.report != nil && s.report.IsQueued || p.initialOwnedCounts[replicas[0]] > p.ownedLimits.excess+1
 		return isDelayed && !p.holdsLog(s, replicas[0]) && p.getGoal(s, false).replicas[0] != replicas[0]
 	}
-	lacksReplica := replicas.contains(noNode) && slices.ContainsFunc(p.available, func(node int) bool { return !replicas.contains(node) })
+	lacksReplica := replicas.contains(noNode) &&
+		slices.ContainsFunc(p.available, func(node int) bool { return !replicas.contains(node) })
 	lacksWitness := s.current.witnesses.countNodes() < p.witnessCount ||
-		slices.ContainsFunc(s.current.witnesses[:], func(node int) bool { return node != noNode && !p.Map.Members[node].IsAvailable() })
+		slices.ContainsFunc(s.current.witnesses[:], func(node int) bool {
+			return node != noNode && !p.Map.Members[node].IsAvailable()
+		})
 	return (lacksReplica || lacksWitness) && (s.report == nil || !s.report.IsRecovering)
 }
 
@@ -213,7 +220,8 @@ func (p *configPlanner) holdsLog(s *shardState, node int) bool {
 	return node != noNode && s.LastActive().HasReplica(p.Map.Members[node].Incarnation)
 }
 
-// repair keeps the surviving replicas and fills the other slots. A shard whose log no survivor holds starts at its goal.
+// repair keeps the surviving replicas and fills the other slots. A shard whose log no survivor holds starts
+// at its goal.
 func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
 	survivors := s.current.replicas
 	for slot, node := range survivors {
@@ -226,10 +234,12 @@ func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
 		return next, false
 	case slices.ContainsFunc(survivors[:], func(node int) bool { return p.holdsLog(s, node) }):
 		next = s.current
-		next.replicas = p.fillReplicas(s, survivors.withFirst(p.chooseSuccessor(s, survivors)), p.listCandidates(s, sampleCount))
+		next.replicas = p.fillReplicas(s,
+			survivors.withFirst(p.chooseSuccessor(s, survivors)), p.listCandidates(s, sampleCount))
 		next.replicas = p.replaceOverloadedOwner(s, next.replicas)
 		next.witnesses = p.chooseWitnesses(s, next.replicas)
-	case p.IsAwaitingNodes && s.Current().Epoch > 0 && s.target.replicas.countNodes() < min(len(survivors), len(p.Map.Target.Nodes)):
+	case p.IsAwaitingNodes && s.Current().Epoch > 0 &&
+		s.target.replicas.countNodes() < min(len(survivors), len(p.Map.Target.Nodes)):
 		return next, false
 	default:
 		next = p.chooseGoal(s)
@@ -326,7 +336,8 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	}
 	return chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
 		return rank{
-			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node), toPenalty(p.isOverloaded(node)), p.rankDistance(s, node),
+			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node),
+			toPenalty(p.isOverloaded(node)), p.rankDistance(s, node),
 			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.actingCounts[node],
 		}
 	})
@@ -353,7 +364,8 @@ func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
 	if report == nil {
 		report = &nodereport.Shard{}
 	}
-	if s.DurableEpoch != s.Current().Epoch || p.findReport(s.current.replicas[0]) == nil || report.IsRecovering || report.HasLaggingFollower {
+	if s.DurableEpoch != s.Current().Epoch || p.findReport(s.current.replicas[0]) == nil ||
+		report.IsRecovering || report.HasLaggingFollower {
 		return false
 	}
 	return !slices.ContainsFunc(goal.replicas[:], func(node int) bool {
@@ -363,7 +375,8 @@ func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
 		case s.current.replicas.contains(node):
 			return p.findReport(node) == nil || node == goal.replicas[0] && p.rankDistance(s, node) > 0
 		}
-		return p.findReport(node) == nil || !s.current.learners.contains(node) || !slices.Contains(report.ReadyLearners, p.Map.Members[node].Incarnation)
+		return p.findReport(node) == nil || !s.current.learners.contains(node) ||
+			!slices.Contains(report.ReadyLearners, p.Map.Members[node].Incarnation)
 	})
 }
 
@@ -399,13 +412,15 @@ func (r roles) getFutureOwner() int {
 }
 
 func (r roles) isSameAs(other roles) bool {
-	return r == other || r.replicas[0] == other.replicas[0] && r.replicas.hasSameNodes(other.replicas) && r.witnesses.hasSameNodes(other.witnesses) &&
+	return r == other || r.replicas[0] == other.replicas[0] &&
+		r.replicas.hasSameNodes(other.replicas) && r.witnesses.hasSameNodes(other.witnesses) &&
 		r.learners == other.learners && r.nextOwner == other.nextOwner
 }
 
 func toRoles(m *clustermap.Map, config *clustermap.Config) (r roles) {
 	for slot := range config.Replicas {
-		r.replicas[slot], r.witnesses[slot] = m.GetMemberIndex(config.Replicas[slot]), m.GetMemberIndex(config.Witnesses[slot])
+		r.replicas[slot], r.witnesses[slot] = m.GetMemberIndex(config.Replicas[slot]),
+			m.GetMemberIndex(config.Witnesses[slot])
 		r.learners[slot] = m.GetMemberIndex(config.Learners[slot])
 	}
 	r.nextOwner = m.GetMemberIndex(config.NextOwner)
@@ -422,7 +437,8 @@ func toConfig(m *clustermap.Map, r roles, isActive bool) clustermap.Config {
 		return incarnations
 	}
 	return clustermap.Config{
-		Replicas: toIncarnations(r.replicas), Witnesses: toIncarnations(r.witnesses), Learners: toIncarnations(r.learners),
+		Replicas:  toIncarnations(r.replicas),
+		Witnesses: toIncarnations(r.witnesses), Learners: toIncarnations(r.learners),
 		NextOwner: toIncarnations(emptySet.withSlot(0, r.nextOwner))[0], IsActive: isActive,
 	}
 }

@@ -18,7 +18,12 @@ func (c *cluster) requireNoneMisplaced() {
 }
 
 func TestNewClusterStartsAtItsTarget(t *testing.T) {
-	c := &cluster{TB: t, Input: Input{Map: &clustermap.Map{IsInSync: true, Shards: make([]clustermap.Shard, 256)}, Loads: make([]float64, 256)}}
+	c := &cluster{
+		TB: t,
+		Input: Input{
+			Map: &clustermap.Map{IsInSync: true, Shards: make([]clustermap.Shard, 256)}, Loads: make([]float64, 256),
+		},
+	}
 	c.setTargetNodes(newNodes(12, 6, 2))
 	requireAtMost(t, "maps", c.converge(), 1)
 	c.requireTarget()
@@ -35,8 +40,10 @@ func TestSubstitutesAreSpreadAndReturningNodesGetTheirShardsBack(t *testing.T) {
 			inheritedShare := c.getPeakShare(0, 1)
 			c.converge()
 			c.requireNoneMisplaced()
-			t.Logf("%d away: peak owned %.2f then %.2f, replicas %.2f, risk %.2f%%; %d copies, %d handoffs, %d epochs", len(absent), inheritedShare,
-				c.getPeakShare(0, 1), c.getPeakShare(0, 3), 100*c.estimateRisk(), c.copyCount, c.handoffCount, c.epochCount)
+			t.Logf("%d away: peak owned %.2f then %.2f, replicas %.2f, risk %.2f%%; %d copies, %d handoffs, %d epochs",
+				len(absent), inheritedShare,
+				c.getPeakShare(0, 1), c.getPeakShare(0, 3), 100*c.estimateRisk(),
+				c.copyCount, c.handoffCount, c.epochCount)
 			requireAtMost(t, "peak share of owned shards", c.getPeakShare(0, 1), 1.3)
 			requireAtMost(t, "peak share of replicas", c.getPeakShare(0, 3), 1.25)
 			requireAtMost(t, "copies", c.copyCount, 225*len(absent))
@@ -46,7 +53,8 @@ func TestSubstitutesAreSpreadAndReturningNodesGetTheirShardsBack(t *testing.T) {
 				c.restartNode(node)
 			}
 			requireAtMost(t, "maps", c.converge(c.requireNoneMisplaced), 2)
-			t.Logf("%d return: %d copies, %d handoffs, %d epochs", len(absent), c.copyCount, c.handoffCount, c.epochCount)
+			t.Logf("%d return: %d copies, %d handoffs, %d epochs",
+				len(absent), c.copyCount, c.handoffCount, c.epochCount)
 			requireAtMost(t, "copies", c.copyCount, 225*len(absent))
 			c.requireTarget()
 		}
@@ -109,7 +117,8 @@ func TestPlannedMovesMisplaceNoShard(t *testing.T) {
 		c.converge(c.requireNoneMisplaced)
 		for node := range nodes {
 			c.getMember(node).IsDraining = true
-			if c.converge(c.requireNoneMisplaced); c.Map.IsNeeded(c.getMember(node).Incarnation) {
+			c.converge(c.requireNoneMisplaced)
+			if c.Map.IsNeeded(c.getMember(node).Incarnation) {
 				t.Fatalf("node %d is still needed after its drain", node)
 			}
 			requireAtMost(t, "peak share of owned shards", c.getPeakShare(0, 1), 1.3)
@@ -128,7 +137,8 @@ func TestLossOfThirdFeedLeavesEachOwnerAloneOnItsFeed(t *testing.T) {
 		}
 	}
 	c.converge(c.requireNoneMisplaced)
-	t.Logf("peak owned %.2f, replicas %.2f; %d copies, %d epochs", c.getPeakShare(0, 1), c.getPeakShare(0, 3), c.copyCount, c.epochCount)
+	t.Logf("peak owned %.2f, replicas %.2f; %d copies, %d epochs",
+		c.getPeakShare(0, 1), c.getPeakShare(0, 3), c.copyCount, c.epochCount)
 	requireAtMost(t, "epochs", c.epochCount, productionShardCount*11/10)
 	requireAtMost(t, "peak share of owned shards", c.getPeakShare(0, 1), 1.3)
 }
@@ -153,11 +163,13 @@ func TestPlannedMoveWaitsUntilAllIsReady(t *testing.T) {
 	} {
 		c, owner, nextOwner := newClusterWithMove(t)
 		delay(c, owner, nextOwner)
-		if c.applyPlan(); (c.epochCount == 1) != (name == "") {
+		c.applyPlan()
+		if (c.epochCount == 1) != (name == "") {
 			t.Errorf("with the delay %q, %d epochs began", name, c.epochCount)
 		}
 		owner.IsHandoffOverdue = true
-		if c.applyPlan(); c.handoffCount != 1 {
+		c.applyPlan()
+		if c.handoffCount != 1 {
 			t.Errorf("with the delay %q, the overdue owner made %d handoffs, expected 1", name, c.handoffCount)
 		}
 	}
@@ -170,7 +182,8 @@ func TestRestartedOwnerTakesOverOnlyWithoutGap(t *testing.T) {
 	for _, gapBytes := range []int64{1, 0} {
 		c.catchUp()
 		c.Reports.Find(c.Map.Shards[0].Current().Owner()).Shards[0].GapBytes = [2]int64{gapBytes, gapBytes}
-		if c.applyPlan(); CountPendingReturns(c.Map) != int(gapBytes) {
+		c.applyPlan()
+		if CountPendingReturns(c.Map) != int(gapBytes) {
 			t.Errorf("with a gap of %d bytes, %d returns are pending", gapBytes, CountPendingReturns(c.Map))
 		}
 	}
@@ -182,7 +195,8 @@ func TestFollowerWithGapDoesNotSucceedOwner(t *testing.T) {
 		config := c.Map.Shards[0].Current()
 		c.Reports.Find(config.Owner()).Shards[0].GapBytes[slot] = 1
 		c.Map.FindMember(config.Owner()).State = clustermap.Down
-		if c.applyPlan(); c.Map.Shards[0].Current().Owner() != config.Followers()[1-slot] {
+		c.applyPlan()
+		if c.Map.Shards[0].Current().Owner() != config.Followers()[1-slot] {
 			t.Errorf("follower %d succeeded the owner despite its gap", slot)
 		}
 	}
@@ -193,7 +207,8 @@ func TestQuarantinedNodeGetsOnlyRolesThatNoOtherCanFill(t *testing.T) {
 		c := newCluster(t, newNodes(nodeCount, nodeCount, 1), 64)
 		c.restartNode(1)
 		c.getMember(1).IsQuarantined = true
-		if c.converge(); c.Map.IsNeeded(c.getMember(1).Incarnation) != isNeeded || CountPendingReturns(c.Map) < 64/nodeCount-1 {
+		c.converge()
+		if c.Map.IsNeeded(c.getMember(1).Incarnation) != isNeeded || CountPendingReturns(c.Map) < 64/nodeCount-1 {
 			t.Errorf("%d nodes: expected IsNeeded to be %v, and the node to own no shard", nodeCount, isNeeded)
 		}
 	}
@@ -202,7 +217,8 @@ func TestQuarantinedNodeGetsOnlyRolesThatNoOtherCanFill(t *testing.T) {
 func TestColdStartWaitsAndQueuedRecoveriesMoveToLaterNodes(t *testing.T) {
 	c := newCluster(t, newNodes(30, 6, 3), 1024)
 	for node := range 30 {
-		if c.getMember(node).State = clustermap.Dead; node < 3 {
+		c.getMember(node).State = clustermap.Dead
+		if node < 3 {
 			c.restartNode(node)
 		}
 	}
@@ -221,10 +237,13 @@ func TestColdStartWaitsAndQueuedRecoveriesMoveToLaterNodes(t *testing.T) {
 	for _, change := range listConfigs(c.Map) {
 		index, isFound := c.Reports.Search(change.Config.Owner())
 		if !isFound {
-			c.Reports = slices.Insert(c.Reports, index, nodereport.Received{Report: &nodereport.Report{}, Sender: change.Config.Owner()})
+			c.Reports = slices.Insert(c.Reports, index,
+				nodereport.Received{Report: &nodereport.Report{}, Sender: change.Config.Owner()})
 		}
 		report := c.Reports[index]
-		report.Shards = append(report.Shards, nodereport.Shard{Shard: change.Shard, Epoch: change.Config.Epoch, IsRecovering: true, IsQueued: true})
+		report.Shards = append(report.Shards, nodereport.Shard{
+			Shard: change.Shard, Epoch: change.Config.Epoch, IsRecovering: true, IsQueued: true,
+		})
 	}
 	c.applyPlan()
 	requireAtMost(t, "peak share of owned shards on all nodes", c.getPeakShare(0, 1), 1.05)
@@ -260,7 +279,8 @@ func TestRulesHoldAndPlansConvergeUnderRandomEvents(t *testing.T) {
 			c := newCluster(t, nodes, 1+random.IntN(64))
 			for range 30 {
 				c.injectEvent(random, nodes)
-				if c.applyPlan(); random.IntN(2) == 0 {
+				c.applyPlan()
+				if random.IntN(2) == 0 {
 					c.catchUp()
 				}
 			}

@@ -18,7 +18,8 @@ func CountMisplaced(m *clustermap.Map) (count int) {
 		replicas := m.Shards[index].Current().Replicas
 		if slices.ContainsFunc([][2]int{{0, 1}, {0, 2}, {1, 2}}, func(slots [2]int) bool {
 			first, second := m.FindMember(replicas[slots[0]]), m.FindMember(replicas[slots[1]])
-			return first != nil && second != nil && (len(racks) > 1 && first.Rack == second.Rack || len(feeds) > 1 && slots[0] == 0 && first.Feed == second.Feed)
+			return first != nil && second != nil && (len(racks) > 1 && first.Rack == second.Rack ||
+				len(feeds) > 1 && slots[0] == 0 && first.Feed == second.Feed)
 		}) {
 			count++
 		}
@@ -40,7 +41,8 @@ func CountPendingReturns(m *clustermap.Map) (count int) {
 	}
 	for index, assignment := range m.Target.Shards {
 		config, owner := m.Shards[index].Current(), available[assignment.Owner]
-		count += toPenalty(owner != nil && config.Owner() != owner.Incarnation && (config.NextOwner == owner.Incarnation || owner.IsQuarantined))
+		count += toPenalty(owner != nil && config.Owner() != owner.Incarnation &&
+			(config.NextOwner == owner.Incarnation || owner.IsQuarantined))
 	}
 	return count
 }

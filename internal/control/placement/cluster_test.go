@@ -17,7 +17,10 @@ const productionShardCount = 4096
 func newNodes(nodeCount, rackCount, feedCount int) (nodes []clustermap.Node) {
 	for index := range nodeCount {
 		rack := index % rackCount
-		nodes = append(nodes, clustermap.Node{ID: fmt.Sprintf("n%03d", index), Rack: fmt.Sprint("r", rack), Feed: fmt.Sprint("f", rack*feedCount/rackCount)})
+		nodes = append(nodes, clustermap.Node{
+			ID: fmt.Sprintf("n%03d", index), Rack: fmt.Sprint("r", rack),
+			Feed: fmt.Sprint("f", rack*feedCount/rackCount),
+		})
 	}
 	return nodes
 }
@@ -50,7 +53,13 @@ type cluster struct {
 }
 
 func newCluster(tb testing.TB, nodes []clustermap.Node, shardCount int) *cluster {
-	c := &cluster{TB: tb, Input: Input{Map: &clustermap.Map{IsInSync: true, Shards: make([]clustermap.Shard, shardCount)}, Loads: make([]float64, shardCount)}}
+	c := &cluster{
+		TB: tb,
+		Input: Input{
+			Map:   &clustermap.Map{IsInSync: true, Shards: make([]clustermap.Shard, shardCount)},
+			Loads: make([]float64, shardCount),
+		},
+	}
 	c.setTargetNodes(nodes)
 	c.converge()
 	c.resetCounters()
@@ -70,7 +79,9 @@ func (c *cluster) setTargetNodes(nodes []clustermap.Node) {
 
 func (c *cluster) startProcess(node clustermap.Node) {
 	m := c.Map
-	identity := clustermap.Identity{Incarnation: clustermap.Incarnation(len(m.Members) + 1), ID: node.ID, Rack: node.Rack, Feed: node.Feed}
+	identity := clustermap.Identity{
+		Incarnation: clustermap.Incarnation(len(m.Members) + 1), ID: node.ID, Rack: node.Rack, Feed: node.Feed,
+	}
 	index := len(m.Members)
 	for index > 0 && m.Members[index-1].ID > node.ID {
 		index--
@@ -94,7 +105,8 @@ func (c *cluster) catchUp() {
 	c.Reports = nil
 	for _, member := range c.Map.Members {
 		if index, _ := c.Reports.Search(member.Incarnation); member.State == clustermap.Up {
-			c.Reports = slices.Insert(c.Reports, index, nodereport.Received{Report: &nodereport.Report{}, Sender: member.Incarnation})
+			c.Reports = slices.Insert(c.Reports, index,
+				nodereport.Received{Report: &nodereport.Report{}, Sender: member.Incarnation})
 		}
 	}
 	for id := range record.ShardID(len(c.Map.Shards)) {
@@ -102,8 +114,12 @@ func (c *cluster) catchUp() {
 		config := shard.Current()
 		if report := c.Reports.Find(config.Owner()); report != nil {
 			c.HasNewInput = c.HasNewInput || !config.IsActive
-			shard.Configs, shard.DurableEpoch, config.IsActive = shard.Configs[len(shard.Configs)-1:], config.Epoch, true
-			report.Shards = append(report.Shards, nodereport.Shard{Shard: id, Epoch: config.Epoch, ReadyLearners: slices.Clone(config.Learners[:])})
+			shard.Configs = shard.Configs[len(shard.Configs)-1:]
+			shard.DurableEpoch = config.Epoch
+			config.IsActive = true
+			report.Shards = append(report.Shards, nodereport.Shard{
+				Shard: id, Epoch: config.Epoch, ReadyLearners: slices.Clone(config.Learners[:]),
+			})
 		}
 		if report := c.Reports.Find(config.NextOwner); report != nil {
 			report.WarmShards = append(report.WarmShards, id)
@@ -125,14 +141,16 @@ func (c *cluster) applyPlan() []Change {
 			continue
 		}
 		if problem := c.checkEpoch(shard, &next); problem != "" {
-			c.Fatalf("shard %d went from %v to %v: %s", change.Shard, toRoles(c.Map, previous), toRoles(c.Map, &next), problem)
+			c.Fatalf("shard %d went from %v to %v: %s",
+				change.Shard, toRoles(c.Map, previous), toRoles(c.Map, &next), problem)
 		}
 		for _, replica := range next.Replicas {
 			c.copyCount += toPenalty(!previous.HasReplica(replica))
 		}
 		c.handoffCount += toPenalty(next.Owner() != previous.Owner())
 		c.epochCount++
-		next.Epoch, next.IsActive = previous.Epoch+1, next.IsActive || previous.IsActive && previous.HasReplica(next.Owner())
+		next.Epoch, next.IsActive = previous.Epoch+1,
+			next.IsActive || previous.IsActive && previous.HasReplica(next.Owner())
 		shard.Configs = append(shard.Configs, next)
 	}
 	return changes
@@ -147,14 +165,17 @@ func (c *cluster) checkEpoch(shard *clustermap.Shard, next *clustermap.Config) (
 		case member == nil:
 		case slices.Contains(participants[:slot], participant):
 			return "a member has two roles"
-		case member.State != clustermap.Up || member.IsDraining && !previous.HasReplica(participant) && next.Replicas[2] != 0:
+		case member.State != clustermap.Up ||
+			member.IsDraining && !previous.HasReplica(participant) && next.Replicas[2] != 0:
 			return "a participant is unavailable"
-		case next.IsActive && next.HasReplica(participant) && !previous.HasReplica(participant) && !slices.Contains(previous.Learners[:], participant):
+		case next.IsActive && next.HasReplica(participant) && !previous.HasReplica(participant) &&
+			!slices.Contains(previous.Learners[:], participant):
 			return "a planned replica was no learner"
 		}
 	}
 	isLost := func(replica clustermap.Incarnation) bool {
-		return c.Map.GetState(replica) == clustermap.Up && shard.LastActive().HasReplica(replica) && !next.HasReplica(replica) && !c.Reports.Find(replica).IsHandoffOverdue
+		return c.Map.GetState(replica) == clustermap.Up && shard.LastActive().HasReplica(replica) &&
+			!next.HasReplica(replica) && !c.Reports.Find(replica).IsHandoffOverdue
 	}
 	switch {
 	case next.CountWitnesses() == 2 || next.IsInSync() && next.Replicas[2] == 0:
@@ -169,7 +190,8 @@ func (c *cluster) checkEpoch(shard *clustermap.Shard, next *clustermap.Config) (
 func (c *cluster) converge(checks ...func()) (mapCount int) {
 	c.Helper()
 	for ; mapCount < 40; mapCount++ {
-		if c.catchUp(); len(c.applyPlan()) == 0 {
+		c.catchUp()
+		if len(c.applyPlan()) == 0 {
 			return mapCount
 		}
 		for _, check := range checks {
@@ -178,13 +200,15 @@ func (c *cluster) converge(checks ...func()) (mapCount int) {
 	}
 	c.catchUp()
 	for _, change := range PlanConfigs(c.Input).Changes {
-		c.Logf("shard %d goes from %v to %v", change.Shard, toRoles(c.Map, c.Map.Shards[change.Shard].Current()), toRoles(c.Map, &change.Config))
+		c.Logf("shard %d goes from %v to %v",
+			change.Shard, toRoles(c.Map, c.Map.Shards[change.Shard].Current()), toRoles(c.Map, &change.Config))
 	}
 	c.Fatalf("no convergence after %d maps", mapCount)
 	return mapCount
 }
 
-// getPeakShare returns the most roles in the given slots of Config.Participants that a member has, relative to the mean.
+// getPeakShare returns the most roles in the given slots of Config.Participants that a member has, relative
+// to the mean.
 func (c *cluster) getPeakShare(firstSlot, endSlot int) float64 {
 	counts, peak, availableCount := map[clustermap.Incarnation]int{}, 0, 0
 	for index := range c.Map.Shards {

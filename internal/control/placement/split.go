@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
-// splitCopysets relieves the nodes that racks and feeds have left in more copysets than their peers,
+// splitCopysets offloads the nodes that racks and feeds have left in more copysets than their peers,
 // which is a third more replicas. One of the node's copysets gets a variant with another node in its
 // slot, so that each shard which the node sheds costs a single copy.
 func (p *targetPlanner) splitCopysets(previousSets []nodeSet) {
@@ -42,7 +42,8 @@ func (p *targetPlanner) splitCopysets(previousSets []nodeSet) {
 				continue
 			}
 			if r := getRank(other); r[0] == 0 && (bestRank == nil || slices.Compare(r[:], bestRank[:]) < 0) {
-				best, bestRank = clustermap.Copyset{Replicas: replicas.withSlot(slot, other), Witnesses: copyset.Witnesses}, &r
+				best = clustermap.Copyset{Replicas: replicas.withSlot(slot, other), Witnesses: copyset.Witnesses}
+				bestRank = &r
 			}
 		}
 		if bestRank != nil {

@@ -37,7 +37,8 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	nodes, stableCount := make([]clustermap.Node, len(m.Members)), 0
 	for index := range m.Members {
 		member := &m.Members[index]
-		if nodes[index] = member.GetNode(); !member.IsAvailable() {
+		nodes[index] = member.GetNode()
+		if !member.IsAvailable() {
 			continue
 		}
 		p.available, stableCount = append(p.available, index), stableCount+toPenalty(!member.IsQuarantined)
@@ -52,7 +53,8 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	stableCount = max(stableCount, 1)
 	p.stableCount = stableCount
 	p.topology, p.weights = newTopology(nodes), getWeights(loads, stableCount)
-	p.ownedLimits, p.replicaLimits = newRoleLimits(len(m.Shards), stableCount), newRoleLimits(len(emptySet)*len(m.Shards), stableCount)
+	p.ownedLimits, p.replicaLimits = newRoleLimits(len(m.Shards), stableCount),
+		newRoleLimits(len(emptySet)*len(m.Shards), stableCount)
 	return p
 }
 
@@ -71,7 +73,8 @@ func (p *selector) resolveTarget(shard record.ShardID) roles {
 }
 
 func (p *selector) isComplete(r roles) bool {
-	return r.replicas.countNodes() == min(len(r.replicas), len(p.available)) && r.witnesses.countNodes() == p.witnessCount
+	return r.replicas.countNodes() == min(len(r.replicas), len(p.available)) &&
+		r.witnesses.countNodes() == p.witnessCount
 }
 
 func (p *selector) addUsage(shard record.ShardID, r roles, delta int) {
@@ -88,7 +91,9 @@ func (p *selector) addUsage(shard record.ShardID, r roles, delta int) {
 // to otherCount others. The result is valid until the next call.
 func (p *selector) listCandidates(s *shardState, otherCount int) []int {
 	p.candidates = p.candidates[:0]
-	for _, set := range [...]nodeSet{s.target.replicas, s.target.witnesses, s.current.replicas, s.current.witnesses, s.current.learners} {
+	for _, set := range [...]nodeSet{
+		s.target.replicas, s.target.witnesses, s.current.replicas, s.current.witnesses, s.current.learners,
+	} {
 		for _, node := range set {
 			if node != noNode && p.current.Members[node].IsAvailable() && !slices.Contains(p.candidates, node) {
 				p.candidates = append(p.candidates, node)
@@ -112,7 +117,8 @@ func (p *selector) chooseGoal(s *shardState) roles {
 	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
 		isTarget, usage := node == s.target.replicas[0], p.ownedLimits.classify(p.ownedCounts[node])
 		return rank{
-			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), toPenalty(p.sharesFeed(replicas, node)), toPenalty(!isTarget),
+			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
+			toPenalty(p.sharesFeed(replicas, node)), toPenalty(!isTarget),
 			usage.excess, toPenalty(node != s.target.replicas[1]),
 			toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]), p.ownedWeights[node],
 		}
@@ -122,7 +128,9 @@ func (p *selector) chooseGoal(s *shardState) roles {
 
 // restoreGoal returns the goal for which the shard's learners and next owner were chosen.
 func (p *selector) restoreGoal(s *shardState) roles {
-	staying := slices.DeleteFunc(p.listCandidates(s, 0), func(node int) bool { return !s.current.replicas.contains(node) })
+	staying := slices.DeleteFunc(p.listCandidates(s, 0), func(node int) bool {
+		return !s.current.replicas.contains(node)
+	})
 	replicas := p.fillReplicas(s, s.current.learners.withFirst(s.current.getFutureOwner()), staying)
 	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}
 }
@@ -137,11 +145,15 @@ func (p *selector) fillReplicas(s *shardState, replicas nodeSet, candidates []in
 			isTarget, usage := s.target.replicas.contains(node), p.replicaLimits.classify(p.replicaCounts[node])
 			if p.wouldOwn(replicas, slot, node) {
 				owned := p.ownedLimits.classify(p.ownedCounts[node])
-				usage = usagePenalties{max(usage.overload, owned.overload), max(usage.excess, owned.excess), usage.surplus + owned.surplus}
+				usage = usagePenalties{
+					max(usage.overload, owned.overload), max(usage.excess, owned.excess), usage.surplus + owned.surplus,
+				}
 			}
 			return rank{
-				p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget), p.getReplicaOverlap(replicas, slot, node), toPenalty(!isTarget), usage.excess,
-				toPenalty(!s.current.learners.contains(node)), toPenalty(!s.current.replicas.contains(node)), usage.surplus, hashPair(s.copyset, node),
+				p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
+				p.getReplicaOverlap(replicas, slot, node), toPenalty(!isTarget), usage.excess,
+				toPenalty(!s.current.learners.contains(node)),
+				toPenalty(!s.current.replicas.contains(node)), usage.surplus, hashPair(s.copyset, node),
 			}
 		})
 	}
@@ -158,18 +170,22 @@ func (t topology) wouldOwn(replicas nodeSet, slot, node int) bool {
 func (p *selector) chooseWitnesses(s *shardState, replicas nodeSet) nodeSet {
 	witnesses, sharesFeed := emptySet, p.sharesFeed(replicas, replicas[0])
 	isUnsafe := func(node int) bool {
-		return sharesFeed && p.feeds[node] == p.feeds[replicas[0]] && countSharing(p.feeds, witnesses, node) >= p.witnessCount/2
+		return sharesFeed && p.feeds[node] == p.feeds[replicas[0]] &&
+			countSharing(p.feeds, witnesses, node) >= p.witnessCount/2
 	}
 	getRank := func(node int) rank {
 		usage := p.replicaLimits.classify(p.witnessCounts[node])
 		return rank{
-			p.getQuarantinePenalty(node), toPenalty(isUnsafe(node)), toPenalty(!s.target.witnesses.contains(node)), toPenalty(!s.current.witnesses.contains(node)),
-			usage.excess, p.getOverlap(replicas, node) + p.getOverlap(witnesses, node), usage.surplus, hashPair(s.copyset, node),
+			p.getQuarantinePenalty(node), toPenalty(isUnsafe(node)),
+			toPenalty(!s.target.witnesses.contains(node)), toPenalty(!s.current.witnesses.contains(node)),
+			usage.excess, p.getOverlap(replicas, node) + p.getOverlap(witnesses, node),
+			usage.surplus, hashPair(s.copyset, node),
 		}
 	}
 	for slot := range p.witnessCount {
 		node := chooseNode(p.listCandidates(s, 0), replicas, witnesses, getRank)
-		if node == noNode || p.getQuarantinePenalty(node) > 0 || isUnsafe(node) || !s.target.witnesses.contains(node) && !s.current.witnesses.contains(node) {
+		if node == noNode || p.getQuarantinePenalty(node) > 0 || isUnsafe(node) ||
+			!s.target.witnesses.contains(node) && !s.current.witnesses.contains(node) {
 			node = chooseNode(p.listCandidates(s, sampleCount), replicas, witnesses, getRank)
 		}
 		witnesses[slot] = node

@@ -42,7 +42,8 @@ func PlanTarget(m *clustermap.Map, nodes []clustermap.Node, loads []float64) clu
 	newCounts := func() []int { return make([]int, len(nodes)) }
 	p := targetPlanner{
 		Target: clustermap.Target{Nodes: nodes}, topology: newTopology(nodes),
-		followerCounts: newCounts(), witnessCounts: newCounts(), replicaCounts: newCounts(), ownedCounts: newCounts(), ownedWeights: newCounts(),
+		followerCounts: newCounts(), witnessCounts: newCounts(),
+		replicaCounts: newCounts(), ownedCounts: newCounts(), ownedWeights: newCounts(),
 	}
 	renumber := func(set nodeSet) nodeSet {
 		for slot, node := range set {
@@ -55,11 +56,13 @@ func PlanTarget(m *clustermap.Map, nodes []clustermap.Node, loads []float64) clu
 	for index, node := range nodes {
 		replicas, witnesses := emptySet, emptySet
 		if found := previous.FindNode(node.ID); found != noNode {
-			replicas, witnesses = renumber(previous.Copysets[found].Replicas), renumber(previous.Copysets[found].Witnesses)
+			replicas, witnesses = renumber(previous.Copysets[found].Replicas),
+				renumber(previous.Copysets[found].Witnesses)
 		}
 		replicas.withSlot(0, noNode).addTo(p.followerCounts, 1)
 		witnesses.addTo(p.witnessCounts, 1)
-		p.candidates, p.Copysets = append(p.candidates, index), append(p.Copysets, clustermap.Copyset{Replicas: replicas.withSlot(0, index), Witnesses: witnesses})
+		p.candidates, p.Copysets = append(p.candidates, index),
+			append(p.Copysets, clustermap.Copyset{Replicas: replicas.withSlot(0, index), Witnesses: witnesses})
 	}
 	repeatUntilStable(p.candidates, p.improveFollowers)
 	repeatUntilStable(p.candidates, p.improveWitnesses)
@@ -90,7 +93,9 @@ func PlanTarget(m *clustermap.Map, nodes []clustermap.Node, loads []float64) clu
 	// Hot shards choose first. Otherwise the others would leave a node with two of them, and both would stay.
 	slices.SortStableFunc(order, func(a, b int) int { return weights[b] - weights[a] })
 	choices := p.listAssignments()
-	repeatUntilStable(order, func(shard int) bool { return p.improveAssignment(shard, weights[shard], origins[shard], choices) })
+	repeatUntilStable(order, func(shard int) bool {
+		return p.improveAssignment(shard, weights[shard], origins[shard], choices)
+	})
 	return p.Target
 }
 
@@ -110,13 +115,17 @@ func (p *targetPlanner) improveFollowers(index int) bool {
 		others := nodeSet(p.Copysets[index].Replicas).withSlot(slot, noNode)
 		sharedCounts := make([]int, len(p.Nodes))
 		for _, copyset := range p.Copysets {
-			if slices.ContainsFunc(copyset.Replicas[:], func(node int) bool { return node != noNode && others.contains(node) }) {
+			if slices.ContainsFunc(copyset.Replicas[:],
+				func(node int) bool { return node != noNode && others.contains(node) }) {
 				nodeSet(copyset.Replicas).addTo(sharedCounts, 1)
 			}
 		}
 		emptySet.withSlot(0, previous[slot]).addTo(p.followerCounts, -1)
 		chosen := chooseNode(p.candidates, others, emptySet, func(node int) rank {
-			return rank{p.getReplicaOverlap(others, slot, node), p.followerCounts[node], toPenalty(node != previous[slot]), sharedCounts[node], hashPair(index, node)}
+			return rank{
+				p.getReplicaOverlap(others, slot, node), p.followerCounts[node], toPenalty(node != previous[slot]),
+				sharedCounts[node], hashPair(index, node),
+			}
 		})
 		emptySet.withSlot(0, chosen).addTo(p.followerCounts, 1)
 		p.Copysets[index].Replicas[slot] = chosen
@@ -166,7 +175,8 @@ func (p *targetPlanner) addUsage(assignment clustermap.Assignment, weight, delta
 	if assignment.Owner != noNode {
 		nodeSet(p.Copysets[assignment.Copyset].Replicas).addTo(p.replicaCounts, delta)
 		p.ownedCounts[assignment.Owner] += delta
-		p.choiceCounts[assignment.Copyset][slices.Index(p.Copysets[assignment.Copyset].Replicas[:], assignment.Owner)] += delta
+		p.choiceCounts[assignment.Copyset][slices.Index(
+			p.Copysets[assignment.Copyset].Replicas[:], assignment.Owner)] += delta
 		p.ownedWeights[assignment.Owner] += delta * weight
 	}
 }

@@ -28,7 +28,8 @@ func (c *cluster) estimateRisk() float64 {
 	var sets []masks
 	for index := range c.Map.Shards {
 		r := toRoles(c.Map, c.Map.Shards[index].Current())
-		if set := (masks{toMask(r.replicas[0]), toMask(r.replicas[:]...), toMask(r.witnesses[:]...)}); !slices.Contains(sets, set) {
+		set := (masks{toMask(r.replicas[0]), toMask(r.replicas[:]...), toMask(r.witnesses[:]...)})
+		if !slices.Contains(sets, set) {
 			sets = append(sets, set)
 		}
 	}
@@ -56,7 +57,9 @@ func getDeviation(counts []int) float64 {
 }
 
 func countRoles(target clustermap.Target) (owned, replicas, witnessed []int) {
-	owned, replicas, witnessed = make([]int, len(target.Nodes)), make([]int, len(target.Nodes)), make([]int, len(target.Nodes))
+	owned = make([]int, len(target.Nodes))
+	replicas = make([]int, len(target.Nodes))
+	witnessed = make([]int, len(target.Nodes))
 	for _, assignment := range target.Shards {
 		owned[assignment.Owner]++
 		nodeSet(target.Copysets[assignment.Copyset].Replicas).addTo(replicas, 1)
@@ -70,8 +73,10 @@ func (c *cluster) requireBalance(event string) {
 	c.Helper()
 	c.converge()
 	owned, replicas, witnessed := countRoles(c.Map.Target)
-	c.Logf("%s: %d copies, %d handoffs, %d epochs; owned %d-%d, replicas %d-%d, witnessed %d-%d", event, c.copyCount, c.handoffCount, c.epochCount,
-		slices.Min(owned), slices.Max(owned), slices.Min(replicas), slices.Max(replicas), slices.Min(witnessed), slices.Max(witnessed))
+	c.Logf("%s: %d copies, %d handoffs, %d epochs; owned %d-%d, replicas %d-%d, witnessed %d-%d",
+		event, c.copyCount, c.handoffCount, c.epochCount,
+		slices.Min(owned), slices.Max(owned), slices.Min(replicas),
+		slices.Max(replicas), slices.Min(witnessed), slices.Max(witnessed))
 	c.requireNoneMisplaced()
 	requireAtMost(c, event+": deviation of owned shards", getDeviation(owned), 0.15)
 	requireAtMost(c, event+": peak share of replicas", c.getPeakShare(0, 3), 1.2)
@@ -84,7 +89,10 @@ func (c *cluster) requireBalance(event string) {
 }
 
 func TestNewTargetIsBalanced(t *testing.T) {
-	for _, size := range [][3]int{{6, 6, 3}, {6, 3, 3}, {6, 6, 2}, {30, 6, 3}, {60, 6, 3}, {60, 6, 2}, {60, 6, 1}, {60, 6, 4}, {60, 1, 1}, {600, 6, 3}} {
+	for _, size := range [][3]int{
+		{6, 6, 3}, {6, 3, 3}, {6, 6, 2}, {30, 6, 3}, {60, 6, 3}, {60, 6, 2}, {60, 6, 1}, {60, 6, 4}, {60, 1, 1},
+		{600, 6, 3},
+	} {
 		c := newCluster(t, newNodes(size[0], size[1], size[2]), productionShardCount)
 		c.requireBalance(fmt.Sprint("nodes, racks, feeds ", size))
 		requireAtMost(t, "peak share of replicas", c.getPeakShare(0, 3), 1.15)
@@ -109,13 +117,15 @@ func TestOwnershipIsBalancedOnUnevenFeeds(t *testing.T) {
 		c := newCluster(t, newNodes(size[0], size[1], size[2]), productionShardCount)
 		c.requireNoneMisplaced()
 		owned, replicas, _ := countRoles(c.Map.Target)
-		requireAtMost(t, fmt.Sprint("deviation of owned shards with nodes, racks, feeds ", size), getDeviation(owned), map[int]float64{3: 0.1, 2: 0.2}[size[2]])
+		requireAtMost(t, fmt.Sprint("deviation of owned shards with nodes, racks, feeds ", size),
+			getDeviation(owned), map[int]float64{3: 0.1, 2: 0.2}[size[2]])
 		replicasByFeed := map[string][]int{}
 		for index, node := range c.Map.Target.Nodes {
 			replicasByFeed[node.Feed] = append(replicasByFeed[node.Feed], replicas[index])
 		}
 		for feed, counts := range replicasByFeed {
-			requireAtMost(t, fmt.Sprint("deviation of replicas on feed ", feed, " with nodes, racks, feeds ", size), getDeviation(counts), map[int]float64{3: 0.15, 2: 0.3}[size[2]])
+			requireAtMost(t, fmt.Sprint("deviation of replicas on feed ", feed, " with nodes, racks, feeds ", size),
+				getDeviation(counts), map[int]float64{3: 0.15, 2: 0.3}[size[2]])
 		}
 	}
 }
@@ -185,7 +195,9 @@ func TestHottestShardGetsOwnerToItself(t *testing.T) {
 func TestHotShardsOnOneOwnerAreSeparated(t *testing.T) {
 	runWithEachFeedCount(t, func(t *testing.T, feedCount int) {
 		nodes := newNodes(60, 6, feedCount)
-		target, loads, hotCount := planTarget(clustermap.Target{}, nodes, noLoads), slices.Repeat([]float64{15}, productionShardCount), 0
+		target := planTarget(clustermap.Target{}, nodes, noLoads)
+		loads := slices.Repeat([]float64{15}, productionShardCount)
+		hotCount := 0
 		for shard, assignment := range target.Shards {
 			if assignment.Owner == 0 && hotCount < 3 {
 				loads[shard] = 20_000
@@ -231,7 +243,8 @@ func TestCountMisplaced(t *testing.T) {
 		"unplaced":               {6, 3, [3]clustermap.Incarnation{}, 0},
 	} {
 		m := newCluster(t, newNodes(12, test.rackCount, test.feedCount), 1).Map
-		if m.Shards[0].Current().Replicas = test.replicas; CountMisplaced(m) != test.expected {
+		m.Shards[0].Current().Replicas = test.replicas
+		if CountMisplaced(m) != test.expected {
 			t.Errorf("%s: CountMisplaced is %d, expected %d", name, CountMisplaced(m), test.expected)
 		}
 	}
@@ -240,7 +253,9 @@ func TestCountMisplaced(t *testing.T) {
 func BenchmarkPlanTarget(b *testing.B) {
 	for _, nodeCount := range []int{60, 600} {
 		nodes := newNodes(nodeCount, 6, 3)
-		for name, previous := range map[string]clustermap.Target{"new": {}, "added": planTarget(clustermap.Target{}, nodes[1:], noLoads)} {
+		for name, previous := range map[string]clustermap.Target{
+			"new": {}, "added": planTarget(clustermap.Target{}, nodes[1:], noLoads),
+		} {
 			b.Run(fmt.Sprintf("nodes=%d/%s", nodeCount, name), func(b *testing.B) {
 				for b.Loop() {
 					planTarget(previous, nodes, noLoads)

@@ -162,7 +162,8 @@ func (t topology) getOverlap(set nodeSet, node int) int {
 	return 2*len(set)*countSharing(t.racks, set, node) + countSharing(t.feeds, set, node)
 }
 
-// getReplicaOverlap ranks node as the replica in slot: by racks, by feeds, and then by the exposure of the first replica.
+// getReplicaOverlap ranks node as the replica in slot: by racks, by feeds, and then by the exposure of the
+// first replica.
 func (t topology) getReplicaOverlap(replicas nodeSet, slot, node int) int {
 	replicas[slot] = node
 	return 2*t.getOverlap(replicas, node) + toPenalty(t.sharesFeed(replicas, replicas[0]))

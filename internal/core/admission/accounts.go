@@ -39,7 +39,9 @@ func (u *usage) decay(now time.Duration) {
 }
 
 func (u *usage) add(other *usage) {
-	u.writeCount, u.readCount, u.refusalCount = u.writeCount+other.writeCount, u.readCount+other.readCount, u.refusalCount+other.refusalCount
+	u.writeCount += other.writeCount
+	u.readCount += other.readCount
+	u.refusalCount += other.refusalCount
 	u.writtenBytes, u.readBytes = u.writtenBytes+other.writtenBytes, u.readBytes+other.readBytes
 }
 
@@ -55,7 +57,8 @@ func (u *usage) getRates(now time.Duration) status.Rates {
 	u.decay(now)
 	getRate := func(sum float32) float64 { return math.Round(float64(sum)/usagePeriod.Seconds()*100) / 100 }
 	return status.Rates{
-		WritesPerSecond: getRate(u.writeCount), ReadsPerSecond: getRate(u.readCount), RefusalsPerSecond: getRate(u.refusalCount),
+		WritesPerSecond: getRate(u.writeCount), ReadsPerSecond: getRate(u.readCount),
+		RefusalsPerSecond:     getRate(u.refusalCount),
 		WrittenBytesPerSecond: getRate(u.writtenBytes), ReadBytesPerSecond: getRate(u.readBytes),
 	}
 }

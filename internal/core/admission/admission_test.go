@@ -12,7 +12,8 @@ import (
 const testTimeMs = 1_800_000_000_000
 
 func TestRequestIDWindow(t *testing.T) {
-	oldestMs, newestMs := testTimeMs-record.RequestIDLifetime.Milliseconds(), testTimeMs+record.MaxRequestIDLead.Milliseconds()
+	oldestMs := testTimeMs - record.RequestIDLifetime.Milliseconds()
+	newestMs := testTimeMs + record.MaxRequestIDLead.Milliseconds()
 	for timeMs, expected := range map[int64]record.Code{
 		0: record.CodeRequestExpired, oldestMs - 1: record.CodeRequestExpired, oldestMs: record.CodeOK,
 		newestMs: record.CodeOK, newestMs + 1: record.CodeInvalidArgument, 1<<48 - 1: record.CodeInvalidArgument,
@@ -67,7 +68,8 @@ func TestImportsLeaveMemoryForOtherAccounts(t *testing.T) {
 				Buffer:    Memory{FreeBytes: 1 << 30},
 				Memtables: Memory{FreeBytes: limitBytes + reserveBytes - usedBytes, ReserveBytes: reserveBytes},
 			}
-			if beginTestRequest(&c, &shard, account, time.Duration(ms)*time.Millisecond).AdmitWrite(int(sizeBytes), &load) != nil {
+			if beginTestRequest(&c, &shard, account, time.Duration(ms)*time.Millisecond).AdmitWrite(
+				int(sizeBytes), &load) != nil {
 				return false
 			}
 			usedBytes, writtenBytes[ms] = usedBytes+sizeBytes, writtenBytes[ms]+sizeBytes

@@ -117,7 +117,9 @@ func TestDistanceAndPausesLeaveNoQueue(t *testing.T) {
 
 func TestLoadThatFitsIsNotRefusedWhenBaseDelayRises(t *testing.T) {
 	const writesPerMs, sizeBytes, refusalDelay = 9, 1000, MaxDelay / 2
-	m := &queueModel{costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond}
+	m := &queueModel{
+		costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond,
+	}
 	m.runFor(time.Second, func() { m.write("busy", sizeBytes) })
 	m.propagationDelay = 25 * time.Millisecond
 	delays := m.measureDelays(time.Minute, func() {
@@ -138,7 +140,9 @@ func TestBacklogDrainsWhateverTheBaseDelay(t *testing.T) {
 		3 * time.Millisecond: 5 * time.Second, 25 * time.Millisecond: 7 * time.Second,
 		150 * time.Millisecond: 12 * time.Second,
 	} {
-		m := &queueModel{costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond}
+		m := &queueModel{
+			costPerSecond: 1500 * writesPerMs * sizeBytes * writeCopyCount, propagationDelay: 3 * time.Millisecond,
+		}
 		offer := func() {
 			for range writesPerMs {
 				m.write("busy", sizeBytes)

@@ -67,7 +67,9 @@ type job struct {
 
 // New returns the Guard of a process that has just read initial.
 func New(config Config, initial clustermap.Stored) *Guard {
-	g := &Guard{config: config, client: bucket.Client{Store: config.Store, Runtime: config.Executor, MaxAttempts: maxAttempts}}
+	g := &Guard{
+		config: config, client: bucket.Client{Store: config.Store, Runtime: config.Executor, MaxAttempts: maxAttempts},
+	}
 	g.check.nextRunAt = config.Executor.Now() + checkInterval
 	g.SetMap(initial)
 	return g
@@ -130,7 +132,8 @@ func (g *Guard) startCheck() {
 func (g *Guard) completeCheck(known *clustermap.Map, err error) {
 	g.completeJob(&g.check, err, checkInterval)
 	if corruption, ok := errors.AsType[*record.Error](err); ok {
-		fault := record.Errorf(record.CodeUnavailable, "%s; writes are refused until it is restored, for example from %s",
+		fault := record.Errorf(record.CodeUnavailable,
+			"%s; writes are refused until it is restored, for example from %s",
 			corruption.Message, clustermap.GetCopyKey(known))
 		if g.mapFault.Swap(fault) == nil {
 			g.config.Logger.Error("the bucket no longer holds this cluster's map", "error", fault.Message)
@@ -152,7 +155,8 @@ func (g *Guard) startCopy(current *clustermap.Map) {
 			}
 		}
 		return func() {
-			if g.completeJob(&g.copy, err, 0); err == nil {
+			g.completeJob(&g.copy, err, 0)
+			if err == nil {
 				g.copiedVersion = current.Version
 			}
 		}
@@ -162,10 +166,15 @@ func (g *Guard) startCopy(current *clustermap.Map) {
 // ListFailures returns a map fault, and the members that refuse this process.
 func (g *Guard) ListFailures() (failures []status.Failure) {
 	if fault := g.GetMapFault(); fault != nil {
-		failures = append(failures, status.Failure{Job: status.JobMap, Shard: status.NoShard, Object: clustermap.Key, Message: fault.Message, RefusesWrites: true})
+		failures = append(failures, status.Failure{
+			Job: status.JobMap, Shard: status.NoShard, Object: clustermap.Key, Message: fault.Message,
+			RefusesWrites: true,
+		})
 	}
 	for _, incompatible := range g.peers.incompatible {
-		failures = append(failures, status.Failure{Job: status.JobMap, Shard: status.NoShard, Message: incompatible.err.Error()})
+		failures = append(failures, status.Failure{
+			Job: status.JobMap, Shard: status.NoShard, Message: incompatible.err.Error(),
+		})
 	}
 	return failures
 }

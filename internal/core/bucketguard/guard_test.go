@@ -48,7 +48,8 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) requireSuccess(err error) {
-	if f.Helper(); err != nil {
+	f.Helper()
+	if err != nil {
 		f.Fatal(err)
 	}
 }
@@ -77,7 +78,8 @@ func (f *fixture) advance(duration time.Duration) {
 
 // replaceMap deletes the map for a nil data.
 func (f *fixture) replaceMap(data []byte) {
-	if f.requireSuccess(f.Delete(f.Context(), []string{clustermap.Key})); data != nil {
+	f.requireSuccess(f.Delete(f.Context(), []string{clustermap.Key}))
+	if data != nil {
 		f.requireSuccess(f.client.Create(f.Context(), clustermap.Key, data))
 	}
 }
@@ -110,7 +112,8 @@ func TestMapFaultStopsAllChangesButFlushesUntilMapIsRestored(t *testing.T) {
 				t.Fatalf("a deletion before the first check returned %v", err)
 			}
 			stream := logstream.Stream{Client: bucket.Client{Store: store, Runtime: &f.executor, MaxAttempts: 1}, ID: 2}
-			if _, err := stream.Read(ctx, &logstream.Request{ShouldSeal: true}); err == nil || len(f.listKeys(logstream.KeyPrefix)) > 0 {
+			if _, err := stream.Read(ctx, &logstream.Request{ShouldSeal: true}); err == nil ||
+				len(f.listKeys(logstream.KeyPrefix)) > 0 {
 				t.Fatalf("sealing an empty stream before the first check returned %v", err)
 			}
 			if _, err := store.Put(ctx, logstream.KeyPrefix+stream.ID.String()+"/bound", nil, ""); err == nil {
@@ -118,17 +121,20 @@ func TestMapFaultStopsAllChangesButFlushesUntilMapIsRestored(t *testing.T) {
 			}
 			f.advance(checkInterval)
 			failures := f.guard.ListFailures()
-			if len(failures) != 1 || failures[0].Object != clustermap.Key || !strings.Contains(failures[0].Message, expected) || f.guard.GetMapFault() == nil {
+			if len(failures) != 1 || failures[0].Object != clustermap.Key ||
+				!strings.Contains(failures[0].Message, expected) || f.guard.GetMapFault() == nil {
 				t.Fatalf("got failures %+v and refusal %v", failures, f.guard.GetMapFault())
 			}
-			if _, err := store.Put(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), "manifest", nil, ""); err == nil {
+			if _, err := store.Put(bucket.WithPriority(ctx, bucket.PriorityCheckpoint),
+				"manifest", nil, ""); err == nil {
 				t.Error("a checkpoint was stored")
 			}
 			_, err := store.Put(bucket.WithPriority(ctx, bucket.PriorityFlush), "segment", nil, "")
 			f.requireSuccess(err)
 
 			f.replaceMap(f.current.Encoded)
-			if f.advance(retryInterval); len(f.guard.ListFailures()) > 0 || f.guard.GetMapFault() != nil {
+			f.advance(retryInterval)
+			if len(f.guard.ListFailures()) > 0 || f.guard.GetMapFault() != nil {
 				t.Fatalf("got failures %+v after the map was restored", f.guard.ListFailures())
 			}
 			f.requireSuccess(store.Delete(ctx, []string{"table"}))
@@ -140,7 +146,8 @@ func TestMapFaultStopsNewProcessUntilMapIsRestoredFromCopy(t *testing.T) {
 	for expected, damage := range mapFaults {
 		f := newFixture(t)
 		f.replaceMap(damage(f.current.Clone()))
-		if _, err := f.startProcess(2); !errors.Is(err, &record.Error{Code: record.CodeDataCorrupt}) || !strings.Contains(err.Error(), expected) {
+		if _, err := f.startProcess(2); !errors.Is(err, &record.Error{Code: record.CodeDataCorrupt}) ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected data_corrupt with %q", err, expected)
 		}
 		object, err := f.Get(t.Context(), clustermap.GetCopyKey(f.current.Map), bucket.Range{})
@@ -157,7 +164,8 @@ func TestNewerMapWithOlderEpochIsFault(t *testing.T) {
 	fork.Version, fork.Shards[0].Configs = fork.Version+1, []clustermap.Config{{Epoch: 4}}
 	f.replaceMap(clustermap.Encode(fork))
 	f.guard.RequestCheck()
-	if f.advance(checkInterval); f.guard.GetMapFault() == nil {
+	f.advance(checkInterval)
+	if f.guard.GetMapFault() == nil {
 		t.Error("the fork was accepted")
 	}
 }
@@ -176,7 +184,8 @@ func TestIdleNodeMakesNoChecks(t *testing.T) {
 	f := newFixture(t)
 	f.advance(checkInterval)
 	f.getCount = 0
-	if f.advance(checkInterval); f.getCount > 0 {
+	f.advance(checkInterval)
+	if f.getCount > 0 {
 		t.Errorf("got %d GETs", f.getCount)
 	}
 }
@@ -185,7 +194,8 @@ func TestOldCopiesAreDeleted(t *testing.T) {
 	f := newFixture(t)
 	for range 3 * copyDeletionPeriod {
 		f.updateMap(func(*clustermap.Map) {})
-		if keys := f.listKeys(clustermap.CopyKeyPrefix); len(keys) > copyDeletionPeriod || keys[len(keys)-1] != clustermap.GetCopyKey(f.current.Map) {
+		keys := f.listKeys(clustermap.CopyKeyPrefix)
+		if len(keys) > copyDeletionPeriod || keys[len(keys)-1] != clustermap.GetCopyKey(f.current.Map) {
 			t.Fatalf("got copies %v at version %d", keys, f.current.Version)
 		}
 	}
@@ -207,7 +217,8 @@ func TestVerifyPeer(t *testing.T) {
 			f.guard.VerifyPeer(test.peer, func(err error) { results[index] = err })
 		}
 		f.executor.RunTasks()
-		if !errors.Is(results[0], test.expectedErr) || !errors.Is(results[1], test.expectedErr) || f.getCount != test.expectedGetCount {
+		if !errors.Is(results[0], test.expectedErr) ||
+			!errors.Is(results[1], test.expectedErr) || f.getCount != test.expectedGetCount {
 			t.Errorf("got %v after %d GETs, expected %+v", results, f.getCount, test)
 		}
 	}
@@ -217,7 +228,8 @@ func TestVerifyPeer(t *testing.T) {
 	f.guard.VerifyPeer(joining, func(err error) { result = err })
 	next.Members = append(next.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: joining}})
 	next.IndexMembers()
-	if f.guard.SetMap(clustermap.Stored{Map: next}); result != nil {
+	f.guard.SetMap(clustermap.Stored{Map: next})
+	if result != nil {
 		t.Errorf("got %v for a new member", result)
 	}
 }
@@ -228,7 +240,8 @@ func TestIncompatibleMemberIsFailureUntilItIsDead(t *testing.T) {
 		m.Members = append(m.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: 2, ID: "original"}})
 	})
 	for range 2 {
-		if err := f.guard.RecordIncompatiblePeer(2, ErrOtherBucket); !errors.Is(err, ErrOtherBucket) || len(f.guard.ListFailures()) != 1 {
+		err := f.guard.RecordIncompatiblePeer(2, ErrOtherBucket)
+		if !errors.Is(err, ErrOtherBucket) || len(f.guard.ListFailures()) != 1 {
 			t.Fatalf("got %v and failures %+v", err, f.guard.ListFailures())
 		}
 	}

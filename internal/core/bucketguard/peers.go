@@ -48,7 +48,8 @@ func (g *Guard) VerifyPeer(peer clustermap.Incarnation, done func(error)) {
 	}
 	isPeer := func(v verification) bool { return v.peer == peer }
 	isRunning := slices.ContainsFunc(p.pending, isPeer)
-	if p.pending = append(p.pending, verification{peer, done}); isRunning {
+	p.pending = append(p.pending, verification{peer, done})
+	if isRunning {
 		return
 	}
 	g.config.Executor.Spawn(func(ctx context.Context) func() {
@@ -57,7 +58,8 @@ func (g *Guard) VerifyPeer(peer clustermap.Incarnation, done func(error)) {
 			if err == nil {
 				p.registered = append(p.registered[max(len(p.registered)+1-maxRegisteredCount, 0):], peer)
 			} else if errors.Is(err, clustermap.ErrUnregistered) {
-				g.config.Logger.Warn("refusing a process that has this cluster's ID but uses another bucket", "incarnation", peer, "error", err)
+				g.config.Logger.Warn("refusing a process that has this cluster's ID but uses another bucket",
+					"incarnation", peer, "error", err)
 			}
 			p.completeVerifications(isPeer, err)
 		}
@@ -78,7 +80,9 @@ func (g *Guard) updatePeers(current *clustermap.Map) {
 	p := &g.peers
 	p.isTrusted = p.isTrusted || current.FindMember(g.config.Self) != nil
 	p.completeVerifications(func(v verification) bool { return current.FindMember(v.peer) != nil }, nil)
-	p.incompatible = slices.DeleteFunc(p.incompatible, func(i incompatiblePeer) bool { return current.GetState(i.peer) == clustermap.Dead })
+	p.incompatible = slices.DeleteFunc(p.incompatible, func(i incompatiblePeer) bool {
+		return current.GetState(i.peer) == clustermap.Dead
+	})
 }
 
 // RecordConnection notes that peer has accepted this process.

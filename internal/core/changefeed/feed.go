@@ -82,11 +82,13 @@ func (f *Feed) HandleRequest(client wire.Sender, callID uint64, body []byte) {
 	switch {
 	case err != nil:
 		p.refuse(record.ConvertError(err))
-	case f.config.Retention > 0 && request.IssuedUs != 0 && request.IssuedUs < f.getTimeUs()-f.config.Retention.Microseconds():
+	case f.config.Retention > 0 && request.IssuedUs != 0 &&
+		request.IssuedUs < f.getTimeUs()-f.config.Retention.Microseconds():
 		p.refuse(record.Errorf(record.CodeCursorExpired, "the cursor is from %s, and history is retained for %v",
 			time.UnixMicro(request.IssuedUs).UTC().Format(time.RFC3339), f.config.Retention))
 	case f.positionCount >= maxPositionCount:
-		p.refuse(record.Errorf(record.CodeUnavailable, "consumers wait for %d shards of this node, which is the limit", f.positionCount))
+		p.refuse(record.Errorf(record.CodeUnavailable, "consumers wait for %d shards of this node, which is the limit",
+			f.positionCount))
 	default:
 		p.deadline = f.config.GetNow() + request.Wait
 		f.positionCount += p.getWeight()
@@ -176,5 +178,6 @@ func (f *Feed) reply(p *poll) {
 	}
 	buffer := p.client.Buffer()
 	frame := append(wire.BeginRequest(buffer, wire.FrameReply, p.callID), byte(record.CodeOK))
-	p.client.Commit(wire.EndFrame(change.AppendReply(frame, &change.Reply{NowUs: nowUs, Sections: p.sections}), len(buffer)))
+	p.client.Commit(
+		wire.EndFrame(change.AppendReply(frame, &change.Reply{NowUs: nowUs, Sections: p.sections}), len(buffer)))
 }

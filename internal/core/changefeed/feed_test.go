@@ -33,14 +33,18 @@ func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }
 
 func (s *fakeShard) ReadChanges(query storage.ChangeQuery) (page storage.ChangePage, _ *record.Error) {
-	if page.EndIndex = min(query.AfterIndex, s.durableIndex); query.SinceUs != 0 {
+	page.EndIndex = min(query.AfterIndex, s.durableIndex)
+	if query.SinceUs != 0 {
 		page.EndIndex = min(uint64(query.SinceUs-1)/1000, s.durableIndex)
 	}
 	write := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("a"), OperationCount: 1})
 	write = record.AppendOperation(write, &record.Operation{Value: make([]byte, s.valueBytes)})
-	for page.EndIndex < s.durableIndex && len(page.Entries) < query.MaxCount && len(page.Entries)*len(write) < query.MaxBytes {
+	for page.EndIndex < s.durableIndex && len(page.Entries) < query.MaxCount &&
+		len(page.Entries)*len(write) < query.MaxBytes {
 		page.EndIndex++
-		page.Entries = append(page.Entries, record.NewWriteEntry(nil, record.Position{Epoch: 1, Index: page.EndIndex}, int64(page.EndIndex)*1000, write))
+		page.Entries = append(page.Entries, record.NewWriteEntry(nil, record.Position{
+			Epoch: 1, Index: page.EndIndex,
+		}, int64(page.EndIndex)*1000, write))
 	}
 	page.HasMore = page.EndIndex < s.durableIndex
 	return page, nil
@@ -111,15 +115,20 @@ func TestWritesAndLossesArriveOnceWhereverTheConsumerStops(t *testing.T) {
 		for index := uint64(1); index <= logLength; index++ {
 			expected = append(expected, fmt.Sprint(index, 0))
 			for range rapid.SampledFrom([]int{0, 0, 0, 1, 2}).Draw(t, "loss count") {
-				report := clustermap.LossReport{Epoch: record.Epoch(len(f.current.LossReports) + 2), LastPosition: record.Position{Index: index}, TimeMs: int64(index)}
-				f.current.LossReports, expected = append(f.current.LossReports, report), append(expected, fmt.Sprint(index, report.Epoch))
+				report := clustermap.LossReport{
+					Epoch: record.Epoch(len(f.current.LossReports) + 2), LastPosition: record.Position{Index: index},
+					TimeMs: int64(index),
+				}
+				f.current.LossReports, expected = append(f.current.LossReports, report),
+					append(expected, fmt.Sprint(index, report.Epoch))
 			}
 			if index < firstIndex {
 				expected = nil
 			}
 		}
 		for range 4 * logLength {
-			f.shards[0].durableIndex = min(f.shards[0].durableIndex+rapid.Uint64Range(1, logLength).Draw(t, "flushed count"), logLength)
+			f.shards[0].durableIndex = min(
+				f.shards[0].durableIndex+rapid.Uint64Range(1, logLength).Draw(t, "flushed count"), logLength)
 			f.sendRequest(1, rapid.IntRange(1, 5).Draw(t, "limit"), 0)
 			for _, section := range f.expectReply(2 * time.Millisecond).Sections {
 				items := section.Items[:min(rapid.IntRange(1, 5).Draw(t, "consumed count"), len(section.Items))]
@@ -140,7 +149,8 @@ func TestLossOfConsumedEntriesRewindsTheCursor(t *testing.T) {
 	f.cursor.Positions[0].NextIndex, f.shards[0].durableIndex = 10, 7
 	f.current.LossReports = []clustermap.LossReport{{Epoch: 2, LastPosition: record.Position{Index: 5}}}
 	f.sendRequest(1, 100, 0)
-	if section := f.expectReply(time.Second).Sections[0]; len(section.Items) != 1 || section.End != (change.Position{NextIndex: 6, LossEpoch: 2}) {
+	section := f.expectReply(time.Second).Sections[0]
+	if len(section.Items) != 1 || section.End != (change.Position{NextIndex: 6, LossEpoch: 2}) {
 		t.Errorf("the section is %+v, expected only the loss, and index 6 next", section)
 	}
 }
@@ -161,13 +171,16 @@ func TestDroppedLossReportExpiresOnlyCursorsThatMayNeedIt(t *testing.T) {
 			f := newFixture(t, test.sinceUs)
 			f.cursor.Positions[0], f.shards[0].durableIndex = test.position, 9
 			for offset, index := range []uint64{2, 5, 8} {
-				report := clustermap.LossReport{Epoch: record.Epoch(offset + 2), LastPosition: record.Position{Index: index}, TimeMs: int64(index)}
+				report := clustermap.LossReport{
+					Epoch: record.Epoch(offset + 2), LastPosition: record.Position{Index: index}, TimeMs: int64(index),
+				}
 				f.current.LossReports = append(f.current.LossReports, report)
 			}
 			f.current.TrimLossReports(2)
 			f.sendRequest(1, 100, 0)
 			section := f.expectReply(time.Second).Sections[0]
-			if isFailed := section.State == change.Failed; isFailed != test.isExpired || isFailed && section.Failure.Code != record.CodeCursorExpired {
+			isFailed := section.State == change.Failed
+			if isFailed != test.isExpired || isFailed && section.Failure.Code != record.CodeCursorExpired {
 				t.Errorf("the section is %+v, expected cursor_expired: %t", section, test.isExpired)
 			}
 		})
@@ -178,7 +191,8 @@ func TestUnconfirmedShardGivesNothingAndStallsNoOther(t *testing.T) {
 	f := newFixture(t, 1)
 	f.shards = [...]fakeShard{{durableIndex: 1, isCutOff: true}, {durableIndex: 1}}
 	f.sendRequest(1, 100, change.MaxWait)
-	if sections := f.expectReply(2 * stragglerTimeout).Sections; sections[0].State != change.Failed || len(sections[0].Items) != 0 || len(sections[1].Items) != 1 {
+	sections := f.expectReply(2 * stragglerTimeout).Sections
+	if sections[0].State != change.Failed || len(sections[0].Items) != 0 || len(sections[1].Items) != 1 {
 		t.Errorf("the sections are %+v", sections)
 	}
 }
@@ -190,7 +204,8 @@ func TestStaleOwnerGivesNoPresentPosition(t *testing.T) {
 	for _, section := range f.expectReply(2 * confirmationTimeout).Sections {
 		f.cursor.Consume(&section, 0)
 	}
-	if positions := f.cursor.Positions; positions[0].NextIndex != 0 || positions[1] != (change.Position{Shard: 1, NextIndex: 6, OpeningEpoch: 1}) {
+	positions := f.cursor.Positions
+	if positions[0].NextIndex != 0 || positions[1] != (change.Position{Shard: 1, NextIndex: 6, OpeningEpoch: 1}) {
 		t.Errorf("the positions are %+v, expected none, and index 6 after epoch 1", positions)
 	}
 }
@@ -212,7 +227,8 @@ func TestPollEndsWithChangeWaitCancellationOrRetention(t *testing.T) {
 
 	f.now += time.Minute + time.Second
 	f.sendRequest(4, 1, 0)
-	if replies := f.runFor(time.Second); replies[0].Failure == nil || replies[0].Failure.Code != record.CodeCursorExpired || f.positionCount != 0 {
+	replies := f.runFor(time.Second)
+	if replies[0].Failure == nil || replies[0].Failure.Code != record.CodeCursorExpired || f.positionCount != 0 {
 		t.Errorf("an old cursor gave %+v, and %d positions are still held", replies, f.positionCount)
 	}
 }
@@ -232,13 +248,16 @@ func TestFloodOfConsumersIsBounded(t *testing.T) {
 	if replyCount := len(f.runFor(duration)); replyCount == 0 || replyCount > maxReplyCount {
 		t.Errorf("%d polls were answered in %v, expected 1 to %d", replyCount, duration, maxReplyCount)
 	}
-	if f.CancelClient(&f.client); f.positionCount != 0 {
+	f.CancelClient(&f.client)
+	if f.positionCount != 0 {
 		t.Errorf("%d positions are held after the connection ended", f.positionCount)
 	}
 }
 
 func TestCursorBeyondLogExpiresOnlyOnConfirmedOwner(t *testing.T) {
-	for isCutOff, expected := range map[bool]record.Code{false: record.CodeCursorExpired, true: record.CodeUnavailable} {
+	for isCutOff, expected := range map[bool]record.Code{
+		false: record.CodeCursorExpired, true: record.CodeUnavailable,
+	} {
 		f := newFixture(t, 1)
 		f.shards[0], f.cursor.Positions[0].NextIndex = fakeShard{durableIndex: 5, isCutOff: isCutOff}, 7
 		f.sendRequest(1, 10, 0)

@@ -22,7 +22,8 @@ type poll struct {
 	callID   uint64
 	deadline time.Duration
 
-	// sections is the result of the last readShards, at readAt. Each one with items or a commit index needs a confirmation.
+	// sections is the result of the last readShards, at readAt. Each one with items or a commit index needs a
+	// confirmation.
 	sections      []change.Section
 	confirmations []confirmation
 	readAt        time.Duration
@@ -52,20 +53,25 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 		}
 		section := change.Section{End: position, State: change.Failed}
 		var source Source
-		if source, section.Failure = config.FindSource(position.Shard); section.Failure == nil {
+		source, section.Failure = config.FindSource(position.Shard)
+		if section.Failure == nil {
 			section = p.readGeneration(current, source, position, room)
 		}
 		workBytes += overheadBytes
 		for _, item := range section.Items {
-			room.MaxCount, room.MaxBytes, workBytes = room.MaxCount-1, room.MaxBytes-len(item.Write), workBytes+overheadBytes+len(item.Write)
+			room.MaxCount--
+			room.MaxBytes -= len(item.Write)
+			workBytes += overheadBytes + len(item.Write)
 		}
 		// A stale owner's commit index can be below writes that were acknowledged before the request.
 		if len(section.Items) > 0 || p.IsOpening() && section.End != position || section.Failure == errDiscardedCursor {
-			p.confirmations = append(p.confirmations, confirmation{len(p.sections), source, source.RequestConfirmation()})
+			p.confirmations = append(p.confirmations,
+				confirmation{len(p.sections), source, source.RequestConfirmation()})
 		}
 		if section.End != position || section.State != change.CaughtUp {
 			p.sections = append(p.sections, section)
-			isUrgent = isUrgent || section.State == change.HasMore || section.State == change.Failed && section.Failure.Code == record.CodeCursorExpired
+			isUrgent = isUrgent || section.State == change.HasMore ||
+				section.State == change.Failed && section.Failure.Code == record.CodeCursorExpired
 		}
 	}
 	return workBytes, isUrgent || p.IsOpening()
@@ -73,7 +79,9 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 
 // findLossReports returns the shard's reports that the consumer has not had.
 func findLossReports(all []clustermap.LossReport, position change.Position) []clustermap.LossReport {
-	first, _ := slices.BinarySearchFunc(all, clustermap.LossReport{Shard: position.Shard, Epoch: position.LossEpoch + 1}, clustermap.CompareLossReports)
+	first, _ := slices.BinarySearchFunc(all, clustermap.LossReport{
+		Shard: position.Shard, Epoch: position.LossEpoch + 1,
+	}, clustermap.CompareLossReports)
 	end := first
 	for end < len(all) && all[end].Shard == position.Shard {
 		end++
@@ -104,7 +112,9 @@ func (p *poll) readGeneration(
 }
 
 // readShard returns the writes after position, up to the next loss report and with it.
-func (p *poll) readShard(source Source, position change.Position, losses []clustermap.LossReport, query storage.ChangeQuery) change.Section {
+func (p *poll) readShard(
+	source Source, position change.Position, losses []clustermap.LossReport, query storage.ChangeQuery,
+) change.Section {
 	for position.NextIndex == 0 && len(losses) > 0 && (p.IsOpening() || losses[0].TimeMs*1000 < p.SinceUs) {
 		position.LossEpoch, losses = losses[0].Epoch, losses[1:]
 	}
@@ -119,7 +129,8 @@ func (p *poll) readShard(source Source, position change.Position, losses []clust
 	case slices.ContainsFunc(losses, func(loss clustermap.LossReport) bool { return loss.FollowsDropped }):
 		// Only the dropped report could tell which indexes before position were reused.
 		section.State = change.Failed
-		section.Failure = record.Errorf(record.CodeCursorExpired, "shard %d has had more loss reports since the cursor's position than the cluster retains", position.Shard)
+		section.Failure = record.Errorf(record.CodeCursorExpired,
+			"shard %d has had more loss reports since the cursor's position than the cluster retains", position.Shard)
 		return section
 	case len(losses) == 0 && position.NextIndex > source.GetCommitPosition().Index+1:
 		// New writes reuse the indexes up to position, and the consumer would skip them.
@@ -151,7 +162,9 @@ func (p *poll) fillSection(section *change.Section, page *storage.ChangePage, lo
 	section.Items = slices.Grow(section.Items, len(page.Entries))
 	for _, entry := range page.Entries {
 		if entry.Position().Index <= gapIndex && (p.IsPresent || entry.TimeUs() >= p.SinceUs) {
-			section.Items = append(section.Items, change.Item{Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: entry.Write().Encoded})
+			section.Items = append(section.Items, change.Item{
+				Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: entry.Write().Encoded,
+			})
 		}
 	}
 	// A new owner's durable point can be below that of its predecessor for a moment.
@@ -160,7 +173,9 @@ func (p *poll) fillSection(section *change.Section, page *storage.ChangePage, lo
 		// This goes backward if the bucket has lost entries that the consumer had, whose indexes are then reused.
 		loss := losses[0]
 		section.End.NextIndex, section.End.LossEpoch, section.State = gapIndex+1, loss.Epoch, change.HasMore
-		section.Items = append(section.Items, change.Item{Revision: loss.LastPosition, TimeUs: loss.TimeMs * 1000, LossEpoch: loss.Epoch})
+		section.Items = append(section.Items, change.Item{
+			Revision: loss.LastPosition, TimeUs: loss.TimeMs * 1000, LossEpoch: loss.Epoch,
+		})
 	} else if page.HasMore {
 		section.State = change.HasMore
 	}
@@ -169,16 +184,21 @@ func (p *poll) fillSection(section *change.Section, page *storage.ChangePage, lo
 // maybeSettle reports whether the reply may be sent, and then fails the sections that are unconfirmed.
 func (p *poll) maybeSettle(now time.Duration) bool {
 	pendingCount := len(p.confirmations)
-	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool { return c.source.IsConfirmed(c.round) })
+	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool {
+		return c.source.IsConfirmed(c.round)
+	})
 	p.hasConfirmed = p.hasConfirmed || len(p.confirmations) < pendingCount
-	if delay := now - p.readAt; len(p.confirmations) > 0 && delay < confirmationTimeout && (delay < stragglerTimeout || !p.hasConfirmed || p.IsOpening()) {
+	delay := now - p.readAt
+	if len(p.confirmations) > 0 && delay < confirmationTimeout &&
+		(delay < stragglerTimeout || !p.hasConfirmed || p.IsOpening()) {
 		return false
 	}
 	for _, c := range p.confirmations {
 		shard := p.sections[c.sectionIndex].End.Shard
 		p.sections[c.sectionIndex] = change.Section{
 			End: change.Position{Shard: shard}, State: change.Failed,
-			Failure: record.Errorf(record.CodeUnavailable, "the followers of shard %d have not confirmed its owner", shard),
+			Failure: record.Errorf(record.CodeUnavailable, "the followers of shard %d have not confirmed its owner",
+				shard),
 		}
 	}
 	return true

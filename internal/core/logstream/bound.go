@@ -64,7 +64,8 @@ func readFloors(d *codec.Decoder, version uint8) Floors {
 	return floors
 }
 
-// lowerBound says that the segments below sequence may be deleted, and which checkpoints and relocated logs replace them.
+// lowerBound says that the segments below sequence may be deleted, and which checkpoints and relocated logs
+// replace them.
 type lowerBound struct {
 	sequence Sequence
 	floors   Floors
@@ -78,11 +79,14 @@ func (b *lowerBound) merge(other lowerBound) {
 	b.floors.merge(other.floors)
 	relocatedLogs := slices.DeleteFunc(slices.Concat(b.relocatedLogs, other.relocatedLogs), b.covers)
 	slices.SortFunc(relocatedLogs, compareRelocatedLogs)
-	b.relocatedLogs = slices.CompactFunc(relocatedLogs, func(first, second relocatedLog) bool { return compareRelocatedLogs(first, second) == 0 })
+	b.relocatedLogs = slices.CompactFunc(relocatedLogs, func(first, second relocatedLog) bool {
+		return compareRelocatedLogs(first, second) == 0
+	})
 }
 
 func (b *lowerBound) isEqual(other *lowerBound) bool {
-	return b.sequence == other.sequence && maps.Equal(b.floors.Positions, other.floors.Positions) && slices.CompareFunc(b.relocatedLogs, other.relocatedLogs, compareRelocatedLogs) == 0
+	return b.sequence == other.sequence && maps.Equal(b.floors.Positions, other.floors.Positions) &&
+		slices.CompareFunc(b.relocatedLogs, other.relocatedLogs, compareRelocatedLogs) == 0
 }
 
 func (b *lowerBound) covers(kept relocatedLog) bool {
@@ -132,7 +136,8 @@ func (s Stream) readBound(ctx context.Context) (bound lowerBound, etag string, e
 	if err != nil {
 		return lowerBound{}, "", err
 	}
-	if bound, err = s.decodeBound(object.Data); err != nil {
+	bound, err = s.decodeBound(object.Data)
+	if err != nil {
 		return lowerBound{}, "", record.NewCorruptionError(key, err)
 	}
 	return bound, object.ETag, nil
@@ -145,7 +150,8 @@ func (s Stream) raiseBound(ctx context.Context, bound lowerBound) (before, after
 		current, etag, err := s.readBound(ctx)
 		var next lowerBound
 		next.merge(current)
-		if next.merge(bound); err != nil || next.isEqual(&current) {
+		next.merge(bound)
+		if err != nil || next.isEqual(&current) {
 			return current, next, err
 		}
 		_, err = s.Client.Swap(ctx, getBoundKey(s.ID), s.encodeBound(next), etag)

@@ -11,7 +11,9 @@ import (
 
 // trim stores bound, and deletes the listed objects that it replaces or for which isUnused, unless nil,
 // returns true. The result is bound with the stored floors and relocated logs.
-func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isUnused func(key string) bool) (lowerBound, error) {
+func (s Stream) trim(
+	ctx context.Context, objects []bucket.ObjectInfo, bound lowerBound, isUnused func(key string) bool,
+) (lowerBound, error) {
 	bound.merge(lowerBound{relocatedLogs: listRelocatedLogs(objects)})
 	previous, stored, err := s.raiseBound(ctx, bound)
 	if err != nil {
@@ -19,7 +21,8 @@ func (s Stream) trim(ctx context.Context, objects []bucket.ObjectInfo, bound low
 	}
 	// Another trim may have added relocated logs since the listing.
 	for _, kept := range previous.relocatedLogs {
-		if key := kept.getKey(s.ID); stored.covers(kept) && !slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool { return object.Key == key }) {
+		if key := kept.getKey(s.ID); stored.covers(kept) &&
+			!slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool { return object.Key == key }) {
 			objects = append(objects, bucket.ObjectInfo{Key: key})
 		}
 	}
@@ -34,7 +37,9 @@ func (b *lowerBound) listGarbage(objects []bucket.ObjectInfo, isUnused func(key 
 		if isSlot && IsSeal(int(object.SizeBytes)) {
 			continue
 		}
-		if kept, isRelocatedLog := parseRelocatedLogKey(object.Key); isRelocatedLog && b.covers(kept) || isSlot && sequence < b.sequence || isUnused != nil && isUnused(object.Key) {
+		kept, isRelocatedLog := parseRelocatedLogKey(object.Key)
+		if isRelocatedLog && b.covers(kept) || isSlot && sequence < b.sequence ||
+			isUnused != nil && isUnused(object.Key) {
 			keys = append(keys, object.Key)
 		}
 	}
@@ -90,7 +95,8 @@ func (l *layout) selectBound(m *clustermap.Map) lowerBound {
 		switch {
 		case extent.isCheckpointedIn(m):
 			bound.floors.raise(extent.Shard, extent.End)
-		case max(extent.First, l.bound.sequence) <= extent.Last && extent.End.IsAfter(l.bound.floors.Positions[extent.Shard]):
+		case max(extent.First, l.bound.sequence) <= extent.Last &&
+			extent.End.IsAfter(l.bound.floors.Positions[extent.Shard]):
 			bound.sequence = min(bound.sequence, extent.First)
 		}
 	}

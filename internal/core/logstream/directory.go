@@ -34,7 +34,9 @@ type directory struct {
 func newDirectory(fragments []ShardFragment, timeMs int64) directory {
 	infos := make([]fragmentInfo, len(fragments))
 	for index, fragment := range fragments {
-		infos[index] = fragmentInfo{fragment.Shard, fragment.First(), uint64(len(fragment.Entries)), countFragmentBytes(fragment.Fragment)}
+		infos[index] = fragmentInfo{
+			fragment.Shard, fragment.First(), uint64(len(fragment.Entries)), countFragmentBytes(fragment.Fragment),
+		}
 	}
 	return directory{timeMs: timeMs, fragments: infos}
 }
@@ -71,7 +73,8 @@ func readDirectories(d *codec.Decoder, sequence Sequence) []directory {
 		listed := &directories[index]
 		listed.timeMs, listed.fragments = int64(d.ReadUvarint()), make([]fragmentInfo, d.ReadCount())
 		for fragmentIndex := range listed.fragments {
-			shard, first := record.ShardID(d.ReadUvarint()), record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
+			shard := record.ShardID(d.ReadUvarint())
+			first := record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
 			entryCount, sizeBytes := d.ReadUvarint(), d.ReadUvarint()
 			if sizeBytes <= fragmentOverheadBytes || sizeBytes > math.MaxUint32 || entryCount > sizeBytes {
 				d.Fail()
@@ -111,7 +114,9 @@ func listSequences(first, end Sequence) (sequences []Sequence) {
 
 // loadDirectories adds those of the ascending sequences to index, unless that is nil. It skips a
 // header that is damaged.
-func (s Stream) loadDirectories(ctx context.Context, index directoryIndex, sequences []Sequence, request *Request) error {
+func (s Stream) loadDirectories(
+	ctx context.Context, index directoryIndex, sequences []Sequence, request *Request,
+) error {
 	if index == nil {
 		return nil
 	}
@@ -121,7 +126,9 @@ func (s Stream) loadDirectories(ctx context.Context, index directoryIndex, seque
 			groupEnds = append(groupEnds, sequence)
 		}
 	}
-	groupEnds = slices.CompactFunc(groupEnds, func(a, b Sequence) bool { return a/groupSegmentCount == b/groupSegmentCount })
+	groupEnds = slices.CompactFunc(groupEnds, func(a, b Sequence) bool {
+		return a/groupSegmentCount == b/groupSegmentCount
+	})
 	groups, sizeBytes := make([][]directory, len(groupEnds)), min(headerReadBytes, request.Window.getMaxRangeBytes())
 	err := s.Client.Runtime.RunParallel(ctx, len(groups), maxParallelReads, func(ctx context.Context, group int) error {
 		return s.runWindowed(ctx, request, sizeBytes, func(ctx context.Context, windowed Stream) error {
@@ -130,7 +137,8 @@ func (s Stream) loadDirectories(ctx context.Context, index directoryIndex, seque
 			case err == nil:
 				groups[group] = header.directories
 			case errors.Is(err, errCollected):
-				groups[group] = slices.Repeat([]directory{{isCollected: true}}, int(groupEnds[group]%groupSegmentCount)+1)
+				groups[group] = slices.Repeat([]directory{{isCollected: true}},
+					int(groupEnds[group]%groupSegmentCount)+1)
 			case !record.IsCorruption(err):
 				return err
 			}

@@ -16,7 +16,8 @@
 //	extent     = shard varint, first_sequence varint, last_sequence varint, end position, durable position
 //	floors     = is_partial bool, list<shard varint, position>
 //	lowest     = shard varint, position
-//	directory  = unix_time_ms varint, list<shard varint, first_epoch varint, first_index varint, entry_count varint, size varint>
+//	directory  = unix_time_ms varint, list<shard varint, first_epoch varint, first_index varint,
+//	             entry_count varint, size varint>
 //	stored     = fragment, checksum u32
 //	fragment   = previous position, list<entry as bytes>
 //

@@ -45,15 +45,21 @@ type download struct {
 }
 
 // downloadLogs returns the logs of the requested shards in the extents and relocated logs of found.
-func (s Stream) downloadLogs(ctx context.Context, found *layout, directories directoryIndex, request *Request) (map[record.ShardID]*ShardLog, error) {
-	d := &download{Stream: s, request: request, found: found, directories: directories, byShard: map[record.ShardID]*selection{}, relocatedLogs: map[relocatedLog]bool{}}
+func (s Stream) downloadLogs(
+	ctx context.Context, found *layout, directories directoryIndex, request *Request,
+) (map[record.ShardID]*ShardLog, error) {
+	d := &download{
+		Stream: s, request: request, found: found, directories: directories, byShard: map[record.ShardID]*selection{},
+		relocatedLogs: map[relocatedLog]bool{},
+	}
 	logs := map[record.ShardID]*ShardLog{}
 	for _, extent := range found.extents {
 		if !slices.Contains(request.Shards, extent.Shard) {
 			continue
 		}
 		selected := &selection{Extent: extent, log: &ShardLog{End: extent.End, Durable: extent.Durable}}
-		if logs[extent.Shard] = selected.log; extent.End.Index > request.HeldIndexes[extent.Shard] {
+		logs[extent.Shard] = selected.log
+		if extent.End.Index > request.HeldIndexes[extent.Shard] {
 			d.selections, d.byShard[extent.Shard] = append(d.selections, selected), selected
 		}
 	}
@@ -77,7 +83,8 @@ func (d *download) readSelections(ctx context.Context) error {
 	})
 	err := d.loadDirectories(ctx, d.directories, sequences, d.request)
 	for bound := d.found.bound; err == nil; sequences, d.hasMetTrim = nil, false {
-		if err = d.readParts(ctx, d.planParts(bound.relocatedLogs, sequences)); err != nil || !d.hasMetTrim {
+		err = d.readParts(ctx, d.planParts(bound.relocatedLogs, sequences))
+		if err != nil || !d.hasMetTrim {
 			break
 		}
 		bound, _, err = d.readBound(ctx)
@@ -107,7 +114,8 @@ func (d *download) visitNeededFragments(sequence Sequence, visit func(*selection
 		return false
 	}
 	for _, info := range listed.fragments {
-		if selected := d.findSelection(info.shard, info.first.Index-1+info.entryCount); selected != nil && selected.contains(sequence) {
+		selected := d.findSelection(info.shard, info.first.Index-1+info.entryCount)
+		if selected != nil && selected.contains(sequence) {
 			visit(selected, info, locatedFragment{info.shard, offset, offset + info.sizeBytes, info.entryCount})
 		}
 		offset += info.sizeBytes
@@ -147,7 +155,9 @@ func (d *download) planSegment(sequence Sequence) (parts []*part) {
 		if selected.isRefused {
 			return
 		}
-		if window := d.request.Window; last == nil || located.start-end > window.getMaxSkippedBytes() || located.end-start > window.getMaxRangeBytes() {
+		window := d.request.Window
+		if last == nil || located.start-end > window.getMaxSkippedBytes() ||
+			located.end-start > window.getMaxRangeBytes() {
 			last, start = &part{sequence: sequence}, located.start
 			parts = append(parts, last)
 		}
@@ -167,7 +177,9 @@ func (d *download) admitBytes(selected *selection, sizeBytes int64) bool {
 	}
 	if selected.admittedBytes > 0 {
 		for _, p := range d.parts {
-			p.fragments = slices.DeleteFunc(p.fragments, func(fragment ShardFragment) bool { return fragment.Shard == selected.Shard })
+			p.fragments = slices.DeleteFunc(p.fragments, func(fragment ShardFragment) bool {
+				return fragment.Shard == selected.Shard
+			})
 		}
 		if d.request.OnDrop != nil {
 			d.request.OnDrop(selected.Shard, selected.admittedBytes)
@@ -196,9 +208,12 @@ func (d *download) readParts(ctx context.Context, parts []*part) error {
 	limit := min(d.request.Window.LimitBytes*int64(len(parts))/max(totalBytes, 1)+1, maxParallelReads)
 	return d.Client.Runtime.RunParallel(ctx, len(parts), int(limit), func(ctx context.Context, index int) error {
 		p := parts[index]
-		return d.handleResult(p, d.runWindowed(ctx, d.request, d.getWindowBytes(p), func(ctx context.Context, windowed Stream) error {
-			return windowed.readPart(ctx, p, func(fragment ShardFragment, err error) { d.maybeKeepFragment(p, fragment, err) })
-		}))
+		return d.handleResult(
+			p, d.runWindowed(ctx, d.request, d.getWindowBytes(p), func(ctx context.Context, windowed Stream) error {
+				return windowed.readPart(ctx, p, func(fragment ShardFragment, err error) {
+					d.maybeKeepFragment(p, fragment, err)
+				})
+			}))
 	})
 }
 
@@ -249,8 +264,10 @@ func (d *download) handleResult(p *part, err error) error {
 		return err
 	}
 	for _, selected := range d.selections {
-		if p.isWholeSegment() && selected.contains(p.sequence) || p.relocatedLog != nil && p.relocatedLog.shard == selected.Shard ||
-			slices.ContainsFunc(p.ranged, func(located locatedFragment) bool { return located.shard == selected.Shard }) {
+		if p.isWholeSegment() && selected.contains(p.sequence) ||
+			p.relocatedLog != nil && p.relocatedLog.shard == selected.Shard ||
+			slices.ContainsFunc(p.ranged,
+				func(located locatedFragment) bool { return located.shard == selected.Shard }) {
 			selected.log.Damage = cmp.Or(selected.log.Damage, damage)
 		}
 	}

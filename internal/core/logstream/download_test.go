@@ -35,7 +35,10 @@ func TestReadDownloadsOnlyNeededFragments(t *testing.T) {
 		"large gap":       {[]record.ShardID{0, 2}, 0, 16 << 20, 2 * segmentCount, 2 * segmentCount},
 		"small gap":       {[]record.ShardID{0, 2}, 0, 64 << 20, segmentCount, 3 * segmentCount},
 	} {
-		contents := f.mustDownload(&Request{Shards: test.shards, HeldIndexes: map[record.ShardID]uint64{1: test.heldIndex}, Window: &Window{LimitBytes: test.windowBytes}})
+		contents := f.mustDownload(&Request{
+			Shards: test.shards, HeldIndexes: map[record.ShardID]uint64{1: test.heldIndex},
+			Window: &Window{LimitBytes: test.windowBytes},
+		})
 		var expected []uint64
 		for index := test.heldIndex; index < segmentCount; index++ {
 			expected = append(expected, index+1)
@@ -47,7 +50,8 @@ func TestReadDownloadsOnlyNeededFragments(t *testing.T) {
 		if actual := f.readerStore.getCount.Swap(0) - 1 - groupCount; actual != test.getCount {
 			t.Errorf("%s: the fragments took %d GETs, expected %d", name, actual, test.getCount)
 		}
-		if actual := (f.readerStore.readBytes.Swap(0) - groupCount*headerReadBytes) / bodyBytes; actual != test.downloadFragmentCount {
+		actual := (f.readerStore.readBytes.Swap(0) - groupCount*headerReadBytes) / bodyBytes
+		if actual != test.downloadFragmentCount {
 			t.Errorf("%s: %d fragments were downloaded, expected %d", name, actual, test.downloadFragmentCount)
 		}
 	}
@@ -58,7 +62,8 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 	for _, isVersion1 := range []bool{false, true} {
 		f := newFixture(t)
 		f.bodyBytes = bodyBytes
-		if f.flushAllShards(segmentCount); isVersion1 {
+		f.flushAllShards(segmentCount)
+		if isVersion1 {
 			f.convertToVersion1()
 		}
 		var requestedBytes, heldBytes int64
@@ -68,7 +73,8 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 				if shard == 1 {
 					return true
 				}
-				if requestedBytes += sizeBytes; requestedBytes > 3*bodyBytes {
+				requestedBytes += sizeBytes
+				if requestedBytes > 3*bodyBytes {
 					return false
 				}
 				heldBytes += sizeBytes
@@ -77,8 +83,10 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 			OnDrop: func(_ record.ShardID, sizeBytes int64) { heldBytes -= sizeBytes },
 		})
 		f.expectIndexes(contents, 0)
-		if fragmentCount := len(contents.Logs[1].Fragments); fragmentCount != segmentCount || requestedBytes/bodyBytes != segmentCount || heldBytes != 0 {
-			t.Errorf("shard 1 has %d fragments, and shard 0 requested %d bytes and holds %d; expected %d fragments, their size, and 0", fragmentCount, requestedBytes, heldBytes, segmentCount)
+		fragmentCount := len(contents.Logs[1].Fragments)
+		if fragmentCount != segmentCount || requestedBytes/bodyBytes != segmentCount || heldBytes != 0 {
+			t.Errorf("shard 1 has %d fragments, and shard 0 requested %d bytes and holds %d; "+
+				"expected %d fragments, their size, and 0", fragmentCount, requestedBytes, heldBytes, segmentCount)
 		}
 		if fragmentCount := f.readerStore.readBytes.Load() / bodyBytes; !isVersion1 && fragmentCount != segmentCount {
 			t.Errorf("%d fragments were downloaded, expected the %d of shard 1", fragmentCount, segmentCount)
@@ -89,15 +97,17 @@ func TestRefusedShardIsMeasuredButNotReturned(t *testing.T) {
 func TestRelocatedLogTakesMemoryOfCollectedFragments(t *testing.T) {
 	f := newExpiringFixture(t)
 	var requestedBytes int64
-	request := &Request{Shards: []record.ShardID{0}, ShouldSeal: true, Window: &Window{}, Admit: func(_ record.ShardID, sizeBytes int64) bool {
-		requestedBytes += sizeBytes
-		return true
-	}}
+	request := &Request{Shards: []record.ShardID{0}, ShouldSeal: true,
+		Window: &Window{}, Admit: func(_ record.ShardID, sizeBytes int64) bool {
+			requestedBytes += sizeBytes
+			return true
+		}}
 	request.Sealed = f.mustDownload(request).Sealed
 	expectedBytes := requestedBytes
 	f.trimAsController(time.Hour)
 	requestedBytes = 0
-	if f.expectIndexes(f.mustDownload(request), 0, 1, 2); requestedBytes > expectedBytes*3/2 {
+	f.expectIndexes(f.mustDownload(request), 0, 1, 2)
+	if requestedBytes > expectedBytes*3/2 {
 		t.Errorf("the read requested %d bytes, expected about %d", requestedBytes, expectedBytes)
 	}
 }
@@ -114,7 +124,8 @@ func TestDamagedHeaderSparesItsGroup(t *testing.T) {
 	f.flushAllShards(groupSegmentCount + 1)
 	f.damage(key, func(data []byte) []byte { data[20] ^= 1; return data })
 	log := f.mustRead(true).Logs[0]
-	if f.expectCorruption(log.Damage, key); len(log.Fragments) != groupSegmentCount {
+	f.expectCorruption(log.Damage, key)
+	if len(log.Fragments) != groupSegmentCount {
 		t.Errorf("got %d fragments, expected %d", len(log.Fragments), groupSegmentCount)
 	}
 }
@@ -146,7 +157,8 @@ func TestHeaderLargerThanFirstRead(t *testing.T) {
 	f, segment := newFixture(t), *exampleSegment
 	segment.Sequence, segment.Extents = 0, make([]Extent, headerReadBytes/20)
 	segment.Extents[0] = Extent{Shard: 200, End: segment.Fragments[0].End()}
-	if err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, 0), AppendSegment(nil, &segment)); err != nil {
+	err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, 0), AppendSegment(nil, &segment))
+	if err != nil {
 		t.Fatal(err)
 	}
 	f.expectIndexes(f.mustDownload(&Request{Shards: []record.ShardID{200}, Window: &Window{}}), 200, 9)

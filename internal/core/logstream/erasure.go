@@ -44,7 +44,8 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit 
 	if err != nil || len(last.LowestPositions) == 0 {
 		return true, err
 	}
-	if !slices.ContainsFunc(last.LowestPositions, func(lowest LowestPosition) bool { return lowest.Shard == shard && !lowest.Position.IsAfter(limit) }) {
+	if !slices.ContainsFunc(last.LowestPositions,
+		func(lowest LowestPosition) bool { return lowest.Shard == shard && !lowest.Position.IsAfter(limit) }) {
 		return false, nil
 	}
 	// The entries may have been deleted since. If not, the oldest segments usually have one.
@@ -52,10 +53,12 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit 
 	directories.addHeader(last.Sequence, last.directories)
 	mayHold := func(sequence Sequence) bool {
 		listed := directories[sequence]
-		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.fragments, func(info fragmentInfo) bool { return info.shard == shard && !info.first.IsAfter(limit) })
+		return listed == nil || listed.isCollected || slices.ContainsFunc(listed.fragments,
+			func(info fragmentInfo) bool { return info.shard == shard && !info.first.IsAfter(limit) })
 	}
 	for _, searched := range [][]Sequence{sequences[:min(len(sequences), groupSegmentCount)], sequences} {
-		if err := s.loadDirectories(ctx, directories, searched, newBackgroundRequest()); err != nil || slices.ContainsFunc(searched, mayHold) {
+		err := s.loadDirectories(ctx, directories, searched, newBackgroundRequest())
+		if err != nil || slices.ContainsFunc(searched, mayHold) {
 			return true, err
 		}
 	}

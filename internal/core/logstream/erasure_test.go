@@ -10,7 +10,8 @@ import (
 
 func (f *fixture) expectMayHoldEntries(shard record.ShardID, throughIndex uint64, expected bool) {
 	f.Helper()
-	if actual, err := f.reader.MayHoldEntries(f.Context(), shard, record.Position{Epoch: 1, Index: throughIndex}); actual != expected || err != nil {
+	actual, err := f.reader.MayHoldEntries(f.Context(), shard, record.Position{Epoch: 1, Index: throughIndex})
+	if actual != expected || err != nil {
 		f.Errorf("MayHoldEntries(%d, %d) = %v, %v; expected %v", shard, throughIndex, actual, err, expected)
 	}
 }
@@ -33,7 +34,8 @@ func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
 	f.flush(1)
 	f.expectMayHoldEntries(0, 1, false)
 	f.expectMayHoldEntries(0, 2, true)
-	if f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 1}) || !f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 2}) {
+	if f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 1}) ||
+		!f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 2}) {
 		t.Error("expected the writer to hold shard 0 from index 2 on")
 	}
 
@@ -52,7 +54,9 @@ func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
 func TestSegmentWithoutLowestPositionsMayHoldAnyEntry(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0)
-	f.damage(getSlotKey(testStreamID, 0), func([]byte) []byte { return AppendSegment(nil, &Segment{Stream: testStreamID}) })
+	f.damage(getSlotKey(testStreamID, 0), func([]byte) []byte {
+		return AppendSegment(nil, &Segment{Stream: testStreamID})
+	})
 	f.expectMayHoldEntries(2, 1, true)
 }
 
@@ -61,7 +65,9 @@ func TestSweepDeletesOnlyLateSegments(t *testing.T) {
 	createLateAndSweep := func(sequences ...Sequence) {
 		t.Helper()
 		for _, sequence := range sequences {
-			if err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, sequence), AppendSegment(nil, &Segment{})); err != nil {
+			err := f.reader.Client.Create(t.Context(),
+				getSlotKey(testStreamID, sequence), AppendSegment(nil, &Segment{}))
+			if err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -106,8 +112,10 @@ func TestSweepDeletesAnswersOnlyOfSealedStreamThatNoShardNeeds(t *testing.T) {
 func TestAbandonedEntryPrecedesLowerIndexOfLaterEpoch(t *testing.T) {
 	f, deletion := newFixture(t), record.Position{Epoch: 2}
 	f.flush(0)
-	if mayHold, err := f.reader.MayHoldEntries(t.Context(), 0, deletion); !mayHold || err != nil || !f.writer.HoldsEntries(0, deletion) {
-		t.Errorf("MayHoldEntries = %v, %v and HoldsEntries = %v; expected both to find the entry", mayHold, err, f.writer.HoldsEntries(0, deletion))
+	mayHold, err := f.reader.MayHoldEntries(t.Context(), 0, deletion)
+	if !mayHold || err != nil || !f.writer.HoldsEntries(0, deletion) {
+		t.Errorf("MayHoldEntries = %v, %v and HoldsEntries = %v; expected both to find the entry",
+			mayHold, err, f.writer.HoldsEntries(0, deletion))
 	}
 	if !holdsRelocatedLog([]relocatedLog{{firstEpoch: 1, firstIndex: 1}}, 0, deletion) {
 		t.Error("expected holdsRelocatedLog to find the entry")

@@ -43,7 +43,9 @@ func newBackgroundRequest() *Request {
 
 // findUnexpired returns a segment of found, from first on, before which all have expired. It loads
 // directories one group at a time, because usually the first segment is recent.
-func (s Stream) findUnexpired(ctx context.Context, found *layout, directories directoryIndex, first Sequence, expiry Expiry) (Sequence, error) {
+func (s Stream) findUnexpired(
+	ctx context.Context, found *layout, directories directoryIndex, first Sequence, expiry Expiry,
+) (Sequence, error) {
 	for start := first - first%groupSegmentCount; start < found.end; start += groupSegmentCount {
 		group := listSequences(max(start, first), min(start+groupSegmentCount, found.end))
 		if err := s.loadDirectories(ctx, directories, group, newBackgroundRequest()); err != nil {
@@ -86,7 +88,10 @@ func (s Stream) openAndExpire(ctx context.Context, bound *lowerBound, unexpired 
 
 // expireSegments raises bound to unexpired, or to the first segment with a damaged fragment that no checkpoint
 // covers, and then returns that damage. Such a segment stays, so that putting it back repairs its shard.
-func (s Stream) expireSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
+func (s Stream) expireSegments(
+	ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence,
+	expiry Expiry,
+) error {
 	err := s.replaceSegments(ctx, found, directories, bound, unexpired, expiry)
 	if damage, isDamaged := errors.AsType[*record.Error](err); isDamaged {
 		if _, sequence, isSlot := ParseSlotKey(damage.ObjectKey); isSlot && sequence < unexpired {
@@ -99,7 +104,10 @@ func (s Stream) expireSegments(ctx context.Context, found *layout, directories d
 // replaceSegments raises bound to unexpired. It reads the manifest of each shard that is in the way or
 // has a relocated log, since the caller may have missed a checkpoint, and copies the fragments after that. After
 // an error, bound is unchanged.
-func (s Stream) replaceSegments(ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence, expiry Expiry) error {
+func (s Stream) replaceSegments(
+	ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence,
+	expiry Expiry,
+) error {
 	next, request := lowerBound{sequence: unexpired}, newBackgroundRequest()
 	next.merge(lowerBound{floors: found.bound.floors, relocatedLogs: found.bound.relocatedLogs})
 	next.merge(*bound)
@@ -108,26 +116,35 @@ func (s Stream) replaceSegments(ctx context.Context, found *layout, directories 
 		return err
 	}
 	overdue := slices.DeleteFunc(slices.Clone(found.extents), func(extent Extent) bool {
-		hasExpiredFragments := max(extent.First, first) < min(extent.Last+1, unexpired) && extent.End.IsAfter(next.floors.Positions[extent.Shard])
-		return !hasExpiredFragments && !slices.ContainsFunc(next.relocatedLogs, func(kept relocatedLog) bool { return kept.shard == extent.Shard })
-	})
-	expired := layout{bound: lowerBound{sequence: found.bound.sequence}, end: unexpired, segmentBytes: found.segmentBytes, extents: overdue}
-	results := make([]lowerBound, len(overdue))
-	if err := s.Client.Runtime.RunParallel(ctx, len(overdue), expiryShardCount, func(ctx context.Context, index int) error {
-		shard := overdue[index].Shard
-		// A manifest that cannot be believed proves no checkpoint.
-		checkpoint, err := expiry.ReadCheckpoint(ctx, shard)
-		if err != nil && !record.IsCorruption(err) {
-			return err
-		}
-		// A floor can end an abandoned branch of the log, so only the checkpoint's index excludes fragments.
-		floor := record.MaxPosition(checkpoint, next.floors.Positions[shard])
-		results[index].floors.raise(shard, floor)
-		results[index].relocatedLogs, err = s.copyFragments(ctx, &expired, maps.Clone(directories), floor, &Request{
-			Shards: []record.ShardID{shard}, HeldIndexes: map[record.ShardID]uint64{shard: checkpoint.Index}, Window: request.Window,
+		hasExpiredFragments := max(extent.First, first) < min(extent.Last+1, unexpired) &&
+			extent.End.IsAfter(next.floors.Positions[extent.Shard])
+		return !hasExpiredFragments && !slices.ContainsFunc(next.relocatedLogs, func(kept relocatedLog) bool {
+			return kept.shard == extent.Shard
 		})
-		return err
-	}); err != nil {
+	})
+	expired := layout{
+		bound: lowerBound{sequence: found.bound.sequence}, end: unexpired, segmentBytes: found.segmentBytes,
+		extents: overdue,
+	}
+	results := make([]lowerBound, len(overdue))
+	err := s.Client.Runtime.RunParallel(ctx, len(overdue),
+		expiryShardCount, func(ctx context.Context, index int) error {
+			shard := overdue[index].Shard
+			// A manifest that cannot be believed proves no checkpoint.
+			checkpoint, err := expiry.ReadCheckpoint(ctx, shard)
+			if err != nil && !record.IsCorruption(err) {
+				return err
+			}
+			// A floor can end an abandoned branch of the log, so only the checkpoint's index excludes fragments.
+			floor := record.MaxPosition(checkpoint, next.floors.Positions[shard])
+			results[index].floors.raise(shard, floor)
+			results[index].relocatedLogs, err = s.copyFragments(ctx, &expired, maps.Clone(directories), floor, &Request{
+				Shards:      []record.ShardID{shard},
+				HeldIndexes: map[record.ShardID]uint64{shard: checkpoint.Index}, Window: request.Window,
+			})
+			return err
+		})
+	if err != nil {
 		return err
 	}
 	for _, result := range results {
@@ -138,7 +155,9 @@ func (s Stream) replaceSegments(ctx context.Context, found *layout, directories 
 }
 
 // copyFragments stores the fragments of the one shard of request that end after floor, if there are any.
-func (s Stream) copyFragments(ctx context.Context, expired *layout, directories directoryIndex, floor record.Position, request *Request) ([]relocatedLog, error) {
+func (s Stream) copyFragments(
+	ctx context.Context, expired *layout, directories directoryIndex, floor record.Position, request *Request,
+) ([]relocatedLog, error) {
 	logs, err := s.downloadLogs(ctx, expired, directories, request)
 	if err != nil {
 		return nil, err
@@ -147,7 +166,9 @@ func (s Stream) copyFragments(ctx context.Context, expired *layout, directories 
 	if log.Damage != nil {
 		return nil, log.Damage
 	}
-	fragments := slices.DeleteFunc(log.Fragments, func(fragment record.Fragment) bool { return !fragment.End().IsAfter(floor) })
+	fragments := slices.DeleteFunc(log.Fragments, func(fragment record.Fragment) bool {
+		return !fragment.End().IsAfter(floor)
+	})
 	if len(fragments) == 0 {
 		return nil, nil
 	}

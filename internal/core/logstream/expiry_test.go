@@ -27,7 +27,12 @@ func (f *fixture) trimAsWriter(delay time.Duration) {
 
 // collect uses a map in which the process is down, and which shows no checkpoint.
 func (f *fixture) collect(expiry Expiry) (isCollected bool, err error) {
-	m := &clustermap.Map{Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: testStreamID}, State: clustermap.Down}}, Shards: make([]clustermap.Shard, testShardCount)}
+	m := &clustermap.Map{
+		Members: []clustermap.Member{
+			{Identity: clustermap.Identity{Incarnation: testStreamID}, State: clustermap.Down},
+		},
+		Shards: make([]clustermap.Shard, testShardCount),
+	}
 	m.IndexMembers()
 	return f.reader.Collect(f.Context(), m, expiry)
 }
@@ -49,12 +54,15 @@ func (f *fixture) listRelocatedLogKeys() (keys []string) {
 }
 
 func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
-	for name, trim := range map[string]func(*fixture, time.Duration){"writer": (*fixture).trimAsWriter, "controller": (*fixture).trimAsController} {
+	for name, trim := range map[string]func(*fixture, time.Duration){
+		"writer": (*fixture).trimAsWriter, "controller": (*fixture).trimAsController,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newExpiringFixture(t)
 			expectHeld := func(shard record.ShardID, expected bool) {
 				t.Helper()
-				if f.expectMayHoldEntries(shard, 2, expected); name == "writer" && f.writer.HoldsEntries(shard, record.Position{Epoch: 1, Index: 2}) != expected {
+				f.expectMayHoldEntries(shard, 2, expected)
+				if name == "writer" && f.writer.HoldsEntries(shard, record.Position{Epoch: 1, Index: 2}) != expected {
 					t.Errorf("expected HoldsEntries(%d, 2) = %v", shard, expected)
 				}
 			}
@@ -69,7 +77,8 @@ func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
 			expectHeld(1, false)
 			contents := f.mustRead(false)
 			f.expectIndexes(contents, 0, 1, 2, 3)
-			if f.expectIndexes(contents, 1, 3); contents.GetFloor(1).Position != newPosition(2) {
+			f.expectIndexes(contents, 1, 3)
+			if contents.GetFloor(1).Position != newPosition(2) {
 				t.Errorf("the floor of shard 1 is %v, expected index 2", contents.GetFloor(1))
 			}
 
@@ -78,12 +87,14 @@ func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
 			f.expectSlots()
 			expectHeld(0, false)
 			contents = f.mustRead(false)
-			if f.expectIndexes(contents, 2, 1, 2, 3); contents.Logs[2].End != newPosition(3) {
+			f.expectIndexes(contents, 2, 1, 2, 3)
+			if contents.Logs[2].End != newPosition(3) {
 				t.Errorf("shard 2 ends at %v, expected index 3", contents.Logs[2].End)
 			}
 
 			f.released = f.flushed
-			if trim(f, time.Second); len(f.listRelocatedLogKeys()) > 0 {
+			trim(f, time.Second)
+			if len(f.listRelocatedLogKeys()) > 0 {
 				t.Errorf("the relocated logs %v outlive their checkpoints", f.listRelocatedLogKeys())
 			}
 		})
@@ -113,7 +124,8 @@ func TestDamagedRelocatedLogIsReported(t *testing.T) {
 			f.expectIndexes(contents, 2, 1, 2)
 			report, err := Verify(t.Context(), f.reader.Client, nil)
 			f.expectCorruption(errors.Join(append(report.Problems, err)...), key)
-			if f.trimAsWriter(time.Second); len(f.writer.ListFailures()) != 1 || f.writer.ListFailures()[0].Object != key {
+			f.trimAsWriter(time.Second)
+			if len(f.writer.ListFailures()) != 1 || f.writer.ListFailures()[0].Object != key {
 				t.Errorf("the writer has the failures %+v, expected one that names %s", f.writer.ListFailures(), key)
 			}
 		})
@@ -141,7 +153,8 @@ func TestDamagedFragmentKeepsNeitherEarlierSegmentsNorRelocatedLogsOfOtherShards
 
 	f.released[0], f.released[1] = f.flushed[0], f.flushed[1]
 	_, err = f.collect(f.getExpiry())
-	if f.expectCorruption(err, key); len(f.listRelocatedLogKeys()) != 1 {
+	f.expectCorruption(err, key)
+	if len(f.listRelocatedLogKeys()) != 1 {
 		t.Errorf("the relocated logs are %v, expected only that of shard 2", f.listRelocatedLogKeys())
 	}
 
@@ -158,7 +171,10 @@ func TestExpiryWithoutManifestKeepsFragmentsAfterFloor(t *testing.T) {
 	start := record.Position{Epoch: 2, Index: 2}
 	for _, previous := range []record.Position{newPosition(1), start} {
 		entry := record.NewEntry(record.Position{Epoch: 2, Index: previous.Index + 1}, record.EntryStart, nil)
-		f.writer.Submit(Batch{Fragments: []ShardFragment{{0, record.Fragment{Previous: previous, Entries: []record.Entry{entry}}}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+		f.writer.Submit(Batch{
+			Fragments:     []ShardFragment{{0, record.Fragment{Previous: previous, Entries: []record.Entry{entry}}}},
+			DurablePoints: []record.Position{{}}, OnFlushed: func() {},
+		})
 		f.writer.Release(0, record.Position{Epoch: 2})
 	}
 	f.executor.RunTasks()
@@ -181,8 +197,10 @@ func TestReadSkipsGroupsThatExpireMeanwhile(t *testing.T) {
 	f.trimAsController(time.Hour)
 	f.readerStore.getCount.Store(0)
 	log := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}}).Logs[0]
-	if getCount := f.readerStore.getCount.Load(); uint64(len(log.Fragments)) != f.flushed[0] || getCount >= groupSegmentCount {
-		t.Errorf("got %d fragments in %d GETs, expected %d in fewer than %d", len(log.Fragments), getCount, f.flushed[0], groupSegmentCount)
+	if getCount := f.readerStore.getCount.Load(); uint64(len(log.Fragments)) != f.flushed[0] ||
+		getCount >= groupSegmentCount {
+		t.Errorf("got %d fragments in %d GETs, expected %d in fewer than %d",
+			len(log.Fragments), getCount, f.flushed[0], groupSegmentCount)
 	}
 }
 
@@ -191,7 +209,9 @@ func TestTrimDeletesRelocatedLogsOfConcurrentTrim(t *testing.T) {
 	objects, _ := f.store.List(t.Context(), KeyPrefix)
 	f.trimAsController(time.Hour)
 	bound := lowerBound{sequence: 2, floors: Floors{Positions: map[record.ShardID]record.Position{0: newPosition(2)}}}
-	if stored, err := f.reader.trim(t.Context(), objects, bound, nil); err != nil || len(stored.relocatedLogs) != 1 || len(f.listRelocatedLogKeys()) != 1 {
-		t.Errorf("trim = %+v, %v, and left %v; expected only the relocated log of shard 2", stored, err, f.listRelocatedLogKeys())
+	stored, err := f.reader.trim(t.Context(), objects, bound, nil)
+	if err != nil || len(stored.relocatedLogs) != 1 || len(f.listRelocatedLogKeys()) != 1 {
+		t.Errorf("trim = %+v, %v, and left %v; expected only the relocated log of shard 2",
+			stored, err, f.listRelocatedLogKeys())
 	}
 }

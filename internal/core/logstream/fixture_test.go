@@ -73,7 +73,9 @@ func newFixture(t *testing.T) *fixture {
 	f.readerStore.Store = f.store
 	f.reader = Stream{bucket.Client{Store: &f.readerStore, Runtime: &f.executor}, testStreamID}
 	f.writer = NewWriter(WriterConfig{
-		Stream: Stream{bucket.Client{Store: f.store, Runtime: &f.executor}, testStreamID}, ShardCount: testShardCount, GetExpiry: f.getExpiry,
+		Stream: Stream{
+			bucket.Client{Store: f.store, Runtime: &f.executor}, testStreamID,
+		}, ShardCount: testShardCount, GetExpiry: f.getExpiry,
 		OnFatal: func(err error) { f.fatalErr = err }, Logger: slog.New(slog.DiscardHandler),
 	}, &f.executor)
 	return f
@@ -81,9 +83,10 @@ func newFixture(t *testing.T) *fixture {
 
 // getExpiry has manifests whose checkpoints are the released indexes.
 func (f *fixture) getExpiry() Expiry {
-	return Expiry{NowMs: f.executor.Time.Milliseconds() + 1, CheckpointAge: f.checkpointAge, ReadCheckpoint: func(_ context.Context, shard record.ShardID) (record.Position, error) {
-		return newPosition(f.released[shard]), nil
-	}}
+	return Expiry{NowMs: f.executor.Time.Milliseconds() + 1, CheckpointAge: f.checkpointAge,
+		ReadCheckpoint: func(_ context.Context, shard record.ShardID) (record.Position, error) {
+			return newPosition(f.released[shard]), nil
+		}}
 }
 
 func newPosition(index uint64) record.Position { return record.Position{Epoch: 1, Index: index} }
@@ -94,8 +97,12 @@ func (f *fixture) submit(shards ...record.ShardID) {
 	for _, shard := range shards {
 		f.submitted[shard]++
 		index := f.submitted[shard]
-		fragment := record.Fragment{Previous: newPosition(index - 1), Entries: []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, make([]byte, f.bodyBytes))}}
-		batch.Fragments, batch.DurablePoints = append(batch.Fragments, ShardFragment{shard, fragment}), append(batch.DurablePoints, newPosition(f.flushed[shard]))
+		fragment := record.Fragment{
+			Previous: newPosition(index - 1),
+			Entries:  []record.Entry{record.NewEntry(newPosition(index), record.EntryStart, make([]byte, f.bodyBytes))},
+		}
+		batch.Fragments, batch.DurablePoints = append(batch.Fragments, ShardFragment{shard, fragment}),
+			append(batch.DurablePoints, newPosition(f.flushed[shard]))
 	}
 	submitted := f.submitted
 	batch.OnFlushed = func() { f.flushed = submitted }
@@ -118,10 +125,12 @@ func (f *fixture) convertToVersion1() {
 		f.damage(getSlotKey(testStreamID, sequence), func(data []byte) []byte {
 			segment, _ := DecodeSegment(data)
 			payload := codec.AppendUvarint(codec.AppendUint64(nil, testStreamID), uint64(sequence))
-			payload = codec.AppendUvarint(codec.AppendUvarint(payload, uint64(segment.FlushedCount)), uint64(len(segment.Extents)))
+			payload = codec.AppendUvarint(codec.AppendUvarint(payload, uint64(segment.FlushedCount)),
+				uint64(len(segment.Extents)))
 			for _, extent := range segment.Extents {
 				payload = codec.AppendUvarint(codec.AppendUvarint(payload, uint64(extent.Shard)), uint64(extent.First))
-				payload = record.AppendPosition(record.AppendPosition(codec.AppendUvarint(payload, uint64(extent.Last)), extent.End), extent.Durable)
+				payload = record.AppendPosition(record.AppendPosition(
+					codec.AppendUvarint(payload, uint64(extent.Last)), extent.End), extent.Durable)
 			}
 			payload = codec.AppendUvarint(payload, uint64(len(segment.Fragments)))
 			for _, fragment := range segment.Fragments {
@@ -159,7 +168,9 @@ func (f *fixture) sealCleanly() {
 }
 
 func (f *fixture) read(shouldSeal bool) (Contents, error) {
-	return f.reader.Read(f.Context(), &Request{Shards: []record.ShardID{0, 1, 2}, ShouldSeal: shouldSeal, Window: &Window{}})
+	return f.reader.Read(f.Context(), &Request{
+		Shards: []record.ShardID{0, 1, 2}, ShouldSeal: shouldSeal, Window: &Window{},
+	})
 }
 
 func (f *fixture) mustRead(shouldSeal bool) Contents {

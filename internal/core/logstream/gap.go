@@ -21,10 +21,14 @@ func (s Stream) encodeFiller(sequence Sequence) []byte {
 // maybeFillGap lets trims pass the gap at found.end, and reports whether it has shrunk. The writer
 // may be alive and will count a filler as flushed, so checkpoints must cover all that it can have put
 // into the gap. Creating the slot decides any race with the writer's PUT or a seal.
-func (s Stream) maybeFillGap(ctx context.Context, found *layout, m *clustermap.Map, expiry Expiry) (isTaken bool, _ error) {
+func (s Stream) maybeFillGap(
+	ctx context.Context, found *layout, m *clustermap.Map, expiry Expiry,
+) (isTaken bool, _ error) {
 	next, err := s.readHeader(ctx, found.afterGap)
 	if err == nil {
-		gapExtents := slices.DeleteFunc(next.Extents, func(extent Extent) bool { return extent.Last < found.end || extent.First >= found.afterGap })
+		gapExtents := slices.DeleteFunc(next.Extents, func(extent Extent) bool {
+			return extent.Last < found.end || extent.First >= found.afterGap
+		})
 		for _, extent := range gapExtents {
 			next.Floors.raise(extent.Shard, extent.End)
 		}
@@ -47,20 +51,22 @@ func (s Stream) maybeFillGap(ctx context.Context, found *layout, m *clustermap.M
 	return err == nil, err
 }
 
-// checkCheckpointed returns errNotCheckpointed unless m or a manifest shows a checkpoint through the end of each of extents.
+// checkCheckpointed returns errNotCheckpointed unless m or a manifest shows a checkpoint through the end of
+// each of extents.
 func (s Stream) checkCheckpointed(ctx context.Context, extents []Extent, m *clustermap.Map, expiry Expiry) error {
-	return s.Client.Runtime.RunParallel(ctx, len(extents), expiryShardCount, func(ctx context.Context, index int) error {
-		extent := &extents[index]
-		if extent.isCheckpointedIn(m) {
-			return nil
-		}
-		if expiry.ReadCheckpoint == nil {
-			return errNotCheckpointed
-		}
-		checkpoint, err := expiry.ReadCheckpoint(ctx, extent.Shard)
-		if record.IsCorruption(err) || err == nil && extent.End.IsAfter(checkpoint) {
-			return errNotCheckpointed
-		}
-		return err
-	})
+	return s.Client.Runtime.RunParallel(ctx, len(extents),
+		expiryShardCount, func(ctx context.Context, index int) error {
+			extent := &extents[index]
+			if extent.isCheckpointedIn(m) {
+				return nil
+			}
+			if expiry.ReadCheckpoint == nil {
+				return errNotCheckpointed
+			}
+			checkpoint, err := expiry.ReadCheckpoint(ctx, extent.Shard)
+			if record.IsCorruption(err) || err == nil && extent.End.IsAfter(checkpoint) {
+				return errNotCheckpointed
+			}
+			return err
+		})
 }

@@ -45,14 +45,16 @@ func TestSegmentAfterCheckpointedGapIsErased(t *testing.T) {
 	f.expectSlots()
 	f.expectMayHoldEntries(1, 1, false)
 	contents := f.mustRead(false)
-	if f.expectIndexes(contents, 2, 1); contents.GetFloor(0).Position != newPosition(3) {
+	f.expectIndexes(contents, 2, 1)
+	if contents.GetFloor(0).Position != newPosition(3) {
 		t.Errorf("the floor of shard 0 is %v, expected index 3", contents.GetFloor(0))
 	}
 
 	// The hung PUTs apply, and the writer continues.
 	f.flush(0)
 	f.trimAsWriter(time.Second)
-	if f.expectSlots(4); f.fatalErr != nil || len(f.writer.ListFailures()) > 0 {
+	f.expectSlots(4)
+	if f.fatalErr != nil || len(f.writer.ListFailures()) > 0 {
 		t.Errorf("the writer has the fatal error %v and the failures %+v", f.fatalErr, f.writer.ListFailures())
 	}
 	f.expectIndexes(f.mustRead(true), 0, 4)
@@ -81,10 +83,12 @@ func TestFillerRacesWithWriterAndSeal(t *testing.T) {
 			f, requestCount := newGapFixture(t), 0
 			f.released, hasActed = f.submitted, false
 			f.readerStore.beforeRequest = func(string, string) {
-				if requestCount++; requestCount != requestIndex+1 {
+				requestCount++
+				if requestCount != requestIndex+1 {
 					return
 				}
-				if hasActed = true; shouldSeal {
+				hasActed = true
+				if shouldSeal {
 					f.mustRead(true)
 				}
 				f.flush(0)
@@ -92,17 +96,21 @@ func TestFillerRacesWithWriterAndSeal(t *testing.T) {
 			if _, err := f.collect(f.getExpiry()); err != nil {
 				t.Fatalf("with a seal %t before request %d, Collect failed: %v", shouldSeal, requestIndex, err)
 			}
-			if f.readerStore.beforeRequest = nil; !hasActed {
+			f.readerStore.beforeRequest = nil
+			if !hasActed {
 				continue
 			}
 			if shouldSeal {
 				if !errors.Is(f.fatalErr, ErrSealed) || f.flushed[0] > f.released[0] || !f.mustRead(false).IsSealed {
-					t.Errorf("after a seal before request %d, the writer has flushed %v with the error %v", requestIndex, f.flushed, f.fatalErr)
+					t.Errorf("after a seal before request %d, the writer has flushed %v with the error %v",
+						requestIndex, f.flushed, f.fatalErr)
 				}
 				continue
 			}
-			if f.trimAsWriter(time.Second); f.fatalErr != nil || f.flushed != f.submitted || len(f.writer.ListFailures()) > 0 {
-				t.Errorf("before request %d, the writer has flushed %v with the error %v and the failures %+v", requestIndex, f.flushed, f.fatalErr, f.writer.ListFailures())
+			f.trimAsWriter(time.Second)
+			if f.fatalErr != nil || f.flushed != f.submitted || len(f.writer.ListFailures()) > 0 {
+				t.Errorf("before request %d, the writer has flushed %v with the error %v and the failures %+v",
+					requestIndex, f.flushed, f.fatalErr, f.writer.ListFailures())
 			}
 			f.expectCollected(false)
 			f.expectIndexes(f.mustRead(true), 0, 4)
@@ -110,7 +118,8 @@ func TestFillerRacesWithWriterAndSeal(t *testing.T) {
 	}
 }
 
-// The reader lists the stream before a trim moves shard 1 to a relocated log, and seals it after the trim's first filler.
+// The reader lists the stream before a trim moves shard 1 to a relocated log, and seals it after the trim's
+// first filler.
 func TestSealDuringFillingKeepsEndOfRelocatedLog(t *testing.T) {
 	f := newFixture(t)
 	f.checkpointAge = time.Minute
@@ -125,7 +134,8 @@ func TestSealDuringFillingKeepsEndOfRelocatedLog(t *testing.T) {
 	fillerCount := 0
 	f.readerStore.beforeRequest = func(method, key string) {
 		if _, _, isSlot := ParseSlotKey(key); isSlot && method == "PUT" {
-			if fillerCount++; fillerCount == 2 {
+			fillerCount++
+			if fillerCount == 2 {
 				err = errors.Join(err, f.reader.readEnd(t.Context(), &found, true))
 			}
 		}

@@ -65,7 +65,10 @@ func (w *Writer) selectBound() lowerBound {
 	for shard := range w.histories {
 		// The fragments below the stored bound are in relocated logs.
 		fragments := w.histories[shard].fragments
-		if index := slices.IndexFunc(fragments, func(fragment writtenFragment) bool { return fragment.sequence >= w.maintenance.bound }); index >= 0 {
+		index := slices.IndexFunc(fragments, func(fragment writtenFragment) bool {
+			return fragment.sequence >= w.maintenance.bound
+		})
+		if index >= 0 {
 			bound.sequence = min(bound.sequence, fragments[index].sequence)
 		}
 		bound.floors.raise(record.ShardID(shard), w.histories[shard].floor)
@@ -85,7 +88,8 @@ func (w *Writer) findUnexpired() Sequence {
 // startMaintenance audits the stream and, unless bound is nil, trims it. New damage postpones the
 // trim, so that it is reported before a higher bound makes it harmless.
 func (w *Writer) startMaintenance(bound *lowerBound) {
-	m, stream := &w.maintenance, Stream{w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), w.config.Stream.ID}
+	m := &w.maintenance
+	stream := Stream{w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), w.config.Stream.ID}
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
 	unexpired, expiry, relocatedLogs := w.findUnexpired(), w.config.GetExpiry(), m.relocatedLogs
@@ -115,7 +119,8 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 			if err == nil {
 				w.finishTrim(*bound)
 			}
-			if m.trimErr = cmp.Or(err, expiryErr); m.trimErr != nil {
+			m.trimErr = cmp.Or(err, expiryErr)
+			if m.trimErr != nil {
 				w.config.Logger.Warn("deleting log segments failed", "error", m.trimErr)
 				// Status names the failure until a trim succeeds.
 				m.nextTrimAt = min(m.nextTrimAt, w.executor.Now()+bucket.RepairCheckInterval)
@@ -127,7 +132,9 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 // audit lists the stream's objects. It returns a *record.Error, with the listing, unless the stored
 // bound is at least knownBound, and those of segments and relocated logs that it does not replace are
 // unchanged. segments begins at knownBound.
-func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo, relocatedLogs []relocatedLog) ([]bucket.ObjectInfo, error) {
+func (s Stream) audit(
+	ctx context.Context, knownBound Sequence, segments []bucket.ObjectInfo, relocatedLogs []relocatedLog,
+) ([]bucket.ObjectInfo, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
 	if err != nil {
 		return nil, err
@@ -137,7 +144,8 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucke
 		return objects, err
 	}
 	if stored.sequence < knownBound {
-		return objects, record.NewCorruptionError(getBoundKey(s.ID), fmt.Errorf("it is missing or older than the bound %d that was stored", knownBound))
+		return objects, record.NewCorruptionError(getBoundKey(s.ID),
+			fmt.Errorf("it is missing or older than the bound %d that was stored", knownBound))
 	}
 	for offset, segment := range segments {
 		if err := checkListed(objects, segment); err != nil && knownBound+Sequence(offset) >= stored.sequence {
@@ -145,7 +153,8 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucke
 		}
 	}
 	for _, kept := range relocatedLogs {
-		if err := checkListed(objects, bucket.ObjectInfo{Key: kept.getKey(s.ID), SizeBytes: kept.sizeBytes}); err != nil && !stored.covers(kept) {
+		err := checkListed(objects, bucket.ObjectInfo{Key: kept.getKey(s.ID), SizeBytes: kept.sizeBytes})
+		if err != nil && !stored.covers(kept) {
 			return objects, record.NewCorruptionError(kept.getKey(s.ID), err)
 		}
 	}
@@ -154,12 +163,17 @@ func (s Stream) audit(ctx context.Context, knownBound Sequence, segments []bucke
 
 // checkListed returns an error unless the sorted objects have expected. Not every store lists ETags.
 func checkListed(objects []bucket.ObjectInfo, expected bucket.ObjectInfo) error {
-	index, isListed := slices.BinarySearchFunc(objects, expected.Key, func(object bucket.ObjectInfo, key string) int { return cmp.Compare(object.Key, key) })
+	index, isListed := slices.BinarySearchFunc(objects, expected.Key, func(object bucket.ObjectInfo, key string) int {
+		return cmp.Compare(object.Key, key)
+	})
 	if !isListed {
 		return bucket.ErrNotFound
 	}
-	if actual := objects[index]; actual.SizeBytes != expected.SizeBytes || cmp.Or(actual.ETag, expected.ETag) != cmp.Or(expected.ETag, actual.ETag) {
-		return fmt.Errorf("it has %d bytes and the ETag %s, expected %d and %s", actual.SizeBytes, actual.ETag, expected.SizeBytes, expected.ETag)
+	actual := objects[index]
+	if actual.SizeBytes != expected.SizeBytes ||
+		cmp.Or(actual.ETag, expected.ETag) != cmp.Or(expected.ETag, actual.ETag) {
+		return fmt.Errorf("it has %d bytes and the ETag %s, expected %d and %s",
+			actual.SizeBytes, actual.ETag, expected.SizeBytes, expected.ETag)
 	}
 	return nil
 }
@@ -181,7 +195,8 @@ func (w *Writer) setDamage(damage *record.Error) {
 
 func (w *Writer) finishTrim(bound lowerBound) {
 	m, deletedCount := &w.maintenance, bound.sequence-w.maintenance.bound
-	m.bound, m.relocatedLogs, m.segments, m.submitTimes = bound.sequence, bound.relocatedLogs, m.segments[deletedCount:], m.submitTimes[deletedCount:]
+	m.bound, m.relocatedLogs, m.segments, m.submitTimes = bound.sequence,
+		bound.relocatedLogs, m.segments[deletedCount:], m.submitTimes[deletedCount:]
 	for shard := range record.ShardID(len(w.histories)) {
 		if position, hasFloor := bound.floors.Positions[shard]; hasFloor {
 			// A floor from a manifest can exceed the checkpoint that this process knew.
@@ -196,7 +211,8 @@ func (w *Writer) finishTrim(bound lowerBound) {
 func (w *Writer) ListFailures() (failures []status.Failure) {
 	if w.GetPendingAge() > FlushDeadline {
 		key := getSlotKey(w.config.Stream.ID, w.flushedCount)
-		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard, fmt.Errorf("PUT %s has not succeeded within %v", key, FlushDeadline), true))
+		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard,
+			fmt.Errorf("PUT %s has not succeeded within %v", key, FlushDeadline), true))
 	}
 	if damage := w.maintenance.damage; damage != nil {
 		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard, damage, false))

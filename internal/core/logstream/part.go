@@ -55,7 +55,8 @@ func (s Stream) readPart(ctx context.Context, p *part, visit func(ShardFragment,
 	}
 	for _, located := range p.ranged {
 		end := min(located.end-byteRange.Offset, int64(len(data)))
-		fragment, err := decodeFragment(data[min(located.start-byteRange.Offset, end):end], s.ID, p.sequence, located.shard)
+		fragment, err := decodeFragment(data[min(located.start-byteRange.Offset, end):end],
+			s.ID, p.sequence, located.shard)
 		if err != nil {
 			err = record.NewCorruptionError(getSlotKey(s.ID, p.sequence), err)
 		}

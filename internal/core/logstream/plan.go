@@ -33,7 +33,9 @@ func (p *Plan) DescribeFragment(index int) (key string, shard record.ShardID) {
 
 // EncodeFragment returns the segment with the given index.
 func (p *Plan) EncodeFragment(index int, fragment record.Fragment) []byte {
-	return AppendSegment(nil, &Segment{Stream: p.ID, Sequence: Sequence(index), Fragments: []ShardFragment{{p.shards[index], fragment}}})
+	return AppendSegment(nil, &Segment{
+		Stream: p.ID, Sequence: Sequence(index), Fragments: []ShardFragment{{p.shards[index], fragment}},
+	})
 }
 
 // Finish follows the planned segments with one that has the extents, and with a clean seal.

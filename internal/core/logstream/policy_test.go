@@ -27,10 +27,12 @@ func TestDelaysMeetFlushDeadline(t *testing.T) {
 
 func TestPolicyRecoversFromSlowPut(t *testing.T) {
 	var policy Policy
-	if policy.RecordLatency(FlushDeadline); !policy.IsTooSlow() {
+	policy.RecordLatency(FlushDeadline)
+	if !policy.IsTooSlow() {
 		t.Error("a PUT that took the whole deadline is not too slow")
 	}
-	if policy.RecordLatency(time.Millisecond); policy.IsTooSlow() || policy.GetOwnerDelay() != minDelay {
+	policy.RecordLatency(time.Millisecond)
+	if policy.IsTooSlow() || policy.GetOwnerDelay() != minDelay {
 		t.Error("after one fast PUT, expected writes to be admitted and still flushed early")
 	}
 	for range policy.latencies {
@@ -50,7 +52,8 @@ func TestWriterBoundsPendingSegments(t *testing.T) {
 	if age := f.writer.GetPendingAge(); age != maxPendingSegments*time.Second {
 		t.Errorf("the pending age is %v, expected %d s", age, maxPendingSegments)
 	}
-	if f.executor.RunTask(0); !f.writer.CanSubmit() || !f.writer.IsTooSlow() {
+	f.executor.RunTask(0)
+	if !f.writer.CanSubmit() || !f.writer.IsTooSlow() {
 		t.Error("after the oldest PUT ended, expected a free slot and a latency that is too slow")
 	}
 }

@@ -38,7 +38,8 @@ type relocatedLog struct {
 }
 
 func (r relocatedLog) getKey(stream clustermap.Incarnation) string {
-	return getStreamPrefix(stream) + fmt.Sprintf(relocatedLogNameFormat, r.shard, r.firstEpoch, r.firstIndex, r.end.Epoch, r.end.Index, r.digest)
+	return getStreamPrefix(stream) + fmt.Sprintf(relocatedLogNameFormat,
+		r.shard, r.firstEpoch, r.firstIndex, r.end.Epoch, r.end.Index, r.digest)
 }
 
 // countEntries assumes that no two entries have the same index.
@@ -55,7 +56,8 @@ func parseRelocatedLogKey(key string) (parsed relocatedLog, ok bool) {
 	if !strings.HasPrefix(name, relocatedLogPrefix) {
 		return parsed, false
 	}
-	_, err := fmt.Sscanf(name, relocatedLogNameFormat, &parsed.shard, &parsed.firstEpoch, &parsed.firstIndex, &parsed.end.Epoch, &parsed.end.Index, &parsed.digest)
+	_, err := fmt.Sscanf(name, relocatedLogNameFormat, &parsed.shard, &parsed.firstEpoch,
+		&parsed.firstIndex, &parsed.end.Epoch, &parsed.end.Index, &parsed.digest)
 	return parsed, err == nil && parsed.getKey(stream) == key
 }
 
@@ -96,7 +98,9 @@ func appendRelocatedLogs(dst []byte, relocatedLogs []relocatedLog) []byte {
 func readRelocatedLogs(d *codec.Decoder) (relocatedLogs []relocatedLog) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		shard, firstEpoch := record.ShardID(d.ReadUvarint()), record.Epoch(d.ReadUvarint())
-		relocatedLogs = append(relocatedLogs, relocatedLog{shard, firstEpoch, d.ReadUvarint(), record.ReadPosition(d), d.ReadUint64(), int64(d.ReadUint32())})
+		relocatedLogs = append(relocatedLogs, relocatedLog{
+			shard, firstEpoch, d.ReadUvarint(), record.ReadPosition(d), d.ReadUint64(), int64(d.ReadUint32()),
+		})
 	}
 	return relocatedLogs
 }
@@ -115,11 +119,14 @@ func DecodeRelocatedLog(data []byte) (fragments []record.Fragment, err error) {
 }
 
 // writeRelocatedLog stores fragments, which must not be empty.
-func (s Stream) writeRelocatedLog(ctx context.Context, shard record.ShardID, fragments []record.Fragment) (relocatedLog, error) {
+func (s Stream) writeRelocatedLog(
+	ctx context.Context, shard record.ShardID, fragments []record.Fragment,
+) (relocatedLog, error) {
 	kept := relocatedLog{shard: shard, firstEpoch: fragments[0].First().Epoch, firstIndex: fragments[0].First().Index}
 	data := codec.AppendUvarint(relocatedLogFormat.Begin(nil), uint64(len(fragments)))
 	for _, fragment := range fragments {
-		kept.firstEpoch, kept.firstIndex = min(kept.firstEpoch, fragment.First().Epoch), min(kept.firstIndex, fragment.First().Index)
+		kept.firstEpoch, kept.firstIndex = min(kept.firstEpoch, fragment.First().Epoch),
+			min(kept.firstIndex, fragment.First().Index)
 		data, kept.end = record.AppendFragment(data, fragment), record.MaxPosition(kept.end, fragment.End())
 	}
 	data = relocatedLogFormat.End(data, 0)

@@ -32,7 +32,8 @@ func (s Stream) checkLastSeal(objects []bucket.ObjectInfo, end Sequence) error {
 	for _, object := range objects {
 		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && sequence > end && IsSeal(int(object.SizeBytes)) {
 			return record.NewCorruptionError(getSlotKey(s.ID, end),
-				fmt.Errorf("it is a seal, but the seal %s shows that it was a segment; restore the newest version of over %d bytes", object.Key, sealBytes))
+				fmt.Errorf("it is a seal, but the seal %s shows that it was a segment; "+
+					"restore the newest version of over %d bytes", object.Key, sealBytes))
 		}
 	}
 	return nil

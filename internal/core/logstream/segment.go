@@ -72,7 +72,8 @@ func AppendSegment(dst []byte, segment *Segment) []byte {
 		}
 		start := len(dst)
 		dst = record.AppendFragment(dst, fragment.Fragment)
-		dst = codec.AppendUint32(dst, computeFragmentChecksum(dst[start:], segment.Stream, segment.Sequence, fragment.Shard))
+		dst = codec.AppendUint32(dst,
+			computeFragmentChecksum(dst[start:], segment.Stream, segment.Sequence, fragment.Shard))
 	}
 	return dst
 }
@@ -121,17 +122,23 @@ func countFragmentBytes(fragment record.Fragment) int64 {
 }
 
 // computeFragmentChecksum includes where the fragment belongs, because a ranged GET does not see the header.
-func computeFragmentChecksum(encoded []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) uint32 {
+func computeFragmentChecksum(
+	encoded []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID,
+) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15
 	identity := ((uint64(stream)*multiplier+uint64(sequence))*multiplier + uint64(shard)) * multiplier
 	return codec.Checksum(encoded) ^ uint32(identity>>32)
 }
 
 // decodeFragment decodes a stored fragment of shard. The entries alias data.
-func decodeFragment(data []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID) (ShardFragment, error) {
+func decodeFragment(
+	data []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID,
+) (ShardFragment, error) {
 	end := len(data) - 4
-	if end < 0 || binary.LittleEndian.Uint32(data[end:]) != computeFragmentChecksum(data[:end], stream, sequence, shard) {
-		return ShardFragment{Shard: shard}, fmt.Errorf("%w: the fragment of shard %d has a wrong checksum", codec.ErrMalformed, shard)
+	if end < 0 ||
+		binary.LittleEndian.Uint32(data[end:]) != computeFragmentChecksum(data[:end], stream, sequence, shard) {
+		return ShardFragment{Shard: shard}, fmt.Errorf("%w: the fragment of shard %d has a wrong checksum",
+			codec.ErrMalformed, shard)
 	}
 	d := codec.NewDecoder(data[:end])
 	fragment := record.ReadFragment(&d, nil)
@@ -147,7 +154,8 @@ func getHeaderBytes(prefix []byte) int {
 	return int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:]))
 }
 
-// decodeHeader decodes the envelope that data begins with, and returns the rest. Only format version 1 has Fragments there.
+// decodeHeader decodes the envelope that data begins with, and returns the rest. Only format version 1 has
+// Fragments there.
 func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	headerBytes := min(cmp.Or(getHeaderBytes(data), len(data)), len(data))
 	payload, version, err := segmentFormat.OpenAnyVersion(data[:headerBytes])
@@ -158,7 +166,10 @@ func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	if version > 1 {
 		d.ReadUint32()
 	}
-	segment = &Segment{Stream: clustermap.Incarnation(d.ReadUint64()), Sequence: Sequence(d.ReadUvarint()), FlushedCount: Sequence(d.ReadUvarint())}
+	segment = &Segment{
+		Stream: clustermap.Incarnation(d.ReadUint64()), Sequence: Sequence(d.ReadUvarint()),
+		FlushedCount: Sequence(d.ReadUvarint()),
+	}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		extent := Extent{
 			Shard: record.ShardID(d.ReadUvarint()), First: Sequence(d.ReadUvarint()), Last: Sequence(d.ReadUvarint()),

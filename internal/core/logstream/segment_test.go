@@ -11,7 +11,9 @@ import (
 
 var exampleSegment = &Segment{
 	Stream: testStreamID, Sequence: 300, FlushedCount: 298,
-	Extents: []Extent{{Shard: 200, First: 5, Last: 300, End: record.Position{Epoch: 2, Index: 9}, Durable: newPosition(7)}},
+	Extents: []Extent{
+		{Shard: 200, First: 5, Last: 300, End: record.Position{Epoch: 2, Index: 9}, Durable: newPosition(7)},
+	},
 	Fragments: []ShardFragment{{200, record.Fragment{Previous: newPosition(7), Entries: []record.Entry{
 		record.NewEntry(newPosition(8), record.EntryWrite, []byte("body")),
 		record.NewEntry(record.Position{Epoch: 2, Index: 9}, record.EntryStart, nil),
@@ -41,16 +43,20 @@ func TestSegmentRoundTrips(t *testing.T) {
 }
 
 func TestSizeDistinguishesSealFromSegment(t *testing.T) {
-	if !IsSeal(len(Stream{}.encodeSeal(true))) || !IsSeal(len(Stream{}.encodeSeal(false))) || len(AppendSegment(nil, &Segment{})) <= sealBytes {
+	if !IsSeal(len(Stream{}.encodeSeal(true))) || !IsSeal(len(Stream{}.encodeSeal(false))) ||
+		len(AppendSegment(nil, &Segment{})) <= sealBytes {
 		t.Error("expected seals of sealBytes, and larger segments")
 	}
 }
 
 func TestParseSlotKey(t *testing.T) {
-	if stream, sequence, ok := ParseSlotKey("streams/0000000000000abc/log/000000000012"); !ok || stream != testStreamID || sequence != 12 {
+	stream, sequence, ok := ParseSlotKey("streams/0000000000000abc/log/000000000012")
+	if !ok || stream != testStreamID || sequence != 12 {
 		t.Errorf("got %v, %d, %v", stream, sequence, ok)
 	}
-	for _, key := range []string{"", "map", getBoundKey(testStreamID), getStreamPrefix(testStreamID) + "log/", "streams/x/log/1"} {
+	for _, key := range []string{
+		"", "map", getBoundKey(testStreamID), getStreamPrefix(testStreamID) + "log/", "streams/x/log/1",
+	} {
 		if _, _, ok := ParseSlotKey(key); ok {
 			t.Errorf("%q was accepted", key)
 		}
@@ -84,7 +90,10 @@ func FuzzReadStream(f *testing.F) {
 		{getSlotKey(testStreamID, 1), segmentFormat}, {getSlotKey(testStreamID, 2), segmentFormat},
 		{getSlotKey(testStreamID, 3), sealFormat}, {getBoundKey(testStreamID), boundFormat},
 	}
-	segment, _ := segmentFormat.Open((&Segment{Stream: testStreamID, Sequence: 2, Extents: []Extent{{Last: 2, End: newPosition(2)}}, Fragments: []ShardFragment{{}}}).appendHeader(nil))
+	segment, _ := segmentFormat.Open((&Segment{
+		Stream: testStreamID, Sequence: 2, Extents: []Extent{{Last: 2, End: newPosition(2)}},
+		Fragments: []ShardFragment{{}},
+	}).appendHeader(nil))
 	for index, payload := range [][]byte{segment, segment, {1}, codec.AppendUint64(nil, 2)} {
 		f.Add(uint8(index), payload)
 	}

@@ -67,7 +67,8 @@ func (s Stream) readSlot(ctx context.Context, sequence Sequence, byteRange bucke
 		// A seal here is void: it took the slot of a deleted segment.
 		return nil, errCollected
 	case err != nil && sequence == bound.sequence:
-		return nil, record.NewCorruptionError(key, fmt.Errorf("%w: either it is lost, or it was collected and %s is missing or older", err, getBoundKey(s.ID)))
+		return nil, record.NewCorruptionError(key,
+			fmt.Errorf("%w: either it is lost, or it was collected and %s is missing or older", err, getBoundKey(s.ID)))
 	case err != nil:
 		return nil, record.NewCorruptionError(key, err)
 	}
@@ -77,7 +78,8 @@ func (s Stream) readSlot(ctx context.Context, sequence Sequence, byteRange bucke
 // readHeader returns a segment that is known to have been written, without its fragments.
 func (s Stream) readHeader(ctx context.Context, sequence Sequence) (*Segment, error) {
 	data, err := s.readSlot(ctx, sequence, bucket.Range{Length: headerReadBytes})
-	if headerBytes := getHeaderBytes(data); len(data) == headerReadBytes && (headerBytes == 0 || headerBytes > len(data)) {
+	headerBytes := getHeaderBytes(data)
+	if len(data) == headerReadBytes && (headerBytes == 0 || headerBytes > len(data)) {
 		data, err = s.readSlot(ctx, sequence, bucket.Range{Length: int64(headerBytes)})
 	}
 	if err != nil {
@@ -152,7 +154,8 @@ func (s Stream) readSeal(ctx context.Context, found *layout) error {
 		return err
 	}
 	found.isSealed = true
-	if found.isClean, err = s.decodeSeal(data); err != nil {
+	found.isClean, err = s.decodeSeal(data)
+	if err != nil {
 		return record.NewCorruptionError(getSlotKey(s.ID, found.end), err)
 	}
 	return nil
@@ -175,7 +178,8 @@ func (s Stream) checkGap(ctx context.Context, gap, later Sequence) error {
 // so everything that it ever counts as flushed is before the seal.
 func (s Stream) seal(ctx context.Context, found *layout) error {
 	for attemptCount := 0; !found.isSealed; attemptCount++ {
-		// A listing passes many segments at once. Its intervals double, so that single steps can catch up with a running writer.
+		// A listing passes many segments at once. Its intervals double, so that single steps can catch up
+		// with a running writer.
 		if attemptCount > 1 && bits.OnesCount(uint(attemptCount)) == 1 {
 			listed, err := s.findLayout(ctx)
 			if err != nil {

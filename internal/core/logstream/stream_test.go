@@ -63,7 +63,8 @@ func TestCleanSeal(t *testing.T) {
 
 	f = newFixture(t)
 	f.mustRead(true)
-	if f.sealCleanly(); !errors.Is(f.fatalErr, ErrSealed) || f.mustRead(false).IsClean {
+	f.sealCleanly()
+	if !errors.Is(f.fatalErr, ErrSealed) || f.mustRead(false).IsClean {
 		t.Errorf("a clean seal after another process's seal gave %v, expected ErrSealed", f.fatalErr)
 	}
 }
@@ -75,12 +76,15 @@ func TestSealListsAgainWhenManySegmentsFollowItsListing(t *testing.T) {
 		if method != "PUT" {
 			return
 		}
-		if putCount++; putCount == 1 {
+		putCount++
+		if putCount == 1 {
 			f.flushAllShards(lateSegmentCount)
 		}
 	}
-	if contents := f.mustRead(true); !contents.IsSealed || len(listIndexes(contents, 0)) != lateSegmentCount || putCount > maxPutCount {
-		t.Errorf("got %d entries after %d PUTs, expected %d and a seal after at most %d", len(listIndexes(contents, 0)), putCount, lateSegmentCount, maxPutCount)
+	contents := f.mustRead(true)
+	if !contents.IsSealed || len(listIndexes(contents, 0)) != lateSegmentCount || putCount > maxPutCount {
+		t.Errorf("got %d entries after %d PUTs, expected %d and a seal after at most %d",
+			len(listIndexes(contents, 0)), putCount, lateSegmentCount, maxPutCount)
 	}
 }
 
@@ -110,7 +114,8 @@ func TestReadReturnsEveryFlushedEntryUnderRaces(t *testing.T) {
 			f.checkpointAge = time.Second
 		}
 		runWriter := func(_, _ string) {
-			for count := random.IntN(12); count > 0 && remainingStepCount > 0; count, remainingStepCount = count-1, remainingStepCount-1 {
+			for count := random.IntN(12); count > 0 &&
+				remainingStepCount > 0; count, remainingStepCount = count-1, remainingStepCount-1 {
 				switch shard := record.ShardID(random.IntN(testShardCount)); {
 				case f.executor.CountTasks() > 0 && random.IntN(2) == 0:
 					f.executor.RunTask(random.IntN(f.executor.CountTasks()))
@@ -153,7 +158,9 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 		"flipped bit":            func(data []byte) []byte { data[len(data)-5] ^= 1; return data },
 		"truncated":              func(data []byte) []byte { return data[:len(data)-1] },
 		"truncated to seal size": func(data []byte) []byte { return data[:sealBytes] },
-		"other slot's segment":   func([]byte) []byte { return AppendSegment(nil, &Segment{Stream: testStreamID, Sequence: 9}) },
+		"other slot's segment": func([]byte) []byte {
+			return AppendSegment(nil, &Segment{Stream: testStreamID, Sequence: 9})
+		},
 	}
 	for name, change := range changes {
 		// Only the seal proves that the last segment, in slot 2, was written.
@@ -166,7 +173,8 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 				}
 				f.damage(key, change)
 				contents, err := f.read(true)
-				// A segment that is missing, of a seal's size, or last and without its header hides the stream's end and fails the read.
+				// A segment that is missing, of a seal's size, or last and without its header hides the
+				// stream's end and fails the read.
 				if name == "flipped bit" || name == "truncated" || name == "other slot's segment" && sequence < 2 {
 					if err != nil || contents.Logs[0].End != newPosition(3) || contents.Logs[0].Damage == nil {
 						t.Fatalf("Read = %+v, %v; expected a damaged log that ends at index 3", contents.Logs[0], err)
@@ -208,7 +216,8 @@ func TestDamagedSegmentSparesOtherShards(t *testing.T) {
 	f.expectIndexes(contents, 1, 2)
 	f.expectIndexes(contents, 2, 1)
 	if contents.Logs[0].Damage != nil || contents.Logs[1].Damage == nil || contents.Logs[2].Damage != nil {
-		t.Fatalf("got damage %v, %v and %v; expected it only for shard 1", contents.Logs[0].Damage, contents.Logs[1].Damage, contents.Logs[2].Damage)
+		t.Fatalf("got damage %v, %v and %v; expected it only for shard 1",
+			contents.Logs[0].Damage, contents.Logs[1].Damage, contents.Logs[2].Damage)
 	}
 	f.expectCorruption(contents.Logs[1].Damage, key)
 }
@@ -241,7 +250,8 @@ func TestTrimDeletesOnlyReleasedPrefix(t *testing.T) {
 		t.Errorf("got logs %v, expected none", contents.Logs)
 	}
 	f.expectSlots(4)
-	if report, err := Verify(t.Context(), f.reader.Client, nil); report.ObjectCount != 2 || report.Problems != nil || err != nil {
+	report, err := Verify(t.Context(), f.reader.Client, nil)
+	if report.ObjectCount != 2 || report.Problems != nil || err != nil {
 		t.Errorf("Verify = %+v, %v; expected the bound and the seal, intact", report, err)
 	}
 }
@@ -280,15 +290,22 @@ func TestCollect(t *testing.T) {
 			f.submit(0)
 			f.executor.RunTask(1)
 			m := &clustermap.Map{
-				Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: testStreamID}, State: test.state}},
-				Shards:  []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 2}}}, {Configs: []clustermap.Config{{Epoch: test.oldestEpoch}}}},
+				Members: []clustermap.Member{
+					{Identity: clustermap.Identity{Incarnation: testStreamID}, State: test.state},
+				},
+				Shards: []clustermap.Shard{
+					{Configs: []clustermap.Config{{Epoch: 2}}},
+					{Configs: []clustermap.Config{{Epoch: test.oldestEpoch}}},
+				},
 			}
 			m.IndexMembers()
-			if isCollected, err := f.reader.Collect(t.Context(), m, Expiry{}); err != nil || isCollected != (test.oldestEpoch == 2) {
+			isCollected, err := f.reader.Collect(t.Context(), m, Expiry{})
+			if err != nil || isCollected != (test.oldestEpoch == 2) {
 				t.Errorf("Collect = %v, %v", isCollected, err)
 			}
 			f.expectSlots(test.expectedSlots...)
-			if f.executor.RunTasks(); errors.Is(f.fatalErr, ErrSealed) != test.isFenced {
+			f.executor.RunTasks()
+			if errors.Is(f.fatalErr, ErrSealed) != test.isFenced {
 				t.Errorf("the writer has error %v, expected isFenced %v", f.fatalErr, test.isFenced)
 			}
 		})
@@ -323,7 +340,8 @@ func TestVoidSealInPlaceOfCollectedSegmentIsNoDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	contents := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}})
-	if f.expectIndexes(contents, 0, 2); contents.Logs[0].Damage != nil {
+	f.expectIndexes(contents, 0, 2)
+	if contents.Logs[0].Damage != nil {
 		t.Errorf("got the damage %v, expected none", contents.Logs[0].Damage)
 	}
 }

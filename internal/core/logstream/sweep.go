@@ -58,7 +58,8 @@ func (s Stream) Sweep(ctx context.Context, m *clustermap.Map) error {
 
 func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	boundKey := getBoundKey(s.ID)
-	if !slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key != boundKey && !IsSeal(int(object.SizeBytes)) }) {
+	if !slices.ContainsFunc(s.objects,
+		func(object bucket.ObjectInfo) bool { return object.Key != boundKey && !IsSeal(int(object.SizeBytes)) }) {
 		return nil
 	}
 	bound, _, err := s.readBound(ctx)

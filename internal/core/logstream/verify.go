@@ -34,8 +34,8 @@ type Summary struct {
 	Floors  Floors
 }
 
-// Verify reads the flushed segments and the relocated logs of every stream, or those that onlyShard needs unless it is nil.
-// It changes nothing. An error means that the bucket could not be read.
+// Verify reads the flushed segments and the relocated logs of every stream, or those that onlyShard needs
+// unless it is nil. It changes nothing. An error means that the bucket could not be read.
 func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID) (Report, error) {
 	streams, err := listStreams(ctx, client)
 	if err != nil {
@@ -69,7 +69,8 @@ func (s Stream) verify(ctx context.Context, onlyShard *record.ShardID, window *W
 	}
 	var parts []part
 	for sequence := found.bound.sequence; sequence < found.end; sequence++ {
-		if onlyShard == nil || slices.ContainsFunc(found.extents, func(extent Extent) bool { return extent.Shard == *onlyShard && extent.contains(sequence) }) {
+		if onlyShard == nil || slices.ContainsFunc(found.extents,
+			func(extent Extent) bool { return extent.Shard == *onlyShard && extent.contains(sequence) }) {
 			parts = append(parts, part{sequence: sequence, sizeBytes: found.getSegmentBytes(sequence)})
 		}
 	}
@@ -80,9 +81,10 @@ func (s Stream) verify(ctx context.Context, onlyShard *record.ShardID, window *W
 	}
 	results, request := make([]error, len(parts)), &Request{Window: window}
 	err = s.Client.Runtime.RunParallel(ctx, len(parts), verifyObjectCount, func(ctx context.Context, index int) error {
-		results[index] = s.runWindowed(ctx, request, parts[index].sizeBytes, func(ctx context.Context, windowed Stream) error {
-			return windowed.readPart(ctx, &parts[index], func(ShardFragment, error) {})
-		})
+		results[index] = s.runWindowed(ctx, request, parts[index].sizeBytes,
+			func(ctx context.Context, windowed Stream) error {
+				return windowed.readPart(ctx, &parts[index], func(ShardFragment, error) {})
+			})
 		return ctx.Err()
 	})
 	return Summary{s.ID, found.extents, found.bound.floors}, append(results, err)

@@ -36,7 +36,9 @@ func (w *Window) getMaxRangeBytes() int64 { return w.LimitBytes / minParallelRea
 func (w *Window) getMaxSkippedBytes() int64 { return w.LimitBytes / maxParallelReads }
 
 // runDownload calls download once sizeBytes fit, unless isCancelled returns true first.
-func (w *Window) runDownload(ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error) error {
+func (w *Window) runDownload(
+	ctx context.Context, runtime task.Runtime, sizeBytes int64, isCancelled func() bool, download func() error,
+) error {
 	var hasStarted atomic.Bool
 	hasEnded := false
 	maybeRelease := func() {
@@ -92,7 +94,9 @@ func (s windowedStore) Get(ctx context.Context, key string, byteRange bucket.Ran
 }
 
 // runWindowed calls read with a Stream whose GETs each take sizeBytes of the window of request.
-func (s Stream) runWindowed(ctx context.Context, request *Request, sizeBytes int64, read func(context.Context, Stream) error) error {
+func (s Stream) runWindowed(
+	ctx context.Context, request *Request, sizeBytes int64, read func(context.Context, Stream) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.Client.Store = windowedStore{s.Client.Store, s.Client.Runtime, request, sizeBytes, cancel}

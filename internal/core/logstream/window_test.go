@@ -25,7 +25,8 @@ func checkSharedWindow(t *testing.T, isVersion1 bool, maxGetCount int32) {
 	f := newFixture(t)
 	f.bodyBytes = 1000
 	f.flush(make([]record.ShardID, segmentCount)...)
-	if f.flush(1); isVersion1 {
+	f.flush(1)
+	if isVersion1 {
 		f.convertToVersion1()
 	}
 	window := &Window{LimitBytes: 2400}
@@ -70,7 +71,8 @@ func TestCancelledReadSealsButDownloadsNoMore(t *testing.T) {
 		t.Errorf("isSealed is %v, and the error %v", isSealed, err)
 	}
 	isFree := false
-	if request.Window.queue.Acquire(1, func() { isFree = true }); !isFree {
+	request.Window.queue.Acquire(1, func() { isFree = true })
+	if !isFree {
 		t.Error("the cancelled read still holds the window")
 	}
 }
@@ -104,7 +106,8 @@ func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
 		result <- err
 	}()
 	<-store.hasFailed
-	if contents, err := stream.Read(ctx, &Request{Shards: []record.ShardID{1}, Window: window}); err != nil || len(contents.Logs[1].Fragments) != 2 {
+	if contents, err := stream.Read(ctx, &Request{Shards: []record.ShardID{1}, Window: window}); err != nil ||
+		len(contents.Logs[1].Fragments) != 2 {
 		t.Errorf("got %+v and error %v, expected 2 fragments", contents, err)
 	}
 	failing.IsCancelled.Store(true)

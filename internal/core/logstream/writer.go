@@ -84,7 +84,8 @@ func (h *shardHistory) includePosition(position record.Position) {
 
 // forgetFragments drops the released fragments whose segments, those below bound, are deleted.
 func (h *shardHistory) forgetFragments(bound Sequence) {
-	h.released, h.lowest = slices.DeleteFunc(h.released, func(fragment writtenFragment) bool { return fragment.sequence < bound }), record.Position{}
+	h.released = slices.DeleteFunc(h.released, func(fragment writtenFragment) bool { return fragment.sequence < bound })
+	h.lowest = record.Position{}
 	for _, fragments := range [...][]writtenFragment{h.released, h.fragments} {
 		for _, fragment := range fragments {
 			h.includePosition(fragment.first)
@@ -135,7 +136,8 @@ func (w *Writer) GetPendingAge() time.Duration {
 // every later segment.
 func (w *Writer) Submit(batch Batch) {
 	segment := &Segment{
-		Stream: w.config.Stream.ID, Sequence: w.flushedCount + Sequence(len(w.pending)), FlushedCount: w.flushedCount, Fragments: batch.Fragments,
+		Stream: w.config.Stream.ID, Sequence: w.flushedCount + Sequence(len(w.pending)),
+		FlushedCount: w.flushedCount, Fragments: batch.Fragments,
 	}
 	if segment.Sequence%groupSegmentCount == 0 {
 		w.directories = nil
@@ -144,7 +146,8 @@ func (w *Writer) Submit(batch Batch) {
 	segment.directories = w.directories
 	for index, fragment := range batch.Fragments {
 		history := &w.histories[fragment.Shard]
-		history.fragments = append(history.fragments, writtenFragment{segment.Sequence, fragment.First(), fragment.End()})
+		history.fragments = append(history.fragments,
+			writtenFragment{segment.Sequence, fragment.First(), fragment.End()})
 		history.includePosition(fragment.First())
 		history.end = record.MaxPosition(history.end, fragment.End())
 		history.durable = record.MaxPosition(history.durable, batch.DurablePoints[index])
@@ -155,18 +158,21 @@ func (w *Writer) Submit(batch Batch) {
 			segment.Floors.raise(record.ShardID(shard), history.floor)
 		}
 		if !history.lowest.IsZero() {
-			segment.LowestPositions = append(segment.LowestPositions, LowestPosition{record.ShardID(shard), history.lowest})
+			segment.LowestPositions = append(segment.LowestPositions,
+				LowestPosition{record.ShardID(shard), history.lowest})
 		}
 		if len(history.fragments) > 0 {
 			first, last := history.fragments[0].sequence, history.fragments[len(history.fragments)-1].sequence
-			segment.Extents = append(segment.Extents, Extent{record.ShardID(shard), first, last, history.end, history.durable})
+			segment.Extents = append(segment.Extents,
+				Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
 	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
-		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(segment.Fragments) + len(segment.LowestPositions)
+		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(
+			segment.Fragments) + len(segment.LowestPositions)
 		for _, listed := range segment.directories {
 			elementCount += len(listed.fragments)/2 + 1
 		}
@@ -227,7 +233,8 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 	history := &w.histories[shard]
 	for len(history.fragments) > 0 && !history.fragments[0].end.IsAfter(checkpointed) {
 		history.released = append(history.released, history.fragments[0])
-		history.floor, history.fragments = record.MaxPosition(history.floor, history.fragments[0].end), history.fragments[1:]
+		history.floor = record.MaxPosition(history.floor, history.fragments[0].end)
+		history.fragments = history.fragments[1:]
 	}
 }
 

@@ -29,7 +29,8 @@ func (h *heartbeat) appendTo(dst []byte) []byte {
 func (t *Table) sendHeartbeat(link *Link) {
 	message := heartbeat{
 		mapVersion: t.current.Version, clockMs: t.config.GetWallTimeMs(), isWatching: link.isWatched,
-		sentAt: t.executor.Now(), echo: link.remote.sentAt, isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
+		sentAt: t.executor.Now(), echo: link.remote.sentAt,
+		isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
 	}
 	link.Send(wire.FrameHeartbeat, message.appendTo)
 }
@@ -38,7 +39,8 @@ func (t *Table) sendHeartbeat(link *Link) {
 func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	d := codec.NewDecoder(payload)
 	message := heartbeat{
-		d.ReadUint64(), int64(d.ReadUint64()), time.Duration(d.ReadUint64()), time.Duration(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool(),
+		d.ReadUint64(), int64(d.ReadUint64()), time.Duration(d.ReadUint64()),
+		time.Duration(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool(),
 	}
 	if err := d.Finish(); err != nil {
 		return err

@@ -43,7 +43,8 @@ func (t *Table) SetMap(current clustermap.Stored) {
 		if current.Delta == nil {
 			current.Delta = clustermap.EncodeDelta(t.current.Map, current.Map)
 		}
-		t.deltas = append(t.deltas[max(len(t.deltas)+1-maxDeltaCount, 0):], mapMessage{current.Version, current.ETag, current.Delta})
+		t.deltas = append(t.deltas[max(len(t.deltas)+1-maxDeltaCount, 0):],
+			mapMessage{current.Version, current.ETag, current.Delta})
 	} else {
 		t.deltas = nil
 	}

@@ -55,7 +55,8 @@ func (f *fixture) expectMaps(other *fixture, expectedKinds ...string) {
 		f.Fatalf("the map frames are %v, expected %v", kinds, expectedKinds)
 	}
 	actual, expected := f.table.current, other.table.current
-	if actual.ETag != expected.ETag || !reflect.DeepEqual(clustermap.Encode(actual.Map), clustermap.Encode(expected.Map)) {
+	if actual.ETag != expected.ETag ||
+		!reflect.DeepEqual(clustermap.Encode(actual.Map), clustermap.Encode(expected.Map)) {
 		f.Fatalf("the map is %+v, expected %+v", actual.Map, expected.Map)
 	}
 }
@@ -96,7 +97,9 @@ func TestLostDeltaIsRequestedOnce(t *testing.T) {
 }
 
 func TestNewConnectionStartsWithMissingMaps(t *testing.T) {
-	for missingCount, expectedKinds := range map[uint64][]string{0: nil, 2: {"delta", "delta"}, maxDeltaCount + 1: {"whole"}} {
+	for missingCount, expectedKinds := range map[uint64][]string{
+		0: nil, 2: {"delta", "delta"}, maxDeltaCount + 1: {"whole"},
+	} {
 		sender, receiver := newConnectedPair(t)
 		for index := range missingCount {
 			sender.table.SetMap(clustermap.Stored{Map: newMap(2 + index).Map, ETag: "etag"})
@@ -112,7 +115,8 @@ func TestDeltaOnDifferentBaseIsReplacedByWholeMap(t *testing.T) {
 	sender, receiver := newConnectedPair(t)
 	receiver.table.current.Shards[0].DurableEpoch++
 	sender.table.SetMap(newMap(2))
-	if receiver.deliver(sender.sender.TakeFrames()); receiver.table.current.Version != 1 {
+	receiver.deliver(sender.sender.TakeFrames())
+	if receiver.table.current.Version != 1 {
 		t.Fatal("the delta was applied")
 	}
 	sender.deliver(receiver.sender.TakeFrames())

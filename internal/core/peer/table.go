@@ -175,7 +175,8 @@ func (t *Table) HandleDialResult(peer clustermap.Incarnation, isRefused bool, su
 // begins, this turns false for all peers behind it before the first of them is suspected.
 func (t *Table) IsRecentlyHeard(peer clustermap.Incarnation) bool {
 	link := t.byIncarnation[peer]
-	return link != nil && link.IsConnected() && !link.isSuspected && t.executor.Now()-link.lastHeardAt < SilenceTimeout*6/10
+	return link != nil && link.IsConnected() && !link.isSuspected &&
+		t.executor.Now()-link.lastHeardAt < SilenceTimeout*6/10
 }
 
 // RecordFrame notes that a frame has arrived on link.
@@ -206,7 +207,8 @@ func (t *Table) updateSuspicion(link *Link) {
 	isSuspected := link.isWatched && (link.isRefused || link.remote.isSilent || t.isSilent(link))
 	if isSuspected != link.isSuspected {
 		link.isSuspected, t.hasChanged = isSuspected, true
-		t.config.Logger.Info("peer reachability changed", "peer", t.current.GetNodeIDs(link.Incarnation), "suspected", isSuspected)
+		t.config.Logger.Info("peer reachability changed",
+			"peer", t.current.GetNodeIDs(link.Incarnation), "suspected", isSuspected)
 	}
 }
 
@@ -240,7 +242,8 @@ func (t *Table) Tick() {
 		t.maybeDial(link)
 	}
 	t.links = slices.DeleteFunc(t.links, func(link *Link) bool {
-		isUnused := now-link.lastWatchedAt > idleTimeout && !link.isDialing && t.current.FindMember(link.Incarnation) == nil
+		isUnused := now-link.lastWatchedAt > idleTimeout && !link.isDialing &&
+			t.current.FindMember(link.Incarnation) == nil
 		if isUnused {
 			delete(t.byIncarnation, link.Incarnation)
 		}

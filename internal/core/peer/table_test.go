@@ -41,7 +41,10 @@ func newMap(version uint64) clustermap.Stored {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t}
-	config := Config{Network: f, GetWallTimeMs: func() int64 { return f.executor.Time.Milliseconds() }, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{
+		Network: f, GetWallTimeMs: func() int64 { return f.executor.Time.Milliseconds() },
+		Logger: slog.New(slog.DiscardHandler),
+	}
 	f.table = NewTable(config, &f.executor, newMap(1))
 	f.link = f.table.Watch(testPeer, "address")
 	f.table.HandleConnected(testPeer, &f.sender)
@@ -66,20 +69,25 @@ func (f *fixture) receive(link *Link, message heartbeat) {
 
 func (f *fixture) expectSuspected(expected bool) {
 	f.Helper()
-	if _, suspected := f.table.ListWatched(); f.link.IsSuspected() != expected || slices.Contains(suspected, testPeer) != expected {
-		f.Fatalf("at %v, IsSuspected = %v and the suspected peers are %v; expected %v", f.executor.Time, f.link.IsSuspected(), suspected, expected)
+	_, suspected := f.table.ListWatched()
+	if f.link.IsSuspected() != expected || slices.Contains(suspected, testPeer) != expected {
+		f.Fatalf("at %v, IsSuspected = %v and the suspected peers are %v; expected %v",
+			f.executor.Time, f.link.IsSuspected(), suspected, expected)
 	}
 }
 
 func (f *fixture) takeMaps() []wiretest.Frame {
-	return slices.DeleteFunc(f.sender.TakeFrames(), func(frame wiretest.Frame) bool { return frame.Type != wire.FrameMap })
+	return slices.DeleteFunc(f.sender.TakeFrames(), func(frame wiretest.Frame) bool {
+		return frame.Type != wire.FrameMap
+	})
 }
 
 func TestSilenceCausesSuspicionThenReconnection(t *testing.T) {
 	f := newFixture(t)
 	f.advance(SilenceTimeout)
 	f.expectSuspected(false)
-	if f.table.TakeChange(); f.table.IsRecentlyHeard(testPeer) {
+	f.table.TakeChange()
+	if f.table.IsRecentlyHeard(testPeer) {
 		t.Error("a peer at the silence timeout counts as recently heard")
 	}
 	f.advance(tickInterval)
@@ -137,7 +145,8 @@ func TestSuccessorIsRecorded(t *testing.T) {
 	f := newFixture(t)
 	f.table.HandleDisconnected(testPeer)
 	f.table.HandleDialResult(testPeer, false, 9)
-	if f.expectSuspected(true); f.link.Successor != 9 {
+	f.expectSuspected(true)
+	if f.link.Successor != 9 {
 		t.Errorf("the successor is %v, expected 9", f.link.Successor)
 	}
 }
@@ -151,7 +160,8 @@ func TestLinkIsFreedOnceNeitherSideWatches(t *testing.T) {
 			f.advance(heartbeatInterval)
 		}
 		if f.link.IsConnected() != isWatching || (len(f.table.links)+len(f.table.byIncarnation) > 0) != isWatching {
-			t.Errorf("isWatching %v: IsConnected = %v with %d links", isWatching, f.link.IsConnected(), len(f.table.links))
+			t.Errorf("isWatching %v: IsConnected = %v with %d links",
+				isWatching, f.link.IsConnected(), len(f.table.links))
 		}
 	}
 }
@@ -161,11 +171,13 @@ func TestClusterTimeIgnoresOneClockJump(t *testing.T) {
 		offsetsMs  []int64
 		expectedMs int64
 	}{
-		{nil, 0}, {[]int64{1e9}, 0}, {[]int64{-1e9}, -1e9}, {[]int64{1e9, 5}, 5}, {[]int64{-1e9, 5}, 0}, {[]int64{1e9, 1e9 + 1}, 1e9},
+		{nil, 0}, {[]int64{1e9}, 0}, {[]int64{-1e9}, -1e9}, {[]int64{1e9, 5}, 5},
+		{[]int64{-1e9, 5}, 0}, {[]int64{1e9, 1e9 + 1}, 1e9},
 	} {
 		f := newFixture(t)
 		for index, offsetMs := range test.offsetsMs {
-			f.receive(f.table.HandleConnected(clustermap.Incarnation(10+index), &f.sender), heartbeat{mapVersion: 1, clockMs: offsetMs})
+			f.receive(f.table.HandleConnected(clustermap.Incarnation(10+index), &f.sender),
+				heartbeat{mapVersion: 1, clockMs: offsetMs})
 		}
 		if actual := f.table.GetClusterTimeMs(); actual != test.expectedMs {
 			t.Errorf("peer offsets %v: the cluster time is %d, expected %d", test.offsetsMs, actual, test.expectedMs)

@@ -48,7 +48,10 @@ func (m *Append) AppendTo(dst []byte) []byte {
 
 // ReadAppend decodes an Append whose fragment reuses scratch.
 func ReadAppend(d *codec.Decoder, scratch []record.Entry) Append {
-	return Append{Round: d.ReadUint64(), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d), Fragment: record.ReadFragment(d, scratch)}
+	return Append{
+		Round: d.ReadUint64(), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d),
+		Fragment: record.ReadFragment(d, scratch),
+	}
 }
 
 // Hedge carries entries to a witness.
@@ -68,7 +71,10 @@ func (m *Hedge) AppendTo(dst []byte) []byte {
 
 // ReadHedge decodes a Hedge whose fragment reuses scratch.
 func ReadHedge(d *codec.Decoder, scratch []record.Entry) Hedge {
-	return Hedge{Round: d.ReadUint64(), Base: record.ReadPosition(d), Durable: record.ReadPosition(d), Fragment: record.ReadFragment(d, scratch)}
+	return Hedge{
+		Round: d.ReadUint64(), Base: record.ReadPosition(d), Durable: record.ReadPosition(d),
+		Fragment: record.ReadFragment(d, scratch),
+	}
 }
 
 // AppendReply answers the Append or the Hedge with the same Round.
@@ -86,13 +92,17 @@ type AppendReply struct {
 
 // AppendTo appends the payload of a FrameAppendReply or a FrameHedgeReply.
 func (m *AppendReply) AppendTo(dst []byte) []byte {
-	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.IsAccepted), m.NeedsCheckpoint)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.IsAccepted),
+		m.NeedsCheckpoint)
 	return codec.AppendUint64(record.AppendPosition(dst, m.End), m.BaseIndex)
 }
 
 // ReadAppendReply decodes an AppendReply.
 func ReadAppendReply(d *codec.Decoder) AppendReply {
-	return AppendReply{Round: d.ReadUint64(), IsAccepted: d.ReadBool(), NeedsCheckpoint: d.ReadBool(), End: record.ReadPosition(d), BaseIndex: d.ReadUint64()}
+	return AppendReply{
+		Round: d.ReadUint64(), IsAccepted: d.ReadBool(), NeedsCheckpoint: d.ReadBool(), End: record.ReadPosition(d),
+		BaseIndex: d.ReadUint64(),
+	}
 }
 
 // Confirmation asks a peer which map it has, on behalf of the reads of all shards that the two
@@ -136,7 +146,8 @@ func (m *LogAnswer) AppendTo(dst []byte) []byte {
 	dst = record.AppendCheckpoint(record.AppendPosition(dst, m.Durable), m.Checkpoint)
 	dst = codec.AppendUvarint(dst, uint64(len(m.WitnessFragments)))
 	for _, fragment := range m.WitnessFragments {
-		dst = record.AppendPosition(record.AppendPosition(codec.AppendUint32(dst, uint32(fragment.Epoch)), fragment.Base), fragment.End)
+		dst = record.AppendPosition(
+			record.AppendPosition(codec.AppendUint32(dst, uint32(fragment.Epoch)), fragment.Base), fragment.End)
 		dst = record.AppendPosition(dst, fragment.Durable)
 	}
 	return dst
@@ -144,9 +155,14 @@ func (m *LogAnswer) AppendTo(dst []byte) []byte {
 
 // ReadLogAnswer decodes the LogAnswer that follows header.
 func ReadLogAnswer(d *codec.Decoder, header Header) *LogAnswer {
-	m := &LogAnswer{Header: header, Base: record.ReadPosition(d), End: record.ReadPosition(d), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d)}
+	m := &LogAnswer{
+		Header: header, Base: record.ReadPosition(d), End: record.ReadPosition(d), Durable: record.ReadPosition(d),
+		Checkpoint: record.ReadCheckpoint(d),
+	}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		m.WitnessFragments = append(m.WitnessFragments, WitnessFragment{record.Epoch(d.ReadUint32()), record.ReadPosition(d), record.ReadPosition(d), record.ReadPosition(d)})
+		m.WitnessFragments = append(m.WitnessFragments, WitnessFragment{
+			record.Epoch(d.ReadUint32()), record.ReadPosition(d), record.ReadPosition(d), record.ReadPosition(d),
+		})
 	}
 	return m
 }

@@ -111,11 +111,14 @@ func AssessPair(config *clustermap.Config, follower clustermap.Incarnation, getS
 // AssessEarlier returns the lowest coverage of the earlier configurations, and the newest one that
 // is Insufficient, if any. highestEpoch is the epoch of the highest log end seen. A log that ends in
 // an epoch contains everything committed before it, so older configurations need no answers.
-func AssessEarlier(earlier []clustermap.Config, highestEpoch record.Epoch, getStatus StatusFunc) (coverage Coverage, blocking *clustermap.Config) {
+func AssessEarlier(
+	earlier []clustermap.Config, highestEpoch record.Epoch, getStatus StatusFunc,
+) (coverage Coverage, blocking *clustermap.Config) {
 	coverage = Complete
 	for index := len(earlier) - 1; index >= 0; index-- {
 		config := &earlier[index]
-		if coverage = min(coverage, Assess(config, getStatus)); coverage == Insufficient {
+		coverage = min(coverage, Assess(config, getStatus))
+		if coverage == Insufficient {
 			return coverage, config
 		}
 		if highestEpoch >= config.Epoch {

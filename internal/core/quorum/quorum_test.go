@@ -73,8 +73,10 @@ func checkIntersection(t *testing.T, config *clustermap.Config) {
 			isFlushed := sealed&s.selectProcesses(SealedCleanly, SealedCleanly) != 0
 			// A witness's fragment is usable only with a follower's answer.
 			mayBeFound := answered&replicas != 0 && holders&s.selectProcesses(Silent, Silent) != 0
-			if holders&answered == 0 && (coverage == Complete && !isFlushed || coverage == Lossy && (!isRead || mayBeFound)) {
-				t.Fatalf("%+v: statuses %v have coverage %d, but miss the commit set %06b", config, s, coverage, holders)
+			if holders&answered == 0 &&
+				(coverage == Complete && !isFlushed || coverage == Lossy && (!isRead || mayBeFound)) {
+				t.Fatalf("%+v: statuses %v have coverage %d, but miss the commit set %06b",
+					config, s, coverage, holders)
 			}
 		}
 	}
@@ -93,7 +95,8 @@ func TestAnyTwoParticipantsMayBeSilent(t *testing.T) {
 		for first := range len(statuses{}) {
 			for second := range first {
 				s := statuses{Answered, Answered, Answered, Answered, Answered, Answered}
-				if s[first], s[second] = Silent, Silent; Assess(&config, s.getStatus) != Complete {
+				s[first], s[second] = Silent, Silent
+				if Assess(&config, s.getStatus) != Complete {
 					t.Errorf("%+v: the statuses %v are not complete", config, s)
 				}
 			}
@@ -116,7 +119,8 @@ func TestCommit(t *testing.T) {
 		{&oneWitnessConfig, [3]uint64{7}, 7},
 	} {
 		if actual := Commit(test.config, [2]uint64{4, 9}, test.witnesses); actual != test.expected {
-			t.Errorf("%+v: Commit with witnesses at %v = %d, expected %d", test.config, test.witnesses, actual, test.expected)
+			t.Errorf("%+v: Commit with witnesses at %v = %d, expected %d",
+				test.config, test.witnesses, actual, test.expected)
 		}
 	}
 }
@@ -127,18 +131,22 @@ func TestAssess(t *testing.T) {
 		statuses statuses
 		expected Coverage
 	}{
-		"owner":                          {quorumConfig, statuses{Answered}, Complete},
-		"both followers":                 {quorumConfig, statuses{Silent, Answered, Answered}, Complete},
-		"one follower":                   {quorumConfig, statuses{Silent, Answered, Silent, Answered, Answered}, Insufficient},
-		"one follower and dead pair":     {quorumConfig, statuses{Sealed, Answered, Sealed}, Lossy},
-		"dead pair only":                 {quorumConfig, statuses{Sealed, Silent, Sealed}, Insufficient},
-		"one witness of three":           {inSyncConfig, statuses{Silent, Answered, Silent, Answered}, Insufficient},
-		"witnesses only":                 {inSyncConfig, statuses{3: Answered, Answered, Answered}, Insufficient},
-		"dead pair and a silent witness": {inSyncConfig, statuses{Sealed, Answered, Sealed, Answered, Dead, Silent}, Insufficient},
-		"dead pair and dead witnesses":   {inSyncConfig, statuses{Sealed, Answered, Sealed, Answered, Dead, Dead}, Lossy},
-		"clean pair, silent witnesses":   {inSyncConfig, statuses{Sealed, Answered, SealedCleanly}, Complete},
-		"all replicas dead":              {inSyncConfig, statuses{Sealed, Sealed, Sealed}, Lossy},
-		"clean stop":                     {inSyncConfig, statuses{SealedCleanly, Sealed, Sealed}, Complete},
+		"owner":          {quorumConfig, statuses{Answered}, Complete},
+		"both followers": {quorumConfig, statuses{Silent, Answered, Answered}, Complete},
+		"one follower": {
+			quorumConfig, statuses{Silent, Answered, Silent, Answered, Answered}, Insufficient,
+		},
+		"one follower and dead pair": {quorumConfig, statuses{Sealed, Answered, Sealed}, Lossy},
+		"dead pair only":             {quorumConfig, statuses{Sealed, Silent, Sealed}, Insufficient},
+		"one witness of three":       {inSyncConfig, statuses{Silent, Answered, Silent, Answered}, Insufficient},
+		"witnesses only":             {inSyncConfig, statuses{3: Answered, Answered, Answered}, Insufficient},
+		"dead pair and a silent witness": {
+			inSyncConfig, statuses{Sealed, Answered, Sealed, Answered, Dead, Silent}, Insufficient,
+		},
+		"dead pair and dead witnesses": {inSyncConfig, statuses{Sealed, Answered, Sealed, Answered, Dead, Dead}, Lossy},
+		"clean pair, silent witnesses": {inSyncConfig, statuses{Sealed, Answered, SealedCleanly}, Complete},
+		"all replicas dead":            {inSyncConfig, statuses{Sealed, Sealed, Sealed}, Lossy},
+		"clean stop":                   {inSyncConfig, statuses{SealedCleanly, Sealed, Sealed}, Complete},
 	} {
 		if actual := Assess(&test.config, test.statuses.getStatus); actual != test.expected {
 			t.Errorf("%s: Assess = %d, expected %d", name, actual, test.expected)
@@ -159,7 +167,8 @@ func TestAssessEarlierStopsAtEpochOfHighestLog(t *testing.T) {
 		{statuses{0: Answered, 3: Answered}, 0, nil},
 	} {
 		if _, actual := AssessEarlier(earlier, test.highestEpoch, test.statuses.getStatus); actual != test.expected {
-			t.Errorf("statuses %v, highest epoch %d: got %v, expected %v", test.statuses, test.highestEpoch, actual, test.expected)
+			t.Errorf("statuses %v, highest epoch %d: got %v, expected %v",
+				test.statuses, test.highestEpoch, actual, test.expected)
 		}
 	}
 }

@@ -98,7 +98,9 @@ func (r *Recovery) extendChain() bool {
 	chain := &r.assembly.chain
 	return chain.MaybePrepend(r.local.FindFragment(chain.Missing(), r.checkpoint.Position.Index, math.MaxInt64)) ||
 		chain.MaybePrependAny(r.assembly.fragments) ||
-		slices.ContainsFunc(r.answers, func(source answer) bool { return slices.ContainsFunc(source.fragments, chain.MaybePrepend) })
+		slices.ContainsFunc(r.answers, func(source answer) bool {
+			return slices.ContainsFunc(source.fragments, chain.MaybePrepend)
+		})
 }
 
 // handleMissingEntry starts again if the streams may have grown since they were read, and otherwise fails.
@@ -108,7 +110,8 @@ func (r *Recovery) handleMissingEntry() {
 		r.restart()
 		return
 	}
-	absence := record.Errorf(record.CodeUnavailable, "log entry %v of shard %d is in no reachable replica and no stream", a.chain.Missing(), r.header.Shard)
+	absence := record.Errorf(record.CodeUnavailable,
+		"log entry %v of shard %d is in no reachable replica and no stream", a.chain.Missing(), r.header.Shard)
 	r.fail(cmp.Or(a.damage, absence))
 }
 
@@ -119,7 +122,9 @@ func (a *assembly) mayHold(source answer) bool {
 		return base.Index < missing.Index && missing.Index <= end.Index && missing.Epoch <= end.Epoch
 	}
 	return source.link != nil && source.lacking != missing && (spans(source.Base, source.End) ||
-		slices.ContainsFunc(source.WitnessFragments, func(fragment protocol.WitnessFragment) bool { return spans(fragment.Base, fragment.End) }))
+		slices.ContainsFunc(source.WitnessFragments, func(fragment protocol.WitnessFragment) bool {
+			return spans(fragment.Base, fragment.End)
+		}))
 }
 
 func isReachable(link *peer.Link) bool { return link.IsConnected() && !link.IsSuspected() }
@@ -131,7 +136,9 @@ func (r *Recovery) isLost(source *peer.Link) bool {
 // hasLostSource reports whether a process that may hold the missing entry has failed since its answer.
 // The entry may be uncommitted and exist nowhere else, which only new answers can show.
 func (r *Recovery) hasLostSource() bool {
-	return slices.ContainsFunc(r.answers, func(source answer) bool { return r.assembly.mayHold(source) && r.isLost(source.link) })
+	return slices.ContainsFunc(r.answers, func(source answer) bool {
+		return r.assembly.mayHold(source) && r.isLost(source.link)
+	})
 }
 
 // maybeFetch reports whether a peer is being asked for the missing entries.
@@ -195,7 +202,8 @@ func (r *Recovery) expectsAnswer() bool {
 	m := r.manager
 	return slices.ContainsFunc(listEarlierConfigs(r.getShard()), func(config clustermap.Config) bool {
 		return slices.ContainsFunc(config.Replicas[:], func(process clustermap.Incarnation) bool {
-			return m.current.GetState(process) == clustermap.Up && r.findAnswer(process) == nil && !m.config.Peers.Get(process).IsSuspected()
+			return m.current.GetState(process) == clustermap.Up &&
+				r.findAnswer(process) == nil && !m.config.Peers.Get(process).IsSuspected()
 		})
 	})
 }
@@ -268,7 +276,8 @@ func (r *Recovery) addEntries(contents logstream.Contents) {
 	if log := contents.Logs[r.header.Shard]; log != nil {
 		a.fragments, r.durable = append(a.fragments, log.Fragments...), record.MaxPosition(r.durable, log.Durable)
 		if log.Damage != nil {
-			r.manager.config.Logger.Error("a log segment is missing or damaged", "shard", r.header.Shard, "error", log.Damage)
+			r.manager.config.Logger.Error("a log segment is missing or damaged",
+				"shard", r.header.Shard, "error", log.Damage)
 			a.damage = log.Damage
 		}
 	}

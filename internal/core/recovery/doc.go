@@ -35,6 +35,7 @@
 //   - Incarnation; number of answers: 8 bytes; uvarint.
 //   - For each answer: shard, epoch: 4 bytes each.
 //   - Base, end and durable point of the log; checkpoint: positions; a checkpoint.
-//   - Number of witness fragments; for each its epoch, base, end and durable point: uvarint; 4 bytes and three positions.
+//   - Number of witness fragments; for each its epoch, base, end and durable point: uvarint; 4 bytes and
+//     three positions.
 //   - Number of fragments; the fragments with their entries: uvarint; as in a segment.
 package recovery

@@ -19,7 +19,8 @@ type fetchQueue struct {
 // hasRoom first drops the fetches that were answered, have timed out, or whose recovery has moved on.
 func (q *fetchQueue) hasRoom() bool {
 	q.running = slices.DeleteFunc(q.running, func(r *Recovery) bool {
-		return r.phase != phaseAssembling || r.assembly.source != q.source || r.getNow()-r.assembly.fetchedAt >= FetchTimeout
+		return r.phase != phaseAssembling || r.assembly.source != q.source ||
+			r.getNow()-r.assembly.fetchedAt >= FetchTimeout
 	})
 	return len(q.running) < MaxFetchCount
 }
@@ -45,11 +46,14 @@ func (m *Manager) startWaitingFetches() {
 	for _, queue := range m.fetchQueues {
 		for queue.hasRoom() && len(queue.waiting) > 0 {
 			r := queue.waiting[0]
-			if queue.waiting = queue.waiting[1:]; r.awaitedQueue == queue {
+			queue.waiting = queue.waiting[1:]
+			if r.awaitedQueue == queue {
 				r.awaitedQueue = nil
 				r.Advance()
 			}
 		}
 	}
-	m.fetchQueues = slices.DeleteFunc(m.fetchQueues, func(queue *fetchQueue) bool { return len(queue.running)+len(queue.waiting) == 0 })
+	m.fetchQueues = slices.DeleteFunc(m.fetchQueues, func(queue *fetchQueue) bool {
+		return len(queue.running)+len(queue.waiting) == 0
+	})
 }

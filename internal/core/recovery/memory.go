@@ -30,7 +30,8 @@ func (p *memoryPool) setLimit(limitBytes int64, willRise bool) {
 // hasRoom reports whether a claim on heldBytes may grow by extraBytes. A log that exceeds the whole
 // limit is admitted alone, because nothing but its recovery can shorten it.
 func (p *memoryPool) hasRoom(heldBytes, extraBytes int64) bool {
-	return extraBytes == 0 || p.reservedBytes+extraBytes <= p.limitBytes || p.reservedBytes == heldBytes && !p.willLimitRise
+	return extraBytes == 0 || p.reservedBytes+extraBytes <= p.limitBytes ||
+		p.reservedBytes == heldBytes && !p.willLimitRise
 }
 
 // reserve returns a claim on sizeBytes, or nil.
@@ -51,7 +52,8 @@ func (c *claim) take(sizeBytes int64) bool {
 	defer p.mutex.Unlock()
 	c.requestedBytes += sizeBytes
 	if extraBytes := c.requestedBytes - c.reservedBytes; extraBytes > 0 && !c.isRefused {
-		if c.isRefused = !p.hasRoom(c.reservedBytes, extraBytes); !c.isRefused {
+		c.isRefused = !p.hasRoom(c.reservedBytes, extraBytes)
+		if !c.isRefused {
 			p.reservedBytes, c.reservedBytes = p.reservedBytes+extraBytes, c.requestedBytes
 		}
 	}

@@ -86,8 +86,11 @@ func (r *Recovery) beginAttempt() {
 func (r *Recovery) BeginNextEpoch() {
 	loaded := r.assembly
 	r.header = r.local.DescribeLog().Header
-	if r.beginAttempt(); loaded != nil {
-		loaded.fragments, loaded.source, loaded.isInherited = append(loaded.fragments, loaded.chain.GetFragment()), nil, true
+	r.beginAttempt()
+	if loaded != nil {
+		loaded.fragments = append(loaded.fragments, loaded.chain.GetFragment())
+		loaded.source = nil
+		loaded.isInherited = true
 		r.assembly = loaded
 	}
 }
@@ -121,7 +124,8 @@ func (r *Recovery) Advance() {
 }
 
 func (r *Recovery) isActivated() bool {
-	return r.getShard().Current().IsActive && (!r.mayLose || r.manager.current.HasLossReport(r.header.Shard, r.header.Epoch))
+	return r.getShard().Current().IsActive &&
+		(!r.mayLose || r.manager.current.HasLossReport(r.header.Shard, r.header.Epoch))
 }
 
 func (r *Recovery) complete() {
@@ -143,7 +147,8 @@ func (r *Recovery) checkEnd() bool {
 	if highest == r.end && r.end.Epoch < r.header.Epoch && r.checkpoint.Position.Index <= r.end.Index {
 		return true
 	}
-	r.fail(record.Errorf(record.CodeUnavailable, "shard %d has reached revision %v, which epoch %d cannot follow; if this lasts, object %s is older than the log streams",
+	r.fail(record.Errorf(record.CodeUnavailable, "shard %d has reached revision %v, "+
+		"which epoch %d cannot follow; if this lasts, object %s is older than the log streams",
 		r.header.Shard, highest, r.header.Epoch, clustermap.Key))
 	return false
 }
@@ -157,7 +162,8 @@ func (r *Recovery) Cancel() {
 // fail discards the attempt, and refuses requests with err until another succeeds.
 func (r *Recovery) fail(err error) {
 	failure := record.ConvertError(err)
-	r.manager.config.Logger.Error("shard recovery failed", "shard", r.header.Shard, "epoch", r.header.Epoch, "error", failure)
+	r.manager.config.Logger.Error("shard recovery failed",
+		"shard", r.header.Shard, "epoch", r.header.Epoch, "error", failure)
 	r.dropAssembly()
 	r.failure, r.attempt = failure, &attempt{phase: phaseFailed, timerAt: r.getNow() + retryDelay}
 	r.manager.config.OnChange()
@@ -187,7 +193,9 @@ func (r *Recovery) isManifestCurrent() bool {
 	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
 		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
-		Floor:  r.floor.Merge(record.Floor{Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough())}),
+		Floor: r.floor.Merge(record.Floor{
+			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
+		}),
 	}
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		checkpoint, err := config.ReadCheckpoint(bucket.WithPriority(ctx, bucket.PriorityRecovery), known)

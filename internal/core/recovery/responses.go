@@ -54,7 +54,8 @@ func (r *responses) findAnswer(process clustermap.Incarnation) *answer {
 }
 
 func (r *responses) findDeadStream(process clustermap.Incarnation) *deadStream {
-	if index := slices.IndexFunc(r.deadStreams, func(other deadStream) bool { return other.process == process }); index >= 0 {
+	index := slices.IndexFunc(r.deadStreams, func(other deadStream) bool { return other.process == process })
+	if index >= 0 {
 		return &r.deadStreams[index]
 	}
 	return nil
@@ -66,7 +67,8 @@ func (r *responses) addAnswer(next answer) {
 	} else {
 		r.answers = append(r.answers, next)
 	}
-	r.durable, r.checkpoint = record.MaxPosition(r.durable, next.Durable), record.MaxCheckpoint(r.checkpoint, next.Checkpoint)
+	r.durable = record.MaxPosition(r.durable, next.Durable)
+	r.checkpoint = record.MaxCheckpoint(r.checkpoint, next.Checkpoint)
 	for _, fragment := range next.WitnessFragments {
 		r.durable = record.MaxPosition(r.durable, fragment.Durable)
 	}
@@ -88,7 +90,8 @@ func (r *responses) findHighest(earlier []clustermap.Config) (highest record.Pos
 		highest = record.MaxPosition(highest, source.End)
 		for _, fragment := range source.WitnessFragments {
 			hasFollower := slices.ContainsFunc(earlier, func(config clustermap.Config) bool {
-				return config.Epoch == fragment.Epoch && (r.hasAnswered(config.Replicas[1], fragment.Epoch) || r.hasAnswered(config.Replicas[2], fragment.Epoch))
+				return config.Epoch == fragment.Epoch && (r.hasAnswered(config.Replicas[1], fragment.Epoch) ||
+					r.hasAnswered(config.Replicas[2], fragment.Epoch))
 			})
 			if hasFollower {
 				highest = record.MaxPosition(highest, fragment.End)
@@ -130,7 +133,8 @@ func (r *Recovery) sendQueries(link *peer.Link) {
 	asked := []clustermap.Incarnation{0, r.manager.config.Self}
 	for _, config := range listEarlierConfigs(r.getShard()) {
 		for _, process := range config.Participants() {
-			if (link == nil || link.Incarnation == process) && !r.hasPeerAnswer(process) && !slices.Contains(asked, process) {
+			if (link == nil || link.Incarnation == process) &&
+				!r.hasPeerAnswer(process) && !slices.Contains(asked, process) {
 				asked = append(asked, process)
 				r.manager.config.Peers.Get(process).Send(wire.FrameLogQuery, r.header.AppendTo)
 			}
@@ -164,7 +168,8 @@ func (r *Recovery) chooseEnd() bool {
 	if !r.isManifestCurrent() {
 		return false
 	}
-	r.end, r.mayLose = record.MaxPosition(highest, record.MaxPosition(r.durable, r.checkpoint.Position)), coverage == quorum.Lossy
+	r.end = record.MaxPosition(highest, record.MaxPosition(r.durable, r.checkpoint.Position))
+	r.mayLose = coverage == quorum.Lossy
 	return r.checkEnd()
 }
 
@@ -193,7 +198,9 @@ func (r *Recovery) fallBackToStreams(config *clustermap.Config) {
 		// Witnesses alone can block only a recovery whose missing replicas are dead.
 		r.waitingFor = silent
 		if slices.ContainsFunc(silent, config.HasReplica) {
-			r.waitingFor = slices.DeleteFunc(silent, func(process clustermap.Incarnation) bool { return !config.HasReplica(process) })
+			r.waitingFor = slices.DeleteFunc(silent, func(process clustermap.Incarnation) bool {
+				return !config.HasReplica(process)
+			})
 		}
 	}
 }
@@ -204,7 +211,8 @@ func (r *Recovery) sealDeadStreams() {
 	current := r.attempt
 	for _, config := range r.getShard().Configs {
 		for _, process := range config.Replicas {
-			if process == 0 || r.manager.current.GetState(process) != clustermap.Dead || r.findDeadStream(process) != nil {
+			if process == 0 || r.manager.current.GetState(process) != clustermap.Dead ||
+				r.findDeadStream(process) != nil {
 				continue
 			}
 			r.deadStreams = append(r.deadStreams, deadStream{process: process, status: quorum.Dead})

@@ -89,11 +89,13 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 	}
 	m.answerReads[process] = answerRead{isRunning: true}
 	executor.Spawn(func(ctx context.Context) func() {
-		answers, err := readAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery), m.config.Bucket.WithMaxAttempts(1), process)
+		answers, err := readAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery),
+			m.config.Bucket.WithMaxAttempts(1), process)
 		return func() {
 			m.answerReads[process] = answerRead{endedAt: executor.Now()}
 			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-				m.config.Logger.Warn("reading stored answers failed", "object", logstream.GetAnswersKey(process), "error", err)
+				m.config.Logger.Warn("reading stored answers failed",
+					"object", logstream.GetAnswersKey(process), "error", err)
 			}
 			byShard := make(map[record.ShardID]StoredAnswer, len(answers))
 			for _, stored := range answers {

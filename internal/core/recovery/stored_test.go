@@ -13,7 +13,10 @@ func FuzzDecodeAnswers(f *testing.F) {
 	const process = 7
 	first := record.Position{Epoch: 1, Index: 1}
 	seed, _ := answersFormat.Open(EncodeAnswers(process, []StoredAnswer{{
-		LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Shard: 3, Epoch: 2}, End: first, WitnessFragments: []protocol.WitnessFragment{{Epoch: 1, End: first}}},
+		LogAnswer: &protocol.LogAnswer{
+			Header: protocol.Header{Shard: 3, Epoch: 2}, End: first,
+			WitnessFragments: []protocol.WitnessFragment{{Epoch: 1, End: first}},
+		},
 		Fragments: []record.Fragment{{Entries: []record.Entry{record.NewEntry(first, record.EntryStart, nil)}}},
 	}}))
 	f.Add(seed)
@@ -23,7 +26,8 @@ func FuzzDecodeAnswers(f *testing.F) {
 			return
 		}
 		encoded := EncodeAnswers(process, answers)
-		if again, againErr := DecodeAnswers(process, encoded); err != nil || againErr != nil || !bytes.Equal(EncodeAnswers(process, again), encoded) {
+		again, againErr := DecodeAnswers(process, encoded)
+		if err != nil || againErr != nil || !bytes.Equal(EncodeAnswers(process, again), encoded) {
 			t.Fatalf("the answers %+v changed in a round trip, with the errors %v and %v", answers, err, againErr)
 		}
 	})

@@ -101,7 +101,8 @@ func (m *Manager) startStreamReads() {
 		return isObsolete && read.request == nil
 	})
 	for _, read := range m.streamReads {
-		if read.request != nil || m.config.Executor.Now() < read.startAt || m.countRunningPasses(read) >= m.getMaxPassCount(read) {
+		if read.request != nil || m.config.Executor.Now() < read.startAt ||
+			m.countRunningPasses(read) >= m.getMaxPassCount(read) {
 			continue
 		}
 		read.request = m.newStreamRequest(read)

@@ -30,7 +30,9 @@ type AnswerWriter struct {
 // NewAnswerWriter returns the AnswerWriter of m's process. flush reports whether it has started to
 // flush. It then calls onFlushed with the answers that shards had at the start, once the logs that
 // they describe are in the gap-free prefix of the process's stream.
-func (m *Manager) NewAnswerWriter(flush func(shards []record.ShardID, onFlushed func([]StoredAnswer)) bool) *AnswerWriter {
+func (m *Manager) NewAnswerWriter(
+	flush func(shards []record.ShardID, onFlushed func([]StoredAnswer)) bool,
+) *AnswerWriter {
 	return &AnswerWriter{manager: m, flush: flush, answeredEpochs: map[record.ShardID]record.Epoch{}}
 }
 
@@ -56,7 +58,8 @@ func (w *AnswerWriter) Tick() {
 	}
 	switch {
 	case isDown && isOutdated:
-		if w.isBusy = w.flush(slices.Compact(shards), w.store); !w.isBusy {
+		w.isBusy = w.flush(slices.Compact(shards), w.store)
+		if !w.isBusy {
 			return
 		}
 	case !isNeeded && w.mayExist:
@@ -71,7 +74,8 @@ func (w *AnswerWriter) store(answers []StoredAnswer) {
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		etag, err := replaceAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery), config, answers, etag)
 		return func() {
-			if w.isBusy, w.mayExist = false, true; err != nil {
+			w.isBusy, w.mayExist = false, true
+			if err != nil {
 				config.Logger.Warn("storing answers failed", "error", err)
 				w.checkedMap = nil
 				return
@@ -92,9 +96,11 @@ func (w *AnswerWriter) deleteAnswers() {
 	clear(w.answeredEpochs)
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		keys := []string{logstream.GetAnswersKey(config.Self)}
-		err := config.Bucket.WithMaxAttempts(bucket.JobAttemptCount).Delete(bucket.WithPriority(ctx, bucket.PriorityRecovery), keys)
+		err := config.Bucket.WithMaxAttempts(bucket.JobAttemptCount).Delete(
+			bucket.WithPriority(ctx, bucket.PriorityRecovery), keys)
 		return func() {
-			if w.isBusy = false; err != nil {
+			w.isBusy = false
+			if err != nil {
 				config.Logger.Warn("deleting stored answers failed", "error", err)
 				w.retryAt = config.Executor.Now() + bucket.RepairCheckInterval
 				return

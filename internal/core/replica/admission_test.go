@@ -42,7 +42,8 @@ func TestFloodingAccountLeavesBufferForOthers(t *testing.T) {
 	if share := f.fillBuffer(func(int) string { return "flood" }); share < 0.35 || share > 0.45 {
 		t.Errorf("one account was refused at %.2f of the buffer, expected half of what is not reserved", share)
 	}
-	if share := f.fillBuffer(func(index int) string { return fmt.Sprint("user", index) }); share < 0.95 || share > 1.01 {
+	share := f.fillBuffer(func(index int) string { return fmt.Sprint("user", index) })
+	if share < 0.95 || share > 1.01 {
 		t.Errorf("light accounts were refused at %.2f of the buffer, expected it to be full", share)
 	}
 	f.advance(f.host.Stream.GetOwnerDelay())
@@ -82,7 +83,9 @@ func TestQueriesBeyondMemoryForResultsWaitUnread(t *testing.T) {
 	f.sendWrite(f.encodeWrite("a", valueBytes))
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK)
-	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k")})
+	query := record.AppendQuery(nil, &record.Query{
+		Kind: record.QueryRecord, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k"),
+	})
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range queryCount {
@@ -109,7 +112,9 @@ func TestCongestedShardDelaysAndRefusesOnlyHeavyAccount(t *testing.T) {
 	f.sendWrite(f.encodeWrite("light", 1))
 	f.expectReplies(record.CodeUnavailable)
 	f.expectLogEnd(at(1, startedCount+1))
-	if top := f.host.GetTop(1); top.Accounts[0].Account != "heavy" || top.Accounts[0].RefusalsPerSecond == 0 || top.Shards[0].RefusalsPerSecond == 0 {
+	top := f.host.GetTop(1)
+	if top.Accounts[0].Account != "heavy" || top.Accounts[0].RefusalsPerSecond == 0 ||
+		top.Shards[0].RefusalsPerSecond == 0 {
 		t.Errorf("got %+v, expected the refusals of the heavy account", top)
 	}
 	for range queuedCount + 1 {
@@ -138,7 +143,9 @@ func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
 	f.sendWrite(f.encodeWrite("flood", valueBytes))
 	f.acknowledge(2)
 	f.takeReplies()
-	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("flood"), Collection: []byte("c"), Key: []byte("k")})
+	query := record.AppendQuery(nil, &record.Query{
+		Kind: record.QueryRecord, Account: []byte("flood"), Collection: []byte("c"), Key: []byte("k"),
+	})
 	for range queryCount {
 		f.host.HandleRequest(Call{Client: &f.client}, query)
 	}
@@ -167,7 +174,9 @@ func TestSlowReaderOfHeavyAccountDelaysNoOtherConnection(t *testing.T) {
 	f.acknowledge(2)
 	f.takeReplies()
 	var slowReader wiretest.Recorder
-	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryRecord, Account: []byte("heavy"), Collection: []byte("c"), Key: []byte("k")})
+	query := record.AppendQuery(nil, &record.Query{
+		Kind: record.QueryRecord, Account: []byte("heavy"), Collection: []byte("c"), Key: []byte("k"),
+	})
 	for range queryCount {
 		f.host.HandleRequest(Call{Client: &slowReader}, query)
 		f.host.HandleRequest(Call{Client: &f.client}, query)

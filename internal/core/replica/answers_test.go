@@ -49,29 +49,35 @@ func TestStoredAnswerFollowsFlushAndStaysUntilSuperseded(t *testing.T) {
 	f.beginEpoch(processes{2, 3, 4}, processes{1, 5, 6})
 	f.receiveHedge(at(1, 2), newFragment(at(1, 2), 2))
 	f.beginEpoch(processes{3, 4, 5}, processes{})
-	if f.executor.RunTasks(); f.readStoredAnswers() != nil {
+	f.executor.RunTasks()
+	if f.readStoredAnswers() != nil {
 		t.Fatal("a process that is up has stored answers")
 	}
 	f.setStates(clustermap.Down, self)
 	f.executor.RunTasks()
 	answers := f.readStoredAnswers()
-	if len(answers) != 1 || answers[0].Epoch != 3 || answers[0].End != at(1, 2) || len(answers[0].Fragments) != 1 || answers[0].Fragments[0].End() != at(2, 3) {
+	if len(answers) != 1 || answers[0].Epoch != 3 || answers[0].End != at(1, 2) ||
+		len(answers[0].Fragments) != 1 || answers[0].Fragments[0].End() != at(2, 3) {
 		t.Fatalf("got the answers %+v, expected the log and the witness fragment for epoch 3", answers)
 	}
-	contents, err := logstream.Stream{Client: f.host.Bucket, ID: self}.Read(f.Context(), &logstream.Request{Shards: []record.ShardID{0}, Window: &logstream.Window{}})
+	contents, err := logstream.Stream{Client: f.host.Bucket, ID: self}.Read(f.Context(),
+		&logstream.Request{Shards: []record.ShardID{0}, Window: &logstream.Window{}})
 	if log := contents.Logs[0]; err != nil || log == nil || log.End != at(1, 2) {
 		t.Errorf("the stream holds %+v with the error %v, expected the log without the witness fragment", log, err)
 	}
 	for durableEpoch, expectedCount := range []int{1, 1, 1, 0} {
 		f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = record.Epoch(durableEpoch) })
-		if f.runFor(time.Second); len(f.readStoredAnswers()) != expectedCount || f.host.Stats.BucketAnswerCount != 1 {
+		f.runFor(time.Second)
+		if len(f.readStoredAnswers()) != expectedCount || f.host.Stats.BucketAnswerCount != 1 {
 			t.Errorf("durable epoch %d: expected %d answers from one PUT", durableEpoch, expectedCount)
 		}
 	}
-	if err := f.host.Bucket.Create(f.Context(), logstream.GetAnswersKey(self), recovery.EncodeAnswers(self, answers)); err != nil {
+	if err := f.host.Bucket.Create(f.Context(), logstream.GetAnswersKey(self),
+		recovery.EncodeAnswers(self, answers)); err != nil {
 		t.Fatal(err)
 	}
-	if f.runFor(logstream.SweepInterval); f.readStoredAnswers() != nil {
+	f.runFor(logstream.SweepInterval)
+	if f.readStoredAnswers() != nil {
 		t.Error("the answers of a late PUT stay past SweepInterval")
 	}
 }
@@ -81,17 +87,23 @@ func TestStoredAnswerCountsOnlyForItsWriterAndEarlierEpochs(t *testing.T) {
 		writer     clustermap.Incarnation
 		epoch      record.Epoch
 		isAccepted bool
-	}{"current": {2, 3, true}, "of the epoch in question": {2, 2, false}, "of a later epoch": {2, 4, false}, "of another process": {3, 3, false}} {
+	}{
+		"current": {2, 3, true}, "of the epoch in question": {2, 2, false}, "of a later epoch": {2, 4, false},
+		"of another process": {3, 3, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, processes{2, 3, 4}, processes{})
 			f.beginEpoch(processes{2, 3, 4}, processes{})
 			f.setStates(clustermap.Down, 2, 3, 4)
-			data := recovery.EncodeAnswers(test.writer, []recovery.StoredAnswer{{LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Epoch: test.epoch}}}})
+			data := recovery.EncodeAnswers(test.writer, []recovery.StoredAnswer{
+				{LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Epoch: test.epoch}}},
+			})
 			if err := f.host.Bucket.Create(f.Context(), logstream.GetAnswersKey(2), data); err != nil {
 				t.Fatal(err)
 			}
 			f.beginEpoch(processes{1, 5, 6}, processes{})
-			if f.runFor(time.Second); (f.host.shards[0].owner != nil) != test.isAccepted {
+			f.runFor(time.Second)
+			if (f.host.shards[0].owner != nil) != test.isAccepted {
 				t.Errorf("got the report %+v, expected a start: %t", f.host.ListShardReports()[0], test.isAccepted)
 			}
 		})

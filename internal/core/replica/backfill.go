@@ -67,7 +67,8 @@ func (b *backfiller) needsTransfer(s *shard) bool {
 // hasCompleteFollower reports whether a follower has been a replica in every epoch since the checkpoint.
 func (b *backfiller) hasCompleteFollower(s *shard) bool {
 	return slices.ContainsFunc(s.config.Replicas[1:], func(follower clustermap.Incarnation) bool {
-		return follower != b.Self && !slices.ContainsFunc(b.current.Shards[s.id].Configs, func(config clustermap.Config) bool { return !config.HasReplica(follower) })
+		return follower != b.Self && !slices.ContainsFunc(b.current.Shards[s.id].Configs,
+			func(config clustermap.Config) bool { return !config.HasReplica(follower) })
 	})
 }
 
@@ -137,7 +138,9 @@ func (b *backfiller) advance(limit time.Duration) time.Duration {
 	for _, t := range b.transfers {
 		if now >= max(t.requestAt, b.nextRequestAt) {
 			s := t.shard
-			request := protocol.Fetch{Header: s.getHeader(), Last: t.chain.Missing(), AfterIndex: s.checkpoint.Position.Index}
+			request := protocol.Fetch{
+				Header: s.getHeader(), Last: t.chain.Missing(), AfterIndex: s.checkpoint.Position.Index,
+			}
 			b.Peers.Get(s.config.Owner()).Send(wire.FrameBackfill, request.AppendTo)
 			t.requestAt = now + recovery.FetchTimeout
 		}
@@ -158,7 +161,8 @@ func (b *backfiller) getReplyBytes(s *shard) int64 {
 // handleRequest sends no entries while appends fill the link, or while shards that await indexing are unavailable.
 func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.Fetch) {
 	reply := protocol.Fetch{Header: s.getHeader(), Last: request.Last, AfterIndex: request.AfterIndex}
-	if maxBytes := b.getReplyBytes(s); from.IsConnected() && int64(from.Backlog()) < maxBytes && len(b.indexer.owners) == 0 {
+	maxBytes := b.getReplyBytes(s)
+	if from.IsConnected() && int64(from.Backlog()) < maxBytes && len(b.indexer.owners) == 0 {
 		reply.Fragment = s.log.FindFragment(request.Last, request.AfterIndex, maxBytes)
 		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Fragment)
 	}

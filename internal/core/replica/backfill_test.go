@@ -15,7 +15,8 @@ import (
 func newSizedFragment(afterIndex, lastIndex uint64, bodyBytes int) record.Fragment {
 	fragment := record.Fragment{Previous: at(record.Epoch(min(afterIndex, 1)), afterIndex)}
 	for index := afterIndex + 1; index <= lastIndex; index++ {
-		fragment.Entries = append(fragment.Entries, record.NewEntry(at(1, index), record.EntryStart, make([]byte, bodyBytes)))
+		fragment.Entries = append(fragment.Entries,
+			record.NewEntry(at(1, index), record.EntryStart, make([]byte, bodyBytes)))
 	}
 	return fragment
 }
@@ -32,7 +33,9 @@ func (f *fixture) serveBackfill(bodyBytes int) bool {
 	d := f.takeLast(2, wire.FrameBackfill)
 	if d != nil {
 		last := protocol.ReadFetch(d).Last
-		f.receive(2, wire.FrameBackfillReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Fragment: newSizedFragment(last.Index-1, last.Index, bodyBytes)})
+		f.receive(2, wire.FrameBackfillReply, &protocol.Fetch{
+			Header: f.getHeader(), Last: last, Fragment: newSizedFragment(last.Index-1, last.Index, bodyBytes),
+		})
 	}
 	return d != nil
 }
@@ -47,10 +50,12 @@ func TestLearnerBackfillsAtBoundedRateAndTakesOverFromMemory(t *testing.T) {
 		f.advance(100 * time.Microsecond)
 		f.serveBackfill(bodyBytes)
 	}
-	if elapsed, expected := f.executor.Time-startedAt, entryCount*bodyBytes*time.Second/backfillBytesPerSecond; elapsed < expected*9/10 || elapsed > expected*11/10 {
+	elapsed, expected := f.executor.Time-startedAt, entryCount*bodyBytes*time.Second/backfillBytesPerSecond
+	if elapsed < expected*9/10 || elapsed > expected*11/10 {
 		t.Errorf("the backfill took %v, expected about %v", elapsed, expected)
 	}
-	if reply := f.receiveAppend(2, newFragment(at(1, entryCount+1)), at(1, entryCount)); reply.BaseIndex != 0 || reply.NeedsCheckpoint {
+	reply := f.receiveAppend(2, newFragment(at(1, entryCount+1)), at(1, entryCount))
+	if reply.BaseIndex != 0 || reply.NeedsCheckpoint {
 		t.Errorf("got %+v after the backfill, expected no gap", reply)
 	}
 	f.beginEpoch(processes{1, 5, 6}, processes{})
@@ -62,11 +67,14 @@ func TestBackfillStartsWithShardThatHasNoCompleteFollower(t *testing.T) {
 	f := newShardedFixture(t, 2, processes{2, 3, 4}, processes{})
 	f.changeMap(func(m *clustermap.Map) {
 		for id, replicas := range []processes{{2, 3, 1}, {2, 5, 1}} {
-			m.Shards[id].Configs = append(slices.Clone(m.Shards[id].Configs), clustermap.Config{Epoch: 2, Replicas: replicas, IsActive: true})
+			m.Shards[id].Configs = append(slices.Clone(m.Shards[id].Configs),
+				clustermap.Config{Epoch: 2, Replicas: replicas, IsActive: true})
 		}
 	})
 	for id := range record.ShardID(2) {
-		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: id, Epoch: 2}, Durable: at(1, 10), Fragment: newFragment(at(1, 10), 2)})
+		f.receive(2, wire.FrameAppend, &protocol.Append{
+			Header: protocol.Header{Shard: id, Epoch: 2}, Durable: at(1, 10), Fragment: newFragment(at(1, 10), 2),
+		})
 	}
 	f.advance(0)
 	if transfers := f.host.backfiller.transfers; len(transfers) != 1 || transfers[0].shard.id != 1 {
@@ -108,7 +116,8 @@ func TestRemovedLearnerDropsItsLog(t *testing.T) {
 	f.setLearners(processes{1})
 	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.expectLogEnd(at(1, 1))
-	if f.setLearners(processes{}); len(f.host.held) != 0 {
+	f.setLearners(processes{})
+	if len(f.host.held) != 0 {
 		t.Error("the former learner still holds the shard")
 	}
 }
@@ -118,7 +127,8 @@ func TestLearnerFlushesOnlyEntriesOfEarlierEpochs(t *testing.T) {
 	expectFlushedIndex := func(expected uint64) {
 		t.Helper()
 		f.advance(f.host.Stream.GetFollowerDelay())
-		if f.executor.RunTasks(); !f.host.IsFlushed() || f.host.shards[0].submittedIndex != expected {
+		f.executor.RunTasks()
+		if !f.host.IsFlushed() || f.host.shards[0].submittedIndex != expected {
 			t.Fatalf("flushed through index %d, expected %d", f.host.shards[0].submittedIndex, expected)
 		}
 	}
@@ -126,7 +136,8 @@ func TestLearnerFlushesOnlyEntriesOfEarlierEpochs(t *testing.T) {
 	f.beginEpoch(processes{2, 3, 4}, processes{})
 	f.setLearners(processes{1})
 	f.receiveAppend(2, newFragment(at(1, 1), 2, 2), at(0, 0))
-	if expectFlushedIndex(1); f.host.shards[0].newStoredAnswer().End != at(1, 1) {
+	expectFlushedIndex(1)
+	if f.host.shards[0].newStoredAnswer().End != at(1, 1) {
 		t.Error("the stored answer ends in entries that are not flushed")
 	}
 	f.beginEpoch(processes{2, 1, 3}, processes{})
@@ -143,8 +154,10 @@ func TestEmptyLearnerStartsAtDurablePoint(t *testing.T) {
 	f.setLearners(processes{4})
 	probe := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil)
 	f.receive(4, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: probe.Round})
-	if fragment := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil).Fragment; fragment.Previous != at(1, 1) || fragment.End() != at(1, 2) {
-		t.Errorf("the learner got the entries in (%v, %v], expected only the unflushed one", fragment.Previous, fragment.End())
+	fragment := protocol.ReadAppend(f.takeLast(4, wire.FrameAppend), nil).Fragment
+	if fragment.Previous != at(1, 1) || fragment.End() != at(1, 2) {
+		t.Errorf("the learner got the entries in (%v, %v], expected only the unflushed one",
+			fragment.Previous, fragment.End())
 	}
 }
 
@@ -156,7 +169,8 @@ func TestStoppedLearnerStaysFlushedInNextEpoch(t *testing.T) {
 	f.advance(promptFlushDelay)
 	f.executor.RunTasks()
 	wasFlushed := f.host.IsFlushed()
-	if f.beginEpoch(processes{2, 1, 3}, processes{}); !wasFlushed || !f.host.IsFlushed() {
+	f.beginEpoch(processes{2, 1, 3}, processes{})
+	if !wasFlushed || !f.host.IsFlushed() {
 		t.Errorf("IsFlushed went from %v to %v, expected true throughout", wasFlushed, f.host.IsFlushed())
 	}
 }

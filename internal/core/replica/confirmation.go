@@ -46,7 +46,8 @@ func (o *owner) requestConfirmation() uint64 {
 
 func (r *recipient) requestConfirmation() {
 	c := r.channel
-	if r.awaitedRound = r.owner.awaitedRound; r.awaitedRound > c.confirmedRound && !r.isConfirming {
+	r.awaitedRound = r.owner.awaitedRound
+	if r.awaitedRound > c.confirmedRound && !r.isConfirming {
 		r.isConfirming, c.confirming = true, append(c.confirming, r)
 	}
 	if r.awaitedRound > c.requestedRound {
@@ -67,7 +68,8 @@ func (t *transmitter) scheduleConfirmation(c *channel) {
 
 // repeatConfirmation asks again if a reply still waits for the peer.
 func (t *transmitter) repeatConfirmation(c *channel) {
-	if c.pruneConfirming(); len(c.confirming) > 0 {
+	c.pruneConfirming()
+	if len(c.confirming) > 0 {
 		t.scheduleConfirmation(c)
 	}
 }
@@ -99,7 +101,8 @@ func (t *transmitter) sendConfirmations() {
 func (t *transmitter) handleConfirmation(from *peer.Link, reply *protocol.Confirmation) {
 	c := t.byProcess[from.Incarnation]
 	// A peer sends its map before any frame that depends on it, so a newer one has been lost.
-	if c == nil || reply.Round <= c.confirmedRound || reply.Round > c.requestedRound || reply.MapVersion > t.current.Version {
+	if c == nil || reply.Round <= c.confirmedRound ||
+		reply.Round > c.requestedRound || reply.MapVersion > t.current.Version {
 		return
 	}
 	c.confirmedRound, c.awaitedSince = reply.Round, t.Executor.Now()

@@ -50,23 +50,34 @@ func newFixture(t *testing.T, replicas, witnesses processes) *fixture {
 
 // newShardedFixture gives all shards the same configuration.
 func newShardedFixture(t testing.TB, shardCount int, replicas, witnesses processes) *fixture {
-	f := &fixture{TB: t, executor: tasktest.Executor{Time: time.Second}, current: &clustermap.Map{ClusterVersion: clusterversion.Newest, Shards: make([]clustermap.Shard, shardCount)}}
+	f := &fixture{
+		TB: t, executor: tasktest.Executor{Time: time.Second},
+		current: &clustermap.Map{ClusterVersion: clusterversion.Newest, Shards: make([]clustermap.Shard, shardCount)},
+	}
 	logger, client := slog.New(slog.DiscardHandler), bucket.Client{Store: memstore.New(), Runtime: &f.executor}
-	peers := peer.NewTable(peer.Config{GetWallTimeMs: func() int64 { return testTimeMs }, Logger: logger}, &f.executor, clustermap.Stored{Map: f.current})
+	peers := peer.NewTable(peer.Config{
+		GetWallTimeMs: func() int64 { return testTimeMs }, Logger: logger,
+	}, &f.executor, clustermap.Stored{Map: f.current})
 	for process := self; process <= processCount; process++ {
-		f.current.Members = append(f.current.Members, clustermap.Member{Identity: clustermap.Identity{Incarnation: process, ID: process.String()}})
+		f.current.Members = append(f.current.Members, clustermap.Member{
+			Identity: clustermap.Identity{Incarnation: process, ID: process.String()},
+		})
 		if process != self {
 			peers.HandleConnected(process, &f.senders[process])
 		}
 	}
 	f.current.IndexMembers()
 	writer := logstream.NewWriter(logstream.WriterConfig{
-		Stream: logstream.Stream{Client: client, ID: self}, ShardCount: shardCount, OnFatal: func(err error) { t.Error(err) }, Logger: logger,
+		Stream: logstream.Stream{Client: client, ID: self}, ShardCount: shardCount,
+		OnFatal: func(err error) { t.Error(err) }, Logger: logger,
 	}, &f.executor)
 	f.host = NewHost(Config{
 		Self: self, Executor: &f.executor, Bucket: client, Peers: peers, Stream: writer, Logger: logger,
 		Engine: storage.NewEngine(storage.Config{}, &f.executor, client),
-		Limits: Limits{BufferBytes: testBufferBytes, FollowerLogBytes: 1 << 30, SegmentBytes: 1 << 30, MaxResendBytes: 1 << 20, TransferBytes: 1 << 20},
+		Limits: Limits{
+			BufferBytes: testBufferBytes, FollowerLogBytes: 1 << 30, SegmentBytes: 1 << 30, MaxResendBytes: 1 << 20,
+			TransferBytes: 1 << 20,
+		},
 	}, shardCount)
 	f.beginEpoch(replicas, witnesses)
 	return f
@@ -83,7 +94,9 @@ func (f *fixture) beginEpoch(replicas, witnesses processes) {
 	f.changeMap(func(m *clustermap.Map) {
 		for index := range m.Shards {
 			shard := &m.Shards[index]
-			config := clustermap.Config{Epoch: shard.Current().Epoch + 1, Replicas: replicas, Witnesses: witnesses, IsActive: true}
+			config := clustermap.Config{
+				Epoch: shard.Current().Epoch + 1, Replicas: replicas, Witnesses: witnesses, IsActive: true,
+			}
 			shard.Configs = append(slices.Clone(shard.Configs), config)
 		}
 	})
@@ -100,7 +113,9 @@ func (f *fixture) getHeader() protocol.Header {
 	return protocol.Header{Shard: 0, Epoch: f.current.Shards[0].Current().Epoch}
 }
 
-func (f *fixture) receive(from clustermap.Incarnation, frameType wire.FrameType, message interface{ AppendTo([]byte) []byte }) {
+func (f *fixture) receive(
+	from clustermap.Incarnation, frameType wire.FrameType, message interface{ AppendTo([]byte) []byte },
+) {
 	f.Helper()
 	if err := f.host.HandleFrame(f.host.Peers.Get(from), frameType, message.AppendTo(nil)); err != nil {
 		f.Fatal(err)
@@ -129,7 +144,9 @@ func (f *fixture) acknowledge(follower clustermap.Incarnation) {
 		f.Fatalf("no append was sent to process %d", follower)
 	}
 	message := protocol.ReadAppend(d, nil)
-	f.receive(follower, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: message.Round, IsAccepted: true, End: message.Fragment.End()})
+	f.receive(follower, wire.FrameAppendReply, &protocol.AppendReply{
+		Header: f.getHeader(), Round: message.Round, IsAccepted: true, End: message.Fragment.End(),
+	})
 }
 
 // confirm answers the last request for a confirmation that was sent to process.
@@ -150,8 +167,12 @@ func newRequestID(timeMs int64, counter uint32) (id record.RequestID) {
 
 func (f *fixture) encodeWrite(account string, valueBytes int) []byte {
 	f.requestCount++
-	write := record.AppendWriteHeader(nil, &record.WriteHeader{ID: newRequestID(testTimeMs, f.requestCount), Account: []byte(account), OperationCount: 1})
-	return record.AppendOperation(write, &record.Operation{Collection: []byte("c"), Key: []byte("k"), Value: make([]byte, valueBytes)})
+	write := record.AppendWriteHeader(nil, &record.WriteHeader{
+		ID: newRequestID(testTimeMs, f.requestCount), Account: []byte(account), OperationCount: 1,
+	})
+	return record.AppendOperation(write, &record.Operation{
+		Collection: []byte("c"), Key: []byte("k"), Value: make([]byte, valueBytes),
+	})
 }
 
 func (f *fixture) sendWrite(encoded []byte) {
@@ -160,7 +181,8 @@ func (f *fixture) sendWrite(encoded []byte) {
 }
 
 func (f *fixture) sendRead(account string) {
-	f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte(account)}))
+	f.host.HandleRequest(Call{Client: &f.client},
+		record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte(account)}))
 	f.host.Advance(time.Hour)
 }
 

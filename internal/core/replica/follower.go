@@ -31,7 +31,9 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 		// Silence makes the owner treat this follower as late, and probe it again.
 		return
 	}
-	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: s.log.End(), BaseIndex: s.durable.Index}
+	reply := protocol.AppendReply{
+		Header: s.getHeader(), Round: message.Round, End: s.log.End(), BaseIndex: s.durable.Index,
+	}
 	// The base is durable, so every owner's log agrees with this one up to it.
 	if fragment.Previous.Index < s.log.Base().Index || s.log.Contains(fragment.Previous) {
 		s.appendFragment(fragment, &h.memory.chunks, h.Executor.Now())
@@ -73,7 +75,8 @@ func (h *Host) learnProgress(s *shard, message *protocol.Append) {
 	if message.Durable.IsAfter(s.durable) && s.log.Contains(message.Durable) {
 		s.setDurable(message.Durable)
 	}
-	if position := message.Checkpoint.Position; position.IsAfter(s.checkpoint.Position) && position.Index <= s.durable.Index {
+	position := message.Checkpoint.Position
+	if position.IsAfter(s.checkpoint.Position) && position.Index <= s.durable.Index {
 		s.checkpoint = message.Checkpoint
 		h.memory.trimLog(s, position.Index)
 		h.Stream.Release(s.id, position)

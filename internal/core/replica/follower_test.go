@@ -11,7 +11,9 @@ import (
 )
 
 // receiveAppend returns the follower's reply, or nil.
-func (f *fixture) receiveAppend(from clustermap.Incarnation, fragment record.Fragment, durable record.Position) *protocol.AppendReply {
+func (f *fixture) receiveAppend(
+	from clustermap.Incarnation, fragment record.Fragment, durable record.Position,
+) *protocol.AppendReply {
 	f.Helper()
 	f.receive(from, wire.FrameAppend, &protocol.Append{Header: f.getHeader(), Durable: durable, Fragment: fragment})
 	if d := f.takeLast(from, wire.FrameAppendReply); d != nil {
@@ -33,7 +35,8 @@ func TestFollowerAcceptsOnlyContiguousEntriesOfCurrentOwner(t *testing.T) {
 	}
 	stale := &protocol.Append{Header: f.getHeader(), Fragment: newFragment(at(1, 2), 1)}
 	f.beginEpoch(processes{2, 1, 4}, processes{})
-	if f.receive(2, wire.FrameAppend, stale); f.takeLast(2, wire.FrameAppendReply) != nil {
+	f.receive(2, wire.FrameAppend, stale)
+	if f.takeLast(2, wire.FrameAppendReply) != nil {
 		t.Error("an append of an older epoch got a reply")
 	}
 	f.expectLogEnd(at(1, 2))
@@ -43,7 +46,8 @@ func TestFollowerTruncatesOnlyAtConflictAndFlushesReplacement(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	f.receiveAppend(2, newFragment(at(0, 0), 1, 1, 1, 1), at(0, 0))
 	f.advance(f.host.Stream.GetFollowerDelay())
-	if f.executor.RunTasks(); !f.host.IsFlushed() {
+	f.executor.RunTasks()
+	if !f.host.IsFlushed() {
 		t.Fatal("the follower has not flushed entries that the owner did not")
 	}
 	f.beginEpoch(processes{3, 1, 4}, processes{})
@@ -52,7 +56,8 @@ func TestFollowerTruncatesOnlyAtConflictAndFlushesReplacement(t *testing.T) {
 	}
 	f.expectLogEnd(at(1, 4))
 	f.receiveAppend(3, newFragment(at(1, 1), 1, 2), at(0, 0))
-	if f.expectLogEnd(at(2, 3)); f.host.IsFlushed() {
+	f.expectLogEnd(at(2, 3))
+	if f.host.IsFlushed() {
 		t.Error("an entry that replaced a flushed one counts as flushed")
 	}
 }
@@ -64,7 +69,8 @@ func TestFollowerFlushesOnceMapShowsOwnerAsDown(t *testing.T) {
 		f.beginEpoch(replicas, processes{})
 		f.changeMap(func(m *clustermap.Map) { m.FindMember(2).State = clustermap.Down })
 		f.advance(promptFlushDelay)
-		if f.executor.RunTasks(); !f.host.IsFlushed() {
+		f.executor.RunTasks()
+		if !f.host.IsFlushed() {
 			t.Errorf("with the replicas %v, the entry is not flushed after %v", replicas, promptFlushDelay)
 		}
 	}
@@ -81,7 +87,8 @@ func TestFullFollowerResumesUnderContinuousLoad(t *testing.T) {
 	// The other follower commits, so the durable point passes this log but trails the owner's.
 	f.receiveAppend(2, newFragment(at(1, 3), 1), at(1, 2))
 	f.advance(time.Millisecond)
-	if reply := f.receiveAppend(2, newFragment(at(1, 4), 1), at(1, 2)); reply == nil || reply.IsAccepted || reply.End != at(1, 2) {
+	reply := f.receiveAppend(2, newFragment(at(1, 4), 1), at(1, 2))
+	if reply == nil || reply.IsAccepted || reply.End != at(1, 2) {
 		t.Fatalf("got %+v, expected a request for the entries after the durable point", reply)
 	}
 }
@@ -94,7 +101,8 @@ func TestStoppedFollowerFlushesAndOnlyAnswersNewOwners(t *testing.T) {
 		t.Errorf("a stopped follower replied %+v", reply)
 	}
 	f.advance(promptFlushDelay)
-	if f.executor.RunTasks(); !f.host.IsFlushed() {
+	f.executor.RunTasks()
+	if !f.host.IsFlushed() {
 		t.Error("a stopped follower has not flushed")
 	}
 	f.beginEpoch(processes{3, 4, 5}, processes{})

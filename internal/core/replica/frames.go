@@ -60,7 +60,8 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		}
 	case wire.FrameFetch:
 		if message := protocol.ReadFetch(d); d.Finish() == nil {
-			message.Header, message.Fragment = s.getHeader(), s.FindFragment(message.Last, message.AfterIndex, h.Limits.TransferBytes)
+			message.Header, message.Fragment = s.getHeader(),
+				s.FindFragment(message.Last, message.AfterIndex, h.Limits.TransferBytes)
 			from.Send(wire.FrameFetchReply, message.AppendTo)
 		}
 	case wire.FrameFetchReply:

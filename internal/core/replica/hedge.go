@@ -25,7 +25,7 @@ const (
 	estimateLifetime = 5 * time.Second
 	// Hedges for jitter may add one byte for every appendBytesPerHedgeByte.
 	appendBytesPerHedgeByte = 32
-	// Each tick expires 1/budgetDecayDivisor of the budget or debt, so that a fault has no lasting effect.
+	// Each tick expires 1/budgetDecayDivisor of the budget or deficit, so that a fault has no lasting effect.
 	budgetDecayDivisor = 16
 	// At the start of an epoch, followers get the time to receive the unflushed entries at
 	// catchUpBytesPerSecond, up to maxCatchUpDelay.
@@ -71,7 +71,8 @@ func (t *transmitter) updateMaxHedgeDelay() {
 			quantiles = append(quantiles, c.quantile)
 		}
 	}
-	if slices.Sort(quantiles); len(quantiles) > 0 {
+	slices.Sort(quantiles)
+	if len(quantiles) > 0 {
 		t.maxHedgeDelay = outlierFactor * quantiles[(len(quantiles)-1)/2]
 	}
 }
@@ -151,7 +152,8 @@ func (o *owner) maybeHedgeAtOnce() {
 func (o *owner) findSlowerFollower() (slower, other *channel, askedAt time.Duration) {
 	index, w := max(o.commitIndex+1, o.startIndex), o.waiters.Peek()
 	for slot, r := range o.recipients[:firstWitnessSlot] {
-		switch slower = o.recipients[1-slot].channel; {
+		slower = o.recipients[1-slot].channel
+		switch {
 		case r.matchIndex >= index:
 			return slower, r.channel, o.log.GetArrival(index)
 		case w != nil && w.round > o.confirmedRound && r.channel.confirmedRound >= w.round:
@@ -210,10 +212,12 @@ func (o *owner) selectWitnesses(selected []*recipient, waited, limit time.Durati
 // getCatchUpEnd returns when the start of the epoch may be hedged. Each witness would need all unflushed
 // entries too, and their copies would delay the followers' and the flush on the owner's own link.
 func (o *owner) getCatchUpEnd() time.Duration {
-	if o.commitIndex >= o.startIndex || o.durable.Index >= o.startIndex || !o.recipients[0].channel.isUsable() || !o.recipients[1].channel.isUsable() {
+	if o.commitIndex >= o.startIndex || o.durable.Index >= o.startIndex ||
+		!o.recipients[0].channel.isUsable() || !o.recipients[1].channel.isUsable() {
 		return 0
 	}
-	return o.epochStartedAt + min(time.Duration(o.log.CountBytes(o.durable.Index, o.startIndex))*(time.Second/catchUpBytesPerSecond), maxCatchUpDelay)
+	return o.epochStartedAt + min(time.Duration(
+		o.log.CountBytes(o.durable.Index, o.startIndex))*(time.Second/catchUpBytesPerSecond), maxCatchUpDelay)
 }
 
 // hedge gives all that is outstanding to witnesses. It returns the time of the next check, if that is before limit.
@@ -258,7 +262,10 @@ func (r *recipient) sendHedge() {
 	o := r.owner
 	base := max(o.durable.Index, min(o.recipients[0].matchIndex, o.recipients[1].matchIndex, o.commitIndex))
 	r.sentIndex = max(r.sentIndex, base)
-	message := protocol.Hedge{Header: o.getHeader(), Round: r.sentRound, Base: o.log.GetPosition(base), Durable: o.durable, Fragment: o.log.GetFragment(r.sentIndex, r.sentIndex)}
+	message := protocol.Hedge{
+		Header: o.getHeader(), Round: r.sentRound, Base: o.log.GetPosition(base), Durable: o.durable,
+		Fragment: o.log.GetFragment(r.sentIndex, r.sentIndex),
+	}
 	if r.sentIndex < r.hedgedIndex {
 		message.Fragment = r.takeFragment(&o.host.Stats.HedgeBytes)
 	}

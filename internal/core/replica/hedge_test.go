@@ -37,7 +37,10 @@ func (f *fixture) acknowledgeHedge(witness clustermap.Incarnation) protocol.Hedg
 		f.Fatalf("no hedge was sent to process %d", witness)
 	}
 	hedge := protocol.ReadHedge(d, nil)
-	f.receive(witness, wire.FrameHedgeReply, &protocol.AppendReply{Header: f.getHeader(), Round: hedge.Round, IsAccepted: true, End: hedge.Fragment.End(), BaseIndex: hedge.Base.Index})
+	f.receive(witness, wire.FrameHedgeReply, &protocol.AppendReply{
+		Header: f.getHeader(), Round: hedge.Round, IsAccepted: true, End: hedge.Fragment.End(),
+		BaseIndex: hedge.Base.Index,
+	})
 	return hedge
 }
 
@@ -64,7 +67,8 @@ func (f *fixture) receiveHedge(base record.Position, fragment record.Fragment) *
 func (f *fixture) expectWitnessFragments(expected ...protocol.WitnessFragment) {
 	f.Helper()
 	f.receive(2, wire.FrameLogQuery, f.getHeader())
-	if actual := protocol.ReadLogAnswer(f.takeLast(2, wire.FrameLogAnswer), f.getHeader()).WitnessFragments; !slices.Equal(actual, expected) {
+	actual := protocol.ReadLogAnswer(f.takeLast(2, wire.FrameLogAnswer), f.getHeader()).WitnessFragments
+	if !slices.Equal(actual, expected) {
 		f.Fatalf("the witness holds %v, expected %v", actual, expected)
 	}
 }
@@ -79,7 +83,8 @@ func TestLateFollowerIsReplacedByTwoWitnesses(t *testing.T) {
 		t.Errorf("the hedge is due after %v, expected %v", deadline-f.executor.Time, testRoundTrip)
 	}
 	f.advance(testRoundTrip)
-	if hedge := f.acknowledgeHedge(4); hedge.Base != at(1, 1) || hedge.Fragment.Previous != at(1, 1) || hedge.Fragment.End() != at(1, 2) {
+	hedge := f.acknowledgeHedge(4)
+	if hedge.Base != at(1, 1) || hedge.Fragment.Previous != at(1, 1) || hedge.Fragment.End() != at(1, 2) {
 		t.Errorf("got the hedge %+v, expected only what the late follower lacks", hedge)
 	}
 	f.expectReplies()
@@ -140,7 +145,7 @@ func TestExceededBudgetHedgesOnlyOutliersUntilItDecays(t *testing.T) {
 	}
 	commitOnFollowers(8 * budgetDecayDivisor)
 	if delay := measureHedgeDelay(); delay >= outlierDelay {
-		t.Errorf("the delay after the debt has expired is %v, expected less than %v", delay, outlierDelay)
+		t.Errorf("the delay after the deficit has expired is %v, expected less than %v", delay, outlierDelay)
 	}
 }
 
@@ -183,7 +188,9 @@ func TestReadsOfAllShardsShareOneConfirmation(t *testing.T) {
 	f := newShardedFixture(t, shardCount, processes{1, 2, 3}, processes{})
 	f.senders[3].TakeFrames()
 	for shard := range record.ShardID(shardCount) {
-		f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte(findAccount(shard, shardCount))}))
+		f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &record.Query{
+			Kind: record.QueryAccount, Account: []byte(findAccount(shard, shardCount)),
+		}))
 	}
 	f.host.Advance(time.Hour)
 	if frames := f.senders[3].TakeFrames(); len(frames) != 1 {
@@ -232,7 +239,8 @@ func TestWitnessKeepsOneContiguousFragmentForEachEpoch(t *testing.T) {
 	}
 	f.expectWitnessFragments(protocol.WitnessFragment{Epoch: 1, Base: at(1, 2), End: at(1, 5)})
 	f.receiveHedge(at(1, 5), newFragment(at(1, 5)))
-	emptied, stale := protocol.WitnessFragment{Epoch: 1, Base: at(1, 5), End: at(1, 5)}, &protocol.Hedge{Header: f.getHeader(), Fragment: newFragment(at(1, 5), 1)}
+	emptied := protocol.WitnessFragment{Epoch: 1, Base: at(1, 5), End: at(1, 5)}
+	stale := &protocol.Hedge{Header: f.getHeader(), Fragment: newFragment(at(1, 5), 1)}
 
 	f.beginEpoch(processes{2, 3, 5}, processes{1, 4, 6})
 	f.receive(2, wire.FrameHedge, stale)
@@ -242,14 +250,17 @@ func TestWitnessKeepsOneContiguousFragmentForEachEpoch(t *testing.T) {
 		f.beginEpoch(replicas, processes{})
 		f.expectWitnessFragments(emptied, second)
 	}
-	if f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = 4 }); len(f.host.held) != 0 {
+	f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = 4 })
+	if len(f.host.held) != 0 {
 		t.Error("the witness still holds superseded epochs")
 	}
 }
 
 func TestFullWitnessRefusesUntilItsBaseRises(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
-	f.receiveHedge(at(0, 0), record.Fragment{Entries: []record.Entry{record.NewEntry(at(1, 1), record.EntryStart, make([]byte, testBufferBytes))}})
+	f.receiveHedge(at(0, 0), record.Fragment{
+		Entries: []record.Entry{record.NewEntry(at(1, 1), record.EntryStart, make([]byte, testBufferBytes))},
+	})
 	if reply := f.receiveHedge(at(0, 0), newFragment(at(1, 1), 1)); reply != nil {
 		t.Errorf("a full witness replied %+v", reply)
 	}
@@ -276,7 +287,8 @@ func TestFullWitnessAcceptsEntriesThroughStartOfNextEpoch(t *testing.T) {
 func TestStoppedWitnessNeitherStoresNorConfirms(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1, 5, 6})
 	f.host.Stop()
-	if f.receive(2, wire.FrameConfirm, &protocol.Confirmation{Round: 1}); f.takeLast(2, wire.FrameConfirmReply) != nil {
+	f.receive(2, wire.FrameConfirm, &protocol.Confirmation{Round: 1})
+	if f.takeLast(2, wire.FrameConfirmReply) != nil {
 		t.Error("a stopped witness confirmed a read")
 	}
 	if reply := f.receiveHedge(at(0, 0), newFragment(at(0, 0), 1)); reply != nil {

@@ -120,8 +120,10 @@ func NewHost(config Config, shardCount int) *Host {
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
 	h.backfiller = backfiller{environment: shared, memory: &h.memory, indexer: &h.indexer}
 	h.recoveries = recovery.NewManager(recovery.Config{
-		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket, Peers: config.Peers, StreamReadBytes: config.Limits.StreamReadBytes,
-		ReadCheckpoint: config.Engine.ReadCheckpoint, GetMemoryLimit: h.memory.getRecoveryLimit, OnChange: func() { h.needsReport = true }, Logger: config.Logger,
+		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket,
+		Peers: config.Peers, StreamReadBytes: config.Limits.StreamReadBytes,
+		ReadCheckpoint: config.Engine.ReadCheckpoint, GetMemoryLimit: h.memory.getRecoveryLimit,
+		OnChange: func() { h.needsReport = true }, Logger: config.Logger,
 	})
 	h.answerWriter = h.recoveries.NewAnswerWriter(h.flushForAnswers)
 	return h
@@ -146,7 +148,8 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 		if s == nil {
 			continue
 		}
-		if h.adoptShard(s, entry); s.config.Owner() == h.Self {
+		h.adoptShard(s, entry)
+		if s.config.Owner() == h.Self {
 			h.owned = append(h.owned, s)
 		}
 		if hasRole || !s.log.End().IsZero() || len(s.witnessFragments) > 0 {
@@ -181,7 +184,9 @@ func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 		s.owner.updateLearners()
 	case s.recovery == nil:
 		s.log.ShareEntries()
-		s.recovery = h.recoveries.Begin(recoveringShard{s, h}, func(result recovery.Result) { h.beginOwnership(s, result) })
+		s.recovery = h.recoveries.Begin(recoveringShard{s, h}, func(result recovery.Result) {
+			h.beginOwnership(s, result)
+		})
 		fallthrough
 	default:
 		s.recovery.Advance()

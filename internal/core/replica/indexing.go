@@ -38,8 +38,10 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 
 // applyBatch applies one batch, and reports whether entries remain. Owners precede standbys.
 func (x *indexer) applyBatch(now time.Duration) bool {
-	budget := uint64(min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
-	if x.lastBatchAt = now; len(x.owners) == 0 {
+	budget := uint64(
+		min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
+	x.lastBatchAt = now
+	if len(x.owners) == 0 {
 		return x.standbys.applyBatch(now, budget/standbyBatchDivisor)
 	}
 	for ; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
@@ -52,7 +54,8 @@ func (x *indexer) applyBatch(now time.Duration) bool {
 			o.store.Apply(entry)
 		}
 		o.host.memory.unindexedBytes -= o.log.CountBytes(o.appliedIndex, o.appliedIndex+count)
-		if o.appliedIndex, budget = o.appliedIndex+count, budget-count; !o.isIndexed() {
+		o.appliedIndex, budget = o.appliedIndex+count, budget-count
+		if !o.isIndexed() {
 			break
 		}
 		o.store.SetDurable(o.durable)

@@ -15,11 +15,15 @@ func inheritLogs(t *testing.T, entryCounts ...int) *fixture {
 	f := newShardedFixture(t, len(entryCounts), processes{2, 1, 3}, processes{})
 	for shard, count := range entryCounts {
 		fragment := newFragment(at(0, 0), slices.Repeat([]record.Epoch{1}, count)...)
-		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 1}, Fragment: fragment})
+		f.receive(2, wire.FrameAppend, &protocol.Append{
+			Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 1}, Fragment: fragment,
+		})
 	}
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	for shard := range entryCounts {
-		f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 2}})
+		f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{
+			Header: protocol.Header{Shard: record.ShardID(shard), Epoch: 2},
+		})
 	}
 	return f
 }
@@ -32,8 +36,10 @@ func TestLongIterationsIndexMore(t *testing.T) {
 		expected uint64
 	}{{0, minIndexBatchCount}, {10 * time.Millisecond, 10 * indexedEntriesPerMs}, {time.Second, maxIndexBatchCount}} {
 		before := o.appliedIndex
-		if f.advance(step.duration); o.appliedIndex-before != step.expected {
-			t.Errorf("indexed %d entries after an iteration of %v, expected %d", o.appliedIndex-before, step.duration, step.expected)
+		f.advance(step.duration)
+		if o.appliedIndex-before != step.expected {
+			t.Errorf("indexed %d entries after an iteration of %v, expected %d",
+				o.appliedIndex-before, step.duration, step.expected)
 		}
 	}
 }
@@ -41,6 +47,7 @@ func TestLongIterationsIndexMore(t *testing.T) {
 func TestShortLogIsIndexedBeforeLongOne(t *testing.T) {
 	f := inheritLogs(t, 10*minIndexBatchCount, 10)
 	if long, short := f.host.shards[0].owner, f.host.shards[1].owner; long.isIndexed() || !short.isIndexed() {
-		t.Errorf("%d and %d entries remain, expected some of only the long log", long.countUnindexed(), short.countUnindexed())
+		t.Errorf("%d and %d entries remain, expected some of only the long log",
+			long.countUnindexed(), short.countUnindexed())
 	}
 }

@@ -81,7 +81,8 @@ func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
 }
 
 func (m *logMemory) canBackfill(s *shard) bool {
-	return s.config.NextOwner == m.Self && m.hasRoomToOwn || !s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/marginDivisor
+	return s.config.NextOwner == m.Self && m.hasRoomToOwn ||
+		!s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/marginDivisor
 }
 
 func (m *logMemory) trimLog(s *shard, index uint64) {
@@ -122,7 +123,8 @@ func (m *logMemory) visitShards(shards []*shard) {
 		if s.transfer != nil {
 			cachedBytes += s.transfer.sizeBytes
 		}
-		if sizes.cachedBytes += cachedBytes; s.config.NextOwner == m.Self {
+		sizes.cachedBytes += cachedBytes
+		if s.config.NextOwner == m.Self {
 			sizes.incomingBytes += cachedBytes
 		}
 	}
@@ -149,8 +151,12 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes int64) {
 
 // evictEntries drops the durable entries of the largest logs that are not exempt, and returns the excess that is left.
 func (m *logMemory) evictEntries(excessBytes int64, isExempt func(*shard) bool) int64 {
-	candidates := slices.DeleteFunc(slices.Clone(m.held), func(s *shard) bool { return s.countCachedBytes() == 0 || isExempt(s) })
-	slices.SortStableFunc(candidates, func(a, b *shard) int { return cmp.Compare(b.countCachedBytes(), a.countCachedBytes()) })
+	candidates := slices.DeleteFunc(slices.Clone(m.held), func(s *shard) bool {
+		return s.countCachedBytes() == 0 || isExempt(s)
+	})
+	slices.SortStableFunc(candidates, func(a, b *shard) int {
+		return cmp.Compare(b.countCachedBytes(), a.countCachedBytes())
+	})
 	for index := 0; index < len(candidates) && excessBytes > 0; index++ {
 		s := candidates[index]
 		excessBytes, s.isEvicted = excessBytes-s.countCachedBytes(), true

@@ -175,7 +175,8 @@ func (o *owner) getNextPosition() record.Position {
 func (o *owner) logEntry(entry record.Entry) {
 	o.log.Append(entry, o.getNow())
 	flusher, sizeBytes := &o.host.flusher, int64(len(entry))+shardlog.EntryOverheadBytes
-	flusher.unflushedBytes, flusher.unsubmittedBytes = flusher.unflushedBytes+sizeBytes, flusher.unsubmittedBytes+sizeBytes
+	flusher.unflushedBytes += sizeBytes
+	flusher.unsubmittedBytes += sizeBytes
 	o.host.transmitter.markDirty(o)
 	o.maybeHedgeAtOnce()
 }
@@ -211,7 +212,8 @@ func (o *owner) popWaiter() {
 
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
-	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex && w.round <= o.confirmedRound; w = o.waiters.Peek() {
+	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex &&
+		w.round <= o.confirmedRound; w = o.waiters.Peek() {
 		o.host.responder.complete(w)
 		o.popWaiter()
 	}
@@ -256,7 +258,8 @@ func (o *owner) handleCheckpoint(checkpoint record.Checkpoint) {
 
 // getDelayAfter returns the age of the first entry of this epoch after index, or 0 if there is none.
 func (o *owner) getDelayAfter(index uint64) time.Duration {
-	if index = max(index+1, o.startIndex, o.log.Base().Index+1); index > o.log.End().Index {
+	index = max(index+1, o.startIndex, o.log.Base().Index+1)
+	if index > o.log.End().Index {
 		return 0
 	}
 	return o.getNow() - o.log.GetArrival(index)

@@ -47,7 +47,8 @@ func TestAppendedWriteIsNeverReportedAsRefused(t *testing.T) {
 			f.sendWrite(f.encodeWrite("a", 1))
 			f.sendRead("a")
 			test.interrupt(f)
-			if f.expectReplies(record.CodeOutcomeUnknown, test.readCode); f.host.responder.resultBytes != 0 {
+			f.expectReplies(record.CodeOutcomeUnknown, test.readCode)
+			if f.host.responder.resultBytes != 0 {
 				t.Errorf("%d bytes of requests are still held", f.host.responder.resultBytes)
 			}
 		})
@@ -59,11 +60,13 @@ func TestDurablePointNeedsCommitAndFlush(t *testing.T) {
 	s := f.host.shards[0]
 	f.sendWrite(f.encodeWrite("a", 1))
 	f.advance(f.host.Stream.GetOwnerDelay())
-	if f.executor.RunTasks(); !s.durable.IsZero() {
+	f.executor.RunTasks()
+	if !s.durable.IsZero() {
 		t.Errorf("the uncommitted entry %v is durable", s.durable)
 	}
 	f.sendWrite(f.encodeWrite("a", 1))
-	if f.acknowledge(2); s.durable != at(1, 1) {
+	f.acknowledge(2)
+	if s.durable != at(1, 1) {
 		t.Errorf("the durable point is %v, expected the flushed index 1", s.durable)
 	}
 }
@@ -78,11 +81,16 @@ func TestNewOwnerServesOnlyAfterSufficientAnswersAndStartEntry(t *testing.T) {
 	}
 	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 3)})
 	request := protocol.ReadFetch(f.takeLast(3, wire.FrameFetch))
-	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: request.Last, Fragment: newFragment(at(1, 1), 1, 1)})
+	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{
+		Header: f.getHeader(), Last: request.Last, Fragment: newFragment(at(1, 1), 1, 1),
+	})
 	f.expectLogEnd(at(2, 4))
 	f.confirm(4)
-	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 3)})
-	if f.expectReplies(); f.host.shards[0].owner.commitIndex != 0 {
+	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{
+		Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 3),
+	})
+	f.expectReplies()
+	if f.host.shards[0].owner.commitIndex != 0 {
 		t.Error("inherited entries committed before the start entry")
 	}
 	f.acknowledge(3)
@@ -107,7 +115,8 @@ func TestRecoveryWithoutDeadPairWaitsForLossReport(t *testing.T) {
 
 	setPairState(clustermap.Dead)
 	f.executor.RunTasks()
-	if report := f.host.ListShardReports()[0]; !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 1) {
+	report := f.host.ListShardReports()[0]
+	if !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 1) {
 		t.Fatalf("got %+v, expected a possible loss after index 1", report)
 	}
 	f.expectLogEnd(at(1, 1))
@@ -122,7 +131,9 @@ func TestDuplicateOfCommittedWriteWaitsForFreshConfirmation(t *testing.T) {
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK)
 	f.sendWrite(write)
-	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 1)})
+	f.receive(3, wire.FrameAppendReply, &protocol.AppendReply{
+		Header: f.getHeader(), Round: 1, IsAccepted: true, End: at(1, 1),
+	})
 	f.expectReplies()
 	f.confirm(2)
 	f.expectReplies(record.CodeOK)

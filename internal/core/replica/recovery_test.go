@@ -22,9 +22,14 @@ import (
 // entries 1 and 2 in two segments, of which the first is damaged.
 func (f *fixture) recoverFromDamagedStream() (damagedKey string) {
 	client := f.host.Bucket
-	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: client, ID: 2}, ShardCount: 1}, &f.executor)
+	writer := logstream.NewWriter(logstream.WriterConfig{
+		Stream: logstream.Stream{Client: client, ID: 2}, ShardCount: 1,
+	}, &f.executor)
 	for _, fragment := range []record.Fragment{newFragment(at(0, 0), 1), newFragment(at(1, 1), 1)} {
-		writer.Submit(logstream.Batch{Fragments: []logstream.ShardFragment{{Fragment: fragment}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+		writer.Submit(logstream.Batch{
+			Fragments: []logstream.ShardFragment{{Fragment: fragment}}, DurablePoints: []record.Position{{}},
+			OnFlushed: func() {},
+		})
 	}
 	f.executor.RunTasks()
 	objects, err := client.List(f.Context(), logstream.KeyPrefix)
@@ -60,7 +65,8 @@ func TestRecoveryTakesEntriesOfDamagedSegmentFromAnotherCopy(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	f.receiveAppend(2, newFragment(at(0, 0), 1), at(0, 0))
 	f.recoverFromDamagedStream()
-	if report := f.host.ListShardReports()[0]; !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 2) {
+	report := f.host.ListShardReports()[0]
+	if !report.CanStart || report.LossAfter == nil || *report.LossAfter != at(1, 2) {
 		t.Fatalf("got %+v, expected to start after index 2", report)
 	}
 }
@@ -72,22 +78,28 @@ func TestRecoveryRepeatsLateFetchRarelyAndReadsStreamsLast(t *testing.T) {
 	if f.takeLast(3, wire.FrameFetch) == nil {
 		t.Fatal("the missing entries were not requested")
 	}
-	if f.advance(recovery.FetchTimeout / 2); f.takeLast(3, wire.FrameFetch) != nil {
+	f.advance(recovery.FetchTimeout / 2)
+	if f.takeLast(3, wire.FrameFetch) != nil {
 		t.Error("the fetch was repeated before its timeout")
 	}
-	if f.advance(recovery.FetchTimeout / 2); f.takeLast(3, wire.FrameFetch) == nil {
+	f.advance(recovery.FetchTimeout / 2)
+	if f.takeLast(3, wire.FrameFetch) == nil {
 		t.Error("the fetch was not repeated after its timeout")
 	}
 	f.host.Peers.HandleDisconnected(3)
-	if f.advance(recovery.FetchTimeout); f.host.recoveries.CountStreamReads() > 0 {
+	f.advance(recovery.FetchTimeout)
+	if f.host.recoveries.CountStreamReads() > 0 {
 		t.Error("streams are read although the source may still return")
 	}
-	if f.advance(recovery.SourceTimeout - recovery.FetchTimeout); f.host.recoveries.CountStreamReads() == 0 {
+	f.advance(recovery.SourceTimeout - recovery.FetchTimeout)
+	if f.host.recoveries.CountStreamReads() == 0 {
 		t.Fatal("no stream is read after the source's timeout")
 	}
 
 	f.host.Peers.HandleConnected(3, &f.senders[3])
-	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Fragment: newFragment(at(0, 0), 1, 1, 1)})
+	f.receive(3, wire.FrameFetchReply, &protocol.Fetch{
+		Header: f.getHeader(), Last: at(1, 3), Fragment: newFragment(at(0, 0), 1, 1, 1),
+	})
 	f.expectLogEnd(at(2, 4))
 	if count := f.host.recoveries.CountStreamReads(); count > 0 {
 		t.Errorf("%d stream reads go on after the recovery has ended", count)
@@ -103,7 +115,8 @@ func TestSharedStreamReadOutlivesOneOfItsRecoveries(t *testing.T) {
 	})
 	f.beginEpoch(processes{1, 5, 6}, processes{})
 	f.changeMap(func(m *clustermap.Map) {
-		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs), clustermap.Config{Epoch: 3, Replicas: processes{5, 6}})
+		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs),
+			clustermap.Config{Epoch: 3, Replicas: processes{5, 6}})
 	})
 	if count := f.host.recoveries.CountStreamReads(); count != 3 {
 		t.Errorf("%d stream reads go on for shard 1, expected 3", count)
@@ -113,11 +126,15 @@ func TestSharedStreamReadOutlivesOneOfItsRecoveries(t *testing.T) {
 // writeStream gives process a stream in which each segment has one entry of every shard.
 func (f *fixture) writeStream(process clustermap.Incarnation, segmentCount uint64, bodyBytes int) {
 	shardCount := len(f.current.Shards)
-	writer := logstream.NewWriter(logstream.WriterConfig{Stream: logstream.Stream{Client: f.host.Bucket, ID: process}, ShardCount: shardCount}, &f.executor)
+	writer := logstream.NewWriter(logstream.WriterConfig{
+		Stream: logstream.Stream{Client: f.host.Bucket, ID: process}, ShardCount: shardCount,
+	}, &f.executor)
 	for index := range segmentCount {
 		batch := logstream.Batch{DurablePoints: make([]record.Position, shardCount), OnFlushed: func() {}}
 		for shard := range record.ShardID(shardCount) {
-			batch.Fragments = append(batch.Fragments, logstream.ShardFragment{Shard: shard, Fragment: newSizedFragment(index, index+1, bodyBytes)})
+			batch.Fragments = append(batch.Fragments, logstream.ShardFragment{
+				Shard: shard, Fragment: newSizedFragment(index, index+1, bodyBytes),
+			})
 		}
 		writer.Submit(batch)
 	}
@@ -135,7 +152,8 @@ func TestColdStartReadsFollowerStreamOnlyIfItEndsBeyondOwnerStream(t *testing.T)
 		if count := f.host.recoveries.CountStreamReads(); count != 1+extraCount {
 			t.Errorf("%d streams are read, expected %d", count, 1+extraCount)
 		}
-		if f.runFor(time.Second); !f.host.ListShardReports()[0].CanStart {
+		f.runFor(time.Second)
+		if !f.host.ListShardReports()[0].CanStart {
 			t.Errorf("got %+v, expected a loaded log", f.host.ListShardReports()[0])
 		}
 	}
@@ -159,11 +177,13 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 		for _, report := range f.host.ListShardReports() {
 			if report.CanStart {
 				losses = append(losses, clustermap.LossReport{Shard: report.Shard, Epoch: 2})
-			} else if f.host.shards[report.Shard].owner == nil && (!report.IsQueued || !strings.Contains(report.Cause, "memory")) {
+			} else if f.host.shards[report.Shard].owner == nil &&
+				(!report.IsQueued || !strings.Contains(report.Cause, "memory")) {
 				t.Fatalf("got %+v, expected a recovery that is queued for memory", report)
 			}
 		}
-		if expected := min(limitBytes/segmentCount/(bodyBytes+shardlog.EntryOverheadBytes), shardCount-startedCount); len(losses) != expected {
+		expected := min(limitBytes/segmentCount/(bodyBytes+shardlog.EntryOverheadBytes), shardCount-startedCount)
+		if len(losses) != expected {
 			t.Fatalf("%d logs are loaded at once, expected %d", len(losses), expected)
 		}
 		f.changeMap(func(m *clustermap.Map) { m.LossReports = losses })
@@ -181,7 +201,9 @@ func TestFirstPassOverStreamCompletesTheLogsThatFit(t *testing.T) {
 	f.executor.RunTasks()
 	f.advance(time.Second)
 	f.executor.RunTasks()
-	loaded := slices.DeleteFunc(f.host.ListShardReports(), func(report nodereport.Shard) bool { return !report.CanStart })
+	loaded := slices.DeleteFunc(f.host.ListShardReports(), func(report nodereport.Shard) bool {
+		return !report.CanStart
+	})
 	if len(loaded) != 5 {
 		t.Errorf("%d logs of 11 KB are loaded within 60 KB, expected 5", len(loaded))
 	}
@@ -195,7 +217,9 @@ func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 	for range 20 {
 		if d := f.takeLast(2, wire.FrameFetch); d != nil {
 			last := protocol.ReadFetch(d).Last
-			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: last, Fragment: newSizedFragment(last.Index-1, last.Index, 1000)})
+			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
+				Header: f.getHeader(), Last: last, Fragment: newSizedFragment(last.Index-1, last.Index, 1000),
+			})
 		}
 		f.advance(time.Millisecond)
 	}
@@ -207,7 +231,9 @@ func TestFetchesFromOnePeerAreBounded(t *testing.T) {
 	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	for shard := range record.ShardID(shardCount) {
-		f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: protocol.Header{Shard: shard, Epoch: 2}, End: at(1, 1)})
+		f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{
+			Header: protocol.Header{Shard: shard, Epoch: 2}, End: at(1, 1),
+		})
 	}
 	for _, expectedCount := range []int{recovery.MaxFetchCount, recovery.MaxFetchCount, 1, 0} {
 		var headers []protocol.Header
@@ -220,7 +246,9 @@ func TestFetchesFromOnePeerAreBounded(t *testing.T) {
 			t.Fatalf("%d fetches were sent at once, expected %d", len(headers), expectedCount)
 		}
 		for _, header := range headers {
-			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: header, Last: at(1, 1), Fragment: newSizedFragment(0, 1, 0)})
+			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
+				Header: header, Last: at(1, 1), Fragment: newSizedFragment(0, 1, 0),
+			})
 		}
 	}
 	if _, recoveringCount, _ := f.host.CountShards(); recoveringCount != 0 {
@@ -233,7 +261,8 @@ func TestRecoveryOlderThanLogNamesItsCause(t *testing.T) {
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(7, 10)})
 	for range 2 {
-		if failures := f.host.ListFailures(); len(failures) != 1 || !strings.Contains(failures[0].Message, at(7, 10).String()) {
+		failures := f.host.ListFailures()
+		if len(failures) != 1 || !strings.Contains(failures[0].Message, at(7, 10).String()) {
 			t.Fatalf("got the failures %+v, expected one that names the revision", failures)
 		}
 		f.runFor(3 * time.Second)
@@ -253,7 +282,8 @@ func TestLostSourceThatStillAnswersCausesOneRestart(t *testing.T) {
 			t.Fatalf("expected new queries: %t", isAskedAgain)
 		}
 	}
-	if f.advance(2 * peer.SilenceTimeout); f.host.recoveries.CountStreamReads() == 0 {
+	f.advance(2 * peer.SilenceTimeout)
+	if f.host.recoveries.CountStreamReads() == 0 {
 		t.Error("the recovery has not turned to the streams")
 	}
 }
@@ -262,13 +292,18 @@ func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
-	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10), Fragment: newSizedFragment(4, 10, 0)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
+		Header: f.getHeader(), Last: at(1, 10), Fragment: newSizedFragment(4, 10, 0),
+	})
 	f.senders[2].TakeFrames()
-	if f.beginEpoch(processes{1, 3, 5}, processes{}); f.takeLast(2, wire.FrameFetch) != nil {
+	f.beginEpoch(processes{1, 3, 5}, processes{})
+	if f.takeLast(2, wire.FrameFetch) != nil {
 		t.Fatal("the recovery fetches before it has new answers")
 	}
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
-	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 4), Fragment: newSizedFragment(0, 4, 0)})
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
+		Header: f.getHeader(), Last: at(1, 4), Fragment: newSizedFragment(0, 4, 0),
+	})
 	f.expectLogEnd(at(3, 11))
 }
 
@@ -276,7 +311,8 @@ func TestStreamReadThatEndsDuringActivationCountsInNextEpoch(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.writeStream(2, 5, 0)
 	f.changeMap(func(m *clustermap.Map) {
-		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs), clustermap.Config{Epoch: 2, Replicas: processes{1, 5, 6}})
+		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs),
+			clustermap.Config{Epoch: 2, Replicas: processes{1, 5, 6}})
 	})
 	f.setStates(clustermap.Down, 3, 4)
 	f.host.Peers.HandleDisconnected(2)
@@ -284,12 +320,17 @@ func TestStreamReadThatEndsDuringActivationCountsInNextEpoch(t *testing.T) {
 	if f.host.recoveries.CountStreamReads() == 0 {
 		t.Fatal("no stream is read while the source is disconnected")
 	}
-	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 3), Fragment: newSizedFragment(0, 3, 0)})
-	if f.runFor(time.Second); !f.host.ListShardReports()[0].CanStart {
+	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
+		Header: f.getHeader(), Last: at(1, 3), Fragment: newSizedFragment(0, 3, 0),
+	})
+	f.runFor(time.Second)
+	if !f.host.ListShardReports()[0].CanStart {
 		t.Fatalf("got %+v, expected to wait for activation", f.host.ListShardReports()[0])
 	}
 	f.beginEpoch(processes{1, 6, 5}, processes{})
-	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), Base: at(1, 5), End: at(1, 5), Durable: at(1, 5)})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{
+		Header: f.getHeader(), Base: at(1, 5), End: at(1, 5), Durable: at(1, 5),
+	})
 	f.runFor(time.Second)
 	f.expectLogEnd(at(3, 6))
 }

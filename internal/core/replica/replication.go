@@ -45,11 +45,13 @@ type recipient struct {
 }
 
 func (o *owner) setRecipient(slot int, process clustermap.Incarnation) {
-	if o.recipients[slot] = nil; process == 0 {
+	o.recipients[slot] = nil
+	if process == 0 {
 		return
 	}
 	r := &recipient{owner: o, channel: o.host.transmitter.getChannel(process), slot: slot}
-	if o.recipients[slot] = r; !r.isWitness() {
+	o.recipients[slot] = r
+	if !r.isWitness() {
 		r.sentIndex = o.log.End().Index
 		r.requestMessage()
 	}
@@ -114,7 +116,8 @@ func countWireBytes(log *shardlog.Log, fragment record.Fragment) uint64 {
 	if count == 0 {
 		return 0
 	}
-	return uint64(log.CountBytes(fragment.Previous.Index, fragment.Previous.Index+count)) - count*shardlog.EntryOverheadBytes
+	return uint64(log.CountBytes(fragment.Previous.Index, fragment.Previous.Index+count)) -
+		count*shardlog.EntryOverheadBytes
 }
 
 func (r *recipient) sendAppend() {
@@ -122,10 +125,14 @@ func (r *recipient) sendAppend() {
 	r.sentIndex = max(r.sentIndex, o.checkpoint.Position.Index)
 	// Hundreds of learners start at once, so even their short logs would fill the links. Backfill is paced.
 	isEmptyLearner := r.slot >= firstLearnerSlot && r.sentIndex == o.checkpoint.Position.Index
-	if r.sentIndex < o.durable.Index && (isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes) {
+	if r.sentIndex < o.durable.Index &&
+		(isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes) {
 		r.sentIndex = o.durable.Index
 	}
-	message := protocol.Append{Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint, Fragment: r.takeFragment(&o.host.Stats.AppendBytes)}
+	message := protocol.Append{
+		Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint,
+		Fragment: r.takeFragment(&o.host.Stats.AppendBytes),
+	}
 	r.channel.Send(wire.FrameAppend, message.AppendTo)
 }
 
@@ -139,8 +146,11 @@ func (o *owner) announceProgress() {
 }
 
 func (o *owner) handleReply(from *peer.Link, isWitness bool, reply *protocol.AppendReply) {
-	slot := slices.IndexFunc(o.recipients[:], func(r *recipient) bool { return r != nil && r.channel.Link == from && r.isWitness() == isWitness })
-	if slot < 0 || reply.Round > o.recipients[slot].sentRound || reply.IsAccepted && reply.End.Index > o.log.End().Index {
+	slot := slices.IndexFunc(o.recipients[:], func(r *recipient) bool {
+		return r != nil && r.channel.Link == from && r.isWitness() == isWitness
+	})
+	if slot < 0 || reply.Round > o.recipients[slot].sentRound ||
+		reply.IsAccepted && reply.End.Index > o.log.End().Index {
 		return
 	}
 	r := o.recipients[slot]
@@ -198,7 +208,8 @@ func (o *owner) probeRecipients() {
 		if isCommitLate && slot < firstWitnessSlot && o.getDelayAfter(r.matchIndex) > admission.MaxDelay {
 			o.host.Peers.RecordLateEntries(r.channel.Link)
 		}
-		if (r.hasPendingReply() || r.hasGap()) && r.channel.IsConnected() && !r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {
+		if (r.hasPendingReply() || r.hasGap()) && r.channel.IsConnected() &&
+			!r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {
 			r.probe()
 		}
 	}

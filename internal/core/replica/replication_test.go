@@ -13,7 +13,8 @@ import (
 
 func findAccount(shard record.ShardID, shardCount int) string {
 	for number := 0; ; number++ {
-		if account := strconv.Itoa(number); record.SelectShard(record.HashAccount([]byte(account)), shardCount) == shard {
+		account := strconv.Itoa(number)
+		if record.SelectShard(record.HashAccount([]byte(account)), shardCount) == shard {
 			return account
 		}
 	}
@@ -58,7 +59,8 @@ func TestRepeatedRejectionIsResentOnlyAfterInterval(t *testing.T) {
 		sent := protocol.ReadAppend(f.takeLast(2, wire.FrameAppend), nil)
 		f.receive(2, wire.FrameAppendReply, &protocol.AppendReply{Header: f.getHeader(), Round: sent.Round})
 		if backlogBytes := f.senders[2].Backlog(); (backlogBytes > 0) != isResent {
-			t.Fatalf("%d bytes follow the rejection of round %d, expected a resend: %t", backlogBytes, sent.Round, isResent)
+			t.Fatalf("%d bytes follow the rejection of round %d, expected a resend: %t",
+				backlogBytes, sent.Round, isResent)
 		}
 		if !isResent {
 			f.advance(protocol.ResendInterval + time.Millisecond)

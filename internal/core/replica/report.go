@@ -49,7 +49,8 @@ func (o *owner) describe(report *nodereport.Shard, entry *clustermap.Shard) bool
 	}
 	for slot, r := range o.recipients[:firstWitnessSlot] {
 		if r != nil {
-			report.HasLaggingFollower, report.GapBytes[slot] = report.HasLaggingFollower || r.isLagging(), r.countGapBytes()
+			report.HasLaggingFollower, report.GapBytes[slot] =
+				report.HasLaggingFollower || r.isLagging(), r.countGapBytes()
 		}
 	}
 	for _, r := range o.recipients[firstLearnerSlot:] {
@@ -138,7 +139,10 @@ func (h *Host) GetTop(count int) status.Top {
 			shards = append(shards, status.ShardLoad{Shard: int(s.id), Rates: s.owner.load.GetRates(h.Executor.Now())})
 		}
 	}
-	return status.Top{Accounts: status.SelectTop(h.admission.ListAccountLoads(h.Executor.Now()), count), Shards: status.SelectTop(shards, count)}
+	return status.Top{
+		Accounts: status.SelectTop(h.admission.ListAccountLoads(h.Executor.Now()), count),
+		Shards:   status.SelectTop(shards, count),
+	}
 }
 
 // GetCheckpoint returns the last checkpoint of a shard that this process knows, or zero.

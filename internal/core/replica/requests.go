@@ -39,7 +39,8 @@ func (h *Host) HandleRequest(call Call, payload []byte) {
 	if !query.Kind.NamesShard() {
 		query.Shard = record.SelectShard(record.HashAccount(query.Account), len(h.shards))
 	} else if err == nil && int(query.Shard) >= len(h.shards) {
-		err = record.Errorf(record.CodeInvalidArgument, "shard is %d, expected less than %d", query.Shard, len(h.shards))
+		err = record.Errorf(record.CodeInvalidArgument, "shard is %d, expected less than %d",
+			query.Shard, len(h.shards))
 	}
 	if err != nil {
 		h.responder.fail(call, record.ConvertError(err))
@@ -92,7 +93,10 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 	case storage.VerdictPending:
 		h.prefetch(o, call, write)
 	case storage.VerdictDuplicate:
-		reply := waiter{Call: call, index: o.log.End().Index, round: o.requestConfirmation(), createdAt: h.Executor.Now(), revision: verdict.Position}
+		reply := waiter{
+			Call: call, index: o.log.End().Index, round: o.requestConfirmation(), createdAt: h.Executor.Now(),
+			revision: verdict.Position,
+		}
 		if verdict.IsRejection {
 			reply.failure = record.NewConditionError(verdict.OperationIndex)
 		}

@@ -99,7 +99,8 @@ func (r *responder) releasePage(w *waiter) {
 }
 
 func (r *responder) complete(w *waiter) {
-	if w.timing.Replicating = r.Executor.Now() - w.createdAt; w.IsWrite {
+	w.timing.Replicating = r.Executor.Now() - w.createdAt
+	if w.IsWrite {
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)
 	} else {
 		r.Stats.ReadLatencies[w.getReadSource()].Observe(w.timing.Queued + w.timing.Bucket + w.timing.Replicating)
@@ -110,7 +111,8 @@ func (r *responder) complete(w *waiter) {
 		return
 	}
 	if len(w.page) > largePageBytes && int64(w.Client.Backlog()) > r.Limits.BufferBytes/2 {
-		r.fail(w.Call, record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies", w.Client.Backlog()))
+		r.fail(w.Call, record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies",
+			w.Client.Backlog()))
 		return
 	}
 	var buffer [record.PositionBytes]byte
@@ -123,8 +125,10 @@ func (r *responder) complete(w *waiter) {
 
 // abandon answers a request that its owner will not complete. An appended write may still commit.
 func (r *responder) abandon(o *owner, w *waiter) {
-	if w.timing.Replicating = r.Executor.Now() - w.createdAt; w.IsWrite {
-		r.fail(w.Call, record.Errorf(record.CodeOutcomeUnknown, "shard %d moved or lost its followers before the write committed", o.id))
+	w.timing.Replicating = r.Executor.Now() - w.createdAt
+	if w.IsWrite {
+		r.fail(w.Call, record.Errorf(record.CodeOutcomeUnknown,
+			"shard %d moved or lost its followers before the write committed", o.id))
 		return
 	}
 	r.releasePage(w)

@@ -62,7 +62,8 @@ func (r *retainedLogs) dropFragment(id record.ShardID) {
 
 // dropUnneeded drops the fragment of s unless it can fill a part of the gap.
 func (r *retainedLogs) dropUnneeded(s *shard) {
-	if fragment, isFound := r.fragments[s.id]; isFound && (!s.hasGap() || fragment.End().Index <= s.checkpoint.Position.Index) {
+	fragment, isFound := r.fragments[s.id]
+	if isFound && (!s.hasGap() || fragment.End().Index <= s.checkpoint.Position.Index) {
 		r.dropFragment(s.id)
 	}
 }

@@ -68,11 +68,15 @@ func (s *shard) cancelRecovery() {
 
 // dropSuperseded frees what no recovery can need from self any more.
 func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnation, memory *logMemory) {
-	s.witnessFragments = slices.DeleteFunc(s.witnessFragments, func(fragment *witnessFragment) bool { return fragment.epoch < entry.DurableEpoch })
+	s.witnessFragments = slices.DeleteFunc(s.witnessFragments, func(fragment *witnessFragment) bool {
+		return fragment.epoch < entry.DurableEpoch
+	})
 	if s.config.Owner() == self || s.receivesAppends(self) {
 		return
 	}
-	wasReplica := slices.ContainsFunc(entry.Unsuperseded(), func(config clustermap.Config) bool { return config.HasReplica(self) })
+	wasReplica := slices.ContainsFunc(entry.Unsuperseded(), func(config clustermap.Config) bool {
+		return config.HasReplica(self)
+	})
 	if !wasReplica || s.log.End().Epoch < entry.DurableEpoch {
 		memory.dropLog(s)
 	}
@@ -80,9 +84,13 @@ func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnat
 
 // DescribeLog implements recovery.Holder.
 func (s *shard) DescribeLog() *protocol.LogAnswer {
-	answer := &protocol.LogAnswer{Header: s.getHeader(), Base: s.log.Base(), End: s.log.End(), Durable: s.durable, Checkpoint: s.checkpoint}
+	answer := &protocol.LogAnswer{
+		Header: s.getHeader(), Base: s.log.Base(), End: s.log.End(), Durable: s.durable, Checkpoint: s.checkpoint,
+	}
 	for _, fragment := range s.witnessFragments {
-		answer.WitnessFragments = append(answer.WitnessFragments, protocol.WitnessFragment{Epoch: fragment.epoch, Base: fragment.Base(), End: fragment.End(), Durable: fragment.durable})
+		answer.WitnessFragments = append(answer.WitnessFragments, protocol.WitnessFragment{
+			Epoch: fragment.epoch, Base: fragment.Base(), End: fragment.End(), Durable: fragment.durable,
+		})
 	}
 	return answer
 }

@@ -79,7 +79,9 @@ func (h *Host) hasRoomForStandbys() bool {
 }
 
 func (set *standbySet) findStandby(id record.ShardID) (index int, isPresent bool) {
-	return slices.BinarySearchFunc(set.standbys, id, func(b *standby, id record.ShardID) int { return int(b.id) - int(id) })
+	return slices.BinarySearchFunc(set.standbys, id, func(b *standby, id record.ShardID) int {
+		return int(b.id) - int(id)
+	})
 }
 
 // applyBatch applies up to budget entries, and reports whether the pass is unfinished.
@@ -88,7 +90,8 @@ func (set *standbySet) applyBatch(now time.Duration, budget uint64) bool {
 		return false
 	}
 	for ; set.passIndex < len(set.standbys); set.passIndex++ {
-		if budget -= set.standbys[set.passIndex].applyEntries(budget); budget == 0 {
+		budget -= set.standbys[set.passIndex].applyEntries(budget)
+		if budget == 0 {
 			return true
 		}
 	}
@@ -99,7 +102,8 @@ func (set *standbySet) applyBatch(now time.Duration, budget uint64) bool {
 // applyEntries applies up to maxCount entries, and returns their number.
 func (b *standby) applyEntries(maxCount uint64) uint64 {
 	h := b.host
-	if b.closeOutdatedStore(); !b.isFollowing || b.hasGap() || !h.hasRoomForStandbys() {
+	b.closeOutdatedStore()
+	if !b.isFollowing || b.hasGap() || !h.hasRoomForStandbys() {
 		return 0
 	}
 	if b.store == nil {
@@ -137,11 +141,13 @@ func (set *standbySet) openStore(o *owner) {
 	if index, isPresent := set.findStandby(o.id); isPresent {
 		b := set.standbys[index]
 		set.standbys, b.shard = slices.Delete(set.standbys, index, index+1), o.shard
-		if b.closeOutdatedStore(); b.store != nil {
+		b.closeOutdatedStore()
+		if b.store != nil {
 			_, end := b.store.GetSpan()
 			o.store, o.appliedIndex = b.store.Open(o.config.Epoch, o.handleCheckpoint), end.Index
 			return
 		}
 	}
-	o.store, o.appliedIndex = o.host.Engine.Open(o.id, o.config.Epoch, o.checkpoint, o.handleCheckpoint), o.log.Base().Index
+	o.store, o.appliedIndex =
+		o.host.Engine.Open(o.id, o.config.Epoch, o.checkpoint, o.handleCheckpoint), o.log.Base().Index
 }

@@ -21,7 +21,8 @@ func newStandbyFixture(t *testing.T) (f *fixture, lastWrite []byte) {
 	f.receiveAppend(2, fragment, at(0, 0))
 	passCount := 0
 	for ; len(f.host.PrepareTakeovers([]record.ShardID{0})) == 0; passCount++ {
-		if f.advance(standbyInterval); passCount == standbyEntryCount {
+		f.advance(standbyInterval)
+		if passCount == standbyEntryCount {
 			t.Fatal("the takeover is never prepared")
 		}
 	}
@@ -60,7 +61,10 @@ func TestStandbyReturnsItsMemory(t *testing.T) {
 		"cancelled move": func(f *fixture) { f.host.PrepareTakeovers(nil) },
 		"checkpoint": func(f *fixture) {
 			last := at(1, standbyEntryCount)
-			f.receive(2, wire.FrameAppend, &protocol.Append{Header: f.getHeader(), Fragment: newFragment(last), Durable: last, Checkpoint: record.Checkpoint{Position: last}})
+			f.receive(2, wire.FrameAppend, &protocol.Append{
+				Header: f.getHeader(), Fragment: newFragment(last), Durable: last,
+				Checkpoint: record.Checkpoint{Position: last},
+			})
 			f.advance(standbyInterval)
 		},
 		"ended ownership": func(f *fixture) {
@@ -72,8 +76,10 @@ func TestStandbyReturnsItsMemory(t *testing.T) {
 		f, _ := newStandbyFixture(t)
 		before := f.host.Engine.GetStats()
 		end(f)
-		if after := f.host.Engine.GetStats(); before.MemtableBytes <= before.RequestBytes || after.MemtableBytes != after.RequestBytes {
-			t.Errorf("%s: the memtables went from %d to %d bytes, expected from some to none", name, before.MemtableBytes-before.RequestBytes, after.MemtableBytes-after.RequestBytes)
+		after := f.host.Engine.GetStats()
+		if before.MemtableBytes <= before.RequestBytes || after.MemtableBytes != after.RequestBytes {
+			t.Errorf("%s: the memtables went from %d to %d bytes, expected from some to none",
+				name, before.MemtableBytes-before.RequestBytes, after.MemtableBytes-after.RequestBytes)
 		}
 	}
 }

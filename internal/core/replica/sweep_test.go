@@ -22,7 +22,9 @@ func TestSweepMeasuresEachShardOnceAcrossMapChange(t *testing.T) {
 	const shardCount = 5*sweepBatchCount + 1
 	f := newShardedFixture(t, shardCount, processes{2, 1, 3}, processes{})
 	for shard := range record.ShardID(shardCount) {
-		f.receive(2, wire.FrameAppend, &protocol.Append{Header: protocol.Header{Shard: shard, Epoch: 1}, Fragment: newSizedFragment(0, 1, 100)})
+		f.receive(2, wire.FrameAppend, &protocol.Append{
+			Header: protocol.Header{Shard: shard, Epoch: 1}, Fragment: newSizedFragment(0, 1, 100),
+		})
 	}
 	f.advance(0)
 	f.host.AdoptMap(f.current.Clone())
@@ -43,12 +45,14 @@ func newFlushedFixture(t *testing.T) *fixture {
 	}
 	for _, s := range f.host.shards {
 		for _, follower := range []clustermap.Incarnation{2, 3} {
-			f.receive(follower, wire.FrameAppendReply, &protocol.AppendReply{Header: s.getHeader(), IsAccepted: true, End: s.log.End()})
+			f.receive(follower, wire.FrameAppendReply,
+				&protocol.AppendReply{Header: s.getHeader(), IsAccepted: true, End: s.log.End()})
 		}
 	}
 	f.advance(f.host.Stream.GetOwnerDelay())
 	f.countIterations()
-	if f.executor.RunTasks(); f.host.flusher.unflushedBytes == 0 {
+	f.executor.RunTasks()
+	if f.host.flusher.unflushedBytes == 0 {
 		t.Fatal("all durable points moved in one iteration, expected only one batch")
 	}
 	return f
@@ -60,7 +64,8 @@ func TestDurablePointsMoveInBatches(t *testing.T) {
 		"one tick":   func(f *fixture) { f.host.Tick(testTimeMs) },
 	} {
 		f := newFlushedFixture(t)
-		if finish(f); f.host.flusher.unflushedBytes != 0 {
+		finish(f)
+		if f.host.flusher.unflushedBytes != 0 {
 			t.Errorf("%d bytes are unflushed after %s, expected 0", f.host.flusher.unflushedBytes, name)
 		}
 	}

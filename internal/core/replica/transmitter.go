@@ -34,7 +34,7 @@ type transmitter struct {
 	round uint64
 	// maxHedgeDelay bounds the hedge delay of every channel. It is 0 until a round trip was measured.
 	maxHedgeDelay time.Duration
-	// expiredBudgetBytes is the part of the hedge budget, or of the debt, that no longer counts.
+	// expiredBudgetBytes is the part of the hedge budget, or of the deficit, that no longer counts.
 	expiredBudgetBytes int64
 }
 
@@ -134,7 +134,8 @@ func (t *transmitter) serveBlocked(c *channel) (isEmpty bool) {
 		if r.isCurrent() && r.hasUnsent() {
 			r.sendMessage()
 		}
-		if r.isBlocked = r.isCurrent() && r.hasUnsent(); r.isBlocked {
+		r.isBlocked = r.isCurrent() && r.hasUnsent()
+		if r.isBlocked {
 			c.blocked.Push(r)
 		}
 	}

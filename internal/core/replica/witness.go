@@ -34,11 +34,14 @@ func (h *Host) handleHedge(s *shard, from *peer.Link, message *protocol.Hedge) {
 	fragment.durable = record.MaxPosition(fragment.durable, message.Durable)
 	// As for a follower, nothing drains before the epoch's start commits. The first epoch has none.
 	hasStart := max(fragment.End().Epoch, 1) == s.config.Epoch
-	if hasStart && message.Fragment.End().Index > fragment.End().Index && h.memory.witnessBytes >= h.Limits.BufferBytes {
+	if hasStart && message.Fragment.End().Index > fragment.End().Index &&
+		h.memory.witnessBytes >= h.Limits.BufferBytes {
 		// Silence makes the owner turn to another witness, and probe this one again.
 		return
 	}
-	reply := protocol.AppendReply{Header: s.getHeader(), Round: message.Round, End: fragment.End(), BaseIndex: fragment.Base().Index}
+	reply := protocol.AppendReply{
+		Header: s.getHeader(), Round: message.Round, End: fragment.End(), BaseIndex: fragment.Base().Index,
+	}
 	if sent := message.Fragment; sent.Previous.Index <= fragment.End().Index {
 		entries := sent.Entries[min(fragment.End().Index-sent.Previous.Index, uint64(len(sent.Entries))):]
 		for _, entry := range entries {

@@ -102,7 +102,8 @@ func (t *Table) HandleSubscribe(sender wire.Sender, callID uint64, body []byte) 
 	s, current := t.bySender[sender], t.routes.current
 	switch {
 	case d.Finish() != nil || s == nil || s.isLegacy:
-		failure := record.Errorf(record.CodeInvalidArgument, "a subscription needs minor_version 1 and a body of 16 bytes")
+		failure := record.Errorf(record.CodeInvalidArgument,
+			"a subscription needs minor_version 1 and a body of 16 bytes")
 		sender.Commit(wire.AppendErrorReply(sender.Buffer(), callID, failure))
 	case sender.Backlog() > wire.MaxPayloadBytes:
 		sender.Commit(wire.AppendErrorReply(sender.Buffer(), callID, errBacklog))

@@ -29,7 +29,8 @@ func (c *Chain) Missing() record.Position { return c.missing }
 // MaybePrepend takes the part of fragment that ends at the missing entry, if there is one.
 func (c *Chain) MaybePrepend(fragment record.Fragment) bool {
 	count := c.missing.Index - fragment.Previous.Index
-	if c.missing.Index <= fragment.Previous.Index || count > uint64(len(fragment.Entries)) || fragment.Entries[count-1].Position() != c.missing {
+	if c.missing.Index <= fragment.Previous.Index || count > uint64(len(fragment.Entries)) ||
+		fragment.Entries[count-1].Position() != c.missing {
 		return false
 	}
 	c.pieces, c.missing = append(c.pieces, fragment.Entries[:count]), fragment.Previous

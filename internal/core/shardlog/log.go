@@ -106,7 +106,9 @@ func (l *Log) Append(entry record.Entry, now time.Duration) {
 
 // GetFragment returns the entries in (afterIndex, lastIndex].
 func (l *Log) GetFragment(afterIndex, lastIndex uint64) record.Fragment {
-	return record.Fragment{Previous: l.GetPosition(afterIndex), Entries: l.entries[l.getOffset(afterIndex):l.getOffset(lastIndex)]}
+	return record.Fragment{
+		Previous: l.GetPosition(afterIndex), Entries: l.entries[l.getOffset(afterIndex):l.getOffset(lastIndex)],
+	}
 }
 
 // GetFragmentAfter returns the entries that follow index, up to about maxBytes but at least one.
@@ -140,7 +142,8 @@ func (l *Log) Prepend(fragment record.Fragment) {
 		infos[offset].totalBytes = l.baseBytes
 		l.baseBytes -= int64(len(entry)) + EntryOverheadBytes
 	}
-	l.base, l.entries, l.infos = fragment.Previous, slices.Concat(fragment.Entries, l.entries), append(infos, l.infos...)
+	l.base, l.entries, l.infos = fragment.Previous,
+		slices.Concat(fragment.Entries, l.entries), append(infos, l.infos...)
 }
 
 // Truncate drops the entries after index.

@@ -26,7 +26,8 @@ func checkLog(t *testing.T, log *Log, model []record.Entry, maxBytes int64) {
 		if position.Index <= log.base.Index {
 			continue
 		}
-		if log.CountBytesAfter(uint64(offset)) != CountEntryBytes(model[offset:]) || log.GetArrival(position.Index) != time.Duration(len(entry)) {
+		if log.CountBytesAfter(uint64(offset)) != CountEntryBytes(model[offset:]) ||
+			log.GetArrival(position.Index) != time.Duration(len(entry)) {
 			t.Fatalf("the size or the arrival time is wrong at %v", position)
 		}
 		expectedCount := 1
@@ -34,8 +35,10 @@ func checkLog(t *testing.T, log *Log, model []record.Entry, maxBytes int64) {
 			expectedCount++
 		}
 		fragment := log.GetFragmentAfter(uint64(offset), maxBytes)
-		if !reflect.DeepEqual(fragment.Entries, model[offset:offset+expectedCount]) || offset > 0 && fragment.Previous != model[offset-1].Position() {
-			t.Fatalf("the fragment after index %d has %d entries after %v, expected %d", offset, len(fragment.Entries), fragment.Previous, expectedCount)
+		if !reflect.DeepEqual(fragment.Entries, model[offset:offset+expectedCount]) ||
+			offset > 0 && fragment.Previous != model[offset-1].Position() {
+			t.Fatalf("the fragment after index %d has %d entries after %v, expected %d",
+				offset, len(fragment.Entries), fragment.Previous, expectedCount)
 		}
 	}
 }
@@ -60,7 +63,8 @@ func TestLogMatchesModelAndNeverChangesEarlierFragments(t *testing.T) {
 					log.infos[offset].arrivedAt = time.Duration(len(entry))
 				}
 			default:
-				entry := record.NewEntry(record.Position{Epoch: epoch, Index: log.end.Index + 1}, record.EntryWrite, make([]byte, random.IntN(200)))
+				entry := record.NewEntry(record.Position{Epoch: epoch, Index: log.end.Index + 1},
+					record.EntryWrite, make([]byte, random.IntN(200)))
 				log.Append(entry, time.Duration(len(entry)))
 				model = append(model, entry)
 			}
@@ -76,13 +80,20 @@ func TestLogMatchesModelAndNeverChangesEarlierFragments(t *testing.T) {
 
 func TestChainFollowsPredecessorsAndSkipsStaleFragments(t *testing.T) {
 	// Epoch 1 wrote indexes 1 to 4, and epoch 2 took over after index 2.
-	fragments := []record.Fragment{recordtest.NewFragment(recordtest.NewPosition(0, 0), 1, 1, 1), recordtest.NewFragment(recordtest.NewPosition(1, 2), 2, 2), recordtest.NewFragment(recordtest.NewPosition(1, 3), 1), recordtest.NewFragment(recordtest.NewPosition(2, 3), 2, 2, 2)}
+	fragments := []record.Fragment{
+		recordtest.NewFragment(recordtest.NewPosition(0, 0), 1, 1, 1),
+		recordtest.NewFragment(recordtest.NewPosition(1, 2), 2, 2),
+		recordtest.NewFragment(recordtest.NewPosition(1, 3), 1),
+		recordtest.NewFragment(recordtest.NewPosition(2, 3), 2, 2, 2),
+	}
 	for seed := range uint64(20) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(fragments), reflect.Swapper(fragments))
 		c := NewChain(recordtest.NewPosition(2, 5))
 		for c.MaybePrependAny(fragments) {
 		}
-		if actual, expected := c.GetFragment().Entries, recordtest.NewFragment(recordtest.NewPosition(0, 0), 1, 1, 2, 2, 2).Entries; !reflect.DeepEqual(actual, expected) {
+		actual := c.GetFragment().Entries
+		expected := recordtest.NewFragment(recordtest.NewPosition(0, 0), 1, 1, 2, 2, 2).Entries
+		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: the chain is %v, expected %v", seed, actual, expected)
 		}
 	}
@@ -94,7 +105,8 @@ func TestChunkReuseNeverOverwritesLiveOrSharedEntries(t *testing.T) {
 	var shared []record.Entry
 	reuseCount := 0
 	newEntry := func(position record.Position) record.Entry {
-		return record.NewEntry(position, record.EntryWrite, bytes.Repeat([]byte{byte(position.Index)}, int(position.Index*997%5000)))
+		return record.NewEntry(position, record.EntryWrite,
+			bytes.Repeat([]byte{byte(position.Index)}, int(position.Index*997%5000)))
 	}
 	checkEntries := func(entries []record.Entry) {
 		for _, entry := range entries {
@@ -120,7 +132,8 @@ func TestChunkReuseNeverOverwritesLiveOrSharedEntries(t *testing.T) {
 			log.Append(log.CopyEntry(newEntry(recordtest.NewPosition(step, log.end.Index+1)), pool), 0)
 		}
 	}
-	if checkEntries(shared); reuseCount == 0 {
+	checkEntries(shared)
+	if reuseCount == 0 {
 		t.Error("no chunk was released")
 	}
 }

@@ -14,7 +14,8 @@ func TestCursorRoundTripsAndDetectsDamage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shardCount := rapid.IntRange(1, 50).Draw(t, "shard count")
 		partitionCount := rapid.IntRange(1, shardCount).Draw(t, "partition count")
-		cursor, _ := NewCursor("cluster", shardCount, rapid.IntRange(0, partitionCount-1).Draw(t, "partition"), partitionCount, rapid.Int64Min(0).Draw(t, "since"))
+		cursor, _ := NewCursor("cluster", shardCount, rapid.IntRange(0, partitionCount-1).Draw(t, "partition"),
+			partitionCount, rapid.Int64Min(0).Draw(t, "since"))
 		for index := range cursor.Positions {
 			cursor.Positions[index].NextIndex = rapid.OneOf(rapid.Uint64Max(1), rapid.Uint64()).Draw(t, "index")
 			cursor.Positions[index].LossEpoch = record.Epoch(rapid.Uint32Max(2).Draw(t, "loss epoch"))
@@ -23,10 +24,12 @@ func TestCursorRoundTripsAndDetectsDamage(t *testing.T) {
 		if parsed, err := ParseCursor(text, "cluster", shardCount); err != nil || !reflect.DeepEqual(parsed, cursor) {
 			t.Fatalf("parsed %+v with error %v, expected %+v", parsed, err, cursor)
 		}
-		if _, err := ParseCursor(text, "other", shardCount+1); record.ConvertError(err).Code != record.CodeCursorExpired {
+		_, err := ParseCursor(text, "other", shardCount+1)
+		if record.ConvertError(err).Code != record.CodeCursorExpired {
 			t.Fatalf("another cluster gave error %v", err)
 		}
-		if _, err := ParseCursor(text[:rapid.IntRange(0, len(text)-1).Draw(t, "length")], "cluster", shardCount); record.ConvertError(err).Code != record.CodeInvalidArgument {
+		if _, err := ParseCursor(text[:rapid.IntRange(0, len(text)-1).Draw(t, "length")],
+			"cluster", shardCount); record.ConvertError(err).Code != record.CodeInvalidArgument {
 			t.Fatalf("a truncated cursor gave error %v", err)
 		}
 	})
@@ -49,10 +52,15 @@ func TestCursorIsCompact(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(AppendRequest(nil, &Request{MaxCount: 1, Positions: []Position{{Shard: 3, NextIndex: 9}}}))
-	f.Add(AppendReply(nil, &Reply{Sections: []Section{{Items: []Item{{Write: []byte("w")}}}, {State: Failed, Failure: record.Errorf(record.CodeUnavailable, "m")}}}))
+	f.Add(AppendReply(nil, &Reply{
+		Sections: []Section{
+			{Items: []Item{{Write: []byte("w")}}}, {State: Failed, Failure: record.Errorf(record.CodeUnavailable, "m")},
+		},
+	}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if request, err := ParseRequest(encoded, 4); err == nil {
-			if again, err := ParseRequest(AppendRequest(nil, request), 4); err != nil || !reflect.DeepEqual(again, request) {
+			again, err := ParseRequest(AppendRequest(nil, request), 4)
+			if err != nil || !reflect.DeepEqual(again, request) {
 				t.Errorf("request %+v became %+v with error %v", request, again, err)
 			}
 		}

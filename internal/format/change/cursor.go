@@ -59,12 +59,18 @@ type Cursor struct {
 // NewCursor returns a cursor that starts at the commit time sinceUs, or at the present for 0.
 func NewCursor(clusterID string, shardCount, partition, partitionCount int, sinceUs int64) (*Cursor, error) {
 	if partitionCount < 1 || partitionCount > shardCount {
-		return nil, record.Errorf(record.CodeInvalidArgument, "partition_count is %d, expected 1 to %d, the number of shards", partitionCount, shardCount)
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"partition_count is %d, expected 1 to %d, the number of shards", partitionCount, shardCount)
 	}
 	if partition < 0 || partition >= partitionCount {
-		return nil, record.Errorf(record.CodeInvalidArgument, "partition is %d, expected 0 to %d for a partition_count of %d", partition, partitionCount-1, partitionCount)
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"partition is %d, expected 0 to %d for a partition_count of %d",
+			partition, partitionCount-1, partitionCount)
 	}
-	c := &Cursor{ClusterHash: xxhash.Sum64String(clusterID), Partition: partition, PartitionCount: partitionCount, Origin: Origin{sinceUs, sinceUs == 0}}
+	c := &Cursor{
+		ClusterHash: xxhash.Sum64String(clusterID), Partition: partition, PartitionCount: partitionCount,
+		Origin: Origin{sinceUs, sinceUs == 0},
+	}
 	c.Positions = make([]Position, 0, shardCount/partitionCount+1)
 	for shard := partition; shard < shardCount; shard += partitionCount {
 		c.Positions = append(c.Positions, Position{Shard: record.ShardID(shard)})
@@ -83,9 +89,13 @@ func (c *Cursor) FindPosition(shard record.ShardID) *Position {
 // NewPresent returns an unopened cursor for the present of c's partition. It starts with the positions
 // of known, which is nil or includes that partition.
 func (c *Cursor) NewPresent(known *Cursor) *Cursor {
-	present := &Cursor{ClusterHash: c.ClusterHash, Partition: c.Partition, PartitionCount: c.PartitionCount, Origin: Origin{IsPresent: true}}
+	present := &Cursor{
+		ClusterHash: c.ClusterHash, Partition: c.Partition, PartitionCount: c.PartitionCount,
+		Origin: Origin{IsPresent: true},
+	}
 	for _, position := range c.Positions {
-		if position = (Position{Shard: position.Shard}); known != nil {
+		position = (Position{Shard: position.Shard})
+		if known != nil {
 			position = *known.FindPosition(position.Shard)
 		}
 		present.Positions = append(present.Positions, position)
@@ -103,7 +113,8 @@ func (c *Cursor) IsResolved() bool {
 func (c *Cursor) MeasureDistance(end *Cursor) (distance uint64) {
 	for _, position := range c.Positions {
 		target := end.FindPosition(position.Shard)
-		if distance += target.NextIndex - min(position.NextIndex, target.NextIndex); target.NextIndex == 0 || position.LossEpoch < target.LossEpoch {
+		distance += target.NextIndex - min(position.NextIndex, target.NextIndex)
+		if target.NextIndex == 0 || position.LossEpoch < target.LossEpoch {
 			distance++
 		}
 	}
@@ -130,7 +141,8 @@ func sealCursor(payload []byte) string {
 // ParseCursor is the inverse of Cursor.String. The cursor of another cluster gives CodeCursorExpired.
 func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	const checksumBytes = 4
-	malformed := record.Errorf(record.CodeInvalidArgument, "cursor %.32q is damaged, or does not come from the change stream", text)
+	malformed := record.Errorf(record.CodeInvalidArgument,
+		"cursor %.32q is damaged, or does not come from the change stream", text)
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	envelope := codec.NewDecoder(encoded)
 	payload := envelope.ReadFixed(len(encoded) - checksumBytes)
@@ -139,7 +151,8 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 		return nil, malformed
 	}
 	if d.ReadUint64() != xxhash.Sum64String(clusterID) {
-		return nil, record.Errorf(record.CodeCursorExpired, "the cursor does not come from this cluster, which is %s", clusterID)
+		return nil, record.Errorf(record.CodeCursorExpired,
+			"the cursor does not come from this cluster, which is %s", clusterID)
 	}
 	c, err := NewCursor(clusterID, shardCount, int(d.ReadUvarint()), int(d.ReadUvarint()), int64(d.ReadUvarint()))
 	if err != nil {

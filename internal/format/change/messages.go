@@ -71,7 +71,10 @@ type Reply struct {
 
 // NewRequest returns a request for shards of the cursor's partition, with the highest limits and no wait.
 func (c *Cursor) NewRequest(shards []record.ShardID) *Request {
-	request := &Request{Origin: c.Origin, IssuedUs: c.IssuedUs, MaxCount: MaxItemCount, MaxBytes: MaxReplyBytes, Positions: make([]Position, len(shards))}
+	request := &Request{
+		Origin: c.Origin, IssuedUs: c.IssuedUs, MaxCount: MaxItemCount, MaxBytes: MaxReplyBytes,
+		Positions: make([]Position, len(shards)),
+	}
 	for index, shard := range shards {
 		request.Positions[index] = *c.FindPosition(shard)
 	}
@@ -83,7 +86,8 @@ func (o Origin) IsOpening() bool { return o.SinceUs == 0 }
 
 // RecordTime must be called with the time of each reply.
 func (c *Cursor) RecordTime(nowUs int64) {
-	if c.IssuedUs = nowUs; c.IsOpening() {
+	c.IssuedUs = nowUs
+	if c.IsOpening() {
 		c.SinceUs = max(nowUs-clockMargin.Microseconds(), 1)
 	}
 }
@@ -100,7 +104,8 @@ func (c *Cursor) Consume(section *Section, itemCount int) {
 	} else if itemCount > 0 {
 		position.NextIndex = section.Items[itemCount-1].Revision.Index + 1
 		// The loss reports that precede the origin were skipped, and must stay so.
-		if position.LossEpoch = section.End.LossEpoch; section.Items[len(section.Items)-1].LossEpoch != 0 {
+		position.LossEpoch = section.End.LossEpoch
+		if section.Items[len(section.Items)-1].LossEpoch != 0 {
 			position.LossEpoch--
 		}
 	}
@@ -122,7 +127,8 @@ func readPosition(d *codec.Decoder) Position {
 func AppendRequest(dst []byte, request *Request) []byte {
 	dst = codec.AppendBool(dst, request.IsPresent)
 	for _, value := range [...]int64{
-		request.SinceUs, request.IssuedUs, int64(request.MaxCount), int64(request.MaxBytes), int64(request.Wait), int64(len(request.Positions)),
+		request.SinceUs, request.IssuedUs, int64(request.MaxCount),
+		int64(request.MaxBytes), int64(request.Wait), int64(len(request.Positions)),
 	} {
 		dst = codec.AppendUvarint(dst, uint64(value))
 	}
@@ -137,12 +143,16 @@ func ParseRequest(encoded []byte, shardCount int) (*Request, error) {
 	const maxTimeUs = 1 << 62
 	d := codec.NewDecoder(encoded)
 	request := &Request{
-		Origin: Origin{IsPresent: d.ReadBool(), SinceUs: int64(min(d.ReadUvarint(), maxTimeUs))}, IssuedUs: int64(min(d.ReadUvarint(), maxTimeUs)),
+		Origin: Origin{
+			IsPresent: d.ReadBool(), SinceUs: int64(min(d.ReadUvarint(), maxTimeUs)),
+		}, IssuedUs: int64(min(d.ReadUvarint(), maxTimeUs)),
 		MaxCount: int(min(d.ReadUvarint(), MaxItemCount)), MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)),
-		Wait: time.Duration(min(d.ReadUvarint(), uint64(MaxWait))), Positions: make([]Position, min(d.ReadCount(), shardCount)),
+		Wait:      time.Duration(min(d.ReadUvarint(), uint64(MaxWait))),
+		Positions: make([]Position, min(d.ReadCount(), shardCount)),
 	}
 	for index := range request.Positions {
-		if request.Positions[index] = readPosition(&d); int(request.Positions[index].Shard) >= shardCount {
+		request.Positions[index] = readPosition(&d)
+		if int(request.Positions[index].Shard) >= shardCount {
 			d.Fail()
 		}
 	}
@@ -157,7 +167,8 @@ func AppendReply(dst []byte, reply *Reply) []byte {
 	dst = codec.AppendUvarint(codec.AppendUint64(dst, uint64(reply.NowUs)), uint64(len(reply.Sections)))
 	for index := range reply.Sections {
 		section := &reply.Sections[index]
-		if dst = append(appendPosition(dst, section.End), byte(section.State)); section.State == Failed {
+		dst = append(appendPosition(dst, section.End), byte(section.State))
+		if section.State == Failed {
 			dst = codec.AppendBytes(append(dst, byte(section.Failure.Code)), section.Failure.Message)
 		}
 		dst = codec.AppendUvarint(dst, uint64(len(section.Items)))
@@ -175,12 +186,16 @@ func ParseReply(encoded []byte) (*Reply, error) {
 	reply := &Reply{NowUs: int64(d.ReadUint64()), Sections: make([]Section, d.ReadCount())}
 	for index := range reply.Sections {
 		section := &reply.Sections[index]
-		if section.End, section.State = readPosition(&d), State(d.ReadUint8()); section.State == Failed {
+		section.End, section.State = readPosition(&d), State(d.ReadUint8())
+		if section.State == Failed {
 			section.Failure = record.Errorf(record.Code(d.ReadUint8()), "%s", d.ReadBytes())
 		}
 		section.Items = make([]Item, min(d.ReadCount(), MaxItemCount))
 		for index := range section.Items {
-			section.Items[index] = Item{Revision: record.ReadPosition(&d), TimeUs: int64(d.ReadUint64()), LossEpoch: record.Epoch(d.ReadUvarint()), Write: d.ReadBytes()}
+			section.Items[index] = Item{
+				Revision: record.ReadPosition(&d), TimeUs: int64(d.ReadUint64()),
+				LossEpoch: record.Epoch(d.ReadUvarint()), Write: d.ReadBytes(),
+			}
 		}
 	}
 	return reply, d.Finish()

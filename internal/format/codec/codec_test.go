@@ -20,7 +20,8 @@ type fields struct {
 }
 
 func encodeFields(f fields) []byte {
-	return codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(codec.AppendUint64(codec.AppendUint32(nil, f.fixed32), f.fixed64), f.varint), f.flag), f.text)
+	return codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(
+		codec.AppendUint64(codec.AppendUint32(nil, f.fixed32), f.fixed64), f.varint), f.flag), f.text)
 }
 
 func decodeFields(data []byte) (fields, error) {
@@ -40,7 +41,8 @@ func TestFieldsRoundTripAndOtherLengthsFail(t *testing.T) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
 		}
 		for size := range len(encoded) + 2 {
-			if _, err := decodeFields(append(encoded, 0)[:size]); size != len(encoded) && !errors.Is(err, codec.ErrMalformed) {
+			_, err := decodeFields(append(encoded, 0)[:size])
+			if size != len(encoded) && !errors.Is(err, codec.ErrMalformed) {
 				t.Fatalf("%d of %d bytes gave error %v", size, len(encoded), err)
 			}
 		}
@@ -89,8 +91,10 @@ func TestOpenAnyVersion(t *testing.T) {
 		writer := codec.Format{Magic: "TEST", Version: stored}
 		envelope := writer.End(append(writer.Begin(nil), "payload"...), 0)
 		payload, version, err := testFormat.OpenAnyVersion(envelope)
-		if isReadable := 1 <= stored && stored <= 3; (err == nil) != isReadable || isReadable && (version != stored || string(payload) != "payload") {
-			t.Errorf("OpenAnyVersion of version %d gave payload %q, version %d and error %v", stored, payload, version, err)
+		isReadable := 1 <= stored && stored <= 3
+		if (err == nil) != isReadable || isReadable && (version != stored || string(payload) != "payload") {
+			t.Errorf("OpenAnyVersion of version %d gave payload %q, version %d and error %v",
+				stored, payload, version, err)
 		}
 		if _, err := testFormat.Open(envelope); (err == nil) != (stored == 3) {
 			t.Errorf("Open of version %d gave error %v", stored, err)
@@ -107,7 +111,8 @@ func FuzzDecode(f *testing.F) {
 				t.Errorf("%+v changed to %+v with error %v", decoded, again, err)
 			}
 		}
-		if payload, err := testFormat.Open(data); err == nil && !bytes.Equal(testFormat.End(append(testFormat.Begin(nil), payload...), 0), data) {
+		payload, err := testFormat.Open(data)
+		if err == nil && !bytes.Equal(testFormat.End(append(testFormat.Begin(nil), payload...), 0), data) {
 			t.Errorf("envelope %x is not the encoding of its payload", data)
 		}
 	})

@@ -39,7 +39,8 @@ func (f Format) OpenAnyVersion(data []byte) (payload []byte, version uint8, err 
 	if stored, actual := binary.LittleEndian.Uint32(data[end:]), Checksum(data[:end]); stored != actual {
 		return nil, 0, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrMalformed, actual, stored)
 	}
-	if version = data[4]; version == 0 || version > f.Version {
+	version = data[4]
+	if version == 0 || version > f.Version {
 		return nil, 0, f.newVersionError(version)
 	}
 	return data[5:end], version, nil

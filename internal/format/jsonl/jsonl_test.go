@@ -11,9 +11,14 @@ import (
 )
 
 func TestAppendRecord(t *testing.T) {
-	for value, expectedMember := range map[string]string{"": `"value":""`, "<é>\"\n": `"value":"<é>\"\n"`, "\xff": `"value_base64":"/w=="`} {
-		line := jsonl.AppendRecord(nil, "a", client.Record{Collection: "c", Key: `k\`, Revision: "r", Value: []byte(value)})
-		if expected := `{"account":"a","collection":"c","key":"k\\",` + expectedMember + "}\n"; string(line) != expected {
+	for value, expectedMember := range map[string]string{
+		"": `"value":""`, "<é>\"\n": `"value":"<é>\"\n"`, "\xff": `"value_base64":"/w=="`,
+	} {
+		line := jsonl.AppendRecord(nil, "a", client.Record{
+			Collection: "c", Key: `k\`, Revision: "r", Value: []byte(value),
+		})
+		expected := `{"account":"a","collection":"c","key":"k\\",` + expectedMember + "}\n"
+		if string(line) != expected {
 			t.Errorf("line is %s, expected %s", line, expected)
 		}
 	}
@@ -29,7 +34,8 @@ func FuzzValueRoundTrips(f *testing.F) {
 			Value       *string
 			ValueBase64 []byte `json:"value_base64"`
 		}
-		if err := json.Unmarshal(line, &parsed); err != nil || bytes.Count(line, []byte("\n")) != 1 || (parsed.Value != nil) != utf8.Valid(value) {
+		err := json.Unmarshal(line, &parsed)
+		if err != nil || bytes.Count(line, []byte("\n")) != 1 || (parsed.Value != nil) != utf8.Valid(value) {
 			t.Fatalf("line %q gave error %v, or has the wrong form", line, err)
 		}
 		if parsed.Value != nil {

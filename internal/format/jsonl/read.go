@@ -27,12 +27,14 @@ func (r *Read) Convert() (client.Read, error) {
 		Cursor: r.Cursor, Reverse: r.Reverse, Start: r.Start, End: r.End, Prefix: r.Prefix, KeysOnly: r.KeysOnly,
 	}}
 	if r.Key != nil {
-		if read.Key = *r.Key; read.Key == "" {
+		read.Key = *r.Key
+		if read.Key == "" {
 			return read, record.Errorf(record.CodeInvalidArgument, "key is empty")
 		}
 	}
 	if r.Limit != nil {
-		if read.Limit = *r.Limit; read.Limit == 0 {
+		read.Limit = *r.Limit
+		if read.Limit == 0 {
 			return read, record.Errorf(record.CodeInvalidArgument, "limit is 0, expected 1 to %d", record.MaxPageLimit)
 		}
 	}

@@ -10,7 +10,8 @@ type Difference struct {
 
 // AppendDifference appends the encoding of difference.
 func AppendDifference(dst []byte, difference Difference) []byte {
-	return append(codec.AppendBool(codec.AppendBool(dst, difference.ExistedThen), difference.ExistsNow), difference.PastValue...)
+	return append(codec.AppendBool(codec.AppendBool(dst, difference.ExistedThen), difference.ExistsNow),
+		difference.PastValue...)
 }
 
 // ParseDifference is the inverse of AppendDifference. The value aliases encoded.

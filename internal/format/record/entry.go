@@ -148,7 +148,8 @@ func ReadFragment(d *codec.Decoder, scratch []Entry) Fragment {
 	previous := fragment.Previous
 	for range d.ReadCount() {
 		entry := Entry(d.ReadBytes())
-		if len(entry) < EntryHeaderBytes || entry.Position().Index != previous.Index+1 || entry.Position().Epoch < previous.Epoch {
+		if len(entry) < EntryHeaderBytes || entry.Position().Index != previous.Index+1 ||
+			entry.Position().Epoch < previous.Epoch {
 			d.Fail()
 			return Fragment{}
 		}

@@ -14,11 +14,14 @@ func TestRevisionsSortLikePositions(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := positions.Draw(t, "a"), positions.Draw(t, "b")
 		order := strings.Compare(a.String(), b.String())
-		expectSame(t, []any{a.Compare(b), a.IsAfter(b), record.MaxPosition(a, b)}, []any{order, order > 0, max(a.String(), b.String())})
+		expectSame(t, []any{a.Compare(b), a.IsAfter(b), record.MaxPosition(a, b)},
+			[]any{order, order > 0, max(a.String(), b.String())})
 		parsed, err := record.ParseRevision(a.String())
 		expectSame(t, []any{parsed, err}, []any{a, nil})
 	})
-	for _, revision := range []string{"", "1", strings.Repeat("0", 23), strings.Repeat("0", 26), strings.Repeat("g", 24)} {
+	for _, revision := range []string{
+		"", "1", strings.Repeat("0", 23), strings.Repeat("0", 26), strings.Repeat("g", 24),
+	} {
 		if _, err := record.ParseRevision(revision); getCode(err) != record.CodeInvalidArgument {
 			t.Errorf("revision %q gave error %v", revision, err)
 		}
@@ -41,12 +44,16 @@ func TestCheckpointRoundTrips(t *testing.T) {
 
 func TestEntryBodies(t *testing.T) {
 	position := record.Position{Epoch: 3, Index: 9}
-	write := record.ViewWrite(encodeWrite(record.WriteHeader{ID: exampleID, Account: []byte("alice")}, makePuts(2, 3)...))
+	write := record.ViewWrite(
+		encodeWrite(record.WriteHeader{ID: exampleID, Account: []byte("alice")}, makePuts(2, 3)...))
 	entry := record.NewEntry(position, record.EntryWrite, write.Encoded)
 	expectSame(t, []any{entry.Position(), entry.Kind(), entry.Write()}, []any{position, record.EntryWrite, write})
 	for _, index := range []int{record.NoOperation, 0, record.MaxOperationCount - 1} {
 		rejection := record.NewEntry(position, record.EntryRejection, record.EncodeRejection(&write, index)).Rejection()
-		expectSame(t, rejection, record.Rejection{ID: exampleID, AccountHash: record.HashAccount(write.Account), Digest: write.Digest(), OperationIndex: index})
+		expectSame(t, rejection, record.Rejection{
+			ID: exampleID, AccountHash: record.HashAccount(write.Account), Digest: write.Digest(),
+			OperationIndex: index,
+		})
 	}
 }
 
@@ -54,7 +61,9 @@ func TestEntryBodies(t *testing.T) {
 func encodeFragment(entryPositions ...[2]uint64) (record.Fragment, []byte) {
 	fragment := record.Fragment{Previous: record.Position{Epoch: 2, Index: 10}}
 	for _, position := range entryPositions {
-		fragment.Entries = append(fragment.Entries, record.NewEntry(record.Position{Epoch: record.Epoch(position[0]), Index: position[1]}, record.EntryStart, nil))
+		fragment.Entries = append(fragment.Entries, record.NewEntry(record.Position{
+			Epoch: record.Epoch(position[0]), Index: position[1],
+		}, record.EntryStart, nil))
 	}
 	return fragment, record.AppendFragment(nil, fragment)
 }

@@ -92,7 +92,10 @@ func NewConditionError(operationIndex int) *Error {
 	if operationIndex == NoOperation {
 		return Errorf(CodeConditionFailed, "the account revision differs from if_account_revision")
 	}
-	return &Error{Code: CodeConditionFailed, Message: fmt.Sprintf("the condition of operation %d does not hold", operationIndex), OperationIndex: operationIndex}
+	return &Error{
+		Code: CodeConditionFailed, Message: fmt.Sprintf("the condition of operation %d does not hold", operationIndex),
+		OperationIndex: operationIndex,
+	}
 }
 
 // NewCorruptionError reports that a bucket object is missing or damaged.

@@ -67,7 +67,8 @@ func ValidateName(field string, name []byte, maxBytes int) error {
 func ParseTime(field, text string) (time.Time, error) {
 	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
 	if err != nil {
-		return parsed, Errorf(CodeInvalidArgument, "%s is %.64q, expected an RFC 3339 time such as 2027-01-08T12:00:00Z", field, text)
+		return parsed, Errorf(CodeInvalidArgument,
+			"%s is %.64q, expected an RFC 3339 time such as 2027-01-08T12:00:00Z", field, text)
 	}
 	return time.UnixMicro(max(parsed.UnixMicro(), 1)), nil
 }

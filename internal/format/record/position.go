@@ -104,7 +104,8 @@ func MaxCheckpoint(a, b Checkpoint) Checkpoint {
 
 // AppendCheckpoint appends c as 28 bytes.
 func AppendCheckpoint(dst []byte, c Checkpoint) []byte {
-	return codec.AppendUint64(codec.AppendUint64(AppendPosition(dst, c.Position), uint64(c.MaxRequestTimeMs)), uint64(c.TimeUs))
+	return codec.AppendUint64(codec.AppendUint64(AppendPosition(dst, c.Position), uint64(c.MaxRequestTimeMs)),
+		uint64(c.TimeUs))
 }
 
 // ReadCheckpoint is the inverse of AppendCheckpoint.

@@ -102,7 +102,8 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	if query.Kind == QueryErasure {
 		dst = AppendPosition(codec.AppendUvarint(dst, query.MapVersion), query.Deletion)
 	}
-	if len(query.Start)+len(query.End) == 0 && !query.KeysOnly && query.IfNotRevision.IsZero() && query.AtUs == 0 && query.Timeout == 0 {
+	if len(query.Start)+len(query.End) == 0 && !query.KeysOnly &&
+		query.IfNotRevision.IsZero() && query.AtUs == 0 && query.Timeout == 0 {
 		return dst
 	}
 	dst = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(dst, query.Start), query.End), query.KeysOnly)
@@ -127,7 +128,8 @@ func ParseQuery(encoded []byte) (Query, error) {
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
-		if query.IfNotRevision, query.AtUs = ReadPosition(&d), int64(d.ReadUvarint()); query.AtUs != 0 {
+		query.IfNotRevision, query.AtUs = ReadPosition(&d), int64(d.ReadUvarint())
+		if query.AtUs != 0 {
 			query.CursorRevision = ReadPosition(&d)
 		}
 		query.Timeout = time.Duration(min(d.ReadUvarint(), uint64(MaxQueryTimeout.Milliseconds()))) * time.Millisecond
@@ -218,7 +220,9 @@ func ParsePage(encoded []byte, scratch []Row) (Page, error) {
 	rows := codec.NewDecoder(d.ReadFixed(len(encoded) - PageTrailerBytes))
 	page := Page{Rows: scratch[:0], Revision: ReadPosition(&d), Snapshot: d.ReadUint64(), HasMore: d.ReadBool()}
 	for rows.Len() > 0 {
-		page.Rows = append(page.Rows, Row{Collection: rows.ReadBytes(), Key: rows.ReadBytes(), Revision: ReadPosition(&rows), Value: rows.ReadBytes()})
+		page.Rows = append(page.Rows, Row{
+			Collection: rows.ReadBytes(), Key: rows.ReadBytes(), Revision: ReadPosition(&rows), Value: rows.ReadBytes(),
+		})
 	}
 	return page, cmp.Or(d.Finish(), rows.Finish())
 }

@@ -19,8 +19,10 @@ func TestQueryRoundTrips(t *testing.T) {
 			Limit: rapid.IntRange(1, record.MaxPageLimit).Draw(t, "limit"), Reverse: rapid.Bool().Draw(t, "reverse"),
 			Shard: record.ShardID(rapid.Uint32().Draw(t, "shard")), Snapshot: rapid.Uint64().Draw(t, "snapshot"),
 			Start: names.Draw(t, "start"), End: rapid.SliceOfN(rapid.Byte(), 0, record.MaxKeyBytes).Draw(t, "end"),
-			KeysOnly: rapid.Bool().Draw(t, "keysOnly"), IfNotRevision: rapid.Make[record.Position]().Draw(t, "ifNotRevision"),
-			AtUs: rapid.Int64().Draw(t, "atUs"), Timeout: time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
+			KeysOnly:      rapid.Bool().Draw(t, "keysOnly"),
+			IfNotRevision: rapid.Make[record.Position]().Draw(t, "ifNotRevision"),
+			AtUs:          rapid.Int64().Draw(t, "atUs"),
+			Timeout:       time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
 		}
 		if query.AtUs != 0 {
 			query.CursorRevision = rapid.Make[record.Position]().Draw(t, "cursorRevision")
@@ -32,7 +34,10 @@ func TestQueryRoundTrips(t *testing.T) {
 
 func TestQueryWithoutTrailerParses(t *testing.T) {
 	parsed, err := record.ParseQuery([]byte("\x01\x01a\x01c\x01k\x0a\x01\x00\x00"))
-	expected := record.Query{Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k"), Limit: 10, Reverse: true}
+	expected := record.Query{
+		Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Key: []byte("k"), Limit: 10,
+		Reverse: true,
+	}
 	expectSame(t, []any{parsed, err}, []any{expected, nil})
 }
 
@@ -85,7 +90,9 @@ func TestErrorsMatchByCode(t *testing.T) {
 }
 
 func FuzzParseQuery(f *testing.F) {
-	f.Add(record.AppendQuery(nil, &record.Query{Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Limit: 1}))
+	f.Add(record.AppendQuery(nil, &record.Query{
+		Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Limit: 1,
+	}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if query, err := record.ParseQuery(encoded); err == nil {
 			again, err := record.ParseQuery(record.AppendQuery(nil, &query))

@@ -78,7 +78,8 @@ func readFlags(d *codec.Decoder, knownFlags byte) byte {
 // AppendWriteHeader begins a write. The caller appends header.OperationCount operations.
 func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 	dst = append(dst, header.ID[:]...)
-	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
+	dst = append(dst, encodeFlag(header.DeleteAccount,
+		flagDelete)|encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
 		encodeFlag(!header.IfUnchangedAfter.IsZero(), flagIfUnchanged))
 	dst = codec.AppendBytes(dst, header.Account)
 	if header.HasIfAccountRevision {
@@ -168,7 +169,8 @@ func ParseWrite(encoded []byte) (Write, error) {
 	case !write.ID.IsValid():
 		return write, Errorf(CodeInvalidArgument, "the request ID is not a UUIDv7")
 	case write.OperationCount > MaxOperationCount:
-		return write, Errorf(CodeTooLarge, "the write has %d operations, the limit is %d", write.OperationCount, MaxOperationCount)
+		return write, Errorf(CodeTooLarge, "the write has %d operations, the limit is %d",
+			write.OperationCount, MaxOperationCount)
 	case write.DeleteAccount && write.OperationCount > 0:
 		return write, Errorf(CodeInvalidArgument, "an account deletion must have no operations")
 	case !write.DeleteAccount && write.OperationCount == 0:
@@ -192,7 +194,8 @@ func (w *Write) validateOperations() error {
 			return err
 		}
 		if len(operation.Value) > MaxValueBytes {
-			return Errorf(CodeTooLarge, "the value of operation %d has %d bytes, the limit is %d", index, len(operation.Value), MaxValueBytes)
+			return Errorf(CodeTooLarge, "the value of operation %d has %d bytes, the limit is %d",
+				index, len(operation.Value), MaxValueBytes)
 		}
 		if operation.IfAbsent && operation.HasIfRevision {
 			return Errorf(CodeInvalidArgument, "operation %d has both if_absent and if_revision", index)
@@ -220,7 +223,8 @@ func (w *Write) validateDistinctKeys() error {
 	slices.SortFunc(names, compareNames)
 	for index := 1; index < len(names); index++ {
 		if compareNames(names[index-1], names[index]) == 0 {
-			return Errorf(CodeInvalidArgument, "the write has two operations on key %q of collection %q", names[index][1], names[index][0])
+			return Errorf(CodeInvalidArgument, "the write has two operations on key %q of collection %q",
+				names[index][1], names[index][0])
 		}
 	}
 	return nil

@@ -14,7 +14,9 @@ import (
 )
 
 // exampleID is the UUIDv7 example of RFC 9562.
-var exampleID = record.RequestID{0x01, 0x7f, 0x22, 0xe2, 0x79, 0xb0, 0x7c, 0xc3, 0x98, 0xc4, 0xdc, 0x0c, 0x0c, 0x07, 0x39, 0x8f}
+var exampleID = record.RequestID{
+	0x01, 0x7f, 0x22, 0xe2, 0x79, 0xb0, 0x7c, 0xc3, 0x98, 0xc4, 0xdc, 0x0c, 0x0c, 0x07, 0x39, 0x8f,
+}
 
 func encodeWrite(header record.WriteHeader, operations ...record.Operation) []byte {
 	header.OperationCount = len(operations)
@@ -34,7 +36,9 @@ func collectOperations(write *record.Write) (operations []record.Operation) {
 
 func makePuts(count, valueBytes int) (operations []record.Operation) {
 	for index := range count {
-		operations = append(operations, record.Operation{Collection: []byte("c"), Key: fmt.Append(nil, index), Value: make([]byte, valueBytes)})
+		operations = append(operations, record.Operation{
+			Collection: []byte("c"), Key: fmt.Append(nil, index), Value: make([]byte, valueBytes),
+		})
 	}
 	return operations
 }
@@ -52,23 +56,29 @@ func getCode(err error) record.Code {
 // expectSame compares printed forms, in which nil and empty slices are equal.
 func expectSame(t rapid.TB, actual, expected any) {
 	t.Helper()
-	if actualText, expectedText := fmt.Sprintf("%+v", actual), fmt.Sprintf("%+v", expected); actualText != expectedText {
+	actualText, expectedText := fmt.Sprintf("%+v", actual), fmt.Sprintf("%+v", expected)
+	if actualText != expectedText {
 		t.Fatalf("got %s, expected %s", actualText, expectedText)
 	}
 }
 
 var (
 	positions = rapid.Make[record.Position]()
-	names     = rapid.Map(rapid.StringMatching(`[a-z/%é😀][ -~]{0,20}`), func(name string) []byte { return []byte(name) })
-	values    = rapid.SliceOf(rapid.Byte())
+	names     = rapid.Map(rapid.StringMatching(`[a-z/%é😀][ -~]{0,20}`), func(name string) []byte {
+		return []byte(name)
+	})
+	values = rapid.SliceOf(rapid.Byte())
 )
 
 func drawOperation(t *rapid.T) record.Operation {
-	operation := record.Operation{Collection: names.Draw(t, "collection"), Key: names.Draw(t, "key"), Delete: rapid.Bool().Draw(t, "delete")}
+	operation := record.Operation{
+		Collection: names.Draw(t, "collection"), Key: names.Draw(t, "key"), Delete: rapid.Bool().Draw(t, "delete"),
+	}
 	if !operation.Delete {
 		operation.Value = values.Draw(t, "value")
 	}
-	if operation.HasIfRevision = rapid.Bool().Draw(t, "hasIfRevision"); operation.HasIfRevision {
+	operation.HasIfRevision = rapid.Bool().Draw(t, "hasIfRevision")
+	if operation.HasIfRevision {
 		operation.IfRevision = positions.Draw(t, "ifRevision")
 	} else {
 		operation.IfAbsent = rapid.Bool().Draw(t, "ifAbsent")
@@ -82,15 +92,20 @@ func TestWriteRoundTripsAndOtherLengthsFail(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		operations := rapid.SliceOfNDistinct(rapid.Custom(drawOperation), 0, 5, getName).Draw(t, "operations")
-		header := record.WriteHeader{ID: exampleID, Account: names.Draw(t, "account"), DeleteAccount: len(operations) == 0, OperationCount: len(operations)}
-		if header.HasIfAccountRevision = rapid.Bool().Draw(t, "hasCondition"); header.HasIfAccountRevision {
+		header := record.WriteHeader{
+			ID: exampleID, Account: names.Draw(t, "account"), DeleteAccount: len(operations) == 0,
+			OperationCount: len(operations),
+		}
+		header.HasIfAccountRevision = rapid.Bool().Draw(t, "hasCondition")
+		if header.HasIfAccountRevision {
 			header.IfAccountRevision = positions.Draw(t, "condition")
 		}
 		encoded := encodeWrite(header, operations...)
 		write, err := record.ParseWrite(encoded)
 		expectSame(t, []any{write.WriteHeader, collectOperations(&write), err}, []any{header, operations, nil})
 		for size := range len(encoded) + 2 {
-			if _, err := record.ParseWrite(append(encoded, 0)[:size]); size != len(encoded) && getCode(err) != record.CodeInvalidArgument {
+			_, err := record.ParseWrite(append(encoded, 0)[:size])
+			if size != len(encoded) && getCode(err) != record.CodeInvalidArgument {
 				t.Fatalf("%d of %d bytes gave error %v", size, len(encoded), err)
 			}
 		}
@@ -99,11 +114,15 @@ func TestWriteRoundTripsAndOtherLengthsFail(t *testing.T) {
 
 func TestWriteEncodingIsStable(t *testing.T) {
 	encoded := encodeWrite(
-		record.WriteHeader{ID: exampleID, Account: []byte("a"), HasIfAccountRevision: true, IfAccountRevision: record.Position{Epoch: 1, Index: 2}},
+		record.WriteHeader{
+			ID: exampleID, Account: []byte("a"), HasIfAccountRevision: true,
+			IfAccountRevision: record.Position{Epoch: 1, Index: 2},
+		},
 		record.Operation{Collection: []byte("c"), Key: []byte("k"), Value: []byte("v"), IfAbsent: true},
 		record.Operation{Collection: []byte("c"), Key: []byte("l"), Delete: true},
 	)
-	expectSame(t, hex.EncodeToString(encoded), "017f22e279b07cc398c4dc0c0c07398f"+"02"+"0161"+"010000000200000000000000"+"02"+"040163016b0176"+"010163016c")
+	expectSame(t, hex.EncodeToString(encoded),
+		"017f22e279b07cc398c4dc0c0c07398f"+"02"+"0161"+"010000000200000000000000"+"02"+"040163016b0176"+"010163016c")
 	expectSame(t, exampleID.TimeMs(), 1645557742000)
 }
 
@@ -118,16 +137,27 @@ func TestWriteLimits(t *testing.T) {
 		"too many operations": {encodeWrite(header, makePuts(record.MaxOperationCount+1, 0)...), record.CodeTooLarge},
 		"largest write":       {encodeWrite(header, makePuts(4, record.MaxValueBytes)...), record.CodeOK},
 		"too large value":     {encodeWrite(header, makePuts(1, record.MaxValueBytes+1)...), record.CodeTooLarge},
-		"too large write":     {encodeWrite(header, makePuts(5, record.MaxWriteValueBytes/5+1)...), record.CodeTooLarge},
-		"no operations":       {encodeWrite(header), record.CodeInvalidArgument},
-		"duplicate key":       {encodeWrite(header, append(makePuts(3, 0), put)...), record.CodeInvalidArgument},
-		"same key elsewhere":  {encodeWrite(header, put, record.Operation{Collection: []byte("d"), Key: put.Key}), record.CodeOK},
-		"empty key":           {encodeWrite(header, record.Operation{Collection: []byte("c")}), record.CodeInvalidArgument},
-		"both conditions": {
-			encodeWrite(header, record.Operation{Collection: []byte("c"), Key: []byte("k"), IfAbsent: true, HasIfRevision: true}), record.CodeInvalidArgument,
+		"too large write": {
+			encodeWrite(header, makePuts(5, record.MaxWriteValueBytes/5+1)...), record.CodeTooLarge,
 		},
-		"no UUIDv7":                {encodeWrite(record.WriteHeader{Account: header.Account}, put), record.CodeInvalidArgument},
-		"deletion with operations": {encodeWrite(record.WriteHeader{ID: exampleID, Account: header.Account, DeleteAccount: true}, put), record.CodeInvalidArgument},
+		"no operations": {encodeWrite(header), record.CodeInvalidArgument},
+		"duplicate key": {encodeWrite(header, append(makePuts(3, 0), put)...), record.CodeInvalidArgument},
+		"same key elsewhere": {
+			encodeWrite(header, put, record.Operation{Collection: []byte("d"), Key: put.Key}), record.CodeOK,
+		},
+		"empty key": {encodeWrite(header, record.Operation{Collection: []byte("c")}), record.CodeInvalidArgument},
+		"both conditions": {
+			encodeWrite(header, record.Operation{
+				Collection: []byte("c"), Key: []byte("k"), IfAbsent: true, HasIfRevision: true,
+			}), record.CodeInvalidArgument,
+		},
+		"no UUIDv7": {
+			encodeWrite(record.WriteHeader{Account: header.Account}, put), record.CodeInvalidArgument,
+		},
+		"deletion with operations": {
+			encodeWrite(record.WriteHeader{ID: exampleID, Account: header.Account, DeleteAccount: true}, put),
+			record.CodeInvalidArgument,
+		},
 	} {
 		if _, err := record.ParseWrite(test.encoded); getCode(err) != test.expected {
 			t.Errorf("%s: error is %v, expected %s", name, err, test.expected)
@@ -137,9 +167,13 @@ func TestWriteLimits(t *testing.T) {
 
 func TestNames(t *testing.T) {
 	for expected, candidates := range map[record.Code][]string{
-		record.CodeOK:              {"a", "...", " ", "a/b", "%2F", "\ufffd", "😀", strings.Repeat("é", record.MaxKeyBytes/2)},
-		record.CodeInvalidArgument: {"", ".", "..", "a\x00", "a\n", "\x7f", "\u0085", "\xff", "\xed\xa0\x80", "\xc0\xaf", "é"[:1]},
-		record.CodeTooLarge:        {strings.Repeat("é", record.MaxKeyBytes/2) + "a"},
+		record.CodeOK: {
+			"a", "...", " ", "a/b", "%2F", "\ufffd", "😀", strings.Repeat("é", record.MaxKeyBytes/2),
+		},
+		record.CodeInvalidArgument: {
+			"", ".", "..", "a\x00", "a\n", "\x7f", "\u0085", "\xff", "\xed\xa0\x80", "\xc0\xaf", "é"[:1],
+		},
+		record.CodeTooLarge: {strings.Repeat("é", record.MaxKeyBytes/2) + "a"},
 	} {
 		for _, name := range candidates {
 			if err := record.ValidateKey([]byte(name)); getCode(err) != expected {
@@ -162,7 +196,9 @@ func TestDigestCoversAllButTheRequestID(t *testing.T) {
 }
 
 func FuzzParseWrite(f *testing.F) {
-	f.Add(encodeWrite(record.WriteHeader{ID: exampleID, Account: []byte("alice"), HasIfAccountRevision: true}, makePuts(2, 3)...))
+	f.Add(encodeWrite(record.WriteHeader{
+		ID: exampleID, Account: []byte("alice"), HasIfAccountRevision: true,
+	}, makePuts(2, 3)...))
 	f.Add(encodeWrite(record.WriteHeader{ID: exampleID, Account: []byte("alice"), DeleteAccount: true}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		write, err := record.ParseWrite(encoded)
@@ -173,6 +209,7 @@ func FuzzParseWrite(f *testing.F) {
 			return
 		}
 		again, err := record.ParseWrite(encodeWrite(write.WriteHeader, collectOperations(&write)...))
-		expectSame(t, []any{again.WriteHeader, collectOperations(&again), err}, []any{write.WriteHeader, collectOperations(&write), nil})
+		expectSame(t, []any{again.WriteHeader, collectOperations(&again), err},
+			[]any{write.WriteHeader, collectOperations(&write), nil})
 	})
 }

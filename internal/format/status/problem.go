@@ -51,10 +51,12 @@ const (
 // Kinds lists the kinds with causes before their effects, and past events last. It orders the
 // problems of one severity.
 var Kinds = []Kind{
-	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow, KindDeclarationNeeded, KindShardsWaiting, KindNoController,
+	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow,
+	KindDeclarationNeeded, KindShardsWaiting, KindNoController,
 	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused,
 	KindReadsCold, KindRequestsFailing, KindNodeStopped,
-	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed, KindShardsMisplaced, KindShardsMoving, KindErasureOverdue, KindLossReported,
+	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed,
+	KindShardsMisplaced, KindShardsMoving, KindErasureOverdue, KindLossReported,
 	KindUpgradeUnfinished,
 }
 

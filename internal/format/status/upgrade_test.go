@@ -15,8 +15,10 @@ func TestSetClusterVersionRemindsOfUnfinishedUpgrade(t *testing.T) {
 		nodes          []Node
 		expectedAction string
 	}{
-		"not begun":     {clusterversion.V2, []Node{paused}, ""},
-		"mixed":         {clusterversion.V2, []Node{upgraded, paused}, "Upgrade the other nodes one at a time, such as old"},
+		"not begun": {clusterversion.V2, []Node{paused}, ""},
+		"mixed": {
+			clusterversion.V2, []Node{upgraded, paused}, "Upgrade the other nodes one at a time, such as old",
+		},
 		"not finalized": {clusterversion.V2, []Node{upgraded, stopped}, "Run `qshard finalize-upgrade`"},
 		"finalized":     {clusterversion.Newest, []Node{upgraded, stopped}, ""},
 	} {
@@ -26,8 +28,10 @@ func TestSetClusterVersionRemindsOfUnfinishedUpgrade(t *testing.T) {
 		for _, problem := range cluster.Problems {
 			action += problem.Action
 		}
-		if !strings.HasPrefix(action, test.expectedAction) || (cluster.Health == SeverityOK) != (test.expectedAction == "") {
-			t.Errorf("%s: the health is %s with the action %q, expected %q", name, cluster.Health, action, test.expectedAction)
+		if !strings.HasPrefix(action, test.expectedAction) ||
+			(cluster.Health == SeverityOK) != (test.expectedAction == "") {
+			t.Errorf("%s: the health is %s with the action %q, expected %q",
+				name, cluster.Health, action, test.expectedAction)
 		}
 	}
 }

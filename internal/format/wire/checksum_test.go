@@ -25,7 +25,8 @@ func TestChecksumDetectsEveryFlippedBit(t *testing.T) {
 		t.Fatalf("got %d frames, expected %d", len(frames), len(payloads))
 	}
 	for index, frame := range frames {
-		if actual, err := wire.VerifyChecksum(frame.Type, frame.Payload); err != nil || !bytes.Equal(actual, payloads[index]) {
+		actual, err := wire.VerifyChecksum(frame.Type, frame.Payload)
+		if err != nil || !bytes.Equal(actual, payloads[index]) {
 			t.Errorf("got payload %q, %v; expected %q", actual, err, payloads[index])
 		}
 		for bit := range 8 * (1 + len(frame.Payload)) {

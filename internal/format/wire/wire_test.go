@@ -30,7 +30,8 @@ func expectReplyRoundTrip(t rapid.TB, reply wire.Reply) {
 		t.Fatalf("the header of %x gave type %d, size %d and error %v", frame, frameType, payloadBytes, err)
 	}
 	parsed, err := wire.ParseReply(frame[wire.HeaderBytes:])
-	if err != nil || parsed.CallID != reply.CallID || !bytes.Equal(parsed.Body, reply.Body) || !reflect.DeepEqual(parsed.Failure, reply.Failure) {
+	if err != nil || parsed.CallID != reply.CallID || !bytes.Equal(parsed.Body, reply.Body) ||
+		!reflect.DeepEqual(parsed.Failure, reply.Failure) {
 		t.Fatalf("reply is %+v with error %v, expected %+v", parsed, err, reply)
 	}
 }
@@ -63,7 +64,8 @@ func TestPayloadLimit(t *testing.T) {
 	}
 	const operationOverheadBytes = 32
 	namesBytes := record.MaxOperationCount * (record.MaxCollectionBytes + record.MaxKeyBytes + operationOverheadBytes)
-	if largest := record.MaxAccountBytes + namesBytes + record.MaxWriteValueBytes + record.MaxValueBytes; largest > wire.MaxPayloadBytes {
+	largest := record.MaxAccountBytes + namesBytes + record.MaxWriteValueBytes + record.MaxValueBytes
+	if largest > wire.MaxPayloadBytes {
 		t.Errorf("a write or page can have %d bytes, which is over MaxPayloadBytes", largest)
 	}
 }
@@ -90,13 +92,17 @@ func TestGreet(t *testing.T) {
 		t.Errorf("welcome is %+v with error %v and %d unread bytes", welcome, err, unread.Len())
 	}
 	var hello wire.Hello
-	if err := wire.ReadHandshake(sent, wire.FrameHello, &hello); err != nil || hello != (wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: "secret"}) {
+	if err := wire.ReadHandshake(sent, wire.FrameHello, &hello); err != nil ||
+		hello != (wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: "secret"}) {
 		t.Errorf("hello is %+v with error %v", hello, err)
 	}
-	if _, _, _, err := greet(encode(wire.Welcome{Code: record.CodeUnauthenticated})); !errors.Is(err, record.Errorf(record.CodeUnauthenticated, "")) {
+	if _, _, _, err := greet(encode(wire.Welcome{Code: record.CodeUnauthenticated})); !errors.Is(err,
+		record.Errorf(record.CodeUnauthenticated, "")) {
 		t.Errorf("a refusal gave error %v", err)
 	}
-	for _, received := range []string{"HTTP/1.1 400 Bad Request\r\n", encode(wire.Welcome{Message: strings.Repeat("a", wire.MaxHandshakeBytes)})} {
+	for _, received := range []string{
+		"HTTP/1.1 400 Bad Request\r\n", encode(wire.Welcome{Message: strings.Repeat("a", wire.MaxHandshakeBytes)}),
+	} {
 		if _, _, _, err := greet(received); err == nil || !strings.Contains(err.Error(), "qshard protocol") {
 			t.Errorf("%.20q gave error %v", received, err)
 		}
@@ -104,11 +110,13 @@ func TestGreet(t *testing.T) {
 }
 
 var exampleRoutes = wire.Routes{
-	MapVersion: 7, Nodes: []wire.RouteNode{{ID: "n0", Address: "a:1"}, {ID: "n1", Address: "b:2"}}, Controller: wire.NoNode, Owners: []int{1, wire.NoNode, 0},
+	MapVersion: 7, Nodes: []wire.RouteNode{{ID: "n0", Address: "a:1"}, {ID: "n1", Address: "b:2"}},
+	Controller: wire.NoNode, Owners: []int{1, wire.NoNode, 0},
 }
 
 func TestRoutes(t *testing.T) {
-	if parsed, err := wire.ParseRoutes(wire.AppendRoutes(nil, &exampleRoutes)); err != nil || !reflect.DeepEqual(*parsed, exampleRoutes) {
+	parsed, err := wire.ParseRoutes(wire.AppendRoutes(nil, &exampleRoutes))
+	if err != nil || !reflect.DeepEqual(*parsed, exampleRoutes) {
 		t.Errorf("routes are %+v with error %v, expected %+v", parsed, err, exampleRoutes)
 	}
 	for _, routes := range []wire.Routes{

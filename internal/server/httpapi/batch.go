@@ -44,7 +44,9 @@ func (list *operationList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 }
 
 func (body *operationBody) convert(index int) (operation client.Operation, err error) {
-	operation = client.Operation{Collection: body.Collection, Key: body.Key, Delete: body.Op == "delete", IfAbsent: body.IfAbsent}
+	operation = client.Operation{
+		Collection: body.Collection, Key: body.Key, Delete: body.Op == "delete", IfAbsent: body.IfAbsent,
+	}
 	switch hasValue := body.Value != nil || body.ValueBase64 != nil; {
 	case body.Op != "put" && body.Op != "delete":
 		return operation, newInvalidArgumentError("op of operation %d is %.64q, expected put or delete", index, body.Op)

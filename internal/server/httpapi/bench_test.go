@@ -69,7 +69,8 @@ func startServerProcess(b *testing.B, backend string) (serverURL string, stop fu
 	return serverURL, func() {
 		_, _ = command.Process.Kill(), input.Close()
 		_ = command.Wait()
-		b.ReportMetric(float64(b.N)/(command.ProcessState.UserTime()+command.ProcessState.SystemTime()).Seconds(), "requests/cpu-s")
+		b.ReportMetric(float64(b.N)/(command.ProcessState.UserTime()+command.ProcessState.SystemTime()).Seconds(),
+			"requests/cpu-s")
 	}
 }
 
@@ -108,7 +109,8 @@ func BenchmarkThroughputPerCore(b *testing.B) {
 			b.ResetTimer()
 			b.RunParallel(func(iterations *testing.PB) {
 				for iterations.Next() {
-					response, err := transport.RoundTrip(must(http.NewRequest(test.method, serverURL+recordPath, bytes.NewReader(test.body))))
+					response, err := transport.RoundTrip(
+						must(http.NewRequest(test.method, serverURL+recordPath, bytes.NewReader(test.body))))
 					if err != nil || response.StatusCode != http.StatusOK {
 						b.Errorf("the reply is %v with error %v", response, err)
 						return

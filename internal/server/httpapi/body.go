@@ -26,7 +26,8 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if declaredBytes > maxBytes {
 		return record.Errorf(record.CodeTooLarge, "the body has %d bytes, the limit is %d", declaredBytes, maxBytes)
 	}
-	if encoding := strings.Join(x.request.Header["Content-Encoding"], ", "); encoding != "" && !strings.EqualFold(encoding, "identity") {
+	encoding := strings.Join(x.request.Header["Content-Encoding"], ", ")
+	if encoding != "" && !strings.EqualFold(encoding, "identity") {
 		return newInvalidArgumentError("Content-Encoding is %.64q, expected none", encoding)
 	}
 	small := smallBodyPool.Get().(*[smallBodyBytes + 1]byte)
@@ -41,8 +42,10 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	}
 	if len(head) <= smallBodyBytes {
 		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
-		if !s.smallBodyBudget.TryAcquire(int64(len(head))) && s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
-			return x.newRefusal(record.CodeBufferFull, "other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
+		if !s.smallBodyBudget.TryAcquire(int64(len(head))) &&
+			s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
+			return x.newRefusal(record.CodeBufferFull,
+				"other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
 		}
 		defer s.smallBodyBudget.Release(int64(len(head)))
 		return consume(head)
@@ -53,7 +56,8 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 		reservedBytes = maxBytes
 	}
 	if s.bodyBudget.Acquire(x.startTimeout(), reservedBytes) != nil {
-		return x.newRefusal(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies", s.bodyBudget.size)
+		return x.newRefusal(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies",
+			s.bodyBudget.size)
 	}
 	defer s.bodyBudget.Release(reservedBytes)
 	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))
@@ -75,7 +79,8 @@ func (s *server) withoutBody(handle func(*exchange) error) func(*exchange) error
 		}
 		return s.consumeBody(x, smallBodyBytes, func(body []byte) error {
 			if text := string(bytes.TrimSpace(body)); text != "" && text != "{}" {
-				return newInvalidArgumentError("this request takes no body; its conditions and options are headers and query parameters")
+				return newInvalidArgumentError(
+					"this request takes no body; its conditions and options are headers and query parameters")
 			}
 			return handle(x)
 		})

@@ -23,7 +23,8 @@ func formatPuts(count int, escapedValue string) string {
 
 func (e endpoint) putChunked(value string) reply {
 	head := e.formatHead(http.MethodPut, recordPath, "Transfer-Encoding: chunked")
-	return e.receive(e.open(fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", head, len(value), value)), http.MethodPut, recordPath)
+	return e.receive(e.open(fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", head, len(value), value)),
+		http.MethodPut, recordPath)
 }
 
 func TestBodiesUpToTheLimitsArriveWhole(t *testing.T) {
@@ -32,7 +33,8 @@ func TestBodiesUpToTheLimitsArriveWhole(t *testing.T) {
 	for _, size := range []int{1, smallBodyBytes, smallBodyBytes + 1, smallBodyBytes + 2, record.MaxValueBytes} {
 		value := strings.Repeat("0123456", size)[:size]
 		for _, r := range []reply{e.send(http.MethodPut, recordPath, value), e.putChunked(value)} {
-			if r.expectOK(); string(getFirstOperation(<-writes).Value) != value {
+			r.expectOK()
+			if string(getFirstOperation(<-writes).Value) != value {
 				t.Errorf("a value of %d bytes has changed", size)
 			}
 		}
@@ -64,7 +66,8 @@ func TestTruncatedBodyIsNotStored(t *testing.T) {
 	e, node, _ := startScripted(t)
 	writes := recordWrites(node)
 	for _, size := range []int{10, 2 * smallBodyBytes} {
-		connection := e.open(e.formatHead(http.MethodPut, recordPath, fmt.Sprint("Content-Length: ", size)) + strings.Repeat("a", size-1))
+		connection := e.open(e.formatHead(http.MethodPut, recordPath,
+			fmt.Sprint("Content-Length: ", size)) + strings.Repeat("a", size-1))
 		_ = connection.CloseWrite()
 		e.receive(connection, http.MethodPut, recordPath).expectInvalid("unexpected EOF")
 	}
@@ -98,10 +101,13 @@ func TestSmallNodeLimitsBatchBodyButTakesLargestWrite(t *testing.T) {
 	encodeBatch := func(member, value string) string {
 		var operations []string
 		for index := range 4 {
-			operations = append(operations, fmt.Sprintf(`{"op":"put","collection":"c","key":"%d",%q:"%s"}`, index, member, value))
+			operations = append(operations,
+				fmt.Sprintf(`{"op":"put","collection":"c","key":"%d",%q:"%s"}`, index, member, value))
 		}
 		return `{"operations":[` + strings.Join(operations, ",") + `]}`
 	}
-	e.send(http.MethodPost, batchPath, encodeBatch("value_base64", base64.StdEncoding.EncodeToString(make([]byte, 1<<20)))).expectOK()
-	e.send(http.MethodPost, batchPath, encodeBatch("value", strings.Repeat(`\u0000`, 1<<19))).expectError(http.StatusRequestEntityTooLarge, "too_large")
+	e.send(http.MethodPost, batchPath,
+		encodeBatch("value_base64", base64.StdEncoding.EncodeToString(make([]byte, 1<<20)))).expectOK()
+	e.send(http.MethodPost, batchPath, encodeBatch("value", strings.Repeat(`\u0000`, 1<<19))).expectError(
+		http.StatusRequestEntityTooLarge, "too_large")
 }

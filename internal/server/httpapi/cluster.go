@@ -102,7 +102,8 @@ func (s *server) checkReadiness(x *exchange) error {
 				kinds = append(kinds, problem.Kind)
 			}
 		}
-		return record.Errorf(record.CodeUnavailable, "it is not safe to stop a node now; /v1/status explains the problems %v", slices.Compact(kinds))
+		return record.Errorf(record.CodeUnavailable,
+			"it is not safe to stop a node now; /v1/status explains the problems %v", slices.Compact(kinds))
 	}
 	return s.checkHealth(x)
 }

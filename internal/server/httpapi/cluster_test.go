@@ -56,9 +56,11 @@ func testRecords(t *testing.T, e endpoint) {
 	e.send(http.MethodGet, account, "").expectBody(`{"revision":"` + second + `"}`)
 	e.send(http.MethodGet, account+"/collections", "").expectBody(`{"collections":["c"]}`)
 	e.send(http.MethodGet, account+"/records/c", "").expectBody(fmt.Sprintf(
-		`{"records":[{"key":"binary","revision":%q,"value_base64":"/w=="},{"key":"empty","revision":%q,"value":""}]}`, first, second))
-	e.send(http.MethodGet, account+"/export", "").expectBody(`{"account":"records","collection":"c","key":"binary","value_base64":"/w=="}` + "\n" +
-		`{"account":"records","collection":"c","key":"empty","value":""}`)
+		`{"records":[{"key":"binary","revision":%q,"value_base64":"/w=="},{"key":"empty","revision":%q,"value":""}]}`,
+		first, second))
+	e.send(http.MethodGet, account+"/export", "").expectBody(
+		`{"account":"records","collection":"c","key":"binary","value_base64":"/w=="}` + "\n" +
+			`{"account":"records","collection":"c","key":"empty","value":""}`)
 
 	revisions := []string{first, second}
 	for _, path := range []string{"/records/c/binary", "/records/c/binary", ""} {
@@ -73,11 +75,15 @@ func testRecords(t *testing.T, e endpoint) {
 }
 
 func testNames(_ *testing.T, e endpoint) {
-	for _, name := range []string{"did:web:localhost%3A1234", "a/b", "%2F", "...", ":", "~1.2-3_", "?#+ &", "😀", strings.Repeat("o", record.MaxKeyBytes)} {
+	for _, name := range []string{
+		"did:web:localhost%3A1234", "a/b", "%2F", "...", ":", "~1.2-3_", "?#+ &", "😀",
+		strings.Repeat("o", record.MaxKeyBytes),
+	} {
 		path := fmt.Sprintf("/v1/accounts/%[1]s/records/%[1]s/%[1]s", url.PathEscape(name))
 		e.send(http.MethodPut, path, name).expectOK()
 		e.send(http.MethodGet, path, "").expectBody(name)
-		e.send(http.MethodGet, "/v1/accounts/"+url.PathEscape(name)+"/collections", "").expectBody(`{"collections":["` + name + `"]}`)
+		e.send(http.MethodGet, "/v1/accounts/"+url.PathEscape(name)+"/collections", "").expectBody(
+			`{"collections":["` + name + `"]}`)
 	}
 }
 
@@ -86,13 +92,16 @@ func testConditions(t *testing.T, e endpoint) {
 	stale := e.send(http.MethodPut, path, "1", "If-None-Match: *").decode().Revision
 	e.send(http.MethodPut, path, "2", "If-None-Match: *").expectError(http.StatusPreconditionFailed, "condition_failed")
 	e.send(http.MethodPut, path, "3", "If-Match: "+e.send(http.MethodGet, path, "").header.Get("ETag")).expectOK()
-	e.send(http.MethodDelete, path, "", `If-Match: "`+stale+`"`).expectError(http.StatusPreconditionFailed, "condition_failed")
+	e.send(http.MethodDelete, path, "", `If-Match: "`+stale+`"`).expectError(
+		http.StatusPreconditionFailed, "condition_failed")
 
-	const operations = `"operations":[{"op":"put","collection":"c","key":"other","value":""},{"op":"delete","collection":"c","key":"k"`
+	const operations = `"operations":[{"op":"put","collection":"c","key":"other",` +
+		`"value":""},{"op":"delete","collection":"c","key":"k"`
 	e.send(http.MethodPost, account+"/writes", "{"+operations+`,"if_revision":"`+stale+`"}]}`).
 		expectError(http.StatusPreconditionFailed, "condition_failed", `"operation_index":1`)
 	r := e.send(http.MethodPost, account+"/writes", `{"if_account_revision":"`+stale+`",`+operations+"}]}")
-	if r.expectError(http.StatusPreconditionFailed, "condition_failed"); strings.Contains(r.body, "operation_index") {
+	r.expectError(http.StatusPreconditionFailed, "condition_failed")
+	if strings.Contains(r.body, "operation_index") {
 		t.Errorf("the account's condition gave %s", r.body)
 	}
 	e.send(http.MethodGet, account+"/records/c/other", "").expectError(http.StatusNotFound, "not_found")
@@ -108,7 +117,8 @@ func testRequestIDs(_ *testing.T, e endpoint) {
 	e.send(http.MethodPut, path, "2").expectOK()
 	e.send(http.MethodPut, path, "1", key).expectBody(first)
 	e.send(http.MethodPut, path, "3", key).expectInvalid()
-	e.send(http.MethodPut, path, "4", "Idempotency-Key: 017f22e2-79b0-7cc3-98c4-dc0c0c07398f").expectError(http.StatusConflict, "request_expired")
+	e.send(http.MethodPut, path, "4", "Idempotency-Key: 017f22e2-79b0-7cc3-98c4-dc0c0c07398f").expectError(
+		http.StatusConflict, "request_expired")
 	e.send(http.MethodGet, path, "").expectBody("2")
 }
 
@@ -143,12 +153,15 @@ func testPages(t *testing.T, e endpoint) {
 func testLargePages(t *testing.T, e endpoint) {
 	const account, recordCount = "/v1/accounts/large-pages", 6
 	for index := range recordCount {
-		e.send(http.MethodPut, fmt.Sprint(account, "/records/c/", index), strings.Repeat("v", record.MaxValueBytes)).expectOK()
+		e.send(http.MethodPut, fmt.Sprint(account, "/records/c/", index),
+			strings.Repeat("v", record.MaxValueBytes)).expectOK()
 	}
-	if pages := e.listPages(account + "/records/c?limit=100"); len(pages[0]) > 4 || len(slices.Concat(pages...)) != recordCount {
+	pages := e.listPages(account + "/records/c?limit=100")
+	if len(pages[0]) > 4 || len(slices.Concat(pages...)) != recordCount {
 		t.Errorf("the pages are %v, expected a cut at 4 MiB", pages)
 	}
-	if lineCount := strings.Count(e.send(http.MethodGet, account+"/export", "").expectOK(), "\n"); lineCount != recordCount {
+	lineCount := strings.Count(e.send(http.MethodGet, account+"/export", "").expectOK(), "\n")
+	if lineCount != recordCount {
 		t.Errorf("the export has %d lines, expected %d", lineCount, recordCount)
 	}
 }
@@ -160,19 +173,25 @@ func testAccounts(t *testing.T, e endpoint) {
 		e.send(http.MethodPut, "/v1/accounts/"+expected[index]+"/records/c/k", "").expectOK()
 	}
 	e.send(http.MethodDelete, "/v1/accounts/"+expected[0], "").expectOK()
-	listed := slices.DeleteFunc(slices.Concat(e.listPages("/v1/accounts?limit=3")...), func(name string) bool { return !strings.HasPrefix(name, "listed") })
-	if slices.Sort(listed); !slices.Equal(listed, expected[1:]) {
+	listed := slices.DeleteFunc(slices.Concat(e.listPages("/v1/accounts?limit=3")...), func(name string) bool {
+		return !strings.HasPrefix(name, "listed")
+	})
+	slices.Sort(listed)
+	if !slices.Equal(listed, expected[1:]) {
 		t.Errorf("the accounts are %v, expected %v", listed, expected[1:])
 	}
 }
 
 func testReports(t *testing.T, e endpoint) {
-	for _, path := range []string{"/v1/status", "/v1/shards", "/v1/discovery", "/healthz", "/metrics", "/openapi.yaml", "/"} {
+	for _, path := range []string{
+		"/v1/status", "/v1/shards", "/v1/discovery", "/healthz", "/metrics", "/openapi.yaml", "/",
+	} {
 		e.send(http.MethodGet, path, "").expectOK()
 	}
 	owner := e.send(http.MethodGet, "/v1/accounts/absent/placement", "").decode().Owner
 	e.send(http.MethodPost, "/v1/nodes/"+owner+"/declare-dead", "").expectInvalid()
-	if r := e.send(http.MethodPost, "/v1/nodes/absent/drain", ""); !strings.Contains(r.body, "absent") || r.status/100 != 4 {
+	r := e.send(http.MethodPost, "/v1/nodes/absent/drain", "")
+	if !strings.Contains(r.body, "absent") || r.status/100 != 4 {
 		t.Errorf("the drain of an unknown node gave %d %s", r.status, r.body)
 	}
 	e.send(http.MethodPost, "/v1/nodes/"+owner+"/drain", "").expectOK()

@@ -14,7 +14,8 @@ import (
 func (x *exchange) checkPreconditions(revision client.Revision) (isAnswered bool, err error) {
 	header := x.request.Header
 	if tags := header["If-Match"]; tags != nil && !matchEntityTags(tags, revision, false) {
-		return true, record.Errorf(record.CodeConditionFailed, "the revision is %s, which If-Match does not name", revision)
+		return true, record.Errorf(record.CodeConditionFailed,
+			"the revision is %s, which If-Match does not name", revision)
 	}
 	if revision == "" {
 		return false, nil

@@ -29,8 +29,13 @@ func (s *server) writeRecord(x *exchange, operation client.Operation) error {
 	if err != nil {
 		return err
 	}
-	operation.Collection, operation.Key, operation.IfRevision, operation.IfAbsent = x.collection, x.key, headers.ifRevision, headers.ifAbsent
-	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{Account: x.account, Operations: []client.Operation{operation}, ID: headers.id}))
+	operation.Collection = x.collection
+	operation.Key = x.key
+	operation.IfRevision = headers.ifRevision
+	operation.IfAbsent = headers.ifAbsent
+	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{
+		Account: x.account, Operations: []client.Operation{operation}, ID: headers.id,
+	}))
 }
 
 func (s *server) applyBatch(x *exchange) error {
@@ -85,14 +90,20 @@ func (s *server) getAccount(x *exchange) error {
 }
 
 func (s *server) listRecords(x *exchange) (err error) {
-	options := client.ListOptions{Cursor: x.query.Get("cursor"), Start: x.query.Get("start"), End: x.query.Get("end"), Prefix: x.query.Get("prefix")}
-	if options.Limit, err = x.parseLimit(); err != nil {
+	options := client.ListOptions{
+		Cursor: x.query.Get("cursor"), Start: x.query.Get("start"), End: x.query.Get("end"),
+		Prefix: x.query.Get("prefix"),
+	}
+	options.Limit, err = x.parseLimit()
+	if err != nil {
 		return err
 	}
-	if options.Reverse, err = x.parseBoolean("reverse"); err != nil {
+	options.Reverse, err = x.parseBoolean("reverse")
+	if err != nil {
 		return err
 	}
-	if options.KeysOnly, err = x.parseBoolean("keys_only"); err != nil {
+	options.KeysOnly, err = x.parseBoolean("keys_only")
+	if err != nil {
 		return err
 	}
 	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Page, int, error) {

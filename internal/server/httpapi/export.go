@@ -84,7 +84,8 @@ func (e *export) appendRecords(snapshot *client.Snapshot) (isComplete bool, _ er
 		if len(stored.Value) >= chunkBytes && !e.tryAcquireSlot() {
 			return false, errNoExportSlot
 		}
-		switch e.buffer = jsonl.AppendRecord(e.buffer, e.exchange.account, stored); {
+		e.buffer = jsonl.AppendRecord(e.buffer, e.exchange.account, stored)
+		switch {
 		case len(e.buffer) < chunkBytes:
 		case !e.tryAcquireSlot():
 			return false, errNoExportSlot
@@ -128,7 +129,8 @@ func (e *export) tryAcquireSlot() bool {
 
 // waitForSlot drops the buffer, which one record can grow to megabytes, since no budget covers the wait.
 func (e *export) waitForSlot() error {
-	if e.releaseSlot(); e.stalledSend != nil {
+	e.releaseSlot()
+	if e.stalledSend != nil {
 		err := <-e.stalledSend
 		e.stalledSend = nil
 		e.server.readAheadBudget.Release(e.stalledBytes)

@@ -60,7 +60,8 @@ type endpoint struct {
 func newConfig(nodeAddress string) Config {
 	return Config{
 		Client: must(client.New(client.Options{Endpoints: []string{nodeAddress}, FailFastWhenFull: true})),
-		Guard:  must(security.NewGuard("", false)), Logger: slog.New(slog.DiscardHandler), AdvertiseAddress: nodeAddress, MemoryLimitBytes: 4 << 30,
+		Guard:  must(security.NewGuard("", false)), Logger: slog.New(slog.DiscardHandler),
+		AdvertiseAddress: nodeAddress, MemoryLimitBytes: 4 << 30,
 		Metrics: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "up 1\n") }),
 	}
 }
@@ -123,7 +124,8 @@ func (e endpoint) formatHead(method, target string, headers ...string) string {
 	if path, query, _ := strings.Cut(target, "?"); !strings.Contains(query, "timeout=") {
 		target = fmt.Sprintf("%s?timeout=%v&%s", path, maxRequestTimeout, query)
 	}
-	return strings.Join(append([]string{method + " " + target + " HTTP/1.1", "Host: " + e.address}, headers...), "\r\n") + "\r\n\r\n"
+	return strings.Join(append([]string{method + " " + target + " HTTP/1.1", "Host: " + e.address}, headers...),
+		"\r\n") + "\r\n\r\n"
 }
 
 func (e endpoint) receive(connection net.Conn, method, target string) reply {
@@ -149,7 +151,8 @@ func (e endpoint) send(method, target, body string, headers ...string) reply {
 	if !hasKey && clustertest.AcceptsIdempotencyKey(method, target) {
 		headers = append(headers, keyPrefix+client.NewRequestID().String())
 	}
-	return e.resendWhile(func(r reply) bool { return clustertest.IsTransientStatus(r.status) }, method, target, body, headers...)
+	return e.resendWhile(func(r reply) bool { return clustertest.IsTransientStatus(r.status) },
+		method, target, body, headers...)
 }
 
 // resendWhile returns the first reply that isPremature rejects. A short timeout can pass before the
@@ -157,7 +160,8 @@ func (e endpoint) send(method, target, body string, headers ...string) reply {
 func (e endpoint) resendWhile(isPremature func(reply) bool, method, target, body string, headers ...string) (r reply) {
 	e.t.Helper()
 	clustertest.WaitUntil(e.t, func() error {
-		if r = e.sendOnce(method, target, body, headers...); isPremature(r) {
+		r = e.sendOnce(method, target, body, headers...)
+		if isPremature(r) {
 			err := fmt.Errorf("%.100s gave %d %.300s", r.name, r.status, r.body)
 			clustertest.RecordRefusal(e.address, err.Error())
 			return err
@@ -171,7 +175,8 @@ func (r reply) isUnavailable() bool { return r.status == http.StatusServiceUnava
 
 func (e endpoint) sendOnce(method, target, body string, headers ...string) reply {
 	e.t.Helper()
-	connection := e.open(e.formatHead(method, target, append(headers, "Content-Length: "+strconv.Itoa(len(body)))...) + body)
+	connection := e.open(e.formatHead(method, target,
+		append(headers, "Content-Length: "+strconv.Itoa(len(body)))...) + body)
 	defer connection.Close()
 	return e.receive(connection, method, target)
 }
@@ -188,8 +193,10 @@ func (r reply) checkAgainstDocument(method, target string) {
 	}
 	operation := loadDocument().Paths.Value("/" + strings.Join(matched.segments, "/")).GetOperation(matched.method)
 	err := openapi3filter.ValidateResponse(r.t.Context(), &openapi3filter.ResponseValidationInput{
-		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: request, Route: &routers.Route{Spec: loadDocument(), Operation: operation}},
-		Status:                 r.status, Header: r.header, Body: io.NopCloser(strings.NewReader(r.body)),
+		RequestValidationInput: &openapi3filter.RequestValidationInput{
+			Request: request, Route: &routers.Route{Spec: loadDocument(), Operation: operation},
+		},
+		Status: r.status, Header: r.header, Body: io.NopCloser(strings.NewReader(r.body)),
 		Options: &openapi3filter.Options{IncludeResponseStatus: true},
 	})
 	if err != nil {
@@ -217,7 +224,8 @@ func (r reply) expectBody(expected string) {
 func (r reply) expectError(status int, code string, fragments ...string) {
 	r.t.Helper()
 	var failure struct{ Code, Message string }
-	isExpected := json.Unmarshal([]byte(r.body), &failure) == nil && r.status == status && failure.Code == code && failure.Message != ""
+	isExpected := json.Unmarshal([]byte(r.body), &failure) == nil &&
+		r.status == status && failure.Code == code && failure.Message != ""
 	for _, fragment := range fragments {
 		isExpected = isExpected && strings.Contains(r.body, fragment)
 	}

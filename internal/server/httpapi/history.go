@@ -37,29 +37,36 @@ func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
 		}
 	}
 	if body.Since != nil {
-		if options.Since, err = record.ParseTime("since", *body.Since); err != nil {
+		options.Since, err = record.ParseTime("since", *body.Since)
+		if err != nil {
 			return options, err
 		}
 	}
 	if body.Cursor != nil {
 		// A consumer that has lost its cursor would otherwise skip to the present unnoticed.
-		if options.Cursor = *body.Cursor; options.Cursor == "" && body.Since == nil {
+		options.Cursor = *body.Cursor
+		if options.Cursor == "" && body.Since == nil {
 			return options, newInvalidArgumentError("cursor is empty; leave it out to start from now")
 		}
 	}
-	if options.Partition = body.Partition; body.PartitionCount != nil {
-		if options.PartitionCount = *body.PartitionCount; options.PartitionCount == 0 {
+	options.Partition = body.Partition
+	if body.PartitionCount != nil {
+		options.PartitionCount = *body.PartitionCount
+		if options.PartitionCount == 0 {
 			return options, newInvalidArgumentError("partition_count is 0, expected 1 or more")
 		}
 	}
 	if body.Limit != nil {
-		if options.Limit = *body.Limit; options.Limit == 0 {
+		options.Limit = *body.Limit
+		if options.Limit == 0 {
 			return options, newInvalidArgumentError("limit is 0, expected 1 to %d", client.MaxChangeLimit)
 		}
 	}
 	if body.Wait != nil {
-		if options.Wait, err = time.ParseDuration(*body.Wait); err != nil || options.Wait < 0 {
-			return options, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 10s", *body.Wait)
+		options.Wait, err = time.ParseDuration(*body.Wait)
+		if err != nil || options.Wait < 0 {
+			return options, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 10s",
+				*body.Wait)
 		}
 	}
 	options.Wait = min(options.Wait, maxRequestTimeout)
@@ -95,7 +102,8 @@ func (s *server) readChanges(x *exchange) error {
 		}
 		reply.drain(jsonl.AppendChange(reply.buffer, &page.Changes[index]))
 	}
-	reply.buffer = fmt.Appendf(reply.buffer, `],"cursor":"%s","has_more":%t,"stalled_shard_count":%d}`+"\n", page.Cursor, page.HasMore, page.StalledShardCount)
+	reply.buffer = fmt.Appendf(reply.buffer, `],"cursor":"%s","has_more":%t,"stalled_shard_count":%d}`+"\n",
+		page.Cursor, page.HasMore, page.StalledShardCount)
 	reply.finish()
 	return nil
 }
@@ -127,10 +135,12 @@ func (s *server) rollBackAccount(x *exchange) error {
 		return newInvalidArgumentError("a rollback takes neither If-Match nor If-None-Match")
 	}
 	var options client.RollbackOptions
-	if options.At, err = x.parseTime("at"); err != nil {
+	options.At, err = x.parseTime("at")
+	if err != nil {
 		return err
 	}
-	if options.DryRun, err = x.parseBoolean("dry_run"); err != nil {
+	options.DryRun, err = x.parseBoolean("dry_run")
+	if err != nil {
 		return err
 	}
 	result, err := s.Client.RollBackAccount(x.startTimeout(), x.account, options)

@@ -15,7 +15,8 @@ const byteOrderMark = "\xef\xbb\xbf"
 // decodeBody uses the json v2 package, because encoding/json accepts duplicate and wrongly cased
 // names, and replaces invalid UTF-8 and lone surrogates without an error.
 func decodeBody(text []byte, body any) error {
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte(byteOrderMark)), body, json.RejectUnknownMembers(true)); err != nil {
+	err := json.Unmarshal(bytes.TrimPrefix(text, []byte(byteOrderMark)), body, json.RejectUnknownMembers(true))
+	if err != nil {
 		return describeJSONError(err)
 	}
 	return nil
@@ -23,7 +24,9 @@ func decodeBody(text []byte, body any) error {
 
 // decodeArray passes each element of the member name to consume. It stops at maxCount, so that a long
 // array costs no more than a full one.
-func decodeArray[Element any](decoder *jsontext.Decoder, name string, maxCount int, consume func(index int, element *Element) error) error {
+func decodeArray[Element any](
+	decoder *jsontext.Decoder, name string, maxCount int, consume func(index int, element *Element) error,
+) error {
 	token, err := decoder.ReadToken()
 	if err != nil {
 		return err
@@ -37,7 +40,8 @@ func decodeArray[Element any](decoder *jsontext.Decoder, name string, maxCount i
 			return err
 		}
 		if index == maxCount {
-			return record.Errorf(record.CodeTooLarge, "the request has more than %d %s, which is the limit", maxCount, name)
+			return record.Errorf(record.CodeTooLarge, "the request has more than %d %s, which is the limit",
+				maxCount, name)
 		}
 		if err := consume(index, &element); err != nil {
 			return err

@@ -53,12 +53,13 @@ func newLimits(memoryBytes int64) limits {
 	budgetBytes := min(memoryBytes/budgetDivisor, maxBudgetBytes)
 	listingCount := min(max(memoryBytes/memoryPerListingBytes, minListingCount), maxListingCount)
 	return limits{
-		connectionLimit: min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
-		smallBodyBudget: newBudget(memoryBytes / smallBodyDivisor),
-		bodyBudget:      newBudget(max(budgetBytes, minBodyBudgetBytes)),
-		resultBudget:    newBudget(max(budgetBytes, record.MaxPageBytes)),
-		readAheadBudget: newBudget(budgetBytes),
-		exportSlots:     newBudget(listingCount), accountListSlots: newBudget(listingCount), shardListSlots: newBudget(listingCount),
+		connectionLimit:  min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
+		smallBodyBudget:  newBudget(memoryBytes / smallBodyDivisor),
+		bodyBudget:       newBudget(max(budgetBytes, minBodyBudgetBytes)),
+		resultBudget:     newBudget(max(budgetBytes, record.MaxPageBytes)),
+		readAheadBudget:  newBudget(budgetBytes),
+		exportSlots:      newBudget(listingCount),
+		accountListSlots: newBudget(listingCount), shardListSlots: newBudget(listingCount),
 	}
 }
 

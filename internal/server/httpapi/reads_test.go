@@ -19,17 +19,22 @@ import (
 func TestConditionalReads(t *testing.T) {
 	e, node, _ := startScripted(t)
 	node.SetHandler(func(request *wiretest.Request) {
-		request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: []byte("text"), Revision: scriptedRevision}}, Revision: scriptedRevision})
+		request.ReplyWithPage(record.Page{
+			Rows: []record.Row{{Value: []byte("text"), Revision: scriptedRevision}}, Revision: scriptedRevision,
+		})
 	})
 	current, other := `"`+scriptedRevision.String()+`"`, `"`+record.Position{Epoch: 1, Index: 1}.String()+`"`
 	for header, status := range map[string]int{
 		"If-None-Match: " + current: 304, "If-None-Match: " + other + ", W/" + current: 304, "If-None-Match: *": 304,
-		"If-None-Match: " + other: 200, "If-None-Match:": 200, "If-Match: " + current: 200, "If-Match: " + other: 412, "If-Match: W/" + current: 412,
+		"If-None-Match: " + other: 200, "If-None-Match:": 200, "If-Match: " + current: 200,
+		"If-Match: " + other: 412, "If-Match: W/" + current: 412,
 	} {
 		for _, path := range []string{recordPath, exportPath} {
 			r := e.send(http.MethodGet, path, "", header)
-			if r.status != status || (r.header.Get("ETag") == current) != (status != 412) || strings.Contains(r.body, "text") != (status == 200) {
-				t.Errorf("%s with %s gave %d %q and ETag %s, expected %d", path, header, r.status, r.body, r.header.Get("ETag"), status)
+			if r.status != status || (r.header.Get("ETag") == current) != (status != 412) ||
+				strings.Contains(r.body, "text") != (status == 200) {
+				t.Errorf("%s with %s gave %d %q and ETag %s, expected %d",
+					path, header, r.status, r.body, r.header.Get("ETag"), status)
 			}
 		}
 	}
@@ -43,7 +48,8 @@ func TestDataRepliesHaveServerTiming(t *testing.T) {
 		request.Refuse(record.CodeNotFound)
 	})
 	for _, method := range []string{http.MethodGet, http.MethodPut} {
-		if timing := e.send(method, recordPath, "").header.Get("Server-Timing"); !strings.HasPrefix(timing, "queue;dur=") ||
+		timing := e.send(method, recordPath, "").header.Get("Server-Timing")
+		if !strings.HasPrefix(timing, "queue;dur=") ||
 			!strings.Contains(timing, ", replication;dur=1.020, bucket;dur=300.000, total;dur=") {
 			t.Errorf("%s has Server-Timing %q", method, timing)
 		}
@@ -56,14 +62,20 @@ func TestReadsOfAnySizeArriveInOrder(t *testing.T) {
 		if sizeBytes, err := strconv.Atoi(string(request.Query().Collection)); err != nil {
 			request.Refuse(record.CodeNotFound)
 		} else {
-			request.ReplyWithPage(record.Page{Rows: []record.Row{{Key: []byte("k"), Value: bytes.Repeat([]byte("v"), sizeBytes)}}})
+			request.ReplyWithPage(record.Page{
+				Rows: []record.Row{{Key: []byte("k"), Value: bytes.Repeat([]byte("v"), sizeBytes)}},
+			})
 		}
 	})
-	reads, expected := []string{`"collection":"absent","key":"k"`, `"collection":"1","key":""`, `"collection":"1","key":"k","limit":1`, `"collection":"1","limit":0`},
+	reads, expected := []string{
+		`"collection":"absent","key":"k"`, `"collection":"1","key":""`, `"collection":"1","key":"k","limit":1`,
+		`"collection":"1","limit":0`,
+	},
 		[]string{"not_found", "invalid_argument", "invalid_argument", "invalid_argument"}
 	for index := range 40 {
 		sizeBytes := []int{0, index, record.MaxValueBytes / 4}[index%3]
-		reads = append(reads, fmt.Sprintf(`"collection":"%d","key":"k"`, sizeBytes), fmt.Sprintf(`"collection":"%d","reverse":true`, sizeBytes))
+		reads = append(reads, fmt.Sprintf(`"collection":"%d","key":"k"`, sizeBytes),
+			fmt.Sprintf(`"collection":"%d","reverse":true`, sizeBytes))
 		expected = append(expected, fmt.Sprint("record ", sizeBytes), fmt.Sprint("page ", sizeBytes))
 	}
 	// The second round has no read-ahead budget, which it gets only if the first has released all of it.
@@ -76,7 +88,8 @@ func TestReadsOfAnySizeArriveInOrder(t *testing.T) {
 			}
 		}
 		request := `{"reads":[{"account":"a",` + strings.Join(reads, `},{"account":"a",`) + `}]}`
-		if err := json.Unmarshal([]byte(e.send(http.MethodPost, "/v1/reads?timeout=1m", request).expectOK()), &body); err != nil || len(body.Results) != len(reads) {
+		err := json.Unmarshal([]byte(e.send(http.MethodPost, "/v1/reads?timeout=1m", request).expectOK()), &body)
+		if err != nil || len(body.Results) != len(reads) {
 			t.Fatalf("the reply has %d results and error %v", len(body.Results), err)
 		}
 		for index, result := range body.Results {
@@ -108,7 +121,9 @@ func TestStalledExportYieldsItsSlotAndResumes(t *testing.T) {
 		lastKey, _ := strconv.Atoi(string(request.Query().Key))
 		page := record.Page{Snapshot: 1, HasMore: lastKey+rowsPerPage < rowCount}
 		for key := lastKey + 1; key <= min(lastKey+rowsPerPage, rowCount); key++ {
-			page.Rows = append(page.Rows, record.Row{Collection: []byte("c"), Key: fmt.Append(nil, key), Value: bytes.Repeat([]byte("v"), 8<<10)})
+			page.Rows = append(page.Rows, record.Row{
+				Collection: []byte("c"), Key: fmt.Append(nil, key), Value: bytes.Repeat([]byte("v"), 8<<10),
+			})
 		}
 		request.ReplyWithPage(page)
 	})
@@ -120,7 +135,8 @@ func TestStalledExportYieldsItsSlotAndResumes(t *testing.T) {
 	for _, connection := range connections {
 		key := 0
 		for line := range strings.Lines(e.receive(connection, http.MethodGet, exportPath).expectOK()) {
-			if key++; !strings.Contains(line[:100], fmt.Sprintf(`"key":"%d"`, key)) {
+			key++
+			if !strings.Contains(line[:100], fmt.Sprintf(`"key":"%d"`, key)) {
 				t.Fatalf("line %d is %.100s", key, line)
 			}
 		}

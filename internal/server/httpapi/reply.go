@@ -46,7 +46,9 @@ var errorStatuses = map[record.Code]int{
 // readWithinBudget returns the result of read with its share of the budget, which the caller passes to
 // releaseResult even after an error. The size is known only after the read. If the budget is exhausted
 // then, the result is dropped and read again later, since waiting with it would bound nothing.
-func readWithinBudget[T any](s *server, x *exchange, read func(context.Context) (T, int, error)) (_ T, reservedBytes int64, _ error) {
+func readWithinBudget[T any](
+	s *server, x *exchange, read func(context.Context) (T, int, error),
+) (_ T, reservedBytes int64, _ error) {
 	ctx := x.startTimeout()
 	result, sizeBytes, err := read(ctx)
 	if sizeBytes <= chunkBytes {
@@ -56,7 +58,8 @@ func readWithinBudget[T any](s *server, x *exchange, read func(context.Context) 
 		return result, int64(sizeBytes), err
 	}
 	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
-		return *new(T), 0, x.newRefusal(record.CodeUnavailable, "slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
+		return *new(T), 0, x.newRefusal(record.CodeUnavailable,
+			"slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
 	}
 	result, _, err = read(ctx)
 	return result, record.MaxPageBytes, err
@@ -92,7 +95,8 @@ func (x *exchange) writeHeader(status int) {
 // appendMilliseconds appends three decimals, at a fraction of the cost of formatting a float.
 func appendMilliseconds(dst []byte, duration time.Duration) []byte {
 	fraction := duration.Microseconds() % 1000
-	return append(strconv.AppendInt(dst, duration.Milliseconds(), 10), '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10))
+	return append(strconv.AppendInt(dst, duration.Milliseconds(), 10), '.',
+		byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10))
 }
 
 // send gives the client transferTimeout to take data, however long the request has run.

@@ -24,12 +24,14 @@ func TestErrorsHaveTheirStatuses(t *testing.T) {
 		node.SetHandler(func(request *wiretest.Request) { request.Fail(failure) })
 	}
 	for code, status := range map[record.Code]int{
-		record.CodeInvalidArgument: 400, record.CodeNotFound: 404, record.CodeRequestExpired: 409, record.CodeConditionFailed: 412,
+		record.CodeInvalidArgument: 400, record.CodeNotFound: 404,
+		record.CodeRequestExpired: 409, record.CodeConditionFailed: 412,
 		record.CodeBufferFull: 429, record.CodeDataCorrupt: 500,
 	} {
 		failWith(record.Errorf(code, "the cause"))
 		r := e.send(http.MethodPut, recordPath+"?timeout=1m", "text")
-		if r.expectError(status, code.String(), "the cause"); strings.Contains(r.body, "operation_index") || (r.header.Get("Retry-After") != "") != (status == 429) {
+		r.expectError(status, code.String(), "the cause")
+		if strings.Contains(r.body, "operation_index") || (r.header.Get("Retry-After") != "") != (status == 429) {
 			t.Errorf("%s gave %s with Retry-After %q", code, r.body, r.header.Get("Retry-After"))
 		}
 	}
@@ -37,9 +39,11 @@ func TestErrorsHaveTheirStatuses(t *testing.T) {
 	e.send(http.MethodPut, recordPath, "text").expectError(412, "condition_failed", `"operation_index":0`)
 
 	failWith(record.Errorf(record.CodeOutcomeUnknown, "the cause"))
-	e.resendWhile(reply.isUnavailable, http.MethodPut, recordPath+"?timeout=500ms", "text").expectError(504, "outcome_unknown")
+	e.resendWhile(reply.isUnavailable, http.MethodPut, recordPath+"?timeout=500ms", "text").expectError(504,
+		"outcome_unknown")
 	r := e.send(http.MethodGet, recordPath+"?timeout=20ms", "")
-	if r.expectError(503, "unavailable"); r.header.Get("Retry-After") == "" {
+	r.expectError(503, "unavailable")
+	if r.header.Get("Retry-After") == "" {
 		t.Error("503 has no Retry-After")
 	}
 }
@@ -60,7 +64,8 @@ func TestValueIsNeverServedAsAPage(t *testing.T) {
 		}
 	}
 	e.send(http.MethodHead, recordPath, "").expectBody("")
-	e.send(http.MethodGet, recordPath, "", "Origin: http://example.com").expectError(http.StatusForbidden, "permission_denied")
+	e.send(http.MethodGet, recordPath, "", "Origin: http://example.com").expectError(
+		http.StatusForbidden, "permission_denied")
 }
 
 // serveExport answers with pageCount pages of one row, and then calls end.
@@ -71,7 +76,9 @@ func serveExport(node *wiretest.Node, pageCount, valueBytes int, end func(*wiret
 			end(request)
 			return
 		}
-		row := record.Row{Collection: []byte("c"), Key: append(cursor, 'k'), Value: bytes.Repeat([]byte("v"), valueBytes)}
+		row := record.Row{
+			Collection: []byte("c"), Key: append(cursor, 'k'), Value: bytes.Repeat([]byte("v"), valueBytes),
+		}
 		request.ReplyWithPage(record.Page{Rows: []record.Row{row}, Snapshot: 1, HasMore: true})
 	})
 }
@@ -82,13 +89,17 @@ func TestFailedExportCannotPassForComplete(t *testing.T) {
 	serveExport(node, 2, 10, refuse)
 	e.send(http.MethodGet, exportPath, "").expectError(http.StatusInternalServerError, "data_corrupt")
 
-	for code, end := range map[string]func(*wiretest.Request){"data_corrupt": refuse, "unavailable": func(*wiretest.Request) {}} {
+	for code, end := range map[string]func(*wiretest.Request){
+		"data_corrupt": refuse, "unavailable": func(*wiretest.Request) {},
+	} {
 		serveExport(node, 2, chunkBytes, end)
 		r := e.resendWhile(func(r reply) bool {
-			return strings.Contains(r.body, `{"code":"unavailable"`) && (code != "unavailable" || strings.Count(r.body, "\n") < 3)
+			return strings.Contains(r.body, `{"code":"unavailable"`) &&
+				(code != "unavailable" || strings.Count(r.body, "\n") < 3)
 		}, http.MethodGet, exportPath+"?timeout=1s", "")
 		lines := strings.Split(strings.TrimSpace(r.body), "\n")
-		if lastLine := lines[len(lines)-1]; r.bodyError == nil || len(lines) != 3 || !strings.HasPrefix(lastLine, `{"code":"`+code) {
+		lastLine := lines[len(lines)-1]
+		if r.bodyError == nil || len(lines) != 3 || !strings.HasPrefix(lastLine, `{"code":"`+code) {
 			t.Errorf("the export has %d lines, ends with %.100s, and gave error %v", len(lines), lastLine, r.bodyError)
 		}
 	}
@@ -128,7 +139,8 @@ func TestExhaustedResultBudgetRefusesOnlyLargeResults(t *testing.T) {
 		sizeBytes := must(strconv.Atoi(string(request.Query().Collection)))
 		request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, sizeBytes)}}})
 	})
-	large, small := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes+1), fmt.Sprint("/v1/accounts/alice/records/", chunkBytes)
+	large := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes+1)
+	small := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes)
 	for _, key := range []string{"", "/k"} {
 		e.send(http.MethodGet, large+key, "").expectOK()
 		if err := s.resultBudget.Acquire(t.Context(), s.resultBudget.size); err != nil {
@@ -155,7 +167,8 @@ func TestExportsAreBounded(t *testing.T) {
 		t.Fatal(err)
 	}
 	isEarlierTimeout := func(r reply) bool { return r.isUnavailable() && !strings.Contains(r.body, "limit") }
-	e.resendWhile(isEarlierTimeout, http.MethodGet, exportPath+"?timeout=200ms", "").expectError(http.StatusServiceUnavailable, "unavailable", "limit")
+	e.resendWhile(isEarlierTimeout, http.MethodGet, exportPath+"?timeout=200ms", "").expectError(
+		http.StatusServiceUnavailable, "unavailable", "limit")
 }
 
 func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {
@@ -168,12 +181,15 @@ func TestReadinessNeedsTheNodeAndTheCluster(t *testing.T) {
 			return errors.New("joining")
 		}
 	})
-	reportStatus := func(body string) { node.SetHandler(func(request *wiretest.Request) { request.Reply([]byte(body)) }) }
+	reportStatus := func(body string) {
+		node.SetHandler(func(request *wiretest.Request) { request.Reply([]byte(body)) })
+	}
 	reportStatus(`{"ready": true}`)
 	e.send(http.MethodGet, "/readyz", "").expectError(http.StatusServiceUnavailable, "unavailable", "joining")
 	e.send(http.MethodGet, "/healthz", "").expectOK()
 	isNodeReady.Store(true)
-	e.resendWhile(func(r reply) bool { return strings.Contains(r.body, "no node has reported") }, http.MethodGet, "/readyz", "").expectOK()
+	e.resendWhile(func(r reply) bool { return strings.Contains(r.body, "no node has reported") },
+		http.MethodGet, "/readyz", "").expectOK()
 	reportStatus(`{"ready": false, "loss_reports": null}`)
 	e.send(http.MethodGet, "/readyz", "").expectError(http.StatusServiceUnavailable, "unavailable")
 	if body := e.send(http.MethodGet, "/v1/status", "").expectOK(); !strings.Contains(body, `"loss_reports":[]`) {
@@ -192,7 +208,8 @@ func TestExportWaitsForSlotWithoutSnapshot(t *testing.T) {
 	node.SetHandler(func(request *wiretest.Request) {
 		switch query := request.Query(); {
 		case query.Kind == record.QueryRelease:
-			if request.ReplyWithPage(record.Page{}); !isReleased.Swap(true) {
+			request.ReplyWithPage(record.Page{})
+			if !isReleased.Swap(true) {
 				s.exportSlots.Release(1)
 			}
 		case len(query.Key) > 0: // The next page may be requested ahead.
@@ -202,7 +219,8 @@ func TestExportWaitsForSlotWithoutSnapshot(t *testing.T) {
 			request.ReplyWithPage(record.Page{Rows: rows, Snapshot: 1, HasMore: true})
 		}
 	})
-	if body := e.send(http.MethodGet, exportPath, "").expectOK(); strings.Count(body, "\n") != 1 || strings.Contains(body, "outdated") {
+	body := e.send(http.MethodGet, exportPath, "").expectOK()
+	if strings.Count(body, "\n") != 1 || strings.Contains(body, "outdated") {
 		t.Errorf("the export starts with %.200s, expected only the record of the second snapshot", body)
 	}
 }

@@ -68,12 +68,14 @@ func (x *exchange) parseQuery(known []string, isStrict bool) (err error) {
 	if x.request.URL.RawQuery == "" {
 		return nil
 	}
-	if x.query, err = url.ParseQuery(x.request.URL.RawQuery); err != nil {
+	x.query, err = url.ParseQuery(x.request.URL.RawQuery)
+	if err != nil {
 		return newInvalidArgumentError("the query string is malformed: %v", err)
 	}
 	for name, values := range x.query {
 		if isStrict && name != "timeout" && !slices.Contains(known, name) {
-			return newInvalidArgumentError("parameter %.64q is unknown, expected %s", name, strings.Join(append([]string{"timeout"}, known...), ", "))
+			return newInvalidArgumentError("parameter %.64q is unknown, expected %s",
+				name, strings.Join(append([]string{"timeout"}, known...), ", "))
 		}
 		if isStrict && len(values) > 1 {
 			return newInvalidArgumentError("parameter %s is given %d times", name, len(values))
@@ -135,12 +137,14 @@ type writeHeaders struct {
 func parseWriteHeaders(header http.Header) (parsed writeHeaders, err error) {
 	for name := range header {
 		if isUnsupportedWriteHeader(name) {
-			return parsed, newInvalidArgumentError("header %.64s is not supported: a write replaces whole values, and takes only If-Match, If-None-Match and Idempotency-Key", name)
+			return parsed, newInvalidArgumentError("header %.64s is not supported: "+
+				"a write replaces whole values, and takes only If-Match, If-None-Match and Idempotency-Key", name)
 		}
 	}
 	if values := header["Idempotency-Key"]; values != nil {
 		text := strings.Join(values, ", ")
-		if parsed.id, err = client.ParseRequestID(text); err != nil {
+		parsed.id, err = client.ParseRequestID(text)
+		if err != nil {
 			return parsed, newInvalidArgumentError("Idempotency-Key is %.64q, expected a UUIDv7", text)
 		}
 	}
@@ -184,7 +188,8 @@ func isUnsupportedWriteHeader(canonicalName string) bool {
 	switch canonicalName {
 	case "If-Match", "If-None-Match", "If-Modified-Since": // RFC 9110 requires that writes ignore the last.
 		return false
-	case "Content-Range", "Range", "X-Update-Range", "If", "X-Http-Method-Override", "X-Idempotency-Key", "Idempotency_key":
+	case "Content-Range", "Range", "X-Update-Range", "If",
+		"X-Http-Method-Override", "X-Idempotency-Key", "Idempotency_key":
 		return true
 	default:
 		return strings.HasPrefix(canonicalName, "If-") || strings.HasPrefix(canonicalName, "If_")

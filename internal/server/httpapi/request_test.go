@@ -47,9 +47,11 @@ func TestDocumentDescribesEveryRoute(t *testing.T) {
 		}
 	}
 	for _, route := range (&server{Config: Config{Metrics: http.NotFoundHandler()}}).buildRoutes() {
-		served = append(served, fmt.Sprint(route.method, "/"+strings.Join(route.segments, "/"), route.parameters, route.permission == 0))
+		served = append(served,
+			fmt.Sprint(route.method, "/"+strings.Join(route.segments, "/"), route.parameters, route.permission == 0))
 	}
-	if slices.Sort(documented); !slices.Equal(documented, slices.Sorted(slices.Values(served))) {
+	slices.Sort(documented)
+	if !slices.Equal(documented, slices.Sorted(slices.Values(served))) {
 		t.Errorf("the document has\n%s\nand the server has\n%s", documented, served)
 	}
 }
@@ -58,14 +60,18 @@ func TestSegmentsAreDecodedExactlyOnce(t *testing.T) {
 	e, node, _ := startScripted(t)
 	writes := recordWrites(node)
 	for segment, expected := range map[string]string{
-		"did:web:localhost%253A1234": "did:web:localhost%3A1234", "a%2Fb": "a/b", "%252F": "%2F", "a+b%20c": "a+b c", "%3F%23": "?#",
-		"é%2F\"": "é/\"", "...": "...", "%2F..%2F": "/../", "%252e": "%2e", "a;b=c": "a;b=c", "export": "export", "%7Bkey%7D": "{key}",
+		"did:web:localhost%253A1234": "did:web:localhost%3A1234",
+		"a%2Fb":                      "a/b", "%252F": "%2F", "a+b%20c": "a+b c", "%3F%23": "?#",
+		"é%2F\"": "é/\"", "...": "...", "%2F..%2F": "/../", "%252e": "%2e",
+		"a;b=c": "a;b=c", "export": "export", "%7Bkey%7D": "{key}",
 	} {
 		e.send(http.MethodPut, fmt.Sprintf("/v1/accounts/%[1]s/records/%[1]s/%[1]s", segment), "").expectOK()
 		write := <-writes
 		operation := getFirstOperation(write)
-		if string(write.Account) != expected || string(operation.Collection) != expected || string(operation.Key) != expected {
-			t.Errorf("segment %s gave %q, %q and %q, expected %q", segment, write.Account, operation.Collection, operation.Key, expected)
+		if string(write.Account) != expected || string(operation.Collection) != expected ||
+			string(operation.Key) != expected {
+			t.Errorf("segment %s gave %q, %q and %q, expected %q",
+				segment, write.Account, operation.Collection, operation.Key, expected)
 		}
 	}
 }
@@ -86,7 +92,8 @@ func TestMalformedPathsAreRefused(t *testing.T) {
 	e.send(http.MethodPut, recordPath+"/2", "").expectError(http.StatusNotFound, "not_found", "%2F")
 	e.send(http.MethodGet, "/v2", "").expectError(http.StatusNotFound, "not_found", "no route")
 	refusal := e.send(http.MethodPost, recordPath, "")
-	if refusal.expectError(http.StatusMethodNotAllowed, "invalid_argument"); refusal.header.Get("Allow") != "PUT, GET, DELETE" {
+	refusal.expectError(http.StatusMethodNotAllowed, "invalid_argument")
+	if refusal.header.Get("Allow") != "PUT, GET, DELETE" {
 		t.Errorf("Allow is %q", refusal.header.Get("Allow"))
 	}
 	expectNoWrite(t, writes)
@@ -105,7 +112,9 @@ func TestMalformedParametersAreRefused(t *testing.T) {
 	e.send(http.MethodPost, "/v1/nodes/n1/declare-dead?dry_run", "").expectInvalid("dry_run")
 	e.send(http.MethodGet, "/healthz?probe=1", "").expectOK()
 
-	for target, expected := range map[string]time.Duration{"/": defaultRequestTimeout, "/?timeout=100h": maxRequestTimeout} {
+	for target, expected := range map[string]time.Duration{
+		"/": defaultRequestTimeout, "/?timeout=100h": maxRequestTimeout,
+	} {
 		x := exchange{request: must(http.NewRequest(http.MethodGet, target, nil))}
 		if err := x.parseQuery(nil, true); err != nil || x.timeout != expected {
 			t.Errorf("the timeout of %s is %v with error %v, expected %v", target, x.timeout, err, expected)
@@ -118,7 +127,8 @@ func TestWriteHeaders(t *testing.T) {
 	writes := recordWrites(node)
 	ifMatch, id := fmt.Sprintf(`If-Match: "%s"`, scriptedRevision), client.NewRequestID()
 
-	e.send(http.MethodPut, recordPath, "text", ifMatch, "Idempotency-Key: "+id.String()).expectBody(`{"revision":"` + scriptedRevision.String() + `"}`)
+	e.send(http.MethodPut, recordPath, "text", ifMatch, "Idempotency-Key: "+id.String()).expectBody(
+		`{"revision":"` + scriptedRevision.String() + `"}`)
 	if write := <-writes; write.ID != record.RequestID(id) || getFirstOperation(write).IfRevision != scriptedRevision {
 		t.Errorf("the put lost its request ID or condition: %+v", write)
 	}
@@ -132,10 +142,15 @@ func TestWriteHeaders(t *testing.T) {
 	}
 
 	for _, headers := range [][]string{
-		{"If-Match: *"}, {`If-Match: ""`}, {"If-Match:"}, {ifMatch, ifMatch}, {strings.Replace(ifMatch, ` "`, ` W/"`, 1)},
-		{`If-None-Match: "1"`}, {"If-None-Match: *", ifMatch}, {"Idempotency-Key:"}, {"Idempotency-Key: 0b0e7f0e-8f5a-4c3e-9d55-0123456789ab"},
-		{"Content-Encoding: gzip"}, {"Content-Encoding: identity", "Content-Encoding: gzip"}, {"Content-Range: bytes 0-3/10"}, {"Range: bytes=0-3"},
-		{"If-Unmodified-Since: Fri, 08 Jan 2027 00:00:00 GMT"}, {"If-Absent: true"}, {"If_match: 1"}, {"X-Http-Method-Override: DELETE"},
+		{"If-Match: *"}, {`If-Match: ""`}, {"If-Match:"},
+		{ifMatch, ifMatch}, {strings.Replace(ifMatch, ` "`, ` W/"`, 1)},
+		{`If-None-Match: "1"`}, {"If-None-Match: *", ifMatch}, {"Idempotency-Key:"},
+		{"Idempotency-Key: 0b0e7f0e-8f5a-4c3e-9d55-0123456789ab"},
+		{"Content-Encoding: gzip"}, {
+			"Content-Encoding: identity", "Content-Encoding: gzip",
+		}, {"Content-Range: bytes 0-3/10"}, {"Range: bytes=0-3"},
+		{"If-Unmodified-Since: Fri, 08 Jan 2027 00:00:00 GMT"},
+		{"If-Absent: true"}, {"If_match: 1"}, {"X-Http-Method-Override: DELETE"},
 	} {
 		name, _, _ := strings.Cut(headers[0], ":")
 		e.send(http.MethodPut, recordPath, "text", headers...).expectInvalid(name)
@@ -165,7 +180,8 @@ func TestBatchValuesAreKeptExactly(t *testing.T) {
 	e, node, _ := startScripted(t)
 	writes := recordWrites(node)
 	for member, expected := range map[string]string{
-		`"value":""`: "", `"value":"\ud83d\ude00\u0000\ufffd"`: "😀\x00\ufffd", `"value_base64":"/wA="`: "\xff\x00", `"value_base64":"","value":null`: "",
+		`"value":""`: "", `"value":"\ud83d\ude00\u0000\ufffd"`: "😀\x00\ufffd",
+		`"value_base64":"/wA="`: "\xff\x00", `"value_base64":"","value":null`: "",
 	} {
 		e.send(http.MethodPost, batchPath, byteOrderMark+formatBatch(`"op":"put",`+member)).expectOK()
 		if value := getFirstOperation(<-writes).Value; string(value) != expected {
@@ -179,7 +195,8 @@ func TestMalformedBatchesAreRefused(t *testing.T) {
 	writes := recordWrites(node)
 	valid := formatBatch(`"op":"delete"`)
 	for body, cause := range map[string]string{
-		"": "not valid JSON", "null": "no operations", "[]": "type", `{"operations":[]}`: "no operations", `{"operations":{}}`: "array",
+		"": "not valid JSON", "null": "no operations", "[]": "type",
+		`{"operations":[]}`: "no operations", `{"operations":{}}`: "array",
 		valid[:len(valid)-2]: "not valid JSON", valid + valid: "not valid JSON",
 		`{"if_account_revision":"",` + valid[1:]:                                    "revision",
 		`{"if_acount_revision":"1",` + valid[1:]:                                    "if_acount_revision",
@@ -208,7 +225,8 @@ func FuzzParseBatch(f *testing.F) {
 	f.Add([]byte(formatBatch(`"op":"put","value_base64":"AA==","if_revision":"` + scriptedRevision.String() + `"`)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		write, err := parseBatch(body)
-		if err != nil && !errors.Is(err, client.ErrInvalidArgument) && !errors.Is(err, client.ErrTooLarge) || len(write.Operations) > record.MaxOperationCount {
+		if err != nil && !errors.Is(err, client.ErrInvalidArgument) && !errors.Is(err, client.ErrTooLarge) ||
+			len(write.Operations) > record.MaxOperationCount {
 			t.Errorf("the batch has %d operations and error %v", len(write.Operations), err)
 		}
 	})
@@ -219,11 +237,14 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 	if err := security.Generate(layout.Directory, []string{"127.0.0.1"}); err != nil {
 		t.Fatal(err)
 	}
-	e, node, s := startScripted(t, func(config *Config) { config.Guard = must(security.NewGuard(layout.NodeDirectory(), false)) })
+	e, node, s := startScripted(t, func(config *Config) {
+		config.Guard = must(security.NewGuard(layout.NodeDirectory(), false))
+	})
 	node.SetHandler(func(request *wiretest.Request) { request.Refuse(record.CodeNotFound) })
 	getAllowedRoles := func(method, path string) string {
 		switch {
-		case strings.HasPrefix(path, "/v1/nodes/") || strings.HasPrefix(path, "/v1/loss-reports/"), strings.HasPrefix(path, "/debug/"),
+		case strings.HasPrefix(path, "/v1/nodes/") ||
+			strings.HasPrefix(path, "/v1/loss-reports/"), strings.HasPrefix(path, "/debug/"),
 			path == "/v1/upgrade/finalize":
 			return "admin"
 		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top":
@@ -240,13 +261,19 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 		path := "/" + strings.Join(route.segments, "/")
 		isPublic := slices.Contains([]string{"/healthz", "/readyz", "/readyz/node", "/openapi.yaml"}, path)
 		for _, header := range []string{"Accept: */*", "Authorization: Bearer wrong"} {
-			if r := e.send(route.method, path, "", header); (r.status == http.StatusUnauthorized && r.header.Get("WWW-Authenticate") != "") == isPublic {
+			r := e.send(route.method, path, "", header)
+			if (r.status == http.StatusUnauthorized && r.header.Get("WWW-Authenticate") != "") == isPublic {
 				t.Errorf("%s with %s gave %d", r.name, header, r.status)
 			}
 		}
-		for _, role := range []security.Role{security.RoleRead, security.RoleWrite, security.RoleAdmin, security.RoleMonitor} {
-			r := e.send(route.method, path, "", "Authorization: Bearer "+must(security.ReadTokenFile(layout.TokenFile(role))))
-			if r.status == http.StatusUnauthorized || (r.status == http.StatusForbidden) == strings.Contains(getAllowedRoles(route.method, path), string(role)) {
+		for _, role := range []security.Role{
+			security.RoleRead, security.RoleWrite, security.RoleAdmin, security.RoleMonitor,
+		} {
+			r := e.send(route.method, path,
+				"", "Authorization: Bearer "+must(security.ReadTokenFile(layout.TokenFile(role))))
+			if r.status == http.StatusUnauthorized ||
+				(r.status == http.StatusForbidden) == strings.Contains(
+					getAllowedRoles(route.method, path), string(role)) {
 				t.Errorf("%s with role %s gave %d", r.name, role, r.status)
 			}
 		}

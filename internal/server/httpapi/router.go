@@ -37,13 +37,16 @@ func (s *server) buildRoutes() []route {
 		admin       = security.PermissionAdmin
 	)
 	var routes []route
-	add := func(method, pattern string, permission security.Permission, handle func(*exchange) error, parameters ...string) {
+	add := func(
+		method, pattern string, permission security.Permission, handle func(*exchange) error, parameters ...string,
+	) {
 		routes = append(routes, route{method, strings.Split(pattern[1:], "/"), permission, parameters, handle})
 	}
 	add(http.MethodPut, recordPath, write, s.putRecord)
 	add(http.MethodGet, recordPath, read, s.getRecord)
 	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord))
-	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords, "limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
+	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords,
+		"limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
 	add(http.MethodPost, "/v1/reads", read, s.readMany)
 	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch)
 	add(http.MethodGet, accountPath, read, s.getAccount)
@@ -51,9 +54,11 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
 	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")
 	add(http.MethodPost, "/v1/changes", read, s.readChanges)
-	add(http.MethodPost, accountPath+"/rollback", write, withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "dry_run")
+	add(http.MethodPost, accountPath+"/rollback", write,
+		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "dry_run")
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
-	add(http.MethodGet, "/v1/accounts", read, limitConcurrency(s.accountListSlots, "account lists", s.listAccounts), "limit", "cursor")
+	add(http.MethodGet, "/v1/accounts", read,
+		limitConcurrency(s.accountListSlots, "account lists", s.listAccounts), "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, limitConcurrency(s.shardListSlots, "shard lists", s.listShards))
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
@@ -61,7 +66,8 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, "/v1/routes", monitor, s.getRoutes)
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, withoutIdempotencyKey(s.withoutBody(s.drainNode)))
-	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin, withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run")
+	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
+		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run")
 	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin, withoutIdempotencyKey(s.acknowledgeLosses), "through")
 	add(http.MethodGet, "/debug/pprof/{profile}", admin, getProfile)
 	add(http.MethodPost, "/v1/upgrade/finalize", admin, s.withoutBody(s.finalizeUpgrade))
@@ -112,7 +118,8 @@ func (s *server) serveRoute(x *exchange, path string) error {
 		return failure
 	}
 	if route.permission == security.PermissionRead || route.permission == security.PermissionWrite {
-		if x.startTime = time.Now(); x.account != "" {
+		x.startTime = time.Now()
+		if x.account != "" {
 			s.pointToOwner(x)
 		}
 	}
@@ -134,7 +141,8 @@ func (s *server) findRoute(x *exchange, path string) (*route, error) {
 	var allowedMethods []string
 	for index := range s.routes {
 		route := &s.routes[index]
-		if !slices.EqualFunc(route.segments, segments, func(pattern, segment string) bool { return pattern[0] == '{' || pattern == segment }) {
+		if !slices.EqualFunc(route.segments, segments,
+			func(pattern, segment string) bool { return pattern[0] == '{' || pattern == segment }) {
 			continue
 		}
 		if route.method == method {
@@ -151,7 +159,8 @@ func (s *server) findRoute(x *exchange, path string) (*route, error) {
 		x.errorStatus = http.StatusMethodNotAllowed
 		return nil, newInvalidArgumentError("method %.20q is not allowed on this path, expected %s", method, allow)
 	default:
-		return nil, record.Errorf(record.CodeNotFound, "no route matches path %.200q; a slash within a name must be sent as %%2F", path)
+		return nil, record.Errorf(record.CodeNotFound,
+			"no route matches path %.200q; a slash within a name must be sent as %%2F", path)
 	}
 }
 

@@ -25,10 +25,12 @@ func New(w io.Writer, format string, level slog.Level) *slog.Logger {
 	}
 	// Reports of missing records bypass the level and the rate limit.
 	output.reportDropped = func(count int) {
-		writeReport(formatter, slog.LevelWarn, "log records dropped because the output is slow", slog.Int("count", count))
+		writeReport(formatter, slog.LevelWarn,
+			"log records dropped because the output is slow", slog.Int("count", count))
 	}
 	rateLimiter := newLimiter(func(key messageKey, count int) {
-		writeReport(formatter, key.level, "log records suppressed", slog.String("suppressed_msg", key.message), slog.Int("count", count))
+		writeReport(formatter, key.level, "log records suppressed",
+			slog.String("suppressed_msg", key.message), slog.Int("count", count))
 	})
 	return slog.New(&handler{formatter, rateLimiter, output})
 }

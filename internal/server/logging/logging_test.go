@@ -55,7 +55,8 @@ func TestLimitIsPerMessageAndReportedWhenTheWindowEnds(t *testing.T) {
 		time.Sleep(windowDuration)
 		synctest.Wait()
 		written, missing := countRecords(t, &output)
-		if written["frequent"] != maxRecordsPerWindow || missing["frequent"] != 100-maxRecordsPerWindow || written["rare"] != 1 || written["below the level"] != 0 {
+		if written["frequent"] != maxRecordsPerWindow || missing["frequent"] != 100-maxRecordsPerWindow ||
+			written["rare"] != 1 || written["below the level"] != 0 {
 			t.Fatalf("written %v, missing %v", written, missing)
 		}
 		logger.Warn("frequent")

@@ -23,13 +23,15 @@ func (e exporter) exportSnapshot(s *Snapshot) {
 }
 
 func (e exporter) exportNode(s *Snapshot) {
-	e.sendGauge("node_info", "The node's identity. Always 1.", 1, "node", s.NodeID, "rack", s.Rack, "feed", s.Feed, "version", s.Version)
+	e.sendGauge("node_info", "The node's identity. Always 1.",
+		1, "node", s.NodeID, "rack", s.Rack, "feed", s.Feed, "version", s.Version)
 	e.sendGauge("controller", "1 if this node is the controller.", convertBool(s.IsController))
 	e.sendGauge("map_version", "Version of the node's cluster map.", float64(s.MapVersion))
 	e.sendGauge("suspected_peers", "Peers that this node does not hear from.", float64(s.SuspectedPeers))
 	e.sendCounter("failovers_total", "Failures of any node that this node's maps have shown.", float64(s.FailoverCount))
 	if s.IsController {
-		e.sendHistogram("node_stall_duration_seconds", "Times of up to 2 s in which no peer heard a node.", &s.StallDuration)
+		e.sendHistogram("node_stall_duration_seconds",
+			"Times of up to 2 s in which no peer heard a node.", &s.StallDuration)
 		e.sendGauge("silence_timeout_seconds", "Silence after which a node is marked down.", s.SilenceTimeout.Seconds())
 	}
 	e.sendGauge("connections", "Open connections of peers and Go clients.", float64(s.ConnectionCount))
@@ -41,41 +43,58 @@ func (e exporter) exportNode(s *Snapshot) {
 	} {
 		e.sendGauge("owned_shards", "Shards that this node owns, by state.", float64(count), "state", state)
 	}
-	e.sendHistogram("shard_recovery_duration_seconds", "Time from becoming a shard's owner to serving it.", &s.RecoveryDuration)
+	e.sendHistogram("shard_recovery_duration_seconds",
+		"Time from becoming a shard's owner to serving it.", &s.RecoveryDuration)
 	if !s.CertificateExpiry.IsZero() {
-		e.sendGauge("certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires.", float64(s.CertificateExpiry.Unix()))
+		e.sendGauge("certificate_expiry_timestamp_seconds",
+			"When the node's certificate or its CA expires.", float64(s.CertificateExpiry.Unix()))
 	}
 }
 
 // exportRequests includes codes that never occurred, so that increase() sees the first occurrence.
 func (e exporter) exportRequests(s *Snapshot) {
 	for code := range record.CodeCount {
-		e.sendCounter("writes_total", "Replies to write attempts, by code.", float64(s.WriteCounts[code]), "code", code.String())
-		e.sendCounter("reads_total", "Replies to read attempts, by code.", float64(s.ReadCounts[code]), "code", code.String())
+		e.sendCounter("writes_total", "Replies to write attempts, by code.",
+			float64(s.WriteCounts[code]), "code", code.String())
+		e.sendCounter("reads_total", "Replies to read attempts, by code.",
+			float64(s.ReadCounts[code]), "code", code.String())
 	}
 	for outcome, count := range map[string]uint64{
-		"write_refused": s.Figures.RefusedCount, "write_unknown": s.Figures.UnknownOutcomeCount, "read_failed": s.Figures.FailedReadCount,
+		"write_refused": s.Figures.RefusedCount, "write_unknown": s.Figures.UnknownOutcomeCount,
+		"read_failed": s.Figures.FailedReadCount,
 	} {
-		e.sendCounter("failed_calls_total", "Calls that failed after all retries, as clients reported them to this node.", float64(count), "outcome", outcome)
+		e.sendCounter("failed_calls_total",
+			"Calls that failed after all retries, as clients reported them to this node.",
+			float64(count), "outcome", outcome)
 	}
-	e.sendHistogram("commit_duration_seconds", "Time from a write's arrival at its owner to its commit.", &s.CommitLatency)
+	e.sendHistogram("commit_duration_seconds",
+		"Time from a write's arrival at its owner to its commit.", &s.CommitLatency)
 }
 
 func (e exporter) exportDurability(s *Snapshot) {
-	e.sendGauge("unflushed_bytes", "Size of the entries that are held in memory only.", float64(s.Figures.UnflushedBytes))
-	e.sendGauge("unflushed_age_seconds", "Age of the oldest unflushed entry.", float64(s.Figures.UnflushedAgeMs)/millisecondsPerSecond)
+	e.sendGauge("unflushed_bytes", "Size of the entries that are held in memory only.",
+		float64(s.Figures.UnflushedBytes))
+	e.sendGauge("unflushed_age_seconds", "Age of the oldest unflushed entry.",
+		float64(s.Figures.UnflushedAgeMs)/millisecondsPerSecond)
 	e.sendGauge("buffer_limit_bytes", "Limit of the unflushed entries.", float64(s.BufferLimitBytes))
 	e.sendHistogram("flush_duration_seconds", "Duration of a log segment's PUT.", &s.FlushLatency)
 	e.sendHistogram("change_delay_seconds", "Age of a shard's oldest change in a reply to a consumer.", &s.ChangeDelay)
-	e.sendCounter("follower_flushes_total", "Flushes made as a follower because the owner did not flush in time.", float64(s.FollowerFlushCount))
+	e.sendCounter("follower_flushes_total",
+		"Flushes made as a follower because the owner did not flush in time.", float64(s.FollowerFlushCount))
 }
 
 func (e exporter) exportReplication(s *Snapshot) {
-	e.sendCounter("replication_hedges_total", "Times that an owner turned to its witnesses because a follower was late.", float64(s.Figures.HedgeCount))
-	for kind, count := range map[string]uint64{"append": s.Figures.AppendBytes, "hedge": s.Figures.HedgeBytes, "backfill": s.BackfillBytes} {
-		e.sendCounter("replication_bytes_total", "Size of the entries sent to followers, to witnesses, and to close followers' gaps.", float64(count), "kind", kind)
+	e.sendCounter("replication_hedges_total",
+		"Times that an owner turned to its witnesses because a follower was late.", float64(s.Figures.HedgeCount))
+	for kind, count := range map[string]uint64{
+		"append": s.Figures.AppendBytes, "hedge": s.Figures.HedgeBytes, "backfill": s.BackfillBytes,
+	} {
+		e.sendCounter("replication_bytes_total",
+			"Size of the entries sent to followers, to witnesses, and to close followers' gaps.",
+			float64(count), "kind", kind)
 	}
-	e.sendCounter("bucket_answers_total", "Times that the node was cut off, and answered recoveries through the bucket.", float64(s.BucketAnswerCount))
+	e.sendCounter("bucket_answers_total",
+		"Times that the node was cut off, and answered recoveries through the bucket.", float64(s.BucketAnswerCount))
 }
 
 func (e exporter) exportFailures(failures []status.Failure) {
@@ -85,7 +104,8 @@ func (e exporter) exportFailures(failures []status.Failure) {
 	}
 	// Prometheus reserves the label "job".
 	for job, count := range counts {
-		e.sendGauge("failing_jobs", "Background jobs and bucket requests of this node that keep failing, by kind.", float64(count), "kind", string(job))
+		e.sendGauge("failing_jobs", "Background jobs and bucket requests of this node that keep failing, by kind.",
+			float64(count), "kind", string(job))
 	}
 }
 
@@ -95,7 +115,8 @@ func (e exporter) exportProblems(problems []status.Problem) {
 	for _, problem := range problems {
 		if !isSent[problem.Kind] {
 			isSent[problem.Kind] = true
-			e.sendGauge("cluster_problem", "1 for each problem that status lists.", 1, "kind", string(problem.Kind), "severity", string(problem.Severity))
+			e.sendGauge("cluster_problem", "1 for each problem that status lists.",
+				1, "kind", string(problem.Kind), "severity", string(problem.Severity))
 		}
 	}
 }
@@ -104,7 +125,8 @@ func (e exporter) exportBucket(b *BucketCounts) {
 	for kind, count := range map[string]uint64{"put": b.Put, "get": b.Get, "list": b.List, "delete": b.Delete} {
 		e.sendCounter("bucket_requests_total", "Requests sent to the bucket, by kind.", float64(count), "kind", kind)
 	}
-	e.sendCounter("bucket_throttled_requests_total", "Requests that the bucket refused for their rate.", float64(b.Throttled))
+	e.sendCounter("bucket_throttled_requests_total",
+		"Requests that the bucket refused for their rate.", float64(b.Throttled))
 	e.sendCounter("bucket_failed_requests_total", "Bucket requests that failed.", float64(b.Failed))
 	e.sendCounter("bucket_hedged_requests_total", "Bucket requests that duplicated a slow one.", float64(b.Hedged))
 	e.sendCounter("bucket_uploaded_bytes_total", "Bytes sent to the bucket.", float64(b.BytesOut))
@@ -125,12 +147,14 @@ func (e exporter) exportStorage(s *Snapshot) {
 
 func (e exporter) exportReads(s *Snapshot) {
 	for source := range status.ReadSourceCount {
-		e.sendHistogram("read_duration_seconds", "Time from a read's arrival at its owner to its reply, by its slowest source.",
+		e.sendHistogram("read_duration_seconds",
+			"Time from a read's arrival at its owner to its reply, by its slowest source.",
 			&s.ReadLatencies[source], "source", source.String())
 	}
 	f := &s.Figures
 	for role, warmth := range map[string]float64{"owner": f.OwnedWarmth, "successor": f.SuccessorWarmth} {
-		e.sendGauge("disk_cache_warmth", "Share of the tables that is on disk, by the node's role.", warmth, "role", role)
+		e.sendGauge("disk_cache_warmth",
+			"Share of the tables that is on disk, by the node's role.", warmth, "role", role)
 	}
 	e.sendGauge("disk_cache_bytes", "Size of the disk cache.", float64(f.CacheBytes))
 	e.sendGauge("disk_cache_limit_bytes", "Limit of the disk cache.", float64(f.CacheLimitBytes))
@@ -142,22 +166,30 @@ func (e exporter) exportReads(s *Snapshot) {
 
 func (e exporter) exportCluster(c *status.Cluster) {
 	e.sendGauge("cluster_ready", "1 if it is safe to stop one node.", convertBool(c.Ready))
-	e.sendGauge("cluster_loss_reports", "Recoveries that may have lost acknowledged writes.", float64(len(c.LossReports)))
+	e.sendGauge("cluster_loss_reports",
+		"Recoveries that may have lost acknowledged writes.", float64(len(c.LossReports)))
 	var newestLoss int64
 	for _, report := range c.LossReports {
 		newestLoss = max(newestLoss, report.Time.Unix())
 	}
 	e.sendGauge("cluster_last_loss_timestamp_seconds", "Time of the newest loss report, or 0.", float64(newestLoss))
 	for state, count := range map[string]int{
-		status.ShardServing: c.Shards.Serving, status.ShardRecovering: c.Shards.Recovering, status.ShardWaiting: c.Shards.Waiting,
+		status.ShardServing: c.Shards.Serving, status.ShardRecovering: c.Shards.Recovering,
+		status.ShardWaiting: c.Shards.Waiting,
 	} {
 		e.sendGauge("cluster_shards", "Shards by state.", float64(count), "state", state)
 	}
-	e.sendGauge("cluster_under_replicated_shards", "Shards with fewer than three current replicas.", float64(c.Shards.UnderReplicated))
-	e.sendGauge("cluster_exposed_shards", "Shards that the death of two nodes could make wait.", float64(c.Shards.Exposed))
-	e.sendGauge("cluster_misplaced_shards", "Shards with replicas that share a rack, or an acknowledging pair on one feed.", float64(c.Shards.Misplaced))
+	e.sendGauge("cluster_under_replicated_shards",
+		"Shards with fewer than three current replicas.", float64(c.Shards.UnderReplicated))
+	e.sendGauge("cluster_exposed_shards",
+		"Shards that the death of two nodes could make wait.", float64(c.Shards.Exposed))
+	e.sendGauge("cluster_misplaced_shards",
+		"Shards with replicas that share a rack, or an acknowledging pair on one feed.", float64(c.Shards.Misplaced))
 
-	nodeCounts := map[string]int{status.NodeUp: 0, status.NodeDraining: 0, status.NodeDrained: 0, status.NodeUnknown: 0, status.NodeDown: 0, status.NodeDead: 0}
+	nodeCounts := map[string]int{
+		status.NodeUp: 0, status.NodeDraining: 0, status.NodeDrained: 0, status.NodeUnknown: 0, status.NodeDown: 0,
+		status.NodeDead: 0,
+	}
 	for index := range c.Nodes {
 		nodeCounts[c.Nodes[index].State]++
 	}

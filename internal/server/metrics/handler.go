@@ -71,7 +71,8 @@ func (e exporter) sendHistogram(name, help string, durations *Histogram, labels 
 	for _, bound := range histogramBounds {
 		counts[bound.Seconds()] = durations.CountAtMost(bound)
 	}
-	e <- prometheus.MustNewConstHistogram(newDescription(name, help, labels), durations.Count(), durations.SumSeconds(), counts)
+	e <- prometheus.MustNewConstHistogram(newDescription(name, help, labels),
+		durations.Count(), durations.SumSeconds(), counts)
 }
 
 func newDescription(name, help string, labels []string) *prometheus.Desc {

@@ -30,7 +30,8 @@ func newControllerSnapshot() Snapshot {
 	snapshot.Failures = []status.Failure{{Job: status.JobCheckpoint}, {Job: status.JobCheckpoint}}
 	for _, severity := range []status.Severity{status.SeverityCritical, status.SeverityWarning} {
 		for _, kind := range status.Kinds {
-			snapshot.Cluster.Problems = append(snapshot.Cluster.Problems, status.Problem{Kind: kind, Severity: severity})
+			snapshot.Cluster.Problems = append(snapshot.Cluster.Problems,
+				status.Problem{Kind: kind, Severity: severity})
 		}
 	}
 	snapshot.WriteCounts[record.CodeBufferFull] = 4
@@ -42,7 +43,8 @@ func newControllerSnapshot() Snapshot {
 func scrape(t *testing.T, snapshot Snapshot) string {
 	t.Helper()
 	recorder := httptest.NewRecorder()
-	NewHandler(func() (Snapshot, error) { return snapshot, nil }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	NewHandler(func() (Snapshot, error) { return snapshot, nil }).ServeHTTP(recorder,
+		httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	if recorder.Code != http.StatusOK {
 		t.Fatalf("status %d: %s", recorder.Code, recorder.Body)
 	}
@@ -51,7 +53,8 @@ func scrape(t *testing.T, snapshot Snapshot) string {
 
 func TestScrapeFailsWithoutSnapshot(t *testing.T) {
 	recorder := httptest.NewRecorder()
-	NewHandler(func() (Snapshot, error) { return Snapshot{}, os.ErrClosed }).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	NewHandler(func() (Snapshot, error) { return Snapshot{}, os.ErrClosed }).ServeHTTP(recorder,
+		httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	if recorder.Code != http.StatusInternalServerError || strings.Contains(recorder.Body.String(), "qshard_") {
 		t.Errorf("got status %d, expected 500 without metrics: %s", recorder.Code, recorder.Body)
 	}
@@ -114,7 +117,8 @@ func TestOnlyANodeWithTheClusterStatusExportsClusterMetrics(t *testing.T) {
 
 func TestEveryKindOfProblemHasAnAlertOfItsName(t *testing.T) {
 	alertNames := map[status.Kind]string{}
-	for _, match := range findAll(t, `- alert: (\w+)\n.*qshard_cluster_problem\{kind="(\w+)"`, readRepositoryFile(t, "monitoring/alerts.yml")) {
+	for _, match := range findAll(t, `- alert: (\w+)\n.*qshard_cluster_problem\{kind="(\w+)"`,
+		readRepositoryFile(t, "monitoring/alerts.yml")) {
 		alertNames[status.Kind(match[2])] = match[1]
 	}
 	for _, kind := range status.Kinds {
@@ -148,7 +152,8 @@ func TestEveryAlertHasATestAndARunbookSection(t *testing.T) {
 	runbook := readRepositoryFile(t, "docs/runbook.md")
 	for _, match := range findAll(t, `- alert: (\w+)`, rules) {
 		name := match[1]
-		if !strings.Contains(runbook, "\n### "+name+"\n") || !strings.Contains(rules, "runbook.md#"+strings.ToLower(name)+"\n") {
+		if !strings.Contains(runbook, "\n### "+name+"\n") ||
+			!strings.Contains(rules, "runbook.md#"+strings.ToLower(name)+"\n") {
 			t.Errorf("%s has no runbook section, or no link to it", name)
 		}
 		if !strings.Contains(ruleTests, "- alertname: "+name+"\n") {

@@ -40,7 +40,8 @@ func (n *node) accept(listener *net.TCPListener) {
 			n.goroutines.Go(func() {
 				defer n.admissionCount.Add(-1)
 				socket := transport.NewSocket(connection, serverTLS, tls.Server)
-				if err := errors.Join(connection.SetDeadline(time.Now().Add(handshakeTimeout)), n.welcome(socket)); err != nil {
+				err := errors.Join(connection.SetDeadline(time.Now().Add(handshakeTimeout)), n.welcome(socket))
+				if err != nil {
 					n.config.Logger.Info("a handshake failed", "remote", connection.RemoteAddr(), "error", err)
 					socket.Close()
 				}
@@ -58,7 +59,10 @@ func (n *node) welcome(socket *transport.Socket) error {
 	var welcome wire.Welcome
 	failure := n.authorize(socket, &hello)
 	if failure == nil {
-		welcome = wire.Welcome{ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation), HTTPURL: n.getPublicURL()}
+		welcome = wire.Welcome{
+			ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation),
+			HTTPURL: n.getPublicURL(),
+		}
 		welcome.MinorVersion = min(hello.MinorVersion, wire.MinorVersion)
 		if hello.Incarnation != 0 {
 			failure = n.checkPeer(&hello, &welcome)
@@ -95,7 +99,8 @@ func (n *node) welcome(socket *transport.Socket) error {
 func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error {
 	welcome.PeerProtocolVersion = wire.GetPeerProtocolVersion(n.core.GetClusterVersion())
 	if !wire.IsPeerProtocolSupported(hello.PeerProtocolVersion) {
-		return record.Errorf(record.CodeInvalidArgument, "the dialer speaks peer protocol version %d, but node %s speaks version %d; %s",
+		return record.Errorf(record.CodeInvalidArgument,
+			"the dialer speaks peer protocol version %d, but node %s speaks version %d; %s",
 			hello.PeerProtocolVersion, n.identity.ID, welcome.PeerProtocolVersion, upgradeAdvice)
 	}
 	if hello.Target != 0 && hello.Target != welcome.Incarnation {
@@ -114,7 +119,8 @@ func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error
 		return nil
 	}
 	welcome.IsUnregistered = errors.Is(err, clustermap.ErrUnregistered)
-	return record.Errorf(record.CodeUnavailable, "node %s cannot verify that the dialer shares its bucket: %v", n.identity.ID, err)
+	return record.Errorf(record.CodeUnavailable, "node %s cannot verify that the dialer shares its bucket: %v",
+		n.identity.ID, err)
 }
 
 func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Error {
@@ -125,13 +131,16 @@ func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Er
 	case isPeer && !permission.Has(security.PermissionPeer):
 		failure = permission.Require(security.PermissionPeer)
 	case hello.ProtocolVersion != wire.ProtocolVersion:
-		failure = record.Errorf(record.CodeInvalidArgument, "the dialer speaks protocol version %d, but node %s speaks version %d",
+		failure = record.Errorf(record.CodeInvalidArgument,
+			"the dialer speaks protocol version %d, but node %s speaks version %d",
 			hello.ProtocolVersion, n.identity.ID, wire.ProtocolVersion)
 	case hello.ClusterID != n.clusterID && (isPeer || hello.ClusterID != ""):
-		failure = record.Errorf(record.CodeInvalidArgument, "the dialer belongs to cluster %.32q, but node %s belongs to cluster %q",
+		failure = record.Errorf(record.CodeInvalidArgument,
+			"the dialer belongs to cluster %.32q, but node %s belongs to cluster %q",
 			hello.ClusterID, n.identity.ID, n.clusterID)
 	case !isPeer && n.admissionCount.Load() > maxClientCount:
-		failure = record.Errorf(record.CodeUnavailable, "node %s has %d client connections", n.identity.ID, maxClientCount)
+		failure = record.Errorf(record.CodeUnavailable, "node %s has %d client connections",
+			n.identity.ID, maxClientCount)
 	}
 	return failure
 }

@@ -33,10 +33,11 @@ func (n *node) attachClient(socket *transport.Socket, token string, minorVersion
 		n.config.Logger.Warn("attaching a connection failed", "error", err)
 		return
 	}
-	handler := &clientHandler{node: n, connection: connection, sender: connection, authorize: func() security.Permission {
-		permission, _ := n.guard.AuthorizeConnection(tlsState, token)
-		return permission
-	}}
+	handler := &clientHandler{node: n, connection: connection,
+		sender: connection, authorize: func() security.Permission {
+			permission, _ := n.guard.AuthorizeConnection(tlsState, token)
+			return permission
+		}}
 	handler.permission = handler.authorize()
 	if threshold := n.config.SlowRequestThreshold; threshold > 0 {
 		handler.sender = newSlowRequestLog(connection, threshold, n.loop, n.config.Logger)

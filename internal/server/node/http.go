@@ -31,13 +31,17 @@ var errStopped = errors.New("this node has stopped")
 // listenHTTP serves the HTTP API, through a client of the cluster. Only /healthz succeeds until open
 // is called, which requires n.loop and n.core. stop waits for requests in flight.
 func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) {
-	gateway, err := client.New(client.Options{Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true})
+	gateway, err := client.New(client.Options{
+		Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
+	})
 	if err != nil {
 		return nil, nil, err
 	}
 	server := httpapi.NewServer(httpapi.Config{
-		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger, Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
-		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(), CheckReady: n.checkReady, OnRefusal: n.countRefusal,
+		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger,
+		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
+		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
+		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
 	open = httpapi.RefuseUntilOpened(server)
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
@@ -96,18 +100,23 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	select {
 	case <-isTaken:
 	case <-time.After(snapshotTimeout):
-		return metrics.Snapshot{}, fmt.Errorf("the event loop has stopped, or did not answer within %v", snapshotTimeout)
+		return metrics.Snapshot{}, fmt.Errorf("the event loop has stopped, or did not answer within %v",
+			snapshotTimeout)
 	}
 	snapshot := metrics.Snapshot{
 		NodeID: n.identity.ID, Rack: n.identity.Rack, Feed: n.identity.Feed, Version: n.identity.Version,
 		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures, ChangeDelay: s.ChangeDelay,
 		WriteCounts: s.Replication.WriteResults, ReadCounts: s.Replication.ReadResults,
-		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency, RecoveryDuration: s.Replication.RecoveryTime,
-		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes, FollowerFlushCount: s.Replication.FollowerFlushCount,
-		BackfillBytes: s.Replication.BackfillBytes, BucketAnswerCount: s.Replication.BucketAnswerCount, Failures: s.Failures,
+		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency,
+		RecoveryDuration: s.Replication.RecoveryTime,
+		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes,
+		FollowerFlushCount: s.Replication.FollowerFlushCount,
+		BackfillBytes:      s.Replication.BackfillBytes,
+		BucketAnswerCount:  s.Replication.BucketAnswerCount, Failures: s.Failures,
 		OwnedShards: s.OwnedShards, RecoveringShards: s.RecoveringShards, WaitingShards: s.WaitingShards,
 		FailoverCount: s.Failovers.Count, StallDuration: s.Failovers.Stalls, SilenceTimeout: s.Failovers.SilenceTimeout,
-		SuspectedPeers: s.SuspectedPeers, ConnectionCount: connectionCount, MapVersion: s.MapVersion, IsController: s.IsController,
+		SuspectedPeers: s.SuspectedPeers, ConnectionCount: connectionCount,
+		MapVersion: s.MapVersion, IsController: s.IsController,
 		Bucket:        metrics.BucketCounts(n.store.GetCounts()),
 		MemtableBytes: s.Storage.MemtableBytes, TableCount: int(s.Storage.TableCount),
 		CheckpointCount: uint64(s.Storage.CheckpointCount), CompactionCount: uint64(s.Storage.CompactionCount),

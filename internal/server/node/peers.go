@@ -63,7 +63,8 @@ func (n *node) startDial(peer clustermap.Incarnation, address string) {
 	n.loop.Spawn(func(ctx context.Context) func() {
 		socket, welcome, err := n.dialPeer(ctx, hello, address)
 		found, incompatibility := clustermap.Incarnation(welcome.Incarnation), n.findIncompatibility(&welcome)
-		if err = cmp.Or(incompatibility, err); err != nil {
+		err = cmp.Or(incompatibility, err)
+		if err != nil {
 			found = 0
 		} else if found == peer {
 			return func() {
@@ -75,7 +76,8 @@ func (n *node) startDial(peer clustermap.Incarnation, address string) {
 			socket.Close()
 		}
 		isRejected := incompatibility != nil || welcome.Code != record.CodeOK && welcome.Code != record.CodeUnavailable
-		isRefused := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+		isRefused := errors.Is(err, syscall.ECONNREFUSED) ||
+			errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 		networkErr, isNetworkErr := errors.AsType[net.Error](err)
 		isSilent := isNetworkErr && networkErr.Timeout() && !errors.As(err, new(*net.DNSError))
 		if err != nil && !isRefused && !isSilent && ctx.Err() == nil {
@@ -103,7 +105,9 @@ func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 }
 
 // dialPeer returns a detached socket and the answer to hello. Both may be set even after an error.
-func (n *node) dialPeer(ctx context.Context, hello wire.Hello, address string) (*transport.Socket, wire.Welcome, error) {
+func (n *node) dialPeer(
+	ctx context.Context, hello wire.Hello, address string,
+) (*transport.Socket, wire.Welcome, error) {
 	connection, err := dialTCP(ctx, net.DefaultResolver, address)
 	if err != nil {
 		return nil, wire.Welcome{}, err

@@ -41,7 +41,8 @@ func reserveHeap(sizeBytes int64, shouldTouch bool) (region heapRegion) {
 			region = append(region, uintptr(unsafe.Pointer(&parts[index][offset])))
 		}
 	}
-	if slices.Sort(region); !shouldTouch {
+	slices.Sort(region)
+	if !shouldTouch {
 		debug.FreeOSMemory()
 		return region
 	}

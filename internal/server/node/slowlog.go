@@ -29,10 +29,16 @@ type pendingRequest struct {
 	operation, account string
 }
 
-var queryOperations = map[record.QueryKind]string{record.QueryRecord: "get", record.QueryRecords: "list", record.QueryExport: "export"}
+var queryOperations = map[record.QueryKind]string{
+	record.QueryRecord: "get", record.QueryRecords: "list", record.QueryExport: "export",
+}
 
-func newSlowRequestLog(sender wire.Sender, threshold time.Duration, executor task.Executor, logger *slog.Logger) *slowRequestLog {
-	return &slowRequestLog{Sender: sender, threshold: threshold, executor: executor, logger: logger, pending: map[uint64]pendingRequest{}}
+func newSlowRequestLog(
+	sender wire.Sender, threshold time.Duration, executor task.Executor, logger *slog.Logger,
+) *slowRequestLog {
+	return &slowRequestLog{
+		Sender: sender, threshold: threshold, executor: executor, logger: logger, pending: map[uint64]pendingRequest{},
+	}
 }
 
 // recordRequest takes a payload that has at least a call ID.
@@ -43,7 +49,9 @@ func (l *slowRequestLog) recordRequest(frameType wire.FrameType, payload []byte)
 		l.pending[callID] = pendingRequest{l.executor.Now(), "write", string(record.ViewWrite(body).Account)}
 	case wire.FrameQuery:
 		if query, err := record.ParseQuery(body); err == nil {
-			l.pending[callID] = pendingRequest{l.executor.Now(), cmp.Or(queryOperations[query.Kind], "query"), string(query.Account)}
+			l.pending[callID] = pendingRequest{
+				l.executor.Now(), cmp.Or(queryOperations[query.Kind], "query"), string(query.Account),
+			}
 		}
 	case wire.FrameCancel:
 		// A caller that times out gets no reply.
@@ -63,7 +71,8 @@ func (l *slowRequestLog) Buffer() []byte {
 func (l *slowRequestLog) Commit(buffer []byte) {
 	for frames := buffer[l.committedBytes:]; len(frames) > 0; {
 		frameType, payloadBytes, _ := wire.ParseHeader(frames, len(frames))
-		if reply, err := wire.ParseReply(frames[wire.HeaderBytes:][:payloadBytes]); frameType == wire.FrameReply && err == nil {
+		reply, err := wire.ParseReply(frames[wire.HeaderBytes:][:payloadBytes])
+		if frameType == wire.FrameReply && err == nil {
 			l.finishRequest(reply.CallID, cmp.Or(reply.Failure, &record.Error{Code: record.CodeOK}).Code.String())
 		}
 		frames = frames[wire.HeaderBytes+payloadBytes:]
@@ -75,6 +84,7 @@ func (l *slowRequestLog) finishRequest(callID uint64, result string) {
 	request, isPending := l.pending[callID]
 	delete(l.pending, callID)
 	if duration := l.executor.Now() - request.receivedAt; isPending && duration > l.threshold {
-		l.logger.Warn("slow request", "operation", request.operation, "account", request.account, "duration", duration, "result", result)
+		l.logger.Warn("slow request", "operation", request.operation,
+			"account", request.account, "duration", duration, "result", result)
 	}
 }

@@ -22,21 +22,24 @@ func TestOnlySlowRequestsAreLogged(t *testing.T) {
 		query := record.Query{Account: []byte(account), Collection: []byte("c"), Key: []byte("k")}
 		log.recordRequest(wire.FrameQuery, record.AppendQuery(codec.AppendUint64(nil, uint64(callID)), &query))
 	}
-	log.recordRequest(wire.FrameWrite, record.AppendWriteHeader(codec.AppendUint64(nil, 3), &record.WriteHeader{Account: []byte("writer")}))
+	log.recordRequest(wire.FrameWrite,
+		record.AppendWriteHeader(codec.AppendUint64(nil, 3), &record.WriteHeader{Account: []byte("writer")}))
 	log.Commit(wire.AppendReply(log.Buffer(), 0, nil))
 	executor.Time = 2 * time.Second
 	log.Commit(wire.AppendReply(wire.AppendErrorReply(log.Buffer(), 1, record.Errorf(record.CodeNotFound, "")), 3, nil))
 	log.recordRequest(wire.FrameCancel, codec.AppendUint64(nil, 2))
 
 	for _, expected := range []string{
-		"operation=get account=slow duration=2s result=not_found", "operation=write account=writer duration=2s result=ok",
+		"operation=get account=slow duration=2s result=not_found",
+		"operation=write account=writer duration=2s result=ok",
 		"operation=get account=abandoned duration=2s result=cancelled",
 	} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("the log lacks %q", expected)
 		}
 	}
-	if frames := connection.TakeFrames(); strings.Contains(output.String(), "fast") || len(frames) != 3 || len(log.pending) > 0 {
+	frames := connection.TakeFrames()
+	if strings.Contains(output.String(), "fast") || len(frames) != 3 || len(log.pending) > 0 {
 		t.Errorf("got %d replies, %d pending requests and the log\n%s", len(frames), len(log.pending), &output)
 	}
 }

@@ -30,7 +30,8 @@ func (t *threadPinner) pinLoop(cpu int) error {
 		return err
 	}
 	t.loopCPUs.Set(max(cpu, 0))
-	if t.otherCPUs.Clear(max(cpu, 0)); cpu < 0 || t.otherCPUs.Count() == 0 || unix.SchedSetaffinity(processID, &t.loopCPUs) != nil {
+	t.otherCPUs.Clear(max(cpu, 0))
+	if cpu < 0 || t.otherCPUs.Count() == 0 || unix.SchedSetaffinity(processID, &t.loopCPUs) != nil {
 		return fmt.Errorf("the loop's CPU is %d, expected one that this process may use, and another besides", cpu)
 	}
 	t.isPinned = true

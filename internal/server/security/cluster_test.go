@@ -45,7 +45,9 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 	if err != nil || bytes.Contains(output, []byte("qshard_")) {
 		t.Fatalf("qshard credentials failed or printed a token: %v\n%s", err, output)
 	}
-	for _, role := range []security.Role{security.RoleRead, security.RoleWrite, security.RoleAdmin, security.RoleMonitor} {
+	for _, role := range []security.Role{
+		security.RoleRead, security.RoleWrite, security.RoleAdmin, security.RoleMonitor,
+	} {
 		c.tokens[string(role)], err = security.ReadTokenFile(c.layout.TokenFile(role))
 		requireNoError(t, err)
 	}
@@ -64,16 +66,21 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 func (c *securedCluster) newClient(t *testing.T, credential string) *client.Client {
 	t.Helper()
 	// A binary address skips HTTP discovery, which would refuse a bad token before the node's own check.
-	database, err := client.New(client.Options{Endpoints: []string{c.Nodes[0].Address}, Token: c.tokens[credential], TLS: c.clientTLS})
+	database, err := client.New(client.Options{
+		Endpoints: []string{c.Nodes[0].Address}, Token: c.tokens[credential], TLS: c.clientTLS,
+	})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = database.Close() })
 	return database
 }
 
 // sendRequest verifies the URL's host against the certificate, as curl does.
-func (c *securedCluster) sendRequest(t *testing.T, credential, method, path, body string) (statusCode int, replyBody string) {
+func (c *securedCluster) sendRequest(
+	t *testing.T, credential, method, path, body string,
+) (statusCode int, replyBody string) {
 	t.Helper()
-	request, err := http.NewRequestWithContext(clustertest.NewContext(t), method, c.Nodes[1].HTTPURL+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(clustertest.NewContext(t),
+		method, c.Nodes[1].HTTPURL+path, strings.NewReader(body))
 	requireNoError(t, err)
 	if token := c.tokens[credential]; token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -83,7 +90,8 @@ func (c *securedCluster) sendRequest(t *testing.T, credential, method, path, bod
 
 func performRoundTrip(t *testing.T, clientTLS *tls.Config, request *http.Request) (statusCode int, replyBody string) {
 	t.Helper()
-	statusCode, _, replyBody = clustertest.SendWithRetries(t, &http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}, request)
+	statusCode, _, replyBody = clustertest.SendWithRetries(t,
+		&http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}, request)
 	return statusCode, replyBody
 }
 
@@ -136,7 +144,10 @@ var operations = []operation{
 	{"write", "DELETE", "/v1/accounts/target/records/c/k", "", func(ctx context.Context, c *client.Client) error {
 		return getError(c.Delete(ctx, "target", "c", "k"))
 	}},
-	{"write", "POST", "/v1/accounts/target/writes", `{"operations":[{"op":"put","collection":"c","key":"k","value":"v"}]}`, nil},
+	{
+		"write", "POST", "/v1/accounts/target/writes",
+		`{"operations":[{"op":"put","collection":"c","key":"k","value":"v"}]}`, nil,
+	},
 	{"write", "DELETE", "/v1/accounts/target", "", func(ctx context.Context, c *client.Client) error {
 		return getError(c.DeleteAccount(ctx, "target"))
 	}},
@@ -147,8 +158,14 @@ var operations = []operation{
 		return getError(c.DeclareDead(ctx, "absent", false))
 	}},
 	{"admin", "GET", "/debug/pprof/absent", "", nil},
-	{everyone, "GET", "/v1/status", "", func(ctx context.Context, c *client.Client) error { return getError(c.GetStatus(ctx)) }},
-	{everyone, "GET", "/v1/shards", "", func(ctx context.Context, c *client.Client) error { return getError(c.GetShards(ctx)) }},
+	{
+		everyone, "GET", "/v1/status", "",
+		func(ctx context.Context, c *client.Client) error { return getError(c.GetStatus(ctx)) },
+	},
+	{
+		everyone, "GET", "/v1/shards", "",
+		func(ctx context.Context, c *client.Client) error { return getError(c.GetShards(ctx)) },
+	},
 	{everyone, "GET", "/v1/accounts/seed/placement", "", func(ctx context.Context, c *client.Client) error {
 		return getError(c.GetPlacement(ctx, "seed"))
 	}},
@@ -170,7 +187,8 @@ func (o *operation) getExpectedCodes(credential string) []record.Code {
 }
 
 var codesByStatus = map[int]record.Code{
-	http.StatusOK: record.CodeOK, http.StatusBadRequest: record.CodeInvalidArgument, http.StatusNotFound: record.CodeNotFound,
+	http.StatusOK: record.CodeOK, http.StatusBadRequest: record.CodeInvalidArgument,
+	http.StatusNotFound:     record.CodeNotFound,
 	http.StatusUnauthorized: record.CodeUnauthenticated, http.StatusForbidden: record.CodePermissionDenied,
 }
 
@@ -183,7 +201,8 @@ func (c *securedCluster) checkCredential(t *testing.T, credential string) {
 		expected := operation.getExpectedCodes(credential)
 		statusCode, body := c.sendRequest(t, credential, operation.method, operation.path, operation.body)
 		if code, isKnown := codesByStatus[statusCode]; !isKnown || !slices.Contains(expected, code) {
-			t.Errorf("%s %s: status %d, %.200s; expected %v", operation.method, operation.path, statusCode, body, expected)
+			t.Errorf("%s %s: status %d, %.200s; expected %v",
+				operation.method, operation.path, statusCode, body, expected)
 		}
 		c.checkForSecrets(t, "the reply to "+operation.path, body)
 		if operation.call == nil {
@@ -223,7 +242,8 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("probes and the page need no token", func(t *testing.T) {
 		for _, path := range []string{"/healthz", "/readyz", "/", "/ui/main.js"} {
 			clustertest.WaitUntil(t, func() error {
-				if statusCode, body := c.sendRequest(t, "missing", http.MethodGet, path, ""); statusCode != http.StatusOK {
+				statusCode, body := c.sendRequest(t, "missing", http.MethodGet, path, "")
+				if statusCode != http.StatusOK {
 					return fmt.Errorf("%s: status %d, %s", path, statusCode, body)
 				}
 				return nil
@@ -253,11 +273,13 @@ func TestClusterWithoutCredentialsRefusesForeignPages(t *testing.T) {
 			"Origin":         func(r *http.Request) { r.Header.Set("Origin", "http://localhost:1") },
 			"Sec-Fetch-Site": func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") },
 		} {
-			request, err := http.NewRequestWithContext(t.Context(), operation.method, cluster.Nodes[0].HTTPURL+operation.path, strings.NewReader(operation.body))
+			request, err := http.NewRequestWithContext(t.Context(), operation.method,
+				cluster.Nodes[0].HTTPURL+operation.path, strings.NewReader(operation.body))
 			requireNoError(t, err)
 			forge(request)
 			if statusCode, body := performRoundTrip(t, nil, request); statusCode != http.StatusForbidden {
-				t.Errorf("%s %s with a foreign %s: status %d, %.200s", operation.method, operation.path, name, statusCode, body)
+				t.Errorf("%s %s with a foreign %s: status %d, %.200s",
+					operation.method, operation.path, name, statusCode, body)
 			}
 		}
 	}
@@ -266,14 +288,21 @@ func TestClusterWithoutCredentialsRefusesForeignPages(t *testing.T) {
 func TestNodeRefusesToStartOffLoopbackWithoutCredentials(t *testing.T) {
 	t.Parallel()
 	// The server holds the port, so that even a node with a broken check could not listen on it.
-	bucket := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the node contacted the bucket") }))
+	bucket := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("the node contacted the bucket")
+	}))
 	defer bucket.Close()
 	wildcardAddress := strings.Replace(bucket.Listener.Addr().String(), "127.0.0.1", "0.0.0.0", 1)
 	for _, flag := range []string{"--listen", "--http-listen"} {
-		node := exec.CommandContext(clustertest.NewContext(t), clustertest.GetBinary(t), "node", "--id=n0", "--rack=r0", "--feed=f0",
-			"--bucket=s3://qshard/test", "--bucket-endpoint", bucket.URL, "--advertise", bucket.Listener.Addr().String(),
+		node := exec.CommandContext(clustertest.NewContext(t),
+			clustertest.GetBinary(t), "node", "--id=n0", "--rack=r0", "--feed=f0",
+			"--bucket=s3://qshard/test", "--bucket-endpoint", bucket.URL,
+			"--advertise", bucket.Listener.Addr().String(),
 			"--listen=127.0.0.1:0", "--http-listen=127.0.0.1:0", flag, wildcardAddress)
-		node.Env = []string{"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true"}
+		node.Env = []string{
+			"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_REGION=us-east-1",
+			"AWS_EC2_METADATA_DISABLED=true",
+		}
 		if output, err := node.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("is not on loopback")) {
 			t.Errorf("%s %s: error %v, output %q", flag, wildcardAddress, err, output)
 		}

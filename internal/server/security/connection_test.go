@@ -28,7 +28,8 @@ func dial(t *testing.T, address string, clientTLS *tls.Config) (connection net.C
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
 		requireNoError(t, socket.SetDeadline(time.Now().Add(clustertest.Timeout)))
-		if connection = socket; clientTLS == nil {
+		connection = socket
+		if clientTLS == nil {
 			return nil
 		}
 		secured := tls.Client(socket, clientTLS)
@@ -39,11 +40,14 @@ func dial(t *testing.T, address string, clientTLS *tls.Config) (connection net.C
 }
 
 // greet repeats the handshake until the node accepts or refuses hello.
-func (c *securedCluster) greet(t *testing.T, nodeIndex int, hello wire.Hello) (connection net.Conn, welcome wire.Welcome) {
+func (c *securedCluster) greet(
+	t *testing.T, nodeIndex int, hello wire.Hello,
+) (connection net.Conn, welcome wire.Welcome) {
 	t.Helper()
 	clustertest.WaitUntil(t, func() (err error) {
 		connection = dial(t, c.Nodes[nodeIndex].Address, c.clientTLS)
-		if welcome, err = wire.Greet(connection, hello); welcome.Code != record.CodeOK {
+		welcome, err = wire.Greet(connection, hello)
+		if welcome.Code != record.CodeOK {
 			return nil
 		}
 		return err
@@ -84,7 +88,9 @@ func (c *securedCluster) checkPeerHandshake(t *testing.T) {
 		t.Fatal("the Welcome has no incarnation to claim")
 	}
 	for credential, token := range c.tokens {
-		connection, welcome := c.greet(t, 0, wire.Hello{Token: token, ClusterID: identity.ClusterID, Incarnation: identity.Incarnation})
+		connection, welcome := c.greet(t, 0, wire.Hello{
+			Token: token, ClusterID: identity.ClusterID, Incarnation: identity.Incarnation,
+		})
 		if welcome.Code != record.CodePermissionDenied && welcome.Code != record.CodeUnauthenticated {
 			t.Fatalf("a peer's Hello with the %s token got %+v", credential, welcome)
 		}
@@ -106,7 +112,8 @@ func (c *securedCluster) checkPlaintext(t *testing.T) {
 	if _, err := wire.Greet(dial(t, c.Nodes[0].Address, nil), wire.Hello{Token: c.tokens["read"]}); err == nil {
 		t.Error("the binary port accepted a plaintext Hello")
 	}
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.getHTTPAddress()+"/v1/status", nil)
+	request, err := http.NewRequestWithContext(t.Context(),
+		http.MethodGet, "http://"+c.getHTTPAddress()+"/v1/status", nil)
 	requireNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+c.tokens["read"])
 	if statusCode, _ := performRoundTrip(t, nil, request); statusCode != http.StatusBadRequest {
@@ -137,7 +144,8 @@ func (c *securedCluster) checkOversizedInput(t *testing.T) {
 		send(t, connection, encodeHeader(wire.FrameWrite, payloadBytes))
 		requireClosed(t, connection, "the header of an oversized frame")
 	}
-	if statusCode, _ := c.sendRequest(t, "missing", http.MethodGet, "/healthz?"+strings.Repeat("x", 48<<10), ""); statusCode != http.StatusRequestHeaderFieldsTooLarge {
+	statusCode, _ := c.sendRequest(t, "missing", http.MethodGet, "/healthz?"+strings.Repeat("x", 48<<10), "")
+	if statusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("an oversized HTTP header: status %d", statusCode)
 	}
 }

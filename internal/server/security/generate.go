@@ -33,7 +33,8 @@ func Generate(directory string, hosts []string) error {
 	subdirectories := []string{layout.AuthorityDirectory(), layout.NodeDirectory(), layout.ClientDirectory()}
 	for _, subdirectory := range subdirectories {
 		if _, err := os.Lstat(subdirectory); err == nil {
-			return fmt.Errorf("%s: %w; credentials are never overwritten, so choose another directory", subdirectory, fs.ErrExist)
+			return fmt.Errorf("%s: %w; credentials are never overwritten, so choose another directory",
+				subdirectory, fs.ErrExist)
 		}
 	}
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
@@ -99,10 +100,12 @@ func Renew(directory string, additionalHosts []string) error {
 		return err
 	}
 	if err := current.Leaf.CheckSignatureFrom(issuer.Leaf); err != nil {
-		return fmt.Errorf("%s did not issue %s, so clients would refuse the renewal: %w", layout.authorityFile(), layout.nodeFile(nodeCertificateName), err)
+		return fmt.Errorf("%s did not issue %s, so clients would refuse the renewal: %w",
+			layout.authorityFile(), layout.nodeFile(nodeCertificateName), err)
 	}
 	if expiry := issuer.Leaf.NotAfter; time.Now().After(expiry) {
-		return fmt.Errorf("the CA in %s expired on %s; generate new credentials", layout.authorityFile(), expiry.Format(time.DateOnly))
+		return fmt.Errorf("the CA in %s expired on %s; generate new credentials",
+			layout.authorityFile(), expiry.Format(time.DateOnly))
 	}
 	hosts := slices.Concat(current.Leaf.DNSNames, additionalHosts)
 	for _, address := range current.Leaf.IPAddresses {

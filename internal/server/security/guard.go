@@ -52,8 +52,9 @@ func NewGuard(credentialsDirectory string, insecure bool, listenAddresses ...str
 			continue
 		}
 		if !insecure {
-			return nil, fmt.Errorf("listen address %q is not on loopback: pass --credentials-dir (see `qshard credentials`), "+
-				"or --insecure to let anyone who can connect read and write all data", address)
+			return nil, fmt.Errorf(
+				"listen address %q is not on loopback: pass --credentials-dir (see `qshard credentials`), "+
+					"or --insecure to let anyone who can connect read and write all data", address)
 		}
 		guard.isLoopbackOnly = false
 	}
@@ -111,9 +112,11 @@ func loadCredentials(directory string) (*credentials, error) {
 }
 
 func loadNodeCertificate(directory string) (tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, nodeCertificateName), filepath.Join(directory, nodeKeyName))
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, nodeCertificateName),
+		filepath.Join(directory, nodeKeyName))
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("load the node certificate from the `node` directory that `qshard credentials` writes: %w", err)
+		return tls.Certificate{}, fmt.Errorf(
+			"load the node certificate from the `node` directory that `qshard credentials` writes: %w", err)
 	}
 	return certificate, nil
 }
@@ -134,7 +137,11 @@ func (g *Guard) ServerTLS() *tls.Config {
 	if g.directory == "" {
 		return nil
 	}
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return g.credentials.Load().serverTLS, nil }}
+	return &tls.Config{
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return g.credentials.Load().serverTLS, nil
+		},
+	}
 }
 
 // PeerTLS returns a new configuration for dialling a node at any address, or nil without
@@ -145,7 +152,9 @@ func (g *Guard) PeerTLS() *tls.Config {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: nodeName,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return g.getCertificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return g.getCertificate(), nil
+		},
 		// RootCAs cannot change once it is in use, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -161,7 +170,8 @@ func (g *Guard) getCertificate() *tls.Certificate {
 // verifyNode checks the name too, because the CA may also sign certificates for other services.
 func (g *Guard) verifyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
 	options := x509.VerifyOptions{
-		Roots: g.credentials.Load().serverTLS.ClientCAs, Intermediates: x509.NewCertPool(), DNSName: nodeName, KeyUsages: []x509.ExtKeyUsage{usage},
+		Roots: g.credentials.Load().serverTLS.ClientCAs, Intermediates: x509.NewCertPool(),
+		DNSName: nodeName, KeyUsages: []x509.ExtKeyUsage{usage},
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
@@ -195,7 +205,8 @@ func (g *Guard) AuthorizeConnection(state *tls.ConnectionState, token string) (P
 	if g.directory == "" {
 		return PermissionAll, nil
 	}
-	if state != nil && len(state.PeerCertificates) > 0 && g.verifyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth) == nil {
+	if state != nil && len(state.PeerCertificates) > 0 &&
+		g.verifyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth) == nil {
 		return PermissionAll, nil
 	}
 	return g.authenticateToken(token)

@@ -76,7 +76,8 @@ func TestOtherCertificatesGrantNothing(t *testing.T) {
 		t.Error("a client accepted another cluster's node")
 	}
 
-	if _, err := authorizeClient(t, foreignGuard, guard.PeerTLS(), ""); !errors.As(err, new(*tls.CertificateVerificationError)) {
+	if _, err := authorizeClient(t, foreignGuard, guard.PeerTLS(),
+		""); !errors.As(err, new(*tls.CertificateVerificationError)) {
 		t.Errorf("a node that dialed another cluster's node got %v", err)
 	}
 
@@ -195,7 +196,9 @@ func TestForeignPagesAreRefusedWithoutCredentials(t *testing.T) {
 		request.Host = test.host
 		request.Header.Set("Origin", test.origin)
 		request.Header.Set("Sec-Fetch-Site", test.site)
-		for guard, isAllowed := range map[*Guard]bool{loopbackGuard: test.isAllowedOnLoopback, insecureGuard: test.isAllowedWhenInsecure} {
+		for guard, isAllowed := range map[*Guard]bool{
+			loopbackGuard: test.isAllowedOnLoopback, insecureGuard: test.isAllowedWhenInsecure,
+		} {
 			if err := guard.AuthorizeRequest(request, PermissionRead); (err == nil) != isAllowed {
 				t.Errorf("%s, loopback only %v: error %v", test.name, guard.isLoopbackOnly, err)
 			}

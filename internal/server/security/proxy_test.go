@@ -20,7 +20,8 @@ import (
 
 const nginxTemplate = `daemon off; master_process off; pid nginx.pid; events {}
 http {
-access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+access_log off; client_body_temp_path body; proxy_temp_path proxy;
+fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 %s
 }`
 
@@ -32,7 +33,8 @@ func skipWithoutNginx(t *testing.T) {
 	}
 }
 
-// startProxy runs nginx with the packaged configuration, in which each pair of replacements is applied, and returns its URL.
+// startProxy runs nginx with the packaged configuration, in which each pair of replacements is applied, and
+// returns its URL.
 func (c *securedCluster) startProxy(t *testing.T, replacements ...string) string {
 	t.Helper()
 	ports, err := devcluster.ReservePorts(1)
@@ -40,9 +42,11 @@ func (c *securedCluster) startProxy(t *testing.T, replacements ...string) string
 	t.Cleanup(ports.Release)
 	address, directory := fmt.Sprint("127.0.0.1:", ports.First), t.TempDir()
 	replacements = append(replacements, "listen 443", "listen "+address,
-		"/etc/nginx/qshard/proxy.", filepath.Join(c.layout.NodeDirectory(), "node."), "/etc/nginx/qshard/ca.crt", c.layout.CAFile())
+		"/etc/nginx/qshard/proxy.", filepath.Join(c.layout.NodeDirectory(),
+			"node."), "/etc/nginx/qshard/ca.crt", c.layout.CAFile())
 	for index, node := range c.Nodes[:upstreamCount] {
-		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:7401", index+1), strings.TrimPrefix(node.HTTPURL, "https://"))
+		replacements = append(replacements, fmt.Sprintf("192.0.2.%d:7401", index+1),
+			strings.TrimPrefix(node.HTTPURL, "https://"))
 	}
 	packaged, err := os.ReadFile("../../../packaging/nginx/qshard.conf")
 	requireNoError(t, err)
@@ -75,7 +79,8 @@ func TestPackagedProxyPreservesNames(t *testing.T) {
 		request, err := http.NewRequestWithContext(ctx, method, location, strings.NewReader(body))
 		requireNoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+c.tokens["write"])
-		if statusCode, reply := performRoundTrip(t, &tls.Config{RootCAs: c.clientTLS.RootCAs}, request); statusCode >= http.StatusMultipleChoices {
+		statusCode, reply := performRoundTrip(t, &tls.Config{RootCAs: c.clientTLS.RootCAs}, request)
+		if statusCode >= http.StatusMultipleChoices {
 			t.Errorf("%s %.200s got %d %s", method, location, statusCode, reply)
 		}
 	}
@@ -85,7 +90,10 @@ func TestPackagedProxyPreservesNames(t *testing.T) {
 	}
 
 	proxyURL := c.startProxy(t)
-	for _, key := range []string{"../../../bob", "../../../../../healthz", "../../../bob/records/posts/1", "a//b", "a/./b", "a/", "%2F", "a?b#c;d", "é +"} {
+	for _, key := range []string{
+		"../../../bob", "../../../../../healthz", "../../../bob/records/posts/1", "a//b", "a/./b", "a/", "%2F",
+		"a?b#c;d", "é +",
+	} {
 		value := key + strings.Repeat("v", 1<<20-len(key))
 		send(proxyURL, http.MethodPut, key, value)
 		if stored, err := direct.Get(ctx, "alice", "posts", key); err != nil || string(stored.Value) != value {
@@ -96,13 +104,15 @@ func TestPackagedProxyPreservesNames(t *testing.T) {
 	}
 
 	escapeLongest := func(maxBytes int) string { return url.PathEscape(strings.Repeat("é", maxBytes/2)) }
-	list := proxyURL + "/v1/accounts/" + escapeLongest(record.MaxAccountBytes) + "/records/" + escapeLongest(record.MaxCollectionBytes)
+	list := proxyURL + "/v1/accounts/" + escapeLongest(
+		record.MaxAccountBytes) + "/records/" + escapeLongest(record.MaxCollectionBytes)
 	key := escapeLongest(record.MaxKeyBytes)
 	sendTo(http.MethodPut, list+"/"+key, "")
 	sendTo(http.MethodGet, list+"?start="+key+"&end="+key, "")
 
 	// This is the mistake that the configuration warns of, and it shows that the check above can fail.
-	send(c.startProxy(t, "https://qshard;", "https://qshard; rewrite ^(.*)$ $1 break;"), http.MethodDelete, "../../../bob", "")
+	send(c.startProxy(t, "https://qshard;", "https://qshard; rewrite ^(.*)$ $1 break;"),
+		http.MethodDelete, "../../../bob", "")
 	if _, err := direct.Get(ctx, "bob", "posts", "1"); err == nil {
 		t.Error("a rewrite no longer normalizes the path")
 	}

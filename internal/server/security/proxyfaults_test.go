@@ -77,7 +77,8 @@ func TestPackagedProxyAvoidsPausedAndRestartingNodes(t *testing.T) {
 			}
 		})
 	}
-	// A write without a key may fail on each connection that the proxy had open to the node, since its outcome is unknown.
+	// A write without a key may fail on each connection that the proxy had open to the node, since its
+	// outcome is unknown.
 	checkProgress := func(fault string) {
 		t.Helper()
 		for _, k := range callers {
@@ -103,7 +104,8 @@ func TestPackagedProxyAvoidsPausedAndRestartingNodes(t *testing.T) {
 	checkProgress("paused")
 	requireNoError(t, c.Signal(0, syscall.SIGCONT))
 	for index := range upstreamCount {
-		requireNoError(t, errors.Join(c.WaitUntilReady(ctx), c.Signal(index, syscall.SIGTERM), c.WaitForExit(ctx, index)))
+		requireNoError(t, errors.Join(c.WaitUntilReady(ctx),
+			c.Signal(index, syscall.SIGTERM), c.WaitForExit(ctx, index)))
 		checkProgress("stopped")
 		requireNoError(t, c.Restart(index))
 		checkProgress("starting")

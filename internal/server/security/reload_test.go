@@ -45,7 +45,8 @@ func TestSIGHUPReplacesTokensAndCertificates(t *testing.T) {
 
 	next := security.Layout{Directory: t.TempDir()}
 	requireNoError(t, security.Generate(next.Directory, nil))
-	requireNoError(t, errors.Join(os.RemoveAll(c.layout.NodeDirectory()), os.Rename(next.NodeDirectory(), c.layout.NodeDirectory())))
+	requireNoError(t, errors.Join(os.RemoveAll(c.layout.NodeDirectory()),
+		os.Rename(next.NodeDirectory(), c.layout.NodeDirectory())))
 	var tokenErr, tlsErr error
 	c.tokens["next"], tokenErr = security.ReadTokenFile(next.TokenFile(security.RoleWrite))
 	c.clientTLS, tlsErr = security.LoadClientTLS(next.CAFile())

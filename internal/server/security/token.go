@@ -82,7 +82,8 @@ func ReadTokenFile(path string) (string, error) {
 	token := strings.TrimSpace(strings.TrimPrefix(string(content), byteOrderMark))
 	isInvalid := func(character rune) bool { return character <= ' ' || character > '~' }
 	if token == "" || len(content) > maxTokenFileBytes || strings.ContainsFunc(token, isInvalid) {
-		return "", fmt.Errorf("%s is not a token file: expected one word of 1 to %d ASCII characters", path, maxTokenFileBytes)
+		return "", fmt.Errorf("%s is not a token file: expected one word of 1 to %d ASCII characters",
+			path, maxTokenFileBytes)
 	}
 	return token, nil
 }

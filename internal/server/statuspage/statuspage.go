@@ -15,8 +15,9 @@ var assets embed.FS
 
 // contentSecurityPolicy admits only the page's own files. With no Trusted Types policy allowed, the
 // browser rejects every assignment of a string as HTML, so a node's name can only ever be text.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+	"require-trusted-types-for 'script'; trusted-types 'none'"
 
 // NewHandler serves the page at / and its files under /ui/. Mount it at both, with paths unchanged.
 func NewHandler() http.Handler {

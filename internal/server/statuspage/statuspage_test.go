@@ -17,7 +17,8 @@ func sendRequest(method, path string) *httptest.ResponseRecorder {
 
 func TestFilesAreServedWithTheirTypeAndPolicy(t *testing.T) {
 	for path, expectedType := range map[string]string{
-		"/": "text/html", "/ui/": "text/html", "/ui/main.js": "text/javascript", "/ui/style.css": "text/css", "/ui/icon.svg": "image/svg+xml",
+		"/": "text/html", "/ui/": "text/html", "/ui/main.js": "text/javascript",
+		"/ui/style.css": "text/css", "/ui/icon.svg": "image/svg+xml",
 	} {
 		reply := sendRequest(http.MethodGet, path)
 		if reply.Code != http.StatusOK || !strings.HasPrefix(reply.Header().Get("Content-Type"), expectedType) ||
@@ -28,7 +29,9 @@ func TestFilesAreServedWithTheirTypeAndPolicy(t *testing.T) {
 }
 
 func TestNothingElseIsServed(t *testing.T) {
-	for _, path := range []string{"/main.js", "/ui/absent.js", "/ui/..%2Fstatuspage.go", "/ui/%2E", "/ui/%2E%2E", "/ui/%00"} {
+	for _, path := range []string{
+		"/main.js", "/ui/absent.js", "/ui/..%2Fstatuspage.go", "/ui/%2E", "/ui/%2E%2E", "/ui/%00",
+	} {
 		if reply := sendRequest(http.MethodGet, path); reply.Code != http.StatusNotFound {
 			t.Errorf("%s: status %d, expected 404", path, reply.Code)
 		}

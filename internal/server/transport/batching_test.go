@@ -30,7 +30,8 @@ func TestBatchDelayFollowsFrameRateAndRoundTrip(t *testing.T) {
 		}
 	}
 	policy.frameCount++
-	if actual = policy.updateDelay(now + 50*time.Millisecond); actual != 0 {
+	actual = policy.updateDelay(now + 50*time.Millisecond)
+	if actual != 0 {
 		t.Errorf("the first frame after 50 ms of silence is delayed by %v, expected 0", actual)
 	}
 }

@@ -54,7 +54,9 @@ type Connection struct {
 // Attach adds socket to the loop. The caller then calls Start.
 func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 	c := &Connection{loop: l, socket: socket, isClient: isClient, events: unix.EPOLLIN}
-	if err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, socket.fd, &unix.EpollEvent{Events: c.events, Fd: int32(socket.fd)}); err != nil {
+	err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, socket.fd,
+		&unix.EpollEvent{Events: c.events, Fd: int32(socket.fd)})
+	if err != nil {
 		socket.Close()
 		return nil, fmt.Errorf("register socket: %w", err)
 	}
@@ -211,7 +213,9 @@ func (c *Connection) updateEvents() {
 		return
 	}
 	c.events = events
-	if err := unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_MOD, c.socket.fd, &unix.EpollEvent{Events: events, Fd: int32(c.socket.fd)}); err != nil {
+	err := unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_MOD, c.socket.fd,
+		&unix.EpollEvent{Events: events, Fd: int32(c.socket.fd)})
+	if err != nil {
 		c.fail(err)
 	}
 }

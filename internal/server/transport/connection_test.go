@@ -60,7 +60,8 @@ func TestFramesOfAllSizesEchoAndFreeTheirBuffers(t *testing.T) {
 
 func checkEchoOfAllSizes(t *testing.T, isClient bool) {
 	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
-		frames := generateFrames(0, readBytes/4-6, readBytes/4, 1, readBytes, wire.MaxPayloadBytes, 7, readBytes+1, 2<<20, 9)
+		frames := generateFrames(0, readBytes/4-6, readBytes/4,
+			1, readBytes, wire.MaxPayloadBytes, 7, readBytes+1, 2<<20, 9)
 		s := f.connect(isClient, nil, echoFrame)
 		written := make(chan error, 1)
 		go func() {
@@ -120,15 +121,18 @@ func TestCloseDuringDeliveryDropsLaterFrames(t *testing.T) {
 	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
 		for _, handlerErr := range []error{nil, errors.New("injected")} {
 			s := f.connect(true, generateFrames(1, 2, 3), func(s *session, payload []byte) error {
-				if s.send(payload); handlerErr == nil {
+				s.send(payload)
+				if handlerErr == nil {
 					s.connection.Close()
 					s.send(payload)
 				}
 				return handlerErr
 			})
 			f.waitUntil("the connection is gone", func() bool { return f.loop.CountConnections() == 0 })
-			if received, _ := io.ReadAll(s.remote); len(received) > 0 || s.frameCount != 1 || (len(s.closed) == 1) != (handlerErr != nil) {
-				f.Errorf("handler error %v: sent %d bytes, delivered %d frames and %d closes", handlerErr, len(received), s.frameCount, len(s.closed))
+			received, _ := io.ReadAll(s.remote)
+			if len(received) > 0 || s.frameCount != 1 || (len(s.closed) == 1) != (handlerErr != nil) {
+				f.Errorf("handler error %v: sent %d bytes, delivered %d frames and %d closes",
+					handlerErr, len(received), s.frameCount, len(s.closed))
 			}
 		}
 	})
@@ -143,7 +147,9 @@ func TestCongestionPausesClientsButNotPeers(t *testing.T) {
 		f.waitUntil("the client is paused", func() bool { return client.connection.events&unix.EPOLLIN == 0 })
 		f.check(<-f.writeAsync(peer, frames))
 		f.waitUntil("all of the peer's frames are read", func() bool { return peer.frameCount == frameCount })
-		f.waitUntil("the client's backlog is bounded", func() bool { return client.connection.Backlog() < pauseBacklogBytes+2*readBytes })
+		f.waitUntil("the client's backlog is bounded", func() bool {
+			return client.connection.Backlog() < pauseBacklogBytes+2*readBytes
+		})
 		f.expectBytes(peer, frames)
 		f.expectBytes(client, frames)
 		f.check(<-written)
@@ -225,7 +231,9 @@ func TestLargeFramesBeyondTotalLimitTakeTurns(t *testing.T) {
 		frame, reply := generateFrames(4<<20), []byte("done")
 		var sessions []*session
 		for range 8 {
-			sessions = append(sessions, f.connect(true, frame[:contendedReadBytes], func(s *session, _ []byte) error { return echoFrame(s, reply) }))
+			sessions = append(sessions, f.connect(true, frame[:contendedReadBytes], func(s *session, _ []byte) error {
+				return echoFrame(s, reply)
+			}))
 		}
 		for _, s := range sessions {
 			f.writeAsync(s, slices.Concat(frame[contendedReadBytes:], frame))
@@ -239,7 +247,9 @@ func TestLargeFramesBeyondTotalLimitTakeTurns(t *testing.T) {
 func TestStalledLargeFrameLosesItsTurn(t *testing.T) {
 	f, frame := newFixture(t, 8<<20), generateFrames(4<<20)
 	stalled := f.connect(true, frame[:contendedReadBytes], echoFrame)
-	f.waitUntil("the first frame has its turn", func() bool { return stalled.connection.isQueued && !stalled.connection.isWaiting })
+	f.waitUntil("the first frame has its turn", func() bool {
+		return stalled.connection.isQueued && !stalled.connection.isWaiting
+	})
 	waiting := f.connect(true, frame[:contendedReadBytes], echoFrame)
 	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
 	f.loop.Call(func() { f.now += turnTimeout })

@@ -49,7 +49,8 @@ func newFixture(t *testing.T, maxClientBytes int) *fixture {
 func runWithAndWithoutTLS(t *testing.T, maxClientBytes int, test func(*fixture)) {
 	t.Run("plaintext", func(t *testing.T) { test(newFixture(t, maxClientBytes)) })
 	t.Run("TLS", func(t *testing.T) {
-		f, layout := newFixture(t, maxClientBytes), security.Layout{Directory: filepath.Join(t.TempDir(), "credentials")}
+		f := newFixture(t, maxClientBytes)
+		layout := security.Layout{Directory: filepath.Join(t.TempDir(), "credentials")}
 		f.check(security.Generate(layout.Directory, []string{"127.0.0.1"}))
 		guard, err := security.NewGuard(layout.NodeDirectory(), false)
 		f.check(err)
@@ -68,7 +69,8 @@ func (f *fixture) check(err error) {
 // waitUntil evaluates condition on the loop until it holds.
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for holds, deadline := false, time.Now().Add(testTimeout); f.loop.Call(func() { holds = condition() }) && !holds; time.Sleep(time.Millisecond) {
+	for holds, deadline := false, time.Now().Add(testTimeout); f.loop.Call(func() { holds = condition() }) &&
+		!holds; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			f.Fatalf("timed out waiting until %s", description)
 		}
@@ -131,7 +133,8 @@ func (f *fixture) connect(isClient bool, earlyData []byte, onFrame func(*session
 	f.check(<-written)
 	f.check(socket.Detach())
 	f.loop.Call(func() {
-		if s.connection, err = f.loop.Attach(socket, isClient); err == nil {
+		s.connection, err = f.loop.Attach(socket, isClient)
+		if err == nil {
 			s.connection.Start(s)
 		}
 	})

@@ -87,7 +87,8 @@ func (l *Loop) admitLargeFrames() {
 	l.largeFrames = slices.DeleteFunc(l.largeFrames, func(c *Connection) bool { return c.isClosed })
 	totalBytes := 0
 	for index, c := range l.largeFrames {
-		if totalBytes += c.getPartialFrameBytes() + readBytes; index > 0 && totalBytes > l.maxClientBacklogBytes/2 {
+		totalBytes += c.getPartialFrameBytes() + readBytes
+		if index > 0 && totalBytes > l.maxClientBacklogBytes/2 {
 			if oldest := l.largeFrames[0]; l.now-oldest.turnAt > turnTimeout {
 				oldest.fail(errSlowClient)
 			}

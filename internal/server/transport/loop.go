@@ -77,7 +77,8 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	if err := l.posted.open(); err != nil {
 		return nil, errors.Join(err, unix.Close(epollFD))
 	}
-	err = unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, l.posted.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.posted.fd)})
+	err = unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, l.posted.fd,
+		&unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.posted.fd)})
 	if err == nil {
 		l.launcher, err = startLauncher()
 	}
@@ -171,7 +172,8 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 // costs more than the loop itself at low load. The runtime can still preempt the loop, by a signal.
 func (l *Loop) wait(events []unix.EpollEvent, timeout time.Duration) (eventCount int, err error) {
 	timeoutMs := max(timeout+time.Millisecond-1, 0).Milliseconds()
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epollFD), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeoutMs), 0, 0)
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epollFD),
+		uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeoutMs), 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -30,7 +30,9 @@ func TestPostedFunctionsRunInOrder(t *testing.T) {
 		})
 	}
 	posters.Wait()
-	f.waitUntil("all have run in order", func() bool { return counts == [4]int{postCount, postCount, postCount, postCount} })
+	f.waitUntil("all have run in order", func() bool {
+		return counts == [4]int{postCount, postCount, postCount, postCount}
+	})
 }
 
 func TestStopCancelsTasksAndClosesConnections(t *testing.T) {
@@ -97,7 +99,8 @@ func TestReadyClientsShareOneIterationsInput(t *testing.T) {
 		}
 	})
 	f.waitUntil("all frames are delivered", func() bool { return totalCount == clientCount*frameCount })
-	if largest := slices.Max(slices.Collect(maps.Values(bytesByIteration))); largest > readBytes+clientCount*payloadBytes {
+	largest := slices.Max(slices.Collect(maps.Values(bytesByIteration)))
+	if largest > readBytes+clientCount*payloadBytes {
 		t.Errorf("one iteration read %d bytes, expected about %d at most", largest, readBytes)
 	}
 }

@@ -31,7 +31,8 @@ func (m *mailbox) push(function func()) bool {
 	if m.isSealed {
 		return false
 	}
-	if m.functions = append(m.functions, function); len(m.functions) == 1 {
+	m.functions = append(m.functions, function)
+	if len(m.functions) == 1 {
 		// The write fails only if the counter is about to overflow, and then the receiver wakes anyway.
 		_, _ = unix.Write(m.fd, binary.NativeEndian.AppendUint64(nil, 1))
 	}

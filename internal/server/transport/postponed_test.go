@@ -10,8 +10,12 @@ import (
 func TestSmallReplyPassesLargeOnesOnlyForClients(t *testing.T) {
 	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
 		const pageCount, pageBytes = 100, 20 << 10
-		first, pages, small := generateFrames(2<<20), generateFrames(slices.Repeat([]int{pageBytes}, pageCount)...), generateFrames(16)
-		for isClient, expected := range map[bool][]byte{true: slices.Concat(first, small, pages), false: slices.Concat(first, pages, small)} {
+		first := generateFrames(2 << 20)
+		pages := generateFrames(slices.Repeat([]int{pageBytes}, pageCount)...)
+		small := generateFrames(16)
+		for isClient, expected := range map[bool][]byte{
+			true: slices.Concat(first, small, pages), false: slices.Concat(first, pages, small),
+		} {
 			s := f.connect(isClient, nil, echoFrame)
 			f.loop.Call(func() { s.send(first[wire.HeaderBytes:]) })
 			f.waitUntil("the connection is congested", func() bool { return s.connection.isCongested })

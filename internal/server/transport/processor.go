@@ -45,7 +45,8 @@ func startLauncher() (*launcher, error) {
 	l.file = os.NewFile(uintptr(l.pending.fd), "eventfd")
 	raw, err := l.file.SyscallConn()
 	// SetDeadline fails if the poller has not accepted the file.
-	if err = errors.Join(err, l.file.SetDeadline(time.Time{})); err != nil {
+	err = errors.Join(err, l.file.SetDeadline(time.Time{}))
+	if err != nil {
 		return nil, errors.Join(err, l.file.Close())
 	}
 	l.receiver.Go(func() {

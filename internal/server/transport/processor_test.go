@@ -17,7 +17,8 @@ func TestLauncherRunsEveryTaskBeforeCloseReturns(t *testing.T) {
 		var launchChain func(length int)
 		launchChain = func(length int) {
 			l.launch(func() {
-				if runCount.Add(1); length > 1 {
+				runCount.Add(1)
+				if length > 1 {
 					launchChain(length - 1)
 				}
 			})
@@ -25,7 +26,8 @@ func TestLauncherRunsEveryTaskBeforeCloseReturns(t *testing.T) {
 		for range chainCount {
 			launchChain(chainLength)
 		}
-		if l.close(); runCount.Load() != chainCount*chainLength {
+		l.close()
+		if runCount.Load() != chainCount*chainLength {
 			t.Errorf("%d tasks ran, expected %d", runCount.Load(), chainCount*chainLength)
 		}
 	}

@@ -109,7 +109,8 @@ func (s *Socket) Close() {
 // transfer makes one non-blocking recv or send. It bypasses the scheduler's bookkeeping for system
 // calls, which is only needed for those that block.
 func (s *Socket) transfer(trap uintptr, data []byte) (count int, wouldBlock bool, err error) {
-	result, _, errno := unix.RawSyscall6(trap, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	result, _, errno := unix.RawSyscall6(trap, uintptr(s.fd),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 	switch errno {
 	case 0:
 		return int(result), false, nil
@@ -162,7 +163,8 @@ func (s *Socket) write(data []byte, scratch *[]byte) (takenBytes int, err error)
 		s.cipher.output = (*scratch)[:0]
 	}
 	if len(s.cipher.output) < readBytes && len(data) > 0 {
-		if takenBytes, err = s.secure.Write(data[:min(len(data), readBytes)]); err != nil {
+		takenBytes, err = s.secure.Write(data[:min(len(data), readBytes)])
+		if err != nil {
 			return 0, err
 		}
 	}

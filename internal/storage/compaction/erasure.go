@@ -13,7 +13,9 @@ import (
 
 // FindDeletions returns the log index of each account's last deletion in the tables of m, if it is not erased yet.
 func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint64, error) {
-	tables := slices.DeleteFunc(slices.Collect(m.AllTables()), func(info *table.Info) bool { return info.MaxDeletionIndex <= m.ErasedIndex })
+	tables := slices.DeleteFunc(slices.Collect(m.AllTables()), func(info *table.Info) bool {
+		return info.MaxDeletionIndex <= m.ErasedIndex
+	})
 	deletions := map[string]uint64{}
 	err := visitMetadata(source, tables, func(metadata *table.Metadata) {
 		accounts := metadata.IterateAccounts(&row.Everything)
@@ -36,7 +38,9 @@ func PlanErasure(source *reader.Source, m *manifest.Manifest, deletions map[stri
 	}
 	headTables := slices.Concat(m.Heads, m.NextHeads.Run)
 	for _, step := range steps {
-		step.IsInHeads = slices.ContainsFunc(headTables, func(info *table.Info) bool { return info.ID == step.Replaces })
+		step.IsInHeads = slices.ContainsFunc(headTables, func(info *table.Info) bool {
+			return info.ID == step.Replaces
+		})
 	}
 	beforeDeletions := map[string]uint64{}
 	for name, index := range deletions {
@@ -50,7 +54,9 @@ func PlanErasure(source *reader.Source, m *manifest.Manifest, deletions map[stri
 }
 
 // planTableErasures drops each account in erasedIndexes through its log index.
-func planTableErasures(source *reader.Source, tables []*table.Info, erasedIndexes map[string]uint64) (steps []*Step, err error) {
+func planTableErasures(
+	source *reader.Source, tables []*table.Info, erasedIndexes map[string]uint64,
+) (steps []*Step, err error) {
 	names := slices.Sorted(maps.Keys(erasedIndexes))
 	selectCovered := func(info *table.Info) []string {
 		start, _ := slices.BinarySearch(names, string(info.First.Account))
@@ -66,7 +72,10 @@ func planTableErasures(source *reader.Source, tables []*table.Info, erasedIndexe
 		}) {
 			return
 		}
-		step := &Step{Replaces: info.ID, input: &input{rules: Rules{deletions: erasedIndexes, KeepsVersions: true}}, bounds: info.GetRange(), erased: info}
+		step := &Step{
+			Replaces: info.ID, input: &input{rules: Rules{deletions: erasedIndexes, KeepsVersions: true}},
+			bounds: info.GetRange(), erased: info,
+		}
 		// A table with no other account is dropped unread.
 		if !bytes.Equal(info.First.Account, info.Last.Account) {
 			step.InputBytes, step.input.runs = info.SizeBytes(), []manifest.Run{{info}}

@@ -16,7 +16,9 @@ const sampleCount = 256
 // It finds the last two kinds among the last keys of blocks, with the filters of newer runs. Those
 // are a sample weighted by size, and cost no data GET. A small shard has too few blocks for that;
 // with mayReadBlocks, its rows are sampled instead.
-func EstimateGarbage(source *reader.Source, m *manifest.Manifest, horizonMs int64, blockBytes int, mayReadBlocks bool) (float64, error) {
+func EstimateGarbage(
+	source *reader.Source, m *manifest.Manifest, horizonMs int64, blockBytes int, mayReadBlocks bool,
+) (float64, error) {
 	var totalBytes, garbageBytes, olderBytes int64
 	// The newest run hides nothing of its own, and has few expired versions unless it is the only one.
 	isSampled := func(index int) bool { return index > 0 || len(m.Runs) == 1 && m.History.StartTimeUs > 0 }
@@ -94,7 +96,8 @@ func (s *sampler) appendSample(keys []sample, key *row.Key, sizeBytes int64) []s
 	if key.IsRequest() {
 		return keys
 	}
-	if s.pendingBytes += sizeBytes; s.pendingBytes < s.intervalBytes {
+	s.pendingBytes += sizeBytes
+	if s.pendingBytes < s.intervalBytes {
 		return keys
 	}
 	if !key.IsVersion() {

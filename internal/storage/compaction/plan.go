@@ -52,7 +52,8 @@ func newPartitioner(tableBytes int64, inputCount int) *partitioner {
 }
 
 func (p *partitioner) add(key *row.Key, sizeBytes int64) {
-	if p.pendingBytes += sizeBytes; p.pendingBytes >= p.sampleBytes {
+	p.pendingBytes += sizeBytes
+	if p.pendingBytes >= p.sampleBytes {
 		p.samples, p.pendingBytes = append(p.samples, sample{key.Clone(), p.pendingBytes}), 0
 	}
 }
@@ -87,7 +88,8 @@ func (p *partitioner) createSteps(source *input, bounds row.Range) []*Step {
 	steps := []*Step{last}
 	for index, next := range p.samples {
 		last.InputBytes += next.sizeBytes
-		if last.InputBytes >= stepBytes && index+1 < len(p.samples) && next.key.Compare(&last.bounds.Start) > 0 && next.key.Compare(&bounds.End) < 0 {
+		if last.InputBytes >= stepBytes && index+1 < len(p.samples) &&
+			next.key.Compare(&last.bounds.Start) > 0 && next.key.Compare(&bounds.End) < 0 {
 			last.bounds.End = next.key
 			last = &Step{input: source, bounds: row.Range{Start: next.key, End: bounds.End}}
 			steps = append(steps, last)
@@ -141,12 +143,15 @@ func (r MergeRange) selectTables(runs []manifest.Run) (bounds row.Range, tables 
 	}
 	slices.SortStableFunc(tables, func(a, b *table.Info) int { return a.Last.Compare(&b.Last) })
 	for _, info := range tables {
-		if r.SizeBytes -= info.SizeBytes(); r.SizeBytes <= 0 && info.Last.Compare(&tables[len(tables)-1].Last) < 0 {
+		r.SizeBytes -= info.SizeBytes()
+		if r.SizeBytes <= 0 && info.Last.Compare(&tables[len(tables)-1].Last) < 0 {
 			bounds.End = info.GetRange().End
 			break
 		}
 	}
-	return bounds, slices.DeleteFunc(tables, func(info *table.Info) bool { return info.First.Compare(&bounds.End) >= 0 })
+	return bounds, slices.DeleteFunc(tables, func(info *table.Info) bool {
+		return info.First.Compare(&bounds.End) >= 0
+	})
 }
 
 // PlanMerge returns the steps that merge one range of adjacent runs, in key order.
@@ -161,7 +166,8 @@ func PlanMerge(source *reader.Source, runs []manifest.Run, rules Rules, tableByt
 		return []*Step{{InputBytes: totalBytes, input: shared, bounds: bounds}}, nil
 	}
 	p := newPartitioner(tableBytes, len(runs))
-	if err := visitMetadata(source, tables, func(metadata *table.Metadata) { p.addTable(metadata, &bounds) }); err != nil {
+	err := visitMetadata(source, tables, func(metadata *table.Metadata) { p.addTable(metadata, &bounds) })
+	if err != nil {
 		return nil, err
 	}
 	return p.createSteps(shared, bounds), nil

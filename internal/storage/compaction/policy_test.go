@@ -8,7 +8,9 @@ import (
 
 // simulatePolicy applies a policy to checkpoints whose sizes vary by the factor spread, and returns
 // the bytes written for each byte checkpointed, the merges for each checkpoint, and the run counts.
-func simulatePolicy(p Policy, checkpointCount int, spread int64) (amplification, mergeRatio, meanRunCount float64, maxRunCount int) {
+func simulatePolicy(
+	p Policy, checkpointCount int, spread int64,
+) (amplification, mergeRatio, meanRunCount float64, maxRunCount int) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var runBytes []int64
 	var addedBytes, writtenBytes int64
@@ -35,7 +37,8 @@ func TestPolicyBoundsRunsAndRewrites(t *testing.T) {
 	for _, p := range []Policy{{1.1, 64}, {1.5, 64}, {2.5, 64}, {3.5, 64}, {5, 64}, {8, 64}, {3.5, 12}, DefaultPolicy} {
 		for _, spread := range []int64{2, 20} {
 			amplification, mergeRatio, meanRunCount, maxRunCount := simulatePolicy(p, 4000, spread)
-			t.Logf("%v, spread %2d: amplification %.1f, merges %.2f, runs %.1f, at most %d", p, spread, amplification, mergeRatio, meanRunCount, maxRunCount)
+			t.Logf("%v, spread %2d: amplification %.1f, merges %.2f, runs %.1f, at most %d",
+				p, spread, amplification, mergeRatio, meanRunCount, maxRunCount)
 			if maxRunCount > p.MaxRunCount || p == DefaultPolicy && amplification > 7 {
 				t.Errorf("%v has up to %d runs and an amplification of %.1f", p, maxRunCount, amplification)
 			}

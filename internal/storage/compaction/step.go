@@ -116,7 +116,8 @@ func (s *Step) Fetch(source *reader.Source) error {
 		}
 		tables = append(tables, overlapping...)
 		// An overflow run has the last account's row although its rows of it are after the bounds.
-		if info := run.FindTable(&row.Key{Account: s.bounds.End.Account}); info != nil && !slices.Contains(tables, info) {
+		info := run.FindTable(&row.Key{Account: s.bounds.End.Account})
+		if info != nil && !slices.Contains(tables, info) {
 			tables = append(tables, info)
 		}
 	}

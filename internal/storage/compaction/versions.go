@@ -45,7 +45,8 @@ func (w *accountWriter) addAccount(account *row.Row, isContinued bool) {
 	w.flushVersions(&account.Key)
 	w.account.Set(&account.Key)
 	w.account.Revision, w.account.DeletionIndex = account.Revision, account.DeletionIndex
-	if w.main.hasAccount, w.overflow.hasAccount = !isContinued, false; !isContinued {
+	w.main.hasAccount, w.overflow.hasAccount = !isContinued, false
+	if !isContinued {
 		w.main.Add(account)
 	}
 }
@@ -61,7 +62,8 @@ func (w *accountWriter) addReplacedRow(next *row.Row, replacement record.Positio
 	version := row.Row{Key: next.GetVersionKey(replacement), Value: bytes.Clone(next.Value), Revision: next.Revision}
 	version.Account = w.account.Account
 	w.versions = append(w.versions, version)
-	if w.versionBytes += estimateRowBytes(&version); w.versionBytes >= maxBufferedVersionBytes {
+	w.versionBytes += estimateRowBytes(&version)
+	if w.versionBytes >= maxBufferedVersionBytes {
 		w.spillVersions()
 	}
 }

@@ -95,7 +95,10 @@ func DescribeWrite(position record.Position, write *record.Write, accountHash ui
 // DescribeRejection returns the request of an EntryRejection.
 func DescribeRejection(entry record.Entry) Request {
 	rejection := entry.Rejection()
-	return Request{NewKey(rejection.ID, rejection.AccountHash), newOutcome(entry.Position(), rejection.Digest, rejection.OperationIndex+rejectionBias)}
+	return Request{
+		NewKey(rejection.ID, rejection.AccountHash),
+		newOutcome(entry.Position(), rejection.Digest, rejection.OperationIndex+rejectionBias),
+	}
 }
 
 func (o Outcome) appendValue(dst []byte) []byte {
@@ -107,5 +110,6 @@ func ParseOutcome(request *row.Row) (Outcome, error) {
 	if len(request.Value) != outcomeBytes {
 		return Outcome{}, codec.ErrMalformed
 	}
-	return newOutcome(request.Revision, binary.LittleEndian.Uint32(request.Value), int(binary.LittleEndian.Uint16(request.Value[4:]))), nil
+	return newOutcome(request.Revision, binary.LittleEndian.Uint32(request.Value),
+		int(binary.LittleEndian.Uint16(request.Value[4:]))), nil
 }

@@ -40,11 +40,14 @@ func (x *Index) findWindow(key Key) (index int, isPresent bool) {
 	number := key.TimeMs() / windowMs
 	// Under load the latest windows have no gaps.
 	if last := int64(len(x.windows) - 1); last >= 0 {
-		if guess := last - (x.windows[last].number - number); 0 <= guess && guess <= last && x.windows[guess].number == number {
+		guess := last - (x.windows[last].number - number)
+		if 0 <= guess && guess <= last && x.windows[guess].number == number {
 			return int(guess), true
 		}
 	}
-	return slices.BinarySearchFunc(x.windows, number, func(w window, number int64) int { return cmp.Compare(w.number, number) })
+	return slices.BinarySearchFunc(x.windows, number, func(w window, number int64) int {
+		return cmp.Compare(w.number, number)
+	})
 }
 
 // Add records a request, or forgets it at once if it is below the horizon.
@@ -98,7 +101,8 @@ func (x *Index) Expire(horizonMs int64) {
 // with a timestamp in keptTimesMs.
 func (x *Index) Evict(limitBytes, beforeMs int64, keptTimesMs []int64) {
 	x.windows = slices.DeleteFunc(x.windows, func(w window) bool {
-		if x.SizeBytes() <= limitBytes || w.maxTimeMs >= beforeMs || slices.ContainsFunc(keptTimesMs, func(timeMs int64) bool { return timeMs/windowMs == w.number }) {
+		if x.SizeBytes() <= limitBytes || w.maxTimeMs >= beforeMs ||
+			slices.ContainsFunc(keptTimesMs, func(timeMs int64) bool { return timeMs/windowMs == w.number }) {
 			return false
 		}
 		x.evictedBeforeMs = max(x.evictedBeforeMs, w.maxTimeMs+1)

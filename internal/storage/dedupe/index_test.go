@@ -23,8 +23,10 @@ func TestIndexMatchesMap(t *testing.T) {
 		}
 		next := scopedKey{Scope(random.IntN(scopeCount)), Key{timeMs << timestampShift, random.Uint64N(lowCount)}}
 		expectedOutcome, isExpected := expected[next]
-		if outcome, isPresent := index.Find(next.scope, next.key); isPresent != isExpected || outcome != expectedOutcome {
-			t.Fatalf("request %d: got %v and %v, expected %v and %v", count, outcome, isPresent, expectedOutcome, isExpected)
+		outcome, isPresent := index.Find(next.scope, next.key)
+		if isPresent != isExpected || outcome != expectedOutcome {
+			t.Fatalf("request %d: got %v and %v, expected %v and %v",
+				count, outcome, isPresent, expectedOutcome, isExpected)
 		}
 		expected[next] = newOutcome(record.Position{Epoch: 1, Index: count}, uint32(count), 0)
 		index.Add(next.scope, &Request{next.key, expected[next]})
@@ -36,7 +38,8 @@ func TestIndexMatchesMap(t *testing.T) {
 	index.Expire(horizonMs)
 	for next := range expected {
 		if _, isPresent := index.Find(next.scope, next.key); isPresent != (next.key.TimeMs() >= horizonMs) {
-			t.Fatalf("timestamp %d: present is %v after expiring those before %d", next.key.TimeMs(), isPresent, horizonMs)
+			t.Fatalf("timestamp %d: present is %v after expiring those before %d",
+				next.key.TimeMs(), isPresent, horizonMs)
 		}
 	}
 }

@@ -14,7 +14,9 @@ type Rows struct{ requests []Request }
 
 // NewRows sorts a copy of the requests that have a timestamp of at least horizonMs.
 func NewRows(requests []Request, horizonMs int64) *Rows {
-	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool { return request.Key.TimeMs() < horizonMs })
+	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
+		return request.Key.TimeMs() < horizonMs
+	})
 	slices.SortFunc(requests, func(a, b Request) int {
 		if a.Key.high != b.Key.high {
 			return cmp.Compare(a.Key.high, b.Key.high)

@@ -63,7 +63,8 @@ func (w *Writer) AddContinuedAccount(account *row.Row) {
 // Add takes the next row.
 func (w *Writer) Add(next *row.Row) {
 	if len(next.Collection) == 0 || bytes.Compare(next.Collection, row.MaxName) >= 0 {
-		if w.Finish(); next.IsAccount() && !next.IsDeletedAccount() {
+		w.Finish()
+		if next.IsAccount() && !next.IsDeletedAccount() {
 			w.isContinued = false
 			w.builder.Add(&row.Row{Key: next.Key, Revision: next.Revision})
 		}
@@ -114,7 +115,9 @@ func (w *Writer) getRecord(index int) *row.Row { return &w.records[index%len(w.r
 
 func (w *Writer) addRecord(next *row.Row) {
 	kept := w.getRecord(w.end)
-	kept.Name, kept.Value, kept.Revision = append(kept.Name[:0], next.Name...), append(kept.Value[:0], next.Value...), next.Revision
+	kept.Name = append(kept.Name[:0], next.Name...)
+	kept.Value = append(kept.Value[:0], next.Value...)
+	kept.Revision = next.Revision
 	w.end, w.valueBytes = w.end+1, w.valueBytes+len(next.Value)
 	for w.end-w.start > table.MaxHeadRowCount || w.valueBytes > MaxHeadBytes {
 		w.dropLowest()

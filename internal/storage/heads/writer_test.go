@@ -16,7 +16,10 @@ func TestContinuedAccountIsWrittenOnlyWithRecord(t *testing.T) {
 		builder := table.NewBuilder(table.ID{}, 4096, 0)
 		writer := heads.NewWriter(builder)
 		writer.AddContinuedAccount(&row.Row{Key: row.Key{Account: []byte("alice")}, Revision: revision})
-		writer.Add(&row.Row{Key: row.Key{Account: []byte("alice"), Collection: []byte("posts"), Name: []byte("1")}, Revision: revision, IsTombstone: isTombstone})
+		writer.Add(&row.Row{
+			Key: row.Key{Account: []byte("alice"), Collection: []byte("posts"), Name: []byte("1")}, Revision: revision,
+			IsTombstone: isTombstone,
+		})
 		writer.Add(&row.Row{Key: row.Key{Account: []byte("bob")}, Revision: revision})
 		writer.Finish()
 		info, object := builder.Finish()
@@ -26,7 +29,8 @@ func TestContinuedAccountIsWrittenOnlyWithRecord(t *testing.T) {
 		}
 		isPresent, isCovered := metadata.FindAccount([]byte("alice"), new(row.Row)), info.CoversAccount([]byte("alice"))
 		if isPresent == isTombstone || isCovered != isPresent {
-			t.Errorf("with isTombstone %v, the account has isPresent %v and isCovered %v", isTombstone, isPresent, isCovered)
+			t.Errorf("with isTombstone %v, the account has isPresent %v and isCovered %v",
+				isTombstone, isPresent, isCovered)
 		}
 	}
 }

@@ -25,7 +25,9 @@ func (e *TooLargeError) Error() string {
 }
 
 // visitRows calls visit for the rows of tables within bounds, the account rows of each table last.
-func visitRows(source *reader.Source, tables []*table.Info, bounds *row.Range, maxDecodedBytes int64, visit func(*row.Row) error) error {
+func visitRows(
+	source *reader.Source, tables []*table.Info, bounds *row.Range, maxDecodedBytes int64, visit func(*row.Row) error,
+) error {
 	loaded, err := source.LoadMetadata(tables...)
 	if err != nil {
 		return err
@@ -42,7 +44,9 @@ func visitRows(source *reader.Source, tables []*table.Info, bounds *row.Range, m
 	stored, err := source.FetchSpans(spans)
 	for index := 0; index < len(stored) && err == nil; index++ {
 		span := &stored[index]
-		err = visitTableRows(span.Metadata.Info, []row.Iterator{span.IterateRows(bounds), span.Metadata.IterateAccounts(bounds)}, visit)
+		err = visitTableRows(span.Metadata.Info, []row.Iterator{
+			span.IterateRows(bounds), span.Metadata.IterateAccounts(bounds),
+		}, visit)
 		span.Release()
 	}
 	return err
@@ -110,26 +114,35 @@ func (c *writeCollector) addRow(next *row.Row) error {
 	if !bytes.Equal(c.account, next.Account) {
 		c.account = bytes.Clone(next.Account)
 	}
-	write := cmp.Or(c.writes[offset], &partialWrite{header: record.WriteHeader{Account: c.account, DeleteAccount: next.IsAccount()}})
-	if c.writes[offset] = write; !next.IsAccount() {
+	write := cmp.Or(c.writes[offset], &partialWrite{
+		header: record.WriteHeader{Account: c.account, DeleteAccount: next.IsAccount()},
+	})
+	c.writes[offset] = write
+	if !next.IsAccount() {
 		write.header.OperationCount++
-		write.operations = record.AppendOperation(write.operations, &record.Operation{Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone})
+		write.operations = record.AppendOperation(write.operations, &record.Operation{
+			Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone,
+		})
 	}
 	return nil
 }
 
 // ReadWrites returns the writes and account deletions of interval, in log order. They have no request
 // ID and no conditions, and the order of a write's operations, which has no effect, is not kept.
-func ReadWrites(source *reader.Source, interval *manifest.Interval, maxDecodedBytes int64) (entries []record.Entry, err error) {
+func ReadWrites(
+	source *reader.Source, interval *manifest.Interval, maxDecodedBytes int64,
+) (entries []record.Entry, err error) {
 	var c writeCollector
-	if err := visitRows(source, slices.Concat(interval.Runs...), &row.Everything, maxDecodedBytes, c.addRow); err != nil {
+	if err := visitRows(source, slices.Concat(interval.Runs...),
+		&row.Everything, maxDecodedBytes, c.addRow); err != nil {
 		return nil, err
 	}
 	var encoded []byte
 	for offset, write := range c.writes {
 		if write != nil {
 			position := record.Position{Epoch: c.timeline.epochs[offset], Index: c.timeline.firstIndex + uint64(offset)}
-			encoded, c.writes[offset] = append(record.AppendWriteHeader(encoded[:0], &write.header), write.operations...), nil
+			encoded = append(record.AppendWriteHeader(encoded[:0], &write.header), write.operations...)
+			c.writes[offset] = nil
 			entries = append(entries, record.NewWriteEntry(nil, position, c.timeline.timesUs[offset], encoded))
 		}
 	}

@@ -34,7 +34,9 @@ func EncodeTimeline(entries []record.Entry) (rows []row.Row) {
 		}
 		last := &rows[len(rows)-1]
 		timeUs = max(timeUs, entry.TimeUs())
-		last.Value, last.Revision, encodedUs = codec.AppendUvarint(last.Value, uint64(timeUs-encodedUs)), position, timeUs
+		last.Value = codec.AppendUvarint(last.Value, uint64(timeUs-encodedUs))
+		last.Revision = position
+		encodedUs = timeUs
 	}
 	return rows
 }
@@ -63,5 +65,7 @@ func (t *Timeline) addRow(next *row.Row) error {
 
 // FindIndex returns the last log index whose commit time is at most timeUs.
 func (t *Timeline) FindIndex(timeUs int64) uint64 {
-	return t.firstIndex - 1 + uint64(sort.Search(len(t.timesUs), func(offset int) bool { return t.timesUs[offset] > timeUs }))
+	return t.firstIndex - 1 + uint64(sort.Search(len(t.timesUs), func(offset int) bool {
+		return t.timesUs[offset] > timeUs
+	}))
 }

@@ -38,7 +38,9 @@ type Constraint struct {
 }
 
 // ReadManifest reads a shard's manifest and checks it against constraint.
-func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, constraint Constraint) (*manifest.Manifest, error) {
+func ReadManifest(
+	ctx context.Context, client bucket.Client, clusterID string, constraint Constraint,
+) (*manifest.Manifest, error) {
 	m, err := manifest.Load(ctx, client, constraint.Shard)
 	if err != nil {
 		return nil, err
@@ -61,7 +63,10 @@ func ReadManifest(ctx context.Context, client bucket.Client, clusterID string, c
 
 // checkConstraint applies rules 1 to 3. It calls listTables only where a manifest is absent, or format
 // version 1 has stored no floor or cluster ID.
-func checkConstraint(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, constraint Constraint, listTables func() ([]bucket.ObjectInfo, error)) error {
+func checkConstraint(
+	ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, constraint Constraint,
+	listTables func() ([]bucket.ObjectInfo, error),
+) error {
 	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, constraint.Epoch), CheckFloor(m, constraint.Floor.Position))
 	if err != nil || !constraint.Floor.IsPartial && m.ClusterID != "" {
 		return err
@@ -78,11 +83,14 @@ func NewManifestError(m *manifest.Manifest, format string, arguments ...any) *re
 	if m.Sequence == 0 {
 		state = "it is missing"
 	}
-	return record.NewCorruptionError(manifest.GetObjectKey(m.Shard), fmt.Errorf("%s, but %s", state, fmt.Sprintf(format, arguments...)))
+	return record.NewCorruptionError(manifest.GetObjectKey(m.Shard),
+		fmt.Errorf("%s, but %s", state, fmt.Sprintf(format, arguments...)))
 }
 
 // CheckOrigin applies rules 1 and 2. The map has activated knownEpoch, and is read only for a higher one.
-func CheckOrigin(ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, knownEpoch record.Epoch) error {
+func CheckOrigin(
+	ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, knownEpoch record.Epoch,
+) error {
 	if m.ClusterID != "" && m.ClusterID != clusterID {
 		return NewManifestError(m, "it belongs to cluster %q, not to cluster %q", m.ClusterID, clusterID)
 	}
@@ -143,7 +151,8 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 func (a *TableAudit) CheckManifest() *record.Error {
 	switch {
 	case len(a.Damage) > 0 && len(a.Unreferenced) > 0:
-		return NewManifestError(a.manifest, "it may be an old version: it needs %s, which is missing or damaged, and does not name %s",
+		return NewManifestError(a.manifest,
+			"it may be an old version: it needs %s, which is missing or damaged, and does not name %s",
 			a.Damage[0].ObjectKey, a.Unreferenced[0].ObjectKey())
 	case a.hasWrongSize && a.manifest.ClusterID == "":
 		return NewManifestError(a.manifest, "it does not match %s", a.Damage[0].Message)
@@ -155,18 +164,21 @@ func (a *TableAudit) CheckManifest() *record.Error {
 // must have those of every unreferenced one.
 func (a *TableAudit) checkLogEnd(ctx context.Context, client bucket.Client, logEnd record.Position) error {
 	end := record.MaxPosition(logEnd, a.manifest.Checkpoint.Position)
-	return client.Runtime.RunParallel(ctx, len(a.Unreferenced), maxParallelGetCount, func(ctx context.Context, index int) error {
-		key := a.Unreferenced[index].ObjectKey()
-		revision, err := readRevisionBound(ctx, client, key, a.listing[key])
-		if err == nil && revision.IsAfter(end) {
-			return NewManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
-		}
-		return err
-	})
+	return client.Runtime.RunParallel(ctx, len(a.Unreferenced),
+		maxParallelGetCount, func(ctx context.Context, index int) error {
+			key := a.Unreferenced[index].ObjectKey()
+			revision, err := readRevisionBound(ctx, client, key, a.listing[key])
+			if err == nil && revision.IsAfter(end) {
+				return NewManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
+			}
+			return err
+		})
 }
 
 // readRevisionBound returns a lower bound on the highest revision in a table that no manifest describes.
-func readRevisionBound(ctx context.Context, client bucket.Client, key string, sizeBytes int64) (record.Position, error) {
+func readRevisionBound(
+	ctx context.Context, client bucket.Client, key string, sizeBytes int64,
+) (record.Position, error) {
 	revision, err := table.ReadVersion1Revision(sizeBytes, func(offset, length int64) ([]byte, error) {
 		object, err := client.Get(ctx, key, bucket.Range{Offset: offset, Length: length})
 		return object.Data, err

@@ -34,14 +34,17 @@ func (o downloadedObject) Get(ctx context.Context, key string, byteRange bucket.
 }
 
 // ReadTable reads all of a table with one GET, and verifies it. A missing one gives bucket.ErrNotFound.
-func ReadTable(ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position) ([]byte, error) {
+func ReadTable(
+	ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position,
+) ([]byte, error) {
 	key := info.ID.ObjectKey()
 	object, err := client.Get(ctx, key, bucket.Range{Length: info.SizeBytes() + 1})
 	if err != nil {
 		return nil, err
 	}
 	if int64(len(object.Data)) != info.SizeBytes() {
-		return nil, record.NewCorruptionError(key, fmt.Errorf("its size differs from the manifest's %d bytes", info.SizeBytes()))
+		return nil, record.NewCorruptionError(key,
+			fmt.Errorf("its size differs from the manifest's %d bytes", info.SizeBytes()))
 	}
 	client.Store = downloadedObject{client.Store, key, object.Data}
 	return object.Data, VerifyTable(ctx, client, info, checkpoint)
@@ -66,20 +69,25 @@ func VerifyTable(ctx context.Context, client bucket.Client, info *table.Info, ch
 			break
 		}
 		if problem := describeRowProblem(metadata, next, &previous, &account, checkpoint); problem != "" {
-			return record.NewCorruptionError(info.ID.ObjectKey(), fmt.Errorf("the row with revision %s %s", next.Revision, problem))
+			return record.NewCorruptionError(info.ID.ObjectKey(),
+				fmt.Errorf("the row with revision %s %s", next.Revision, problem))
 		}
-		if previous.Set(&next.Key); !next.IsRequest() {
+		previous.Set(&next.Key)
+		if !next.IsRequest() {
 			rowCount++
 		}
 	}
 	if rowCount != info.RowCount {
-		return record.NewCorruptionError(info.ID.ObjectKey(), fmt.Errorf("it has %d rows, expected %d", rowCount, info.RowCount))
+		return record.NewCorruptionError(info.ID.ObjectKey(),
+			fmt.Errorf("it has %d rows, expected %d", rowCount, info.RowCount))
 	}
 	return nil
 }
 
 // describeRowProblem keeps the directory's row of the current account in account.
-func describeRowProblem(metadata *table.Metadata, next *row.Row, previous *row.Key, account *row.Row, checkpoint record.Position) string {
+func describeRowProblem(
+	metadata *table.Metadata, next *row.Row, previous *row.Key, account *row.Row, checkpoint record.Position,
+) string {
 	switch {
 	case next.Compare(previous) <= 0:
 		return "is out of order"

@@ -115,25 +115,31 @@ func (v *Verifier) applyConstraints(ctx context.Context, shards shardChecks, con
 		}
 	}
 	suspects := shards.listSorted()
-	err := v.Client.Runtime.RunParallel(ctx, len(suspects), verifyParallelism, func(ctx context.Context, index int) error {
-		shard := suspects[index]
-		if shard.hasConstraint = true; shard.manifest != nil && v.checkConstraint(ctx, shard) == nil {
-			suspects[index] = nil
-		}
-		return nil
-	})
-	return cmp.Or(err, v.checkShards(ctx, slices.DeleteFunc(suspects, func(shard *shardCheck) bool { return shard == nil })))
+	err := v.Client.Runtime.RunParallel(ctx, len(suspects),
+		verifyParallelism, func(ctx context.Context, index int) error {
+			shard := suspects[index]
+			shard.hasConstraint = true
+			if shard.manifest != nil && v.checkConstraint(ctx, shard) == nil {
+				suspects[index] = nil
+			}
+			return nil
+		})
+	return cmp.Or(err, v.checkShards(ctx, slices.DeleteFunc(suspects, func(shard *shardCheck) bool {
+		return shard == nil
+	})))
 }
 
 func (v *Verifier) checkShards(ctx context.Context, shards []*shardCheck) (err error) {
 	// After a 404 the manifest is read again: only a table that it still names is lost.
 	for round, pending := 0, slices.Clone(shards); len(pending) > 0 && err == nil; round++ {
 		if round == maxManifestVersionCount {
-			return fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified", pending[0].constraint.Shard, round)
+			return fmt.Errorf("the tables of shard %d were replaced %d times while they were being verified",
+				pending[0].constraint.Shard, round)
 		}
-		err = v.Client.Runtime.RunParallel(ctx, len(pending), verifyParallelism, func(ctx context.Context, index int) error {
-			return v.checkManifest(ctx, pending[index])
-		})
+		err = v.Client.Runtime.RunParallel(ctx, len(pending),
+			verifyParallelism, func(ctx context.Context, index int) error {
+				return v.checkManifest(ctx, pending[index])
+			})
 		if err == nil {
 			err = v.checkTables(ctx, pending)
 		}
@@ -150,14 +156,15 @@ func (v *Verifier) listObjects(ctx context.Context) ([]bucket.ObjectInfo, error)
 		return v.Client.List(ctx, fmt.Sprintf("shards/%d/", *v.Shard))
 	}
 	parts := make([][]bucket.ObjectInfo, 100)
-	err := v.Client.Runtime.RunParallel(ctx, len(parts), verifyParallelism, func(ctx context.Context, index int) (err error) {
-		prefix := fmt.Sprintf("shards/%d/", index)
-		if index >= 10 {
-			prefix = strings.TrimSuffix(prefix, "/")
-		}
-		parts[index], err = v.Client.List(ctx, prefix)
-		return err
-	})
+	err := v.Client.Runtime.RunParallel(ctx, len(parts),
+		verifyParallelism, func(ctx context.Context, index int) (err error) {
+			prefix := fmt.Sprintf("shards/%d/", index)
+			if index >= 10 {
+				prefix = strings.TrimSuffix(prefix, "/")
+			}
+			parts[index], err = v.Client.List(ctx, prefix)
+			return err
+		})
 	return slices.Concat(parts...), err
 }
 
@@ -186,16 +193,20 @@ func (c shardChecks) getOrCreate(id record.ShardID) *shardCheck {
 }
 
 func (c shardChecks) listSorted() []*shardCheck {
-	return slices.SortedFunc(maps.Values(c), func(a, b *shardCheck) int { return cmp.Compare(a.constraint.Shard, b.constraint.Shard) })
+	return slices.SortedFunc(maps.Values(c), func(a, b *shardCheck) int {
+		return cmp.Compare(a.constraint.Shard, b.constraint.Shard)
+	})
 }
 
 func (v *Verifier) checkConstraint(ctx context.Context, shard *shardCheck) error {
-	return checkConstraint(ctx, v.Client, shard.manifest, v.Map.ClusterID, shard.constraint, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
+	return checkConstraint(ctx, v.Client, shard.manifest, v.Map.ClusterID,
+		shard.constraint, func() ([]bucket.ObjectInfo, error) { return shard.objects, nil })
 }
 
 func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
 	m, err := manifest.Load(ctx, v.Client, shard.constraint.Shard)
-	if shard.manifest, shard.manifestProblem, shard.unchecked = m, nil, nil; err == nil && shard.hasConstraint {
+	shard.manifest, shard.manifestProblem, shard.unchecked = m, nil, nil
+	if err == nil && shard.hasConstraint {
 		err = v.checkConstraint(ctx, shard)
 	}
 	if record.IsCorruption(err) {
@@ -237,7 +248,8 @@ func (v *Verifier) checkTables(ctx context.Context, shards []*shardCheck) error 
 func (v *Verifier) checkTable(ctx context.Context, check *tableCheck) error {
 	defer v.CheckedBytes.Add(check.info.SizeBytes())
 	_, err := ReadTable(ctx, v.Client, check.info, check.checkpoint)
-	if check.isMissing = errors.Is(err, bucket.ErrNotFound); check.isMissing {
+	check.isMissing = errors.Is(err, bucket.ErrNotFound)
+	if check.isMissing {
 		err = record.NewCorruptionError(check.info.ID.ObjectKey(), bucket.ErrNotFound)
 	}
 	if errors.As(err, &check.problem) {
@@ -258,7 +270,8 @@ func (r *Report) addShard(shard *shardCheck) {
 	audit := AuditTables(shard.manifest, shard.objects, ^record.Epoch(0))
 	audit.Damage = nil
 	for info := range shard.manifest.AllTables() {
-		r.TableCount, r.RowCount, r.StoredBytes = r.TableCount+1, r.RowCount+info.RowCount, r.StoredBytes+info.SizeBytes()
+		r.TableCount, r.RowCount, r.StoredBytes = r.TableCount+1,
+			r.RowCount+info.RowCount, r.StoredBytes+info.SizeBytes()
 		check := shard.tables[info.ID]
 		if check.problem != nil {
 			r.Problems = append(r.Problems, check.problem)

@@ -14,11 +14,15 @@ import (
 func newLargeManifest(tableCount int, tableBytes int64) *Manifest {
 	newInfo := func(number int) *table.Info {
 		newKey := func(index int) row.Key {
-			return row.Key{Account: fmt.Appendf(nil, "did:plc:%024d", index), Collection: []byte("app.bsky.feed.post"), Name: []byte("3kabcdefghi2z")}
+			return row.Key{
+				Account: fmt.Appendf(nil, "did:plc:%024d", index), Collection: []byte("app.bsky.feed.post"),
+				Name: []byte("3kabcdefghi2z"),
+			}
 		}
 		return &table.Info{
 			ID: table.ID{Epoch: 100, Number: uint64(number)}, First: newKey(2 * number), Last: newKey(2*number + 1),
-			DataBytes: tableBytes, MetadataBytes: tableBytes / 100, RootBytes: 1000, RowCount: tableBytes / 100, MaxIndex: 1 << 30,
+			DataBytes: tableBytes, MetadataBytes: tableBytes / 100,
+			RootBytes: 1000, RowCount: tableBytes / 100, MaxIndex: 1 << 30,
 		}
 	}
 	m := &Manifest{Runs: []Run{nil}}
@@ -38,7 +42,8 @@ func measureHeapBytes() float64 {
 	return float64(stats.HeapAlloc)
 }
 
-// BenchmarkLargeManifest reports the stored and decoded size, and times a pass that a commit makes twice on the event loop.
+// BenchmarkLargeManifest reports the stored and decoded size, and times a pass that a commit makes twice on
+// the event loop.
 func BenchmarkLargeManifest(b *testing.B) {
 	for _, tableMiB := range []int64{16, 64} {
 		for _, shardMB := range []int64{500, 10_000, 500_000} {

@@ -13,7 +13,8 @@
 //	run      = list<table>
 //	table    = epoch varint, number varint, data_size varint, metadata_size varint, row_count varint,
 //	           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
-//	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*, head_row_count varint*,
+//	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*,
+//	           head_row_count varint*,
 //	           key_size varint**
 //	key      = account bytes, collection bytes, name bytes
 //

@@ -58,7 +58,10 @@ func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
 		return nil, record.NewCorruptionError(GetObjectKey(shard), err)
 	}
 	d := codec.NewDecoder(payload)
-	m := &Manifest{Shard: record.ShardID(d.ReadUint32()), Epoch: record.Epoch(d.ReadUint32()), Sequence: d.ReadUint64(), ETag: object.ETag}
+	m := &Manifest{
+		Shard: record.ShardID(d.ReadUint32()), Epoch: record.Epoch(d.ReadUint32()), Sequence: d.ReadUint64(),
+		ETag: object.ETag,
+	}
 	if version == 1 {
 		m.Checkpoint = record.Checkpoint{Position: record.ReadPosition(&d), MaxRequestTimeMs: int64(d.ReadUint64())}
 	} else {
@@ -73,7 +76,8 @@ func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
 		m.readHistory(&d, version)
 		m.readNextHeads(&d, version)
 	}
-	if err = d.Finish(); err == nil && m.Shard != shard {
+	err = d.Finish()
+	if err == nil && m.Shard != shard {
 		err = fmt.Errorf("the manifest belongs to shard %d", m.Shard)
 	}
 	if err != nil {
@@ -89,7 +93,9 @@ func (m *Manifest) readMerges(d *codec.Decoder, version uint8) {
 		if start < previousEnd || end <= start || end > uint64(len(m.Runs)) {
 			d.Fail()
 		}
-		m.Merges = append(m.Merges, Merge{int(start), int(end), row.ReadKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)}})
+		m.Merges = append(m.Merges, Merge{
+			int(start), int(end), row.ReadKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)},
+		})
 		previousEnd = end
 	}
 }
@@ -109,7 +115,9 @@ func (m *Manifest) readHistory(d *codec.Decoder, version uint8) {
 	m.History = History{StartIndex: d.ReadUint64(), StartTimeUs: int64(d.ReadUint64())}
 	endIndex := m.History.StartIndex
 	for count := d.ReadCount(); count > 0 && !d.Failed(); count-- {
-		interval := Interval{EndIndex: d.ReadUint64(), EndTimeUs: int64(d.ReadUint64()), Runs: readRuns(d, m.Shard, version)}
+		interval := Interval{
+			EndIndex: d.ReadUint64(), EndTimeUs: int64(d.ReadUint64()), Runs: readRuns(d, m.Shard, version),
+		}
 		if interval.EndIndex <= endIndex {
 			d.Fail()
 		}

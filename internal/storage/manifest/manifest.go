@@ -56,7 +56,8 @@ func (m *Manifest) IsSuccessorOf(earlier *Manifest) bool {
 		return m.ETag == earlier.ETag || bytes.Equal(m.Encode(), earlier.Encode())
 	}
 	return m.Sequence > earlier.Sequence && m.Epoch >= earlier.Epoch &&
-		!earlier.Checkpoint.Position.IsAfter(m.Checkpoint.Position) && (earlier.ClusterID == "" || m.ClusterID == earlier.ClusterID)
+		!earlier.Checkpoint.Position.IsAfter(m.Checkpoint.Position) &&
+		(earlier.ClusterID == "" || m.ClusterID == earlier.ClusterID)
 }
 
 // Tables iterates over the tables that reads use: those of all runs, the newest run first, and the heads.

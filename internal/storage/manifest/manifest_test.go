@@ -16,25 +16,34 @@ func newExample() *Manifest {
 			return row.Key{Account: []byte(account), Collection: []byte("c"), Name: []byte("k")}
 		}
 		return &table.Info{
-			ID: table.ID{Shard: 7, Epoch: 2, Number: number}, First: newKey(first), Last: newKey(last), DataBytes: 100, MetadataBytes: 50,
-			MetadataChecksum: 1, RowCount: 2, TombstoneBytes: 3, RequestBytes: 4, MaxRequestTimeMs: 5, MaxDeletionIndex: 6,
+			ID: table.ID{Shard: 7, Epoch: 2, Number: number}, First: newKey(first),
+			Last: newKey(last), DataBytes: 100, MetadataBytes: 50,
+			MetadataChecksum: 1, RowCount: 2, TombstoneBytes: 3,
+			RequestBytes: 4, MaxRequestTimeMs: 5, MaxDeletionIndex: 6,
 			// The tables have both formats.
 			KeyBytes: int64(number % 2),
 		}
 	}
 	return &Manifest{
-		Shard: 7, Epoch: 3, Sequence: 9, Checkpoint: record.Checkpoint{Position: record.Position{Epoch: 3, Index: 40}, MaxRequestTimeMs: 11},
-		HorizonMs: 10, ErasedIndex: 5, Runs: []Run{{newInfo(3, "b", "c")}, {newInfo(1, "a", "b"), newInfo(2, "c", "d")}},
+		Shard: 7, Epoch: 3, Sequence: 9, Checkpoint: record.Checkpoint{
+			Position: record.Position{Epoch: 3, Index: 40}, MaxRequestTimeMs: 11,
+		},
+		HorizonMs: 10, ErasedIndex: 5, Runs: []Run{
+			{newInfo(3, "b", "c")}, {newInfo(1, "a", "b"), newInfo(2, "c", "d")},
+		},
 		ClusterID: "cluster", Heads: Run{newInfo(4, "a", "d")}, HeadsIndex: 30,
 		NextHeads: NextHeads{40, newInfo(0, "b", "b").First, Run{newInfo(7, "a", "a")}},
-		Merges:    []Merge{{0, 2, newInfo(0, "b", "b").First, Output{Run{newInfo(5, "a", "a")}, Run{newInfo(6, "a", "a")}}}},
-		History:   History{20, 12, []Interval{{40, 13, []Run{{newInfo(3, "b", "c")}}}}},
+		Merges: []Merge{
+			{0, 2, newInfo(0, "b", "b").First, Output{Run{newInfo(5, "a", "a")}, Run{newInfo(6, "a", "a")}}},
+		},
+		History: History{20, 12, []Interval{{40, 13, []Run{{newInfo(3, "b", "c")}}}}},
 	}
 }
 
 func TestRoundTrip(t *testing.T) {
 	expected := newExample()
-	if actual, err := Decode(7, bucket.Object{Data: expected.Encode()}); err != nil || !reflect.DeepEqual(actual, expected) {
+	actual, err := Decode(7, bucket.Object{Data: expected.Encode()})
+	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("Decode returned %+v and %v, expected %+v", actual, err, expected)
 	}
 	if _, err := Decode(8, bucket.Object{Data: expected.Encode()}); err == nil {
@@ -54,7 +63,8 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if second, err := Decode(7, bucket.Object{Data: first.Encode()}); err != nil || !reflect.DeepEqual(first, second) {
+		if second, err := Decode(7, bucket.Object{Data: first.Encode()}); err != nil ||
+			!reflect.DeepEqual(first, second) {
 			t.Errorf("%+v became %+v (%v) when it was encoded again", first, second, err)
 		}
 	})

@@ -42,17 +42,20 @@ func (m *Manifest) checkIndexes() error {
 		historyIndex = m.History.Intervals[count-1].EndIndex
 	}
 	if max(m.ErasedIndex, m.HeadsIndex, m.NextHeads.Index, historyIndex) > endIndex {
-		return fmt.Errorf("ErasedIndex is %d, HeadsIndex %d, NextHeads.Index %d and the history's end %d, expected at most the checkpoint's index %d",
+		return fmt.Errorf("ErasedIndex is %d, HeadsIndex %d, "+
+			"NextHeads.Index %d and the history's end %d, expected at most the checkpoint's index %d",
 			m.ErasedIndex, m.HeadsIndex, m.NextHeads.Index, historyIndex, endIndex)
 	}
 	for info := range m.AllTables() {
 		if lastIndex := max(info.MaxIndex, info.MaxDeletionIndex); lastIndex > endIndex || info.ID.Epoch > m.Epoch {
-			return fmt.Errorf("%s reaches log index %d, expected at most index %d and epoch %d", info.ID.ObjectKey(), lastIndex, endIndex, m.Epoch)
+			return fmt.Errorf("%s reaches log index %d, expected at most index %d and epoch %d",
+				info.ID.ObjectKey(), lastIndex, endIndex, m.Epoch)
 		}
 	}
 	for _, info := range m.Heads {
 		if info.MaxIndex > m.HeadsIndex {
-			return fmt.Errorf("%s reaches log index %d, expected at most HeadsIndex %d", info.ID.ObjectKey(), info.MaxIndex, m.HeadsIndex)
+			return fmt.Errorf("%s reaches log index %d, expected at most HeadsIndex %d",
+				info.ID.ObjectKey(), info.MaxIndex, m.HeadsIndex)
 		}
 	}
 	return nil

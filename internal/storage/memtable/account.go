@@ -60,7 +60,8 @@ func (r *sortedRows) prefetch(start, end int) {
 func (r *sortedRows) prefetchEntry(location *rowLocation) {
 	entry := r.entries[location.entry]
 	prefetch.Load(&entry[0])
-	prefetch.LoadBytes(entry[location.collectionOffset:], min(int(location.valueLength)+entryNamesBytes, prefetchRowBytes))
+	prefetch.LoadBytes(entry[location.collectionOffset:],
+		min(int(location.valueLength)+entryNamesBytes, prefetchRowBytes))
 }
 
 // prefetchAhead takes one step of the loads for each of three rows after index, so a pass that calls

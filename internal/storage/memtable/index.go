@@ -30,7 +30,8 @@ func getOffset(entry record.Entry, part []byte) uint32 {
 	if len(part) == 0 {
 		return 0
 	}
-	return uint32(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&entry[0]))) // The addresses are only subtracted.
+	// The addresses are only subtracted.
+	return uint32(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&entry[0])))
 }
 
 // IsIndexed reports whether Index has nothing to do.
@@ -73,8 +74,9 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 	for _, operation := range write.Operations() {
 		location := rowLocation{
 			summary: summarizeKey(operation.Collection, operation.Key), entry: entryNumber,
-			collectionOffset: getOffset(entry, operation.Collection), collectionLength: uint16(len(operation.Collection)),
-			nameOffset: getOffset(entry, operation.Key), nameLength: uint16(len(operation.Key)),
+			collectionOffset: getOffset(entry, operation.Collection),
+			collectionLength: uint16(len(operation.Collection)),
+			nameOffset:       getOffset(entry, operation.Key), nameLength: uint16(len(operation.Key)),
 			valueOffset: getOffset(entry, operation.Value), valueLength: int32(len(operation.Value)),
 		}
 		if operation.Delete {
@@ -84,7 +86,8 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 	}
 	return pendingWrite{
 		id: newAccountID(write.Account), entry: entryNumber, rowCount: uint32(len(m.rows) - firstRowNumber),
-		nameOffset: uint16(getOffset(entry, write.Account)), nameBytes: uint16(len(write.Account)), isDeletion: write.DeleteAccount,
+		nameOffset: uint16(getOffset(entry, write.Account)),
+		nameBytes:  uint16(len(write.Account)), isDeletion: write.DeleteAccount,
 	}
 }
 
@@ -104,7 +107,8 @@ func (m *Memtable) insertRow(state *accountState, rowNumber uint32) {
 	index := len(rows.order)
 	if index > 0 && location.summary.compare(&state.lastKey) <= 0 {
 		key := location.getKey(m.entries)
-		if index = rows.search(&key); index < len(rows.order) && rows.compare(index, &key) == 0 {
+		index = rows.search(&key)
+		if index < len(rows.order) && rows.compare(index, &key) == 0 {
 			rows.order[index] = rowNumber
 			return
 		}

@@ -18,7 +18,10 @@ type keySummary struct {
 func summarizeKey(collection, name []byte) keySummary {
 	var prefix [16]byte
 	copy(prefix[:], name)
-	return keySummary{maphash.Bytes(hashSeed, collection), [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])}}
+	return keySummary{
+		maphash.Bytes(hashSeed, collection),
+		[2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
+	}
 }
 
 // compare returns the order of two keys, or 0 if their summaries do not decide it.

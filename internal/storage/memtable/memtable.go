@@ -105,7 +105,8 @@ func (m *Memtable) Allocate(sizeBytes int) []byte {
 
 // Add appends an entry with rowCount operations. request is nil for an EntryStart.
 func (m *Memtable) Add(entry record.Entry, request *dedupe.Request, rowCount int) {
-	if m.last = entry.Position(); len(m.entries) == 0 {
+	m.last = entry.Position()
+	if len(m.entries) == 0 {
 		m.first, m.sizeBytes = m.last, memtableOverheadBytes
 	}
 	m.entries = append(grow(m.entries, 1), entry)
@@ -139,7 +140,9 @@ func (m *Memtable) FindAccount(key *AccountKey) (Account, bool) {
 }
 
 func (m *Memtable) getAccount(name []byte, state *accountState) Account {
-	account := Account{Name: name, Revision: m.getPosition(state.lastEntry), PinnedBytes: m.SizeBytes(), rows: m.getRows(state)}
+	account := Account{
+		Name: name, Revision: m.getPosition(state.lastEntry), PinnedBytes: m.SizeBytes(), rows: m.getRows(state),
+	}
 	if state.deletionEntryPlusOne > 0 {
 		account.DeletionIndex = m.getPosition(state.deletionEntryPlusOne - 1).Index
 	}

@@ -24,15 +24,18 @@ func formatKey(key *row.Key) string {
 // generateKey returns names that differ within a summary's prefix, or only after it.
 func generateKey(random *rand.Rand) row.Key {
 	return row.Key{
-		Account: fmt.Append(nil, "account", random.IntN(1+random.IntN(60))), Collection: fmt.Append(nil, "c", random.IntN(3)),
-		Name: fmt.Append(nil, strings.Repeat("k", 15*random.IntN(3)), random.IntN(40)),
+		Account:    fmt.Append(nil, "account", random.IntN(1+random.IntN(60))),
+		Collection: fmt.Append(nil, "c", random.IntN(3)),
+		Name:       fmt.Append(nil, strings.Repeat("k", 15*random.IntN(3)), random.IntN(40)),
 	}
 }
 
 func (expected model) addWrite(m *memtable.Memtable, random *rand.Rand, position record.Position) {
 	header := record.WriteHeader{Account: generateKey(random).Account, DeleteAccount: random.IntN(300) == 0}
 	if header.DeleteAccount {
-		maps.DeleteFunc(expected, func(key string, _ record.Position) bool { return strings.HasPrefix(key, string(header.Account)+" ") })
+		maps.DeleteFunc(expected, func(key string, _ record.Position) bool {
+			return strings.HasPrefix(key, string(header.Account)+" ")
+		})
 	} else {
 		header.OperationCount = 1 + random.IntN(2)*random.IntN(2)*random.IntN(50)
 	}
@@ -41,7 +44,9 @@ func (expected model) addWrite(m *memtable.Memtable, random *rand.Rand, position
 	for range header.OperationCount {
 		key := generateKey(random)
 		key.Account = header.Account
-		encoded = record.AppendOperation(encoded, &record.Operation{Collection: key.Collection, Key: key.Name, Delete: random.IntN(5) == 0})
+		encoded = record.AppendOperation(encoded, &record.Operation{
+			Collection: key.Collection, Key: key.Name, Delete: random.IntN(5) == 0,
+		})
 		expected[formatKey(&key)] = position
 	}
 	m.Add(record.NewEntry(position, record.EntryWrite, encoded), nil, header.OperationCount)
@@ -51,8 +56,10 @@ func (expected model) checkRows(t *testing.T, rows row.Iterator, keys []string) 
 	t.Helper()
 	var actual []string
 	for next, _ := rows.Next(); next != nil; next, _ = rows.Next() {
-		if actual = append(actual, formatKey(&next.Key)); next.Revision != expected[formatKey(&next.Key)] {
-			t.Fatalf("%s has revision %v, expected %v", formatKey(&next.Key), next.Revision, expected[formatKey(&next.Key)])
+		actual = append(actual, formatKey(&next.Key))
+		if next.Revision != expected[formatKey(&next.Key)] {
+			t.Fatalf("%s has revision %v, expected %v",
+				formatKey(&next.Key), next.Revision, expected[formatKey(&next.Key)])
 		}
 	}
 	if !slices.Equal(actual, keys) {
@@ -71,13 +78,16 @@ func (expected model) checkReads(t *testing.T, m *memtable.Memtable, key row.Key
 		return
 	}
 	var found row.Row
-	if account.FindRow(&key, &found); found.Revision != expected[formatKey(&key)] {
+	account.FindRow(&key, &found)
+	if found.Revision != expected[formatKey(&key)] {
 		t.Fatalf("%s has revision %v, expected %v", formatKey(&key), found.Revision, expected[formatKey(&key)])
 	}
 	bounds := row.Range{Start: key, End: key}
 	bounds.Start.Name, bounds.End.Name = nil, row.MaxName
 	prefix := formatKey(&bounds.Start)
-	keys := slices.DeleteFunc(slices.Collect(maps.Keys(expected)), func(other string) bool { return !strings.HasPrefix(other, prefix) })
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(expected)), func(other string) bool {
+		return !strings.HasPrefix(other, prefix)
+	})
 	slices.SortFunc(keys, func(a, b string) int { return strings.Compare(b, a) })
 	expected.checkRows(t, account.IterateRows(&bounds, true, 10), keys)
 }
@@ -92,7 +102,8 @@ func TestMemtableMatchesModel(t *testing.T) {
 				m.Add(record.NewEntry(position, record.EntryStart, nil), nil, 0)
 				continue
 			}
-			if expected.addWrite(m, random, position); random.IntN(20) == 0 {
+			expected.addWrite(m, random, position)
+			if random.IntN(20) == 0 {
 				m.Index()
 				expected.checkReads(t, m, generateKey(random))
 			}
@@ -111,9 +122,11 @@ func TestAllocatedEntriesAreDisjointAndAccounted(t *testing.T) {
 	var entries []record.Entry
 	random, totalBytes, slabEntryCount := rand.New(rand.NewPCG(1, 1)), 0, 0
 	for index := range uint64(3000) {
-		entry := record.NewEntry(record.Position{Index: index}, record.EntryStart, bytes.Repeat([]byte{byte(index)}, random.IntN(1+random.IntN(8000))))
+		entry := record.NewEntry(record.Position{Index: index}, record.EntryStart,
+			bytes.Repeat([]byte{byte(index)}, random.IntN(1+random.IntN(8000))))
 		if buffer := m.Allocate(len(entry)); buffer != nil {
-			if entry, slabEntryCount = append(buffer, entry...), slabEntryCount+1; cap(entry) != len(entry) {
+			entry, slabEntryCount = append(buffer, entry...), slabEntryCount+1
+			if cap(entry) != len(entry) {
 				t.Fatalf("entry %d has the capacity %d, expected %d", index, cap(entry), len(entry))
 			}
 		}
@@ -121,11 +134,13 @@ func TestAllocatedEntriesAreDisjointAndAccounted(t *testing.T) {
 		entries, totalBytes = append(entries, entry), totalBytes+len(entry)
 	}
 	for index, entry := range entries {
-		if body := entry[record.EntryHeaderBytes:]; entry.Position().Index != uint64(index) || bytes.Count(body, []byte{byte(index)}) != len(body) {
+		body := entry[record.EntryHeaderBytes:]
+		if entry.Position().Index != uint64(index) || bytes.Count(body, []byte{byte(index)}) != len(body) {
 			t.Fatalf("entry %d was overwritten", index)
 		}
 	}
 	if slabEntryCount < len(entries)*3/4 || m.SizeBytes() < int64(totalBytes) || m.SizeBytes() > int64(totalBytes)*5/4 {
-		t.Errorf("%d entries are in slabs, and %d bytes are accounted for %d", slabEntryCount, m.SizeBytes(), totalBytes)
+		t.Errorf("%d entries are in slabs, and %d bytes are accounted for %d",
+			slabEntryCount, m.SizeBytes(), totalBytes)
 	}
 }

@@ -27,7 +27,9 @@ type namedAccount struct {
 // Sort orders the accounts of a memtable that no longer changes. It can take milliseconds, so it
 // belongs in a task.
 func (m *Memtable) Sort() *Sorted {
-	sorted := &Sorted{memtable: m, accounts: m.copyNames(), rows: sortedRows{m.entries, m.rows, make([]uint32, 0, len(m.rows))}}
+	sorted := &Sorted{
+		memtable: m, accounts: m.copyNames(), rows: sortedRows{m.entries, m.rows, make([]uint32, 0, len(m.rows))},
+	}
 	slices.SortFunc(sorted.accounts, func(a, b namedAccount) int { return bytes.Compare(a.name, b.name) })
 	for index := range sorted.accounts {
 		account := &sorted.accounts[index]
@@ -57,9 +59,15 @@ func (m *Memtable) copyNames() []namedAccount {
 // Iterate returns the account rows from bounds.Start.Account on. With includeRecords, each is
 // followed by the account's records and tombstones within bounds.
 func (s *Sorted) Iterate(bounds *row.Range, includeRecords bool) row.Iterator {
-	start := sort.Search(len(s.accounts), func(index int) bool { return bytes.Compare(s.accounts[index].name, bounds.Start.Account) >= 0 })
-	end := sort.Search(len(s.accounts), func(index int) bool { return bounds.End.Compare(&row.Key{Account: s.accounts[index].name}) <= 0 })
-	return &sortedIterator{sorted: s, accounts: s.accounts[start:max(start, end)], bounds: bounds, includeRecords: includeRecords}
+	start := sort.Search(len(s.accounts), func(index int) bool {
+		return bytes.Compare(s.accounts[index].name, bounds.Start.Account) >= 0
+	})
+	end := sort.Search(len(s.accounts), func(index int) bool {
+		return bounds.End.Compare(&row.Key{Account: s.accounts[index].name}) <= 0
+	})
+	return &sortedIterator{
+		sorted: s, accounts: s.accounts[start:max(start, end)], bounds: bounds, includeRecords: includeRecords,
+	}
 }
 
 type sortedIterator struct {
@@ -84,12 +92,14 @@ func (i *sortedIterator) Next() (*row.Row, error) {
 	m, ahead := i.sorted.memtable, &i.accounts[min(prefetchAccountCount, len(i.accounts)-1)]
 	prefetch.Load(&m.accounts.states[ahead.number])
 	prefetch.LoadBytes(ahead.name, len(ahead.name))
-	records.account, i.orderOffset = m.getAccount(i.accounts[0].name, &m.accounts.states[i.accounts[0].number]), int(i.accounts[0].orderOffset)
+	records.account = m.getAccount(i.accounts[0].name, &m.accounts.states[i.accounts[0].number])
+	i.orderOffset = int(i.accounts[0].orderOffset)
 	i.accounts = i.accounts[1:]
 	if i.includeRecords {
 		// The rows of the sorted memtable are contiguous, unlike those of its accounts.
 		records.account.rows.order = i.sorted.rows.order[i.orderOffset:][:len(records.account.rows.order)]
-		records.start, records.end = records.account.searchKey(&i.bounds.Start), records.account.searchKey(&i.bounds.End)
+		records.start, records.end = records.account.searchKey(&i.bounds.Start),
+			records.account.searchKey(&i.bounds.End)
 	}
 	records.current = records.account.GetAccountRow()
 	return &records.current, nil

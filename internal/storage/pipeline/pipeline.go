@@ -176,7 +176,8 @@ func (p *Pipeline) advance() {
 		p.runningCount++
 		p.runStep(p.startedCount - 1)
 	}
-	if p.runningCount--; p.runningCount > 0 {
+	p.runningCount--
+	if p.runningCount > 0 {
 		return
 	}
 	p.Destination.EndPipeline()

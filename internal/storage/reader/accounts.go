@@ -14,7 +14,9 @@ import (
 
 // ListAccounts returns the page of a QueryAccounts over immutable memtables and the resident tables
 // of m. It reads no data block. The Source must be able to block.
-func ListAccounts(s *Source, memtables []*memtable.Memtable, m *manifest.Manifest, query *record.Query) ([]byte, error) {
+func ListAccounts(
+	s *Source, memtables []*memtable.Memtable, m *manifest.Manifest, query *record.Query,
+) ([]byte, error) {
 	bounds := &row.Range{Start: row.Key{Account: row.GetSuccessor(query.Account)}, End: row.Everything.End}
 	var inputs []row.Iterator
 	for _, source := range memtables {
@@ -25,7 +27,9 @@ func ListAccounts(s *Source, memtables []*memtable.Memtable, m *manifest.Manifes
 	}
 	runs := []manifest.Run{m.Heads}
 	for _, run := range m.Runs {
-		runs = append(runs, slices.DeleteFunc(slices.Clone(run), func(info *table.Info) bool { return !heads.IsRecent(m, info) }))
+		runs = append(runs, slices.DeleteFunc(slices.Clone(run), func(info *table.Info) bool {
+			return !heads.IsRecent(m, info)
+		}))
 	}
 	var firstTables []*table.Info
 	for _, run := range runs {
@@ -35,15 +39,19 @@ func ListAccounts(s *Source, memtables []*memtable.Memtable, m *manifest.Manifes
 	}
 	var err error
 	for index := 0; index < len(firstTables) && err == nil; index++ {
-		_, err = s.loadKeyPartition(firstTables[index], &bounds.Start, func() []*table.Info { return firstTables[index+1:] })
+		_, err = s.loadKeyPartition(firstTables[index], &bounds.Start, func() []*table.Info {
+			return firstTables[index+1:]
+		})
 	}
 	w, accounts := pageWriter{source: s, limit: query.Limit}, row.Merge(inputs, false)
 	for err == nil && !w.hasMore {
 		var next *row.Row
-		if next, err = accounts.Next(); next == nil {
+		next, err = accounts.Next()
+		if next == nil {
 			break
 		}
-		if err = w.countWork(1); err == nil && !next.IsDeletedAccount() {
+		err = w.countWork(1)
+		if err == nil && !next.IsDeletedAccount() {
 			err = w.add(&record.Row{Key: next.Account, Revision: next.Revision})
 		}
 	}
@@ -64,6 +72,8 @@ func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range) row.Iter
 		if err != nil {
 			return nil, err
 		}
-		return root.IterateAccounts(&rest, func(index int) (*table.Partition, error) { return s.loadPartition(info, root.GetLocation(index)) }), nil
+		return root.IterateAccounts(&rest, func(index int) (*table.Partition, error) {
+			return s.loadPartition(info, root.GetLocation(index))
+		}), nil
 	})
 }

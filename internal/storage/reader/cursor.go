@@ -50,7 +50,8 @@ func (c *blockCursor) hasNext() (_ bool, err error) {
 			err = c.openPartition()
 		case !c.tableIndexes.IsEmpty():
 			c.info = c.tables[c.tableIndexes.TakeNext(c.isReverse)]
-			if c.root, err = c.source.loadRoot(c.info); err == nil {
+			c.root, err = c.source.loadRoot(c.info)
+			if err == nil {
 				c.partitionIndexes = c.root.SearchRange(c.bounds)
 			}
 		default:
@@ -87,7 +88,8 @@ func (c *blockCursor) selectBlocks() {
 }
 
 func (c *blockCursor) narrowKeys(summary table.Summary) {
-	startsWithin, endsWithin := bytes.Compare(c.keys.Start.Name, summary.Below) <= 0, bytes.Compare(summary.Above, c.keys.End.Name) <= 0
+	startsWithin := bytes.Compare(c.keys.Start.Name, summary.Below) <= 0
+	endsWithin := bytes.Compare(summary.Above, c.keys.End.Name) <= 0
 	if startsWithin {
 		c.keys.Start.Name = summary.Below
 	}

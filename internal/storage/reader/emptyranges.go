@@ -25,7 +25,12 @@ type EmptyRanges []row.Range
 // findOverlapping returns the empty ranges that overlap bounds.
 func (g EmptyRanges) findOverlapping(bounds *row.Range) row.Interval {
 	start := sort.Search(len(g), func(index int) bool { return g[index].End.Compare(&bounds.Start) > 0 })
-	return row.Interval{Start: start, End: start + sort.Search(len(g)-start, func(offset int) bool { return g[start+offset].Start.Compare(&bounds.End) >= 0 })}
+	return row.Interval{
+		Start: start,
+		End: start + sort.Search(len(g)-start, func(offset int) bool {
+			return g[start+offset].Start.Compare(&bounds.End) >= 0
+		}),
+	}
 }
 
 // add inserts empty range, which it retains, and joins those that overlap it.
@@ -77,13 +82,18 @@ func (g *EmptyRanges) Exclude(key *row.Key) {
 	if len(*g) >= maxEmptyRangeCount {
 		halves = halves[1:]
 	}
-	*g = slices.Replace(*g, index, index+1, slices.DeleteFunc(halves, func(half row.Range) bool { return half.IsEmpty() })...)
+	*g = slices.Replace(*g, index, index+1, slices.DeleteFunc(halves, func(half row.Range) bool {
+		return half.IsEmpty()
+	})...)
 }
 
 // getKeyRange returns the range of only key, in memory of its own.
 func getKeyRange(key *row.Key) row.Range {
 	start := key.Clone()
-	return row.Range{Start: start, End: row.Key{Account: start.Account, Collection: start.Collection, Name: row.GetSuccessor(key.Name)}}
+	return row.Range{
+		Start: start,
+		End:   row.Key{Account: start.Account, Collection: start.Collection, Name: row.GetSuccessor(key.Name)},
+	}
 }
 
 // EmptyRangeRecorder collects the empty ranges that one read passes, even if that read does not finish.
@@ -106,7 +116,8 @@ func (r *EmptyRangeRecorder) extend(start, end *row.Key, isInclusive, isReverse 
 		r.open.Start.Set(start)
 	}
 	if !isReverse || !r.isOpen {
-		if r.open.End.Set(end); isInclusive {
+		r.open.End.Set(end)
+		if isInclusive {
 			r.open.End.Name = append(r.open.End.Name, 0)
 		}
 	}
@@ -118,7 +129,8 @@ func (r *EmptyRangeRecorder) close(tombstoneCount int) {
 	if r == nil {
 		return
 	}
-	if r.isOpen = false; tombstoneCount >= minEmptyRangeRowCount && len(r.found) < maxEmptyRangeCount {
+	r.isOpen = false
+	if tombstoneCount >= minEmptyRangeRowCount && len(r.found) < maxEmptyRangeCount {
 		r.found.add(row.Range{Start: r.open.Start.Clone(), End: r.open.End.Clone()})
 	}
 }

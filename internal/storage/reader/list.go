@@ -9,17 +9,24 @@ import (
 
 // getAccountRange returns the keys of account from (collection, name) on.
 func getAccountRange(account, collection, name []byte) row.Range {
-	return row.Range{Start: row.Key{Account: account, Collection: collection, Name: name}, End: row.Key{Account: account, Collection: row.MaxName}}
+	return row.Range{
+		Start: row.Key{Account: account, Collection: collection, Name: name},
+		End:   row.Key{Account: account, Collection: row.MaxName},
+	}
 }
 
 func getCollectionRange(account, collection []byte) row.Range {
-	return row.Range{Start: row.Key{Account: account, Collection: collection}, End: row.Key{Account: account, Collection: collection, Name: row.MaxName}}
+	return row.Range{
+		Start: row.Key{Account: account, Collection: collection},
+		End:   row.Key{Account: account, Collection: collection, Name: row.MaxName},
+	}
 }
 
 // getListRange returns the keys of a QueryRecords, which may be none.
 func getListRange(query *record.Query) row.Range {
 	bounds := getCollectionRange(query.Account, query.Collection)
-	if bounds.Start.Name = query.Start; len(query.End) > 0 && bytes.Compare(query.End, row.MaxName) < 0 {
+	bounds.Start.Name = query.Start
+	if len(query.End) > 0 && bytes.Compare(query.End, row.MaxName) < 0 {
 		bounds.End.Name = query.End
 	}
 	switch {
@@ -61,11 +68,14 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 		}
 		return w.writeLayers(resident, above, false)
 	}
-	if err = w.writeLayers(resident, above, true); err != nil || w.hasMore {
+	err = w.writeLayers(resident, above, true)
+	if err != nil || w.hasMore {
 		return err
 	}
-	if coversCutoff := len(bounds.Start.Name) == 0 && lowest.key.Compare(&bounds.End) <= 0; coversCutoff && w.rowCount == w.limit {
-		if w.hasMore, err = w.hasRecordBelow(resident, below, lowest.recordCount); err != nil || w.hasMore {
+	coversCutoff := len(bounds.Start.Name) == 0 && lowest.key.Compare(&bounds.End) <= 0
+	if coversCutoff && w.rowCount == w.limit {
+		w.hasMore, err = w.hasRecordBelow(resident, below, lowest.recordCount)
+		if err != nil || w.hasMore {
 			return err
 		}
 	}
@@ -75,7 +85,9 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 // hasRecordBelow reports whether the resident runs prove that a record is within below, all the keys
 // under a cutoff that counts recordCount.
 func (w *pageWriter) hasRecordBelow(resident []layer, below row.Range, recordCount int) (bool, error) {
-	c := &scan{source: w.source, layers: resident[:len(resident)-1], bounds: below, isReverse: true, expectedRowCount: 1}
+	c := &scan{
+		source: w.source, layers: resident[:len(resident)-1], bounds: below, isReverse: true, expectedRowCount: 1,
+	}
 	c.isKeysOnly = true
 	for rows := c.open(w.view.Memtables); recordCount > 0; {
 		next, err := rows.Next()
@@ -101,7 +113,8 @@ func (w *pageWriter) writeHistory(bounds row.Range, isReverse bool) error {
 func (w *pageWriter) writeLayers(layers []layer, bounds row.Range, isReverse bool) error {
 	for emptyRanges := w.view.EmptyRanges.findOverlapping(&bounds); !emptyRanges.IsEmpty(); {
 		emptyRange, before := &w.view.EmptyRanges[emptyRanges.TakeNext(isReverse)], bounds
-		*before.GetOrigin(!isReverse), *bounds.GetOrigin(isReverse) = *emptyRange.GetOrigin(isReverse), *emptyRange.GetOrigin(!isReverse)
+		*before.GetOrigin(!isReverse), *bounds.GetOrigin(isReverse) =
+			*emptyRange.GetOrigin(isReverse), *emptyRange.GetOrigin(!isReverse)
 		if err := w.writeScan(layers, before, isReverse); err != nil || w.hasMore {
 			return err
 		}
@@ -115,20 +128,24 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		return nil
 	}
 	c := &scan{
-		source: w.source, layers: layers, bounds: bounds, isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
+		source: w.source, layers: layers, bounds: bounds,
+		isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,
 	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
 	for err == nil && !w.hasMore {
 		var next *row.Row
-		if next, err = rows.Next(); next == nil {
+		next, err = rows.Next()
+		if next == nil {
 			break
 		}
-		switch err = w.countWork(1); {
+		err = w.countWork(1)
+		switch {
 		case err != nil || next.Revision.IsZero():
 		case next.IsTombstone:
-			if w.tombstoneCount++; w.tombstoneCount >= minEmptyRangeRowCount {
+			w.tombstoneCount++
+			if w.tombstoneCount >= minEmptyRangeRowCount {
 				if w.Recorder == nil {
 					return ErrUnknownEmptyRange
 				}
@@ -157,14 +174,16 @@ func (w *pageWriter) writeCollections() error {
 	for err == nil && !w.hasMore {
 		c := &scan{source: w.source, layers: resident, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
 		var first *row.Row
-		if first, err = c.open(w.view.Memtables).Next(); first == nil {
+		first, err = c.open(w.view.Memtables).Next()
+		if first == nil {
 			break
 		}
 		bounds.Start.Collection = bytes.Clone(first.Collection)
 		// An empty page has more exactly if the collection has a record.
 		probe := pageWriter{Request: w.Request, source: w.source, view: w.view, workRowCount: w.workRowCount}
 		err = probe.writeRange(getCollectionRange(w.Query.Account, bounds.Start.Collection), true)
-		if w.workRowCount = probe.workRowCount; err == nil && probe.hasMore {
+		w.workRowCount = probe.workRowCount
+		if err == nil && probe.hasMore {
 			err = w.add(&record.Row{Collection: bounds.Start.Collection})
 		}
 	}

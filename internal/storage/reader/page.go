@@ -43,10 +43,12 @@ type pageWriter struct {
 
 // countWork ends a read on the loop that has done enough. A task yields, or ends with its context.
 func (w *pageWriter) countWork(rowCount int) error {
-	if w.workRowCount += rowCount; w.workRowCount <= maxWorkRowCount {
+	w.workRowCount += rowCount
+	if w.workRowCount <= maxWorkRowCount {
 		return nil
 	}
-	if w.workRowCount = 0; !w.source.canBlock() {
+	w.workRowCount = 0
+	if !w.source.canBlock() {
 		return ErrWouldBlock
 	}
 	return w.source.yield()
@@ -56,7 +58,8 @@ func (w *pageWriter) countWork(rowCount int) error {
 func (w *pageWriter) add(next *record.Row) error {
 	rowBytes := len(next.Collection) + len(next.Key) + len(next.Value)
 	w.sizeBytes += rowBytes
-	if w.hasMore = w.rowCount == w.limit || w.rowCount > 0 && w.sizeBytes > record.MaxPageBytes; w.hasMore {
+	w.hasMore = w.rowCount == w.limit || w.rowCount > 0 && w.sizeBytes > record.MaxPageBytes
+	if w.hasMore {
 		return nil
 	}
 	if err := w.countWork(rowBytes / bytesPerRow); err != nil {
@@ -110,7 +113,8 @@ func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, 
 	case record.QueryCollections:
 		err = w.writeCollections()
 	case record.QueryExport:
-		if err = w.writeRevision(); err == nil {
+		err = w.writeRevision()
+		if err == nil {
 			err = w.writeRange(getAccountRange(query.Account, query.Collection, row.GetSuccessor(query.Key)), false)
 		}
 	default:
@@ -134,7 +138,8 @@ func (w *pageWriter) writeRecord() error {
 }
 
 func (w *pageWriter) writeRevision() (err error) {
-	if w.revision, err = w.view.FindRevision(w.source, w.Query.Account); err == nil && w.revision.IsZero() {
+	w.revision, err = w.view.FindRevision(w.source, w.Query.Account)
+	if err == nil && w.revision.IsZero() {
 		return errAccountNotFound
 	}
 	return err

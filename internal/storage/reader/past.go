@@ -44,7 +44,8 @@ type pastScan struct {
 
 func (p *pastScan) advanceRows() (err error) {
 	for {
-		if p.nextRow, p.rowReplacement, err = p.rows.Next(); p.nextRow == nil || !p.nextRow.Revision.IsZero() {
+		p.nextRow, p.rowReplacement, err = p.rows.Next()
+		if p.nextRow == nil || !p.nextRow.Revision.IsZero() {
 			return err
 		}
 	}
@@ -53,7 +54,8 @@ func (p *pastScan) advanceRows() (err error) {
 func (p *pastScan) advanceVersions() error {
 	for {
 		next, err := p.versions.Next()
-		if p.nextVersion = nil; next == nil {
+		p.nextVersion = nil
+		if next == nil {
 			return err
 		}
 		if !next.Revision.IsZero() {
@@ -112,8 +114,15 @@ type pastWriter struct {
 // AppendPastPage appends the result of a query about the past as of the log index, which
 // must be within the manifest's history. An export's page names index+1 as its snapshot. An account has
 // no past before its last deletion, as if its next write had first created it.
-func (v *View) AppendPastPage(dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position) ([]byte, error) {
-	w := pastWriter{pageWriter{Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit}, pastScan{index: index}}
+func (v *View) AppendPastPage(
+	dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position,
+) ([]byte, error) {
+	w := pastWriter{
+		pageWriter{
+			Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit,
+		},
+		pastScan{index: index},
+	}
 	layers, err := w.listLayers()
 	switch {
 	case err != nil:
@@ -134,7 +143,8 @@ func (v *View) AppendPastPage(dst []byte, s *Source, query *record.Query, index 
 // whose overflow run has later versions.
 func (w *pastWriter) listLayers() (layers []layer, err error) {
 	for _, part := range w.view.Memtables {
-		w.revision, w.scan.deletionIndex = record.MaxPosition(w.revision, part.Revision), max(w.scan.deletionIndex, part.DeletionIndex)
+		w.revision = record.MaxPosition(w.revision, part.Revision)
+		w.scan.deletionIndex = max(w.scan.deletionIndex, part.DeletionIndex)
 	}
 	for runs := w.view.Manifest.Runs; !w.view.hidesTables(); runs = w.listRunsAfter(layers[len(layers)-1]) {
 		view, count := View{Manifest: &manifest.Manifest{Runs: runs}}, len(layers)
@@ -144,7 +154,8 @@ func (w *pastWriter) listLayers() (layers []layer, err error) {
 		}
 	}
 	for _, l := range layers {
-		w.revision, w.scan.deletionIndex = record.MaxPosition(w.revision, l.account.Revision), max(w.scan.deletionIndex, l.account.DeletionIndex)
+		w.revision = record.MaxPosition(w.revision, l.account.Revision)
+		w.scan.deletionIndex = max(w.scan.deletionIndex, l.account.DeletionIndex)
 	}
 	return slices.DeleteFunc(layers, func(l layer) bool { return l.account.Revision.Index < w.scan.deletionIndex }), err
 }
@@ -166,9 +177,13 @@ func (w *pastWriter) openScanAfterCursor(layers []layer) error {
 // openScan starts at the query's cursor.
 func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
 	query := w.Query
-	firstVersion := (&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key}).GetFirstVersionKey()
+	firstVersion := (&row.Key{
+		Account: query.Account, Collection: query.Collection, Name: query.Key,
+	}).GetFirstVersionKey()
 	newScan := func(bounds row.Range) *scan {
-		return &scan{source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit}
+		return &scan{
+			source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit,
+		}
 	}
 	rows := newScan(getAccountRange(query.Account, query.Collection, query.Key))
 	inputs := []row.Iterator{}
@@ -177,10 +192,14 @@ func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
 	}
 	inputs = append(inputs, row.IterateSlice(replaced, &rows.bounds))
 	for index := range layers {
-		inputs = append(inputs, &layerIterator{scan: rows, cursor: newBlockCursor(w.source, &layers[index], &rows.bounds, false)})
+		inputs = append(inputs, &layerIterator{
+			scan: rows, cursor: newBlockCursor(w.source, &layers[index], &rows.bounds, false),
+		})
 	}
 	w.scan.rows = row.NewFullMerger(inputs)
-	w.scan.versions = newScan(row.Range{Start: firstVersion, End: row.Key{Account: query.Account, Collection: row.MaxName, Name: row.MaxName}}).open(nil)
+	w.scan.versions = newScan(row.Range{
+		Start: firstVersion, End: row.Key{Account: query.Account, Collection: row.MaxName, Name: row.MaxName},
+	}).open(nil)
 	if err := w.scan.advanceRows(); err != nil {
 		return err
 	}
@@ -229,10 +248,12 @@ func (w *pastWriter) writePastRecords(layers []layer) error {
 	err := w.openScanAfterCursor(layers)
 	for err == nil && !w.hasMore {
 		var h *keyHistory
-		if h, err = w.readNextKey(); h == nil {
+		h, err = w.readNextKey()
+		if h == nil {
 			break
 		}
-		if hasExisted = hasExisted || !h.past.revision.IsZero(); h.past.exists {
+		hasExisted = hasExisted || !h.past.revision.IsZero()
+		if h.past.exists {
 			err = w.addRecord(&row.Row{Key: h.key, Value: h.past.value, Revision: h.past.revision})
 		}
 	}
@@ -263,7 +284,8 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 	err = w.openScanAfterCursor(layers[:count])
 	for isAtEnd := false; err == nil && !isAtEnd && !w.hasMore; {
 		var batch []*keyHistory
-		if batch, isAtEnd, err = w.readChangedKeys(); err == nil && len(olderRuns) > 0 {
+		batch, isAtEnd, err = w.readChangedKeys()
+		if err == nil && len(olderRuns) > 0 {
 			err = w.findPastRecords(batch, olderRuns)
 		}
 		for index := 0; index < len(batch) && err == nil && !w.hasMore; index++ {
@@ -313,5 +335,8 @@ func (w *pastWriter) addDifference(h *keyHistory) error {
 	if h.past.exists {
 		difference.PastValue = h.past.value
 	}
-	return w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: record.AppendDifference(nil, difference)})
+	return w.add(&record.Row{
+		Collection: h.key.Collection, Key: h.key.Name, Revision: h.last,
+		Value: record.AppendDifference(nil, difference),
+	})
 }

@@ -27,7 +27,8 @@ type plannedLayer struct {
 
 func (l *plannedLayer) advance() (err error) {
 	l.pendingCount, l.pendingThrough = l.pendingCount+l.rowCount, *l.keys.GetOrigin(!l.cursor.isReverse)
-	if l.hasNext, err = l.cursor.hasNext(); l.hasNext {
+	l.hasNext, err = l.cursor.hasNext()
+	if l.hasNext {
 		var index int
 		l.next, index = l.cursor.takeNext()
 		l.keys, l.rowCount = l.cursor.getBlockKeys(index), l.cursor.countRows(&l.next, index)
@@ -55,7 +56,9 @@ func (p *plan) addBlocks(rest *row.Range) error {
 	for {
 		var first *plannedLayer
 		for index := range layers {
-			if l := &layers[index]; l.hasNext && (first == nil || isBefore(l.keys.GetOrigin(p.isReverse), first.keys.GetOrigin(p.isReverse), p.isReverse)) {
+			l := &layers[index]
+			if l.hasNext && (first == nil ||
+				isBefore(l.keys.GetOrigin(p.isReverse), first.keys.GetOrigin(p.isReverse), p.isReverse)) {
 				first = l
 			}
 		}

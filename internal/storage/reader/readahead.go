@@ -60,9 +60,12 @@ func (s *Source) fetchAhead(extents []extent) error {
 	var aligned []extent
 	var sizeBytes int64
 	for _, e := range extents {
-		start, end := e.Offset/chunkBytes*chunkBytes, min((e.End()+chunkBytes-1)/chunkBytes*chunkBytes, e.info.DataBytes)
+		start := e.Offset / chunkBytes * chunkBytes
+		end := min((e.End()+chunkBytes-1)/chunkBytes*chunkBytes, e.info.DataBytes)
 		for sizeBytes += end - start; start < end; start += readAheadGetBytes {
-			aligned = append(aligned, extent{e.info, table.Location{Offset: start, StoredBytes: int(min(end-start, readAheadGetBytes))}})
+			aligned = append(aligned, extent{
+				e.info, table.Location{Offset: start, StoredBytes: int(min(end-start, readAheadGetBytes))},
+			})
 		}
 	}
 	s.setReadAhead(sizeBytes)

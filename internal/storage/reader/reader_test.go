@@ -54,20 +54,24 @@ func (c *countingStore) Get(ctx context.Context, key string, byteRange bucket.Ra
 	return c.Store.Get(ctx, key, byteRange)
 }
 
-func (c *countingStore) RunParallel(ctx context.Context, count, limit int, work func(context.Context, int) error) error {
+func (c *countingStore) RunParallel(
+	ctx context.Context, count, limit int, work func(context.Context, int) error,
+) error {
 	c.roundCount++
 	return c.Executor.RunParallel(ctx, count, limit, work)
 }
 
 func newShard(t *testing.T, seed uint64, tableRowCount, blockBytes int) *shard {
 	return &shard{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), store: countingStore{Store: memstore.New()}, active: new(memtable.Memtable),
+		t: t, random: rand.New(rand.NewPCG(seed, 0)),
+		store: countingStore{Store: memstore.New()}, active: new(memtable.Memtable),
 		records: map[string]uint64{}, tableRowCount: tableRowCount, blockBytes: blockBytes,
 	}
 }
 
 func (s *shard) check(err error) {
-	if s.t.Helper(); err != nil {
+	s.t.Helper()
+	if err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -80,18 +84,22 @@ func (s *shard) newSource(c *cache.Cache) *reader.Source {
 // write applies one operation or, without one, deletes the account.
 func (s *shard) write(account string, operations ...record.Operation) {
 	s.index++
-	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte(account), OperationCount: len(operations), DeleteAccount: len(operations) == 0})
+	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{
+		Account: []byte(account), OperationCount: len(operations), DeleteAccount: len(operations) == 0,
+	})
 	if len(operations) == 0 {
 		maps.DeleteFunc(s.records, func(key string, _ uint64) bool { return strings.HasPrefix(key, account+" ") })
 	}
 	for _, operation := range operations {
 		encoded = record.AppendOperation(encoded, &operation)
 		key := fmt.Sprintf("%s %s %s", account, operation.Collection, operation.Key)
-		if s.records[key] = s.index; operation.Delete {
+		s.records[key] = s.index
+		if operation.Delete {
 			delete(s.records, key)
 		}
 	}
-	s.active.Add(record.NewEntry(record.Position{Epoch: 1, Index: s.index}, record.EntryWrite, encoded), nil, len(operations))
+	s.active.Add(record.NewEntry(record.Position{Epoch: 1, Index: s.index}, record.EntryWrite, encoded),
+		nil, len(operations))
 	s.active.Index()
 }
 
@@ -120,10 +128,14 @@ func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
 		for rowCount := s.tableRowCount/2 + s.random.IntN(s.tableRowCount); next != nil; next, err = rows.Next() {
 			if !next.IsAccount() && next.Revision.Index < account.DeletionIndex {
 				continue
-			} else if rowCount--; rowCount < 0 {
-				break
+			} else {
+				rowCount--
+				if rowCount < 0 {
+					break
+				}
 			}
-			if target.Add(next); next.IsAccount() {
+			target.Add(next)
+			if next.IsAccount() {
 				account = row.Row{Key: next.Clone(), Revision: next.Revision, DeletionIndex: next.DeletionIndex}
 			}
 		}
@@ -148,7 +160,9 @@ func (s *shard) checkpoint() {
 func (s *shard) refreshHeads() {
 	s.checkpoint()
 	source, m := s.newSource(nil), &s.manifest
-	tables := slices.DeleteFunc(slices.Concat(m.Runs...), func(info *table.Info) bool { return !heads.IsRecent(m, info) })
+	tables := slices.DeleteFunc(slices.Concat(m.Runs...), func(info *table.Info) bool {
+		return !heads.IsRecent(m, info)
+	})
 	loaded, err := source.LoadMetadata(append(tables, m.Heads...)...)
 	s.check(err)
 	var inputs []row.Iterator
@@ -156,7 +170,8 @@ func (s *shard) refreshHeads() {
 		inputs = append(inputs, metadata.IterateAccounts(&row.Everything), source.StreamRows(metadata, 1000))
 	}
 	// Refills are optional, so the heads must also be right without them.
-	if s.refills = nil; s.index%3 > 0 {
+	s.refills = nil
+	if s.index%3 > 0 {
 		s.refills = reader.CollectRefills(source, m, &row.Everything)
 	}
 	m.Heads, m.HeadsIndex = s.writeRun(row.Merge(inputs, false), true), s.index
@@ -165,7 +180,8 @@ func (s *shard) refreshHeads() {
 func (s *shard) read(c *cache.Cache, query record.Query) record.Page {
 	view := reader.View{Manifest: &s.manifest}
 	view.AddMemtable(s.active, memtable.NewAccountKey(query.Account))
-	encoded, _, err := view.AppendPage(nil, s.newSource(c), reader.Request{Query: &query, Recorder: new(reader.EmptyRangeRecorder)})
+	encoded, _, err := view.AppendPage(nil, s.newSource(c),
+		reader.Request{Query: &query, Recorder: new(reader.EmptyRangeRecorder)})
 	if errors.Is(err, &record.Error{Code: record.CodeNotFound}) {
 		return record.Page{}
 	}
@@ -181,13 +197,15 @@ func (s *shard) listExpected(query record.Query) (rows []string) {
 	for _, name := range slices.Sorted(maps.Keys(s.records)) {
 		parts := strings.Fields(name)
 		formatted, key := fmt.Sprintf("%s %s %d", parts[1], parts[2], s.records[name]), parts[2]
-		isListed := parts[1] == string(query.Collection) && key >= string(query.Start) && (query.End == nil || key < string(query.End))
+		isListed := parts[1] == string(query.Collection) && key >= string(query.Start) &&
+			(query.End == nil || key < string(query.End))
 		switch {
 		case parts[0] != string(query.Account):
 		case query.Kind == record.QueryCollections && parts[1] > string(query.Collection):
 			rows = append(rows, parts[1]+"  0")
 		case query.Kind == record.QueryRecord && name == cursor, query.Kind == record.QueryExport && name > cursor,
-			query.Kind == record.QueryRecords && isListed && (query.Key == nil || name != cursor && name < cursor == query.Reverse):
+			query.Kind == record.QueryRecords && isListed &&
+				(query.Key == nil || name != cursor && name < cursor == query.Reverse):
 			rows = append(rows, formatted)
 		}
 	}
@@ -203,7 +221,8 @@ func (s *shard) checkQuery(query record.Query) {
 	for _, next := range page.Rows {
 		actual = append(actual, fmt.Sprintf("%s %s %d", next.Collection, next.Key, next.Revision.Index))
 	}
-	if !slices.Equal(actual, expected[:min(len(expected), query.Limit)]) || page.HasMore != (len(expected) > query.Limit) {
+	if !slices.Equal(actual, expected[:min(len(expected), query.Limit)]) ||
+		page.HasMore != (len(expected) > query.Limit) {
 		s.t.Fatalf("%+v returned %q with HasMore %v, expected a prefix of %q", query, actual, page.HasMore, expected)
 	}
 }
@@ -212,21 +231,31 @@ func TestReadsThroughHeadsMatchModel(t *testing.T) {
 	for seed := range uint64(12) {
 		s := newShard(t, seed, 4<<(seed%6), 512)
 		s.version3Ratio = float64(seed/4) / 2
-		drawName := func(prefix string, count int) []byte { return fmt.Appendf(nil, "%s%02d", prefix, s.random.IntN(count)) }
+		drawName := func(prefix string, count int) []byte {
+			return fmt.Appendf(nil, "%s%02d", prefix, s.random.IntN(count))
+		}
 		// Odd seeds have keys that differ only beyond what a summary keeps.
 		keyPrefix := strings.Repeat("k", int(seed%2)*31)
 		drawBound := func() []byte { return [...][]byte{drawName(keyPrefix, 24), nil, nil}[s.random.IntN(3)] }
 		for range 30 {
 			deleteRatio := s.random.Float64()
 			for range s.random.IntN(120) {
-				operations := []record.Operation{{Collection: drawName("c", 2), Key: drawName(keyPrefix, 24), Delete: s.random.Float64() < deleteRatio}}
+				operations := []record.Operation{
+					{
+						Collection: drawName("c", 2), Key: drawName(keyPrefix, 24),
+						Delete: s.random.Float64() < deleteRatio,
+					},
+				}
 				s.write(string(drawName("a", 2)), operations[:min(1, s.random.IntN(400))]...)
 			}
 			[...]func(){s.checkpoint, s.refreshHeads, func() {}}[s.random.IntN(3)]()
 			for index := range 48 {
 				query := record.Query{
-					Kind:    [...]record.QueryKind{record.QueryRecord, record.QueryExport, record.QueryCollections, record.QueryRecords}[min(index%8, 3)],
-					Account: drawName("a", 2), Collection: drawName("c", 2), Key: drawBound(), Start: drawBound(), End: drawBound(),
+					Kind: [...]record.QueryKind{
+						record.QueryRecord, record.QueryExport, record.QueryCollections, record.QueryRecords,
+					}[min(index%8, 3)],
+					Account: drawName("a", 2), Collection: drawName("c", 2),
+					Key: drawBound(), Start: drawBound(), End: drawBound(),
 					Limit: 1 + s.random.IntN(12), Reverse: s.random.IntN(4) > 0,
 				}
 				s.checkQuery(query)
@@ -243,7 +272,10 @@ func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 	for key := range 4 * recordCount {
 		value := make([]byte, 500)
 		_, _ = values.Read(value)
-		if s.write("alice", record.Operation{Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key), Value: value}); (key+1)%recordCount == 0 {
+		s.write("alice", record.Operation{
+			Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key), Value: value,
+		})
+		if (key+1)%recordCount == 0 {
 			s.checkpoint()
 		}
 	}
@@ -254,11 +286,13 @@ func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 		limitBytes += info.MetadataBytes + 2*cachetest.HoleBytes
 	}
 	c, err := cache.New(cache.Config{
-		MemoryLimitBytes: 64 << 20, DiskLimitBytes: limitBytes * 32 / 31, ChunkBytes: cachetest.HoleBytes, FileSystem: new(cachetest.FileSystem),
+		MemoryLimitBytes: 64 << 20, DiskLimitBytes: limitBytes * 32 / 31,
+		ChunkBytes: cachetest.HoleBytes, FileSystem: new(cachetest.FileSystem),
 	})
 	s.check(err)
 	c.Update(0, []cache.Claim{{Role: cache.RoleOwner, Manifest: &s.manifest}}, time.Minute)
-	for download := c.ReserveDownload(1<<30, cache.RoleSuccessor); download != nil; download = c.ReserveDownload(1<<30, cache.RoleSuccessor) {
+	for download := c.ReserveDownload(1<<30,
+		cache.RoleSuccessor); download != nil; download = c.ReserveDownload(1<<30, cache.RoleSuccessor) {
 		object, _ := s.store.Get(t.Context(), download.Table.ObjectKey(), bucket.Range{})
 		download.Finish(object.Data[download.Range.Offset:])
 	}
@@ -278,9 +312,12 @@ func TestReadsOfAgedShardTakeFewGets(t *testing.T) {
 		"page of two runs": {record.Query{Kind: record.QueryRecords, Key: []byte("0000605")}, 2},
 	} {
 		s, c := newAgedShard(t, 200)
-		test.query.Account, test.query.Collection, test.query.Limit, test.query.Reverse = []byte("alice"), []byte("posts"), 10, true
-		if s.read(c, test.query); len(s.store.keys) != test.expectedGetCount || s.store.roundCount > 1 {
-			t.Errorf("%s: %d rounds with GETs of %v, expected %d GETs at once", name, s.store.roundCount, s.store.keys, test.expectedGetCount)
+		test.query.Account, test.query.Collection, test.query.Limit, test.query.Reverse =
+			[]byte("alice"), []byte("posts"), 10, true
+		s.read(c, test.query)
+		if len(s.store.keys) != test.expectedGetCount || s.store.roundCount > 1 {
+			t.Errorf("%s: %d rounds with GETs of %v, expected %d GETs at once",
+				name, s.store.roundCount, s.store.keys, test.expectedGetCount)
 		}
 	}
 }
@@ -295,7 +332,8 @@ func TestLongScanReadsAhead(t *testing.T) {
 			rowCount, roundCount = rowCount+len(page.Rows), roundCount+s.store.roundCount
 		}
 		if rowCount != 20_000 || roundCount > 2 {
-			t.Errorf("query kind %d returned %d rows in %d rounds of GETs, expected 20000 in 2", query.Kind, rowCount, roundCount)
+			t.Errorf("query kind %d returned %d rows in %d rounds of GETs, expected 20000 in 2",
+				query.Kind, rowCount, roundCount)
 		}
 	}
 }
@@ -306,7 +344,9 @@ func TestRefreshReplacesDeletedHeadRecords(t *testing.T) {
 		s.write("alice", record.Operation{Collection: []byte("posts"), Key: []byte(key), Delete: true})
 	}
 	s.refreshHeads()
-	s.checkQuery(record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10, Reverse: true})
+	s.checkQuery(record.Query{
+		Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10, Reverse: true,
+	})
 	if keys := slices.Compact(s.store.keys); !slices.Equal(keys, []string{s.manifest.Heads[0].ID.ObjectKey()}) {
 		t.Errorf("the list read %v, expected only the heads", keys)
 	}

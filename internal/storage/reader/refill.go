@@ -27,7 +27,8 @@ func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Re
 		if len(cutoffs) == maxRefillCount {
 			break
 		}
-		if key, isShort := view.findShortHead(s, getCollectionRange(collection.Account, collection.Collection)); isShort {
+		key, isShort := view.findShortHead(s, getCollectionRange(collection.Account, collection.Collection))
+		if isShort {
 			cutoffs = append(cutoffs, key)
 		}
 	}
@@ -35,8 +36,12 @@ func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Re
 	_ = s.RunParallel(min(refillParallelism, len(cutoffs)), func(source *Source, index int) error {
 		for ; index < len(cutoffs); index += refillParallelism {
 			key := &cutoffs[index]
-			query := &record.Query{Kind: record.QueryRecords, Account: key.Account, Collection: key.Collection, End: key.Name, Limit: heads.RefillRowCount, Reverse: true}
-			if page, _, _ := view.AppendPage(nil, source, Request{Query: query, Recorder: new(EmptyRangeRecorder)}); len(page) <= heads.MaxHeadBytes {
+			query := &record.Query{
+				Kind: record.QueryRecords, Account: key.Account, Collection: key.Collection, End: key.Name,
+				Limit: heads.RefillRowCount, Reverse: true,
+			}
+			page, _, _ := view.AppendPage(nil, source, Request{Query: query, Recorder: new(EmptyRangeRecorder)})
+			if len(page) <= heads.MaxHeadBytes {
 				pages[index] = page
 			}
 		}
@@ -71,7 +76,8 @@ func listDeletingCollections(s *Source, m *manifest.Manifest, bounds *row.Range)
 		for next, _ := rows.Next(); next != nil; next, _ = rows.Next() {
 			key := row.Key{Account: next.Account, Collection: next.Collection}
 			isWithinBounds := next.Compare(&bounds.Start) >= 0 && next.Compare(&bounds.End) < 0
-			if next.IsTombstone && isWithinBounds && key.Compare(&last) != 0 && !bytes.Equal(key.Collection, row.MaxName) {
+			if next.IsTombstone && isWithinBounds && key.Compare(&last) != 0 &&
+				!bytes.Equal(key.Collection, row.MaxName) {
 				last = key.Clone()
 				collections = append(collections, last)
 			}
@@ -83,7 +89,10 @@ func listDeletingCollections(s *Source, m *manifest.Manifest, bounds *row.Range)
 
 // findShortHead returns the key of a collection's cutoff row if too few records are above it.
 func (v *View) findShortHead(s *Source, collection row.Range) (cutoffKey row.Key, isShort bool) {
-	w := pageWriter{Request: Request{Query: &record.Query{KeysOnly: true}, Recorder: new(EmptyRangeRecorder)}, source: s, view: v, limit: table.MaxHeadRowCount}
+	w := pageWriter{
+		Request: Request{Query: &record.Query{KeysOnly: true}, Recorder: new(EmptyRangeRecorder)}, source: s, view: v,
+		limit: table.MaxHeadRowCount,
+	}
 	resident, lowest, err := w.findResidentLayers(collection, true)
 	if err != nil || !lowest.isPresent {
 		return row.Key{}, false

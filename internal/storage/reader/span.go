@@ -139,10 +139,11 @@ func (s *Source) FetchSpans(spans []Span) ([]StoredSpan, error) {
 		results[index] = StoredSpan{span, fetched[start:]}
 	}
 	return results, s.readInParallel(len(fetched), func(ctx context.Context, index int) error {
-		return s.readExtent(bucket.WithAllocator(ctx, bufferpool.Get), fetched[index].extent, func(stored []byte) error {
-			fetched[index].stored = stored
-			return fetchedSpans[index].verify(fetched[index])
-		})
+		return s.readExtent(bucket.WithAllocator(ctx, bufferpool.Get),
+			fetched[index].extent, func(stored []byte) error {
+				fetched[index].stored = stored
+				return fetchedSpans[index].verify(fetched[index])
+			})
 	})
 }
 

@@ -28,7 +28,9 @@ func (s observedStore) Get(_ context.Context, _ string, part bucket.Range) (buck
 
 func TestSpanReadHoldsNoProcessorDuringGet(t *testing.T) {
 	builder := table.NewBuilder(table.ID{Epoch: 1, Number: 1}, 4096, 0)
-	for _, key := range []row.Key{{Account: []byte("alice")}, {Account: []byte("alice"), Collection: []byte("posts"), Name: []byte("1")}} {
+	for _, key := range []row.Key{
+		{Account: []byte("alice")}, {Account: []byte("alice"), Collection: []byte("posts"), Name: []byte("1")},
+	} {
 		builder.Add(&row.Row{Key: key, Revision: record.Position{Epoch: 1, Index: 1}})
 	}
 	info, object := builder.Finish()

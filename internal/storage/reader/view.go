@@ -74,7 +74,9 @@ type layer struct {
 // visitLayers calls visit for each layer of key.Account, the newest first, until it returns true.
 // With a keyHash, which must be that of key, it may also skip layers that lack key, and visit runs
 // without reading the account.
-func (v *View) visitLayers(s *Source, set runSet, key *row.Key, keyHash *uint64, visit func(layer) (isDone bool, err error)) error {
+func (v *View) visitLayers(
+	s *Source, set runSet, key *row.Key, keyHash *uint64, visit func(layer) (isDone bool, err error),
+) error {
 	m := v.Manifest
 	if v.hidesTables() {
 		return nil
@@ -83,7 +85,8 @@ func (v *View) visitLayers(s *Source, set runSet, key *row.Key, keyHash *uint64,
 	}
 	for index := range len(m.Runs) + 1 {
 		l := layer{isHeads: index == len(m.Runs)}
-		if l.run, l.info = set.findTable(m, index, key); l.info == nil {
+		l.run, l.info = set.findTable(m, index, key)
+		if l.info == nil {
 			continue
 		}
 		var err error
@@ -249,13 +252,18 @@ func findCutoff(s *Source, l layer, bounds row.Range) (cutoff, error) {
 	// maxRowCount bounds the search in an account with many collections, which a higher cutoff ends.
 	const maxRowCount = record.MaxPageLimit
 	bounds.End.Name = row.MaxName
-	c := &scan{source: s, layers: []layer{l}, bounds: bounds, isReverse: true, expectedRowCount: table.MaxHeadRowCount + 1}
+	c := &scan{
+		source: s, layers: []layer{l}, bounds: bounds, isReverse: true, expectedRowCount: table.MaxHeadRowCount + 1,
+	}
 	for rows, rowCount := c.open(nil), 0; ; rowCount++ {
 		switch next, err := rows.Next(); {
 		case next == nil:
 			return cutoff{}, err
 		case heads.IsCutoff(next):
-			return cutoff{true, row.Key{Account: next.Account, Collection: next.Collection, Name: row.GetSuccessor(next.Name)}, heads.CountRecordsBelow(next)}, nil
+			return cutoff{
+				true, row.Key{Account: next.Account, Collection: next.Collection, Name: row.GetSuccessor(next.Name)},
+				heads.CountRecordsBelow(next),
+			}, nil
 		case rowCount == maxRowCount:
 			return cutoff{isPresent: true, key: next.Key}, nil
 		}
@@ -263,7 +271,9 @@ func findCutoff(s *Source, l layer, bounds row.Range) (cutoff, error) {
 }
 
 // FindRequest returns the outcome of a request that the tables of m hold.
-func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (outcome dedupe.Outcome, isFound bool, err error) {
+func FindRequest(
+	s *Source, m *manifest.Manifest, request dedupe.Key,
+) (outcome dedupe.Outcome, isFound bool, err error) {
 	key := request.GetRowKey()
 	var tables []*table.Info
 	for _, run := range m.Runs {

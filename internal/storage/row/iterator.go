@@ -29,7 +29,8 @@ func (c *concatenation) Next() (*Row, error) {
 			return nil, nil
 		}
 		var err error
-		if c.current, err = c.open(c.nextIndex); err != nil {
+		c.current, err = c.open(c.nextIndex)
+		if err != nil {
 			return nil, err
 		}
 		c.nextIndex++

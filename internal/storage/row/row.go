@@ -48,7 +48,8 @@ func (k *Key) IsAccount() bool { return len(k.Account) > 0 && len(k.Collection) 
 
 // Hash returns the hash that table filters hold. It is part of the stored format.
 func (k *Key) Hash() uint64 {
-	return bits.RotateLeft64(xxhash.Sum64(k.Account), 42) ^ bits.RotateLeft64(xxhash.Sum64(k.Collection), 21) ^ xxhash.Sum64(k.Name)
+	return bits.RotateLeft64(xxhash.Sum64(k.Account),
+		42) ^ bits.RotateLeft64(xxhash.Sum64(k.Collection), 21) ^ xxhash.Sum64(k.Name)
 }
 
 // Clone returns a key that shares no memory with k.

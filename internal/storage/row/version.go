@@ -34,7 +34,8 @@ func (k *Key) GetFirstVersionKey() Key {
 // GetVersionKey returns the key of the version row for r, which the write at replacement has replaced.
 func (r *Row) GetVersionKey(replacement record.Position) Key {
 	key := r.GetFirstVersionKey()
-	key.Name = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key.Name, ^replacement.Index), uint32(replacement.Epoch))
+	key.Name = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key.Name, ^replacement.Index),
+		uint32(replacement.Epoch))
 	key.Name = codec.AppendBool(binary.BigEndian.AppendUint64(key.Name, ^r.Revision.Index), r.IsTombstone)
 	return key
 }
@@ -44,7 +45,9 @@ func (k *Key) ParseVersionKey() (original Key, replacement record.Position) {
 	collection, rest, _ := bytes.Cut(k.Name, []byte{0})
 	name, suffix, _ := bytes.Cut(rest, []byte{0})
 	if len(suffix) == versionSuffixBytes {
-		replacement = record.Position{Epoch: record.Epoch(binary.BigEndian.Uint32(suffix[8:])), Index: ^binary.BigEndian.Uint64(suffix)}
+		replacement = record.Position{
+			Epoch: record.Epoch(binary.BigEndian.Uint32(suffix[8:])), Index: ^binary.BigEndian.Uint64(suffix),
+		}
 	}
 	return Key{k.Account, collection, name}, replacement
 }
@@ -52,7 +55,9 @@ func (k *Key) ParseVersionKey() (original Key, replacement record.Position) {
 // GetOriginal returns the row that the version row r keeps, and the revision that replaced it.
 func (r *Row) GetOriginal() (original Row, replacement record.Position) {
 	key, replacement := r.ParseVersionKey()
-	return Row{Key: key, Value: r.Value, Revision: r.Revision, IsTombstone: bytes.HasSuffix(r.Name, []byte{1})}, replacement
+	return Row{
+		Key: key, Value: r.Value, Revision: r.Revision, IsTombstone: bytes.HasSuffix(r.Name, []byte{1}),
+	}, replacement
 }
 
 // FullMerger is an ascending Merge that also returns the replaced rows of each key, the newest first.
@@ -80,11 +85,13 @@ func (f *FullMerger) Next() (next *Row, replacement record.Position, err error) 
 	if err != nil || len(m.heap) == 0 {
 		return nil, replacement, err
 	}
-	if next = m.heap[0].row; !f.replacement.IsZero() && next.Compare(&f.previousKey) == 0 {
+	next = m.heap[0].row
+	if !f.replacement.IsZero() && next.Compare(&f.previousKey) == 0 {
 		replacement, f.replacement = f.replacement, next.Revision
 		return next, replacement, nil
 	}
-	if f.replacement = (record.Position{}); f.absorbDeletions(next, 0) {
+	f.replacement = (record.Position{})
+	if f.absorbDeletions(next, 0) {
 		f.replacement = next.Revision
 		f.previousKey.Set(&next.Key)
 	}

@@ -155,7 +155,9 @@ func (b *Block) compareKey(index int, key *row.Key) int {
 
 // search returns the index of the first row from start on that is at or after key.
 func (b *Block) search(start int, key *row.Key) int {
-	return start + sort.Search(b.getRowCount()-start, func(offset int) bool { return b.compareKey(start+offset, key) >= 0 })
+	return start + sort.Search(b.getRowCount()-start, func(offset int) bool {
+		return b.compareKey(start+offset, key) >= 0
+	})
 }
 
 // SearchRange returns the rows within bounds.

@@ -58,7 +58,9 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 	b.metadata.reset()
 	*b = Builder{
 		info: Info{ID: id}, blockBytes: blockBytes, partitionBytes: blockBytes / partitionDivisor,
-		blocks:   blockWriter{data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0]},
+		blocks: blockWriter{
+			data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0],
+		},
 		metadata: b.metadata, compressor: compressor{buffer: b.compressor.buffer},
 		keys: b.keys, keyData: b.keyData[:0],
 	}
@@ -239,7 +241,8 @@ func (b *Builder) finishBlock() {
 		finish = b.finishKeyBlock
 	}
 	entry := finish()
-	storedBytes, decodedBytes := entry.StoredBytes+entry.Values.StoredBytes, entry.DecodedBytes+entry.Values.DecodedBytes
+	storedBytes := entry.StoredBytes + entry.Values.StoredBytes
+	decodedBytes := entry.DecodedBytes + entry.Values.DecodedBytes
 	// Rounding up keeps a share positive whenever the block has such rows.
 	scale := func(size int) int64 { return int64((size*storedBytes + decodedBytes - 1) / decodedBytes) }
 	b.info.TombstoneBytes += scale(b.tombstoneBytes)

@@ -36,10 +36,12 @@ const (
 var (
 	encoders = sync.Pool{New: func() any {
 		return mustSucceed(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(encoderWindowBytes), zstd.WithAllLitEntropyCompression(true)))
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(encoderWindowBytes),
+			zstd.WithAllLitEntropyCompression(true)))
 	}}
 	decoders = sync.Pool{New: func() any {
-		return mustSucceed(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockBytes)))
+		return mustSucceed(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
+			zstd.WithDecoderMaxMemory(maxBlockBytes)))
 	}}
 )
 
@@ -117,7 +119,8 @@ func isRandom(block []byte) bool {
 // VerifyBlock checks the length and checksum of the stored bytes of the block at location.
 func VerifyBlock(info *Info, location Location, stored []byte) error {
 	if len(stored) != location.StoredBytes || len(stored) < blockTrailerBytes {
-		return fmt.Errorf("%w: the block at offset %d has %d bytes, expected %d", codec.ErrMalformed, location.Offset, len(stored), location.StoredBytes)
+		return fmt.Errorf("%w: the block at offset %d has %d bytes, expected %d",
+			codec.ErrMalformed, location.Offset, len(stored), location.StoredBytes)
 	}
 	end, offset := len(stored)-4, location.Offset
 	if keyOffset := offset - info.GetKeyLocation().Offset; keyOffset >= 0 {
@@ -127,7 +130,8 @@ func VerifyBlock(info *Info, location Location, stored []byte) error {
 	case checksum != info.ID.computeChecksum(offset, stored[:end]):
 		return fmt.Errorf("%w: the block at offset %d fails its checksum", codec.ErrMalformed, location.Offset)
 	case checksum != location.Checksum && !info.IsVersion1():
-		return fmt.Errorf("%w: the block at offset %d belongs to another table than the manifest names", codec.ErrMalformed, location.Offset)
+		return fmt.Errorf("%w: the block at offset %d belongs to another table than the manifest names",
+			codec.ErrMalformed, location.Offset)
 	}
 	return nil
 }

@@ -81,7 +81,8 @@ func parseDirectory(encoded []byte, hasSummaries bool) (directory, error) {
 func readAccount(d *codec.Decoder, hasSummaries bool, dst *Account) (sharedLength uint64, suffix []byte) {
 	sharedLength, suffix = d.ReadUvarint(), d.ReadBytes()
 	dst.Revision, dst.DeletionIndex = readRevision(d), d.ReadUvarint()
-	if dst.hasSummaries = hasSummaries; hasSummaries {
+	dst.hasSummaries = hasSummaries
+	if hasSummaries {
 		dst.summaries = d.ReadBytes()
 	}
 	return sharedLength, suffix

@@ -120,7 +120,8 @@ func (i *Info) GetRange() row.Range {
 // AppendInfo appends the encoding of info, without its shard.
 func AppendInfo(dst []byte, info *Info) []byte {
 	for _, value := range [...]uint64{
-		uint64(info.ID.Epoch), info.ID.Number, uint64(info.DataBytes), uint64(info.MetadataBytes), uint64(info.RowCount),
+		uint64(info.ID.Epoch), info.ID.Number, uint64(info.DataBytes),
+		uint64(info.MetadataBytes), uint64(info.RowCount),
 		uint64(info.TombstoneBytes), uint64(info.RequestBytes), uint64(info.MaxRequestTimeMs), info.MaxDeletionIndex,
 	} {
 		dst = codec.AppendUvarint(dst, value)
@@ -167,7 +168,8 @@ func ReadInfo(d *codec.Decoder, shard record.ShardID) *Info {
 	}
 	info := &Info{
 		ID:        ID{shard, record.Epoch(d.ReadUvarint()), d.ReadUvarint()},
-		DataBytes: readSize(), MetadataBytes: readSize(), RowCount: readSize(), TombstoneBytes: readSize(), RequestBytes: readSize(),
+		DataBytes: readSize(), MetadataBytes: readSize(), RowCount: readSize(),
+		TombstoneBytes: readSize(), RequestBytes: readSize(),
 		MaxRequestTimeMs: int64(d.ReadUvarint()), MaxDeletionIndex: d.ReadUvarint(),
 		MetadataChecksum: d.ReadUint32(), First: row.ReadKey(d), Last: row.ReadKey(d),
 	}

@@ -169,7 +169,8 @@ type ValueBlock struct{ content, buffer []byte }
 func (b *ValueBlock) Decode(location Location, stored []byte) (err error) {
 	b.content, err = decompressBlock(location, stored, &b.buffer)
 	if err == nil && len(b.content) != location.DecodedBytes {
-		err = fmt.Errorf("%w: %d bytes of values, expected %d", codec.ErrMalformed, len(b.content), location.DecodedBytes)
+		err = fmt.Errorf("%w: %d bytes of values, expected %d",
+			codec.ErrMalformed, len(b.content), location.DecodedBytes)
 	}
 	return describeBlockError(location, err)
 }

@@ -41,7 +41,9 @@ func (w *metadataWriter) reset() {
 
 func (w *metadataWriter) beginPartition() {
 	w.index, w.hashes = blockWriter{data: w.index.data[:0], offsets: w.index.offsets[:0]}, w.hashes[:0]
-	w.directory = directoryWriter{data: w.directory.data[:0], restarts: w.directory.restarts[:0], lastName: w.directory.lastName[:0]}
+	w.directory = directoryWriter{
+		data: w.directory.data[:0], restarts: w.directory.restarts[:0], lastName: w.directory.lastName[:0],
+	}
 	if len(w.account.Account) > 0 {
 		w.directory.add(&w.account)
 	}
@@ -72,7 +74,8 @@ func (w *metadataWriter) addRow(next *row.Row) {
 	if !isSummarized(next.Collection) {
 		return
 	}
-	if w.summaries.add(&next.Key); w.summaries.rowCount <= MaxHeadRowCount {
+	w.summaries.add(&next.Key)
+	if w.summaries.rowCount <= MaxHeadRowCount {
 		w.headRowCount++
 	}
 }

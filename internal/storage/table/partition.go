@@ -12,7 +12,8 @@ var (
 	// version1Format encloses the only partition of a table without a root.
 	version1Format = codec.Format{Magic: "QTBL", Version: 1}
 
-	errOtherMetadata = fmt.Errorf("%w: the table metadata differs from the checksum in the manifest", codec.ErrMalformed)
+	errOtherMetadata = fmt.Errorf("%w: the table metadata differs from the checksum in the manifest",
+		codec.ErrMalformed)
 )
 
 // getRootFormat returns version 2 for a table without blocks, whose versions 2 and 3 do not differ.
@@ -65,7 +66,8 @@ type Partition struct {
 // Parse verifies the bytes at a location from the table's Root. p then aliases stored.
 func (p *Partition) Parse(info *Info, location Location, stored []byte) (err error) {
 	if info.IsVersion1() {
-		if stored, err = version1Format.Open(stored); err != nil {
+		stored, err = version1Format.Open(stored)
+		if err != nil {
 			return fmt.Errorf("table metadata: %w", err)
 		}
 	}
@@ -108,6 +110,8 @@ func (r *Root) IterateAccounts(bounds *row.Range, loadPartition func(index int) 
 		if distance > 0 {
 			rest.Start.Account = row.GetSuccessor(r.GetLastKey(start + distance - 1).Account)
 		}
-		return &directoryIterator{decoder: p.directory.seek(rest.Start.Account), bounds: &rest, hasSummaries: p.directory.hasSummaries}, nil
+		return &directoryIterator{
+			decoder: p.directory.seek(rest.Start.Account), bounds: &rest, hasSummaries: p.directory.hasSummaries,
+		}, nil
 	})
 }

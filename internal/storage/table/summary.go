@@ -58,7 +58,8 @@ func (w *summaryWriter) finishCollection() {
 		return
 	}
 	sharedLength := countSharedBytes(w.first, w.last)
-	w.data = codec.AppendUvarint(binary.LittleEndian.AppendUint16(w.data, hashCollection(w.collection)), uint64(w.rowCount))
+	w.data = codec.AppendUvarint(binary.LittleEndian.AppendUint16(w.data, hashCollection(w.collection)),
+		uint64(w.rowCount))
 	w.data = codec.AppendBytes(append(codec.AppendBytes(w.data, w.first), byte(sharedLength)), w.last[sharedLength:])
 	w.rowCount = 0
 }
@@ -78,7 +79,11 @@ func (a *Account) FindSummary(collection []byte) (summary Summary, isKnown bool)
 	}
 	expectedHash := hashCollection(collection)
 	for d := codec.NewDecoder(a.summaries); d.Len() > 0; {
-		hash, rowCount, first, sharedLength, suffix := d.ReadFixed(2), int(d.ReadUvarint()), d.ReadBytes(), int(d.ReadUint8()), d.ReadBytes()
+		hash := d.ReadFixed(2)
+		rowCount := int(d.ReadUvarint())
+		first := d.ReadBytes()
+		sharedLength := int(d.ReadUint8())
+		suffix := d.ReadBytes()
 		switch {
 		case d.Failed() || rowCount <= 0 || len(first) == 0 || first[len(first)-1] == 0 || sharedLength > len(first):
 			return Summary{}, false

@@ -29,7 +29,10 @@ func newTestBuilder(blockBytes int, separatesKeys bool) *Builder {
 
 func buildTable(builder *Builder, accountCount int, generateValue func() []byte) (*Info, []byte) {
 	for index := range accountCount {
-		next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}, Revision: record.Position{Epoch: 1, Index: uint64(index + 1)}}
+		next := row.Row{
+			Key:      row.Key{Account: fmt.Appendf(nil, "account-%05d", index)},
+			Revision: record.Position{Epoch: 1, Index: uint64(index + 1)},
+		}
 		builder.Add(&next)
 		next.Collection, next.Name, next.Value = []byte("posts"), []byte("key"), generateValue()
 		builder.Add(&next)
@@ -63,7 +66,8 @@ func appendRows(rows []row.Row, info *Info, object []byte, block *Block) ([]row.
 		block.ReadRow(index, &next)
 		if pointer := block.LocateValue(index); !pointer.IsZero() {
 			stored := object[pointer.Block.Offset:pointer.Block.End()]
-			if err := cmp.Or(VerifyBlock(info, pointer.Block, stored), values.Decode(pointer.Block, stored)); err != nil {
+			err := cmp.Or(VerifyBlock(info, pointer.Block, stored), values.Decode(pointer.Block, stored))
+			if err != nil {
 				return nil, err
 			}
 			next.Value = values.GetValue(&pointer)
@@ -81,13 +85,17 @@ func TestRowsSurviveEncoding(t *testing.T) {
 	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
 		for seed := range uint64(130) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			drawName := func(count int) []byte { return bytes.Repeat(fmt.Append(nil, random.IntN(count)), 1+int(seed%7)) }
+			drawName := func(count int) []byte {
+				return bytes.Repeat(fmt.Append(nil, random.IntN(count)), 1+int(seed%7))
+			}
 			expected := make([]row.Row, 1+random.IntN(400))
 			for index := range expected {
 				next := &expected[index]
 				next.Key = row.Key{Account: drawName(12), Collection: drawName(3), Name: drawName(1000)}
 				// The seeds cover every width of a column.
-				next.Revision = record.Position{Epoch: record.Epoch(random.Uint32() >> (seed % 33)), Index: random.Uint64() >> (seed % 65)}
+				next.Revision = record.Position{
+					Epoch: record.Epoch(random.Uint32() >> (seed % 33)), Index: random.Uint64() >> (seed % 65),
+				}
 				next.IsTombstone = random.IntN(4) == 0
 				if !next.IsTombstone {
 					next.Value = bytes.Repeat(drawName(1000), random.IntN(4)*random.IntN(30))
@@ -104,7 +112,8 @@ func TestRowsSurviveEncoding(t *testing.T) {
 			}
 			actual, err := readTable(builder.Finish())
 			if err != nil || fmt.Sprint(actual) != fmt.Sprint(expected) {
-				t.Fatalf("seed %d: %d rows were read with the error %v, and differ from the %d written", seed, len(actual), err, len(expected))
+				t.Fatalf("seed %d: %d rows were read with the error %v, and differ from the %d written",
+					seed, len(actual), err, len(expected))
 			}
 			builder.Release()
 		}
@@ -160,8 +169,12 @@ func TestPartitionSizeIsBounded(t *testing.T) {
 		hasRecords, builder := variant%2 == 0, newTestBuilder(blockBytes, variant >= 2)
 		for index := range 50_000 {
 			next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}}
-			if builder.Add(&next); hasRecords || index == 0 {
-				builder.Add(&row.Row{Key: row.Key{Account: next.Account, Collection: []byte("posts"), Name: []byte("key")}, Value: make([]byte, 200)})
+			builder.Add(&next)
+			if hasRecords || index == 0 {
+				builder.Add(&row.Row{
+					Key:   row.Key{Account: next.Account, Collection: []byte("posts"), Name: []byte("key")},
+					Value: make([]byte, 200),
+				})
 			}
 		}
 		info, object := builder.Finish()
@@ -221,13 +234,15 @@ func checkCompression(t *testing.T, separatesKeys bool) {
 		"random":          {generateRandom, 1060},
 		"repeated random": {func() []byte { return repeated }, 100},
 		"text after random": {func() []byte {
-			if count++; count > 500 {
+			count++
+			if count > 500 {
 				return bytes.Repeat([]byte("text "), 200)
 			}
 			return generateRandom()
 		}, 580},
 	} {
-		if info, _ := buildTable(newTestBuilder(blockBytes, separatesKeys), 1000, test.generateValue); info.SizeBytes() > 1000*test.maxBytes {
+		info, _ := buildTable(newTestBuilder(blockBytes, separatesKeys), 1000, test.generateValue)
+		if info.SizeBytes() > 1000*test.maxBytes {
 			t.Errorf("%s values take %d bytes each, expected at most %d", name, info.SizeBytes()/1000, test.maxBytes)
 		}
 	}
@@ -248,7 +263,9 @@ func FuzzMetadata(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, separatesKeys bool, payload []byte) {
 		info, object := buildSmallTable(separatesKeys, "value")
-		metadata, whole, format := parseTestMetadata(info, object), Location{StoredBytes: len(object)}, info.getRootFormat()
+		metadata := parseTestMetadata(info, object)
+		whole := Location{StoredBytes: len(object)}
+		format := info.getRootFormat()
 		key, changed := &row.Key{Account: []byte("account-00001"), Collection: []byte("posts")}, *info
 		changed.MetadataChecksum = info.ID.computeChecksum(info.GetRootLocation().Offset, payload)
 		root, partition := new(Root), new(Partition)
@@ -263,7 +280,9 @@ func FuzzMetadata(f *testing.F) {
 		account.FindSummary(key.Collection)
 		partition.MayContain(key.Hash())
 		partition.SearchRange(&row.Everything)
-		drainRows(metadata.root.IterateAccounts(&row.Range{Start: *key, End: row.Everything.End}, func(int) (*Partition, error) { return partition, nil }))
+		drainRows(metadata.root.IterateAccounts(&row.Range{
+			Start: *key, End: row.Everything.End,
+		}, func(int) (*Partition, error) { return partition, nil }))
 	})
 }
 
@@ -274,7 +293,9 @@ func FuzzBlock(f *testing.F) {
 	for variant, blockBytes := range []int{100, 400, 400, 32 << 10} {
 		builder := newTestBuilder(blockBytes, variant >= 2)
 		builder.Add(&row.Row{Key: row.Key{Account: []byte("a")}})
-		builder.Add(&row.Row{Key: row.Key{Account: []byte("a"), Collection: bytes.Repeat([]byte("c"), 1+blockBytes/100)}})
+		builder.Add(&row.Row{
+			Key: row.Key{Account: []byte("a"), Collection: bytes.Repeat([]byte("c"), 1+blockBytes/100)},
+		})
 		info, object := buildTable(builder, 20, func() []byte { return []byte("value value value") })
 		infos, objects = append(infos, info), append(objects, object)
 		entry := parseTestMetadata(info, object).GetEntry(0)
@@ -283,7 +304,8 @@ func FuzzBlock(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, variant uint8, stored []byte) {
 		info, object := infos[int(variant)%len(infos)], objects[int(variant)%len(infos)]
 		var block Block
-		if len(stored) >= blockTrailerBytes && block.Decode(new(parseTestMetadata(info, object).GetEntry(0)), stored) == nil {
+		if len(stored) >= blockTrailerBytes &&
+			block.Decode(new(parseTestMetadata(info, object).GetEntry(0)), stored) == nil {
 			block.SearchRange(&row.Everything)
 			_, _ = appendRows(nil, info, object, &block)
 		}

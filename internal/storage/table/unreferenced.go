@@ -7,7 +7,9 @@ import (
 
 // ReadVersion1Revision returns the highest account revision in a table of format version 1, without
 // its Info. Any other or a damaged object gives zero. The only errors are those of readRange.
-func ReadVersion1Revision(sizeBytes int64, readRange func(offset, length int64) ([]byte, error)) (record.Position, error) {
+func ReadVersion1Revision(
+	sizeBytes int64, readRange func(offset, length int64) ([]byte, error),
+) (record.Position, error) {
 	footer, err := readRange(max(0, sizeBytes-footerBytes), footerBytes)
 	d := codec.NewDecoder(footer)
 	metadataBytes := int64(d.ReadUint32())

@@ -115,7 +115,9 @@ func TestBackfillLosesEveryRace(t *testing.T) {
 }
 
 func TestBackfillResumesFromTornStateAndEndsWithRetention(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2, NodeArguments: []string{"--history-retention=15s"}})
+	f := startFixture(t, devcluster.Config{
+		NodeCount: 3, ShardCount: 2, NodeArguments: []string{"--history-retention=15s"},
+	})
 	ctx, state := clustertest.NewContext(t), new(bytes.Buffer)
 	options := client.BackfillOptions{Since: time.Now(), State: state}
 	write := client.Write{Account: "alice", Operations: []client.Operation{{Collection: "c", Key: "k"}}}
@@ -143,7 +145,9 @@ func TestBackfillResumesFromTornStateAndEndsWithRetention(t *testing.T) {
 func TestImportOfScatteredKeysKeepsChanges(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
 	put, since := formatImportLine, formatTime(time.Now())
-	backfill := []string{"import", "--keep-changes-since", since, "--state-file", filepath.Join(t.TempDir(), "state"), "-"}
+	backfill := []string{
+		"import", "--keep-changes-since", since, "--state-file", filepath.Join(t.TempDir(), "state"), "-",
+	}
 	expected, first, second := map[string]string{}, new(bytes.Buffer), new(bytes.Buffer)
 	for index := range 5000 {
 		key := fmt.Sprintf("%04d", index)

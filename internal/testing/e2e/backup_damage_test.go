@@ -148,7 +148,8 @@ func (f *backupFixture) checkRepair(prefix, fault string, earlierCount, keepCoun
 		warnings += f.runBackup(copied, keepCount)
 	}
 	if err := restoreNewest(t, copied, memstore.New()); err != nil || !strings.Contains(warnings, damaged.Key) {
-		t.Errorf("%s was %s; %d backups warned of %q, and the restore returned %v", damaged.Key, fault, runCount, warnings, err)
+		t.Errorf("%s was %s; %d backups warned of %q, and the restore returned %v",
+			damaged.Key, fault, runCount, warnings, err)
 	}
 }
 
@@ -223,6 +224,7 @@ func TestDestinationInsideAClusterOrBackupIsRefused(t *testing.T) {
 	runBackup("--to", sibling).expectSuccess()
 	runBackup("--to", sibling+"/shards/0").expectFailure("prefix of a backup")
 	for _, destination := range []string{sibling + "/restored", f.Bucket.Location + "/restored"} {
-		f.runCommand("", "restore", "--from", sibling, "--from-endpoint", f.Bucket.URL, "--to", destination).expectFailure("is inside")
+		f.runCommand("", "restore", "--from", sibling, "--from-endpoint", f.Bucket.URL,
+			"--to", destination).expectFailure("is inside")
 	}
 }

@@ -42,8 +42,10 @@ func (f *fixture) appendRecords(log *appendLog, count int) {
 		writers.Go(func() {
 			for range count {
 				key := formatAppendKey(len(log[account]))
-				revision, err := f.client.Put(clustertest.NewContext(f.t), fmt.Sprint(account), "posts", key, []byte(strings.Repeat(key, 50)))
-				if log[account] = append(log[account], revision); err != nil {
+				revision, err := f.client.Put(clustertest.NewContext(f.t),
+					fmt.Sprint(account), "posts", key, []byte(strings.Repeat(key, 50)))
+				log[account] = append(log[account], revision)
+				if err != nil {
 					f.t.Error(err)
 				}
 			}
@@ -74,7 +76,8 @@ func (f *fixture) checkPrefixes(flushed, written *appendLog) {
 		for record, err := range f.client.Export(clustertest.NewContext(f.t), fmt.Sprint(account)) {
 			requireSuccess(f.t, err)
 			key := formatAppendKey(count)
-			if count == len(written[account]) || record.Key != key || string(record.Value) != strings.Repeat(key, 50) || record.Revision != written[account][count] {
+			if count == len(written[account]) || record.Key != key ||
+				string(record.Value) != strings.Repeat(key, 50) || record.Revision != written[account][count] {
 				f.t.Fatalf("record %d of account %d is %+v", count, account, record)
 			}
 			count++
@@ -95,11 +98,13 @@ func (f *fixture) startRestored(url string) *fixture {
 	f.runCommand("", "verify", "--bucket", url, "--bucket-endpoint", f.Bucket.URL).expectSuccess()
 	// The unused stand-in gives the nodes static credentials.
 	cluster := clustertest.Start(f.t, devcluster.Config{
-		NodeCount: 3, RackCount: 3, ShardCount: backupSourceConfig.ShardCount, NodeArguments: []string{"--bucket", url, "--bucket-endpoint", f.Bucket.URL},
+		NodeCount: 3, RackCount: 3, ShardCount: backupSourceConfig.ShardCount,
+		NodeArguments: []string{"--bucket", url, "--bucket-endpoint", f.Bucket.URL},
 	})
 	restored := newFixture(f.t, cluster)
 	restored.waitUntilHealthy()
-	if report := restored.getStatus(); report.ClusterID == f.getStatus().ClusterID || len(report.Nodes) != 3 || len(report.LossReports) > 0 {
+	report := restored.getStatus()
+	if report.ClusterID == f.getStatus().ClusterID || len(report.Nodes) != 3 || len(report.LossReports) > 0 {
 		f.t.Errorf("the restored cluster is %+v", report)
 	}
 	return restored
@@ -123,14 +128,19 @@ func TestBackupUnderLoadAndFaultsRestoresAPrefixWithNewRevisions(t *testing.T) {
 	})
 	stopLoad := func() { isStopped.Store(true); load.Wait() }
 	defer stopLoad()
-	f.setBucketSettings(`{"get_error_ratio": 0.1, "put_error_ratio": 0.1, "put_lost_response_ratio": 0.1, "get_truncated_ratio": 0.1, "get_latency_ms": [20, 200]}`)
+	f.setBucketSettings(
+		`{"get_error_ratio": 0.1, "put_error_ratio": 0.1, "put_lost_response_ratio": 0.1, ` +
+			`"get_truncated_ratio": 0.1, "get_latency_ms": [20, 200]}`)
 	f.signalNode("n1", syscall.SIGKILL)
 	for range 2 {
-		f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL, "--to", "s3://qshard/backup", "--keep=1").expectSuccess()
+		f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL,
+			"--to", "s3://qshard/backup", "--keep=1").expectSuccess()
 	}
 	restore := []string{"restore", "--from", "s3://qshard/backup", "--from-endpoint", f.Bucket.URL, "--to", restoredURL}
 	f.runCommand("", restore...).expectSuccess()
-	f.setBucketSettings(`{"get_error_ratio": 0, "put_error_ratio": 0, "put_lost_response_ratio": 0, "get_truncated_ratio": 0, "get_latency_ms": [2, 10]}`)
+	f.setBucketSettings(
+		`{"get_error_ratio": 0, "put_error_ratio": 0, "put_lost_response_ratio": 0, ` +
+			`"get_truncated_ratio": 0, "get_latency_ms": [2, 10]}`)
 	f.runCommand("", restore...).expectFailure("holds a cluster")
 	restored := f.startRestored(restoredURL)
 	stopLoad()
@@ -140,7 +150,8 @@ func TestBackupUnderLoadAndFaultsRestoresAPrefixWithNewRevisions(t *testing.T) {
 	restored.appendRecords(&rewritten, 1)
 	for account, revisions := range written {
 		if rewritten[account][0] <= slices.Max(revisions) {
-			t.Errorf("the restored cluster gave revision %s, and the source has reached %s", rewritten[account][0], slices.Max(revisions))
+			t.Errorf("the restored cluster gave revision %s, and the source has reached %s",
+				rewritten[account][0], slices.Max(revisions))
 		}
 	}
 	f.checkPrefixes(&written, &written)
@@ -167,7 +178,9 @@ func (s hookedStore) Put(ctx context.Context, key string, data []byte, expectedE
 }
 
 // runInterrupted interrupts a transfer after ever more requests to the destination, until one run succeeds.
-func runInterrupted(t *testing.T, source, destination bucket.Store, run func(context.Context, *backup.Transfer) (backup.Result, error)) backup.Result {
+func runInterrupted(
+	t *testing.T, source, destination bucket.Store, run func(context.Context, *backup.Transfer) (backup.Result, error),
+) backup.Result {
 	for limit := int64(1); ; limit++ {
 		ctx, cancel := context.WithCancel(t.Context())
 		var requestCount atomic.Int64
@@ -177,7 +190,8 @@ func runInterrupted(t *testing.T, source, destination bucket.Store, run func(con
 			}
 			return ctx.Err()
 		}}))
-		if cancel(); !errors.Is(err, context.Canceled) {
+		cancel()
+		if !errors.Is(err, context.Canceled) {
 			requireSuccess(t, err)
 			return result
 		}
@@ -193,9 +207,10 @@ func TestGenerationsAreIncrementalAndSurviveInterruptions(t *testing.T) {
 	for _, count := range []int{100, 1, 1} {
 		f.appendRecords(&written, count)
 		f.waitForFlush()
-		result = runInterrupted(t, source, copied, func(ctx context.Context, transfer *backup.Transfer) (backup.Result, error) {
-			return transfer.Backup(ctx, 2)
-		})
+		result = runInterrupted(t, source, copied,
+			func(ctx context.Context, transfer *backup.Transfer) (backup.Result, error) {
+				return transfer.Backup(ctx, 2)
+			})
 		generations = append(generations, written)
 	}
 	objects, err := copied.List(t.Context(), "")
@@ -206,7 +221,8 @@ func TestGenerationsAreIncrementalAndSurviveInterruptions(t *testing.T) {
 	}
 	// Each record takes about 360 bytes.
 	if limit := int64(backupAccountCount * 102 * 450); storedBytes > limit || len(result.GenerationTimes) != 2 {
-		t.Errorf("the backup has %d bytes in %d generations, expected at most %d in 2", storedBytes, len(result.GenerationTimes), limit)
+		t.Errorf("the backup has %d bytes in %d generations, expected at most %d in 2",
+			storedBytes, len(result.GenerationTimes), limit)
 	}
 	// Without PUTs, no failover or checkpoint can change the source between the next two backups.
 	f.setBucketSettings(`{"put_conflict_ratio": 1}`)
@@ -217,9 +233,10 @@ func TestGenerationsAreIncrementalAndSurviveInterruptions(t *testing.T) {
 		t.Errorf("a backup of unchanged data copied %d objects: %v", unchanged.CopiedCount.Load(), err)
 	}
 	f.setBucketSettings(`{"put_conflict_ratio": 0}`)
-	runInterrupted(t, copied, f.openStore(restoredURL), func(ctx context.Context, transfer *backup.Transfer) (backup.Result, error) {
-		return transfer.Restore(ctx, result.GenerationTimes[0])
-	})
+	runInterrupted(t, copied, f.openStore(restoredURL),
+		func(ctx context.Context, transfer *backup.Transfer) (backup.Result, error) {
+			return transfer.Restore(ctx, result.GenerationTimes[0])
+		})
 	f.startRestored(restoredURL).checkPrefixes(&generations[1], &generations[1])
 }
 
@@ -248,10 +265,12 @@ func TestBackupFollowsMergesAndRefusesLostTables(t *testing.T) {
 		}}, copied).Backup(t.Context(), 1)
 		return err
 	}
-	if err := runBackup(func(string) error { return bucket.ErrNotFound }); !errors.Is(err, client.ErrDataCorrupt) || !strings.Contains(err.Error(), prefix+"tables/") {
+	if err := runBackup(func(string) error { return bucket.ErrNotFound }); !errors.Is(err, client.ErrDataCorrupt) ||
+		!strings.Contains(err.Error(), prefix+"tables/") {
 		t.Errorf("a backup with a lost table returned %v", err)
 	}
-	if _, err := backup.NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{}); err == nil || !strings.Contains(err.Error(), "skipped 1 of 8 shards") {
+	if _, err := backup.NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{}); err == nil ||
+		!strings.Contains(err.Error(), "skipped 1 of 8 shards") {
 		t.Errorf("the restore of a failed backup returned %v", err)
 	}
 
@@ -261,7 +280,8 @@ func TestBackupFollowsMergesAndRefusesLostTables(t *testing.T) {
 	eraseAccount := sync.OnceValue(func() error {
 		ctx := clustertest.NewContext(t)
 		_, err := f.client.DeleteAccount(ctx, "deleted")
-		for err == nil && !slices.ContainsFunc(tables, func(table bucket.ObjectInfo) bool { return checkExists(table.Key) != nil }) {
+		for err == nil && !slices.ContainsFunc(tables,
+			func(table bucket.ObjectInfo) bool { return checkExists(table.Key) != nil }) {
 			err = ctx.Err()
 		}
 		return err
@@ -271,7 +291,8 @@ func TestBackupFollowsMergesAndRefusesLostTables(t *testing.T) {
 	requireSuccess(t, err)
 	restored := f.startRestored(restoredURL)
 	restored.checkPrefixes(&written, &written)
-	if _, err := restored.client.Get(clustertest.NewContext(t), "deleted", "posts", "1"); !errors.Is(err, client.ErrNotFound) {
+	if _, err := restored.client.Get(clustertest.NewContext(t),
+		"deleted", "posts", "1"); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("a read of the deleted account returned %v", err)
 	}
 }

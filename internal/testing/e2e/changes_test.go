@@ -42,7 +42,8 @@ func (logs accountLogs) addLines(t *testing.T, output string) accountLogs {
 			Operations    []struct{ Value string }
 		}
 		requireSuccess(t, json.Unmarshal([]byte(line), &change))
-		logs.addWrite(change.Account, change.Revision, append(change.Operations, struct{ Value string }{change.Kind})[0].Value)
+		logs.addWrite(change.Account, change.Revision,
+			append(change.Operations, struct{ Value string }{change.Kind})[0].Value)
 	}
 	return logs
 }
@@ -66,7 +67,8 @@ func TestStreamIsExactAcrossFailoverCheckpointsAndColdStart(t *testing.T) {
 		}
 	}
 	resume := func() {
-		resumed.addLines(t, f.runCommand("", "changes", "--cursor-file", cursorFile).expectSuccess()).expectEqual(t, expected)
+		resumed.addLines(t, f.runCommand("", "changes", "--cursor-file", cursorFile).expectSuccess()).expectEqual(t,
+			expected)
 	}
 	resume()
 	writeRound(0)
@@ -89,7 +91,8 @@ func TestStreamIsExactAcrossFailoverCheckpointsAndColdStart(t *testing.T) {
 	expected.addWrite("user1", revision, "account_deleted")
 	partitioned := accountLogs{}
 	for _, partition := range []string{"0", "1", "2"} {
-		partitioned.addLines(t, f.runCommand("", "changes", "--since", beforeAllWrites, "--partition", partition, "--partition-count=3").expectSuccess())
+		partitioned.addLines(t, f.runCommand("", "changes", "--since", beforeAllWrites,
+			"--partition", partition, "--partition-count=3").expectSuccess())
 	}
 	partitioned.expectEqual(t, expected)
 }
@@ -124,18 +127,22 @@ func TestChangesOverHTTP(t *testing.T) {
 		t.Fatalf("opening gave %d with %s", statusCode, reply.Changes)
 	}
 	firstCursor := reply.Cursor
-	revision, err := f.client.Write(clustertest.NewContext(t), client.Write{Account: "alice", Operations: []client.Operation{
-		{Collection: "posts", Key: "1", Value: []byte{0xff}, IfAbsent: true}, {Collection: "posts", Key: "0", Delete: true},
-	}})
+	revision, err := f.client.Write(clustertest.NewContext(t),
+		client.Write{Account: "alice", Operations: []client.Operation{
+			{Collection: "posts", Key: "1", Value: []byte{0xff}, IfAbsent: true},
+			{Collection: "posts", Key: "0", Delete: true},
+		}})
 	requireSuccess(t, err)
 	post(fmt.Sprintf(`{"cursor":%q,"wait":"1m"}`, firstCursor))
 	prefix := fmt.Sprintf(`[{"kind":"write","account":"alice","revision":%q,"time":"`, revision)
-	const suffix = `Z","operations":[{"op":"delete","collection":"posts","key":"0"},{"op":"put","collection":"posts","key":"1","value_base64":"/w=="}]}]`
+	const suffix = `Z","operations":[{"op":"delete","collection":"posts","key":"0"},` +
+		`{"op":"put","collection":"posts","key":"1","value_base64":"/w=="}]}]`
 	if text := fmt.Sprintf("%s", reply.Changes); !strings.HasPrefix(text, prefix) || !strings.HasSuffix(text, suffix) {
 		t.Errorf("the changes are %s", text)
 	}
 	for _, body := range []string{
-		`{"cursor":""}`, `{"cursor":"AAAA"}`, `{"since":"yesterday"}`, `{"limit":0}`, `{"wait":"-1s"}`, `{"partition":1}`, `{"partition_count":33}`,
+		`{"cursor":""}`, `{"cursor":"AAAA"}`, `{"since":"yesterday"}`, `{"limit":0}`,
+		`{"wait":"-1s"}`, `{"partition":1}`, `{"partition_count":33}`,
 		`{"snice":null}`, fmt.Sprintf(`{"cursor":%q,"partition_count":2}`, firstCursor),
 	} {
 		if statusCode := post(body); statusCode != http.StatusBadRequest {
@@ -145,7 +152,9 @@ func TestChangesOverHTTP(t *testing.T) {
 }
 
 func TestExpiredChangesAreGone(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 8, NodeArguments: []string{"--history-retention=8s", "--checkpoint-age=1s"}})
+	f := startFixture(t, devcluster.Config{
+		NodeCount: 3, ShardCount: 8, NodeArguments: []string{"--history-retention=8s", "--checkpoint-age=1s"},
+	})
 	var opened struct{ Cursor string }
 	_, _, text := f.sendOverHTTP(http.MethodPost, "/v1/changes", "")
 	requireSuccess(t, json.Unmarshal([]byte(text), &opened))
@@ -162,7 +171,8 @@ func TestExpiredChangesAreGone(t *testing.T) {
 
 // findTimeOfLastWrite uses the cluster's clock, which may differ from that of the test.
 func (f *fixture) findTimeOfLastWrite() (last time.Time) {
-	for page, err := range f.client.CatchUpChanges(clustertest.NewContext(f.t), client.ChangeOptions{Since: time.Unix(1, 0)}, clustertest.Timeout) {
+	for page, err := range f.client.CatchUpChanges(clustertest.NewContext(f.t),
+		client.ChangeOptions{Since: time.Unix(1, 0)}, clustertest.Timeout) {
 		requireSuccess(f.t, err)
 		for _, change := range page.Changes {
 			last = time.UnixMicro(max(last.UnixMicro(), change.Time.UnixMicro()))
@@ -178,26 +188,32 @@ func TestRollbackRestoresPastState(t *testing.T) {
 		account, key := []string{"large", fmt.Sprint("user", index%20)}[index/2400], fmt.Sprintf("%04d", index)
 		good.WriteString(formatImportLine(account, key, "good"))
 		damage.WriteString([]string{
-			formatImportLine(account, key, "bad"), formatImportLine(account, key+"x", "new"), formatImportLine(account, key, "good"),
+			formatImportLine(account, key, "bad"), formatImportLine(account, key+"x", "new"),
+			formatImportLine(account, key, "good"),
 			fmt.Sprintf(`{"did":%q,"commit":{"operation":"delete","collection":"c","rkey":%q}}`+"\n", account, key),
 		}[index/3%4])
 	}
 	f.runCommand(good.String(), "import", "-").expectSuccess()
-	at, goodExport := f.findTimeOfLastWrite().Format(time.RFC3339Nano), f.runCommand("", "export", "--all").expectSuccess()
+	at := f.findTimeOfLastWrite().Format(time.RFC3339Nano)
+	goodExport := f.runCommand("", "export", "--all").expectSuccess()
 	f.runCommand(damage.String(), "import", "-").expectSuccess()
 	badExport := f.runCommand("", "export", "--all").expectSuccess()
 	f.restartAllNodes()
 
 	f.runCommand("", "export", "--all", "--at", at).expectOutput(goodExport)
 	plan := f.runCommand("", "rollback", "--all", "--at", at, "--dry-run").expectSuccess()
-	for line, isExpected := range map[string]bool{"restore\tlarge\tc\t0000\n": true, "delete\tlarge\tc\t0003x\n": true, "\t0006\n": false, "restore\tlarge\tc\t0009\n": true} {
+	for line, isExpected := range map[string]bool{
+		"restore\tlarge\tc\t0000\n": true, "delete\tlarge\tc\t0003x\n": true, "\t0006\n": false,
+		"restore\tlarge\tc\t0009\n": true,
+	} {
 		if strings.Contains(plan, line) != isExpected {
 			t.Errorf("the plan has %q: %t", line, !isExpected)
 		}
 	}
 	f.runCommand("", "export", "--all").expectOutput(badExport)
 
-	if statusCode, _, body := f.sendOverHTTP(http.MethodPost, "/v1/accounts/user0/rollback?at="+at, ""); statusCode != http.StatusOK {
+	statusCode, _, body := f.sendOverHTTP(http.MethodPost, "/v1/accounts/user0/rollback?at="+at, "")
+	if statusCode != http.StatusOK {
 		t.Errorf("the rollback over HTTP gave %d %s", statusCode, body)
 	}
 	f.runCommand("user0\r\n", "rollback", "--accounts=-", "--at", at).expectOutput("")
@@ -212,7 +228,8 @@ func TestRollbackKeepsAndReportsRacingWrites(t *testing.T) {
 	const keyCount = 60
 	writeKey := func(key int, value string) {
 		operation := client.Operation{Collection: "c", Key: fmt.Sprint(key), Value: []byte(value), Delete: value == ""}
-		if _, err := f.client.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{operation}}); err != nil {
+		_, err := f.client.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{operation}})
+		if err != nil {
 			t.Error(err)
 		}
 	}
@@ -237,12 +254,14 @@ func TestRollbackKeepsAndReportsRacingWrites(t *testing.T) {
 	var racer sync.WaitGroup
 	racer.Go(func() { race(6, keyCount) })
 	result, err := rollback.Apply(ctx, "alice")
-	if racer.Wait(); err != nil || result.Conflicts.Count < 4 || result.Conflicts.Count+result.Restored.Count != keyCount {
+	racer.Wait()
+	if err != nil || result.Conflicts.Count < 4 || result.Conflicts.Count+result.Restored.Count != keyCount {
 		t.Errorf("the result is %+v with error %v", result, err)
 	}
 	for key := range keyCount {
 		stored, err := f.client.Get(ctx, "alice", "c", fmt.Sprint(key))
-		if expected := expectedValues[key%3]; string(stored.Value) != expected || errors.Is(err, client.ErrNotFound) != (expected == "") {
+		expected := expectedValues[key%3]
+		if string(stored.Value) != expected || errors.Is(err, client.ErrNotFound) != (expected == "") {
 			t.Errorf("key %d has %q with error %v, expected %q", key, stored.Value, err, expected)
 		}
 	}
@@ -254,11 +273,12 @@ func TestWaitErasedOutlastsTheBytes(t *testing.T) {
 	secret := make([]byte, 64<<10)
 	_, _ = rand.Read(secret)
 	hasSecret := func() (isFound bool) {
-		requireSuccess(t, filepath.WalkDir(filepath.Join(filepath.Dir(f.Nodes[0].LogFile), "..", "bucket"), func(path string, _ fs.DirEntry, _ error) error {
-			content, _ := os.ReadFile(path)
-			isFound = isFound || bytes.Contains(content, secret[1000:1032])
-			return nil
-		}))
+		requireSuccess(t, filepath.WalkDir(filepath.Join(filepath.Dir(f.Nodes[0].LogFile), "..", "bucket"),
+			func(path string, _ fs.DirEntry, _ error) error {
+				content, _ := os.ReadFile(path)
+				isFound = isFound || bytes.Contains(content, secret[1000:1032])
+				return nil
+			}))
 		return isFound
 	}
 	f.runCommand(string(secret), "put", "alice", "c", "k", "-").expectSuccess()
@@ -268,12 +288,14 @@ func TestWaitErasedOutlastsTheBytes(t *testing.T) {
 		}
 		return nil
 	})
-	f.runCommand("", "delete-account", "alice", "--if-revision", strings.Repeat("f", 24)).expectFailure("condition_failed")
+	f.runCommand("", "delete-account", "alice", "--if-revision", strings.Repeat("f", 24)).expectFailure(
+		"condition_failed")
 	revision := strings.TrimSpace(f.runCommand("", "delete-account", "alice", "--wait-erased").expectSuccess())
 	if hasSecret() {
 		t.Error("the bucket still has the record")
 	}
-	if _, _, body := f.sendOverHTTP(http.MethodGet, "/v1/accounts/alice/erasure?revision="+revision, ""); body != `{"erased":true}`+"\n" {
+	_, _, body := f.sendOverHTTP(http.MethodGet, "/v1/accounts/alice/erasure?revision="+revision, "")
+	if body != `{"erased":true}`+"\n" {
 		t.Errorf("the erasure's state is %s", body)
 	}
 }

@@ -35,13 +35,18 @@ func (f *fixture) waitUntilStreamsAreTrimmed(store bucket.Store) {
 
 func TestLostManifestStopsOnlyItsShardUntilRestored(t *testing.T) {
 	const shardCount = 8
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: shardCount, NodeArguments: []string{"--checkpoint-age=1s"}})
-	ctx, store := clustertest.NewContext(t), servertest.OpenStore(t, s3store.Config{URL: devcluster.DefaultBucketURL, Endpoint: f.Bucket.URL})
+	f := startFixture(t, devcluster.Config{
+		NodeCount: 3, ShardCount: shardCount, NodeArguments: []string{"--checkpoint-age=1s"},
+	})
+	ctx := clustertest.NewContext(t)
+	store := servertest.OpenStore(t, s3store.Config{URL: devcluster.DefaultBucketURL, Endpoint: f.Bucket.URL})
 	getShard := func(account string) record.ShardID {
 		return record.SelectShard(record.HashAccount([]byte(account)), shardCount)
 	}
 	runVerify := func(arguments ...string) commandResult {
-		return f.runCommand("", append([]string{"verify", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", f.Bucket.URL}, arguments...)...)
+		return f.runCommand("", append([]string{
+			"verify", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", f.Bucket.URL,
+		}, arguments...)...)
 	}
 	_, err := f.client.Put(ctx, "alice", "posts", "1", []byte("saved"))
 	requireSuccess(t, err)
@@ -54,17 +59,20 @@ func TestLostManifestStopsOnlyItsShardUntilRestored(t *testing.T) {
 	key := manifest.GetObjectKey(getShard("alice"))
 	original, getErr := store.Get(ctx, key, bucket.Range{})
 	tables, listErr := store.List(ctx, table.GetKeyPrefix(getShard("alice")))
-	requireSuccess(t, errors.Join(getErr, listErr, store.Delete(ctx, []string{key}), f.Restart(0), f.Restart(1), f.Restart(2)))
+	requireSuccess(t, errors.Join(getErr, listErr,
+		store.Delete(ctx, []string{key}), f.Restart(0), f.Restart(1), f.Restart(2)))
 
 	clustertest.WaitUntil(t, func() error {
 		report, err := f.client.GetStatus(ctx)
-		if !slices.ContainsFunc(report.Failures, func(failure status.NodeFailure) bool { return failure.Object == key }) {
+		if !slices.ContainsFunc(report.Failures,
+			func(failure status.NodeFailure) bool { return failure.Object == key }) {
 			return errors.Join(err, fmt.Errorf("the failures %+v do not name %s", report.Failures, key))
 		}
 		return nil
 	})
 	_, getErr = f.client.Get(ctx, "alice", "posts", "1")
-	if _, putErr := f.client.Put(ctx, "alice", "posts", "2", nil); !errors.Is(getErr, client.ErrDataCorrupt) || !errors.Is(putErr, client.ErrDataCorrupt) {
+	_, putErr := f.client.Put(ctx, "alice", "posts", "2", nil)
+	if !errors.Is(getErr, client.ErrDataCorrupt) || !errors.Is(putErr, client.ErrDataCorrupt) {
 		t.Errorf("Get returned %v and Put %v, expected data_corrupt", getErr, putErr)
 	}
 	_, err = f.client.Put(ctx, "bob", "posts", "1", nil)

@@ -35,7 +35,8 @@ func (f *fixture) startPrometheus() string {
 	f.t.Cleanup(ports.Release)
 	address, directory := fmt.Sprint("127.0.0.1:", ports.First), f.t.TempDir()
 	targets := strings.ReplaceAll(strings.Join(f.GetEndpoints(), `", "`), "http://", "")
-	config := `scrape_configs: [{job_name: qshard, scrape_interval: 1s, static_configs: [{targets: ["` + targets + `"]}]}]`
+	config := `scrape_configs: [{job_name: qshard, scrape_interval: 1s, static_configs: [{targets: ["` +
+		targets + `"]}]}]`
 	requireSuccess(f.t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), []byte(config), 0o600))
 	command := newCommand(f.t, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
 		"--web.listen-address="+address, "--log.level=error")

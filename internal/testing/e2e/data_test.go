@@ -29,7 +29,8 @@ func TestImportedEventsReadBackEqual(t *testing.T) {
 	var input strings.Builder
 	for _, account := range accounts {
 		addEvent := func(operation, key, record string) {
-			fmt.Fprintf(&input, `{"did":%q,"kind":"commit","commit":{"operation":%q,"collection":%q,"rkey":%q,"record":%s}}`+"\r\n",
+			fmt.Fprintf(&input,
+				`{"did":%q,"kind":"commit","commit":{"operation":%q,"collection":%q,"rkey":%q,"record":%s}}`+"\r\n",
 				account, operation, collection, key, record)
 		}
 		for _, key := range keys {
@@ -103,5 +104,6 @@ func TestListAndExportSpanPages(t *testing.T) {
 	f.runCommand("", "export", "bob").expectOutput(all)
 	f.runCommand("", "list", "--json", "bob", "c").expectOutput(all)
 	f.runCommand("", "list", "--json", "--limit=1001", "bob", "c").expectOutput(strings.Join(lines[:1001], ""))
-	f.runCommand("", "list", "--json", "--reverse", "--limit=2", "--cursor=00009", "bob", "c").expectOutput(lines[8] + lines[7])
+	f.runCommand("", "list", "--json", "--reverse", "--limit=2", "--cursor=00009", "bob", "c").expectOutput(
+		lines[8] + lines[7])
 }

@@ -36,7 +36,10 @@ func newDevSetup(t *testing.T) *devSetup {
 }
 
 func (s *devSetup) newCommand(flags ...string) *exec.Cmd {
-	argv := []string{clustertest.GetBinary(s.t), "dev", "--shards=16", "--racks=4", "--feeds=2", "--base-port", strconv.Itoa(s.basePort)}
+	argv := []string{
+		clustertest.GetBinary(s.t), "dev", "--shards=16", "--racks=4", "--feeds=2", "--base-port",
+		strconv.Itoa(s.basePort),
+	}
 	for _, flag := range clustertest.FastBucketArguments {
 		argv = append(argv, "--bucket-flag="+flag)
 	}
@@ -107,7 +110,8 @@ func TestDevKeepsAllDataAcrossStops(t *testing.T) {
 		dev, description := s.start()
 		cluster := newClient(t, description.GetEndpoints())
 		for _, key := range keys {
-			if found, err := cluster.Get(clustertest.NewContext(t), key, "c", key); err != nil || string(found.Value) != key {
+			found, err := cluster.Get(clustertest.NewContext(t), key, "c", key)
+			if err != nil || string(found.Value) != key {
 				t.Fatalf("after a restart, %s reads %q, %v", key, found.Value, err)
 			}
 		}
@@ -127,7 +131,8 @@ func TestDevKeepsAllDataAcrossStops(t *testing.T) {
 func TestDevDescribesRestartableNodes(t *testing.T) {
 	s := newDevSetup(t)
 	dev, description := s.start()
-	if bucket := description.Bucket; bucket.URL != fmt.Sprint("http://127.0.0.1:", s.basePort) || bucket.Name != "qshard" || bucket.PID == 0 {
+	bucket := description.Bucket
+	if bucket.URL != fmt.Sprint("http://127.0.0.1:", s.basePort) || bucket.Name != "qshard" || bucket.PID == 0 {
 		t.Errorf("the bucket is %+v", bucket)
 	}
 	var layout []string
@@ -174,7 +179,9 @@ func TestDevWithCredentials(t *testing.T) {
 	runToEnd(t, newCommand(t, binary, "credentials", "--dir", layout.Directory)).expectSuccess()
 	dev, description := s.start("--credentials-dir=credentials", "--bucket-in-memory")
 	runWith := func(variable string, arguments ...string) commandResult {
-		command := newCommand(t, slices.Concat([]string{binary}, arguments, []string{"--endpoint", description.Nodes[0].HTTPURL, "--ca-file", layout.CAFile()})...)
+		command := newCommand(t, slices.Concat([]string{binary}, arguments, []string{
+			"--endpoint", description.Nodes[0].HTTPURL, "--ca-file", layout.CAFile(),
+		})...)
 		command.Env = append(command.Env, variable)
 		return runToEnd(t, command)
 	}

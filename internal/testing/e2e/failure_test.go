@@ -23,7 +23,8 @@ func (w *workload) findOwner() (id, account string) {
 	clustertest.WaitUntil(w.fixture.t, func() error {
 		controller := w.fixture.getStatus().Controller
 		for _, a := range w.accounts {
-			if id, account = w.fixture.getPlacement(a.name).Owner, a.name; id != controller {
+			id, account = w.fixture.getPlacement(a.name).Owner, a.name
+			if id != controller {
 				return nil
 			}
 		}
@@ -40,7 +41,8 @@ func TestKilledOwnerFailsOverAndRegainsItsShare(t *testing.T) {
 	load.waitForProgress()
 	f.waitForNode(owner, func(node status.Node) bool { return isDown(node) && node.ReplicaCount == 0 })
 	clustertest.WaitUntil(t, func() error {
-		if output := f.runCommand("", "status").expectSuccess(); !strings.Contains(output, owner+"    down") || !strings.Contains(output, "Action: ") {
+		output := f.runCommand("", "status").expectSuccess()
+		if !strings.Contains(output, owner+"    down") || !strings.Contains(output, "Action: ") {
 			return fmt.Errorf("status does not say that %s is down and what to do:\n%s", owner, output)
 		}
 		return nil
@@ -64,9 +66,11 @@ func TestKilledControllerIsReplaced(t *testing.T) {
 	f.waitForNode(controller, isDown)
 	f.waitUntilReady()
 	if report := f.getStatus(); report.Controller == controller || report.CommitPolicy != "quorum" {
-		t.Errorf("after the death of %s the controller is %s with policy %s", controller, report.Controller, report.CommitPolicy)
+		t.Errorf("after the death of %s the controller is %s with policy %s",
+			controller, report.Controller, report.CommitPolicy)
 	}
-	if output := f.runCommand("", "drain", controller).expectSuccess(); !strings.Contains(output, "leaves the cluster") {
+	output := f.runCommand("", "drain", controller).expectSuccess()
+	if !strings.Contains(output, "leaves the cluster") {
 		t.Errorf("the drain of a node that is down printed %q", output)
 	}
 	load.verify()
@@ -98,7 +102,8 @@ func TestPausedOwnerServesNothingStaleWhenItResumes(t *testing.T) {
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	requireSuccess(t, err)
 	if code, body := readResponse(t, response); code != http.StatusServiceUnavailable && body != string(current.Value) {
-		t.Errorf("the old owner answered %d %q; the counter was %s before its pause and is now %s", code, body, staleValue, current.Value)
+		t.Errorf("the old owner answered %d %q; the counter was %s before its pause and is now %s",
+			code, body, staleValue, current.Value)
 	}
 
 	f.waitForShare(owner)
@@ -173,14 +178,17 @@ func TestDeclareDeadReleasesWaitingShards(t *testing.T) {
 	}
 	for _, id := range replicas {
 		var impact status.Impact
-		requireSuccess(t, json.Unmarshal([]byte(f.runCommand("", "declare-dead", "--dry-run", "--json", id).expectSuccess()), &impact))
+		requireSuccess(t, json.Unmarshal(
+			[]byte(f.runCommand("", "declare-dead", "--dry-run", "--json", id).expectSuccess()), &impact))
 		if !slices.Contains(impact.ShardsAtRisk, shard.Shard) {
-			t.Errorf("declaring %s dead puts the shards %v at risk, expected %d among them", id, impact.ShardsAtRisk, shard.Shard)
+			t.Errorf("declaring %s dead puts the shards %v at risk, expected %d among them",
+				id, impact.ShardsAtRisk, shard.Shard)
 		}
 		f.waitForNode(id, isDown)
 	}
 	for _, id := range replicas {
-		if output := f.runCommand("", "declare-dead", id).expectSuccess(); !strings.HasPrefix(output, id+" is declared dead") {
+		output := f.runCommand("", "declare-dead", id).expectSuccess()
+		if !strings.HasPrefix(output, id+" is declared dead") {
 			t.Errorf("declare-dead printed %q", output)
 		}
 		f.waitForNode(id, func(node status.Node) bool { return node.State == status.NodeDead })

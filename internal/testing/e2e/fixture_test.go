@@ -91,7 +91,8 @@ func (f *fixture) waitForShare(id string) {
 	f.t.Helper()
 	meanOwnedCount := f.getStatus().Shards.Total / len(f.Nodes)
 	f.waitForNode(id, func(node status.Node) bool {
-		return node.State == status.NodeUp && 2*node.OwnedShards >= meanOwnedCount && 2*node.ReplicaCount >= 3*meanOwnedCount
+		return node.State == status.NodeUp && 2*node.OwnedShards >= meanOwnedCount &&
+			2*node.ReplicaCount >= 3*meanOwnedCount
 	})
 }
 
@@ -104,7 +105,8 @@ func (f *fixture) waitUntilFlushed(writeCount int) {
 			reportedCount, unflushedBytes = reportedCount+int(node.WriteCount), unflushedBytes+int(node.UnflushedBytes)
 		}
 		if reportedCount < writeCount || unflushedBytes > 0 {
-			return fmt.Errorf("the nodes report %d of %d writes, and %d unflushed bytes", reportedCount, writeCount, unflushedBytes)
+			return fmt.Errorf("the nodes report %d of %d writes, and %d unflushed bytes",
+				reportedCount, writeCount, unflushedBytes)
 		}
 		return nil
 	})
@@ -192,7 +194,8 @@ func (r commandResult) expectFailure(cause string) {
 }
 
 func formatRecordURL(endpoint, account, collection, key string) string {
-	return fmt.Sprintf("%s/v1/accounts/%s/records/%s/%s", endpoint, url.PathEscape(account), url.PathEscape(collection), url.PathEscape(key))
+	return fmt.Sprintf("%s/v1/accounts/%s/records/%s/%s",
+		endpoint, url.PathEscape(account), url.PathEscape(collection), url.PathEscape(key))
 }
 
 func getOverHTTP(t *testing.T, location string) (statusCode int, body string) {

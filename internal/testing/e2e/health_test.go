@@ -35,7 +35,9 @@ func (f *fixture) waitForProblem(kind status.Kind, texts ...string) (report stat
 	clustertest.WaitUntil(f.t, func() error {
 		report = f.getStatus()
 		if !slices.ContainsFunc(report.Problems, func(problem status.Problem) bool {
-			return problem.Kind == kind && !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(problem.Summary+problem.Action, text) })
+			return problem.Kind == kind && !slices.ContainsFunc(texts, func(text string) bool {
+				return !strings.Contains(problem.Summary+problem.Action, text)
+			})
 		}) {
 			return fmt.Errorf("no problem of the kind %s contains %q: %+v", kind, texts, report.Problems)
 		}
@@ -82,20 +84,34 @@ func (f *fixture) writeToAccounts(accountCount int) {
 }
 
 func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
-	const healthy = `{"put_hang_ratio": 0, "put_error_ratio": 0, "get_error_ratio": 0, "delete_key_error_ratio": 0, "put_latency_ms": [2, 10]}`
+	const healthy = `{"put_hang_ratio": 0, "put_error_ratio": 0, "get_error_ratio": 0, ` +
+		`"delete_key_error_ratio": 0, "put_latency_ms": [2, 10]}`
 	for name, fault := range map[string]struct {
 		settings, text      string
 		kind                status.Kind
 		isIdle, expectReady bool
 	}{
-		"hanging PUTs":            {settings: `{"put_hang_ratio": 1}`, kind: status.KindFlushOverdue, text: "Do not kill or restart"},
-		"slow PUTs":               {settings: `{"put_latency_ms": [5000, 5000]}`, kind: status.KindBucketSlow, text: "take up to"},
-		"failing PUTs while idle": {settings: `{"put_error_ratio": 1}`, kind: status.KindBucketErrors, text: "PUT for map", isIdle: true},
-		"failing GETs":            {settings: `{"get_error_ratio": 1}`, kind: status.KindBucketErrors, text: "GET for map", isIdle: true},
-		"denied deletes":          {settings: `{"delete_key_error_ratio": 1}`, kind: status.KindBucketErrors, text: "DELETE for collection", expectReady: true},
+		"hanging PUTs": {
+			settings: `{"put_hang_ratio": 1}`, kind: status.KindFlushOverdue, text: "Do not kill or restart",
+		},
+		"slow PUTs": {
+			settings: `{"put_latency_ms": [5000, 5000]}`, kind: status.KindBucketSlow, text: "take up to",
+		},
+		"failing PUTs while idle": {
+			settings: `{"put_error_ratio": 1}`, kind: status.KindBucketErrors, text: "PUT for map", isIdle: true,
+		},
+		"failing GETs": {
+			settings: `{"get_error_ratio": 1}`, kind: status.KindBucketErrors, text: "GET for map", isIdle: true,
+		},
+		"denied deletes": {
+			settings: `{"delete_key_error_ratio": 1}`, kind: status.KindBucketErrors, text: "DELETE for collection",
+			expectReady: true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8, NodeArguments: []string{"--checkpoint-age=1s"}})
+			f := startFixture(t, devcluster.Config{
+				NodeCount: 3, RackCount: 3, ShardCount: 8, NodeArguments: []string{"--checkpoint-age=1s"},
+			})
 			endFault := f.refusals.BeginFault()
 			f.setBucketSettings(fault.settings)
 			// After a stall the write is refused until the fault ends.
@@ -110,12 +126,14 @@ func TestBucketFaultShowsEverywhereUntilItEnds(t *testing.T) {
 			clustertest.WaitUntil(t, func() error {
 				reporter := f.waitForProblem(fault.kind, fault.text).ReportedBy
 				err := errors.Join(
-					f.checkReply(reporter, "/metrics", http.StatusOK, fmt.Sprintf("qshard_cluster_problem{kind=%q", fault.kind)),
+					f.checkReply(reporter, "/metrics", http.StatusOK,
+						fmt.Sprintf("qshard_cluster_problem{kind=%q", fault.kind)),
 					f.checkReply(reporter, "/readyz/node", http.StatusOK, "ok"))
 				if fault.expectReady {
 					return errors.Join(err, f.checkReply("n1", "/readyz", http.StatusOK, "ok"))
 				}
-				return errors.Join(err, f.checkReply(reporter, "/readyz", http.StatusServiceUnavailable, string(fault.kind)))
+				return errors.Join(err,
+					f.checkReply(reporter, "/readyz", http.StatusServiceUnavailable, string(fault.kind)))
 			})
 			f.setBucketSettings(healthy)
 			endFault()
@@ -134,8 +152,11 @@ func TestControllerKilledDuringBucketOutageIsUnknown(t *testing.T) {
 	// A stall makes other nodes silent too, for a while.
 	clustertest.WaitUntil(t, func() error {
 		report := f.waitForProblem(status.KindNodeSilent, "No report from "+controller+":")
-		if node := report.Nodes[f.FindNode(controller)]; node.State != status.NodeUnknown || !node.IsSilent || report.Shards.Unknown != node.OwnedShards || report.Ready {
-			return fmt.Errorf("the killed node is %+v, the shards are %+v, and ready is %v", node, report.Shards, report.Ready)
+		node := report.Nodes[f.FindNode(controller)]
+		if node.State != status.NodeUnknown || !node.IsSilent ||
+			report.Shards.Unknown != node.OwnedShards || report.Ready {
+			return fmt.Errorf("the killed node is %+v, the shards are %+v, and ready is %v",
+				node, report.Shards, report.Ready)
 		}
 		return nil
 	})
@@ -162,7 +183,8 @@ func TestAdviceForPausedNodesIsToResumeThemAndFailuresAreCountedOnce(t *testing.
 	}
 	// A stalled node is awaited too, for a while.
 	clustertest.WaitUntil(t, func() error {
-		report := f.waitForProblem(status.KindShardsWaiting, shard.Owner+" at ", "If a process is paused or cut off, resume", "Do not kill or restart")
+		report := f.waitForProblem(status.KindShardsWaiting, shard.Owner+" at ",
+			"If a process is paused or cut off, resume", "Do not kill or restart")
 		for _, process := range report.Awaited {
 			if process.NeedsDeclaration || process.ShardCount > report.Shards.Waiting {
 				t.Fatalf("%+v is awaited, while %d shards wait", process, report.Shards.Waiting)
@@ -177,14 +199,16 @@ func TestAdviceForPausedNodesIsToResumeThemAndFailuresAreCountedOnce(t *testing.
 	for range 5 {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		_, err := f.client.Put(ctx, "account0", "posts", "2", nil)
-		if cancel(); errors.Is(err, client.ErrOutcomeUnknown) {
+		cancel()
+		if errors.Is(err, client.ErrOutcomeUnknown) {
 			expected.UnknownOutcomeCount++
 		} else if errors.Is(err, client.ErrUnavailable) {
 			expected.RefusedCount++
 		} else {
 			t.Fatalf("a write to the waiting shard returned %v", err)
 		}
-		if f.checkReply(running.ID, "/v1/accounts/account0/records/posts/1?timeout=200ms", http.StatusServiceUnavailable, "") == nil {
+		if f.checkReply(running.ID,
+			"/v1/accounts/account0/records/posts/1?timeout=200ms", http.StatusServiceUnavailable, "") == nil {
 			expected.FailedReadCount++
 		}
 	}
@@ -221,8 +245,10 @@ func TestLossReportsCanBeAcknowledged(t *testing.T) {
 	f.writeToAccounts(20)
 	f.restartAllWithEmptyDisks(syscall.SIGKILL)
 	reportCount := len(f.waitForProblem(status.KindLossReported, "qshard acknowledge-losses").LossReports)
-	f.runCommand("", "acknowledge-losses", "--through=2020-01-01T00:00:00Z").expectOutput("There is no loss report to acknowledge.\n")
-	if output := f.runCommand("", "acknowledge-losses").expectSuccess(); !strings.Contains(output, fmt.Sprint("reports: ", reportCount)) {
+	f.runCommand("", "acknowledge-losses", "--through=2020-01-01T00:00:00Z").expectOutput(
+		"There is no loss report to acknowledge.\n")
+	output := f.runCommand("", "acknowledge-losses").expectSuccess()
+	if !strings.Contains(output, fmt.Sprint("reports: ", reportCount)) {
 		t.Errorf("acknowledging %d reports printed %q", reportCount, output)
 	}
 	f.restartAllWithEmptyDisks(syscall.SIGTERM)

@@ -34,7 +34,8 @@ func TestDrainedNodeHoldsNothing(t *testing.T) {
 	f.refusals.ExpectMoves()
 	// The command ends early if a stall makes the node count as down.
 	clustertest.WaitUntil(t, func() error {
-		if result := f.runCommand("", "drain", id); strings.HasPrefix(result.output, id+" is down") || strings.Contains(result.errorOutput, id+" became down") {
+		result := f.runCommand("", "drain", id)
+		if strings.HasPrefix(result.output, id+" is down") || strings.Contains(result.errorOutput, id+" became down") {
 			return fmt.Errorf("drain printed %q and %q", result.output, result.errorOutput)
 		} else if !strings.HasPrefix(result.expectSuccess(), id+" is drained") {
 			t.Errorf("drain printed %q", result.output)
@@ -81,7 +82,8 @@ func TestMisconfiguredNodesAreRefused(t *testing.T) {
 	defer ports.Release()
 	runNode := func(flags ...string) commandResult {
 		addresses := []string{
-			fmt.Sprint("--listen=127.0.0.1:", ports.First), fmt.Sprint("--http-listen=127.0.0.1:", ports.First+1), "--cache-dir=" + t.TempDir(),
+			fmt.Sprint("--listen=127.0.0.1:", ports.First),
+			fmt.Sprint("--http-listen=127.0.0.1:", ports.First+1), "--cache-dir=" + t.TempDir(),
 		}
 		return runToEnd(t, newCommand(t, slices.Concat(f.Nodes[1].Argv, addresses, flags)...))
 	}

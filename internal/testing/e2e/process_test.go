@@ -74,7 +74,8 @@ func TestNodesOnCopyOfBucketLeaveOriginalAlone(t *testing.T) {
 	downloadObjects(t, f.openStoreAt(f.Bucket.URL)).uploadMissing(t, f.openStoreAt(other.URL))
 	for _, id := range []string{"copy", f.Nodes[0].ID} {
 		runToEnd(t, newCommand(t, append(slices.Clone(f.Nodes[0].Argv), "--id", id, "--bucket-endpoint", other.URL,
-			"--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0", "--cache-dir", "none")...)).expectFailure("of which this node's bucket is a copy")
+			"--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0", "--cache-dir", "none")...)).expectFailure(
+			"of which this node's bucket is a copy")
 	}
 	w.waitForProgress()
 	f.waitUntilReady()
@@ -92,7 +93,8 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 			account := fmt.Sprint("account-", index)
 			revision, err := f.client.Put(ctx, account, "posts", "1", nil)
-			if cancel(); err == nil {
+			cancel()
+			if err == nil {
 				acknowledged[account] = revision
 			}
 			errs = append(errs, err)
@@ -116,7 +118,8 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 	var copyKey string
 	clustertest.WaitUntil(t, func() error {
 		problems := fmt.Sprintf("%+v", f.getStatus().Problems)
-		if copyKey = regexp.MustCompile(clustermap.CopyKeyPrefix + `\w+/\d+`).FindString(problems); copyKey == "" {
+		copyKey = regexp.MustCompile(clustermap.CopyKeyPrefix + `\w+/\d+`).FindString(problems)
+		if copyKey == "" {
 			return fmt.Errorf("no problem names a copy of the map: %s", problems)
 		}
 		return nil
@@ -128,7 +131,8 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 	requireSuccess(t, err)
 	f.waitUntilReady()
 	for account, revision := range acknowledged {
-		if stored, err := f.client.Get(clustertest.NewContext(t), account, "posts", "1"); err != nil || stored.Revision < revision {
+		stored, err := f.client.Get(clustertest.NewContext(t), account, "posts", "1")
+		if err != nil || stored.Revision < revision {
 			t.Errorf("%s has revision %s, %v; expected at least %s", account, stored.Revision, err, revision)
 		}
 	}
@@ -144,7 +148,8 @@ func TestNodeDoesNotReplaceMemberOfOlderPeerProtocol(t *testing.T) {
 	}
 	oldWelcome, err := greet(wire.Hello{})
 	requireSuccess(t, err)
-	if _, err := greet(wire.Hello{ClusterID: oldWelcome.ClusterID, Incarnation: 1}); err == nil || !strings.Contains(err.Error(), "peer protocol version 0") {
+	if _, err := greet(wire.Hello{ClusterID: oldWelcome.ClusterID, Incarnation: 1}); err == nil ||
+		!strings.Contains(err.Error(), "peer protocol version 0") {
 		t.Errorf("an old peer got %v", err)
 	}
 
@@ -161,7 +166,8 @@ func TestNodeDoesNotReplaceMemberOfOlderPeerProtocol(t *testing.T) {
 				wire.WriteHandshake(connection, wire.FrameWelcome, oldWelcome), connection.Close())
 		}
 	}()
-	runToEnd(t, newCommand(t, f.Nodes[1].Argv...)).expectFailure("stop all nodes before starting any of the new version")
+	runToEnd(t, newCommand(t, f.Nodes[1].Argv...)).expectFailure(
+		"stop all nodes before starting any of the new version")
 }
 
 func TestNodeOutlivesItsStandardError(t *testing.T) {
@@ -169,7 +175,8 @@ func TestNodeOutlivesItsStandardError(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	requireSuccess(t, errors.Join(err, reader.Close()))
 	defer writer.Close()
-	node := newCommand(t, append(slices.Clone(f.Nodes[0].Argv), "--id", "detached", "--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0", "--cache-dir", "none")...)
+	node := newCommand(t, append(slices.Clone(f.Nodes[0].Argv),
+		"--id", "detached", "--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0", "--cache-dir", "none")...)
 	node.Stderr = writer
 	requireSuccess(t, node.Start())
 	f.waitForNode("detached", func(client.NodeStatus) bool { return true })
@@ -194,13 +201,15 @@ func TestReplacedBucketKeySavesUnflushedWrite(t *testing.T) {
 	t.Cleanup(store.Close)
 	path := filepath.Join(t.TempDir(), "credentials")
 	writeKey := func(keyID string) {
-		requireSuccess(t, os.WriteFile(path, []byte("[default]\naws_secret_access_key = secret\naws_access_key_id = "+keyID), 0o600))
+		requireSuccess(t,
+			os.WriteFile(path, []byte("[default]\naws_secret_access_key = secret\naws_access_key_id = "+keyID), 0o600))
 	}
 	writeKey("first")
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 3, BucketEndpoint: store.URL, Environment: []string{
-		"AWS_SHARED_CREDENTIALS_FILE=" + path, "AWS_CONFIG_FILE=" + os.DevNull, "AWS_EC2_METADATA_DISABLED=true",
-		"AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_WEB_IDENTITY_TOKEN_FILE=",
-	}})
+	f := startFixture(
+		t, devcluster.Config{NodeCount: 3, ShardCount: 3, BucketEndpoint: store.URL, Environment: []string{
+			"AWS_SHARED_CREDENTIALS_FILE=" + path, "AWS_CONFIG_FILE=" + os.DevNull, "AWS_EC2_METADATA_DISABLED=true",
+			"AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_WEB_IDENTITY_TOKEN_FILE=",
+		}})
 
 	endFault := f.refusals.BeginFault()
 	isFirstKeyRevoked.Store(true)

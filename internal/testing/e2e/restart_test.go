@@ -20,10 +20,12 @@ func (f *fixture) listSettledShards() (shards []status.Shard) {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() (err error) {
 		before := f.getStatus()
-		if !before.Ready || slices.ContainsFunc(before.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }) {
+		if !before.Ready ||
+			slices.ContainsFunc(before.Nodes, func(node status.Node) bool { return node.State != status.NodeUp }) {
 			return fmt.Errorf("the cluster has the problems %+v", before.Problems)
 		}
-		if shards, err = f.client.GetShards(clustertest.NewContext(f.t)); err == nil && f.getStatus().MapVersion != before.MapVersion {
+		shards, err = f.client.GetShards(clustertest.NewContext(f.t))
+		if err == nil && f.getStatus().MapVersion != before.MapVersion {
 			err = errors.New("the map is changing")
 		}
 		return err
@@ -111,7 +113,8 @@ func TestNodesOnEachOthersAddressesRecoverOnceDeclaredDead(t *testing.T) {
 				f.signalNode(node.ID, syscall.SIGKILL)
 				next := f.Nodes[(index+1)%len(f.Nodes)]
 				f.Nodes[index].Argv = append(node.Argv,
-					"--id", next.ID, "--rack", next.Rack, "--feed", next.Feed, "--cache-dir", t.TempDir(), "--declare-dead-after", declareDeadAfter)
+					"--id", next.ID, "--rack", next.Rack, "--feed", next.Feed,
+					"--cache-dir", t.TempDir(), "--declare-dead-after", declareDeadAfter)
 			}
 			for index := range f.Nodes {
 				requireSuccess(t, f.Restart(index))
@@ -131,7 +134,8 @@ func (f *fixture) followAdviceToDeclareDead() {
 		cluster, err := f.client.GetStatus(clustertest.NewContext(f.t))
 		if err != nil || cluster.Shards.Waiting != cluster.Shards.Total || len(cluster.Awaited) != len(f.Nodes) ||
 			!strings.Contains(cluster.Problems[0].Action, "declare-dead") {
-			return errors.Join(err, fmt.Errorf("status is %+v, expected every shard to wait for a declaration", cluster))
+			return errors.Join(err, fmt.Errorf("status is %+v, expected every shard to wait for a declaration",
+				cluster))
 		}
 		return nil
 	})

@@ -25,8 +25,10 @@ func TestEarlierCopyOfBucketReusesNoRevision(t *testing.T) {
 		for index := range staleRevisions {
 			visit(index, func(ifRevision client.Revision) (client.Revision, error) {
 				return c.Write(clustertest.NewContext(t), client.Write{
-					Account:    fmt.Sprint("account-", index),
-					Operations: []client.Operation{{Collection: "posts", Key: "1", Value: []byte("text"), IfRevision: ifRevision}},
+					Account: fmt.Sprint("account-", index),
+					Operations: []client.Operation{
+						{Collection: "posts", Key: "1", Value: []byte("text"), IfRevision: ifRevision},
+					},
 				})
 			})
 		}

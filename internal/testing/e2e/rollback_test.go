@@ -35,7 +35,8 @@ func (f *fixture) importLines(count int, formatLine func(name string) string) {
 // postOnce sends a request with no body, no retry, and only the given headers.
 func (f *fixture) postOnce(path string, header http.Header) (statusCode int, body string) {
 	f.t.Helper()
-	request, err := http.NewRequestWithContext(clustertest.NewContext(f.t), http.MethodPost, f.Nodes[0].HTTPURL+path, nil)
+	request, err := http.NewRequestWithContext(clustertest.NewContext(f.t),
+		http.MethodPost, f.Nodes[0].HTTPURL+path, nil)
 	requireSuccess(f.t, err)
 	request.Header = header
 	response, err := http.DefaultClient.Do(request)
@@ -92,7 +93,8 @@ func TestTimeBeforeFirstWriteOfRestoredClusterIsRefused(t *testing.T) {
 	const backupURL = "s3://qshard/backup"
 	f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL, "--to", backupURL).
 		expectSuccess()
-	f.runCommand("", "restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", restoredURL).expectSuccess()
+	f.runCommand("", "restore", "--from", backupURL,
+		"--from-endpoint", f.Bucket.URL, "--to", restoredURL).expectSuccess()
 	restored := f.startRestored(restoredURL)
 	restored.expectRefusedTime(beforeCreation, "cursor_expired")
 	// Most of these accounts' shards had no write by that time.

@@ -70,10 +70,11 @@ func (a *account) writeNext(ctx context.Context, cluster *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, clustertest.Timeout)
 	defer cancel()
 	number, startTime := strconv.FormatInt(a.acknowledgedCount.Load()+1, 10), time.Now()
-	revision, err := cluster.Write(ctx, client.Write{Account: a.name, IfAccountRevision: a.revision, Operations: []client.Operation{
-		{Collection: "log", Key: number, Value: []byte(a.name + number), IfAbsent: true},
-		{Collection: "state", Key: "counter", Value: []byte(number)},
-	}})
+	revision, err := cluster.Write(
+		ctx, client.Write{Account: a.name, IfAccountRevision: a.revision, Operations: []client.Operation{
+			{Collection: "log", Key: number, Value: []byte(a.name + number), IfAbsent: true},
+			{Collection: "state", Key: "counter", Value: []byte(number)},
+		}})
 	if err != nil {
 		return fmt.Errorf("write: %w", err)
 	}
@@ -87,7 +88,8 @@ func (a *account) writeNext(ctx context.Context, cluster *client.Client) error {
 		return fmt.Errorf("read: %w", err)
 	}
 	if string(counter.Value) != number || counter.Revision != revision {
-		return fmt.Errorf("read %s at revision %s, expected %s at %s", counter.Value, counter.Revision, number, revision)
+		return fmt.Errorf("read %s at revision %s, expected %s at %s",
+			counter.Value, counter.Revision, number, revision)
 	}
 	return nil
 }
@@ -144,7 +146,8 @@ func (w *workload) verify() {
 			actual[found.Collection+"/"+found.Key] = string(found.Value)
 		}
 		if !maps.Equal(actual, expected) {
-			t.Fatalf("%s has %d records and counter %q, which differ from its %d acknowledged writes", a.name, len(actual), actual["state/counter"], count)
+			t.Fatalf("%s has %d records and counter %q, which differ from its %d acknowledged writes",
+				a.name, len(actual), actual["state/counter"], count)
 		}
 		requireSuccess(t, a.writeNext(t.Context(), w.fixture.client))
 		longestWrite = max(longestWrite, a.longestWrite)

@@ -76,8 +76,10 @@ func TestRestoredVersion1BucketHasItsRecordsAndNoHistory(t *testing.T) {
 	f.restoreBackup(copied)
 	for shard := range record.ShardID(shardCount) {
 		restored, err := manifest.Load(f.ctx, f.bucket, shard)
-		if f.check(err); restored.Sequence > 0 && restored.History.StartTimeUs < result.StartTime.UnixMicro() {
-			t.Errorf("the history of shard %d starts at %v, expected %v or later", shard, time.UnixMicro(restored.History.StartTimeUs), result.StartTime)
+		f.check(err)
+		if restored.Sequence > 0 && restored.History.StartTimeUs < result.StartTime.UnixMicro() {
+			t.Errorf("the history of shard %d starts at %v, expected %v or later",
+				shard, time.UnixMicro(restored.History.StartTimeUs), result.StartTime)
 		}
 	}
 	f.startCluster()

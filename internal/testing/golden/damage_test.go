@@ -18,7 +18,9 @@ func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
 	f.load(filepath.Join("testdata", "v1"))
 	stored, err := clustermap.Load(f.ctx, f.bucket)
 	f.check(err)
-	constraint := integrity.Constraint{Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true}}
+	constraint := integrity.Constraint{
+		Shard: shard, Epoch: stored.Shards[shard].Current().Epoch + 1, Floor: record.Floor{IsPartial: true},
+	}
 	newest, err := integrity.ReadManifest(f.ctx, f.bucket, stored.ClusterID, constraint)
 	f.check(err)
 	key := manifest.GetObjectKey(shard)
@@ -28,7 +30,10 @@ func TestVersion1TablesContradictMissingOrOldManifest(t *testing.T) {
 			t.Errorf("the %s manifest gave the error %v, expected data_corrupt for %s", fault, err, key)
 		}
 	}
-	older := manifest.Manifest{Shard: shard, Epoch: 1, Sequence: 1, Checkpoint: record.Checkpoint{Position: record.Position{Epoch: 1, Index: 2}}}
+	older := manifest.Manifest{
+		Shard: shard, Epoch: 1, Sequence: 1,
+		Checkpoint: record.Checkpoint{Position: record.Position{Epoch: 1, Index: 2}},
+	}
 	_, err = f.bucket.Swap(f.ctx, key, older.Encode(), newest.ETag)
 	f.check(err)
 	expectCorruption("older")

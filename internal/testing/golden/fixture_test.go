@@ -54,7 +54,10 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	server := servertest.Start(t, bucketserver.Config{InMemory: true})
-	return &fixture{T: t, ctx: clustertest.NewContext(t), server: server, bucket: bucket.Client{Store: server.OpenStore("test"), Runtime: task.Goroutines{}}}
+	return &fixture{
+		T: t, ctx: clustertest.NewContext(t), server: server,
+		bucket: bucket.Client{Store: server.OpenStore("test"), Runtime: task.Goroutines{}},
+	}
 }
 
 func (f *fixture) check(err error) {
@@ -113,7 +116,8 @@ func (f *fixture) redirectMembers() string {
 	if !errors.Is(err, bucket.ErrNotFound) {
 		f.check(err)
 		for index := range stored.Members {
-			stored.Members[index].Address, stored.Members[index].Endpoint = listener.Addr().String(), listener.Addr().String()
+			stored.Members[index].Address, stored.Members[index].Endpoint =
+				listener.Addr().String(), listener.Addr().String()
 		}
 		_, err = clustermap.Swap(f.ctx, f.bucket, stored.Map, stored.ETag)
 		f.check(err)

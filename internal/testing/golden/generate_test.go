@@ -55,7 +55,9 @@ func TestGenerate(t *testing.T) {
 		g.waitForEnds(g.readCheckpoint)
 	}
 	// Small checkpoints with little garbage stay above the compacted tables.
-	for _, operation := range []client.Operation{{Collection: "follows", Key: "a"}, {Collection: "follows", Key: "a", Delete: true}} {
+	for _, operation := range []client.Operation{
+		{Collection: "follows", Key: "a"}, {Collection: "follows", Key: "a", Delete: true},
+	} {
 		for index := checkpointedRoundCount; index < accountCount; index += 2 {
 			g.write(&g.accounts[index], client.Write{Operations: []client.Operation{operation}})
 		}
@@ -78,7 +80,9 @@ func TestGenerate(t *testing.T) {
 func (g *generator) stopOneOwnerAndKillOthers(cluster *devcluster.Cluster) {
 	placement, err := g.client.GetPlacement(g.ctx, g.accounts[0].Name)
 	g.check(err)
-	ownerIndex := slices.IndexFunc(cluster.Nodes, func(node devcluster.NodeDescription) bool { return node.ID == placement.Owner })
+	ownerIndex := slices.IndexFunc(cluster.Nodes, func(node devcluster.NodeDescription) bool {
+		return node.ID == placement.Owner
+	})
 	for index := range cluster.Nodes {
 		if index != ownerIndex {
 			g.check(cluster.Signal(index, syscall.SIGKILL))
@@ -98,11 +102,16 @@ func (g *generator) writeRound(round int) {
 		}
 		value := fmt.Appendf(nil, "round %d of account %d", round, index)
 		g.write(account, client.Write{Operations: []client.Operation{
-			{Collection: "posts", Key: fmt.Sprint(round), Value: fmt.Appendf(nil, "%x", sha512.Sum512(value)), IfAbsent: true},
+			{
+				Collection: "posts", Key: fmt.Sprint(round), Value: fmt.Appendf(nil, "%x", sha512.Sum512(value)),
+				IfAbsent: true,
+			},
 			{Collection: "profile", Key: "self", Value: value},
 			{Collection: "likes", Key: fmt.Sprint(round)},
 		}})
-		rejected := client.Write{Account: account.Name, Operations: []client.Operation{{Collection: "profile", Key: "self", IfAbsent: true}}}
+		rejected := client.Write{
+			Account: account.Name, Operations: []client.Operation{{Collection: "profile", Key: "self", IfAbsent: true}},
+		}
 		if _, err := g.client.Write(g.ctx, rejected); !errors.Is(err, client.ErrConditionFailed) {
 			g.Fatalf("got %v, expected a failed condition", err)
 		}
@@ -134,7 +143,8 @@ func (g *generator) backfill(account *expectedAccount) {
 
 func (g *generator) recordWrite(account *expectedAccount, write client.Write, revision client.Revision) {
 	var err error
-	g.ends[record.SelectShard(record.HashAccount([]byte(account.Name)), shardCount)], err = record.ParseRevision(string(revision))
+	g.ends[record.SelectShard(record.HashAccount([]byte(account.Name)), shardCount)], err = record.ParseRevision(
+		string(revision))
 	g.check(err)
 	account.Revision = revision
 	if write.DeleteAccount {
@@ -180,7 +190,8 @@ func (g *generator) readCheckpoint(shard record.ShardID) record.Position {
 func (g *generator) readFlushedEnd(shard record.ShardID) record.Position {
 	stored, err := clustermap.Load(g.ctx, g.bucket)
 	g.check(err)
-	contents, err := logstream.Stream{Client: g.bucket, ID: stored.Shards[shard].Current().Owner()}.Read(g.ctx, &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
+	contents, err := logstream.Stream{Client: g.bucket, ID: stored.Shards[shard].Current().Owner()}.Read(g.ctx,
+		&logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
 	g.check(err)
 	return cmp.Or(contents.Logs[shard], &logstream.ShardLog{}).End
 }

@@ -35,7 +35,8 @@ func TestNodesReadGoldenBuckets(t *testing.T) {
 			f.checkAccounts(accounts)
 			for _, account := range accounts {
 				revision, err := f.client.Put(f.ctx, account.Name, "new", "key", nil)
-				if f.check(err); revision <= account.Revision {
+				f.check(err)
+				if revision <= account.Revision {
 					t.Errorf("account %s went from revision %s back to %s", account.Name, account.Revision, revision)
 				}
 			}
@@ -73,7 +74,8 @@ func (f *fixture) checkIntegrity() {
 	streams, err := logstream.Verify(f.ctx, f.bucket, nil)
 	f.check(errors.Join(append(streams.Problems, err)...))
 	report, err := integrity.Verify(f.ctx, f.bucket)
-	if f.check(err); len(report.Problems) > 0 {
+	f.check(err)
+	if len(report.Problems) > 0 {
 		f.Fatal(report.Problems)
 	}
 }
@@ -88,8 +90,10 @@ func (f *fixture) checkCoverage() {
 		f.check(err)
 		found["several runs of tables"] = found["several runs of tables"] || len(tables.Runs) > 1
 		for _, member := range stored.Members {
-			contents, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.Read(f.ctx, &logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
-			if f.check(err); contents.Logs[shard] == nil {
+			contents, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.Read(f.ctx,
+				&logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
+			f.check(err)
+			if contents.Logs[shard] == nil {
 				continue
 			}
 			for _, fragment := range contents.Logs[shard].Fragments {
@@ -101,7 +105,10 @@ func (f *fixture) checkCoverage() {
 			}
 		}
 	}
-	for _, feature := range []string{"several runs of tables", "rejection", "account deletion", "write before a clean seal", "write in an unsealed stream"} {
+	for _, feature := range []string{
+		"several runs of tables", "rejection", "account deletion", "write before a clean seal",
+		"write in an unsealed stream",
+	} {
 		if !found[feature] {
 			f.Fatalf("the bucket has no %s", feature)
 		}
@@ -144,7 +151,8 @@ func (f *fixture) checkAccounts(accounts []expectedAccount) {
 func (f *fixture) checkRecords(account expectedAccount) {
 	for _, expected := range account.Records {
 		actual, err := f.client.Get(f.ctx, account.Name, expected.Collection, expected.Key)
-		if err != nil && !errors.Is(err, client.ErrNotFound) || actual.Revision != expected.Revision || string(actual.Value) != expected.Value {
+		if err != nil && !errors.Is(err, client.ErrNotFound) ||
+			actual.Revision != expected.Revision || string(actual.Value) != expected.Value {
 			f.Errorf("account %s: got %+v, %v; expected %+v", account.Name, actual, err, expected)
 		}
 	}
@@ -154,9 +162,13 @@ func (f *fixture) checkRecords(account expectedAccount) {
 	var exported []expectedRecord
 	for actual, err := range f.client.Export(f.ctx, account.Name) {
 		f.check(err)
-		exported = append(exported, expectedRecord{actual.Collection, actual.Key, actual.Revision, string(actual.Value)})
+		exported = append(exported, expectedRecord{
+			actual.Collection, actual.Key, actual.Revision, string(actual.Value),
+		})
 	}
-	present := slices.DeleteFunc(slices.Clone(account.Records), func(expected expectedRecord) bool { return expected.Revision == "" })
+	present := slices.DeleteFunc(slices.Clone(account.Records), func(expected expectedRecord) bool {
+		return expected.Revision == ""
+	})
 	if !slices.Equal(exported, present) {
 		f.Errorf("account %s exports %+v, expected %+v", account.Name, exported, present)
 	}

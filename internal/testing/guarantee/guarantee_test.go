@@ -17,7 +17,8 @@ func TestShardMayWaitOnlyAsDocumented(t *testing.T) {
 		{"oab", "", "oa", true},
 		{"oa", "", "o", false},
 	} {
-		if reason := ExplainWait([]byte(c.replicas), []byte(c.witnesses), []byte(c.silent)); (reason != "") != c.mayWait {
+		reason := ExplainWait([]byte(c.replicas), []byte(c.witnesses), []byte(c.silent))
+		if (reason != "") != c.mayWait {
 			t.Errorf("%+v: the reason to wait is %q", c, reason)
 		}
 	}

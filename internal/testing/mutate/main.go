@@ -24,7 +24,8 @@ type command struct {
 
 func main() {
 	var c command
-	parser := kong.Parse(&c, kong.Description("Remove each rule of the protocol in turn, and name the tests that fail."))
+	parser := kong.Parse(&c,
+		kong.Description("Remove each rule of the protocol in turn, and name the tests that fail."))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := c.execute(ctx)
 	stop()
@@ -34,7 +35,8 @@ func main() {
 func (c *command) execute(ctx context.Context) error {
 	selected := slices.DeleteFunc(listMutations(), func(m mutation) bool { return !c.Pattern.MatchString(m.name) })
 	if len(selected) == 0 || c.Binary != "" && len(selected) > 1 {
-		return fmt.Errorf("the pattern %q selects %d mutations, expected at least 1, and exactly 1 with --binary", c.Pattern, len(selected))
+		return fmt.Errorf("the pattern %q selects %d mutations, expected at least 1, and exactly 1 with --binary",
+			c.Pattern, len(selected))
 	}
 	directory, err := os.MkdirTemp("", "qshard-mutate-")
 	if err != nil {

@@ -35,7 +35,8 @@ func (m mutation) withTest(packagePath, name string) mutation {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations, streamMutations, storageMutations, changeMutations, controllerMutations, availabilityMutations)
+	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
+		streamMutations, storageMutations, changeMutations, controllerMutations, availabilityMutations)
 }
 
 const (
@@ -72,33 +73,46 @@ func acceptOlderEpoch(name, frameType string) mutation {
 }
 
 var commitMutations = []mutation{
-	replace("commit_without_follower", ownerFile, "index := o.applyCommitRule((*recipient).getMatchIndex)", "index := o.log.End().Index"),
-	replace("commit_counts_rejection", "core/replica/replication.go", "case reply.IsAccepted:", "case reply.IsAccepted || reply.End.Index <= o.log.End().Index:"),
-	replace("commit_counts_learner", ownerFile, "return quorum.Commit(", "if r := o.recipients[firstLearnerSlot]; r != nil {\nvalues[0] = max(values[0], getValue(r))\n}\nreturn quorum.Commit("),
+	replace("commit_without_follower", ownerFile,
+		"index := o.applyCommitRule((*recipient).getMatchIndex)", "index := o.log.End().Index"),
+	replace("commit_counts_rejection", "core/replica/replication.go", "case reply.IsAccepted:",
+		"case reply.IsAccepted || reply.End.Index <= o.log.End().Index:"),
+	replace("commit_counts_learner", ownerFile, "return quorum.Commit(", "if r := o.recipients[firstLearnerSlot]; "+
+		"r != nil {\nvalues[0] = max(values[0], getValue(r))\n}\nreturn quorum.Commit("),
 	replace("epoch_check_admits_older", framesFile, "header.Epoch != s.config.Epoch", "header.Epoch > s.config.Epoch"),
 	acceptOlderEpoch("follower_accepts_older_epoch", "wire.FrameAppend"),
-	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,", "reply.IsAccepted, reply.End = true, fragment.End()\nfrom.Send(wire.FrameAppendReply,"),
-	replace("follower_ignores_predecessor_epoch", followerFile, "|| s.log.Contains(fragment.Previous) {", "|| fragment.Previous.Index <= s.log.End().Index {"),
+	replace("follower_acknowledges_gap", followerFile, "from.Send(wire.FrameAppendReply,",
+		"reply.IsAccepted, reply.End = true, fragment.End()\nfrom.Send(wire.FrameAppendReply,"),
+	replace("follower_ignores_predecessor_epoch", followerFile,
+		"|| s.log.Contains(fragment.Previous) {", "|| fragment.Previous.Index <= s.log.End().Index {"),
 	replace("follower_never_truncates", followerFile, "|| s.log.Contains(position) {", "|| true {"),
-	replace("follower_truncates_matching_suffix", followerFile, "position.Index <= s.log.Base().Index || s.log.Contains(position)", "position.Index <= s.durable.Index"),
+	replace("follower_truncates_matching_suffix", followerFile,
+		"position.Index <= s.log.Base().Index || s.log.Contains(position)", "position.Index <= s.durable.Index"),
 	replace("follower_accepts_after_stop", followerFile, "if h.isStopped || from", "if from"),
 	replace("no_start_entry", ownerFile, "o.appendEntry(record.EntryStart, nil)", ""),
 }
 
 var requestMutations = []mutation{
-	replace("read_without_confirmation", requestsFile, "Index, o.selectRound(&call)", "Index, 0\ndefer o.releaseWaiters()"),
-	replace("read_reuses_earlier_round", requestsFile, "Index, o.selectRound(&call)", "Index, o.selectRound(&call)-1\ndefer o.releaseWaiters()"),
-	replace("read_before_commit", requestsFile, "= o.log.End().Index, o.selectRound(&call)", "= 0, o.requestConfirmation()"),
+	replace("read_without_confirmation", requestsFile,
+		"Index, o.selectRound(&call)", "Index, 0\ndefer o.releaseWaiters()"),
+	replace("read_reuses_earlier_round", requestsFile, "Index, o.selectRound(&call)",
+		"Index, o.selectRound(&call)-1\ndefer o.releaseWaiters()"),
+	replace("read_before_commit", requestsFile,
+		"= o.log.End().Index, o.selectRound(&call)", "= 0, o.requestConfirmation()"),
 	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.End().Index, round:", "round:"),
 	replace("duplicate_reply_without_confirmation", requestsFile, ", round: o.requestConfirmation()", ""),
-	replace("no_rejection_entry", requestsFile, "o.appendEntry(record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))", "reply.round = o.requestConfirmation()"),
-	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, position, &request, 0)", "_ = request\ns.addEntry(entry, position, nil, 0)"),
+	replace("no_rejection_entry", requestsFile,
+		"o.appendEntry(record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))",
+		"reply.round = o.requestConfirmation()"),
+	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, position, &request, 0)",
+		"_ = request\ns.addEntry(entry, position, nil, 0)"),
 	replace("request_id_ignored", "storage/evaluate.go", "case request.isFound:", "case false:"),
 	replace("request_id_not_read_from_tables", "storage/evaluate.go", "case !s.mayPrecedeBase(key):", "case true:"),
 	disable("request_id_never_expires", admissionFile, "age > record.RequestIDLifetime").
 		andReplace("storage/evaluate.go", "key.TimeMs() < requests.ForgottenBeforeMs()", "false").
 		andReplace("storage/evaluate.go", "key.TimeMs() < m.HorizonMs", "false"),
-	replace("appended_write_reported_as_refused", "core/replica/responder.go", "record.CodeOutcomeUnknown", "record.CodeUnavailable"),
+	replace("appended_write_reported_as_refused",
+		"core/replica/responder.go", "record.CodeOutcomeUnknown", "record.CodeUnavailable"),
 	disable("append_without_reachable_follower", requestsFile, "!s.owner.recipients[0].isReachable()"),
 	replace("no_buffer_limit", requestsFile, "h.Limits.BufferBytes - h.flusher.unflushedBytes", "int64(1)<<50"),
 	disable("no_unflushed_age_limit", requestsFile, "h.flusher.isBucketSlow()"),
@@ -113,52 +127,77 @@ var recoveryMutations = []mutation{
 			return nil
 		}
 		`+epochCheck),
-	replace("one_follower_sufficient", quorumFile, "commitCount := CountCommitWitnesses(config)", "commitCount := CountCommitWitnesses(config)\nif hasFollower && commitCount == 0 {\nreturn Complete\n}"),
+	replace("one_follower_sufficient", quorumFile, "commitCount := CountCommitWitnesses(config)",
+		"commitCount := CountCommitWitnesses(config)\nif hasFollower && commitCount == 0 {\nreturn Complete\n}"),
 	replace("skip_earlier_configurations", quorumFile, "if highestEpoch >= config.Epoch {", "if true {"),
 	replace("one_sealed_stream_sufficient", quorumFile, "case low >= Sealed:", "case low >= Dead && high >= Sealed:"),
-	replace("skip_follower_stream", responsesFile, "log := contents.Logs[r.header.Shard]; log != nil", "log := contents.Logs[r.header.Shard]; log != nil && process == r.getShard().Configs[0].Owner()"),
+	replace("skip_follower_stream", responsesFile, "log := contents.Logs[r.header.Shard]; log != nil",
+		"log := contents.Logs[r.header.Shard]; log != nil && process == r.getShard().Configs[0].Owner()"),
 	replace("read_without_seal", "core/logstream/read.go", "s.open(ctx, request.ShouldSeal)", "s.open(ctx, false)").
 		andReplace("core/logstream/read.go", "IsSealed: found.isSealed", "IsSealed: request.ShouldSeal"),
-	replace("highest_index_wins", responsesFile, "highest = record.MaxPosition(highest, source.End)", "if source.End.Index > highest.Index {\nhighest = source.End\n}"),
-	replace("chain_ignores_epoch", "core/shardlog/chain.go", " || fragment.Entries[count-1].Position() != c.missing", ""),
-	replace("manifest_not_read_after_streams", "core/recovery/streams.go", "r.needsManifest, r.floor = true,", "r.floor ="),
+	replace("highest_index_wins", responsesFile, "highest = record.MaxPosition(highest, source.End)",
+		"if source.End.Index > highest.Index {\nhighest = source.End\n}"),
+	replace("chain_ignores_epoch",
+		"core/shardlog/chain.go", "fragment.Entries[count-1].Position() != c.missing", "false"),
+	replace("manifest_not_read_after_streams",
+		"core/recovery/streams.go", "r.needsManifest, r.floor = true,", "r.floor ="),
 	replace("manifest_read_after_first_stream_only", "core/recovery/streams.go", "reader.onRead(contents)",
-		"r.needsManifest = r.assembly == nil && !slices.ContainsFunc(r.deadStreams, func(other deadStream) bool { return other.status > 1 })\nr.isManifestCurrent()\nreader.onRead(contents)"),
-	replace("start_without_activation", recoveryFile, "r.getShard().Current().IsActive && ", ""),
+		"r.needsManifest = r.assembly == nil && !slices.ContainsFunc(r.deadStreams, "+
+			"func(other deadStream) bool { return other.status > 1 })\nr.isManifestCurrent()\nreader.onRead(contents)"),
+	replace("start_without_activation", recoveryFile, "r.getShard().Current().IsActive &&\n", ""),
 	disable("no_loss_report", responsesFile, "coverage == quorum.Lossy"),
 	replace("drop_log_on_removal", heldShardFile, "if !wasReplica ||", "if true || !wasReplica ||"),
-	replace("recovery_ignores_memory", "core/recovery/memory.go", "p.willLimitRise = limitBytes,", "p.willLimitRise = 1<<50,"),
+	replace("recovery_ignores_memory",
+		"core/recovery/memory.go", "p.willLimitRise = limitBytes,", "p.willLimitRise = 1<<50,"),
 }
 
 // witnessMutations are named after the rules of hedged replication in package quorum.
 var witnessMutations = []mutation{
-	replace("rule_01_commit_on_one_follower", quorumFile, "switch CountCommitWitnesses(config) {", "switch 0 * CountCommitWitnesses(config) {"),
-	replace("rule_01_commit_on_one_witness", quorumFile, "findMedian(witnesses[0], witnesses[1], witnesses[2])", "max(witnesses[0], witnesses[1], witnesses[2])"),
-	replace("rule_01_commit_on_witnesses_alone", quorumFile, "findMedian(low, high, findMedian(", "max(low, findMedian("),
+	replace("rule_01_commit_on_one_follower", quorumFile,
+		"switch CountCommitWitnesses(config) {", "switch 0 * CountCommitWitnesses(config) {"),
+	replace("rule_01_commit_on_one_witness", quorumFile,
+		"findMedian(witnesses[0], witnesses[1], witnesses[2])", "max(witnesses[0], witnesses[1], witnesses[2])"),
+	replace("rule_01_commit_on_witnesses_alone", quorumFile,
+		"findMedian(low, high, findMedian(", "max(low, findMedian("),
 	replace("rule_01_inherited_entries_commit_by_count", ownerFile, "index >= o.startIndex && ", ""),
 	replace("rule_01_read_ignores_witnesses", confirmationFile, "o.applyCommitRule((*recipient).getConfirmedRound)",
-		"o.applyCommitRule(func(r *recipient) uint64 {\nif r.isWitness() {\nreturn 1 << 60\n}\nreturn r.getConfirmedRound()\n})"),
-	replace("rule_02_base_from_one_follower", hedgeFile, "o.recipients[0].matchIndex, o.recipients[1].matchIndex,", "max(o.recipients[0].matchIndex, o.recipients[1].matchIndex),"),
-	replace("rule_02_base_uncommitted", hedgeFile, "o.recipients[1].matchIndex, o.commitIndex)", "o.recipients[1].matchIndex)"),
-	replace("rule_03_fragment_restarts_at_gap", witnessFile, "reply := protocol.AppendReply{", "if message.Fragment.Previous.Index > fragment.End().Index {\nrun.raiseBase(message.Fragment.Previous)\n}\nreply := protocol.AppendReply{"),
-	replace("rule_03_last_hedge_wins", witnessFile, "reply.IsAccepted, reply.End =", "fragment.Truncate(max(sent.End().Index, fragment.Base().Index))\nreply.IsAccepted, reply.End ="),
-	replace("rule_03_empty_fragment_dropped", witnessFile, "from.Send(wire.FrameHedgeReply,", "if fragment.SizeBytes() == 0 {\ns.witnessFragments = s.witnessFragments[:len(s.witnessFragments)-1]\n}\nfrom.Send(wire.FrameHedgeReply,"),
-	replace("rule_03_earlier_fragments_dropped", witnessFile, "append(s.witnessFragments, ", "append(s.witnessFragments[:0], "),
-	replace("rule_03_fragment_dropped_on_promotion", heldShardFile, "fragment.epoch < entry.DurableEpoch", "fragment.epoch < entry.DurableEpoch || s.config.HasReplica(self)"),
+		"o.applyCommitRule(func(r *recipient) uint64 {\nif r.isWitness() "+
+			"{\nreturn 1 << 60\n}\nreturn r.getConfirmedRound()\n})"),
+	replace("rule_02_base_from_one_follower", hedgeFile, "o.recipients[0].matchIndex, o.recipients[1].matchIndex,",
+		"max(o.recipients[0].matchIndex, o.recipients[1].matchIndex),"),
+	replace("rule_02_base_uncommitted", hedgeFile,
+		"o.recipients[1].matchIndex, o.commitIndex)", "o.recipients[1].matchIndex)"),
+	replace("rule_03_fragment_restarts_at_gap", witnessFile, "reply := protocol.AppendReply{",
+		"if message.Fragment.Previous.Index > fragment.End().Index "+
+			"{\nrun.raiseBase(message.Fragment.Previous)\n}\nreply := protocol.AppendReply{"),
+	replace("rule_03_last_hedge_wins", witnessFile, "reply.IsAccepted, reply.End =",
+		"fragment.Truncate(max(sent.End().Index, fragment.Base().Index))\nreply.IsAccepted, reply.End ="),
+	replace("rule_03_empty_fragment_dropped", witnessFile, "from.Send(wire.FrameHedgeReply,",
+		"if fragment.SizeBytes() == 0 {\ns.witnessFragments = "+
+			"s.witnessFragments[:len(s.witnessFragments)-1]\n}\nfrom.Send(wire.FrameHedgeReply,"),
+	replace("rule_03_earlier_fragments_dropped", witnessFile,
+		"append(s.witnessFragments, ", "append(s.witnessFragments[:0], "),
+	replace("rule_03_fragment_dropped_on_promotion", heldShardFile, "fragment.epoch < entry.DurableEpoch",
+		"fragment.epoch < entry.DurableEpoch || s.config.HasReplica(self)"),
 	replace("rule_03_fragment_dropped_on_removal", hostFile, " || len(s.witnessFragments) > 0", ""),
 	disable("rule_03_witness_memory_unbounded", witnessFile, "h.memory.witnessBytes >= h.Limits.BufferBytes"),
 	acceptOlderEpoch("rule_04_witness_accepts_older_epoch", "wire.FrameHedge"),
 	disable("rule_04_confirmation_ignores_map", confirmationFile, "reply.MapVersion > t.current.Version"),
-	replace("rule_05_one_witness_sufficient", quorumFile, "unansweredCount < commitCount", "unansweredCount <= commitCount"),
+	replace("rule_05_one_witness_sufficient", quorumFile,
+		"unansweredCount < commitCount", "unansweredCount <= commitCount"),
 	disable("rule_05_witnesses_never_sufficient", quorumFile, "unansweredCount < commitCount"),
 	replace("rule_06_dead_pair_ignores_witnesses", quorumFile, "case hasSilentWitness:", "case false:"),
 	replace("rule_07_fragment_counts_without_follower", responsesFile, "if hasFollower {", "if hasFollower || true {"),
 	replace("rule_07_fragment_never_counts", responsesFile, "if hasFollower {", "if hasFollower && false {"),
 	replace("rule_08_fall_back_to_lower_end", assemblyFile, "case r.maybeFetch():",
-		"case r.maybeFetch():\ncase r.areStreamsRead() && r.isManifestCurrent():\nr.end = r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)"),
-	replace("rule_08_answers_never_discarded", assemblyFile, "r.handleMissingEntry()", "").andReplace(assemblyFile, "case r.hasLostSource() &&", "case false &&"),
-	replace("rule_09_owner_continues_across_other_epoch", ownerFile, " || configs[len(configs)-2].Epoch != max(o.log.End().Epoch, 1)", ""),
-	replace("rule_09_acknowledgements_kept", ownerFile, "participants := o.config.Participants()", `participants := o.config.Participants()
+		"case r.maybeFetch():\ncase r.areStreamsRead() && r.isManifestCurrent():\nr.end "+
+			"= r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)"),
+	replace("rule_08_answers_never_discarded", assemblyFile, "r.handleMissingEntry()", "").andReplace(
+		assemblyFile, "case r.hasLostSource() &&", "case false &&"),
+	replace("rule_09_owner_continues_across_other_epoch", ownerFile,
+		" || configs[len(configs)-2].Epoch != max(o.log.End().Epoch, 1)", ""),
+	replace("rule_09_acknowledgements_kept", ownerFile,
+		"participants := o.config.Participants()", `participants := o.config.Participants()
 		defer func(earlier [slotCount]*recipient) {
 			for slot, r := range o.recipients {
 				if r != nil && earlier[slot] != nil {
@@ -166,15 +205,20 @@ var witnessMutations = []mutation{
 				}
 			}
 		}(o.recipients)`),
-	replace("rule_10_answer_omits_log_end", heldShardFile, "return stored", "stored.End, stored.Durable = record.Position{}, record.Position{}\nreturn stored"),
-	replace("rule_10_answer_omits_runs", heldShardFile, "return stored", "stored.WitnessFragments, stored.Fragments = nil, nil\nreturn stored"),
+	replace("rule_10_answer_omits_log_end", heldShardFile, "return stored",
+		"stored.End, stored.Durable = record.Position{}, record.Position{}\nreturn stored"),
+	replace("rule_10_answer_omits_runs", heldShardFile, "return stored",
+		"stored.WitnessFragments, stored.Fragments = nil, nil\nreturn stored"),
 	replace("rule_10_answer_without_flush", flushFile, "if f.isFlushed() {", "if true {"),
 	replace("rule_11_answer_covers_own_epoch", responsesFile, "found.Epoch > epoch", "found.Epoch >= epoch"),
-	replace("rule_12_fragments_flushed_as_log", hostFile, "answers = append(answers,", `for _, fragment := range h.getShard(id).newStoredAnswer().Fragments {
-			h.Stream.Submit(logstream.Batch{Fragments: []logstream.ShardFragment{{Shard: id, Fragment: fragment}}, DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
+	replace("rule_12_fragments_flushed_as_log", hostFile, "answers = append(answers,",
+		`for _, fragment := range h.getShard(id).newStoredAnswer().Fragments {
+			h.Stream.Submit(logstream.Batch{Fragments: []logstream.ShardFragment{{Shard: id, Fragment: fragment}},
+				DurablePoints: []record.Position{{}}, OnFlushed: func() {}})
 		}
 		answers = append(answers,`),
-	replace("rule_12_base_counts_as_durable", witnessFile, "(fragment.durable, message.Durable)", "(fragment.durable, message.Base)"),
+	replace("rule_12_base_counts_as_durable", witnessFile,
+		"(fragment.durable, message.Durable)", "(fragment.durable, message.Base)"),
 	replace("rule_12_tail_not_flushed", recoveryFile, "r.maybeAdoptTail()", ""),
 	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
 }
@@ -182,14 +226,22 @@ var witnessMutations = []mutation{
 var flushMutations = []mutation{
 	replace("durable_without_commit", ownerFile, "min(o.commitIndex, o.flushedIndex)", "o.flushedIndex"),
 	replace("durable_without_flush", ownerFile, "min(o.commitIndex, o.flushedIndex)", "o.commitIndex"),
-	replace("durable_before_start_entry", ownerFile, "index < o.startIndex || ", "").andReplace(ownerFile, "index >= o.startIndex && ", ""),
-	replace("durable_point_without_epoch", followerFile, "&& s.log.Contains(message.Durable) {", "&& message.Durable.Index <= s.log.End().Index {"),
-	replace("inherited_entries_not_flushed", ownerFile, "s.owner, s.recovery = o, nil", "s.owner, s.recovery, s.submittedIndex = o, nil, s.log.End().Index"),
-	replace("replaced_entries_not_flushed", followerFile, "s.submittedIndex = min(s.submittedIndex, position.Index-1)", ""),
-	replace("follower_never_flushes", flushFile, "f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||", "false &&"),
-	disable("follower_flushes_only_on_suspicion", flushFile, "f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay()"),
+	replace("durable_before_start_entry", ownerFile, "index < o.startIndex || ", "").andReplace(ownerFile,
+		"index >= o.startIndex && ", ""),
+	replace("durable_point_without_epoch", followerFile,
+		"&& s.log.Contains(message.Durable) {", "&& message.Durable.Index <= s.log.End().Index {"),
+	replace("inherited_entries_not_flushed", ownerFile, "s.owner, s.recovery = o, nil",
+		"s.owner, s.recovery, s.submittedIndex = o, nil, s.log.End().Index"),
+	replace("replaced_entries_not_flushed", followerFile,
+		"s.submittedIndex = min(s.submittedIndex, position.Index-1)", ""),
+	replace("follower_never_flushes", flushFile,
+		"f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||", "false &&"),
+	disable("follower_flushes_only_on_suspicion", flushFile,
+		"f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay()"),
 	replace("clean_seal_before_flush", hostFile, "return h.flusher.isFlushed()", "return h.Stream.IsIdle()").
 		andReplace(flushFile, "return f.isStopped || f.", "return !f.isStopped && f."),
-	replace("supersede_on_commit", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.GetPosition(max(o.commitIndex, o.log.Base().Index)).Epoch, 1)"),
-	replace("supersede_on_flush", "core/replica/report.go", "max(o.durable.Epoch, 1)", "max(o.log.GetPosition(max(o.flushedIndex, o.log.Base().Index)).Epoch, 1)"),
+	replace("supersede_on_commit", "core/replica/report.go", "max(o.durable.Epoch, 1)",
+		"max(o.log.GetPosition(max(o.commitIndex, o.log.Base().Index)).Epoch, 1)"),
+	replace("supersede_on_flush", "core/replica/report.go", "max(o.durable.Epoch, 1)",
+		"max(o.log.GetPosition(max(o.flushedIndex, o.log.Base().Index)).Epoch, 1)"),
 }

@@ -3,16 +3,22 @@ package main
 const updateFile = "control/controller/update.go"
 
 var controllerMutations = []mutation{
-	replace("suspicion_is_death", "control/membership/tracker.go", `clustermap.Down, "most of its peers suspect it"`, `clustermap.Dead, "most of its peers suspect it"`),
-	replace("declaration_ignores_renewals", "control/membership/tracker.go", " && d.GetBucketSilence(id) >= d.declareDeadAfter", ""),
+	replace("suspicion_is_death", "control/membership/tracker.go", `clustermap.Down, "most of its peers suspect it"`,
+		`clustermap.Dead, "most of its peers suspect it"`),
+	replace("declaration_ignores_renewals",
+		"control/membership/tracker.go", " && d.GetBucketSilence(id) >= d.declareDeadAfter", ""),
 	replace("minority_declares_dead", "control/membership/tracker.go", " && d.hasHalfOfNodes()", ""),
 	replace("declaration_without_map_poll", "core/succession.go", " && c.config.DeclareDeadAfter == 0", ""),
-	replace("standby_keeps_replaced_entries", "core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
+	replace("standby_keeps_replaced_entries",
+		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
 	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
-	replace("drop_configuration_early", updateFile, "min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
-	replace("activate_after_later_epoch", "control/nodereport/report.go", "config.Epoch == report.Epoch && config.Owner() == received.Sender", "config.Epoch >= report.Epoch"),
+	replace("drop_configuration_early", updateFile,
+		"min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
+	replace("activate_after_later_epoch", "control/nodereport/report.go",
+		"config.Epoch == report.Epoch && config.Owner() == received.Sender", "config.Epoch >= report.Epoch"),
 	replace("inactive_configuration_kept", updateFile, "return !earlier.IsActive", "return false"),
 	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
-	replace("new_format_before_finalization", "core/core.go", "SetClusterVersion(next.ClusterVersion)", "SetClusterVersion(3)"),
+	replace("new_format_before_finalization",
+		"core/core.go", "SetClusterVersion(next.ClusterVersion)", "SetClusterVersion(3)"),
 	replace("new_report_before_finalization", "core/reporter.go", "report, c.current.ClusterVersion", "report, 3"),
 }

@@ -110,7 +110,8 @@ func (w workspace) testMutation(ctx context.Context, m mutation) (failures []fai
 		return runTests(ctx, m.tests, overlay)
 	}
 	simulator := filepath.Join(w.directory, "sim.test")
-	if err := runGo(ctx, "test", "-c", "-vet=off", "-ldflags=-w", overlay, "-o", simulator, simulatorPackage); err != nil {
+	if err := runGo(ctx, "test", "-c", "-vet=off", "-ldflags=-w", overlay,
+		"-o", simulator, simulatorPackage); err != nil {
 		return nil, err
 	}
 	// A test that hangs is an error of the run, because it does not show that a check works.
@@ -121,9 +122,15 @@ func (w workspace) testMutation(ctx context.Context, m mutation) (failures []fai
 	}{
 		{"scenarios", exec.CommandContext(ctx, simulator, timeoutFlag, "-test.run=^TestScenario", "-scenario-seeds=1")},
 		{"seeds", exec.CommandContext(ctx, simulator, timeoutFlag, "-test.run=^TestSeeds$")},
-		{"unit tests", exec.CommandContext(ctx, "go", append([]string{"test", "-vet=off", overlay, "-timeout=5m"}, unitTestPackages...)...)},
+		{
+			"unit tests",
+			exec.CommandContext(ctx, "go", append([]string{
+				"test", "-vet=off", overlay, "-timeout=5m",
+			}, unitTestPackages...)...),
+		},
 	} {
-		if failures, err = appendFailure(failures, suite.name, suite.tests); err != nil || len(failures) >= w.suiteCount {
+		failures, err = appendFailure(failures, suite.name, suite.tests)
+		if err != nil || len(failures) >= w.suiteCount {
 			break
 		}
 	}

@@ -30,7 +30,8 @@ func (v accountVersion) listFailedConditions(write *record.Write) (operationInde
 	}
 	for operationIndex, operation := range write.Operations() {
 		index, found := searchRows(v.rows, operation.Collection, operation.Key)
-		if operation.IfAbsent && found || operation.HasIfRevision && (!found || v.rows[index].Revision != operation.IfRevision) {
+		if operation.IfAbsent && found ||
+			operation.HasIfRevision && (!found || v.rows[index].Revision != operation.IfRevision) {
 			operationIndexes = append(operationIndexes, operationIndex)
 		}
 	}
@@ -48,7 +49,9 @@ func (v accountVersion) applyWrite(write *record.Write, revision record.Position
 			rows = slices.Delete(rows, index, index+1)
 		}
 		if !operation.Delete {
-			rows = slices.Insert(rows, index, record.Row{Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Revision: revision})
+			rows = slices.Insert(rows, index, record.Row{
+				Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Revision: revision,
+			})
 		}
 	}
 	return rows
@@ -77,8 +80,10 @@ func (v accountVersion) executeQuery(query *record.Query) (page record.Page, isF
 	default:
 		page.Rows = slices.DeleteFunc(slices.Clone(v.rows), func(row record.Row) bool {
 			order := bytes.Compare(row.Key, query.Key)
-			isOutside := bytes.Compare(row.Key, query.Start) < 0 || len(query.End) > 0 && bytes.Compare(row.Key, query.End) >= 0
-			return isOutside || !bytes.Equal(row.Collection, query.Collection) || len(query.Key) > 0 && (order == 0 || order > 0 == query.Reverse)
+			isOutside := bytes.Compare(row.Key, query.Start) < 0 ||
+				len(query.End) > 0 && bytes.Compare(row.Key, query.End) >= 0
+			return isOutside || !bytes.Equal(row.Collection, query.Collection) ||
+				len(query.Key) > 0 && (order == 0 || order > 0 == query.Reverse)
 		})
 		if query.Reverse {
 			slices.Reverse(page.Rows)
@@ -100,5 +105,6 @@ func (v accountVersion) matchesReply(query *record.Query, reply *wire.Reply) boo
 }
 
 func areRowsEqual(a, b record.Row) bool {
-	return bytes.Equal(a.Collection, b.Collection) && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Revision == b.Revision
+	return bytes.Equal(a.Collection, b.Collection) && bytes.Equal(a.Key, b.Key) &&
+		bytes.Equal(a.Value, b.Value) && a.Revision == b.Revision
 }

@@ -69,7 +69,10 @@ type objectStore struct {
 }
 
 func newObjectStore() objectStore {
-	return objectStore{objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, deleted: map[string][]byte{}, originals: map[string][]byte{}}
+	return objectStore{
+		objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, deleted: map[string][]byte{},
+		originals: map[string][]byte{},
+	}
 }
 
 func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
@@ -180,7 +183,9 @@ func (c *Cluster) filterRequest(request *BucketRequest) (Action, *Rule) {
 }
 
 func (s bucketStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
-	return exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodGet, Key: key}, func() (bucket.Object, error) {
+	return exchange(ctx, &BucketRequest{
+		Process: s.Process, Method: MethodGet, Key: key,
+	}, func() (bucket.Object, error) {
 		object, exists := s.Node.bucket.objects[key]
 		if !exists {
 			return bucket.Object{}, bucket.ErrNotFound
@@ -214,11 +219,13 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 
 func (c *Cluster) applyPut(request *BucketRequest) {
 	key := request.Key
-	if id, sequence, isSlot := parseSlotKey(key); isSlot && logstream.IsSeal(len(c.bucket.originals[key])) && !logstream.IsSeal(len(request.Data)) {
+	id, sequence, isSlot := parseSlotKey(key)
+	if isSlot && logstream.IsSeal(len(c.bucket.originals[key])) && !logstream.IsSeal(len(request.Data)) {
 		// A late segment takes the slot of a removed seal. The stream is open again, and nodes must seal it anew.
 		stream := c.checker.getStream(id)
 		stream.isSealed = stream.isSealed && sequence != stream.flushedCount
-	} else if original, isDamaged := c.bucket.originals[key]; isDamaged && (bytes.Equal(request.Data, original) || c.precedesDamage(request) || c.isSealOfEmptiedStream(request)) {
+	} else if original, isDamaged := c.bucket.originals[key]; isDamaged &&
+		(bytes.Equal(request.Data, original) || c.precedesDamage(request) || c.isSealOfEmptiedStream(request)) {
 		// Only the damage lets this PUT apply, so it changes or undoes the damage.
 		c.SetObject(key, request.Data)
 		return
@@ -240,21 +247,27 @@ func (s bucketStore) List(ctx context.Context, prefix string) ([]bucket.ObjectIn
 	}
 	var listed []bucket.ObjectInfo
 	for pageCount, cursor := 1, ""; ; pageCount, cursor = pageCount+1, listed[len(listed)-1].Key {
-		next, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodList, Key: prefix}, func() (result page, _ error) {
+		next, err := exchange(ctx, &BucketRequest{
+			Process: s.Process, Method: MethodList, Key: prefix,
+		}, func() (result page, _ error) {
 			keys := slices.DeleteFunc(s.Node.bucket.listKeys(prefix), func(key string) bool { return key <= cursor })
-			if result.hasMore = len(keys) > 1 && pageCount < maxListPageCount && c.drawChance(c.Settings.ListSplitRatio); result.hasMore {
+			result.hasMore = len(keys) > 1 && pageCount < maxListPageCount && c.drawChance(c.Settings.ListSplitRatio)
+			if result.hasMore {
 				keys = keys[:1+c.random.IntN(len(keys)-1)]
 			}
 			for _, key := range keys {
 				object := s.Node.bucket.objects[key]
-				result.objects = append(result.objects, bucket.ObjectInfo{Key: key, SizeBytes: int64(len(object.data)), ETag: object.etag})
+				result.objects = append(result.objects, bucket.ObjectInfo{
+					Key: key, SizeBytes: int64(len(object.data)), ETag: object.etag,
+				})
 			}
 			return result, nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		if listed = append(listed, next.objects...); !next.hasMore {
+		listed = append(listed, next.objects...)
+		if !next.hasMore {
 			return listed, nil
 		}
 	}
@@ -265,7 +278,9 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 		return nil
 	}
 	c, keys := s.cluster, slices.Clone(keys)
-	_, err := exchange(ctx, &BucketRequest{Process: s.Process, Method: MethodDelete, Key: keys[0]}, func() (struct{}, error) {
+	_, err := exchange(ctx, &BucketRequest{
+		Process: s.Process, Method: MethodDelete, Key: keys[0],
+	}, func() (struct{}, error) {
 		for _, key := range keys {
 			if s.usesCopiedBucket() {
 				s.Node.bucket.remove(key)

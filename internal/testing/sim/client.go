@@ -109,7 +109,8 @@ func (call *Call) GetRows() []record.Row {
 func (call *Call) String() string {
 	if query := &call.query; call.frameType == wire.FrameQuery {
 		return fmt.Sprintf("query s%d kind %d %s/%s/%s limit %d reverse %t at %d snapshot %d",
-			call.shard, query.Kind, query.Account, query.Collection, query.Key, query.Limit, query.Reverse, query.AtUs, query.Snapshot)
+			call.shard, query.Kind, query.Account, query.Collection, query.Key,
+			query.Limit, query.Reverse, query.AtUs, query.Snapshot)
 	}
 	return fmt.Sprintf("write s%d %s %x", call.shard, call.write.Account, call.write.ID)
 }
@@ -146,7 +147,8 @@ type attempt struct {
 }
 
 func (a *attempt) isChecked() bool {
-	return a.call.frameType == wire.FrameWrite || a.call.frameType == wire.FrameQuery && a.call.query.Kind != record.QueryErasure
+	return a.call.frameType == wire.FrameWrite ||
+		a.call.frameType == wire.FrameQuery && a.call.query.Kind != record.QueryErasure
 }
 
 func (a *attempt) send() {
@@ -203,7 +205,9 @@ func (a *attempt) observeReply(frame []byte) wire.Reply {
 // Send delivers one attempt of call to p, without a timeout or a retry. It returns a copy of call
 // that receives this attempt's outcome.
 func (c *Cluster) Send(p *Process, call *Call) *Call {
-	copied := &Call{frameType: call.frameType, payload: call.payload, shard: call.shard, write: call.write, query: call.query}
+	copied := &Call{
+		frameType: call.frameType, payload: call.payload, shard: call.shard, write: call.write, query: call.query,
+	}
 	(&attempt{call: copied, process: p, onReply: copied.finish}).send()
 	return copied
 }
@@ -212,5 +216,6 @@ var errNoReply = record.Errorf(record.CodeOutcomeUnknown, "the attempt timed out
 
 // isResult reports whether reply says something about the shard's content.
 func isResult(reply *wire.Reply) bool {
-	return reply.Failure == nil || reply.Failure.Code == record.CodeNotFound || reply.Failure.Code == record.CodeConditionFailed
+	return reply.Failure == nil || reply.Failure.Code == record.CodeNotFound ||
+		reply.Failure.Code == record.CodeConditionFailed
 }

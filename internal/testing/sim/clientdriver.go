@@ -35,8 +35,10 @@ func (client *Client) getDispatcher() *dispatch.Dispatcher {
 	c := client.cluster
 	if client.dispatcher == nil {
 		config := dispatch.Config{
-			Driver:       clientDriver{client},
-			DrawDuration: func(limit time.Duration) time.Duration { return time.Duration(c.random.Int64N(int64(limit))) },
+			Driver: clientDriver{client},
+			DrawDuration: func(limit time.Duration) time.Duration {
+				return time.Duration(c.random.Int64N(int64(limit)))
+			},
 		}
 		for _, n := range c.Nodes {
 			config.Endpoints = append(config.Endpoints, n.ID)
@@ -51,7 +53,8 @@ func (client *Client) getDispatcher() *dispatch.Dispatcher {
 func (client *Client) Start(call *Call, timeout time.Duration) *Call {
 	client.getDispatcher().Submit(&dispatch.Call{Request: dispatch.Request{
 		Frame:     wire.EndFrame(append(wire.BeginFrame(nil, call.frameType), call.payload...), 0),
-		ShardHash: call.getAccountHash(), Deadline: client.cluster.now + max(timeout, attemptTimeout), DriverState: call,
+		ShardHash: call.getAccountHash(),
+		Deadline:  client.cluster.now + max(timeout, attemptTimeout), DriverState: call,
 		IsMutation: call.frameType == wire.FrameWrite, IsCancelable: call.frameType == wire.FrameQuery,
 		IsFailFast: client.IsFailFast,
 	}})

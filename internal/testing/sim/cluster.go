@@ -57,7 +57,8 @@ type Cluster struct {
 // NewCluster starts the nodes of a new cluster. A readable trace goes to traceOutput unless it is nil.
 func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 	c := &Cluster{
-		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)), trace: trace{output: traceOutput, lastReports: map[*Process]string{}},
+		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)),
+		trace:         trace{output: traceOutput, lastReports: map[*Process]string{}},
 		byIncarnation: map[clustermap.Incarnation]*Process{}, accountNames: make([][]string, settings.ShardCount),
 		network: network{listeners: map[string]*Process{}},
 		bucket:  newObjectStore(),
@@ -67,9 +68,11 @@ func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 	for index := range settings.NodeCount {
 		rack := index % settings.RackCount
 		node := &Node{
-			ID: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", rack), Feed: fmt.Sprintf("f%d", rack*settings.FeedCount/settings.RackCount),
+			ID: fmt.Sprintf("n%d", index), Rack: fmt.Sprintf("r%d", rack),
+			Feed: fmt.Sprintf("f%d", rack*settings.FeedCount/settings.RackCount),
 			Disk: new(cachetest.FileSystem), IsInSync: c.drawChance(settings.InSyncRatio),
-			cluster: c, bucket: &c.bucket, index: index, address: fmt.Sprintf("n%d:0", index), blockCounts: make([]uint8, settings.NodeCount),
+			cluster: c, bucket: &c.bucket, index: index, address: fmt.Sprintf("n%d:0", index),
+			blockCounts: make([]uint8, settings.NodeCount),
 		}
 		c.Nodes = append(c.Nodes, node)
 		node.Restart()
@@ -122,7 +125,8 @@ func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
 		}
 		next := c.events.pop()
 		c.countStep()
-		if c.now = next.at; next.process == nil {
+		c.now = next.at
+		if next.process == nil {
 			next.action()
 		} else {
 			next.process.handle(next.action)
@@ -137,7 +141,8 @@ func (c *Cluster) countStep() {
 	if c.now-c.stepWindowStart > time.Second {
 		c.stepCount, c.stepWindowStart = 0, c.now
 	}
-	if c.stepCount++; c.stepCount > maxStepsPerNodeSecond*len(c.Nodes) {
+	c.stepCount++
+	if c.stepCount > maxStepsPerNodeSecond*len(c.Nodes) {
 		c.failf("livelock", "%d events and frames occurred within a second", c.stepCount)
 	}
 }

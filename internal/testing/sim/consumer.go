@@ -58,7 +58,8 @@ func (c *consumer) scheduleRequest() {
 
 func (c *consumer) sendRequest() {
 	if c.cursor == nil && c.GetMap().ClusterID != "" {
-		c.cursor, _ = change.NewCursor(c.GetMap().ClusterID, c.Settings.ShardCount, 0, 1, c.sinceUs) // One partition is always valid.
+		// One partition is always valid.
+		c.cursor, _ = change.NewCursor(c.GetMap().ClusterID, c.Settings.ShardCount, 0, 1, c.sinceUs)
 	}
 	first := record.ShardID(c.random.IntN(c.Settings.ShardCount))
 	if c.isCatchingUp {
@@ -72,10 +73,14 @@ func (c *consumer) sendRequest() {
 	if !c.isCatchingUp && c.drawChance(0.3) {
 		p = c.drawOwner(first)
 	}
-	shards := slices.DeleteFunc(c.listShards(), func(shard record.ShardID) bool { return shard == first || c.GetOwner(shard) != p })
+	shards := slices.DeleteFunc(c.listShards(), func(shard record.ShardID) bool {
+		return shard == first || c.GetOwner(shard) != p
+	})
 	request := c.cursor.NewRequest(append([]record.ShardID{first}, shards...))
-	if request.Wait = pollInterval; !c.isCatchingUp {
-		request.MaxCount, request.Wait = drawOne(c.random, 1, 5, change.MaxItemCount), drawOne(c.random, 0, change.MaxWait)
+	request.Wait = pollInterval
+	if !c.isCatchingUp {
+		request.MaxCount, request.Wait = drawOne(c.random, 1, 5, change.MaxItemCount),
+			drawOne(c.random, 0, change.MaxWait)
 	}
 	var committed []record.Position
 	for _, s := range c.checker.shards {
@@ -85,13 +90,15 @@ func (c *consumer) sendRequest() {
 	call.payload = change.AppendRequest(call.payload, request)
 	call = c.Send(p, call)
 	call.onDone = func() {
-		if c.recordFailure(p, call.Failure); call.Failure == nil {
+		c.recordFailure(p, call.Failure)
+		if call.Failure == nil {
 			c.handleReply(p, call.Body, committed)
 		}
 		c.scheduleRequest()
 	}
 	c.After(request.Wait+2*time.Second, func() {
-		if call.onDone = nil; !call.IsDone {
+		call.onDone = nil
+		if !call.IsDone {
 			c.scheduleRequest()
 		}
 	})
@@ -104,7 +111,8 @@ func (c *consumer) recordFailure(p *Process, failure *record.Error) {
 	c.lastFailure = failure
 	if code := failure.Code; code == record.CodeCursorExpired && c.mayExpireHistory() {
 		c.hasExpired = true
-	} else if code == record.CodeCursorExpired || code == record.CodeInvalidArgument || code == record.CodeDataCorrupt && !c.mayReportCorruption() {
+	} else if code == record.CodeCursorExpired || code == record.CodeInvalidArgument ||
+		code == record.CodeDataCorrupt && !c.mayReportCorruption() {
 		c.failf("changes", "%v replied %v", p, failure)
 	}
 }
@@ -120,14 +128,16 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 	for index := range reply.Sections {
 		section := &reply.Sections[index]
 		s, itemCount := c.checker.shards[section.End.Shard], len(section.Items)
-		if c.recordFailure(p, section.Failure); c.sinceUs == 0 && c.cursor.FindPosition(s.id).NextIndex == 0 {
+		c.recordFailure(p, section.Failure)
+		if c.sinceUs == 0 && c.cursor.FindPosition(s.id).NextIndex == 0 {
 			c.progress[s.id].baseIndex = s.highestIndex
 		}
 		if !c.isCatchingUp && c.drawChance(0.3) {
 			itemCount = c.random.IntN(itemCount + 1)
 		}
 		c.tracef("consumer %d takes %d of %d changes from %v, from %+v to %+v, state %d, failure %v",
-			slices.Index(c.consumers, c), itemCount, len(section.Items), p, *c.cursor.FindPosition(s.id), section.End, section.State, section.Failure)
+			slices.Index(c.consumers, c), itemCount, len(section.Items),
+			p, *c.cursor.FindPosition(s.id), section.End, section.State, section.Failure)
 		for _, item := range section.Items[:itemCount] {
 			c.checkItem(s, &item)
 			if item.LossEpoch == 0 && c.violation == nil && !c.checker.isDead(p) {
@@ -137,7 +147,8 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 		c.cursor.Consume(section, itemCount)
 		c.receivedCount += itemCount
 	}
-	if c.cursor, err = change.ParseCursor(c.cursor.String(), c.GetMap().ClusterID, c.Settings.ShardCount); err != nil {
+	c.cursor, err = change.ParseCursor(c.cursor.String(), c.GetMap().ClusterID, c.Settings.ShardCount)
+	if err != nil {
 		c.failf("changes", "a cursor does not parse: %v", err)
 	}
 }
@@ -145,13 +156,15 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 	progress, entry := &c.progress[s.id], s.entries[item.Revision]
 	fail := func(reason string) {
-		c.failf("changes", "after %v, shard %d emitted %v with loss epoch %d, %s", tracePosition(progress.last), s.id, tracePosition(item.Revision), item.LossEpoch, reason)
+		c.failf("changes", "after %v, shard %d emitted %v with loss epoch %d, %s",
+			tracePosition(progress.last), s.id, tracePosition(item.Revision), item.LossEpoch, reason)
 	}
 	if item.LossEpoch != 0 {
 		c.Coverage[PathLossChange]++
-		if item.LossEpoch <= progress.lossEpoch || !slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
-			return report.Epoch == item.LossEpoch && report.LastPosition == item.Revision
-		}) {
+		if item.LossEpoch <= progress.lossEpoch ||
+			!slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
+				return report.Epoch == item.LossEpoch && report.LastPosition == item.Revision
+			}) {
 			fail("which is no new loss report")
 		}
 		progress.lossEpoch = item.LossEpoch
@@ -160,7 +173,8 @@ func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 	c.Coverage[PathChange]++
 	commit, isCommitted := s.findCommit(item.Revision, nil)
 	switch {
-	case entry == nil || entry.Kind() != record.EntryWrite || !haveSameEffect(entry.write.Write, record.ViewWrite(item.Write)):
+	case entry == nil || entry.Kind() != record.EntryWrite ||
+		!haveSameEffect(entry.write.Write, record.ViewWrite(item.Write)):
 		fail("which differs from the log")
 	case !isCommitted || !s.isStored(item.Revision):
 		fail("which is not durable")
@@ -178,18 +192,21 @@ func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 func haveSameEffect(expected, actual record.Write) bool {
 	listOperations := func(write record.Write) (operations []string) {
 		for _, operation := range write.Operations() {
-			operations = append(operations, fmt.Sprintf("%q %q %q %t", operation.Collection, operation.Key, operation.Value, operation.Delete))
+			operations = append(operations,
+				fmt.Sprintf("%q %q %q %t", operation.Collection, operation.Key, operation.Value, operation.Delete))
 		}
 		slices.Sort(operations)
 		return operations
 	}
-	return bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount && slices.Equal(listOperations(expected), listOperations(actual))
+	return bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount &&
+		slices.Equal(listOperations(expected), listOperations(actual))
 }
 
 // isErased reports whether a later deletion of entry's account satisfies isEffective.
 func (s *shardHistory) isErased(entry *logEntry, isEffective func(deletion *logEntry) bool) bool {
 	return slices.ContainsFunc(s.accountDeletions, func(deletion *logEntry) bool {
-		return bytes.Equal(deletion.write.Account, entry.write.Account) && s.contains(deletion.previous, entry.Position()) && isEffective(deletion)
+		return bytes.Equal(deletion.write.Account, entry.write.Account) &&
+			s.contains(deletion.previous, entry.Position()) && isEffective(deletion)
 	})
 }
 
@@ -197,19 +214,23 @@ func (c *consumer) checkNotErased(s *shardHistory, entry *logEntry, committed re
 	if s.isErased(entry, func(deletion *logEntry) bool {
 		return !s.isLost(deletion) && s.contains(committed, deletion.Position())
 	}) {
-		c.failf("changes", "shard %d emitted %v after the deletion of its account was acknowledged", s.id, tracePosition(entry.Position()))
+		c.failf("changes", "shard %d emitted %v after the deletion of its account was acknowledged",
+			s.id, tracePosition(entry.Position()))
 	}
 }
 
-// checkSkipped requires a committed deletion of its account for each write through end that the consumer has not received.
+// checkSkipped requires a committed deletion of its account for each write through end that the consumer has
+// not received.
 func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
 	progress := &c.progress[s.id]
-	for entry := s.entries[end]; entry != nil && entry.Position().Index > max(progress.last.Index, progress.baseIndex); entry = s.entries[entry.previous] {
+	for entry := s.entries[end]; entry != nil &&
+		entry.Position().Index > max(progress.last.Index, progress.baseIndex); entry = s.entries[entry.previous] {
 		if entry.Kind() == record.EntryWrite && !s.isErased(entry, func(deletion *logEntry) bool {
 			_, isCommitted := s.findCommit(deletion.Position(), nil)
 			return isCommitted
 		}) {
-			c.failf("changes", "shard %d skipped the write %v of account %s", s.id, tracePosition(entry.Position()), entry.write.Account)
+			c.failf("changes", "shard %d skipped the write %v of account %s",
+				s.id, tracePosition(entry.Position()), entry.write.Account)
 		}
 	}
 }
@@ -244,7 +265,8 @@ func (w *workload) auditChanges() {
 		}
 		for _, c := range w.consumers {
 			if !c.waitForIndex(s.id, end.Index) {
-				w.failf("changes", "a consumer made no progress for %v before %v of shard %d; its last failure is %v", readyTimeout, tracePosition(end), s.id, c.lastFailure)
+				w.failf("changes", "a consumer made no progress for %v before %v of shard %d; its last failure is %v",
+					readyTimeout, tracePosition(end), s.id, c.lastFailure)
 				return
 			}
 			if c.hasExpired {
@@ -252,10 +274,13 @@ func (w *workload) auditChanges() {
 			}
 			c.checkSkipped(s, end)
 			if !s.contains(s.committed, c.progress[s.id].last) {
-				w.failf("changes", "shard %d emitted %v, which was lost later", s.id, tracePosition(c.progress[s.id].last))
+				w.failf("changes", "shard %d emitted %v, which was lost later",
+					s.id, tracePosition(c.progress[s.id].last))
 			}
 			for _, report := range s.lossReports {
-				if progress := &c.progress[s.id]; report.Epoch > progress.lossEpoch && report.Epoch <= end.Epoch && report.LastPosition.Index > progress.baseIndex {
+				progress := &c.progress[s.id]
+				if report.Epoch > progress.lossEpoch && report.Epoch <= end.Epoch &&
+					report.LastPosition.Index > progress.baseIndex {
 					w.failf("changes", "shard %d did not emit the loss report of epoch %d", s.id, report.Epoch)
 				}
 			}

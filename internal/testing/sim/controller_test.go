@@ -18,7 +18,9 @@ func startTwoFeedCluster(t *testing.T, seed uint64) (*Cluster, []*Node) {
 	settings.Seed, settings.RackCount, settings.FeedCount, settings.ShardCount = seed, 60, 2, 120
 	c := startCluster(t, settings)
 	c.RunFor(2 * time.Second)
-	return c, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Feed != c.GetController().Node.Feed })
+	return c, slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
+		return n.Feed != c.GetController().Node.Feed
+	})
 }
 
 func countDownMembers(c *Cluster) (count int) {
@@ -40,7 +42,8 @@ func TestLossOfControllersFeedCostsOneSilenceTimeout(t *testing.T) {
 		startedAt := c.Now()
 		waitUntil(t, c, "the whole feed down", func() bool { return countDownMembers(c) == len(feed) })
 		if elapsed := c.Now() - startedAt; elapsed >= 2*peer.SilenceTimeout {
-			t.Errorf("seed %d: the map shows the feed as down after %v, expected less than %v", seed, elapsed, 2*peer.SilenceTimeout)
+			t.Errorf("seed %d: the map shows the feed as down after %v, expected less than %v",
+				seed, elapsed, 2*peer.SilenceTimeout)
 		}
 		c.RequireWritable()
 	}
@@ -77,12 +80,14 @@ func TestSuccessorLearnsLoadsBeforeItsFirstMap(t *testing.T) {
 		}
 		return Pass
 	})
-	if c.RunFor(time.Second); len(loads) > 0 {
+	c.RunFor(time.Second)
+	if len(loads) > 0 {
 		t.Errorf("the established controller was sent the loads %v", loads)
 	}
 	controller.CrashSilently()
 	waitUntil(t, c, "another controller", func() bool { return c.GetController() != controller })
-	if len(loads) == 0 || slices.ContainsFunc(loads, func(load [2]uint32) bool { return load[1] < 75 || load[1] > 125 }) {
+	if len(loads) == 0 ||
+		slices.ContainsFunc(loads, func(load [2]uint32) bool { return load[1] < 75 || load[1] > 125 }) {
 		t.Errorf("the successor was sent the loads %v, expected about 100 for each shard", loads)
 	}
 }

@@ -155,7 +155,8 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 	switch {
 	case frame.Type == wire.FrameFetchReply && len(frame.Run.Entries) > 0:
 		k.Coverage[PathFetch]++
-		k.Coverage.countIf(PathChunkedFetch, frame.Run.Previous.Index > max(frame.BaseIndex, s.manifest.Checkpoint.Position.Index))
+		k.Coverage.countIf(PathChunkedFetch,
+			frame.Run.Previous.Index > max(frame.BaseIndex, s.manifest.Checkpoint.Position.Index))
 	case frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0:
 		k.Coverage[PathBackfill]++
 	case frame.Type == wire.FrameAppend, frame.Type == wire.FrameLogAnswer:
@@ -164,7 +165,8 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 		previous := s.logEnds[frame.From]
 		s.logEnds[frame.From] = frame.End
 		hasGap := frame.BaseIndex > s.manifest.Checkpoint.Position.Index
-		k.Coverage.countIf(PathTruncation, frame.End.Epoch > previous.Epoch && !s.contains(frame.End, previous) && frame.BaseIndex < previous.Index)
+		k.Coverage.countIf(PathTruncation, frame.End.Epoch > previous.Epoch &&
+			!s.contains(frame.End, previous) && frame.BaseIndex < previous.Index)
 		k.Coverage.countIf(PathBackfillSkip, hasGap && frame.BaseIndex > previous.Index)
 		k.Coverage.countIf(PathFollowerLogTrim, hasGap && s.getEpoch(frame.Epoch).config.Epoch == 1)
 	}
@@ -180,7 +182,8 @@ func (k *checker) coverStart(s *shardHistory, epoch *epochHistory) {
 			silent = append(silent, p)
 		}
 	}
-	k.Coverage.countIf(PathWitnessRecovery, len(silent) == 2 && silent[0].Incarnation == previous.Owner() && (!k.isDead(silent[0]) || !k.isDead(silent[1])))
+	k.Coverage.countIf(PathWitnessRecovery,
+		len(silent) == 2 && silent[0].Incarnation == previous.Owner() && (!k.isDead(silent[0]) || !k.isDead(silent[1])))
 }
 
 func (k *checker) observeRequest(request *BucketRequest) {

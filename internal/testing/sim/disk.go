@@ -14,7 +14,9 @@ func (p *Process) openCache(clusterID string) (*cache.Cache, error) {
 	if settings.CacheMemoryBytes == 0 {
 		return nil, nil
 	}
-	config := cache.Config{MemoryLimitBytes: settings.CacheMemoryBytes, ClusterID: clusterID, Logger: p.cluster.newLogger(p)}
+	config := cache.Config{
+		MemoryLimitBytes: settings.CacheMemoryBytes, ClusterID: clusterID, Logger: p.cluster.newLogger(p),
+	}
 	if settings.CacheDiskBytes > 0 {
 		config.DiskLimitBytes, config.FileSystem = settings.CacheDiskBytes, p.disk
 		config.ChunkBytes = cachetest.HoleBytes

@@ -43,7 +43,8 @@ func (w *workload) newMarker(id record.RequestID) string {
 // appendMarkers appends the numbers of the markers in data.
 func appendMarkers(numbers []int, data []byte) []int {
 	for _, rest := range bytes.Split(data, []byte(markerPrefix))[1:] {
-		if number, err := strconv.Atoi(string(rest[:min(len(rest), markerDigitCount)])); err == nil && len(rest) >= markerDigitCount {
+		number, err := strconv.Atoi(string(rest[:min(len(rest), markerDigitCount)]))
+		if err == nil && len(rest) >= markerDigitCount {
 			numbers = append(numbers, number)
 		}
 	}
@@ -80,9 +81,10 @@ func measureFrame(data []byte) int {
 
 // isErasedBy reports whether write belongs to the account of deletion, and entered a log only before it.
 func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
-	return bytes.Equal(write.Account, deletion.write.Account) && !slices.ContainsFunc(write.entries, func(entry *logEntry) bool {
-		return entry.Position().IsAfter(deletion.Position()) || entry.seenAt > deletion.seenAt
-	})
+	return bytes.Equal(write.Account, deletion.write.Account) &&
+		!slices.ContainsFunc(write.entries, func(entry *logEntry) bool {
+			return entry.Position().IsAfter(deletion.Position()) || entry.seenAt > deletion.seenAt
+		})
 }
 
 // findUnerased returns an error that names an object with a value that one of deletions must erase, or
@@ -135,7 +137,8 @@ func (w *workload) findUnerasedIn(deletions []*logEntry, name string, markers []
 		if index := slices.IndexFunc(deletions, write.isErasedBy); index >= 0 {
 			deletion := deletions[index]
 			return fmt.Errorf("%s has a value of write %x, whose account %s was deleted by entry %v of shard %d at %v",
-				name, write.ID, write.Account, tracePosition(deletion.Position()), w.selectShard(write.Account), deletion.seenAt)
+				name, write.ID, write.Account, tracePosition(deletion.Position()),
+				w.selectShard(write.Account), deletion.seenAt)
 		}
 	}
 	return nil
@@ -145,7 +148,8 @@ func (w *workload) findUnerasedIn(deletions []*logEntry, name string, markers []
 // only a later epoch committed.
 func (w *workload) isRetained(deletion *logEntry) bool {
 	s := w.checker.shards[w.selectShard(deletion.write.Account)]
-	return s.contains(record.MaxPosition(s.committed, s.manifest.Checkpoint.Position), deletion.Position()) && !deletion.isLossPermitted
+	return s.contains(record.MaxPosition(s.committed, s.manifest.Checkpoint.Position), deletion.Position()) &&
+		!deletion.isLossPermitted
 }
 
 // listLastDeletions returns the last committed deletion of each account.
@@ -170,7 +174,8 @@ func (k *checker) isOrphan(request *BucketRequest) bool {
 	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot {
 		return k.getStream(id).isSealed || isLate && sequence < k.getStream(id).deletedCount
 	}
-	if id, _, isRelocatedLog := logstream.ParseRelocatedLogKey(request.Key); isRelocatedLog && id != request.Process.Incarnation &&
+	if id, _, isRelocatedLog := logstream.ParseRelocatedLogKey(request.Key); isRelocatedLog &&
+		id != request.Process.Incarnation &&
 		k.current.GetState(request.Process.Incarnation) != clustermap.Up {
 		return true
 	}
@@ -218,13 +223,16 @@ func (r *run) maybeRequireErasure() {
 
 // requireErasure allows the tables no time beyond ErasureDelay, except for a failover that it causes.
 func (r *run) requireErasure(pausesLoad, endsReplica bool) {
-	call := r.Execute(r.NewWrite(record.WriteHeader{Account: drawOne(r.random, r.load.accounts...), DeleteAccount: true}))
+	call := r.Execute(r.NewWrite(record.WriteHeader{
+		Account: drawOne(r.random, r.load.accounts...), DeleteAccount: true,
+	}))
 	deletions, startedAt, config := r.load.listLastDeletions(), r.now, &r.Settings.Storage
 	allowance := r.getRewriteAllowance()
 	r.load.isPaused = pausesLoad
 	if endsReplica {
 		r.RunFor(r.drawSkewedDuration(config.ErasureDelay))
-		target := drawOne(r.random, append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
+		target := drawOne(r.random,
+			append(r.GetFollowers(call.shard), r.GetOwner(call.shard), r.GetOwner(call.shard))...)
 		drawOne(r.random, target.Stop, func() { target.Node.Restart() }, func() { r.silence(PathSilentNode, target) })()
 		allowance += FailoverDeadline
 	}
@@ -232,7 +240,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 		var err error
 		deadline := startedAt + timeout
 		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix)) }
-		if r.pollUntil(max(deadline-r.now, 1), func() bool {
+		r.pollUntil(max(deadline-r.now, 1), func() bool {
 			search()
 			r.Coverage.countIf(PathPendingErasure, err != nil)
 			if err != nil && r.now < deadline && deadline <= r.now+pollInterval {
@@ -240,7 +248,8 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 				r.After(deadline-r.now, search)
 			}
 			return err == nil
-		}); err != nil {
+		})
+		if err != nil {
 			r.failf("erasure", "after %v, %v", timeout, err)
 		}
 	}
@@ -256,8 +265,10 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 // erasure. The tables and the log must then have none of the account's earlier values.
 func (w *workload) watchErasure(deletion *logEntry) {
 	w.After(w.drawDuration(0, 2*time.Second), func() {
-		routes, query := w.client.routes, record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Deletion: deletion.Position()}
-		if w.isWatchingErasure = !w.isPaused && routes != nil && w.isRetained(deletion); !w.isWatchingErasure {
+		routes := w.client.routes
+		query := record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Deletion: deletion.Position()}
+		w.isWatchingErasure = !w.isPaused && routes != nil && w.isRetained(deletion)
+		if !w.isWatchingErasure {
 			return
 		}
 		// A process that is down, and so is not asked, may flush earlier entries at any later time.
@@ -271,7 +282,9 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		}
 		w.client.refreshRoutes()
 		w.After(attemptTimeout, func() {
-			if w.isWatchingErasure = !isErasureReported(calls) || !slices.Equal(w.client.routes.Nodes, routes.Nodes) || !w.isRetained(deletion); w.isWatchingErasure {
+			w.isWatchingErasure = !isErasureReported(calls) ||
+				!slices.Equal(w.client.routes.Nodes, routes.Nodes) || !w.isRetained(deletion)
+			if w.isWatchingErasure {
 				w.watchErasure(deletion)
 				return
 			}

@@ -37,7 +37,8 @@ func startInjector(c *Cluster) *injector {
 	i := &injector{Cluster: c, meanInterval: drawMilliseconds(c.random, 500, 1500, 1500, 4000)}
 	kinds := []fault{
 		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
-		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle, i.resetConnections, i.disturbFrames, i.disturbFrameType,
+		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle,
+		i.resetConnections, i.disturbFrames, i.disturbFrameType,
 		i.jumpClock, i.damageDisks, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
 	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {
@@ -45,7 +46,8 @@ func startInjector(c *Cluster) *injector {
 	}
 	i.scheduleFault()
 	if c.drawChance(0.3) {
-		i.delayRequests(drawOne(c.random, bucket.PriorityFlush, bucket.PriorityFlush, bucket.PriorityRecovery, bucket.PriorityCheckpoint, bucket.PriorityBackground))
+		i.delayRequests(drawOne(c.random, bucket.PriorityFlush, bucket.PriorityFlush,
+			bucket.PriorityRecovery, bucket.PriorityCheckpoint, bucket.PriorityBackground))
 	}
 	if c.drawChance(0.2) {
 		i.delayReplication()
@@ -121,7 +123,8 @@ func (i *injector) scheduleRepair(repair func()) {
 
 // drawFaultDuration lets some faults outlast DeclareDeadAfter.
 func (i *injector) drawFaultDuration() time.Duration {
-	return drawOne(i.random, i.drawSkewedDuration(maxFaultDuration), i.drawDuration(0, maxFaultDuration+i.Settings.DeclareDeadAfter))
+	return drawOne(i.random, i.drawSkewedDuration(maxFaultDuration),
+		i.drawDuration(0, maxFaultDuration+i.Settings.DeclareDeadAfter))
 }
 
 func (i *injector) scheduleFault() {
@@ -145,19 +148,23 @@ func (i *injector) armTrigger() {
 		if isStep {
 			rule.Remove()
 			targets := drawOne(i.random, actors[:1], actors[len(actors)-1:], actors, i.drawTargets())
-			i.schedule(drawOne(i.random, 0, i.drawSkewedDuration(i.Settings.BucketLatency)), func() { drawOne(i.random, i.faults...)(targets) })
+			i.schedule(drawOne(i.random, 0, i.drawSkewedDuration(i.Settings.BucketLatency)), func() {
+				drawOne(i.random, i.faults...)(targets)
+			})
 		}
 		return Pass
 	}
 	if i.drawChance(0.5) {
-		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch, wire.FrameBackfill, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameAppend)
+		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch,
+			wire.FrameBackfill, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameAppend)
 		rule = i.InterceptFrames(func(frame *Frame) Action {
 			entries := frame.Run.Entries
 			isStart := len(entries) > 0 && entries[len(entries)-1].Kind() == record.EntryStart
 			return fire(frame.Type == frameType && (isStart || frameType != wire.FrameAppend), frame.From, frame.To)
 		})
 	} else {
-		priority := drawOne(i.random, bucket.PriorityMap, bucket.PriorityFlush, bucket.PriorityRecovery, bucket.PriorityRecovery,
+		priority := drawOne(i.random, bucket.PriorityMap, bucket.PriorityFlush,
+			bucket.PriorityRecovery, bucket.PriorityRecovery,
 			bucket.PriorityCheckpoint, bucket.PriorityCompaction, bucket.PriorityBackground)
 		rule = i.InterceptRequests(func(request *BucketRequest) Action {
 			return fire(request.Priority == priority && i.drawChance(0.4), request.Process)
@@ -169,7 +176,9 @@ func (i *injector) armTrigger() {
 // drawTargets aims at the roles of a random shard. The result is never empty.
 func (c *Cluster) drawTargets() []*Process {
 	shard := record.ShardID(c.random.IntN(c.Settings.ShardCount))
-	replicas, witnesses, anyone := c.findProcesses(c.GetConfig(shard).Replicas[:]), c.GetWitnesses(shard), drawOne(c.random, c.Nodes...).Process
+	replicas := c.findProcesses(c.GetConfig(shard).Replicas[:])
+	witnesses := c.GetWitnesses(shard)
+	anyone := drawOne(c.random, c.Nodes...).Process
 	if len(replicas) < 2 {
 		return []*Process{anyone}
 	}
@@ -184,7 +193,8 @@ func (c *Cluster) drawTargets() []*Process {
 		}
 	}
 	return drawOne(c.random, [][]*Process{
-		{owner}, {owner}, {owner}, {follower}, {follower}, {owner, follower}, {owner, follower}, {owner, follower}, replicas[1:], replicas,
+		{owner}, {owner}, {owner}, {follower}, {follower}, {owner, follower},
+		{owner, follower}, {owner, follower}, replicas[1:], replicas,
 		{witness}, {owner, witness}, {follower, witness}, {owner, follower, witness}, append(witnesses, follower),
 		{c.GetController()}, {c.GetController(), owner}, {anyone}, feed,
 	}...)
@@ -217,7 +227,8 @@ func (i *injector) scheduleReplacement(p *Process) {
 		if p.Node.Process != p {
 			return
 		}
-		if p.Node.IsInSync = i.drawChance(i.Settings.InSyncRatio); choice%5 == 0 {
+		p.Node.IsInSync = i.drawChance(i.Settings.InSyncRatio)
+		if choice%5 == 0 {
 			p.Node.RestartElsewhere()
 		} else {
 			p.Node.Restart()
@@ -330,13 +341,16 @@ func (i *injector) disturbFrames(targets []*Process) {
 
 // disturbFrameType breaks one kind of message, while the heartbeats say that all is well.
 func (i *injector) disturbFrameType(targets []*Process) {
-	frameType := drawOne(i.random, wire.FrameAppend, wire.FrameAppend, wire.FrameAppendReply, wire.FrameMap, wire.FrameReport,
-		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameBackfillReply, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameConfirmReply)
+	frameType := drawOne(i.random, wire.FrameAppend, wire.FrameAppend,
+		wire.FrameAppendReply, wire.FrameMap, wire.FrameReport,
+		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameBackfillReply,
+		wire.FrameHedge, wire.FrameHedgeReply, wire.FrameConfirmReply)
 	i.interceptFrames(targets, func(frame *Frame) bool { return frame.Type == frameType })
 }
 
 func (i *injector) interceptFrames(targets []*Process, isAffected func(*Frame) bool) {
-	actions, holdTime := drawOne(i.random, []Action{Drop}, []Action{Hold}, []Action{Drop, Hold, Duplicate}), i.drawSkewedDuration(maxFaultDuration)
+	actions := drawOne(i.random, []Action{Drop}, []Action{Hold}, []Action{Drop, Hold, Duplicate})
+	holdTime := i.drawSkewedDuration(maxFaultDuration)
 	rule := i.InterceptFrames(func(frame *Frame) Action {
 		if (slices.Contains(targets, frame.From) || slices.Contains(targets, frame.To)) && isAffected(frame) {
 			return drawOne(i.random, actions...)
@@ -376,10 +390,13 @@ func (i *injector) cutOffBucket(targets []*Process) {
 
 func (i *injector) disturbBucket(targets []*Process) {
 	prefix := drawOne(i.random, "", "", "", clustermap.Key, logstream.KeyPrefix, "shards/")
-	method, ratio := drawOne(i.random, "", "", MethodPut, MethodPut, MethodGet, MethodList, MethodDelete), drawOne(i.random, 0.1, 0.5, 1)
+	method := drawOne(i.random, "", "", MethodPut, MethodPut, MethodGet, MethodList, MethodDelete)
+	ratio := drawOne(i.random, 0.1, 0.5, 1)
 	for range 1 + i.random.IntN(3) {
-		i.interceptRequests(targets, drawOne(i.random, Drop, Hold, Hold, Duplicate, HoldReply, LoseReply, ApplyLate, Hang), func(request *BucketRequest) bool {
-			return strings.HasPrefix(request.Key, prefix) && (method == "" || request.Method == method) && i.drawChance(ratio)
+		i.interceptRequests(targets, drawOne(i.random, Drop, Hold, Hold, Duplicate,
+			HoldReply, LoseReply, ApplyLate, Hang), func(request *BucketRequest) bool {
+			return strings.HasPrefix(request.Key, prefix) &&
+				(method == "" || request.Method == method) && i.drawChance(ratio)
 		})
 	}
 }

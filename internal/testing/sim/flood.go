@@ -22,7 +22,8 @@ const (
 func (r *run) maybeFloodAccount() {
 	// With a table for each value, one page of an export would take dozens of sequential GETs.
 	config := &r.Settings.Storage
-	hasRoom := min(r.Settings.Limits.BufferBytes, config.MemtableLimitBytes) >= minFloodLimitBytes && config.TableBytes > floodMaxValueBytes
+	hasRoom := min(r.Settings.Limits.BufferBytes, config.MemtableLimitBytes) >= minFloodLimitBytes &&
+		config.TableBytes > floodMaxValueBytes
 	if !hasRoom || !r.drawPhase(0.4) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
@@ -30,9 +31,10 @@ func (r *run) maybeFloodAccount() {
 	shard := r.selectShard(account)
 	owner, followers := r.GetOwner(shard), r.GetFollowers(shard)
 	target := drawOne(r.random, append(followers, owner)...)
-	r.After(drawOne(r.random, 0, r.drawSkewedDuration(maxFloodDuration)), drawOne(r.random, target.Stop, target.ResetConnections, func() { target.Node.Restart() }, func() {
-		r.After(r.drawDuration(0, maxHangTime), r.Isolate(owner.Node).Heal)
-	}))
+	r.After(drawOne(r.random, 0, r.drawSkewedDuration(maxFloodDuration)),
+		drawOne(r.random, target.Stop, target.ResetConnections, func() { target.Node.Restart() }, func() {
+			r.After(r.drawDuration(0, maxHangTime), r.Isolate(owner.Node).Heal)
+		}))
 	r.sendFlood(account, owner)
 	r.RunFor(maxHangTime)
 	r.RequireWritable()
@@ -43,7 +45,8 @@ func (r *run) maybeFloodAccount() {
 	version := r.GetMap().Version
 	refusals := r.sendFlood(account, r.GetOwner(shard))
 	if len(refusals) > 0 && r.GetMap().Version == version {
-		r.failf("admission", "%d of %d calls on a healthy shard were refused: %v", len(refusals), floodCallCount, refusals[0])
+		r.failf("admission", "%d of %d calls on a healthy shard were refused: %v",
+			len(refusals), floodCallCount, refusals[0])
 	}
 }
 

@@ -93,8 +93,10 @@ func newChecker(c *Cluster) checker {
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{
-			id: id, entries: map[record.Position]*logEntry{}, manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
-			epochs: []*epochHistory{{isStarted: true}, {number: 1, isStarted: true}}, manifestsByETag: map[string]*manifest.Manifest{},
+			id: id, entries: map[record.Position]*logEntry{},
+			manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
+			epochs:          []*epochHistory{{isStarted: true}, {number: 1, isStarted: true}},
+			manifestsByETag: map[string]*manifest.Manifest{},
 		})
 	}
 	return k
@@ -215,7 +217,8 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	s.entries[position], s.highestIndex = entry, max(s.highestIndex, position.Index)
 	k.entryBytes += int64(len(entry.Entry))
 	if entry.Kind() != record.EntryStart {
-		if k.attributeEntry(entry); entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount {
+		k.attributeEntry(entry)
+		if entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount {
 			s.accountDeletions = append(s.accountDeletions, entry)
 		}
 		return
@@ -243,7 +246,8 @@ func (s *shardHistory) findCommit(position record.Position, owner *Process) (_ r
 		if epoch.config.Epoch > max(position.Epoch, 1) {
 			candidate = record.Position{Epoch: epoch.config.Epoch, Index: epoch.base.Index + 1}
 		}
-		if epoch.config.Epoch >= position.Epoch && candidate.Index <= epoch.quorumIndex && s.contains(candidate, position) {
+		if epoch.config.Epoch >= position.Epoch &&
+			candidate.Index <= epoch.quorumIndex && s.contains(candidate, position) {
 			return candidate, true
 		}
 	}
@@ -258,7 +262,8 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 	}
 	for index := max(epoch.committedIndex, epoch.base.Index) + 1; index <= position.Index; index++ {
 		entry, config := s.entries[record.Position{Epoch: position.Epoch, Index: index}], &epoch.config
-		entry.holders = append(k.findProcesses(config.Replicas[:1]), k.listHolders(config.Replicas[1:], epoch.acceptedIndexes[:], index)...)
+		entry.holders = append(k.findProcesses(config.Replicas[:1]),
+			k.listHolders(config.Replicas[1:], epoch.acceptedIndexes[:], index)...)
 		entry.witnesses = k.listHolders(config.Witnesses[:], epoch.hedgedIndexes[:], index)
 		entry.committedAt = k.now
 		k.Coverage.countIf(PathHedgedCommit, len(entry.holders) == 2 && len(entry.witnesses) > 0)
@@ -270,7 +275,9 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 	k.After(logstream.FlushDeadline, func() { k.checkFlushed(s, position, committedAt) })
 }
 
-func (k *checker) listHolders(participants []clustermap.Incarnation, reachedIndexes []uint64, index uint64) (holders []*Process) {
+func (k *checker) listHolders(
+	participants []clustermap.Incarnation, reachedIndexes []uint64, index uint64,
+) (holders []*Process) {
 	for slot, participant := range participants {
 		if reachedIndexes[slot] >= index {
 			holders = append(holders, k.byIncarnation[participant])

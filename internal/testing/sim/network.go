@@ -210,7 +210,8 @@ func (d dialer) verifyAndConnect(target *Process, deadline time.Duration) {
 		}
 		d.post(c.drawNetworkDelay(), func() {
 			isRefused := errors.Is(err, clustermap.ErrUnregistered)
-			if d.Core.HandleDialResult(target.Incarnation, isRefused, 0); isRefused {
+			d.Core.HandleDialResult(target.Incarnation, isRefused, 0)
+			if isRefused {
 				d.Core.HandleIncompatiblePeer(target.Incarnation, bucketguard.ErrOtherBucket)
 			}
 		})

@@ -81,7 +81,8 @@ func (r *run) maybeDamageObject() {
 	r.RunFor(r.drawSkewedDuration(damageDeadline))
 	r.requireServiceOrDiagnosis(key)
 	affected := r.listAffectedShards(key)
-	r.requireWritable(slices.DeleteFunc(r.listShards(), func(shard record.ShardID) bool { return slices.Contains(affected, shard) }), FailoverDeadline)
+	r.requireWritable(slices.DeleteFunc(r.listShards(),
+		func(shard record.ShardID) bool { return slices.Contains(affected, shard) }), FailoverDeadline)
 	r.restoreAndRequireService()
 }
 
@@ -111,7 +112,8 @@ func (r *run) drawObjectKey() string {
 func (k *checker) isSegmentReferenced(key string) bool {
 	id, sequence, _ := parseSlotKey(key)
 	stream := k.getStream(id)
-	return sequence < stream.flushedCount && (stream.isSealed || sequence < stream.segments[stream.flushedCount-1].FlushedCount)
+	return sequence < stream.flushedCount &&
+		(stream.isSealed || sequence < stream.segments[stream.flushedCount-1].FlushedCount)
 }
 
 // drawDamagedContent returns nil for a missing object, or a corrupt, foreign, older or newer one.
@@ -155,12 +157,14 @@ func (r *run) listAffectedShards(key string) []record.ShardID {
 func (r *run) requireServiceOrDiagnosis(key string) {
 	var failure error
 	if !r.pollUntil(damageDeadline, func() bool {
-		if failure = nil; !r.isDiagnosed(key) {
+		failure = nil
+		if !r.isDiagnosed(key) {
 			failure = r.checkService()
 		}
 		return failure == nil
 	}) && !r.isDiagnosed(key) && !slices.ContainsFunc(slices.Collect(maps.Keys(r.bucket.originals)), r.isDiagnosed) {
-		r.failf("damage", "status does not name %s after %v, although %v; problems %+v", key, damageDeadline, failure, r.GetStatus().Problems)
+		r.failf("damage", "status does not name %s after %v, although %v; problems %+v",
+			key, damageDeadline, failure, r.GetStatus().Problems)
 	}
 	r.Coverage.countIf(PathDiagnosedObject, r.isDiagnosed(key))
 }
@@ -169,9 +173,10 @@ func (r *run) requireServiceOrDiagnosis(key string) {
 func (r *run) isDiagnosed(key string) bool {
 	// An older bound cannot be told from the loss of the segments above it, so any key of its stream counts.
 	key = strings.TrimSuffix(key, "bound")
-	return strings.Contains(fmt.Sprint(r.GetStatus().Problems), key) || slices.ContainsFunc(r.processes, func(p *Process) bool {
-		return p.Core == nil && p.ExitErr != nil && strings.Contains(p.ExitErr.Error(), key)
-	})
+	return strings.Contains(fmt.Sprint(r.GetStatus().Problems), key) ||
+		slices.ContainsFunc(r.processes, func(p *Process) bool {
+			return p.Core == nil && p.ExitErr != nil && strings.Contains(p.ExitErr.Error(), key)
+		})
 }
 
 // checkService writes to every shard and reads every account, and returns the first failure.
@@ -196,7 +201,8 @@ func (r *run) maybeEmptyBucket() {
 	// A process that starts on the empty bucket finds no evidence of the cluster, which the guarantees state.
 	// One that has not joined yet would lose its registration, exit, and be started again.
 	isJoining := func(n *Node) bool { return r.GetMap().FindMember(n.Process.Incarnation) == nil }
-	if !r.drawPhase(0.01) || !r.pollUntil(settleTimeout, func() bool { return r.areAllNodesSettled() && !slices.ContainsFunc(r.Nodes, isJoining) }) {
+	if !r.drawPhase(0.01) || !r.pollUntil(settleTimeout,
+		func() bool { return r.areAllNodesSettled() && !slices.ContainsFunc(r.Nodes, isJoining) }) {
 		return
 	}
 	r.Coverage[PathEmptiedBucket]++
@@ -210,9 +216,11 @@ func (r *run) maybeEmptyBucket() {
 		}
 	}
 	if cluster := r.GetStatus(); cluster.Ready || !r.isDiagnosed(clustermap.Key) {
-		r.failf("damage", "%v after the bucket was emptied, status says ready %t with the problems %+v", damageDeadline, cluster.Ready, cluster.Problems)
+		r.failf("damage", "%v after the bucket was emptied, status says ready %t with the problems %+v",
+			damageDeadline, cluster.Ready, cluster.Problems)
 	}
-	if r.restoreMissingObjects(); len(r.bucket.originals) > 0 {
+	r.restoreMissingObjects()
+	if len(r.bucket.originals) > 0 {
 		// A seal in the slot of a segment must not cause the deletion of later ones.
 		r.RunFor(damageDeadline)
 	}
@@ -231,11 +239,14 @@ func (r *run) maybeCopyBucket() {
 	var processes []*Process
 	for _, original := range r.Nodes[:3] {
 		n := *original
-		n.ID, n.address, n.bucket, n.Disk = fmt.Sprint(prefix, n.index), fmt.Sprint("copy:", n.index), &copied, new(cachetest.FileSystem)
+		n.ID, n.address, n.bucket, n.Disk = fmt.Sprint(prefix, n.index),
+			fmt.Sprint("copy:", n.index), &copied, new(cachetest.FileSystem)
 		processes = append(processes, n.startProcess())
 	}
-	if !r.RunUntil(damageDeadline, func() bool { return !slices.ContainsFunc(processes, func(p *Process) bool { return !p.isEnded }) }) {
-		r.failf("damage", "some of %v still run %v after their start on a copy of the bucket", processes, damageDeadline)
+	if !r.RunUntil(damageDeadline,
+		func() bool { return !slices.ContainsFunc(processes, func(p *Process) bool { return !p.isEnded }) }) {
+		r.failf("damage", "some of %v still run %v after their start on a copy of the bucket",
+			processes, damageDeadline)
 	}
 	r.RequireWritable()
 }

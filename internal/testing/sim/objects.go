@@ -37,7 +37,8 @@ func (s *streamHistory) isUncollected(sequence logstream.Sequence) bool {
 func (k *checker) getStream(id clustermap.Incarnation) *streamHistory {
 	if k.streams[id] == nil {
 		k.streams[id] = &streamHistory{
-			segments: map[logstream.Sequence]*logstream.Segment{}, submitted: map[logstream.Sequence][]byte{}, relocatedLogs: map[string][]logstream.ShardFragment{},
+			segments: map[logstream.Sequence]*logstream.Segment{}, submitted: map[logstream.Sequence][]byte{},
+			relocatedLogs: map[string][]logstream.ShardFragment{},
 		}
 	}
 	return k.streams[id]
@@ -54,7 +55,8 @@ func isAnswersKey(key string) bool { return strings.HasSuffix(key, "/answers") }
 
 // observeSubmission runs when a process sends a PUT.
 func (k *checker) observeSubmission(request *BucketRequest) {
-	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot && id == request.Process.Incarnation && !logstream.IsSeal(len(request.Data)) {
+	id, sequence, isSlot := parseSlotKey(request.Key)
+	if isSlot && id == request.Process.Incarnation && !logstream.IsSeal(len(request.Data)) {
 		k.getStream(id).submitted[sequence] = request.Data
 	}
 }
@@ -128,7 +130,8 @@ func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation,
 func (k *checker) observeRelocatedLog(request *BucketRequest, stream *streamHistory, shard record.ShardID) error {
 	fragments, err := logstream.DecodeRelocatedLog(request.Data)
 	for _, fragment := range fragments {
-		stream.relocatedLogs[request.Key] = append(stream.relocatedLogs[request.Key], logstream.ShardFragment{Shard: shard, Fragment: fragment})
+		stream.relocatedLogs[request.Key] = append(stream.relocatedLogs[request.Key],
+			logstream.ShardFragment{Shard: shard, Fragment: fragment})
 	}
 	k.Coverage[PathRelocatedLog]++
 	return err
@@ -137,7 +140,8 @@ func (k *checker) observeRelocatedLog(request *BucketRequest, stream *streamHist
 // hasCopy reports whether a stored relocated log has run.
 func (s *streamHistory) hasCopy(fragment logstream.ShardFragment) bool {
 	for _, fragments := range s.relocatedLogs {
-		if slices.ContainsFunc(fragments, func(other logstream.ShardFragment) bool { return reflect.DeepEqual(other, fragment) }) {
+		if slices.ContainsFunc(fragments,
+			func(other logstream.ShardFragment) bool { return reflect.DeepEqual(other, fragment) }) {
 			return true
 		}
 	}
@@ -162,7 +166,8 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 	case sequence < stream.flushedCount:
 		k.Coverage[PathVoidSeal]++
 	case sequence > stream.flushedCount:
-		k.failf("P1", "%v sealed the stream of %v at %d, beyond its first free slot %d", writer, owner, sequence, stream.flushedCount)
+		k.failf("P1", "%v sealed the stream of %v at %d, beyond its first free slot %d",
+			writer, owner, sequence, stream.flushedCount)
 	case writer == owner:
 		stream.isSealed, stream.isClean, stream.wasClean = true, true, true
 		k.Coverage[PathCleanSeal]++
@@ -224,7 +229,9 @@ func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport)
 // DeclareDeadAfter applies only to one that was paused, or had bucket faults, while it was down.
 func (k *checker) checkDeath(p *Process, previousState clustermap.MemberState) {
 	isReferenced := slices.ContainsFunc(k.current.Shards, func(shard clustermap.Shard) bool {
-		return slices.ContainsFunc(shard.Configs, func(config clustermap.Config) bool { return config.HasReplica(p.Incarnation) })
+		return slices.ContainsFunc(shard.Configs, func(config clustermap.Config) bool {
+			return config.HasReplica(p.Incarnation)
+		})
 	})
 	timeout := k.Settings.DeclareDeadAfter
 	hasTimedOut := timeout > 0 && previousState == clustermap.Down && k.now-p.downSince >= timeout &&
@@ -270,7 +277,8 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 	k.tracef("s%d has a manifest of epoch %d through %v", id, next.Epoch, tracePosition(position))
 	if next.Epoch < previous.Epoch || !s.contains(position, previous.Checkpoint.Position) {
 		k.failf("P4", "%v replaced the manifest of shard %d, of epoch %d through %v, by one of epoch %d through %v",
-			request.Process, id, previous.Epoch, tracePosition(previous.Checkpoint.Position), next.Epoch, tracePosition(position))
+			request.Process, id, previous.Epoch, tracePosition(previous.Checkpoint.Position),
+			next.Epoch, tracePosition(position))
 	}
 	for info := range next.Tables() {
 		if key := info.ID.ObjectKey(); k.GetObject(key) == nil && k.bucket.originals[key] == nil {
@@ -282,7 +290,8 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 		epoch.storedIndex, epoch.flushedIndex = max(epoch.storedIndex, end.Index), max(epoch.flushedIndex, end.Index)
 	}
 	if _, isCommitted := s.findCommit(position, nil); !isCommitted {
-		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed", request.Process, id, tracePosition(position))
+		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed",
+			request.Process, id, tracePosition(position))
 	}
 	k.checkCheckpointRetained(s)
 	k.Coverage[PathCheckpoint]++
@@ -293,8 +302,10 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 func (k *checker) checkCheckpointRetained(s *shardHistory) {
 	position := s.manifest.Checkpoint.Position
 	for _, later := range s.listStartedEpochs(s.manifest.Epoch + 1) {
-		if kept, isKnown := s.findAncestor(record.Position{Epoch: later}, position.Epoch); isKnown && !s.contains(kept, position) {
-			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v", later, s.id, tracePosition(position))
+		kept, isKnown := s.findAncestor(record.Position{Epoch: later}, position.Epoch)
+		if isKnown && !s.contains(kept, position) {
+			k.failf("P4", "epoch %d of shard %d does not inherit the checkpoint through %v",
+				later, s.id, tracePosition(position))
 		}
 	}
 }
@@ -312,7 +323,8 @@ func (k *checker) observeDeletion(p *Process, key string) {
 		delete(k.getStream(id).relocatedLogs, key)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
-	} else if !k.isUnusedRegistration(key) && (!strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey) {
+	} else if !k.isUnusedRegistration(key) &&
+		(!strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey) {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}
 }

@@ -43,10 +43,12 @@ func (r *run) replaceSilent() {
 // isSettled reports whether every shard depends only on processes that serve, and that no
 // operator's request in flight can take away.
 func (r *run) isSettled() bool {
-	return r.GetStatus().MapVersion == r.GetMap().Version && !slices.ContainsFunc(r.GetMap().Shards, func(shard clustermap.Shard) bool {
-		participants := shard.Current().Participants()
-		return shard.DurableEpoch != shard.Current().Epoch || slices.ContainsFunc(r.findProcesses(participants[:]), (*Process).isUnreliable)
-	})
+	return r.GetStatus().MapVersion == r.GetMap().Version &&
+		!slices.ContainsFunc(r.GetMap().Shards, func(shard clustermap.Shard) bool {
+			participants := shard.Current().Participants()
+			return shard.DurableEpoch != shard.Current().Epoch ||
+				slices.ContainsFunc(r.findProcesses(participants[:]), (*Process).isUnreliable)
+		})
 }
 
 func (r *run) areAllNodesSettled() bool {
@@ -58,7 +60,9 @@ func (p *Process) isUnreliable() bool { return !p.isServing() || p.isTargeted() 
 // drawDistinctTargets returns 1 to maxCount processes, usually starting with an owner.
 func (r *run) drawDistinctTargets(maxCount int) (targets []*Process) {
 	candidates := append(r.GetFollowers(0), drawOne(r.random, r.Nodes...).Process)
-	candidates = []*Process{drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()), drawOne(r.random, candidates...)}
+	candidates = []*Process{
+		drawOne(r.random, r.GetOwner(0), r.GetOwner(0), r.GetController()), drawOne(r.random, candidates...),
+	}
 	for _, p := range append(candidates, r.drawTargets()...) {
 		if len(targets) < max(maxCount, 1) && !slices.Contains(targets, p) {
 			targets = append(targets, p)
@@ -103,11 +107,13 @@ func (r *run) listRecoverableShards() []record.ShardID {
 		if current.Version == version {
 			return false
 		}
-		if version != 0 && slices.ContainsFunc(r.silent, func(p *Process) bool { return current.GetState(p.Incarnation) != clustermap.Up }) {
+		if version != 0 && slices.ContainsFunc(r.silent,
+			func(p *Process) bool { return current.GetState(p.Incarnation) != clustermap.Up }) {
 			return true
 		}
 		version, shards = current.Version, slices.DeleteFunc(shards, func(shard record.ShardID) bool {
-			return guarantee.ExplainWait(r.findProcesses(r.GetConfig(shard).Replicas[:]), r.GetWitnesses(shard), r.silent) != ""
+			return guarantee.ExplainWait(r.findProcesses(r.GetConfig(shard).Replicas[:]),
+				r.GetWitnesses(shard), r.silent) != ""
 		})
 		return false
 	})
@@ -118,7 +124,8 @@ func (r *run) listRecoverableShards() []record.ShardID {
 // suspect anyone. The entries arrive later only if their sender still runs.
 func (r *run) delaySurvivors(targets []*Process) {
 	rule := r.InterceptFrames(func(frame *Frame) Action {
-		if frame.Type == wire.FrameAppend && slices.Contains(targets, frame.From) && !slices.Contains(targets, frame.To) {
+		if frame.Type == wire.FrameAppend && slices.Contains(targets, frame.From) &&
+			!slices.Contains(targets, frame.To) {
 			return Hold
 		}
 		return Pass

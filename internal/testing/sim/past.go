@@ -30,7 +30,9 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 		}
 		for _, operation := range entry.write.Operations() {
 			if index, isFound := searchRows(past.changed, operation.Collection, operation.Key); !isFound {
-				past.changed = slices.Insert(past.changed, index, record.Row{Collection: operation.Collection, Key: operation.Key, Revision: version.position})
+				past.changed = slices.Insert(past.changed, index, record.Row{
+					Collection: operation.Collection, Key: operation.Key, Revision: version.position,
+				})
 			}
 		}
 		version = s.findVersion(query.Account, entry.previous)
@@ -54,14 +56,17 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 		isDeleted = true
 	}
 	if reply.Failure != nil {
-		return reply.Failure.Code == record.CodeNotFound && (isDeleted || isCursorLost || query.Kind == record.QueryExport && len(past.rows) == 0)
+		return reply.Failure.Code == record.CodeNotFound &&
+			(isDeleted || isCursorLost || query.Kind == record.QueryExport && len(past.rows) == 0)
 	}
 	page, err := record.ParsePage(reply.Body, nil)
 	if query.Kind == record.QueryDifference {
-		return err == nil && !isDeleted && page.Revision == current.position && isPageOf(&page, query, past.listDifferences(current))
+		return err == nil && !isDeleted && page.Revision == current.position &&
+			isPageOf(&page, query, past.listDifferences(current))
 	}
 	nextPast := s.findPast(current, &record.Query{Account: query.Account, AtUs: math.MaxInt64, Snapshot: page.Snapshot})
-	return err == nil && past.exists && (page.Revision.IsZero() || page.Revision == past.position) && isPageOf(&page, query, past.rows) &&
+	return err == nil && past.exists && (page.Revision.IsZero() || page.Revision == past.position) &&
+		isPageOf(&page, query, past.rows) &&
 		(!page.HasMore || nextPast.position == past.position)
 }
 
@@ -72,7 +77,8 @@ func isPageOf(page *record.Page, query *record.Query, rows []record.Row) bool {
 		start++
 	}
 	end := start + len(page.Rows)
-	return end <= len(rows) && len(page.Rows) <= query.Limit && slices.EqualFunc(page.Rows, rows[start:end], areRowsEqual) &&
+	return end <= len(rows) && len(page.Rows) <= query.Limit &&
+		slices.EqualFunc(page.Rows, rows[start:end], areRowsEqual) &&
 		(page.HasMore && end > start || !page.HasMore && end == len(rows))
 }
 
@@ -87,8 +93,11 @@ func findValue(rows []record.Row, collection, key []byte) (value []byte, exists 
 func (p *accountPast) listDifferences(current accountVersion) (rows []record.Row) {
 	for _, row := range p.changed {
 		pastValue, existedThen := findValue(p.rows, row.Collection, row.Key)
-		if value, existsNow := findValue(current.rows, row.Collection, row.Key); existsNow != existedThen || !bytes.Equal(value, pastValue) {
-			row.Value = record.AppendDifference(nil, record.Difference{ExistedThen: existedThen, ExistsNow: existsNow, PastValue: pastValue})
+		value, existsNow := findValue(current.rows, row.Collection, row.Key)
+		if existsNow != existedThen || !bytes.Equal(value, pastValue) {
+			row.Value = record.AppendDifference(nil, record.Difference{
+				ExistedThen: existedThen, ExistsNow: existsNow, PastValue: pastValue,
+			})
 			rows = append(rows, row)
 		}
 	}
@@ -121,7 +130,8 @@ func (w *workload) startPastRead(query record.Query) {
 	w.startCall(call, func() {
 		if page, _ := record.ParsePage(call.Body, nil); call.IsOK() && page.HasMore {
 			last := page.Rows[len(page.Rows)-1]
-			if query.Collection, query.Key = last.Collection, last.Key; query.Kind == record.QueryExport {
+			query.Collection, query.Key = last.Collection, last.Key
+			if query.Kind == record.QueryExport {
 				query.Snapshot = page.Snapshot
 				w.Coverage[PathPastExport]++
 			} else {
@@ -144,5 +154,8 @@ func (w *workload) scheduleStep(step func()) {
 
 func (w *workload) drawPastQuery(kind record.QueryKind) record.Query {
 	account := drawOne(w.random, w.accounts...)
-	return record.Query{Kind: kind, Account: account, AtUs: w.drawPastTime(w.selectShard(account)), Limit: drawOne(w.random, 1+len(w.keyNames)/3, record.MaxOperationCount)}
+	return record.Query{
+		Kind: kind, Account: account, AtUs: w.drawPastTime(w.selectShard(account)),
+		Limit: drawOne(w.random, 1+len(w.keyNames)/3, record.MaxOperationCount),
+	}
 }

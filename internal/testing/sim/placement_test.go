@@ -70,7 +70,8 @@ func TestRollingKillsGiveNoNodeTwiceItsShare(t *testing.T) {
 			c.RunFor(pollInterval)
 			for _, other := range c.Nodes {
 				if count, limit := len(c.listOwnedShards(other.Process)), 2*120/6; count > limit {
-					t.Fatalf("after the kill of %s, %s owns %d shards, expected at most %d", n.ID, other.ID, count, limit)
+					t.Fatalf("after the kill of %s, %s owns %d shards, expected at most %d",
+						n.ID, other.ID, count, limit)
 				}
 			}
 		}
@@ -153,7 +154,8 @@ func TestHotOwnerIsRelievedWithinSeconds(t *testing.T) {
 		}
 	}
 	readHotAccount()
-	if !c.pollUntil(5*time.Second, func() bool { return len(c.listOwnedShards(owner)) == 1 }) || c.GetOwner(0) != owner {
+	if !c.pollUntil(5*time.Second, func() bool { return len(c.listOwnedShards(owner)) == 1 }) ||
+		c.GetOwner(0) != owner {
 		t.Errorf("the owner of the hot shard 0 has the shards %v, expected no other", c.listOwnedShards(owner))
 	}
 	isHot = false

@@ -123,7 +123,8 @@ func (n *Node) startProcess() *Process {
 	c := n.cluster
 	p := &Process{
 		Node: n, Incarnation: clustermap.Incarnation(c.random.Uint64() | 1), cluster: c, disk: n.Disk,
-		name: fmt.Sprintf("%s.%d", n.ID, len(n.listProcesses())+1), address: n.address, peers: map[*Process]*socketPair{},
+		name:    fmt.Sprintf("%s.%d", n.ID, len(n.listProcesses())+1),
+		address: n.address, peers: map[*Process]*socketPair{},
 	}
 	p.endBatch = func() { p.isBatching = false }
 	n.Process, c.byIncarnation[p.Incarnation] = p, p
@@ -135,7 +136,8 @@ func (n *Node) startProcess() *Process {
 	config := p.getCoreConfig()
 	executor{p}.Spawn(func(ctx context.Context) func() {
 		client := bucket.Client{Store: config.Store, Runtime: config.Executor}
-		initial, err := clustermap.LoadOrCreateVersion(ctx, client, config.Identity, c.Settings.ShardCount, c.Settings.ClusterVersion)
+		initial, err := clustermap.LoadOrCreateVersion(ctx, client,
+			config.Identity, c.Settings.ShardCount, c.Settings.ClusterVersion)
 		if err == nil {
 			config.Storage.Cache, err = p.openCache(initial.ClusterID)
 		}
@@ -209,7 +211,8 @@ func (p *Process) handle(action func()) {
 
 func (p *Process) setTimer(at time.Duration) {
 	now := p.cluster.now
-	if at = max(at, now+minTimerDelay); p.timerAt <= now || at < p.timerAt {
+	at = max(at, now+minTimerDelay)
+	if p.timerAt <= now || at < p.timerAt {
 		p.timerAt = at
 		p.post(at-now, func() {})
 	}

@@ -59,9 +59,12 @@ func (r *run) waitForReadyReply(timeout time.Duration) bool {
 // checkFlushesAtReady requires that no flush has been overdue for detectionDeadline.
 func (r *run) checkFlushesAtReady() {
 	for _, s := range r.checker.shards {
-		for entry := s.entries[s.committed]; entry != nil && !s.isStored(entry.Position()); entry = s.entries[entry.previous] {
-			if age := r.now - entry.committedAt; entry.holders != nil && !entry.isLossPermitted && age > flushInterval+detectionDeadline {
-				r.failf("readiness", "status says ready, but entry %v of shard %d has been unflushed for %v", tracePosition(entry.Position()), s.id, age)
+		for entry := s.entries[s.committed]; entry != nil &&
+			!s.isStored(entry.Position()); entry = s.entries[entry.previous] {
+			age := r.now - entry.committedAt
+			if entry.holders != nil && !entry.isLossPermitted && age > flushInterval+detectionDeadline {
+				r.failf("readiness", "status says ready, but entry %v of shard %d has been unflushed for %v",
+					tracePosition(entry.Position()), s.id, age)
 			}
 		}
 	}

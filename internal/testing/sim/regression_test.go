@@ -58,7 +58,9 @@ func TestRecoveryAfterRepeatedDeathsMeetsDeadline(t *testing.T) {
 		for _, n := range c.Nodes {
 			n.Restart()
 		}
-		waitUntil(t, c, "a new active epoch", func() bool { return c.GetConfig(0).Epoch > epoch && c.GetConfig(0).IsActive })
+		waitUntil(t, c, "a new active epoch", func() bool {
+			return c.GetConfig(0).Epoch > epoch && c.GetConfig(0).IsActive
+		})
 	}
 	for _, n := range c.Nodes {
 		n.Restart()
@@ -154,7 +156,8 @@ func TestControllerCutOffFromTwoReplicasStepsDown(t *testing.T) {
 	}
 	c.RunFor(logstream.FlushDeadline)
 	c.RequireWritable()
-	if c.RunFor(logstream.FlushDeadline); c.GetController() == controller {
+	c.RunFor(logstream.FlushDeadline)
+	if c.GetController() == controller {
 		t.Errorf("%v is still the controller", controller)
 	}
 }
@@ -165,7 +168,8 @@ func TestOwnerWithFullMemoryAndNoBucketIsReplaced(t *testing.T) {
 	c := startCluster(t, settings)
 	owner, isCutOff := c.GetOwner(0), false
 	c.InterceptRequests(func(request *BucketRequest) Action {
-		if request.Process == owner && (isCutOff || request.Priority != bucket.PriorityFlush && request.Priority != bucket.PriorityMap) {
+		if request.Process == owner &&
+			(isCutOff || request.Priority != bucket.PriorityFlush && request.Priority != bucket.PriorityMap) {
 			return Drop
 		}
 		return Pass

@@ -43,7 +43,8 @@ func (k *checker) attributeEntry(entry *logEntry) {
 	} else {
 		entry.write = k.writes[entry.Rejection().ID]
 	}
-	if entry.write == nil || entry.Kind() == record.EntryWrite && !slices.Equal(entry.Write().Encoded, entry.write.Encoded) {
+	if entry.write == nil || entry.Kind() == record.EntryWrite &&
+		!slices.Equal(entry.Write().Encoded, entry.write.Encoded) {
 		k.failf("P2", "entry %v holds a write that no client sent", tracePosition(entry.Position()))
 		return
 	}
@@ -54,7 +55,8 @@ func (k *checker) attributeEntry(entry *logEntry) {
 func (k *checker) checkRefusals(write *writeHistory) {
 	if len(write.entries) > write.unrefusedCount {
 		k.failf("P3", "write %x has %d log entries, the last at %v, but only %d attempts that were not refused",
-			write.ID, len(write.entries), tracePosition(write.entries[len(write.entries)-1].Position()), write.unrefusedCount)
+			write.ID, len(write.entries),
+			tracePosition(write.entries[len(write.entries)-1].Position()), write.unrefusedCount)
 	}
 }
 
@@ -65,7 +67,8 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 	}
 	k.coverReply(code)
 	switch {
-	case code == record.CodeDataCorrupt && !k.mayReportCorruption(), code == record.CodeCursorExpired && !k.mayPrecedeHistory(&call.query):
+	case code == record.CodeDataCorrupt && !k.mayReportCorruption(),
+		code == record.CodeCursorExpired && !k.mayPrecedeHistory(&call.query):
 		k.failf("P4", "%v replied %v", p, reply.Failure)
 	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)
@@ -81,7 +84,8 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	newest, end := s.findReplicatedEnd(p)
 	if arrived.startedEpoch > newest {
 		if !k.isDead(p) {
-			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived", p, s.id, newest, arrived.startedEpoch)
+			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived",
+				p, s.id, newest, arrived.startedEpoch)
 		}
 		k.Coverage[PathServiceAfterFalseDeath]++
 		// The request may have been read in an earlier epoch of the same ownership.
@@ -96,7 +100,8 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	}
 	position, isCommitted := s.findCommit(revealed, p)
 	if !isCommitted {
-		k.failf("P3", "%v revealed entry %v of shard %d, which the commit rule has not committed", p, tracePosition(revealed), s.id)
+		k.failf("P3", "%v revealed entry %v of shard %d, which the commit rule has not committed",
+			p, tracePosition(revealed), s.id)
 	}
 	if k.violation == nil {
 		k.commit(s, position)
@@ -130,8 +135,10 @@ func (s *shardHistory) findReplicatedEnd(p *Process) (newest record.Epoch, end r
 // findWriteResult returns the entry of the log through end that justifies reply.
 func (k *checker) findWriteResult(s *shardHistory, call *Call, end record.Position, reply *wire.Reply) record.Position {
 	for _, entry := range k.writes[call.write.ID].entries {
-		isMatch := reply.Failure == nil && entry.Kind() == record.EntryWrite && readRevision(reply.Body) == entry.Position() ||
-			reply.Failure != nil && entry.Kind() == record.EntryRejection && reply.Failure.OperationIndex == entry.Rejection().OperationIndex
+		isMatch := reply.Failure == nil && entry.Kind() == record.EntryWrite &&
+			readRevision(reply.Body) == entry.Position() ||
+			reply.Failure != nil && entry.Kind() == record.EntryRejection &&
+				reply.Failure.OperationIndex == entry.Rejection().OperationIndex
 		if isMatch && s.contains(end, entry.Position()) {
 			return entry.Position()
 		}
@@ -143,7 +150,9 @@ func (k *checker) findWriteResult(s *shardHistory, call *Call, end record.Positi
 
 // findQueryResult returns the oldest version of the account that justifies reply, among those
 // between committed and end.
-func (k *checker) findQueryResult(s *shardHistory, call *Call, committed, end record.Position, reply *wire.Reply) (revealed record.Position) {
+func (k *checker) findQueryResult(
+	s *shardHistory, call *Call, committed, end record.Position, reply *wire.Reply,
+) (revealed record.Position) {
 	isFound := false
 	for position := end; k.violation == nil; {
 		version := s.findVersion(call.query.Account, position)
@@ -167,7 +176,8 @@ func (k *checker) evaluateLog(s *shardHistory, end record.Position) {
 	var pending []*logEntry
 	for position := end; !position.IsZero(); position = s.entries[position].previous {
 		if s.entries[position] == nil {
-			k.failf("P1", "entry %v of shard %d precedes the replicated entry %v, but never left its owner", tracePosition(position), s.id, tracePosition(end))
+			k.failf("P1", "entry %v of shard %d precedes the replicated entry %v, but never left its owner",
+				tracePosition(position), s.id, tracePosition(end))
 			return
 		}
 		if s.entries[position].isEvaluated {
@@ -176,7 +186,8 @@ func (k *checker) evaluateLog(s *shardHistory, end record.Position) {
 		pending = append(pending, s.entries[position])
 	}
 	for _, entry := range slices.Backward(pending) {
-		if entry.isEvaluated = true; entry.write != nil {
+		entry.isEvaluated = true
+		if entry.write != nil {
 			k.evaluateEntry(s, entry)
 		}
 	}
@@ -186,14 +197,16 @@ func (k *checker) evaluateEntry(s *shardHistory, entry *logEntry) {
 	write, position := entry.write, tracePosition(entry.Position())
 	for _, other := range write.entries {
 		if s.contains(entry.previous, other.Position()) {
-			k.failf("P2", "write %x is in the log of shard %d at both %v and %v", write.ID, s.id, tracePosition(other.Position()), position)
+			k.failf("P2", "write %x is in the log of shard %d at both %v and %v",
+				write.ID, s.id, tracePosition(other.Position()), position)
 		}
 	}
 	before := s.findVersion(write.Account, entry.previous)
 	failedIndexes := before.listFailedConditions(&write.Write)
 	switch {
 	case entry.Kind() == record.EntryRejection && !slices.Contains(failedIndexes, entry.Rejection().OperationIndex):
-		k.failf("P2", "entry %v of shard %d rejects a write for condition %d, which holds", position, s.id, entry.Rejection().OperationIndex)
+		k.failf("P2", "entry %v of shard %d rejects a write for condition %d, which holds",
+			position, s.id, entry.Rejection().OperationIndex)
 	case entry.Kind() == record.EntryWrite && len(failedIndexes) > 0:
 		k.failf("P2", "entry %v of shard %d applies a write whose conditions %v fail", position, s.id, failedIndexes)
 	case entry.Kind() == record.EntryWrite:

@@ -67,15 +67,18 @@ func (e *entryCounter) visitValue(value reflect.Value) {
 // WatchMemory checks at each interval that the log entries of every process fit its limits.
 func (c *Cluster) WatchMemory(interval time.Duration) {
 	limits := &c.Settings.Limits
-	limitBytes := c.Settings.Storage.MemtableLimitBytes + limits.FollowerLogBytes + unflushedBufferCount*limits.BufferBytes
+	limitBytes := c.Settings.Storage.MemtableLimitBytes +
+		limits.FollowerLogBytes + unflushedBufferCount*limits.BufferBytes
 	for _, p := range c.processes {
 		// No process can exceed its limits before all shards together have that much.
 		if p.Core == nil || p.isEnded || c.checker.entryBytes <= limitBytes {
 			continue
 		}
 		counter := entryCounter{visited: map[reference]bool{}}
-		if counter.visitValue(reflect.ValueOf(p.Core)); counter.sizeBytes > limitBytes {
-			c.failf("memory", "%v holds %d bytes of log entries, but its limits add up to %d", p, counter.sizeBytes, limitBytes)
+		counter.visitValue(reflect.ValueOf(p.Core))
+		if counter.sizeBytes > limitBytes {
+			c.failf("memory", "%v holds %d bytes of log entries, but its limits add up to %d",
+				p, counter.sizeBytes, limitBytes)
 		}
 		c.Coverage.countIf(PathMemoryPressure, counter.sizeBytes > c.Settings.Storage.MemtableLimitBytes/3)
 	}

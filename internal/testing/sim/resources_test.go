@@ -55,6 +55,7 @@ func TestMapDoesNotGrowWithRestarts(t *testing.T) {
 		return peakCount
 	}
 	if first, _, last := measurePeakCount(), measurePeakCount(), measurePeakCount(); last > first*3/2 {
-		t.Errorf("the map had up to %d members and configurations in the first %d restarts, and %d in the last", first, restartCount, last)
+		t.Errorf("the map had up to %d members and configurations in the first %d restarts, and %d in the last",
+			first, restartCount, last)
 	}
 }

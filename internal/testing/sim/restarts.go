@@ -86,8 +86,11 @@ func (r *run) crashOneNodeRepeatedly() {
 // RequireBalance runs the cluster until no process owns more than maxOwnershipRatio times its share of
 // the shards, rounded up. It records a violation if that takes longer than FailoverDeadline.
 func (c *Cluster) RequireBalance() {
-	firstFeedCount := len(slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Feed != c.Nodes[0].Feed }))
-	if c.Settings.FeedCount == 2 && (c.Settings.RackCount == 3 || min(firstFeedCount, len(c.Nodes)-firstFeedCount) == 1) {
+	firstFeedCount := len(slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
+		return n.Feed != c.Nodes[0].Feed
+	}))
+	if c.Settings.FeedCount == 2 &&
+		(c.Settings.RackCount == 3 || min(firstFeedCount, len(c.Nodes)-firstFeedCount) == 1) {
 		// Followers need two racks, or at least two nodes, off the owner's feed. So only one feed has owners.
 		return
 	}
@@ -100,7 +103,8 @@ func (c *Cluster) RequireBalance() {
 		}
 		return slices.Max(ownedCounts) <= limit
 	}) {
-		c.failf("balance", "the nodes own %v shards after %v, expected at most %d each", ownedCounts, FailoverDeadline, limit)
+		c.failf("balance", "the nodes own %v shards after %v, expected at most %d each",
+			ownedCounts, FailoverDeadline, limit)
 	}
 }
 

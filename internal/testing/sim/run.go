@@ -71,7 +71,8 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 		c.tracef("phase: %s", phase.name)
 		phase.run(r)
 		if c.violation != nil {
-			err = fmt.Errorf("seed %d: phase %q: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace", seed, phase.name, c.Err(), seed)
+			err = fmt.Errorf("seed %d: phase %q: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace",
+				seed, phase.name, c.Err(), seed)
 			break
 		}
 	}
@@ -102,7 +103,9 @@ func (r *run) injectFaults() {
 // recover does what an operator must do after the faults, and then demands P5.
 func (r *run) recover() {
 	r.onExit = func(p *Process) { r.After(restartDelay, func() { r.replace(p) }) }
-	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool { return p.isEnded || p.isTargeted() || p.Node.moveCount > 0 })
+	isIntact := !slices.ContainsFunc(r.processes, func(p *Process) bool {
+		return p.isEnded || p.isTargeted() || p.Node.moveCount > 0
+	})
 	if isIntact && r.GetOwner(0) != nil && r.Settings.DeclareDeadAfter == 0 && r.drawChance(0.5) {
 		r.silence(PathSilentNode, r.GetOwner(0))
 	}
@@ -175,7 +178,9 @@ func (r *run) killAllNodesAfterFlush() {
 	r.RunFor(logstream.FlushDeadline)
 	// A delayed copy of a request can commit after its call has ended.
 	r.pollUntil(readyTimeout, func() bool {
-		return !slices.ContainsFunc(r.checker.shards, func(s *shardHistory) bool { return r.now-s.lastCommitAt < logstream.FlushDeadline })
+		return !slices.ContainsFunc(r.checker.shards, func(s *shardHistory) bool {
+			return r.now-s.lastCommitAt < logstream.FlushDeadline
+		})
 	})
 	r.tracef("cold start")
 	for _, p := range r.processes {

@@ -63,7 +63,8 @@ type ScaleReport struct {
 // and a write to each shard every second. Only the CPU figures vary between runs of a seed.
 func MeasureScale(seed uint64, nodeCount, shardCount int) (ScaleReport, error) {
 	if nodeCount < minScaleNodeCount || shardCount < nodeCount || shardCount > clustermap.MaxShardCount {
-		return ScaleReport{}, fmt.Errorf("expected at least %d nodes, and between one shard a node and %d shards", minScaleNodeCount, clustermap.MaxShardCount)
+		return ScaleReport{}, fmt.Errorf("expected at least %d nodes, and between one shard a node and %d shards",
+			minScaleNodeCount, clustermap.MaxShardCount)
 	}
 	settings := NewSettings(nodeCount)
 	settings.Seed, settings.ShardCount, settings.RackCount, settings.measuresCPU = seed, shardCount, 6, true
@@ -88,7 +89,9 @@ func MeasureScale(seed uint64, nodeCount, shardCount int) (ScaleReport, error) {
 
 func (c *Cluster) writeRoundRobin(shard record.ShardID) {
 	c.client.Start(c.NewPut(c.FindAccount(shard, 0), "k0", ""), 0)
-	c.After(shardWriteInterval/time.Duration(c.Settings.ShardCount), func() { c.writeRoundRobin((shard + 1) % record.ShardID(c.Settings.ShardCount)) })
+	c.After(shardWriteInterval/time.Duration(c.Settings.ShardCount), func() {
+		c.writeRoundRobin((shard + 1) % record.ShardID(c.Settings.ShardCount))
+	})
 }
 
 // findPlainOwner returns an owner that is not the controller.
@@ -110,7 +113,9 @@ func (c *Cluster) measureUsage(begin func()) Usage {
 	c.RunFor(max(startedAt+measurementWindow-c.now, 0))
 	seconds := (c.now - startedAt).Seconds()
 	getRate := func(u usage) UsageRate {
-		return UsageRate{float64(u.controlFrameCount) / seconds, float64(u.controlBytes) / seconds, u.cpuTime.Seconds() / seconds}
+		return UsageRate{
+			float64(u.controlFrameCount) / seconds, float64(u.controlBytes) / seconds, u.cpuTime.Seconds() / seconds,
+		}
 	}
 	getMedian := func(getFigure func(*Process) int64) int64 {
 		var figures []int64

@@ -26,9 +26,12 @@ func TestScenarioIsolatedReplicasAnswerThroughBucket(t *testing.T) {
 		replicas := []*Process{s.owner, s.first, s.second}
 		s.isolate(replicas...)
 		s.putAt(s.owner, "key", "committed behind the partition")
-		s.requireAcknowledged(s.Wait(s.NewClient(s.spares[0].Node).Start(s.newPut("majority", "value"), FailoverDeadline)), "majority", "value")
+		s.requireAcknowledged(s.Wait(
+			s.NewClient(s.spares[0].Node).Start(s.newPut("majority", "value"), FailoverDeadline)), "majority", "value")
 		s.requireNoLoss()
-		s.waitUntil("the deletion of the answers", func() bool { return !slices.ContainsFunc(replicas, s.hasStoredAnswers) })
+		s.waitUntil("the deletion of the answers", func() bool {
+			return !slices.ContainsFunc(replicas, s.hasStoredAnswers)
+		})
 	})
 }
 

@@ -24,20 +24,23 @@ func TestSoleSurvivorsLogsAreCopiedBeforeItFails(t *testing.T) {
 	runScenario(t, settings, func(s *scenario) {
 		shards := slices.DeleteFunc(s.listShards(), func(shard record.ShardID) bool {
 			followers := s.GetFollowers(shard)
-			return s.GetOwner(shard) != s.owner || !slices.Contains(followers, s.first) || !slices.Contains(followers, s.second)
+			return s.GetOwner(shard) != s.owner || !slices.Contains(followers, s.first) ||
+				!slices.Contains(followers, s.second)
 		})
 		s.require(len(shards) > 1, "several shards with the same roles, but got %v", shards)
 		for _, shard := range shards {
 			var call *Call
 			for index := range transfersPerShard * entriesPerTransfer {
-				call = s.Send(s.owner, s.NewPut(s.FindAccount(shard, 0), strconv.Itoa(index), strings.Repeat("v", transferBytes/entriesPerTransfer*3/4)))
+				call = s.Send(s.owner, s.NewPut(s.FindAccount(shard, 0), strconv.Itoa(index),
+					strings.Repeat("v", transferBytes/entriesPerTransfer*3/4)))
 			}
 			s.require(s.Wait(call).IsOK(), "a write to shard %d to succeed, but got %v", shard, call.Failure)
 		}
 		s.RunFor(logstream.FlushDeadline)
 		isCopied := map[record.ShardID]bool{}
 		s.InterceptFrames(func(frame *Frame) Action {
-			if frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0 && frame.Run.Previous.Index == 0 && slices.Contains(shards, frame.Shard) {
+			if frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0 &&
+				frame.Run.Previous.Index == 0 && slices.Contains(shards, frame.Shard) {
 				isCopied[frame.Shard] = true
 			}
 			return Pass
@@ -54,10 +57,12 @@ func TestSoleSurvivorsLogsAreCopiedBeforeItFails(t *testing.T) {
 
 		s.RunFor(2 * roundTrip)
 		downloads := s.matchRequests(Pass, func(request *BucketRequest) bool {
-			return request.Priority == bucket.PriorityRecovery && strings.HasPrefix(request.Key, getStreamPrefix(s.owner)+"log/")
+			return request.Priority == bucket.PriorityRecovery &&
+				strings.HasPrefix(request.Key, getStreamPrefix(s.owner)+"log/")
 		})
 		s.owner.CrashSilently()
 		s.requireWritable(shards, FailoverDeadline)
-		s.require(!downloads.hasMatched(), "takeovers from memory, but got %d requests for the owner's stream", downloads.matchCount)
+		s.require(!downloads.hasMatched(), "takeovers from memory, but got %d requests for the owner's stream",
+			downloads.matchCount)
 	})
 }

@@ -26,7 +26,9 @@ func TestScenarioStaleFlushLandsOnCollectedSlot(t *testing.T) {
 		s.owner.Pause()
 		s.put("key", "successor")
 		s.DeclareDead(s.owner, FailoverDeadline)
-		s.waitUntil("a sealed and collected stream", func() bool { return s.Coverage[PathSeal] > 0 && s.countSegments(s.owner) == 0 })
+		s.waitUntil("a sealed and collected stream", func() bool {
+			return s.Coverage[PathSeal] > 0 && s.countSegments(s.owner) == 0
+		})
 
 		repeated.Release()
 		delayed.removeAndRelease()
@@ -42,11 +44,13 @@ func (s *scenario) holdStreamRecovery(action Action, method Method, keyPrefix st
 	// The controller also inspects and seals streams, which would hide the recovery's own steps.
 	s.matchRequests(Drop, func(request *BucketRequest) bool {
 		isOnStream := strings.HasPrefix(request.Key, getStreamPrefix(s.owner))
-		return isOnStream && request.Process != s.owner && (request.Process != s.GetOwner(0) || request.Priority != bucket.PriorityRecovery)
+		return isOnStream && request.Process != s.owner &&
+			(request.Process != s.GetOwner(0) || request.Priority != bucket.PriorityRecovery)
 	})
 	s.declarePairFalsely()
 	held := s.matchRequests(action, func(request *BucketRequest) bool {
-		return request.Process != s.owner && request.Method == method && strings.HasPrefix(request.Key, getStreamPrefix(s.owner)+keyPrefix)
+		return request.Process != s.owner && request.Method == method &&
+			strings.HasPrefix(request.Key, getStreamPrefix(s.owner)+keyPrefix)
 	})
 	s.waitUntil("a recovery's "+string(method), func() bool { return held.CountHeld() > 0 })
 	return held
@@ -56,7 +60,9 @@ func (s *scenario) holdStreamRecovery(action Action, method Method, keyPrefix st
 func (s *scenario) checkpointAndCollect(key string) {
 	s.t.Helper()
 	revision := s.putAt(s.owner, key, "checkpointed")
-	s.waitUntil("a checkpoint and an empty stream", func() bool { return s.GetCheckpoint(0) == revision && s.countSegments(s.owner) == 0 })
+	s.waitUntil("a checkpoint and an empty stream", func() bool {
+		return s.GetCheckpoint(0) == revision && s.countSegments(s.owner) == 0
+	})
 }
 
 // https://github.com/slatedb/slatedb/pull/1682
@@ -81,7 +87,9 @@ func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 			runScenario(t, newCheckpointSettings(), func(s *scenario) {
 				reply := s.holdStreamRecovery(HoldReply, method, keyPrefix)
 				s.checkpointAndCollect("only in a table")
-				s.matchRequests(Drop, func(request *BucketRequest) bool { return request.Process == s.owner && isManifestPut(request) })
+				s.matchRequests(Drop, func(request *BucketRequest) bool {
+					return request.Process == s.owner && isManifestPut(request)
+				})
 				s.putAt(s.owner, "only in a segment", "flushed")
 				s.waitForFlush(s.owner)
 				s.owner.CrashSilently()
@@ -106,7 +114,9 @@ func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
 		s.RunFor(settleTime)
 		s.require(read.CountHeld() > 0 && s.countSegments(s.owner) > 0, "the recovery to plan a GET of a segment")
 		manifest.removeAndRelease()
-		s.waitUntil("a checkpoint and an empty stream", func() bool { return s.GetCheckpoint(0) == revision && s.countSegments(s.owner) == 0 })
+		s.waitUntil("a checkpoint and an empty stream", func() bool {
+			return s.GetCheckpoint(0) == revision && s.countSegments(s.owner) == 0
+		})
 		read.removeAndRelease()
 		s.waitForEpochStart(2)
 	})
@@ -117,7 +127,9 @@ func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
 // https://github.com/neondatabase/neon/issues/5878
 func TestScenarioDeleteIsRepeatedAfterLaterOwnersWrite(t *testing.T) {
 	runScenario(t, newCheckpointSettings(), func(s *scenario) {
-		deletions := s.matchRequests(Duplicate, func(request *BucketRequest) bool { return request.Method == MethodDelete })
+		deletions := s.matchRequests(Duplicate, func(request *BucketRequest) bool {
+			return request.Method == MethodDelete
+		})
 		for round := range 3 {
 			deletedCount := s.Coverage[PathTableDeletion]
 			for index := 0; s.Coverage[PathTableDeletion] == deletedCount; index++ {
@@ -130,7 +142,8 @@ func TestScenarioDeleteIsRepeatedAfterLaterOwnersWrite(t *testing.T) {
 		s.restartFromBucket()
 		revision := s.put("key", "last")
 		s.waitUntil("a checkpoint", func() bool { return s.GetCheckpoint(0) == revision })
-		s.require(deletions.CountHeld() > 0 && s.Coverage[PathSegmentDeletion] > 0, "held deletions of tables and segments")
+		s.require(deletions.CountHeld() > 0 && s.Coverage[PathSegmentDeletion] > 0,
+			"held deletions of tables and segments")
 		deletions.removeAndRelease()
 	})
 }
@@ -146,13 +159,16 @@ func TestScenarioOwnerRestartsWithGapInItsStream(t *testing.T) {
 			return request.Key == gapKey && isSegmentPut(request)
 		})
 		revision := s.put("in the gap", "value")
-		announcements := s.matchFrames(Pass, func(frame *Frame) bool { return frame.From == s.owner && frame.Durable.Index >= revision.Index })
+		announcements := s.matchFrames(Pass, func(frame *Frame) bool {
+			return frame.From == s.owner && frame.Durable.Index >= revision.Index
+		})
 		s.waitUntil("a failing flush", gap.hasMatched)
 		segmentCount := s.countSegments(s.owner)
 		s.put("after the gap", "value")
 		s.waitUntil("a segment after the gap", func() bool { return s.countSegments(s.owner) > segmentCount })
 		s.RunFor(settleTime / 4)
-		s.require(len(s.ListKeys(gapKey)) == 0 && !announcements.hasMatched(), "a free slot %s, and no durable point beyond it", gapKey)
+		s.require(len(s.ListKeys(gapKey)) == 0 && !announcements.hasMatched(),
+			"a free slot %s, and no durable point beyond it", gapKey)
 		s.owner.Node.Restart()
 		s.put("after the restart", "value")
 	})
@@ -160,14 +176,17 @@ func TestScenarioOwnerRestartsWithGapInItsStream(t *testing.T) {
 
 // https://github.com/benbjohnson/litestream/issues/781
 func TestScenarioRevisionsRiseAcrossRestoresFromBucket(t *testing.T) {
-	for name, settings := range map[string]Settings{"from segments": newInSyncScenarioSettings(), "from tables": newCheckpointSettings()} {
+	for name, settings := range map[string]Settings{
+		"from segments": newInSyncScenarioSettings(), "from tables": newCheckpointSettings(),
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, settings, func(s *scenario) {
 				previous := s.put("key", "value")
 				for round := range 3 {
 					s.restartFromBucket()
 					revision := s.put(fmt.Sprint("key", round), "value")
-					s.require(revision.Epoch > previous.Epoch && revision.Index > previous.Index, "a revision after %v, but got %v", previous, revision)
+					s.require(revision.Epoch > previous.Epoch && revision.Index > previous.Index,
+						"a revision after %v, but got %v", previous, revision)
 					previous = revision
 				}
 			})
@@ -182,7 +201,8 @@ func TestScenarioEveryConditionalPutLosesItsReply(t *testing.T) {
 		attemptCounts, retriedKinds := map[string]int{}, map[string]bool{}
 		s.matchRequests(LoseReply, func(request *BucketRequest) bool {
 			attempt := request.Key + string(request.Data)
-			if attemptCounts[attempt]++; request.Method == MethodPut && attemptCounts[attempt] > 1 {
+			attemptCounts[attempt]++
+			if request.Method == MethodPut && attemptCounts[attempt] > 1 {
 				retriedKinds[classifyPut(request)] = true
 			}
 			return request.Method == MethodPut && attemptCounts[attempt] == 1
@@ -220,7 +240,8 @@ func TestScenarioExhaustedRetriesAreNotSuccess(t *testing.T) {
 		})
 		s.put("key", "value")
 		s.RunFor(stepTimeout)
-		s.require(tablePuts.matchCount > 20 && s.GetCheckpoint(0) == checkpoint, "no checkpoint after %d failed table PUTs", tablePuts.matchCount)
+		s.require(tablePuts.matchCount > 20 && s.GetCheckpoint(0) == checkpoint,
+			"no checkpoint after %d failed table PUTs", tablePuts.matchCount)
 		s.owner.Crash()
 		s.requireWaiting()
 		s.require(mapPuts.matchCount > 20, "many failed map PUTs, but there were %d", mapPuts.matchCount)
@@ -246,7 +267,8 @@ func TestScenarioOwnerIsKilledDuringFlushAndCheckpoint(t *testing.T) {
 		s.requireAcknowledgedValues()
 		s.RunFor(2 * FailoverDeadline)
 		relocatedLogCount := len(s.ListKeys(getStreamPrefix(s.owner) + "remnants/"))
-		s.require(s.countSegments(s.owner) == 0 && relocatedLogCount == 1, "the expired segment's run to stay while no checkpoint covers it")
+		s.require(s.countSegments(s.owner) == 0 && relocatedLogCount == 1,
+			"the expired segment's run to stay while no checkpoint covers it")
 	})
 }
 
@@ -254,7 +276,9 @@ func TestScenarioOwnerIsKilledDuringFlushAndCheckpoint(t *testing.T) {
 // https://github.com/grafana/loki/pull/5849
 func TestScenarioBacklogStaysBoundedAndDrains(t *testing.T) {
 	const bufferBytes, valueBytes = 100_000, 1000
-	for name, interval := range map[string]time.Duration{"by size": 5 * time.Millisecond, "by age": 500 * time.Millisecond} {
+	for name, interval := range map[string]time.Duration{
+		"by size": 5 * time.Millisecond, "by age": 500 * time.Millisecond,
+	} {
 		t.Run(name, func(t *testing.T) {
 			settings := newInSyncScenarioSettings()
 			settings.Limits.BufferBytes = bufferBytes
@@ -263,8 +287,10 @@ func TestScenarioBacklogStaysBoundedAndDrains(t *testing.T) {
 				getUnflushedBytes := func() int64 { return s.GetOwner(0).Core.GetSnapshot().Figures.UnflushedBytes }
 				var last *Call
 				for startedAt, index := s.Now(), 0; s.Now() < startedAt+logstream.FlushDeadline; index++ {
-					last = s.Wait(s.Send(s.owner, s.NewPut(s.FindAccount(0, index), "key", strings.Repeat("v", valueBytes))))
-					s.require(getUnflushedBytes() <= bufferBytes+2*valueBytes, "at most one write beyond the buffer, but it holds %d bytes", getUnflushedBytes())
+					last = s.Wait(
+						s.Send(s.owner, s.NewPut(s.FindAccount(0, index), "key", strings.Repeat("v", valueBytes))))
+					s.require(getUnflushedBytes() <= bufferBytes+2*valueBytes,
+						"at most one write beyond the buffer, but it holds %d bytes", getUnflushedBytes())
 					s.RunFor(interval)
 				}
 				s.requireCode(last, record.CodeBufferFull)
@@ -290,7 +316,9 @@ func TestScenarioStaleCheckpointMeetsNewerManifest(t *testing.T) {
 		s.matchRequests(Drop, func(request *BucketRequest) bool {
 			return request.Process != s.owner && request.Method == MethodPut && classifyPut(request) == "table"
 		})
-		swap := s.matchRequests(Hold, func(request *BucketRequest) bool { return request.Process == s.owner && isManifestPut(request) })
+		swap := s.matchRequests(Hold, func(request *BucketRequest) bool {
+			return request.Process == s.owner && isManifestPut(request)
+		})
 		checkpoint := s.GetCheckpoint(0)
 		s.put("key", "value")
 		s.waitUntil("a checkpoint in flight", swap.hasMatched)
@@ -305,14 +333,20 @@ func TestScenarioStaleCheckpointMeetsNewerManifest(t *testing.T) {
 // The stale owner cannot tell from its conflict that its first attempt was applied.
 func TestScenarioTableOfAppliedThenReplacedManifestIsKept(t *testing.T) {
 	runScenario(t, newCheckpointSettings(), func(s *scenario) {
-		s.matchRequests(Drop, func(request *BucketRequest) bool { return request.Priority == bucket.PriorityCompaction })
-		swaps := s.matchRequests(LoseReply, func(request *BucketRequest) bool { return request.Process == s.owner && isManifestPut(request) })
+		s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Priority == bucket.PriorityCompaction
+		})
+		swaps := s.matchRequests(LoseReply, func(request *BucketRequest) bool {
+			return request.Process == s.owner && isManifestPut(request)
+		})
 		revision := s.put("key", "value")
 		s.waitUntil("a checkpoint", func() bool { return s.GetCheckpoint(0) == revision })
 		s.deposeOwner()
 		s.waitUntil("the successor's manifest", func() bool { return s.checker.shards[0].manifest.Epoch == 2 })
 		swaps.Remove()
-		readBack := s.matchRequests(Pass, func(request *BucketRequest) bool { return request.Process == s.owner && request.Method == MethodGet })
+		readBack := s.matchRequests(Pass, func(request *BucketRequest) bool {
+			return request.Process == s.owner && request.Method == MethodGet
+		})
 		s.waitUntil("the stale owner's conflict", readBack.hasMatched)
 		s.RunFor(logstream.FlushDeadline)
 	})

@@ -14,7 +14,8 @@ func (s *scenario) countChanges(p *Process) (count int) {
 	s.t.Helper()
 	call := newCall(wire.FrameChanges)
 	call.payload = change.AppendRequest(call.payload, &change.Request{
-		Origin: change.Origin{SinceUs: 1}, MaxCount: change.MaxItemCount, MaxBytes: change.MaxReplyBytes, Positions: []change.Position{{NextIndex: 1}},
+		Origin: change.Origin{SinceUs: 1}, MaxCount: change.MaxItemCount,
+		MaxBytes: change.MaxReplyBytes, Positions: []change.Position{{NextIndex: 1}},
 	})
 	reply, err := change.ParseReply(s.Wait(s.Send(p, call)).Body)
 	s.require(err == nil, "a reply with changes from %v, but got %v", p, err)
@@ -30,7 +31,8 @@ func TestScenarioStaleOwnerEmitsNoChangeOfDeletedAccount(t *testing.T) {
 	runScenario(t, settings, func(s *scenario) {
 		s.require(s.countChanges(s.owner) == 1, "the initial write as a change")
 		s.deposeOwner()
-		deletion := s.Wait(s.Send(s.first, s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount), DeleteAccount: true})))
+		deletion := s.Wait(s.Send(s.first,
+			s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount), DeleteAccount: true})))
 		clear(s.acknowledged)
 		s.require(deletion.IsOK() && s.countChanges(s.owner) == 0, "no change from the stale owner after the deletion")
 	})
@@ -42,9 +44,12 @@ func TestScenarioDifferenceSkipsNoKeyAfterLostCursor(t *testing.T) {
 		s.RunFor(pollInterval)
 		last := s.Execute(s.NewPut("account", "c", "value")).GetRevision()
 		call := s.Execute(s.NewQuery(record.Query{
-			Kind: record.QueryDifference, Account: []byte("account"), Limit: 1, AtUs: s.checker.shards[0].entries[first].TimeUs(),
-			Collection: []byte(defaultCollection), Key: []byte("b"), CursorRevision: record.Position{Epoch: last.Epoch, Index: last.Index + 1},
+			Kind: record.QueryDifference, Account: []byte("account"),
+			Limit: 1, AtUs: s.checker.shards[0].entries[first].TimeUs(),
+			Collection: []byte(defaultCollection), Key: []byte("b"),
+			CursorRevision: record.Position{Epoch: last.Epoch, Index: last.Index + 1},
 		}))
-		s.require(call.Failure != nil && call.Failure.Code == record.CodeNotFound, "not_found for a cursor that no write explains")
+		s.require(call.Failure != nil && call.Failure.Code == record.CodeNotFound,
+			"not_found for a cursor that no write explains")
 	})
 }

@@ -50,7 +50,8 @@ func startClientLoad(t *testing.T, nodeCount, shardCount, clientCount int) *clie
 
 func (l *clientLoad) sendCalls(callsPerSecond int, duration time.Duration) *loadResult {
 	result, value := new(loadResult), strings.Repeat("v", 1000)
-	for endAt := l.now + duration; l.now < endAt && l.Err() == nil; l.RunFor(time.Second / time.Duration(callsPerSecond)) {
+	for endAt := l.now + duration; l.now < endAt &&
+		l.Err() == nil; l.RunFor(time.Second / time.Duration(callsPerSecond)) {
 		account, startedAt := "u"+strconv.Itoa(l.random.IntN(2000)), l.now
 		call := l.NewGet(account, "k")
 		if l.drawChance(0.33) {
@@ -83,7 +84,8 @@ func TestManyClientsRecoverFromPausedNode(t *testing.T) {
 	l.After(3*time.Second, paused.Resume)
 	disturbed := l.sendCalls(callsPerSecond, 6*time.Second)
 	after := l.sendCalls(callsPerSecond, 8*time.Second)
-	controlBytes, dataBytes := l.ClientTraffic.ControlBytes-before.ControlBytes, l.ClientTraffic.DataBytes-before.DataBytes
+	controlBytes := l.ClientTraffic.ControlBytes - before.ControlBytes
+	dataBytes := l.ClientTraffic.DataBytes - before.DataBytes
 	t.Logf("p99 %v, %v, %v; %d control and %d data bytes",
 		normal.getP99(), disturbed.getP99(), after.getP99(), controlBytes, dataBytes)
 	if after.getP99() > 2*normal.getP99() || 20*controlBytes > controlBytes+dataBytes {
@@ -108,7 +110,8 @@ func TestSlowNodesRefuseTheExcessThroughCredit(t *testing.T) {
 	after := l.sendCalls(capacity/2, time.Second)
 	servedPerSecond := len(overload.latencies) / int(duration.Seconds())
 	t.Logf("p99 %v, %v, %v; %d calls/s served", normal.getP99(), overload.getP99(), after.getP99(), servedPerSecond)
-	if servedPerSecond < capacity*9/10 || overload.getP99() > 250*time.Millisecond || after.getP99() > 2*normal.getP99() {
+	if servedPerSecond < capacity*9/10 || overload.getP99() > 250*time.Millisecond ||
+		after.getP99() > 2*normal.getP99() {
 		t.Error("expected 90% of the capacity with a p99 under 250 ms, and then at most twice the normal p99")
 	}
 	if count := normal.failureCount + after.failureCount; count > 0 {
@@ -135,7 +138,8 @@ func TestStallingNetworkIsNoOverload(t *testing.T) {
 	result := l.sendCalls(nodeCount*clientCount*callsPerConnectionSecond, 4*time.Second)
 	l.RunFor(time.Second)
 	if p99 := result.getP99(); result.failureCount > 0 || p99 > 600*time.Millisecond {
-		t.Errorf("%d calls failed, and the p99 is %v, expected at most a stall and a round trip", result.failureCount, p99)
+		t.Errorf("%d calls failed, and the p99 is %v, expected at most a stall and a round trip",
+			result.failureCount, p99)
 	}
 }
 

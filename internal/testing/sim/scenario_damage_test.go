@@ -122,7 +122,8 @@ func (s storedShard) checkDamage(kind, fault, state string) {
 	}
 	// The checkers accept only the right value or data_corrupt.
 	s.Execute(s.newGet("second"))
-	s.require(s.pollUntil(startedAt+damageReportDeadline-s.Now(), func() bool { return s.isReported(key) }), "status to name %s", key)
+	s.require(s.pollUntil(startedAt+damageReportDeadline-s.Now(), func() bool { return s.isReported(key) }),
+		"status to name %s", key)
 
 	// A running process holds what its own stream has lost, so it can go on.
 	if isHealed := state == "running" && (kind == "segment" || kind == "bound"); isHealed || kind == "table" {
@@ -134,11 +135,13 @@ func (s storedShard) checkDamage(kind, fault, state string) {
 	if _, isDamaged := s.bucket.originals[key]; isDamaged && (state != "running" || kind != "segment") {
 		s.require(s.isReported(key), "status to go on naming %s", key)
 		for _, kept := range tables {
-			s.require(s.GetObject(kept) != nil || kind == "table" || state == "running" && kind == "bound", "%s to be kept", kept)
+			s.require(s.GetObject(kept) != nil || kind == "table" ||
+				state == "running" && kind == "bound", "%s to be kept", kept)
 		}
 		s.RestoreObjects()
 	}
-	s.require(s.pollUntil(damageReportDeadline, func() bool { return len(s.GetStatus().Failures) == 0 }), "no failure, but got %+v", s.GetStatus().Failures)
+	s.require(s.pollUntil(damageReportDeadline, func() bool { return len(s.GetStatus().Failures) == 0 }),
+		"no failure, but got %+v", s.GetStatus().Failures)
 	s.require(state == "killed" || len(s.GetMap().LossReports) == 0, "no loss report")
 }
 
@@ -154,7 +157,9 @@ func TestScenarioDamagedObjectIsReportedUntilRestored(t *testing.T) {
 					continue
 				}
 				t.Run(strings.Join([]string{kind, fault, state}, " "), func(t *testing.T) {
-					runScenario(t, newDamageSettings(), func(s *scenario) { storeShard(s, "stored", state).checkDamage(kind, fault, state) })
+					runScenario(t, newDamageSettings(), func(s *scenario) {
+						storeShard(s, "stored", state).checkDamage(kind, fault, state)
+					})
 				})
 			}
 		}
@@ -186,6 +191,7 @@ func TestScenarioMissingSealIsWrittenAgain(t *testing.T) {
 		s.checker.getStream(s.owner.Incarnation).isClean = false
 		s.restartFromBucket()
 		s.requireAcknowledgedValues()
-		s.require(s.GetObject(key) != nil && len(s.GetMap().LossReports) == 1, "a new seal, and a loss report since nothing shows a clean stop")
+		s.require(s.GetObject(key) != nil && len(s.GetMap().LossReports) == 1,
+			"a new seal, and a loss report since nothing shows a clean stop")
 	})
 }

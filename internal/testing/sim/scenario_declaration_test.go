@@ -78,6 +78,7 @@ func TestScenarioSupporterOfStaleControllerIsNotDeclaredDead(t *testing.T) {
 		s.matchRequests(Hang, func(request *BucketRequest) bool { return request.Process == stale })
 		s.isolate(stale, supporter)
 		s.RunFor(declarationPeriod)
-		s.require(s.checker.isDead(stale) && !s.checker.isDead(supporter), "only the process without a bucket to be declared dead")
+		s.require(s.checker.isDead(stale) && !s.checker.isDead(supporter),
+			"only the process without a bucket to be declared dead")
 	})
 }

@@ -30,7 +30,9 @@ func (s *scenario) isValueCached(p *Process) bool {
 }
 
 func (s *scenario) isValueStored() bool {
-	return slices.ContainsFunc(s.ListKeys(""), func(key string) bool { return hasErasedValue(s.bucket.objects[key].data) })
+	return slices.ContainsFunc(s.ListKeys(""), func(key string) bool {
+		return hasErasedValue(s.bucket.objects[key].data)
+	})
 }
 
 // deleteAccount returns a function that asks all members that are up whether the account is erased.
@@ -110,7 +112,9 @@ func TestScenarioErasureIsNotReportedOverLatePut(t *testing.T) {
 	for name, isLate := range map[string]func(*BucketRequest) bool{"table": isTablePut, "segment": isSegmentPut} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newErasureSettings(), func(s *scenario) {
-				puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool { return r.Process == s.owner && isLate(r) })
+				puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool {
+					return r.Process == s.owner && isLate(r)
+				})
 				s.put("key", erasedValue)
 				s.waitUntil("a cached value", func() bool { return s.isValueCached(s.owner) })
 				puts.Remove()

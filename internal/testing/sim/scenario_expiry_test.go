@@ -24,7 +24,9 @@ func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
 			p.Node.Restart()
 		}
 		s.requireAcknowledgedValues()
-		s.waitUntil("the deletion of the relocated log", func() bool { return len(s.ListKeys(getStreamPrefix(s.owner)+"remnants/")) == 0 })
+		s.waitUntil("the deletion of the relocated log", func() bool {
+			return len(s.ListKeys(getStreamPrefix(s.owner)+"remnants/")) == 0
+		})
 	})
 }
 
@@ -46,11 +48,14 @@ func TestScenarioRestartedProcessReportsNoErasureForItsPredecessor(t *testing.T)
 	runScenario(t, newCheckpointSettings(), func(s *scenario) {
 		version, p := s.GetMap().Version, s.spares[0].Node.Restart()
 		isAnswered := func(mapVersion uint64) bool {
-			return s.Wait(s.Send(p, s.NewQuery(record.Query{Kind: record.QueryErasure, Account: []byte("account"), MapVersion: mapVersion}))).IsOK()
+			return s.Wait(s.Send(p, s.NewQuery(record.Query{
+				Kind: record.QueryErasure, Account: []byte("account"), MapVersion: mapVersion,
+			}))).IsOK()
 		}
 		s.RunUntil(FailoverDeadline, p.isServing)
 		s.require(!isAnswered(version), "no answer before the process has joined")
 		s.RunFor(FailoverDeadline)
-		s.require(isAnswered(s.GetMap().Version) && !isAnswered(version), "an answer only for a map that has the process")
+		s.require(isAnswered(s.GetMap().Version) && !isAnswered(version),
+			"an answer only for a map that has the process")
 	})
 }

@@ -46,7 +46,8 @@ func TestScenarioEmptyAndLaggingReplicasCannotTakeOver(t *testing.T) {
 			witness.Node.Restart()
 		}
 		s.requireWaiting()
-		s.require(s.checker.isDead(s.first) && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Down, "a dead follower and a silent owner in the map")
+		s.require(s.checker.isDead(s.first) && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Down,
+			"a dead follower and a silent owner in the map")
 	})
 }
 
@@ -57,7 +58,9 @@ func TestScenarioRestartedFollowerDoesNotAcknowledgeStaleOwner(t *testing.T) {
 		restarted := s.second.Node.Restart()
 		s.waitUntil("the restart", restarted.isServing)
 		s.RunFor(settleTime)
-		appends := s.matchFrames(Pass, func(frame *Frame) bool { return frame.From == s.owner && len(frame.Run.Entries) > 0 })
+		appends := s.matchFrames(Pass, func(frame *Frame) bool {
+			return frame.From == s.owner && len(frame.Run.Entries) > 0
+		})
 		s.requireNoResult(s.Send(s.owner, s.newPut("key", "stale")), s.Send(s.owner, s.newGet("initial")))
 		s.require(appends.hasMatched(), "the stale owner to replicate its write")
 	})
@@ -125,7 +128,8 @@ func TestScenarioReplicaRestartsBeforeMapAddsIt(t *testing.T) {
 		frozen.Remove()
 		// Nobody can tell what the silent owner committed with the ended process.
 		s.requireNoResult(s.Execute(s.newGet("key")))
-		s.require(s.checker.isDead(added) && s.getStartedEpoch() == 2, "the new process not to answer for its predecessor")
+		s.require(s.checker.isDead(added) && s.getStartedEpoch() == 2,
+			"the new process not to answer for its predecessor")
 	})
 }
 
@@ -160,7 +164,8 @@ func TestScenarioReadWaitsForInheritedEntriesToCommit(t *testing.T) {
 		confirmations := s.matchFramesTo(Pass, wire.FrameConfirmReply, s.first)
 		read := s.Send(s.first, s.newGet("key"))
 		s.RunFor(settleTime)
-		s.require(confirmations.hasMatched() && !read.IsDone, "the read to be confirmed, and still to wait for the start entry")
+		s.require(confirmations.hasMatched() && !read.IsDone,
+			"the read to be confirmed, and still to wait for the start entry")
 		lost.Remove()
 		s.requireValue(s.Wait(read), s.acknowledged["key"])
 	})
@@ -183,7 +188,9 @@ func TestScenarioIdleShardSurvivesRestartOfEachFollower(t *testing.T) {
 		s.put("key", "value")
 		for _, follower := range []*Process{s.first, s.second} {
 			follower.Node.Restart()
-			s.waitUntil("the follower's replacement", func() bool { return !s.GetConfig(0).HasReplica(follower.Incarnation) })
+			s.waitUntil("the follower's replacement", func() bool {
+				return !s.GetConfig(0).HasReplica(follower.Incarnation)
+			})
 			s.RequireReady()
 		}
 		s.require(s.GetOwner(0) == s.owner, "the owner to be the last of the first replicas")
@@ -208,13 +215,17 @@ func TestScenarioOwnerWithShortLogDoesNotEraseFollowers(t *testing.T) {
 				if isEmpty {
 					successor, follower = follower, successor
 				}
-				answers := s.matchFrames(Hold, func(frame *Frame) bool { return frame.Type == wire.FrameLogAnswer && frame.From == s.first })
+				answers := s.matchFrames(Hold, func(frame *Frame) bool {
+					return frame.Type == wire.FrameLogAnswer && frame.From == s.first
+				})
 				s.publishEpoch(successor, s.first, follower)
 				s.RunFor(settleTime)
-				s.require(answers.hasMatched() && s.getStartedEpoch() < 2, "the recovery to wait for the only good copy")
+				s.require(answers.hasMatched() && s.getStartedEpoch() < 2,
+					"the recovery to wait for the only good copy")
 				answers.removeAndRelease()
 				s.requireAcknowledgedValues()
-				s.require(s.GetOwner(0) == successor && s.Coverage[PathFetch] > 0, "the new owner to fetch what it lacks")
+				s.require(s.GetOwner(0) == successor && s.Coverage[PathFetch] > 0,
+					"the new owner to fetch what it lacks")
 			})
 		})
 	}
@@ -240,13 +251,15 @@ func TestScenarioRepliesWaitForUncommittedWrite(t *testing.T) {
 				// Replies leave in order, so the second request must outlast the first.
 				s.RunFor(settleTime)
 				confirmations := s.matchFrames(Pass, func(frame *Frame) bool {
-					return frame.To == s.owner && (frame.Type == wire.FrameConfirmReply || frame.Type == wire.FrameAppendReply)
+					return frame.To == s.owner &&
+						(frame.Type == wire.FrameConfirmReply || frame.Type == wire.FrameAppendReply)
 				})
 				dependent := s.Send(s.owner, newDependentCall(s, write))
 				s.requireNoResult(first)
 				s.require(!dependent.IsDone, "the second request to wait, but got %v", dependent.Failure)
 				s.requireNoResult(dependent)
-				s.require(lost.hasMatched() && confirmations.hasMatched(), "the followers to confirm the epoch without the entry")
+				s.require(lost.hasMatched() && confirmations.hasMatched(),
+					"the followers to confirm the epoch without the entry")
 				s.owner.CrashSilently()
 				lost.Remove()
 				s.requireCode(s.Execute(s.newGet("key")), record.CodeNotFound)
@@ -264,11 +277,14 @@ func TestScenarioUncommittedFlushIsNotAnnounced(t *testing.T) {
 		revision, successor := s.putOnPair("key"), s.spares[0]
 		s.owner.CrashSilently()
 		replies := s.matchFramesTo(Drop, wire.FrameAppendReply, successor)
-		announcements := s.matchFrames(Pass, func(frame *Frame) bool { return frame.From == successor && frame.Durable.Index >= revision.Index })
+		announcements := s.matchFrames(Pass, func(frame *Frame) bool {
+			return frame.From == successor && frame.Durable.Index >= revision.Index
+		})
 		s.publishEpoch(successor, s.first, s.spares[1])
 		s.waitForFlush(successor)
 		s.RunFor(logstream.FlushDeadline)
-		s.require(replies.hasMatched() && !announcements.hasMatched(), "no durable point before the start entry commits")
+		s.require(replies.hasMatched() && !announcements.hasMatched(),
+			"no durable point before the start entry commits")
 		s.require(s.countSegments(s.first) > 0, "the follower to flush by itself")
 		successor.CrashSilently()
 		s.first.CrashSilently()
@@ -303,7 +319,8 @@ func TestScenarioFalselyDeclaredPairServesStaleRead(t *testing.T) {
 		s.waitForEpochStart(2)
 		s.putAt(s.GetOwner(0), "key", "new")
 		s.requireValue(s.Wait(s.Send(s.owner, s.newGet("key"))), "old")
-		s.require(s.Coverage[PathServiceAfterFalseDeath] == 1 && len(s.GetMap().LossReports) == 1, "one stale read and one loss report")
+		s.require(s.Coverage[PathServiceAfterFalseDeath] == 1 && len(s.GetMap().LossReports) == 1,
+			"one stale read and one loss report")
 		s.Send(s.owner, s.newPut("key", "stale"))
 		s.require(s.RunUntil(2*time.Second, s.owner.IsEnded), "the seal to end the stale owner")
 	})
@@ -317,7 +334,9 @@ func TestScenarioUnstartedEpochDoesNotBlockRecovery(t *testing.T) {
 		for slot := range inactive.Replicas {
 			inactive.Replicas[slot] = s.spares[slot].Incarnation
 		}
-		s.matchFrames(Drop, func(frame *Frame) bool { return frame.Type == wire.FrameReport && frame.From == s.spares[0] })
+		s.matchFrames(Drop, func(frame *Frame) bool {
+			return frame.Type == wire.FrameReport && frame.From == s.spares[0]
+		})
 		s.publishConfig(inactive)
 		s.RunFor(settleTime)
 		s.requireCode(s.Wait(s.Send(s.owner, s.newGet("key"))), record.CodeNotOwner)
@@ -344,9 +363,12 @@ func TestScenarioDryRunNamesRiskOfEarlierOwner(t *testing.T) {
 		s.requireWaiting()
 		for _, p := range replicas {
 			var impact status.Impact
-			reply := s.Wait(s.SendAdmin(s.GetController(), status.Request{Action: status.ActionDeclareDead, Node: p.Node.ID, DryRun: true}))
+			reply := s.Wait(s.SendAdmin(s.GetController(), status.Request{
+				Action: status.ActionDeclareDead, Node: p.Node.ID, DryRun: true,
+			}))
 			s.require(json.Unmarshal(reply.Body, &impact) == nil && slices.Contains(impact.ShardsAtRisk, 0),
-				"the declaration of %v to put the shard at risk, but got %s and the failure %v", p, reply.Body, reply.Failure)
+				"the declaration of %v to put the shard at risk, but got %s and the failure %v",
+				p, reply.Body, reply.Failure)
 		}
 	})
 }
@@ -362,7 +384,9 @@ func (s *scenario) divergeSecondFollower() *interception {
 	}
 	s.waitForFlush(s.second)
 	s.owner.CrashSilently()
-	answers := s.matchFrames(Drop, func(frame *Frame) bool { return frame.Type == wire.FrameLogAnswer && frame.From == s.second })
+	answers := s.matchFrames(Drop, func(frame *Frame) bool {
+		return frame.Type == wire.FrameLogAnswer && frame.From == s.second
+	})
 	appends := s.matchFramesTo(Drop, wire.FrameAppend, s.second)
 	s.publishEpoch(s.first, s.second, s.spares[0])
 	s.waitUntil("the loss of the start entry", appends.hasMatched)
@@ -424,7 +448,9 @@ func TestScenarioOwnerReturnsAfterEpochThatItMissed(t *testing.T) {
 		for range revision.Index {
 			s.Send(s.owner, s.newPut("key", "stale"))
 		}
-		s.waitUntil("a longer stale log", func() bool { return s.checker.shards[0].logEnds[s.owner].Index > revision.Index })
+		s.waitUntil("a longer stale log", func() bool {
+			return s.checker.shards[0].logEnds[s.owner].Index > revision.Index
+		})
 		s.require(s.owner.Core.GetMap().Shards[0].Current().Epoch == 1, "the owner to be in the first epoch")
 		s.publishEpoch(s.owner, s.first, s.second)
 		s.waitForEpochStart(3)
@@ -443,7 +469,9 @@ func TestScenarioOwnerWithoutFollowersRefusesWrites(t *testing.T) {
 
 // The first epoch's replicas must keep their entries until the second has a durable point.
 func TestScenarioEpochWithoutDurablePointSupersedesNothing(t *testing.T) {
-	for name, isCommitted := range map[string]bool{"committed but not flushed": true, "flushed but not committed": false} {
+	for name, isCommitted := range map[string]bool{
+		"committed but not flushed": true, "flushed but not committed": false,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 				successor := s.spares[0]
@@ -458,7 +486,8 @@ func TestScenarioEpochWithoutDurablePointSupersedesNothing(t *testing.T) {
 				s.publishEpoch(successor, s.spares[1], s.spares[2])
 				s.waitForEpochStart(2)
 				s.RunFor(2 * settleTime)
-				s.require(blocked.hasMatched() && s.GetMap().Shards[0].DurableEpoch == 1, "the first epoch not to be superseded")
+				s.require(blocked.hasMatched() && s.GetMap().Shards[0].DurableEpoch == 1,
+					"the first epoch not to be superseded")
 				for _, p := range s.spares[:3] {
 					p.Node.Restart()
 				}

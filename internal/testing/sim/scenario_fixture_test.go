@@ -62,7 +62,9 @@ func newQuorumScenarioSettings() Settings {
 // newCheckpointSettings checkpoints, compacts and deletes within seconds.
 func newCheckpointSettings() Settings {
 	settings := newQuorumScenarioSettings()
-	settings.Storage.CheckpointAge, settings.Storage.IdleDelay, settings.Storage.CollectionDelay = time.Second, time.Second, 100*time.Millisecond
+	settings.Storage.CheckpointAge = time.Second
+	settings.Storage.IdleDelay = time.Second
+	settings.Storage.CollectionDelay = 100 * time.Millisecond
 	return settings
 }
 
@@ -77,9 +79,12 @@ func runScenario(t *testing.T, settings Settings, script func(*scenario)) {
 				s.trace.output = os.Stdout
 			}
 			s.require(s.RequireReady(), "a ready cluster")
-			s.owner, s.first, s.second, s.witnesses = s.GetOwner(0), s.GetFollowers(0)[0], s.GetFollowers(0)[1], s.GetWitnesses(0)
+			s.owner, s.first, s.second, s.witnesses = s.GetOwner(0),
+				s.GetFollowers(0)[0], s.GetFollowers(0)[1], s.GetWitnesses(0)
 			participants := s.GetConfig(0).Participants()
-			s.spares = slices.DeleteFunc(slices.Clone(s.processes), func(p *Process) bool { return slices.Contains(participants[:], p.Incarnation) })
+			s.spares = slices.DeleteFunc(slices.Clone(s.processes), func(p *Process) bool {
+				return slices.Contains(participants[:], p.Incarnation)
+			})
 			s.put("initial", "flushed")
 			s.RunFor(logstream.FlushDeadline)
 			s.require(s.GetConfig(0).Epoch == 1, "the first epoch")
@@ -144,12 +149,14 @@ func (s *scenario) requireAcknowledged(call *Call, key, value string) record.Pos
 func (s *scenario) requireValue(call *Call, expected string) {
 	s.t.Helper()
 	rows := call.GetRows()
-	s.require(len(rows) == 1 && string(rows[0].Value) == expected, "%v to return %q, but got %v and the failure %v", call, expected, rows, call.Failure)
+	s.require(len(rows) == 1 && string(rows[0].Value) == expected, "%v to return %q, but got %v and the failure %v",
+		call, expected, rows, call.Failure)
 }
 
 func (s *scenario) requireCode(call *Call, expected record.Code) {
 	s.t.Helper()
-	s.require(call.Failure != nil && call.Failure.Code == expected, "%v to fail with %v, but got %v", call, expected, call.Failure)
+	s.require(call.Failure != nil && call.Failure.Code == expected, "%v to fail with %v, but got %v",
+		call, expected, call.Failure)
 }
 
 // requireNoResult checks that each call ends as refused or as outcome unknown.
@@ -157,7 +164,8 @@ func (s *scenario) requireNoResult(calls ...*Call) {
 	s.t.Helper()
 	for _, call := range calls {
 		s.Wait(call)
-		s.require(call.IsDone && !isResult(&wire.Reply{Failure: call.Failure}), "%v to end without a result, but got the failure %v", call, call.Failure)
+		s.require(call.IsDone && !isResult(&wire.Reply{Failure: call.Failure}),
+			"%v to end without a result, but got the failure %v", call, call.Failure)
 	}
 }
 
@@ -168,7 +176,8 @@ func (s *scenario) requireWaiting() {
 	s.requireNoResult(s.NewClient(s.second.Node).Start(s.newGet("initial"), FailoverDeadline))
 	for later := epoch + 1; later <= s.getStartedEpoch(); later++ {
 		history := s.checker.shards[0].getEpoch(later)
-		s.require(!history.isStarted || history.config.Owner() == s.owner.Incarnation, "no takeover, but epoch %d has started", later)
+		s.require(!history.isStarted || history.config.Owner() == s.owner.Incarnation,
+			"no takeover, but epoch %d has started", later)
 	}
 }
 
@@ -194,7 +203,8 @@ func (s *scenario) audit() {
 	for _, n := range s.Nodes {
 		// TCP loses frames only with their connection, so a process may rely on hearing of it.
 		n.Process.ResetConnections()
-		if n.Process.Resume(); n.Process.IsEnded() {
+		n.Process.Resume()
+		if n.Process.IsEnded() {
 			n.Restart()
 		}
 	}
@@ -250,7 +260,9 @@ func (s *scenario) matchRequests(action Action, isMatch func(*BucketRequest) boo
 
 // matchFramesTo matches the frames of one type that go to any of receivers.
 func (s *scenario) matchFramesTo(action Action, frameType wire.FrameType, receivers ...*Process) *interception {
-	return s.matchFrames(action, func(frame *Frame) bool { return frame.Type == frameType && slices.Contains(receivers, frame.To) })
+	return s.matchFrames(action, func(frame *Frame) bool {
+		return frame.Type == frameType && slices.Contains(receivers, frame.To)
+	})
 }
 
 // dropEntriesTo loses the appends that carry entries. The receivers still confirm reads.
@@ -306,7 +318,8 @@ func (s *scenario) freezeMap() *interception { return s.matchRequests(Drop, isMa
 func (s *scenario) hideMapFrom(processes ...*Process) *interception {
 	i := s.matchFramesTo(Drop, wire.FrameMap, processes...)
 	i.decideRequest = func(request *BucketRequest) Action {
-		return i.decide(request.Key == clustermap.Key && request.Priority == bucket.PriorityMap && slices.Contains(processes, request.Process), Drop)
+		return i.decide(request.Key == clustermap.Key && request.Priority == bucket.PriorityMap &&
+			slices.Contains(processes, request.Process), Drop)
 	}
 	return i
 }
@@ -314,7 +327,9 @@ func (s *scenario) hideMapFrom(processes ...*Process) *interception {
 // publishEpoch acts as a controller that chooses the given replicas and the quorum policy. Any
 // such choice must be safe.
 func (s *scenario) publishEpoch(owner, first, second *Process) {
-	s.publishConfig(clustermap.Config{Replicas: [3]clustermap.Incarnation{owner.Incarnation, first.Incarnation, second.Incarnation}, IsActive: true})
+	s.publishConfig(clustermap.Config{
+		Replicas: [3]clustermap.Incarnation{owner.Incarnation, first.Incarnation, second.Incarnation}, IsActive: true,
+	})
 }
 
 // publishConfig stores config as the next epoch, and hands the map to its owner, which spreads it.

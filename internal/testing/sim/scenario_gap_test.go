@@ -28,7 +28,9 @@ func (s *scenario) pauseOwnerWithGap(slotCount int) *interception {
 	}
 	s.put("after the gap", "value")
 	s.waitUntil("a later segment", func() bool {
-		return slices.ContainsFunc(s.ListKeys(getStreamPrefix(s.owner)+"log/"), func(key string) bool { return key > slices.Max(gapKeys) })
+		return slices.ContainsFunc(s.ListKeys(getStreamPrefix(s.owner)+"log/"), func(key string) bool {
+			return key > slices.Max(gapKeys)
+		})
 	})
 	s.owner.Pause()
 	s.RunFor(FailoverDeadline)
@@ -105,7 +107,8 @@ func TestScenarioFillerLosesRaceForSlot(t *testing.T) {
 				gap := stream.flushedCount
 				filler := s.matchRequests(ApplyLate, func(request *BucketRequest) bool {
 					id, sequence, _ := parseSlotKey(request.Key)
-					return isSegmentPut(request) && request.Process != s.owner && id == s.owner.Incarnation && sequence == gap
+					return isSegmentPut(request) && request.Process != s.owner &&
+						id == s.owner.Incarnation && sequence == gap
 				})
 				s.waitUntil("the PUT of a filler for the first slot", filler.hasMatched)
 				s.require(stream.segments[gap+1] != nil, "a filler in the second slot")

@@ -71,7 +71,8 @@ func TestScenarioExcessOfOneAccountIsRefusedAtOnceAndEndsWithIt(t *testing.T) {
 		t.Errorf("a refusal took %v, expected one round trip", longest)
 	}
 	if len(other.refused) > 0 || slices.Max(other.served) > admission.TargetDelay {
-		t.Errorf("another account had %d writes refused, and waited up to %v", len(other.refused), slices.Max(other.served))
+		t.Errorf("another account had %d writes refused, and waited up to %v",
+			len(other.refused), slices.Max(other.served))
 	}
 	flood.isStopped = true
 	c.RunFor(3 * admission.TargetDelay)

@@ -15,7 +15,8 @@ const throttledBytesPerSecond = 20_000
 
 // startBusyShard sends 100 writes of 1 KB a second to a shard, without waiting for replies.
 func startBusyShard(c *Cluster, shard record.ShardID) {
-	c.client.Start(c.NewPut(c.FindAccount(shard, 1), strconv.Itoa(int(c.Now())), strings.Repeat("v", 1000)), time.Second)
+	c.client.Start(c.NewPut(c.FindAccount(shard, 1), strconv.Itoa(int(c.Now())), strings.Repeat("v", 1000)),
+		time.Second)
 	c.After(10*time.Millisecond, func() { startBusyShard(c, shard) })
 }
 
@@ -91,7 +92,8 @@ func TestScenarioQueuedFramesDoNotHideFailedController(t *testing.T) {
 		c.RunFor(FailoverDeadline)
 		controller.Pause()
 		if !c.RunUntil(FailoverDeadline/2, func() bool { return c.GetController() != controller }) {
-			t.Errorf("%v is still the controller after %v, while %v receives its queued frames", controller, FailoverDeadline/2, listener)
+			t.Errorf("%v is still the controller after %v, while %v receives its queued frames",
+				controller, FailoverDeadline/2, listener)
 		}
 	}
 }

@@ -65,18 +65,22 @@ func TestScenarioStatusIsSteadyUnderSlowBucket(t *testing.T) {
 		{MethodPut, 2 * time.Second, true}, {MethodPut, 6 * time.Second, false},
 		{MethodGet, 2 * time.Second, true}, {MethodGet, 6 * time.Second, false},
 	} {
-		for _, interval := range []time.Duration{200 * time.Millisecond, time.Second, 3 * time.Second, 15 * time.Second} {
+		for _, interval := range []time.Duration{
+			200 * time.Millisecond, time.Second, 3 * time.Second, 15 * time.Second,
+		} {
 			t.Run(fmt.Sprint(test.method, " ", test.latency, " ", interval), func(t *testing.T) {
 				c := startCluster(t, NewSettings(3))
 				requestStatus(t, c)
 				rule, startedAt := delayRequests(c, test.method, test.latency), c.Now()
 				for pollCount := 0; c.Now() < startedAt+90*time.Second; pollCount++ {
 					cluster := requestStatus(t, c)
-					elapsed, isNamed := c.Now()-startedAt, hasProblem(cluster, string(test.method)+"s to the bucket take")
+					elapsed := c.Now() - startedAt
+					isNamed := hasProblem(cluster, string(test.method)+"s to the bucket take")
 					isSettled := elapsed > 5*time.Second+test.latency && pollCount > 1
 					if elapsed > 5*time.Second && cluster.Health == status.SeverityOK ||
 						isSettled && (cluster.Ready != test.expectReady || !isNamed) {
-						t.Fatalf("after %v, ready is %t with the problems %+v", elapsed, cluster.Ready, cluster.Problems)
+						t.Fatalf("after %v, ready is %t with the problems %+v",
+							elapsed, cluster.Ready, cluster.Problems)
 					}
 					c.RunFor(interval)
 				}

@@ -31,7 +31,8 @@ func TestScenarioSurvivorReadsOnlyEndOfDeadStreams(t *testing.T) {
 		s.owner.Node.Restart()
 		s.first.Node.Restart()
 		s.requireAcknowledgedValues()
-		s.require(reads.hasMatched() && reads.matchCount < segmentCount/2, "few reads of the owner's stream, but got %d", reads.matchCount)
+		s.require(reads.hasMatched() && reads.matchCount < segmentCount/2,
+			"few reads of the owner's stream, but got %d", reads.matchCount)
 	})
 }
 

@@ -21,7 +21,9 @@ func (s *scenario) crashPair() {
 
 // publishInSyncEpoch is publishEpoch with the witnesses of the first epoch.
 func (s *scenario) publishInSyncEpoch(owner, first, second *Process) {
-	config := clustermap.Config{Replicas: [3]clustermap.Incarnation{owner.Incarnation, first.Incarnation, second.Incarnation}, IsActive: true}
+	config := clustermap.Config{
+		Replicas: [3]clustermap.Incarnation{owner.Incarnation, first.Incarnation, second.Incarnation}, IsActive: true,
+	}
 	for index, witness := range s.witnesses {
 		config.Witnesses[index] = witness.Incarnation
 	}
@@ -178,11 +180,15 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 		s.matchFrames(Drop, func(frame *Frame) bool {
 			switch frame.Type {
 			case wire.FrameAppend:
-				return frame.Epoch < 5 && len(frame.Run.Entries) > 0 && frame.End.Epoch == frame.Epoch && (frame.Epoch != 3 || frame.To != s.spares[0])
+				return frame.Epoch < 5 && len(frame.Run.Entries) > 0 &&
+					frame.End.Epoch == frame.Epoch && (frame.Epoch != 3 || frame.To != s.spares[0])
 			case wire.FrameHedge:
 				return frame.Epoch != 3 || frame.To != s.witnesses[0]
 			case wire.FrameLogQuery:
-				answering := [][]*Process{2: {s.second}, 3: {s.second, s.spares[0]}, 4: {s.second, s.witnesses[1], s.witnesses[2]}, 5: s.witnesses[:2]}
+				answering := [][]*Process{
+					2: {s.second}, 3: {s.second, s.spares[0]}, 4: {s.second, s.witnesses[1], s.witnesses[2]},
+					5: s.witnesses[:2],
+				}
 				return frame.Epoch <= 5 && !slices.Contains(answering[frame.Epoch], frame.To)
 			}
 			return false
@@ -199,7 +205,8 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 			s.publishInSyncEpoch(replicas[0], s.second, replicas[1])
 		}
 		s.RunFor(2 * settleTime)
-		s.require(stored.hasMatched() && inherited.matchCount == 2, "a fragment of epoch 3, and the survivor to accept the inherited entry and its replacement")
+		s.require(stored.hasMatched() && inherited.matchCount == 2,
+			"a fragment of epoch 3, and the survivor to accept the inherited entry and its replacement")
 		s.crashPair()
 		s.publishInSyncEpoch(s.second, s.spares[1], s.spares[2])
 		s.waitForEpochStart(5)
@@ -259,7 +266,8 @@ func TestScenarioWitnessCrashesBetweenAnswerAndFetch(t *testing.T) {
 					s.sendToFirstWitnessOnly()
 				}
 				s.crashPair()
-				queries, fetches := s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses[1]), s.matchFramesTo(Drop, wire.FrameFetch, s.witnesses[0])
+				queries := s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses[1])
+				fetches := s.matchFramesTo(Drop, wire.FrameFetch, s.witnesses[0])
 				s.publishEpoch(s.second, s.spares[0], s.spares[1])
 				s.waitUntil("a fetch", fetches.hasMatched)
 				s.witnesses[0].CrashSilently()
@@ -284,7 +292,9 @@ func TestScenarioReadSpansEpochsOfOneOwner(t *testing.T) {
 		s.publishEpoch(s.first, s.spares[0], s.spares[1])
 		s.waitForEpochStart(3)
 		s.putAt(s.first, "initial", "new")
-		confirmed := s.matchFrames(Pass, func(frame *Frame) bool { return frame.Type == wire.FrameConfirmReply && frame.From == s.second })
+		confirmed := s.matchFrames(Pass, func(frame *Frame) bool {
+			return frame.Type == wire.FrameConfirmReply && frame.From == s.second
+		})
 		s.owner.Resume()
 		s.requireNoResult(read, s.Send(s.owner, s.newGet("initial")))
 		s.require(confirmed.hasMatched(), "the stale follower to confirm")
@@ -299,7 +309,8 @@ func TestScenarioReplacedPairCannotCommitOnWitnesses(t *testing.T) {
 		s.publishEpoch(s.second, s.spares[0], s.spares[1])
 		s.waitForEpochStart(2)
 		s.putAt(s.second, "initial", "new")
-		hedges, requests := s.matchFramesTo(Pass, wire.FrameHedge, s.witnesses...), s.matchFramesTo(Pass, wire.FrameConfirm, s.witnesses...)
+		hedges := s.matchFramesTo(Pass, wire.FrameHedge, s.witnesses...)
+		requests := s.matchFramesTo(Pass, wire.FrameConfirm, s.witnesses...)
 		s.requireNoResult(s.Send(s.owner, s.newGet("initial")))
 		s.requireNoResult(s.Send(s.owner, s.newPut("key", "stale")))
 		s.require(hedges.hasMatched() && requests.hasMatched(), "the stale owner to turn to its witnesses")
@@ -315,6 +326,7 @@ func TestScenarioLastHolderFlushesAlone(t *testing.T) {
 		s.isolate(s.second)
 		s.RunFor(logstream.FlushDeadline)
 		s.second.CrashSilently()
-		s.require(s.countSegments(s.second) == 1 && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Up, "a flush with no controller and no peer")
+		s.require(s.countSegments(s.second) == 1 && s.GetMap().GetState(s.owner.Incarnation) == clustermap.Up,
+			"a flush with no controller and no peer")
 	})
 }

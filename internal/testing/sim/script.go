@@ -70,12 +70,15 @@ func (c *Cluster) FindAccount(shard record.ShardID, index int) string {
 
 // NewPut returns an unconditional write of one record.
 func (c *Cluster) NewPut(account, key, value string) *Call {
-	return c.NewWrite(record.WriteHeader{Account: []byte(account)}, record.Operation{Collection: []byte(defaultCollection), Key: []byte(key), Value: []byte(value)})
+	return c.NewWrite(record.WriteHeader{Account: []byte(account)},
+		record.Operation{Collection: []byte(defaultCollection), Key: []byte(key), Value: []byte(value)})
 }
 
 // NewGet returns a read of a record of NewPut.
 func (c *Cluster) NewGet(account, key string) *Call {
-	return c.NewQuery(record.Query{Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(defaultCollection), Key: []byte(key)})
+	return c.NewQuery(record.Query{
+		Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(defaultCollection), Key: []byte(key),
+	})
 }
 
 // Execute runs the cluster until call has ended, and retries it for up to FailoverDeadline.
@@ -119,7 +122,8 @@ func (c *Cluster) sendOperatorRequest(request status.Request) {
 
 // drawServingProcess returns nil if no process can take a request.
 func (c *Cluster) drawServingProcess() *Process {
-	if serving := slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !p.isServing() }); len(serving) > 0 {
+	serving := slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !p.isServing() })
+	if len(serving) > 0 {
 		return drawOne(c.random, serving...)
 	}
 	return nil
@@ -155,7 +159,8 @@ func (c *Cluster) GetStatus() status.Cluster {
 	if newest == nil {
 		return status.Cluster{}
 	}
-	if p := c.byIncarnation[newest.Core.GetMap().Controller]; p.isServing() && p.Core.GetMap().Version == newest.Core.GetMap().Version {
+	if p := c.byIncarnation[newest.Core.GetMap().Controller]; p.isServing() &&
+		p.Core.GetMap().Version == newest.Core.GetMap().Version {
 		return p.Core.GetSnapshot().View.GetCluster()
 	}
 	return status.Cluster{}
@@ -175,11 +180,14 @@ func (c *Cluster) pollUntil(timeout time.Duration, condition func() bool) bool {
 // up. It records a violation, and returns false, if that takes longer than a minute.
 func (c *Cluster) RequireReady() bool {
 	isAbsent := func(p *Process) bool { return !p.isEnded && (p.Core == nil || p.Core.CheckReady() != nil) }
-	isReady := c.pollUntil(readyTimeout, func() bool { return !slices.ContainsFunc(c.processes, isAbsent) && c.GetStatus().Ready })
+	isReady := c.pollUntil(readyTimeout, func() bool {
+		return !slices.ContainsFunc(c.processes, isAbsent) && c.GetStatus().Ready
+	})
 	if !isReady {
 		cluster := c.GetStatus()
 		c.failf("P5", "the cluster is not ready after %v: absent %v, shards %+v, problems %+v", readyTimeout,
-			slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return !isAbsent(p) }), cluster.Shards, cluster.Problems)
+			slices.DeleteFunc(slices.Clone(c.processes),
+				func(p *Process) bool { return !isAbsent(p) }), cluster.Shards, cluster.Problems)
 	}
 	return isReady
 }
@@ -227,7 +235,8 @@ func (c *Cluster) startProbe(shard record.ShardID, timeout time.Duration, onWrit
 	send = func() {
 		write := c.newProbe(shard)
 		write.onDone = func() {
-			if probe.lastFailure = write.Failure; write.IsOK() {
+			probe.lastFailure = write.Failure
+			if write.IsOK() {
 				onWritable()
 			} else {
 				c.After(pollInterval/4, send)

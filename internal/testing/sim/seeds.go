@@ -32,7 +32,8 @@ func RunSeeds(firstSeed, count uint64, parallelism int) iter.Seq[Result] {
 		}()
 		shouldContinue := true
 		for result := range results {
-			if shouldContinue = shouldContinue && yield(result); !shouldContinue {
+			shouldContinue = shouldContinue && yield(result)
+			if !shouldContinue {
 				startedCount.Store(count)
 			}
 		}

@@ -10,7 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-// FirstBiasedSeed and all higher seeds draw the rare settings and phases, under which most failures occur, far more often.
+// FirstBiasedSeed and all higher seeds draw the rare settings and phases, under which most failures occur,
+// far more often.
 const FirstBiasedSeed = 1_000_000_000
 
 // Settings describes a cluster and its healthy environment.
@@ -51,10 +52,15 @@ type Settings struct {
 // network and bucket, no limit that a few writes reach, and a checkpoint within about a minute.
 func NewSettings(nodeCount int) Settings {
 	return Settings{
-		NodeCount: nodeCount, RackCount: nodeCount, FeedCount: 3, ShardCount: 1, InSyncRatio: 1, InitialNodeCount: nodeCount,
-		Limits:       replica.Limits{BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, MaxResendBytes: 1 << 18, TransferBytes: 1 << 19, StreamReadBytes: 1 << 22},
+		NodeCount: nodeCount, RackCount: nodeCount, FeedCount: 3,
+		ShardCount: 1, InSyncRatio: 1, InitialNodeCount: nodeCount,
+		Limits: replica.Limits{
+			BufferBytes: 1 << 24, FollowerLogBytes: 1 << 24, SegmentBytes: 1 << 22, MaxResendBytes: 1 << 18,
+			TransferBytes: 1 << 19, StreamReadBytes: 1 << 22,
+		},
 		Storage:      storage.Config{MemtableLimitBytes: 1 << 26, CheckpointAge: time.Minute, BackgroundParallelism: 2},
-		TrimInterval: time.Second, NetworkDelay: 500 * time.Microsecond, BucketLatency: 50 * time.Millisecond, TaskDelay: 50 * time.Microsecond,
+		TrimInterval: time.Second, NetworkDelay: 500 * time.Microsecond,
+		BucketLatency: 50 * time.Millisecond, TaskDelay: 50 * time.Microsecond,
 		SocketBufferBytes: 1 << 20, ClusterVersion: clusterversion.Newest,
 	}
 }
@@ -75,30 +81,42 @@ func drawSettings(seed uint64) Settings {
 		s.DeclareDeadAfter = controller.MinDeclareDeadAfter
 	}
 	s.Limits = replica.Limits{
-		BufferBytes: drawOne[int64](random, 3000, 20_000, minFloodLimitBytes), FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
-		SegmentBytes: drawOne[int64](random, 1000, 1<<20, 1<<20), MaxResendBytes: drawOne[int64](random, 300, 3000, 1<<20),
-		TransferBytes: drawOne[int64](random, 200, 1000, 1<<20),
+		BufferBytes:      drawOne[int64](random, 3000, 20_000, minFloodLimitBytes),
+		FollowerLogBytes: drawOne[int64](random, 500, 5000, 1<<20, 1<<20),
+		SegmentBytes:     drawOne[int64](random, 1000, 1<<20, 1<<20),
+		MaxResendBytes:   drawOne[int64](random, 300, 3000, 1<<20),
+		TransferBytes:    drawOne[int64](random, 200, 1000, 1<<20),
 	}
 	s.Storage = storage.Config{
-		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24), CheckpointAge: drawMilliseconds(random, 1000, 3000, 8000, 20_000),
-		ErasureDelay: drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000), CollectionDelay: drawMilliseconds(random, 100, 1000, 4000),
-		HistoryRetention: drawOne(random, 0, 3*time.Second, 72*time.Hour, 72*time.Hour), MergeRangeBytes: drawOne[int64](random, 0, 3000),
-		BlockBytes: drawOne(random, 128, 1024), TableBytes: drawOne(random, 1000, 1<<16), BackgroundParallelism: drawOne(random, 1, 2),
+		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24),
+		CheckpointAge:      drawMilliseconds(random, 1000, 3000, 8000, 20_000),
+		ErasureDelay:       drawMilliseconds(random, 2000, 10_000), IdleDelay: drawMilliseconds(random, 1000, 5000),
+		CollectionDelay:  drawMilliseconds(random, 100, 1000, 4000),
+		HistoryRetention: drawOne(random, 0, 3*time.Second, 72*time.Hour, 72*time.Hour),
+		MergeRangeBytes:  drawOne[int64](random, 0, 3000),
+		BlockBytes:       drawOne(random, 128, 1024),
+		TableBytes:       drawOne(random, 1000, 1<<16), BackgroundParallelism: drawOne(random, 1, 2),
 	}
-	s.CacheMemoryBytes, s.CacheDiskBytes = drawOne[int64](random, 0, 8000, 1<<18, 1<<18), drawOne[int64](random, 0, 50_000, 1<<26, 1<<26)
+	s.CacheMemoryBytes, s.CacheDiskBytes = drawOne[int64](random, 0, 8000, 1<<18, 1<<18),
+		drawOne[int64](random, 0, 50_000, 1<<26, 1<<26)
 	s.TrimInterval = drawMilliseconds(random, 200, 1000, 4000)
 	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
-	if s.hasHeavyLoad = seed%50 == 0; seed >= FirstBiasedSeed {
+	s.hasHeavyLoad = seed%50 == 0
+	if seed >= FirstBiasedSeed {
 		s.applyBias(random)
 	}
 	if s.hasHeavyLoad {
 		// The logs soon exceed these limits together, which the check of memory needs.
-		s.Limits.BufferBytes, s.Limits.FollowerLogBytes, s.Storage.MemtableLimitBytes, s.Storage.CheckpointAge = 10_000, 20_000, 30_000, 20*time.Second
+		s.Limits.BufferBytes = 10_000
+		s.Limits.FollowerLogBytes = 20_000
+		s.Storage.MemtableLimitBytes = 30_000
+		s.Storage.CheckpointAge = 20 * time.Second
 	}
 	s.Storage.ErasureDelay = max(s.Storage.ErasureDelay, s.getMinErasureDelay())
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
-	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3), drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
+	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3),
+		drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	s.ClusterVersion = drawOne(random, clusterversion.V2, clusterversion.Newest, clusterversion.Newest)
 	return s
 }
@@ -110,7 +128,9 @@ func (s *Settings) applyBias(random *rand.Rand) {
 	s.DeclareDeadAfter = drawOne(random, 0, 0, 0, controller.MinDeclareDeadAfter)
 	s.BucketLatency = drawOne(random, s.BucketLatency, 500*time.Millisecond)
 	s.DelaySpikeRatio = drawOne(random, s.DelaySpikeRatio, s.DelaySpikeRatio, 0.05)
-	s.Limits.BufferBytes, s.Limits.FollowerLogBytes = drawOne(random, s.Limits.BufferBytes, 3000), drawOne(random, s.Limits.FollowerLogBytes, 500)
-	s.Limits.SegmentBytes, s.Storage.CheckpointAge = drawOne(random, s.Limits.SegmentBytes, 1000), drawOne(random, s.Storage.CheckpointAge, 20*time.Second)
+	s.Limits.BufferBytes, s.Limits.FollowerLogBytes =
+		drawOne(random, s.Limits.BufferBytes, 3000), drawOne(random, s.Limits.FollowerLogBytes, 500)
+	s.Limits.SegmentBytes, s.Storage.CheckpointAge = drawOne(random, s.Limits.SegmentBytes, 1000),
+		drawOne(random, s.Storage.CheckpointAge, 20*time.Second)
 	s.hasHeavyLoad = random.IntN(10) == 0
 }

@@ -56,7 +56,8 @@ func TestSeedDeterminesTrace(t *testing.T) {
 		plain, traced := RunSeed(seed, nil), RunSeed(seed, &first)
 		RunSeed(seed, &second)
 		if plain.TraceHash != traced.TraceHash || !bytes.Equal(first.Bytes(), second.Bytes()) {
-			t.Fatalf("runs of seed %d differ: hashes %x and %x, traces of %d and %d bytes", seed, plain.TraceHash, traced.TraceHash, first.Len(), second.Len())
+			t.Fatalf("runs of seed %d differ: hashes %x and %x, traces of %d and %d bytes",
+				seed, plain.TraceHash, traced.TraceHash, first.Len(), second.Len())
 		}
 		if hashes[plain.TraceHash] {
 			t.Fatalf("seed %d has the hash of an earlier seed", seed)
@@ -121,7 +122,8 @@ func TestLoneFollowerKeepsUnflushedWrite(t *testing.T) {
 	c.GetOwner(0).CrashSilently()
 	requireValue(t, c, "key", "value")
 	if c.Coverage[PathWitnessRecovery] != 1 || c.Coverage[PathLossReport] != 0 {
-		t.Errorf("%d witness recoveries and %d loss reports, expected 1 and 0", c.Coverage[PathWitnessRecovery], c.Coverage[PathLossReport])
+		t.Errorf("%d witness recoveries and %d loss reports, expected 1 and 0",
+			c.Coverage[PathWitnessRecovery], c.Coverage[PathLossReport])
 	}
 }
 
@@ -134,7 +136,8 @@ func TestHeldFramesDelayCommit(t *testing.T) {
 		return Pass
 	})
 	call := c.Send(c.GetOwner(0), c.NewPut("account", "key", "value"))
-	if c.RunFor(time.Second); call.IsDone || rule.CountHeld() == 0 {
+	c.RunFor(time.Second)
+	if call.IsDone || rule.CountHeld() == 0 {
 		t.Fatalf("the write is done: %t, with %d held frames", call.IsDone, rule.CountHeld())
 	}
 	rule.Remove()

@@ -55,7 +55,8 @@ func (s *socket) Commit(buffer []byte) {
 	if s.isClosed {
 		return
 	}
-	if s.buffer = buffer; !s.isDirty {
+	s.buffer = buffer
+	if !s.isDirty {
 		s.isDirty, s.process.dirty = true, append(s.process.dirty, s)
 	}
 }
@@ -97,7 +98,8 @@ func (s *socket) loseSuffix() {
 
 func (s *socket) enqueue(data []byte) {
 	if c := s.process.cluster; !s.hasSentEOF {
-		s.queue, s.queuedBytes = append(s.queue, chunk{data, c.now + c.drawNetworkDelay() + c.reserveBandwidth(s, len(data))}), s.queuedBytes+len(data)
+		s.queue = append(s.queue, chunk{data, c.now + c.drawNetworkDelay() + c.reserveBandwidth(s, len(data))})
+		s.queuedBytes += len(data)
 		s.schedulePump()
 	}
 }
@@ -136,7 +138,8 @@ func (p *Process) flushSockets() {
 			}
 			rest = rest[size:]
 		}
-		if s.buffer, s.isDirty = s.buffer[:0], false; len(data) > 0 {
+		s.buffer, s.isDirty = s.buffer[:0], false
+		if len(data) > 0 {
 			s.enqueue(data)
 		}
 	}
@@ -148,7 +151,9 @@ func (s *socket) parseFrame(data []byte) (*Frame, int) {
 	c := s.process.cluster
 	frameType, payloadBytes, err := wire.ParseHeader(data, wire.MaxPayloadBytes)
 	frame := &c.checker.frameScratch
-	*frame = Frame{From: s.process, To: s.remote.process, Type: frameType, Payload: data[wire.HeaderBytes:][:payloadBytes]}
+	*frame = Frame{
+		From: s.process, To: s.remote.process, Type: frameType, Payload: data[wire.HeaderBytes:][:payloadBytes],
+	}
 	if err == nil && frameType >= wire.FrameAppend {
 		frame.Message, err = replica.InspectFrame(frameType, frame.Payload)
 	}

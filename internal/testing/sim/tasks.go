@@ -129,7 +129,8 @@ func (e executor) RunParallel(ctx context.Context, count, limit int, work func(c
 					cancel(err)
 				}
 			}
-			if workerCount--; workerCount == 0 {
+			workerCount--
+			if workerCount == 0 {
 				e.post(0, parent.resume)
 			}
 		})

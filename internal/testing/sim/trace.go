@@ -15,9 +15,12 @@ import (
 )
 
 var frameNames = map[wire.FrameType]string{
-	wire.FrameAppend: "append", wire.FrameAppendReply: "append-reply", wire.FrameLogQuery: "log-query", wire.FrameLogAnswer: "log-answer",
-	wire.FrameFetch: "fetch", wire.FrameFetchReply: "fetch-reply", wire.FrameHedge: "hedge", wire.FrameHedgeReply: "hedge-reply",
-	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply", wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
+	wire.FrameAppend: "append", wire.FrameAppendReply: "append-reply",
+	wire.FrameLogQuery: "log-query", wire.FrameLogAnswer: "log-answer",
+	wire.FrameFetch: "fetch", wire.FrameFetchReply: "fetch-reply",
+	wire.FrameHedge: "hedge", wire.FrameHedgeReply: "hedge-reply",
+	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply",
+	wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
 	wire.FrameCacheHint: "cache-hint",
 }
 
@@ -64,15 +67,18 @@ func (c *Cluster) recordFrame(frame *Frame) {
 		for _, p := range c.processes {
 			report = strings.ReplaceAll(report, fmt.Sprint(uint64(p.Incarnation)), p.name)
 		}
-		if report = fmt.Sprintf("%v -> %v report %s", frame.From, frame.To, report); report != c.trace.lastReports[frame.From] {
+		report = fmt.Sprintf("%v -> %v report %s", frame.From, frame.To, report)
+		if report != c.trace.lastReports[frame.From] {
 			c.trace.lastReports[frame.From] = report
 			c.tracef("%s", report)
 		}
 	case wire.FrameConfirm, wire.FrameConfirmReply:
 		c.tracef("%v -> %v %s round %d", frame.From, frame.To, frameNames[frame.Type], m.Round)
 	default:
-		c.tracef("%v -> %v %s s%d e%d round %d entries %d end %v durable %v floor %d accepted %t", frame.From, frame.To, frameNames[frame.Type],
-			m.Shard, m.Epoch, m.Round, len(m.Run.Entries), tracePosition(m.End), tracePosition(m.Durable), m.BaseIndex, m.IsAccepted)
+		c.tracef("%v -> %v %s s%d e%d round %d entries %d end %v durable %v floor %d accepted %t",
+			frame.From, frame.To, frameNames[frame.Type],
+			m.Shard, m.Epoch, m.Round, len(m.Run.Entries), tracePosition(m.End),
+			tracePosition(m.Durable), m.BaseIndex, m.IsAccepted)
 	}
 }
 
@@ -90,22 +96,28 @@ func (c *Cluster) traceMap(previous, next *clustermap.Map) {
 	}
 	var members []string
 	for _, member := range next.Members {
-		if earlier := previous.FindMember(member.Incarnation); earlier != nil && *earlier == member && member.State == clustermap.Dead {
+		earlier := previous.FindMember(member.Incarnation)
+		if earlier != nil && *earlier == member && member.State == clustermap.Dead {
 			continue
 		}
-		members = append(members, fmt.Sprintf("%v=%v%s", c.byIncarnation[member.Incarnation], member.State, map[bool]string{true: ",draining"}[member.IsDraining]))
+		members = append(members, fmt.Sprintf("%v=%v%s",
+			c.byIncarnation[member.Incarnation], member.State, map[bool]string{true: ",draining"}[member.IsDraining]))
 	}
-	c.tracef("map %d: controller %v, in-sync %t, %v, %d loss reports", next.Version, c.byIncarnation[next.Controller], next.IsInSync, members, len(next.LossReports))
+	c.tracef("map %d: controller %v, in-sync %t, %v, %d loss reports",
+		next.Version, c.byIncarnation[next.Controller], next.IsInSync, members, len(next.LossReports))
 	for index, shard := range next.Shards {
-		if earlier := previous.Shards[index]; earlier.DurableEpoch == shard.DurableEpoch && slices.Equal(earlier.Configs, shard.Configs) {
+		earlier := previous.Shards[index]
+		if earlier.DurableEpoch == shard.DurableEpoch && slices.Equal(earlier.Configs, shard.Configs) {
 			continue
 		}
 		var configs []string
 		for _, config := range shard.Configs {
-			configs = append(configs, fmt.Sprintf("e%d%v%v%s", config.Epoch, c.findProcesses(config.Replicas[:]), c.findProcesses(config.Witnesses[:]),
+			configs = append(configs, fmt.Sprintf("e%d%v%v%s",
+				config.Epoch, c.findProcesses(config.Replicas[:]), c.findProcesses(config.Witnesses[:]),
 				map[bool]string{false: " inactive"}[config.IsActive]))
 		}
-		c.tracef("map %d: s%d durable epoch %d: %s", next.Version, index, shard.DurableEpoch, strings.Join(configs, ", "))
+		c.tracef("map %d: s%d durable epoch %d: %s",
+			next.Version, index, shard.DurableEpoch, strings.Join(configs, ", "))
 	}
 }
 
@@ -121,10 +133,11 @@ func (c *Cluster) newLogger(p *Process) *slog.Logger {
 	if !c.isTracing() {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Key == slog.TimeKey {
-			return slog.Attr{}
-		}
-		return attribute
-	}}))
+	return slog.New(slog.NewTextHandler(logWriter{p},
+		&slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return attribute
+		}}))
 }

@@ -67,7 +67,8 @@ func isNewerEntry(entry record.Entry) bool {
 
 func (k *checker) checkObjectVersion(request *BucketRequest) {
 	if k.current.ClusterVersion == clusterversion.V2 && !isVersion2Object(request.Key, request.Data) {
-		k.failf("upgrade", "%v stored %s in a format that cluster version 2 does not allow", request.Process, request.Key)
+		k.failf("upgrade", "%v stored %s in a format that cluster version 2 does not allow",
+			request.Process, request.Key)
 	}
 }
 

@@ -43,7 +43,9 @@ type workload struct {
 
 func startWorkload(c *Cluster) *workload {
 	w := &workload{
-		Cluster: c, clients: []*Client{c.NewClient(nil), c.NewClient(drawOne(c.random, c.Nodes...))}, revisions: map[[3]string]record.Position{},
+		Cluster: c, clients: []*Client{
+			c.NewClient(nil), c.NewClient(drawOne(c.random, c.Nodes...)),
+		}, revisions: map[[3]string]record.Position{},
 		markersByETag: map[string][]int{}, meanInterval: drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
@@ -119,7 +121,8 @@ func (w *workload) drawAccountCall(account []byte, maxValueBytes int) *Call {
 func (w *workload) startCall(call *Call, onDone func()) {
 	w.pendingCount++
 	call.onDone = func() {
-		if w.pendingCount--; call.IsOK() && call.write.Account != nil {
+		w.pendingCount--
+		if call.IsOK() && call.write.Account != nil {
 			w.recordAcknowledgement(call)
 		}
 		onDone()
@@ -141,16 +144,19 @@ func (w *workload) recordAcknowledgement(call *Call) {
 
 func (w *workload) drawQuery(account []byte) *Call {
 	query := record.Query{
-		Kind:    drawOne(w.random, record.QueryRecord, record.QueryRecord, record.QueryRecords, record.QueryAccount, record.QueryCollections, record.QueryExport),
+		Kind: drawOne(w.random, record.QueryRecord, record.QueryRecord, record.QueryRecords,
+			record.QueryAccount, record.QueryCollections, record.QueryExport),
 		Account: account, Limit: record.MaxPageLimit,
 	}
 	switch query.Kind {
 	case record.QueryRecord:
 		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, w.keyNames...)
 	case record.QueryRecords:
-		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, nil, nil, drawOne(w.random, w.keyNames...))
+		query.Collection, query.Key = drawOne(w.random, collectionNames...),
+			drawOne(w.random, nil, nil, drawOne(w.random, w.keyNames...))
 		query.Limit, query.Reverse = 1+w.random.IntN(min(len(w.keyNames), 12)), w.drawChance(0.5)
-		if start, end := drawOne(w.random, w.keyNames...), drawOne(w.random, w.keyNames...); w.drawChance(0.4) && string(start) < string(end) {
+		start, end := drawOne(w.random, w.keyNames...), drawOne(w.random, w.keyNames...)
+		if w.drawChance(0.4) && string(start) < string(end) {
 			query.Start, query.End = drawOne(w.random, nil, start), drawOne(w.random, nil, end)
 		}
 	default:
@@ -159,11 +165,14 @@ func (w *workload) drawQuery(account []byte) *Call {
 }
 
 func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
-	header := record.WriteHeader{ID: w.newRequestID(w.maxRequestAge - w.drawSkewedDuration(w.maxRequestAge)), Account: account}
+	header := record.WriteHeader{
+		ID: w.newRequestID(w.maxRequestAge - w.drawSkewedDuration(w.maxRequestAge)), Account: account,
+	}
 	if w.drawChance(0.1) {
 		header.IfAccountRevision, header.HasIfAccountRevision = w.revisions[[3]string{string(account)}]
 	}
-	if header.DeleteAccount = w.drawChance(0.03); header.DeleteAccount {
+	header.DeleteAccount = w.drawChance(0.03)
+	if header.DeleteAccount {
 		return w.NewWrite(header)
 	}
 	var operations []record.Operation
@@ -180,7 +189,10 @@ func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
 }
 
 func (w *workload) drawOperation(account []byte, marker string, maxValueBytes int) record.Operation {
-	operation := record.Operation{Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, w.keyNames...), Delete: w.drawChance(0.2)}
+	operation := record.Operation{
+		Collection: drawOne(w.random, collectionNames...), Key: drawOne(w.random, w.keyNames...),
+		Delete: w.drawChance(0.2),
+	}
 	if !operation.Delete {
 		operation.Value = fmt.Appendf(nil, "%*x%s", w.random.IntN(maxValueBytes+1), w.random.IntN(1<<12), marker)
 	}
@@ -188,7 +200,9 @@ func (w *workload) drawOperation(account []byte, marker string, maxValueBytes in
 	case 0:
 		operation.IfAbsent = true
 	case 1:
-		operation.IfRevision, operation.HasIfRevision = w.revisions[[3]string{string(account), string(operation.Collection), string(operation.Key)}]
+		operation.IfRevision, operation.HasIfRevision = w.revisions[[3]string{
+			string(account), string(operation.Collection), string(operation.Key),
+		}]
 	}
 	return operation
 }
@@ -199,7 +213,9 @@ func (w *workload) newExports() (calls []*Call) {
 		accounts = append(accounts, []byte(w.FindAccount(shard, maxShardAccountCount)))
 	}
 	for _, account := range accounts {
-		calls = append(calls, w.NewQuery(record.Query{Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit}))
+		calls = append(calls, w.NewQuery(record.Query{
+			Kind: record.QueryExport, Account: account, Limit: record.MaxPageLimit,
+		}))
 	}
 	return calls
 }
@@ -217,7 +233,8 @@ func (w *workload) audit() {
 	}
 	w.RequireWritable()
 	for _, call := range calls {
-		if w.RunUntil(readyTimeout, func() bool { return call.IsDone }); !call.IsOK() && (call.Failure == nil || call.Failure.Code != record.CodeNotFound) {
+		w.RunUntil(readyTimeout, func() bool { return call.IsDone })
+		if !call.IsOK() && (call.Failure == nil || call.Failure.Code != record.CodeNotFound) {
 			w.failf("P5", "the audit's %v failed: %v", call, call.Failure)
 		}
 	}

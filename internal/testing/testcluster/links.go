@@ -76,7 +76,8 @@ func Greet(ctx context.Context, address string, options client.Options) (net.Con
 	deadline, _ := ctx.Deadline()
 	_ = connection.SetDeadline(deadline) // A closed connection fails the handshake too.
 	welcome, err := wire.Greet(connection, wire.Hello{Token: options.Token})
-	if err = errors.Join(err, connection.SetDeadline(time.Time{})); err != nil {
+	err = errors.Join(err, connection.SetDeadline(time.Time{}))
+	if err != nil {
 		return nil, welcome, errors.Join(err, connection.Close())
 	}
 	return connection, welcome, nil

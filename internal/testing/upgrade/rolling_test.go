@@ -78,7 +78,8 @@ func (f *fixture) runCommand(expectedExitCode int, expectedText string, argv ...
 	command := f.newCommand(argv...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != expectedExitCode || !strings.Contains(string(output), expectedText) {
-		f.t.Fatalf("%q gave %v, expected exit code %d and %q in:\n%s", argv, err, expectedExitCode, expectedText, output)
+		f.t.Fatalf("%q gave %v, expected exit code %d and %q in:\n%s",
+			argv, err, expectedExitCode, expectedText, output)
 	}
 	f.t.Logf("%s: %.300s", argv[1], bytes.TrimSpace(output))
 }
@@ -207,7 +208,9 @@ func (f *fixture) upgradeAllNodes() {
 	for index := range last {
 		f.replaceNode(index, syscall.SIGTERM, f.current)
 	}
-	f.runWhilePaused(last, func() { f.runCommand(1, "not dead: "+f.Nodes[last].ID, f.current.binary, "finalize-upgrade") })
+	f.runWhilePaused(last, func() {
+		f.runCommand(1, "not dead: "+f.Nodes[last].ID, f.current.binary, "finalize-upgrade")
+	})
 	f.replaceNode(last, syscall.SIGTERM, f.current)
 	f.runStep(clusterversion.V2, len(f.Nodes))
 }

@@ -37,8 +37,11 @@ func newTimelineFeature(b *testing.B, c *client.Client, accounts []string) agedF
 	var reads []client.Read
 	var lines []string
 	for _, account := range accounts {
-		reads = append(reads, client.Read{Account: account, Collection: collection, ListOptions: client.ListOptions{Limit: 10, Reverse: true}})
-		lines = append(lines, fmt.Sprintf(`{"account":%q,"collection":%q,"limit":10,"reverse":true}`, account, collection))
+		reads = append(reads, client.Read{
+			Account: account, Collection: collection, ListOptions: client.ListOptions{Limit: 10, Reverse: true},
+		})
+		lines = append(lines, fmt.Sprintf(`{"account":%q,"collection":%q,"limit":10,"reverse":true}`,
+			account, collection))
 	}
 	path := filepath.Join(b.TempDir(), "reads.jsonl")
 	check(b, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600))
@@ -63,7 +66,8 @@ func BenchmarkAged(b *testing.B) {
 	var listed, accounts []string
 	for account, err := range c.Accounts(ctx) {
 		check(b, err)
-		if listed = append(listed, account.Name); len(listed) == accountCount {
+		listed = append(listed, account.Name)
+		if len(listed) == accountCount {
 			break
 		}
 	}
@@ -75,7 +79,8 @@ func BenchmarkAged(b *testing.B) {
 	for _, f := range []agedFeature{
 		{"newest-10", func(account string) error {
 			return getError(c.List(ctx, account, collection, client.ListOptions{Limit: 10, Reverse: true}))
-		}, http.MethodGet, "/v1/accounts/{}/records/" + collection + "?limit=10&reverse=true", "", "list {} " + collection + " --limit 10 --reverse"},
+		}, http.MethodGet, "/v1/accounts/{}/records/" + collection + "?limit=10&reverse=true",
+			"", "list {} " + collection + " --limit 10 --reverse"},
 		{"collections", func(account string) error {
 			return consumeAll(c.Collections(ctx, account))
 		}, http.MethodGet, "/v1/accounts/{}/collections", "", ""},

@@ -66,7 +66,9 @@ func generateValue(sizeBytes int) []byte {
 func generateWrite(account string, recordCount, valueBytes int) client.Write {
 	write := client.Write{Account: account}
 	for range recordCount {
-		write.Operations = append(write.Operations, client.Operation{Collection: collection, Key: rand.Text()[:13], Value: generateValue(valueBytes)})
+		write.Operations = append(write.Operations, client.Operation{
+			Collection: collection, Key: rand.Text()[:13], Value: generateValue(valueBytes),
+		})
 	}
 	return write
 }
@@ -157,10 +159,14 @@ func BenchmarkCalls(b *testing.B) {
 		recordCount int
 		prepare     feature
 	}{
-		{"put-250B", 1, putRecords(1, 250)}, {"put-5KB", 1, putRecords(1, 5000)}, {"put-1MiB", 1, putRecords(1, record.MaxValueBytes)},
+		{"put-250B", 1, putRecords(1, 250)}, {"put-5KB", 1, putRecords(1, 5000)},
+		{"put-1MiB", 1, putRecords(1, record.MaxValueBytes)},
 		{"conditional-250B", 1, swapRecord},
-		{"batch-10x250B", 10, putRecords(10, 250)}, {"batch-1000x250B", 1000, putRecords(1000, 250)}, {"batch-100x5KB", 100, putRecords(100, 5000)},
-		{"get-250B", 1, getRecord(250)}, {"get-5KB", 1, getRecord(5000)}, {"get-1MiB", 1, getRecord(record.MaxValueBytes)},
+		{
+			"batch-10x250B", 10, putRecords(10, 250),
+		}, {"batch-1000x250B", 1000, putRecords(1000, 250)}, {"batch-100x5KB", 100, putRecords(100, 5000)},
+		{"get-250B", 1, getRecord(250)}, {"get-5KB", 1, getRecord(5000)},
+		{"get-1MiB", 1, getRecord(record.MaxValueBytes)},
 		{"list-10", 10, listRecords(10)}, {"list-1000", 1000, listRecords(1000)},
 	} {
 		for _, callerCount := range []int{1, 32} {
@@ -198,7 +204,9 @@ func runCommandWithInput(b *testing.B, input string, arguments []string) int {
 func BenchmarkCommands(b *testing.B) {
 	getOptions(b)
 	account := rand.Text()
-	for _, arguments := range [][]string{{"put", account, collection, "key", string(generateValue(250))}, {"get", account, collection, "key"}} {
+	for _, arguments := range [][]string{
+		{"put", account, collection, "key", string(generateValue(250))}, {"get", account, collection, "key"},
+	} {
 		b.Run(arguments[0], func(b *testing.B) {
 			for b.Loop() {
 				runCommand(b, arguments...)
@@ -247,9 +255,11 @@ func countHTTPLines(b *testing.B, method, url, body string) int {
 func BenchmarkBulk(b *testing.B) {
 	c, endpoint := connect(b), getOptions(b).Endpoints[0]
 	for _, shape := range []struct{ accountCount, recordCount, valueBytes int }{
-		{1, 100, 250}, {1, 300_000, 250}, {1, 30_000, 5000}, {300_000, 300_000, 250}, {1000, 300_000, 250}, {30_000, 30_000, 5000},
+		{1, 100, 250}, {1, 300_000, 250}, {1, 30_000, 5000},
+		{300_000, 300_000, 250}, {1000, 300_000, 250}, {30_000, 30_000, 5000},
 	} {
-		b.Run(fmt.Sprintf("accounts=%d,records=%dx%dB", shape.accountCount, shape.recordCount, shape.valueBytes), func(b *testing.B) {
+		b.Run(fmt.Sprintf("accounts=%d,records=%dx%dB",
+			shape.accountCount, shape.recordCount, shape.valueBytes), func(b *testing.B) {
 			path, account := writeImportFile(b, shape.accountCount, shape.recordCount, shape.valueBytes)
 			measure := func(name string, expectedLineCount int, run func(b *testing.B) int) {
 				b.Run(name, func(b *testing.B) {
@@ -265,12 +275,16 @@ func BenchmarkBulk(b *testing.B) {
 			if shape.accountCount > 1 {
 				return
 			}
-			measure("export/go", shape.recordCount, func(b *testing.B) int { return countExportedRecords(b, c, account) })
+			measure("export/go", shape.recordCount, func(b *testing.B) int {
+				return countExportedRecords(b, c, account)
+			})
 			measure("export/http", shape.recordCount, func(b *testing.B) int {
 				return countHTTPLines(b, http.MethodGet, endpoint+"/v1/accounts/"+account+"/export", "")
 			})
 			measure("export/cli", shape.recordCount, func(b *testing.B) int { return runCommand(b, "export", account) })
-			measure("list/cli", shape.recordCount, func(b *testing.B) int { return runCommand(b, "list", account, collection) })
+			measure("list/cli", shape.recordCount, func(b *testing.B) int {
+				return runCommand(b, "list", account, collection)
+			})
 		})
 	}
 }

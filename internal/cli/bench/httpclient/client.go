@@ -78,7 +78,8 @@ func New(options client.Options) (*Client, error) {
 
 // Close closes the idle connections.
 func (c *Client) Close() error {
-	if c.transport.CloseIdleConnections(); c.pools != nil {
+	c.transport.CloseIdleConnections()
+	if c.pools != nil {
 		for _, hostPool := range c.pools.Range {
 			hostPool.(*pool).closeIdleConnections()
 		}
@@ -109,7 +110,8 @@ func (c *Client) newRequest(ctx context.Context, baseURL string, call call) (*ht
 		timeout := min(time.Until(deadline)*9/10, maxNodeTimeout)
 		call.query.Set("timeout", strconv.FormatInt(max(1, timeout.Milliseconds()), 10)+"ms")
 	}
-	request, err := http.NewRequestWithContext(ctx, call.method, address+"?"+call.query.Encode(), bytes.NewReader(call.body))
+	request, err := http.NewRequestWithContext(ctx, call.method,
+		address+"?"+call.query.Encode(), bytes.NewReader(call.body))
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +127,8 @@ func (c *Client) newRequest(ctx context.Context, baseURL string, call call) (*ht
 // send returns a *client.Error only if the node sent one or the request was certainly not sent.
 func (c *Client) send(ctx context.Context, call call) ([]byte, http.Header, error) {
 	ownerURL := c.findOwnerURL(&call)
-	request, err := c.newRequest(ctx, *cmp.Or(ownerURL.Load(), &c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))]), call)
+	request, err := c.newRequest(ctx,
+		*cmp.Or(ownerURL.Load(), &c.endpoints[c.requestCount.Add(1)%uint64(len(c.endpoints))]), call)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -238,7 +241,10 @@ func encodeBatch(call *call, write client.Write) (err error) {
 		Operations        []jsonOperation `json:"operations"`
 	}{IfAccountRevision: write.IfAccountRevision}
 	for _, operation := range write.Operations {
-		encoded := jsonOperation{Op: "put", Collection: operation.Collection, Key: operation.Key, IfRevision: operation.IfRevision, IfAbsent: operation.IfAbsent}
+		encoded := jsonOperation{
+			Op: "put", Collection: operation.Collection, Key: operation.Key, IfRevision: operation.IfRevision,
+			IfAbsent: operation.IfAbsent,
+		}
 		switch {
 		case operation.Delete:
 			encoded.Op = "delete"
@@ -257,11 +263,15 @@ func encodeBatch(call *call, write client.Write) (err error) {
 
 // Get reads one record.
 func (c *Client) Get(ctx context.Context, account, collection, key string) (client.Record, error) {
-	body, header, err := c.send(ctx, call{method: http.MethodGet, segments: []string{account, "records", collection, key}})
+	body, header, err := c.send(ctx, call{
+		method: http.MethodGet, segments: []string{account, "records", collection, key},
+	})
 	if err != nil {
 		return client.Record{}, err
 	}
-	return client.Record{Collection: collection, Key: key, Revision: client.Revision(strings.Trim(header.Get("ETag"), `"`)), Value: body}, nil
+	return client.Record{
+		Collection: collection, Key: key, Revision: client.Revision(strings.Trim(header.Get("ETag"), `"`)), Value: body,
+	}, nil
 }
 
 // GetAccountRevision returns the revision of the account's last write.
@@ -278,11 +288,15 @@ type jsonRecord struct {
 }
 
 func (r jsonRecord) toRecord() client.Record {
-	return client.Record{Collection: r.Collection, Key: r.Key, Revision: r.Revision, Value: append(r.ValueBase64, r.Value...)}
+	return client.Record{
+		Collection: r.Collection, Key: r.Key, Revision: r.Revision, Value: append(r.ValueBase64, r.Value...),
+	}
 }
 
 // List reads one page.
-func (c *Client) List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error) {
+func (c *Client) List(
+	ctx context.Context, account, collection string, options client.ListOptions,
+) (client.Page, error) {
 	query := url.Values{"reverse": {strconv.FormatBool(options.Reverse)}}
 	if options.Limit != 0 {
 		query.Set("limit", strconv.Itoa(options.Limit))
@@ -290,7 +304,9 @@ func (c *Client) List(ctx context.Context, account, collection string, options c
 	if options.Cursor != "" {
 		query.Set("cursor", options.Cursor)
 	}
-	body, _, err := c.send(ctx, call{method: http.MethodGet, segments: []string{account, "records", collection}, query: query})
+	body, _, err := c.send(ctx, call{
+		method: http.MethodGet, segments: []string{account, "records", collection}, query: query,
+	})
 	if err != nil {
 		return client.Page{}, err
 	}

@@ -59,9 +59,12 @@ func (p *pool) exchange(request *http.Request) (reply, error) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.idle = append(p.idle, connection)
-	} else if _ = connection.Close(); ctx.Err() == nil {
-		// The node has probably closed the idle ones too, which nothing else would notice.
-		p.closeIdleConnections()
+	} else {
+		_ = connection.Close()
+		if ctx.Err() == nil {
+			// The node has probably closed the idle ones too, which nothing else would notice.
+			p.closeIdleConnections()
+		}
 	}
 	return received, err
 }
@@ -79,7 +82,8 @@ func (p *pool) takeConnection(request *http.Request) (*pooledConnection, error) 
 	if request.URL.Scheme == "https" {
 		dial = (&tls.Dialer{Config: p.tlsConfig}).DialContext
 	}
-	connection, err := dial(request.Context(), "tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
+	connection, err := dial(request.Context(),
+		"tcp", net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), request.URL.Scheme)))
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,9 @@ func StartSpread(test testing.TB, upstreamCount int) *Server {
 // OpenStore returns a client of the server's default bucket, with static credentials.
 func (s *Server) OpenStore(clientName string) *s3store.Store {
 	s.test.Helper()
-	return OpenStore(s.test, s3store.Config{URL: "s3://" + bucketserver.DefaultBucket, Endpoint: s.URL, ClientName: clientName})
+	return OpenStore(s.test, s3store.Config{
+		URL: "s3://" + bucketserver.DefaultBucket, Endpoint: s.URL, ClientName: clientName,
+	})
 }
 
 // OpenStore opens config with static credentials, until the end of the test. Unless config sets
@@ -138,7 +140,8 @@ func (s *Server) Configure(settings string) {
 // GetStats returns the server's counts.
 func (s *Server) GetStats() (stats bucketserver.Stats) {
 	s.test.Helper()
-	if err := json.Unmarshal([]byte(s.Expect(http.StatusOK, http.MethodGet, "/_admin/stats", "").Body), &stats); err != nil {
+	err := json.Unmarshal([]byte(s.Expect(http.StatusOK, http.MethodGet, "/_admin/stats", "").Body), &stats)
+	if err != nil {
 		s.test.Fatal(err)
 	}
 	return stats

@@ -61,7 +61,9 @@ var buildBinaryOnce = sync.OnceValues(func() (*os.File, error) {
 // so a change to the server then invalidates the cached result of a test that does not import it.
 func registerSources(moduleDirectory string) error {
 	for _, name := range []string{"client", "cmd", "internal"} {
-		err := filepath.WalkDir(filepath.Join(moduleDirectory, name), func(_ string, _ fs.DirEntry, err error) error { return err })
+		err := filepath.WalkDir(filepath.Join(moduleDirectory, name), func(_ string, _ fs.DirEntry, err error) error {
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -68,7 +68,8 @@ func logNodeOutput(t testing.TB, nodes []devcluster.NodeDescription) {
 			continue
 		}
 		lines := strings.SplitAfter(string(content), "\n")
-		t.Logf("the end of the log of %s:\n%s", node.ID, strings.Join(lines[max(len(lines)-failureLogLineCount, 0):], ""))
+		t.Logf("the end of the log of %s:\n%s",
+			node.ID, strings.Join(lines[max(len(lines)-failureLogLineCount, 0):], ""))
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 
 // IsTransientStatus reports whether a healthy cluster may answer with statusCode after a stall.
 func IsTransientStatus(statusCode int) bool {
-	return statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable || statusCode == http.StatusGatewayTimeout
+	return statusCode == http.StatusTooManyRequests ||
+		statusCode == http.StatusServiceUnavailable || statusCode == http.StatusGatewayTimeout
 }
 
 // AcceptsIdempotencyKey is false for the requests that may refuse the header.
@@ -23,7 +24,9 @@ func AcceptsIdempotencyKey(method, target string) bool {
 
 // SendWithRetries repeats request while the connection fails or the status is transient. A write gets one
 // Idempotency-Key for all attempts.
-func SendWithRetries(t testing.TB, transport http.RoundTripper, request *http.Request) (statusCode int, header http.Header, body string) {
+func SendWithRetries(
+	t testing.TB, transport http.RoundTripper, request *http.Request,
+) (statusCode int, header http.Header, body string) {
 	t.Helper()
 	if AcceptsIdempotencyKey(request.Method, request.URL.Path) {
 		request.Header.Set("Idempotency-Key", client.NewRequestID().String())
@@ -31,7 +34,8 @@ func SendWithRetries(t testing.TB, transport http.RoundTripper, request *http.Re
 	WaitUntil(t, func() (err error) {
 		attempt := request.Clone(request.Context())
 		if request.GetBody != nil {
-			if attempt.Body, err = request.GetBody(); err != nil {
+			attempt.Body, err = request.GetBody()
+			if err != nil {
 				return err
 			}
 		}
@@ -40,7 +44,8 @@ func SendWithRetries(t testing.TB, transport http.RoundTripper, request *http.Re
 			return err
 		}
 		content, err := io.ReadAll(response.Body)
-		if statusCode, header, body = response.StatusCode, response.Header, string(content); IsTransientStatus(statusCode) {
+		statusCode, header, body = response.StatusCode, response.Header, string(content)
+		if IsTransientStatus(statusCode) {
 			err = fmt.Errorf("%s %s gave %d %s", request.Method, request.URL, statusCode, body)
 			RecordRefusal(request.URL.Host, err.Error())
 		}

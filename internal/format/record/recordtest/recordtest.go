@@ -12,7 +12,8 @@ func NewPosition(epoch record.Epoch, index uint64) record.Position {
 func NewFragment(previous record.Position, epochs ...record.Epoch) record.Fragment {
 	fragment := record.Fragment{Previous: previous}
 	for _, epoch := range epochs {
-		fragment.Entries = append(fragment.Entries, record.NewEntry(NewPosition(epoch, fragment.End().Index+1), record.EntryStart, nil))
+		fragment.Entries = append(fragment.Entries,
+			record.NewEntry(NewPosition(epoch, fragment.End().Index+1), record.EntryStart, nil))
 	}
 	return fragment
 }

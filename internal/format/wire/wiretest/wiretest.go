@@ -68,7 +68,8 @@ func StartOn(t testing.TB, nodeCount, shardCount int, listen func() net.Listener
 	for index := range nodeCount {
 		node := startNode(t, listen())
 		cluster.Nodes = append(cluster.Nodes, node)
-		cluster.routes.Nodes = append(cluster.routes.Nodes, wire.RouteNode{ID: fmt.Sprintf("n%d", index), Address: node.Address})
+		cluster.routes.Nodes = append(cluster.routes.Nodes,
+			wire.RouteNode{ID: fmt.Sprintf("n%d", index), Address: node.Address})
 	}
 	cluster.Announce(cluster.ChangeRoutes(func(*wire.Routes) {}))
 	return cluster

@@ -65,7 +65,8 @@ func (a *account) runRound() error {
 
 func (a *account) checkRecord(found client.Record, index int) error {
 	if string(found.Value) != a.formatValue(index) || found.Revision != a.revisions[index] {
-		return fmt.Errorf("read %.40q at %s, expected write %d at %s", found.Value, found.Revision, index, a.revisions[index])
+		return fmt.Errorf("read %.40q at %s, expected write %d at %s",
+			found.Value, found.Revision, index, a.revisions[index])
 	}
 	return nil
 }
