@@ -40,3 +40,6 @@ A change cursor has only indexes. Once a shard of the copy had passed one again,
 The map lists the last 256 ranges of skipped epochs, and no shard ever uses an epoch in one. The last epoch of a range is that cold start's generation.
 A discarded history began earlier with the same map, so its generation lies inside the range, and gives `cursor_expired`. A copy of a live bucket needs none of
 this: its start reports a loss on every shard, which moves the cursor back. The cost is that an export of a past state which spans a skip must start again.
+
+Its test then failed once, on a bucket without latency, where a cluster restarts within half a second. Such a start skipped no epoch and so had no generation, and two starts
+could share one. Every cold start now skips at least one epoch, and a node's start takes at least half a second, which a real bucket's checks take anyway.

@@ -77,6 +77,9 @@ func (c *Config) copyBinary() error {
 	if err := os.MkdirAll(filepath.Dir(c.Binary), 0o755); err != nil {
 		return err
 	}
+	// A child that is forked meanwhile would hold the copy open for writing, and its exec would fail with ETXTBSY.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	return replaceFile(c.Binary, source, 0o755)
 }
 

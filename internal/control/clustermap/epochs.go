@@ -9,15 +9,15 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// epochsPerSecond is above the rate at which a shard uses epochs, since each takes an update of the map.
-const epochsPerSecond = 2
+// EpochInterval is below the mean time between a shard's epochs, since each takes an update of the map.
+const EpochInterval = 500 * time.Millisecond
 
 // EpochOrigin is the time from which epochs follow the clock, where no map has a later one.
 var EpochOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // CountEpochs returns a bound on the epochs that a shard can have used between start and end.
 func CountEpochs(start, end time.Time) int64 {
-	return max(end.Sub(start).Milliseconds(), 0) * epochsPerSecond / 1000
+	return int64(max(end.Sub(start), 0) / EpochInterval)
 }
 
 // GetMaxEpoch returns the highest epoch of any shard.

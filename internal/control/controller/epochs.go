@@ -34,7 +34,8 @@ func (u *update) chooseColdStartEpoch() {
 	nextEpoch := int64(m.GetMaxEpoch()) + 1
 	skippedCount := max(clustermap.CountEpochs(clustermap.EpochOrigin, now)-nextEpoch, 0)
 	if m.ClusterVersion >= clusterversion.V3 {
-		skippedCount = clustermap.CountEpochs(time.UnixMilli(m.EpochTimeMs), now)
+		// One more epoch is the generation, which even a start without elapsed time needs.
+		skippedCount = clustermap.CountEpochs(time.UnixMilli(m.EpochTimeMs), now) + 1
 		m.EpochTimeMs = u.clusterTimeMs
 	}
 	if skippedCount > (math.MaxUint32-nextEpoch)/2 {

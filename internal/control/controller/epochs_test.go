@@ -18,10 +18,10 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		expectedEpoch  record.Epoch
 		expectedTimeMs int64
 	}{
-		"cold start":       {func(*update) {}, 8 + 120, nowMs},
+		"cold start":       {func(*update) {}, 9 + 120, nowMs},
 		"running follower": {func(u *update) { u.recentReports = nodereport.Set{{Sender: 3}} }, 2, nowMs - 60_000},
-		"restored cluster": {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 8 + 10, nowMs},
-		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 8, nowMs - yearMs},
+		"restored cluster": {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 9 + 10, nowMs},
+		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 9, nowMs - yearMs},
 		"implausible jump": {func(u *update) { u.next.EpochTimeMs -= 40 * yearMs }, 8, nowMs},
 		"version 2":        {func(u *update) { u.next.ClusterVersion, u.next.EpochTimeMs = clusterversion.V2, 0 }, 7200, 0},
 	} {
