@@ -46,8 +46,8 @@ func (e *ConflictError) Error() string { return "object " + e.Key + " was change
 
 // retry calls attempt until it reports a definite result.
 func (c Client) retry(ctx context.Context, operation, key string, attempt func() (isDefinite bool, err error)) error {
-	for attemptCount, delay := 1, initialRetryDelay; ; attemptCount, delay =
-		attemptCount+1, min(2*delay, maxRetryDelay) {
+	growDelay := func(delay time.Duration) time.Duration { return min(2*delay, maxRetryDelay) }
+	for attemptCount, delay := 1, initialRetryDelay; ; attemptCount, delay = attemptCount+1, growDelay(delay) {
 		isDefinite, err := attempt()
 		if isDefinite || err == nil {
 			return err

@@ -3,7 +3,8 @@
 // A shard's state is its manifest's tables, overlaid with memtables that index the log entries
 // after them. Three kinds of job change the tables, each by writing new ones and then swapping the
 // manifest: a checkpoint writes frozen memtables as a run, a compaction merges adjacent runs, and
-// an erasure rewrites the tables that hold a deleted account.
+// an erasure rewrites the tables that hold a deleted account. Package pipeline writes the tables, and
+// package integrity checks what is stored.
 //
 // All methods belong to the node's event loop, and none blocks. Tasks see only immutable values:
 // manifests, frozen memtables and detached views. See package task for the rules that keep the

@@ -36,8 +36,8 @@ func (p *pressure) observe(now time.Duration) {
 		p.lastWriteAt = now
 	}
 	elapsed := now - p.observedAt
-	p.bytesPerSecond = (p.bytesPerSecond*rateWindow.Seconds() + float64(
-		p.appliedBytes)) / (rateWindow + elapsed).Seconds()
+	windowBytes := p.bytesPerSecond*rateWindow.Seconds() + float64(p.appliedBytes)
+	p.bytesPerSecond = windowBytes / (rateWindow + elapsed).Seconds()
 	p.appliedBytes, p.observedAt = 0, now
 }
 

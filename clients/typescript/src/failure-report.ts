@@ -36,7 +36,9 @@ export class FailureReporter {
 
   #sendReport(): void {
     const now = performance.now();
-    const node = this.#dispatcher.listLinks().find((link) => link.connection && !link.isSuspect(now, SUSPICION_DELAY_MS));
+    const node = this.#dispatcher
+      .listLinks()
+      .find((link) => link.connection && !link.isSuspect(now, SUSPICION_DELAY_MS));
     if (!node) {
       return;
     }

@@ -4,7 +4,7 @@ import type { Connection } from "./connection.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { type Failure, isCredentialFailure, type QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
-import { SUSPICION_DELAY_MS, type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
+import { type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS, SUSPICION_DELAY_MS } from "./link.js";
 import { drawBackoffMs } from "./retry.js";
 import { decodeRoutes } from "./routes.js";
 

@@ -264,8 +264,8 @@ func loadSnapshot(
 }
 
 func encodeLog(clusterID string, shard record.ShardID, fragment record.Fragment) []byte {
-	return logFormat.End(record.AppendFragment(
-		codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard)), fragment), 0)
+	header := codec.AppendUint32(codec.AppendBytes(logFormat.Begin(nil), clusterID), uint32(shard))
+	return logFormat.End(record.AppendFragment(header, fragment), 0)
 }
 
 func loadLog(

@@ -27,7 +27,8 @@ func lockDirectory(directory string) (unlock func(), err error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		file.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("directory %s is in use by a running cluster; stop it or choose another directory", directory)
+			return nil, fmt.Errorf("directory %s is in use by a running cluster; stop it or choose another directory",
+				directory)
 		}
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
@@ -53,7 +54,8 @@ func (c *Config) checkShardCount() error {
 		return err
 	}
 	if recorded := strings.TrimSpace(string(content)); recorded != strconv.Itoa(c.ShardCount) {
-		return fmt.Errorf("directory %s holds a cluster of %s shards, not %d; pass --shards %[2]s or choose another directory",
+		return fmt.Errorf(
+			"directory %s holds a cluster of %s shards, not %d; pass --shards %[2]s or choose another directory",
 			c.Directory, recorded, c.ShardCount)
 	}
 	return nil

@@ -96,8 +96,8 @@ func newQueue() *queue {
 // push waits while the queue is full.
 func (q *queue) push(ctx context.Context, c change, lineNumber int64) error {
 	operation := c.operation
-	memoryBytes := int64(changeOverheadBytes + len(c.account) + len(
-		operation.Collection) + len(operation.Key) + len(operation.Value))
+	memoryBytes := int64(changeOverheadBytes + len(c.account) +
+		len(operation.Collection) + len(operation.Key) + len(operation.Value))
 	if err := q.capacity.Acquire(ctx, memoryBytes); err != nil {
 		return err
 	}

@@ -23,7 +23,9 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		"restored cluster": {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 9 + 10, nowMs},
 		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 9, nowMs - yearMs},
 		"implausible jump": {func(u *update) { u.next.EpochTimeMs -= 40 * yearMs }, 8, nowMs},
-		"version 2":        {func(u *update) { u.next.ClusterVersion, u.next.EpochTimeMs = clusterversion.V2, 0 }, 7200, 0},
+		"version 2": {
+			func(u *update) { u.next.ClusterVersion, u.next.EpochTimeMs = clusterversion.V2, 0 }, 7200, 0,
+		},
 	} {
 		u := &update{clusterTimeMs: nowMs, next: &clustermap.Map{
 			ClusterVersion: clusterversion.V3, EpochTimeMs: nowMs - 60_000,

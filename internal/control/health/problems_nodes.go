@@ -182,8 +182,9 @@ func (d *diagnosis) checkWitnesses() {
 		lackingCount += shardCount
 	}
 	if lackingCount > 0 {
-		d.addProblem(status.KindShardsExposed, blockingWarning, formatShards(lackingCount,
-			"lacks", "lack")+" witnesses, so two failures at once could cause a wait.", waitForRepair)
+		d.addProblem(status.KindShardsExposed, blockingWarning,
+			formatShards(lackingCount, "lacks", "lack")+" witnesses, so two failures at once could cause a wait.",
+			waitForRepair)
 	} else if count := d.shards.witnessCounts[0]; count > 0 && placement.GetWitnessCount(len(d.cluster.Nodes)) > 0 {
 		d.addProblem(status.KindShardsExposed, warning,
 			formatShards(count, "has", "have")+

@@ -216,8 +216,8 @@ func (o *owner) getCatchUpEnd() time.Duration {
 		!o.recipients[0].channel.isUsable() || !o.recipients[1].channel.isUsable() {
 		return 0
 	}
-	return o.epochStartedAt + min(time.Duration(
-		o.log.CountBytes(o.durable.Index, o.startIndex))*(time.Second/catchUpBytesPerSecond), maxCatchUpDelay)
+	inheritedBytes := o.log.CountBytes(o.durable.Index, o.startIndex)
+	return o.epochStartedAt + min(time.Duration(inheritedBytes)*(time.Second/catchUpBytesPerSecond), maxCatchUpDelay)
 }
 
 // hedge gives all that is outstanding to witnesses. It returns the time of the next check, if that is before limit.

@@ -78,8 +78,8 @@ func readFlags(d *codec.Decoder, knownFlags byte) byte {
 // AppendWriteHeader begins a write. The caller appends header.OperationCount operations.
 func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 	dst = append(dst, header.ID[:]...)
-	dst = append(dst, encodeFlag(header.DeleteAccount,
-		flagDelete)|encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
+	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|
+		encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
 		encodeFlag(!header.IfUnchangedAfter.IsZero(), flagIfUnchanged))
 	dst = codec.AppendBytes(dst, header.Account)
 	if header.HasIfAccountRevision {

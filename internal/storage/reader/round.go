@@ -42,8 +42,8 @@ func (r *round) addBlock(block *part, partition *table.Partition) {
 
 func (r *round) addExtent(next extent, partition *table.Partition) {
 	index := slices.IndexFunc(r.extents, func(e extent) bool {
-		emptyRangeBytes := e.Cover(next.Location).StoredBytes - e.StoredBytes - next.StoredBytes
-		return e.info == next.info && (e.isInKeys() == next.isInKeys() || emptyRangeBytes <= maxSkippedBytes)
+		skippedBytes := e.Cover(next.Location).StoredBytes - e.StoredBytes - next.StoredBytes
+		return e.info == next.info && (e.isInKeys() == next.isInKeys() || skippedBytes <= maxSkippedBytes)
 	})
 	if index < 0 {
 		r.extents, r.partitions = append(r.extents, next), append(r.partitions, partition)
