@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every headline figure came from a cluster that was seconds old, whose reads never left memory. Six nodes' share of the brief is 200 million
+Every headline figure came from a cluster that was seconds old, whose reads never left memory. Six nodes' share of the target network is 200 million
 records, or nine hours of traffic.
 
 ## Building the data set

@@ -1,7 +1,7 @@
 # Heads: the newest records on local disk
 
 **Problem.** A node may make 92 GETs a second and must serve 2,000 to 6,000 reads. Nearly all want the newest records of an account,
-and many of those accounts are dormant. On the [aged data set](../docs/performance.md#reads-and-writes-on-aged-data), with a disk cache for a third of the data, the
+and many of those accounts are dormant. On the [aged data set](second-version-figures.md#reads-and-writes-on-aged-data), with a disk cache for a third of the data, the
 previous release failed 37% of the reads at the normal rate and 96% on uniformly drawn accounts, with the bucket at its GET limit.
 
 ## The previous release on the aged data set

@@ -60,7 +60,7 @@ alternating on a busy machine.
 
 ## On aged data
 
-`BenchmarkAged` adds the features that read tables; the [figures](../docs/performance.md#each-interface) are in the manual. The largest ratio was the CLI's: 43 ms for a list that took the Go client 2. Building the parser of all
+`BenchmarkAged` adds the features that read tables; see the [figures](second-version-figures.md#each-interface). The largest ratio was the CLI's: 43 ms for a list that took the Go client 2. Building the parser of all
 26 commands, and collecting its garbage, was 41% of the profile. With the selected command's alone, `qshard version` took 19, 21 and 22 ms instead of 38, 42 and 38, alternating on a busy machine.
 
 An aged account's export takes 100 to 140 ms on average through any interface, because some need a GET. Single calls over HTTP take about 1 ms more than through Go; see [HTTP](http-api.md#what-the-wake-ups-cost).

@@ -82,7 +82,7 @@ Valkey's CPU is 12 µs. Ten nodes take 13.9 µs until their first checkpoint, an
 
 ## Result
 
-[The manual](../docs/performance.md#one-machine) has the final series: `c65dea1` on 6 and 12 nodes, and `eb67f7a` on 60. Both versions ran under the current generator.
+[The second version's figures](second-version-figures.md#one-machine) have the final series: `c65dea1` on 6 and 12 nodes, and `eb67f7a` on 60. Both versions ran under the current generator.
 Valkey ran for 10 and 12 s, under a generator of its own that pipelines `SET`. The host was busy during the first two rounds on 6 and 12 nodes.
 
 | Aim | Result, round by round |
