@@ -16,17 +16,17 @@ func (d *diskCache) findPart(info *table.Info, part table.Location) (*cachedTabl
 	return t, d.getOverlappingChunks(part)
 }
 
-// findFile returns the name of the file that holds part, or "". It requires the mutex, and releases it.
-func (d *diskCache) findFile(info *table.Info, part table.Location, addsHeat bool) string {
+// locatePart returns where part is stored. It requires the mutex, and releases it.
+func (d *diskCache) locatePart(info *table.Info, part table.Location, addsHeat bool) (_ storedPart, isStored bool) {
 	defer d.mutex.Unlock()
 	t, chunks := d.findPart(info, part)
 	if t == nil || !t.isStored(chunks) {
-		return ""
+		return storedPart{}, false
 	}
 	if addsHeat {
 		d.recordRead(t, chunks)
 	}
-	return t.fileName
+	return storedPart{t.fileName, part.Offset, d.listOverflowChunks(t, chunks)}, true
 }
 
 // HasOnDisk reports, without I/O, whether the disk should hold part.
@@ -35,7 +35,8 @@ func (c *Cache) HasOnDisk(info *table.Info, part table.Location) bool {
 		return false
 	}
 	c.disk.mutex.Lock()
-	return c.disk.findFile(info, part, false) != ""
+	_, isStored := c.disk.locatePart(info, part, false)
+	return isStored
 }
 
 // TryReadDisk is ReadDisk into dst, for the event loop. It returns false if that would have to wait.
@@ -44,8 +45,8 @@ func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) b
 	const maxAttemptCount = 1000
 	for attempt := 0; attempt < maxAttemptCount && c.HasDisk(); attempt++ {
 		if c.disk.mutex.TryLock() {
-			name := c.disk.findFile(info, part, true)
-			return name != "" && c.disk.files.TryReadAt(name, dst[:part.StoredBytes], part.Offset)
+			stored, isStored := c.disk.locatePart(info, part, true)
+			return isStored && stored.copyTo(dst[:part.StoredBytes], c.disk.files.TryReadAt)
 		}
 	}
 	return false
@@ -67,12 +68,13 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 		return nil
 	}
 	c.disk.mutex.Lock()
-	name := c.disk.findFile(info, part, addsHeat)
-	if name == "" {
+	stored, isStored := c.disk.locatePart(info, part, addsHeat)
+	if !isStored {
 		return nil
 	}
 	data := bucket.Allocate(ctx, part.StoredBytes)
-	if c.disk.files.ReadAt(name, data, part.Offset) != nil {
+	readFile := func(name string, dst []byte, offset int64) bool { return c.disk.files.ReadAt(name, dst, offset) == nil }
+	if !stored.copyTo(data, readFile) {
 		c.Reject(info, part)
 		return nil
 	}

@@ -50,7 +50,8 @@ func New(config Config) (*Cache, error) {
 		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, pageBytes),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		shards: map[record.ShardID]*Claim{}, tables: map[table.ID]*cachedTable{},
-		space: space{configuredLimitBytes: config.DiskLimitBytes},
+		space:    space{configuredLimitBytes: config.DiskLimitBytes},
+		overflow: overflowSpace{memoryLimitBytes: config.MemoryLimitBytes},
 	}}
 	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {

@@ -183,8 +183,12 @@ func measureAllocatedBytes(directory string) (sizeBytes int64) {
 func TestRandomUseReturnsRightBytesWithinLimit(t *testing.T) {
 	// A file system may allocate a page for the map of a file's extents.
 	const limitBytes, tableCount, extentMapBytes = 3 * tableBytes, 9, 4 << 10
-	for seed := range uint64(5) {
-		random, config := rand.New(rand.NewPCG(seed, 0)), cache.Config{Directory: t.TempDir(), DiskLimitBytes: limitBytes}
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		config := cache.Config{Directory: t.TempDir(), DiskLimitBytes: limitBytes}
+		if seed >= 5 {
+			config.DiskLimitBytes, config.MemoryLimitBytes = 2*tableBytes, 2*tableBytes
+		}
 		drawTable := func(shard int) *table.Info {
 			info := newInfo(uint64(random.IntN(3)))
 			info.ID.Shard, info.DataBytes = record.ShardID(shard), dataBytes+1000*int64(info.ID.Number)
@@ -207,15 +211,18 @@ func TestRandomUseReturnsRightBytesWithinLimit(t *testing.T) {
 				}
 				running = c.ReserveDownload(3*chunkBytes, cache.RoleSuccessor)
 			default:
-				if read(t, c, info, table.Location{Offset: random.Int64N(dataBytes), StoredBytes: 1 + random.IntN(chunkBytes)}) {
+				part := table.Location{Offset: random.Int64N(dataBytes), StoredBytes: 1 + random.IntN(chunkBytes)}
+				if read(t, c, info, part) {
 					hitCount++
 				}
 			}
 			if step%200 == 199 {
 				c, running = newCache(t, config), nil
 			}
-			if sizeBytes := measureAllocatedBytes(config.Directory); sizeBytes > limitBytes+tableCount*extentMapBytes {
-				t.Fatalf("seed %d, step %d: the files take %d bytes, the limit is %d", seed, step, sizeBytes, limitBytes)
+			sizeBytes := measureAllocatedBytes(config.Directory)
+			if sizeBytes > config.DiskLimitBytes+tableCount*extentMapBytes {
+				t.Fatalf("seed %d, step %d: the files take %d bytes, the limit is %d",
+					seed, step, sizeBytes, config.DiskLimitBytes)
 			}
 		}
 		if hitCount < 50 {

@@ -54,6 +54,7 @@ func (d *diskCache) findOrAddTable(info *table.Info) *cachedTable {
 	if info.KeyBytes > 0 && t.indexStart == len(t.chunks) {
 		t.uninspected = info
 	}
+	t.metadataBytes = info.MetadataBytes
 	d.setIndexStart(t, int(info.GetKeyLocation().Offset/d.chunkBytes))
 	return t
 }
@@ -91,6 +92,7 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	d.unlock()
 	if c.HasDisk() {
 		d.updateLimit()
+		c.memory.setOverflowBytes(d.shrinkOverflow())
 	}
 }
 

@@ -57,8 +57,12 @@ type cachedTable struct {
 	checksum  uint32
 	sizeBytes int64
 	fileName  string
+	// metadataBytes is 0 for a file of an earlier process that no claim has named.
+	metadataBytes int64
 
 	chunks []chunk
+	// overflow has, by index, the immutable bytes of the chunks that are in memory instead of the file.
+	overflow map[int][]byte
 	// indexStart is the first chunk with keys or metadata.
 	indexStart int
 	// uninspected describes a table whose layout has yet to be found.

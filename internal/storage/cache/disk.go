@@ -44,6 +44,7 @@ type diskCache struct {
 	now time.Duration
 	space
 	heatDecay
+	overflow overflowSpace
 	// nextScatteredAt paces the downloads of single chunks for successors.
 	nextScatteredAt time.Duration
 }
@@ -116,6 +117,9 @@ func (d *diskCache) adoptFile(info FileInfo) bool {
 // clearFile drops all chunks of a table, and has unlock remove its file.
 func (d *diskCache) clearFile(t *cachedTable) {
 	d.setState(t, chunkRange{0, len(t.chunks)}, chunkAbsent)
+	for index := range t.overflow {
+		d.takeOverflowChunk(t, index)
+	}
 	t.generation++
 	if t.hasFile && !t.needsRemoval {
 		t.needsRemoval, d.removals = true, append(d.removals, t)
@@ -205,7 +209,11 @@ func (d *diskCache) write(r reservation, part table.Location, data []byte) {
 		return
 	}
 	err := d.changeChunks(r, chunkStored, func(chunks table.Location) error {
-		return d.files.WriteAt(r.table.fileName, part.Slice(data, chunks), chunks.Offset)
+		rest := d.storeInOverflow(r, part.Slice(data, chunks), chunks.Offset)
+		if len(rest) == 0 {
+			return nil
+		}
+		return d.files.WriteAt(r.table.fileName, rest, chunks.End()-int64(len(rest)))
 	})
 	d.lastErr.Store(&err)
 	if err != nil {

@@ -45,11 +45,29 @@ type memoryCache struct {
 	queues    [classCount]list.List
 	usedBytes [classCount]int64
 	elements  map[table.ID]map[int64]*list.Element
+	// overflowBytes is the part of limitBytes that the disk's overflow has.
+	overflowBytes int64
 }
 
 func (m *memoryCache) setLimit(limitBytes int64) {
 	const bytesPerChain = 2 << 10
 	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerChain+1)
+}
+
+// getEntryLimit requires the mutex.
+func (m *memoryCache) getEntryLimit() int64 { return max(m.limitBytes-m.overflowBytes, 0) }
+
+func (m *memoryCache) setOverflowBytes(sizeBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.overflowBytes = sizeBytes
+	m.makeRoom(0)
+}
+
+func (m *memoryCache) makeRoom(sizeBytes int64) {
+	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+sizeBytes > m.getEntryLimit() {
+		m.advanceClock()
+	}
 }
 
 func (c *Cache) findEntry(key Key) *memoryEntry {
@@ -116,7 +134,7 @@ func (c *Cache) TryPut(key Key, class Class, value any, sizeBytes int64) {
 
 func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 	sizeBytes += memoryEntryOverheadBytes
-	if sizeBytes > m.limitBytes/4 {
+	if sizeBytes > m.getEntryLimit()/4 {
 		return
 	}
 	entry := &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes}
@@ -125,9 +143,7 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 		return
 	}
 	link.Store(entry)
-	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+sizeBytes > m.limitBytes {
-		m.advanceClock()
-	}
+	m.makeRoom(sizeBytes)
 	if m.elements == nil {
 		m.elements = map[table.ID]map[int64]*list.Element{}
 	}
@@ -145,12 +161,12 @@ func (c *Cache) GetDataCapacity() int64 {
 	}
 	c.memory.mutex.Lock()
 	defer c.memory.mutex.Unlock()
-	return c.memory.limitBytes - c.memory.usedBytes[ClassMetadata]
+	return c.memory.getEntryLimit() - c.memory.usedBytes[ClassMetadata]
 }
 
 func (m *memoryCache) advanceClock() {
 	queue := &m.queues[ClassData]
-	if queue.Len() == 0 || m.usedBytes[ClassMetadata] > m.limitBytes/4*3 {
+	if queue.Len() == 0 || m.usedBytes[ClassMetadata] > m.getEntryLimit()/4*3 {
 		queue = &m.queues[ClassMetadata]
 	}
 	if oldest := queue.Front(); oldest.Value.(*memoryEntry).isReferenced.Swap(false) {

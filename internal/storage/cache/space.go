@@ -16,7 +16,9 @@ const (
 // space accounts for the disk.
 type space struct {
 	// configuredLimitBytes is 0 for the default, which follows the free space.
-	configuredLimitBytes, limitBytes int64
+	configuredLimitBytes int64
+	// limitBytes is fileLimitBytes plus the limit of the overflow.
+	limitBytes, fileLimitBytes int64
 	// initialSpaceBytes is what the cache could have taken when it was opened.
 	initialSpaceBytes int64
 	usedBytes         [priorityCount]int64
@@ -55,11 +57,13 @@ func (d *diskCache) updateLimit() {
 		d.lastErr.Store(&err)
 		return
 	}
-	d.limitBytes = d.computeLimit(freeBytes + d.sumUsedBytes(0))
+	d.fileLimitBytes = d.computeLimit(freeBytes + d.sumFileBytes())
+	d.overflow.limitBytes = d.computeOverflowLimit()
+	d.limitBytes = d.fileLimitBytes + d.overflow.limitBytes
 	d.makeRoom(priorityCount)
 	d.publishStats()
 	stats := d.stats.Load()
-	d.isScarce = stats.Owned.TotalBytes+stats.Successor.TotalBytes > d.limitBytes/8*7
+	d.isScarce = stats.Owned.TotalBytes+stats.Successor.TotalBytes > d.fileLimitBytes/8*7
 }
 
 func (d *diskCache) stopGrowth(cause error) {
@@ -143,8 +147,12 @@ func (d *diskCache) evictChunks(t *cachedTable, victim priority, maxBytes int64)
 	for ; t.evictionIndex < len(t.chunks) && evictedBytes < min(maxBytes, candidateBytes); t.evictionIndex++ {
 		index := t.evictionIndex
 		if t.chunks[index].getState() == chunkStored && t.getPriority(t.getClass(index)) == victim {
-			d.setState(t, chunkRange{index, index + 1}, chunkEvicted)
-			evicted.ranges = appendChunk(evicted.ranges, index)
+			state := chunkAbsent
+			overflowBytes := d.takeOverflowChunk(t, index)
+			if overflowBytes == nil {
+				state, evicted.ranges = chunkEvicted, appendChunk(evicted.ranges, index)
+			}
+			d.setState(t, chunkRange{index, index + 1}, state)
 			evictedBytes += d.getAllocatedBytes(t, index)
 		}
 	}

@@ -43,7 +43,7 @@ func (c *Cache) GetStats() Stats {
 
 // publishStats requires the mutex.
 func (d *diskCache) publishStats() {
-	stats, room := &DiskStats{DiskBytes: d.sumUsedBytes(0), DiskLimitBytes: d.limitBytes}, d.measureFillRoom()
+	stats, room := &DiskStats{DiskBytes: d.sumFileBytes(), DiskLimitBytes: d.fileLimitBytes}, d.measureFillRoom()
 	for _, t := range d.order {
 		if t.shard == nil {
 			continue

@@ -22,24 +22,32 @@ import (
 var (
 	hitRateAccountCount = flag.Int("accounts-per-node", 2000, "accounts of the node in BenchmarkSmallDisk")
 	hitRateMemoryMiB    = flag.Int64("cache-memory-mib", 30, "its memory cache")
+	hitRateDiskShare    = flag.Float64("disk-share", 1.0/3, "its disk cache, as a share of its tables")
+	hitRateReadRate     = flag.Int("read-rate", 2000, "its reads a second")
+	hitRateFillMB       = flag.Int64("fill-mb", 70, "the megabytes a second that its fill may download")
 )
 
 type countingStore struct {
 	bucket.Store
-	getCount atomic.Int64
+	getCount, getBytes atomic.Int64
 }
 
 func (s *countingStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
 	s.getCount.Add(1)
+	s.getBytes.Add(byteRange.Length)
 	return s.Store.Get(ctx, key, byteRange)
 }
 
 // cachedNode is the reader and the cache of one of six nodes, without a clock or a network.
 type cachedNode struct {
 	*testing.B
-	store     countingStore
-	cache     *cache.Cache
-	manifests map[int]*manifest.Manifest
+	store       countingStore
+	shape       Shape
+	cache       *cache.Cache
+	claims      []cache.Claim
+	manifests   map[int]*manifest.Manifest
+	diskBytes   int64
+	drawAccount func(*rand.Rand) uint32
 }
 
 func (n *cachedNode) requireSuccess(err error) {
@@ -48,44 +56,71 @@ func (n *cachedNode) requireSuccess(err error) {
 	}
 }
 
-func newCachedNode(b *testing.B, shape Shape) *cachedNode {
-	n := &cachedNode{B: b, store: countingStore{Store: memstore.New()}, manifests: map[int]*manifest.Manifest{}}
+func newCachedNode(b *testing.B) *cachedNode {
+	shape := Accounts{AccountsPerNode: *hitRateAccountCount, Records: 500}.GetShape(6, 0)
+	n := &cachedNode{
+		B: b, store: countingStore{Store: memstore.New()}, shape: shape, manifests: map[int]*manifest.Manifest{},
+		drawAccount: bench.NewZipfSampler(shape.CountAccounts(), 0.99),
+	}
 	part, client := Part{PartCount: shape.Nodes}, NewBucketClient(&n.store)
 	storeShard := (&builder{client: client, shape: shape, format: clusterversion.Newest}).storeShard
 	n.requireSuccess(shape.visitShards(b.Context(), part, storeShard))
-	var claims []cache.Claim
-	var storedBytes int64
 	for _, shard := range part.ListShards(shape.CountShards()) {
 		m, err := manifest.Load(b.Context(), client, record.ShardID(shard))
 		n.requireSuccess(err)
-		n.manifests[shard], storedBytes = m, storedBytes+m.ComputeTotals().SizeBytes
-		claims = append(claims, cache.Claim{Shard: m.Shard, Role: cache.RoleOwner, Manifest: m})
+		n.manifests[shard] = m
+		n.diskBytes += int64(float64(m.ComputeTotals().SizeBytes) * *hitRateDiskShare)
+		n.claims = append(n.claims, cache.Claim{Shard: m.Shard, Role: cache.RoleOwner, Manifest: m})
 	}
-	var err error
-	n.cache, err = cache.New(cache.Config{
-		MemoryLimitBytes: *hitRateMemoryMiB << 20, DiskLimitBytes: storedBytes / 3, FileSystem: new(cachetest.FileSystem),
-	})
-	n.requireSuccess(err)
-	n.cache.Update(0, claims, time.Hour)
 	return n
 }
 
-func (n *cachedNode) fillCache(now time.Duration) {
+func (n *cachedNode) openCache(config cache.Config) {
+	var err error
+	n.cache, err = cache.New(config)
+	n.requireSuccess(err)
+	n.cache.Update(0, n.claims, time.Hour)
+}
+
+// fillCache downloads about budgetBytes at most, and returns the exact size.
+func (n *cachedNode) fillCache(now time.Duration, budgetBytes int64) (sizeBytes int64) {
 	const maxBytes = 8 << 20
 	n.cache.Update(now, nil, time.Hour)
-	for {
+	for sizeBytes < budgetBytes {
 		hasInspected := n.cache.InspectLayouts(n.Context(), maxBytes)
 		download := n.cache.ReserveDownload(maxBytes, cache.RoleSuccessor)
 		if download == nil && !hasInspected {
-			return
+			break
 		}
 		if download != nil {
 			byteRange := bucket.Range{Offset: download.Range.Offset, Length: int64(download.Range.StoredBytes)}
 			object, err := n.store.Get(n.Context(), download.Table.ObjectKey(), byteRange)
 			n.requireSuccess(err)
 			download.Finish(object.Data)
+			sizeBytes += byteRange.Length
 		}
 	}
+	return sizeBytes
+}
+
+func (n *cachedNode) drawOwnAccount(random *rand.Rand) uint32 {
+	for {
+		index := n.drawAccount(random)
+		if n.manifests[n.shape.GetShard(index)] != nil {
+			return index
+		}
+	}
+}
+
+// readAccount reports whether a random read of an account has used the bucket.
+func (n *cachedNode) readAccount(index uint32, random *rand.Rand) bool {
+	view := reader.View{Manifest: n.manifests[n.shape.GetShard(index)]}
+	source := reader.NewSource(n.Context(), NewBucketClient(&n.store), n.cache, nil)
+	_, _, err := view.AppendPage(nil, source, reader.Request{Query: drawQuery(n.shape.GetAccount(index), random)})
+	if err != nil && record.ConvertError(err).Code != record.CodeNotFound {
+		n.Fatal(err)
+	}
+	return source.HasUsedBucket()
 }
 
 // drawQuery approximates the main benchmark's reads.
@@ -111,38 +146,32 @@ func drawQuery(account Account, random *rand.Rand) *record.Query {
 	return query
 }
 
-// BenchmarkSmallDisk measures the misses of a node with disk for a third of its tables, in its first and its
-// third minute of 2,000 reads a second.
+// BenchmarkSmallDisk measures the GETs of a node with disk for a part of its tables, in each of its first minutes.
 func BenchmarkSmallDisk(b *testing.B) {
-	const readsPerMinute, readsPerUpdate = 120_000, 1000
-	shape := Accounts{AccountsPerNode: *hitRateAccountCount, Records: 500}.GetShape(6, 0)
-	n, random := newCachedNode(b, shape), rand.New(rand.NewPCG(1, 0))
-	drawAccount := bench.NewZipfSampler(shape.CountAccounts(), 0.99)
-	for minute := range 3 {
-		n.store.getCount.Store(0)
-		coldCount := 0
-		for readCount := 0; readCount < readsPerMinute; {
-			index := drawAccount(random)
-			view := reader.View{Manifest: n.manifests[shape.GetShard(index)]}
-			if view.Manifest == nil {
-				continue
+	const updatesPerSecond, updatesPerMinute = 2, 120
+	n, random := newCachedNode(b), rand.New(rand.NewPCG(1, 0))
+	n.openCache(cache.Config{
+		MemoryLimitBytes: *hitRateMemoryMiB << 20, DiskLimitBytes: n.diskBytes, FileSystem: new(cachetest.FileSystem),
+	})
+	var budgetBytes int64
+	for minute := range 4 {
+		var readCount, coldCount float64
+		var fillBytes int64
+		for update := range updatesPerMinute {
+			now := time.Duration(minute*updatesPerMinute+update) * time.Second / updatesPerSecond
+			budgetBytes = min(budgetBytes, 0) + *hitRateFillMB*1e6/updatesPerSecond
+			sizeBytes := n.fillCache(now, budgetBytes)
+			budgetBytes, fillBytes = budgetBytes-sizeBytes, fillBytes+sizeBytes
+			for range *hitRateReadRate / updatesPerSecond {
+				readCount++
+				isCold := n.readAccount(n.drawOwnAccount(random), random)
+				if isCold {
+					coldCount++
+				}
 			}
-			if readCount%readsPerUpdate == 0 {
-				n.fillCache(time.Duration(minute*readsPerMinute+readCount) * time.Minute / readsPerMinute)
-			}
-			source := reader.NewSource(b.Context(), NewBucketClient(&n.store), n.cache, nil)
-			_, _, err := view.AppendPage(nil, source, reader.Request{Query: drawQuery(shape.GetAccount(index), random)})
-			if err != nil && record.ConvertError(err).Code != record.CodeNotFound {
-				b.Fatal(err)
-			}
-			if source.HasUsedBucket() {
-				coldCount++
-			}
-			readCount++
 		}
-		if name := map[int]string{0: "early", 2: "late"}[minute]; name != "" {
-			b.ReportMetric(100*float64(coldCount)/readsPerMinute, name+"-cold-%")
-			b.ReportMetric(100*float64(n.store.getCount.Load())/readsPerMinute, name+"-GETs/100")
-		}
+		getCount, getBytes := float64(n.store.getCount.Swap(0)), n.store.getBytes.Swap(0)
+		b.Logf("minute %d: %.2f GETs for 100 reads, %.2f%% waited; %d MB for reads, %d MB for the fill",
+			minute+1, 100*getCount/readCount, 100*coldCount/readCount, (getBytes-fillBytes)/1e6, fillBytes/1e6)
 	}
 }
