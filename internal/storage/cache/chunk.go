@@ -23,7 +23,7 @@ func selectChunkBytes(diskLimitBytes, memoryLimitBytes int64) int64 {
 	return chunkBytes
 }
 
-// chunk has a state in its two high bits, and two flags and its heat in the low ones. Heat counts recent reads.
+// chunk has a state in its two high bits, and a flag and its heat in the low ones. Heat counts recent reads.
 // It outlasts an eviction, so that a chunk that keeps being missed outranks those that were read once.
 type chunk uint8
 
@@ -36,10 +36,8 @@ const (
 	chunkStored
 
 	stateMask = chunkStored
-	// markFlag is set for values of a first page, and for deep keys. See layout.
-	markFlag = 1 << heatBits
 	// readFlag is set from a read until the next Update, so that the blocks and attempts of one query count once.
-	readFlag = 2 * markFlag
+	readFlag = 1 << heatBits
 	// nearHeat is that of a chunk that was only fetched with another. A read gives at least one more.
 	nearHeat = 1
 	maxHeat  = 1<<heatBits - 1
@@ -61,6 +59,8 @@ type cachedTable struct {
 	metadataBytes int64
 
 	chunks []chunk
+	// predicted has the class that the table's layout gives each chunk. It is nil until the disk is scarce.
+	predicted []chunkClass
 	// overflow has, by index, the immutable bytes of the chunks that are in memory instead of the file.
 	overflow map[int][]byte
 	// indexStart is the first chunk with keys or metadata.
@@ -91,17 +91,14 @@ type cachedTable struct {
 }
 
 func (t *cachedTable) getClass(index int) chunkClass {
-	isMarked, class := t.chunks[index]&markFlag != 0, classesByHeat[t.chunks[index].getHeat()]
-	switch {
-	case index < t.indexStart && isMarked:
-		return max(class, classFirstPage)
-	case index < t.indexStart:
-		return class
-	case isMarked:
-		return max(class, classDeepKeys)
-	default:
+	observed, predicted := classesByHeat[t.chunks[index].getHeat()], classCold
+	if t.predicted != nil {
+		predicted = t.predicted[index]
+	}
+	if index >= t.indexStart && predicted != classDeepKeys {
 		return classIndex
 	}
+	return max(observed, predicted)
 }
 
 func (t *cachedTable) getPriority(class chunkClass) priority {

@@ -7,6 +7,7 @@
 // The disk holds tables in chunks. One order of priorities (priority.go) decides which: the fill works
 // down it (fill.go), and eviction works up it (space.go). Claims (catalog.go) say which tables count.
 // A chunk's priority follows from its table's role and age, its reads (heat.go), and its rows' ranks (layout.go).
+// A disk that is too small for the owned tables continues in memory (overflow.go).
 //
 // The package has no goroutine, clock or randomness, so the simulator runs it unchanged. The event
 // loop may call only the methods that say so, which never wait. A nil *Cache stores nothing.

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -89,6 +90,14 @@ func (d *diskCache) isScattered(t *cachedTable, class chunkClass, room *fillRoom
 		room[t.getPriority(classCold)] < d.chunkBytes
 }
 
+// awaitsOwnedLayouts reports whether owned values will take the free space as soon as their keys have been inspected.
+func (d *diskCache) awaitsOwnedLayouts() bool {
+	isAwaited := func(t *cachedTable) bool {
+		return t.shard != nil && t.role == RoleOwner && t.uninspected != nil && d.now >= t.retryAt
+	}
+	return d.isScarce && d.stats.Load().Owned.TotalBytes > d.limitBytes && slices.ContainsFunc(d.order, isAwaited)
+}
+
 // ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil. It considers
 // the shards of minRole and above. Among equals, it prefers the table that reads have missed most.
 func (c *Cache) ReserveDownload(maxBytes int64, minRole Role) *Download {
@@ -98,6 +107,9 @@ func (c *Cache) ReserveDownload(maxBytes int64, minRole Role) *Download {
 	room := d.measureFillRoom()
 	isPaced := func(t *cachedTable, class chunkClass) bool {
 		return t.role == RoleSuccessor && d.isScattered(t, class, &room)
+	}
+	if d.awaitsOwnedLayouts() {
+		minRole = max(minRole, RoleIncoming)
 	}
 	var best *cachedTable
 	var bestClass chunkClass

@@ -141,7 +141,8 @@ func (d *diskCache) applyTableHeat(id table.ID, chunkBytes uint64, decoder *code
 		position += entry >> heatBits
 		// The sender's chunks may have another size.
 		start, end := (position-1)*chunkBytes, position*chunkBytes
-		for offset := start; offset < min(end, uint64(len(heats))*uint64(d.chunkBytes)); offset += uint64(d.chunkBytes) {
+		end = min(end, uint64(len(heats))*uint64(d.chunkBytes))
+		for offset := start; offset < end; offset += uint64(d.chunkBytes) {
 			heat := &heats[offset/uint64(d.chunkBytes)]
 			*heat = max(*heat, uint8(entry&maxHeat))
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -12,18 +13,45 @@ import (
 // A few large collections hold most bytes, and most of those are never read again. So a row's rank, counted
 // from the highest key of its collection in the table, predicts its reads before any has happened.
 const (
-	firstPageRowCount = 10
-	minDeepRank       = 200
+	// A collection adds topRankScore to the chunks of its highest record, and half of that at halfScoreRank.
+	topRankScore, halfScoreRank = 100, 10
+	maxPageRank                 = record.DefaultPageLimit - 1
+	minDeepRank                 = 200
 )
+
+func scoreRank(rank int) int { return topRankScore * halfScoreRank / (halfScoreRank + rank) }
+
+// classifyScore takes the sum over the collections in a chunk of values.
+func classifyScore(score int) chunkClass {
+	const shortPageRank, mediumPageRank = 10, 40
+	switch {
+	case score >= scoreRank(0)+scoreRank(mediumPageRank):
+		return classSeveralPages
+	case score >= scoreRank(shortPageRank):
+		return classShortPage
+	case score >= scoreRank(mediumPageRank):
+		return classMediumPage
+	case score > 0:
+		return classLongPage
+	default:
+		return classCold
+	}
+}
 
 // layout is what the keys of a table say about its chunks.
 type layout struct {
-	// firstPages has the value blocks of the rows below firstPageRowCount in rank.
-	firstPages []table.Location
+	// pages has the value blocks of each collection's rows through maxPageRank, from the table's end to its start.
+	pages []pageBlock
 	// deepKeys has the ranges of key blocks with no row below minDeepRank. They do not count as index.
 	deepKeys []table.Location
 	// inherited has the value blocks whose rows were read in the inputs of a merge.
 	inherited []readPart
+}
+
+// pageBlock is a value block, and the lowest rank that a collection has in it.
+type pageBlock struct {
+	table.Location
+	rank int
 }
 
 type readPart struct {
@@ -62,6 +90,7 @@ func (c *Cache) InspectLayouts(ctx context.Context, maxBytes int64) (hasInspecte
 }
 
 func (d *diskCache) applyLayout(info *table.Info, found *layout) {
+	scores := d.scorePages(info, found.pages)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	t := d.findTable(info)
@@ -69,21 +98,45 @@ func (d *diskCache) applyLayout(info *table.Info, found *layout) {
 		return
 	}
 	t.uninspected = nil
-	for _, page := range found.firstPages {
-		chunks := d.getOverlappingChunks(page)
-		d.markChunks(t, chunkRange{chunks.start, min(chunks.end, t.indexStart)})
+	for index, score := range scores[:min(len(scores), t.indexStart)] {
+		d.predictClass(t, chunkRange{index, index + 1}, classifyScore(score))
 	}
 	for _, keys := range found.deepKeys {
-		d.markChunks(t, d.getContainedChunks(t, keys))
+		d.predictClass(t, d.getContainedChunks(t, keys), classDeepKeys)
 	}
 	for _, part := range found.inherited {
 		d.raiseHeat(t, d.getOverlappingChunks(part.Location), part.heat)
 	}
 }
 
-func (d *diskCache) markChunks(t *cachedTable, chunks chunkRange) {
+// scorePages returns the score of each chunk, in which a collection counts once.
+func (d *diskCache) scorePages(info *table.Info, pages []pageBlock) []int {
+	scores := make([]int, divideRoundingUp(getFileBytes(info), d.chunkBytes))
+	scoredStart := 0
+	for _, page := range pages {
+		chunks := d.getOverlappingChunks(page.Location)
+		if page.rank == 0 {
+			scoredStart = len(scores)
+		}
+		if page.StoredBytes == 0 {
+			continue
+		}
+		for index := chunks.start; index < min(chunks.end, scoredStart); index++ {
+			scores[index] += scoreRank(page.rank)
+		}
+		scoredStart = min(scoredStart, chunks.start)
+	}
+	return scores
+}
+
+func (d *diskCache) predictClass(t *cachedTable, chunks chunkRange, class chunkClass) {
+	if t.predicted == nil {
+		t.predicted = make([]chunkClass, len(t.chunks))
+	}
 	for index := chunks.start; index < chunks.end; index++ {
-		d.setChunk(t, index, t.chunks[index]|markFlag)
+		d.countChunk(t, index, -1)
+		t.predicted[index] = class
+		d.countChunk(t, index, 1)
 	}
 }
 
@@ -143,8 +196,8 @@ func (s *layoutScan) addBlock(block *table.Block, location table.Location) {
 }
 
 func (s *layoutScan) addRecord(key *row.Key, values table.Location) {
-	if last := len(s.firstPages) - 1; s.rank < firstPageRowCount && (last < 0 || s.firstPages[last] != values) {
-		s.firstPages = append(s.firstPages, values)
+	if s.rank == 0 || s.rank <= maxPageRank && s.pages[len(s.pages)-1].Location != values {
+		s.pages = append(s.pages, pageBlock{values, s.rank})
 	}
 	for last := len(s.readKeys) - 1; last >= 0 && s.readKeys[last].Compare(key) >= 0; last-- {
 		if s.readKeys[last].Compare(key) == 0 {

@@ -22,10 +22,13 @@ const (
 	prioritySuccessorIndex
 	// priorityOwnedNear is for the chunks that were fetched with one that a read needed.
 	priorityOwnedNear
+	// The four priorities of pages are for unread values, by the reads that their ranks predict.
+	priorityOwnedLongPage
 	// priorityOwnedDeepKeys is for the unread keys far below the highest of their collection.
 	priorityOwnedDeepKeys
-	// priorityOwnedExpected is for unread first pages.
-	priorityOwnedExpected
+	priorityOwnedMediumPage
+	priorityOwnedShortPage
+	priorityOwnedSeveralPages
 	// priorityOwnedRead is for chunks that one read has needed, and for the newest runs.
 	priorityOwnedRead
 	// priorityAdopted is for the files of an earlier process, until their shards' manifests are loaded.
@@ -46,8 +49,11 @@ type chunkClass uint8
 const (
 	classCold chunkClass = iota
 	classNear
+	classLongPage
 	classDeepKeys
-	classFirstPage
+	classMediumPage
+	classShortPage
+	classSeveralPages
 	classRead
 	classReread
 	classWarm
@@ -100,16 +106,19 @@ var (
 		ageHeads:  {priorityOwnedHeads, prioritySuccessorRead},
 	}
 	prioritiesByClass = [chunkClassCount]rolePriorities{
-		classCold:      {priorityOwnedOld, prioritySuccessorOld},
-		classNear:      {priorityOwnedNear, prioritySuccessorOld},
-		classDeepKeys:  {priorityOwnedDeepKeys, prioritySuccessorRead},
-		classFirstPage: {priorityOwnedExpected, prioritySuccessorRead},
-		classRead:      {priorityOwnedRead, prioritySuccessorNewer},
-		classWarm:      {priorityOwnedWarm, prioritySuccessorRead},
-		classReread:    {priorityOwnedReread, prioritySuccessorRead},
-		classWarmer:    {priorityOwnedWarmer, prioritySuccessorRead},
-		classHot:       {priorityOwnedHot, prioritySuccessorRead},
-		classIndex:     {priorityOwnedIndex, prioritySuccessorIndex},
+		classCold:         {priorityOwnedOld, prioritySuccessorOld},
+		classNear:         {priorityOwnedNear, prioritySuccessorOld},
+		classDeepKeys:     {priorityOwnedDeepKeys, prioritySuccessorRead},
+		classLongPage:     {priorityOwnedLongPage, prioritySuccessorNewer},
+		classMediumPage:   {priorityOwnedMediumPage, prioritySuccessorNewer},
+		classShortPage:    {priorityOwnedShortPage, prioritySuccessorRead},
+		classSeveralPages: {priorityOwnedSeveralPages, prioritySuccessorRead},
+		classRead:         {priorityOwnedRead, prioritySuccessorNewer},
+		classWarm:         {priorityOwnedWarm, prioritySuccessorRead},
+		classReread:       {priorityOwnedReread, prioritySuccessorRead},
+		classWarmer:       {priorityOwnedWarmer, prioritySuccessorRead},
+		classHot:          {priorityOwnedHot, prioritySuccessorRead},
+		classIndex:        {priorityOwnedIndex, prioritySuccessorIndex},
 	}
 )
 

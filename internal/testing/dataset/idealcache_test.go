@@ -59,7 +59,9 @@ func BenchmarkIdealCache(b *testing.B) {
 			}
 		}
 	}
-	pages := slices.SortedFunc(maps.Keys(weights), func(a, b filePage) int { return cmp.Compare(weights[b], weights[a]) })
+	pages := slices.SortedFunc(maps.Keys(weights), func(a, b filePage) int {
+		return cmp.Compare(weights[b], weights[a])
+	})
 	for _, page := range pages[min(int(n.diskBytes/pageBytes), len(pages)):] {
 		delete(weights, page)
 	}
