@@ -11,6 +11,8 @@ import (
 const (
 	// maxNeighbourBytes bounds what a GET takes of an account's other records on each side.
 	maxNeighbourBytes = 128 << 10
+	// maxNeighbourValueBytes replaces it for values that are stored apart. A full disk would keep none of the rest.
+	maxNeighbourValueBytes = 32 << 10
 	// maxSkippedBytes is the most that a GET takes between values and keys to save another.
 	maxSkippedBytes = 128 << 10
 )
@@ -61,7 +63,11 @@ func (r *round) listWidened() []extent {
 			continue
 		}
 		start, end := r.locateAccount(*e, partition)
-		start, end = max(start, e.Offset-maxNeighbourBytes), min(end, e.End()+maxNeighbourBytes)
+		marginBytes := int64(maxNeighbourBytes)
+		if e.info.KeyBytes > 0 && !e.isInKeys() {
+			marginBytes = maxNeighbourValueBytes
+		}
+		start, end = max(start, e.Offset-marginBytes), min(end, e.End()+marginBytes)
 		if start < end {
 			e.Location = e.Cover(table.Location{Offset: start, StoredBytes: int(end - start)})
 		}
