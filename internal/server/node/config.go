@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// minSafeErasureDelay covers a flush and 40 sequential bucket requests of 500 ms.
+const minSafeErasureDelay = 25 * time.Second
+
 // Config configures a node. Zero limits and durations select the defaults.
 type Config struct {
 	ID, Rack, Feed string

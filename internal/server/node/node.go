@@ -74,6 +74,10 @@ func Run(ctx context.Context, config Config) error {
 	if bufferBytes := n.budget.limits.BufferBytes; bufferBytes < config.BufferLimitBytes {
 		config.Logger.Warn("the buffer limit is lowered to fit the memory limit", "requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
 	}
+	if config.ErasureDelay > 0 && config.ErasureDelay < minSafeErasureDelay {
+		config.Logger.Warn("the erasure delay may be missed if a bucket request takes up to 500 ms",
+			"erasure_delay", config.ErasureDelay, "min_safe_delay", minSafeErasureDelay)
+	}
 	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
 		return err
 	}

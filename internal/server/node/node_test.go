@@ -1,9 +1,11 @@
 package node
 
 import (
+	"log/slog"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -56,6 +58,21 @@ func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 		change(&config)
 		if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected an error about %q", err, expected)
+		}
+	}
+}
+
+func TestShortErasureDelayLogsWarning(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{0: false, 24 * time.Second: true, 25 * time.Second: false} {
+		var output strings.Builder
+		// The invalid LoopCPU ends the node before it opens a socket.
+		_ = Run(t.Context(), Config{
+			ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 1 << 30, ErasureDelay: delay,
+			ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", LoopCPU: new(-1),
+			Logger: slog.New(slog.NewTextHandler(&output, nil)),
+		})
+		if strings.Contains(output.String(), "erasure delay") != expected {
+			t.Errorf("a delay of %v logged %q, expected a warning: %v", delay, output.String(), expected)
 		}
 	}
 }
