@@ -167,7 +167,9 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 		g.config.OnWrite(outcome)
 	}
 	isMeasured := q.offset >= g.config.Warmup
-	if err != nil && isMeasured {
+	if err == nil {
+		g.outages.recordSuccess(&outcome)
+	} else if isMeasured {
 		g.outages.recordFailure(q.account, outcome)
 	}
 	g.mutex.Lock()

@@ -33,6 +33,8 @@ type outageTracker struct {
 	probes    sync.WaitGroup
 	ticks     <-chan time.Time
 	credits   chan struct{}
+	// acknowledged has a token for each shard that has accepted a write while its probe waited.
+	acknowledged []chan struct{}
 
 	mutex     sync.Mutex
 	maxOutage time.Duration
@@ -40,9 +42,28 @@ type outageTracker struct {
 
 func newOutageTracker(ctx context.Context, config *Config, target target, shardCount int) *outageTracker {
 	ctx, cancel := context.WithCancel(ctx)
+	acknowledged := make([]chan struct{}, shardCount)
+	for shard := range acknowledged {
+		acknowledged[shard] = make(chan struct{}, 1)
+	}
 	return &outageTracker{
 		ctx: ctx, cancel: cancel, config: config, target: target, isProbing: make([]atomic.Bool, shardCount),
-		ticks: time.Tick(probeTickInterval), credits: make(chan struct{}, shardCount),
+		ticks: time.Tick(probeTickInterval), credits: make(chan struct{}, shardCount), acknowledged: acknowledged,
+	}
+}
+
+// recordSuccess lets the shard's probe skip the queue. An overload fails writes of thousands of shards and most
+// of their probes, and the wait for a turn would otherwise count as an outage.
+func (t *outageTracker) recordSuccess(success *WriteOutcome) {
+	if t.isProbing[success.Shard].Load() {
+		offerToken(t.acknowledged[success.Shard])
+	}
+}
+
+func offerToken(tokens chan<- struct{}) {
+	select {
+	case tokens <- struct{}{}:
+	default:
 	}
 }
 
@@ -54,7 +75,7 @@ func (t *outageTracker) recordFailure(account string, failure WriteOutcome) {
 	t.probes.Go(func() {
 		outage := failure
 		outage.IsProbe = true
-		outage.Position, outage.Err = t.probeAccount(account, failure.Scheduled)
+		outage.Position, outage.Err = t.probeAccount(account, &failure)
 		outage.Completed = time.Now()
 		t.isProbing[failure.Shard].Store(false)
 		if t.config.OnWrite != nil {
@@ -67,12 +88,13 @@ func (t *outageTracker) recordFailure(account string, failure WriteOutcome) {
 }
 
 // probeAccount returns an error only if the run ends first.
-func (t *outageTracker) probeAccount(account string, outageStart time.Time) (record.Position, error) {
+func (t *outageTracker) probeAccount(account string, failure *WriteOutcome) (record.Position, error) {
 	operations := []client.Operation{{Collection: probeCollection, Key: "probe", Value: []byte("probe")}}
 	for {
 		select {
 		case <-t.ticks:
 		case <-t.credits:
+		case <-t.acknowledged[failure.Shard]:
 		case <-t.ctx.Done():
 		}
 		ctx, cancel := context.WithTimeout(t.ctx, t.config.Timeout)
@@ -80,17 +102,14 @@ func (t *outageTracker) probeAccount(account string, outageStart time.Time) (rec
 		cancel()
 		if err == nil {
 			for range probesPerSuccess {
-				select {
-				case t.credits <- struct{}{}:
-				default:
-				}
+				offerToken(t.credits)
 			}
 			return record.ParseRevision(string(revision))
 		}
 		select {
 		case <-t.ctx.Done():
 			return record.Position{}, err
-		case <-time.After(max(minProbeInterval, time.Since(outageStart)/probeIntervalDivisor)):
+		case <-time.After(max(minProbeInterval, time.Since(failure.Scheduled)/probeIntervalDivisor)):
 		}
 	}
 }

@@ -1,0 +1,28 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+)
+
+func TestProbeSkipsQueueOnceItsShardAcceptsWrites(t *testing.T) {
+	outages := make(chan WriteOutcome, 1)
+	config := Config{Timeout: time.Minute, OnWrite: func(outcome WriteOutcome) { outages <- outcome }}
+	cluster := &fakeCluster{records: map[[2]string]map[string]client.Record{}}
+	tracker := newOutageTracker(t.Context(), &config, cluster, 2)
+	defer tracker.finish()
+	// Other shards' probes take all turns.
+	tracker.ticks = nil
+	tracker.recordFailure("account", WriteOutcome{Shard: 1, Scheduled: time.Now()})
+	tracker.recordSuccess(&WriteOutcome{Shard: 1})
+	select {
+	case outage := <-outages:
+		if outage.Err != nil || len(cluster.records[[2]string{"account", probeCollection}]) != 1 {
+			t.Errorf("the outage ended as %+v, expected a write to the failed account", outage)
+		}
+	case <-time.After(config.Timeout):
+		t.Error("the probe still waits for its turn")
+	}
+}
