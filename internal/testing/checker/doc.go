@@ -83,6 +83,7 @@
 //     those of the next item.
 //   - rolling-kill, crash-loop, absence: Nodes are killed and return. Further bounds: No node owns over
 //     twice the mean, nor 1.5 times in the end, and none exceeds its memory limit of 512 MiB.
+//   - saturated-kills: The same bounds, with one processor for three nodes. --rate must saturate them.
 //   - cold-start, swapped-addresses: All nodes stop or are killed. Further bounds: Writable in 30 s.
 //   - random: Up to three overlapping process, link, bucket and disk faults; pair deaths; policy
 //     changes.

@@ -119,6 +119,7 @@ var (
 	rollingRestart = restartSchedule{isPlanned: true, run: (*harness).RestartEachNode}
 	rollingKill    = restartSchedule{run: func(h *harness) { h.repeatKills(h.config.NodeCount) }}
 	crashLoop      = restartSchedule{run: func(h *harness) { h.repeatKills(1) }}
+	saturatedKills = restartSchedule{run: runSaturatedKills}
 	absence        = restartSchedule{run: runAbsence}
 	drain          = restartSchedule{isPlanned: true, run: runDrain}
 	growth         = restartSchedule{isPlanned: true, run: func(h *harness) { h.AddNodes(h.config.countSpareNodes()) }}
@@ -138,6 +139,19 @@ func (h *harness) repeatKills(nodeCount int) {
 		h.RestartNodes(count % nodeCount)
 		h.Sleep(killInterval)
 	}
+}
+
+// runSaturatedKills kills each node once, while three nodes share each processor.
+func runSaturatedKills(h *harness) {
+	const nodesPerProcessor = 3
+	for _, node := range h.ListNodes() {
+		h.RestartNodes(node)
+		restore := h.confineNodes(h.config.NodeCount / nodesPerProcessor)
+		h.Sleep(killInterval)
+		restore()
+	}
+	defer h.confineNodes(h.config.NodeCount / nodesPerProcessor)()
+	h.Sleep(guarantee.FailoverDeadline)
 }
 
 func runAbsence(h *harness) {

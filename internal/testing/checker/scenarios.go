@@ -92,6 +92,7 @@ var Scenarios = []Scenario{
 	newFrameScenario("late-hedge", "copies of earlier hedges reach the witnesses after a new one", lateHedge.run),
 	newRestartScenario("rolling-restart", "each node is stopped and started in turn", rollingRestart),
 	newRestartScenario("rolling-kill", "a node is killed and restarted every 3 s, each in turn", rollingKill),
+	newRestartScenario("saturated-kills", "the same once for each node, with few processors", saturatedKills),
 	newRestartScenario("crash-loop", "the same node is killed and restarted every 3 s", crashLoop),
 	newRestartScenario("absence", "one node in 13 is killed, and returns after 20 s", absence),
 	newRestartScenario("drain", "a node is drained, stopped and started", drain),
