@@ -69,6 +69,7 @@ func (c *Core) tickWarming() {
 		shard.IsEmpty = shard.IsEmpty && shard.Checkpoint.IsZero()
 	}
 	c.engine.FollowShards(c.warming.followed)
+	c.engine.ThrottleFill(c.config.IsSaturated != nil && c.config.IsSaturated(), c.host.HasRecoveries())
 	if c.current.ClusterVersion >= clusterversion.V3 {
 		c.engine.SendCacheHints(func(hint *storage.CacheHint) {
 			for _, recipient := range c.warming.recipients[hint.Shard] {

@@ -142,7 +142,7 @@ func (e *Engine) loadFollowedManifests(now time.Duration) {
 		for _, f := range e.warming.followed {
 			// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
 			isDue := now >= f.pollAt && !f.IsEmpty || f.isOutdated() && role != cache.RoleOwner
-			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount == e.config.getFillRequestLimit() {
+			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount >= e.getFillRequestLimit(followedLane) {
 				continue
 			}
 			if e.FindShard(f.ID) == nil {

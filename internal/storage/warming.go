@@ -18,6 +18,7 @@ const (
 	maxDownloadBytes    = 8 << 20
 	// maxOwnedDownloadCount GETs in flight take most of a node's share of the bucket's request rate.
 	maxOwnedDownloadCount = 16
+	minFillRequestCount   = 4
 )
 
 // The fill has two lanes. That of owned shards passes users' reads, whose misses would otherwise starve the only
@@ -55,7 +56,8 @@ type warmingState struct {
 	isUpdating       bool
 	updateAt         time.Duration
 
-	lanes [laneCount]fillLane
+	lanes       [laneCount]fillLane
+	isThrottled [laneCount]bool
 	// isReserving is true while a task chooses downloads, and needsDownloads if another must follow it.
 	isReserving, needsDownloads bool
 	fillCount, fillBytes        int64
@@ -93,7 +95,18 @@ func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, ma
 
 // getFillRequestLimit bounds the GETs of a lane, and those of followed manifests, to a small part of the
 // connections that the node's memory allows.
-func (c Config) getFillRequestLimit() int { return int(min(max(c.getTransferLimit()>>20, 4), 48)) }
+func (e *Engine) getFillRequestLimit(lane int) int {
+	if e.warming.isThrottled[lane] {
+		return minFillRequestCount
+	}
+	return int(min(max(e.config.getTransferLimit()>>20, minFillRequestCount), 48))
+}
+
+// ThrottleFill slows the fill while the node's processors are saturated. That of owned shards saves more time
+// than it takes, so it yields only to recoveries. See journal/saturated-failovers.md.
+func (e *Engine) ThrottleFill(isSaturated, hasRecoveries bool) {
+	e.warming.isThrottled = [laneCount]bool{ownedLane: isSaturated && hasRecoveries, followedLane: isSaturated}
+}
 
 // cacheUpdate is all that one task tells the cache.
 type cacheUpdate struct {
@@ -173,9 +186,12 @@ func (e *Engine) startDownloads() {
 	}
 	state.isReserving = true
 	lanes, maxBytes := state.lanes, min(maxDownloadBytes, e.config.getTransferLimit()/4)
+	maxCounts := [laneCount]int{
+		min(e.getFillRequestLimit(ownedLane), maxOwnedDownloadCount), e.getFillRequestLimit(followedLane),
+	}
 	e.executor.Spawn(func(ctx context.Context) func() {
 		hasInspected := e.config.Cache.InspectLayouts(ctx, maxBytes)
-		downloads := e.reserveDownloads(lanes, maxBytes)
+		downloads := e.reserveDownloads(lanes, maxCounts, maxBytes)
 		return func() {
 			state.isReserving = false
 			for index := range downloads {
@@ -192,9 +208,9 @@ func (e *Engine) startDownloads() {
 
 // reserveDownloads runs in a task. Followed shards get a turn only while the owned ones lack nothing, and leave
 // those the room for one download.
-func (e *Engine) reserveDownloads(lanes [laneCount]fillLane, maxBytes int64) (downloads [laneCount][]*cache.Download) {
-	requestLimit := e.config.getFillRequestLimit()
-	maxCounts := [laneCount]int{min(requestLimit, maxOwnedDownloadCount), requestLimit}
+func (e *Engine) reserveDownloads(
+	lanes [laneCount]fillLane, maxCounts [laneCount]int, maxBytes int64,
+) (downloads [laneCount][]*cache.Download) {
 	neededBytes := [laneCount]int64{maxBytes, 2 * maxBytes}
 	for index, minRole := range [laneCount]cache.Role{cache.RoleOwner, cache.RoleSuccessor} {
 		for {

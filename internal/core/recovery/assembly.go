@@ -82,6 +82,7 @@ func (r *Recovery) assembleChain() bool {
 			if a.pendingStreamCount == 0 {
 				r.requeue(0)
 			}
+		case r.maybeReadStreamsEarly():
 		case r.maybeFetch():
 		case r.hasLostSource() && !r.hasDroppedSource:
 			r.hasDroppedSource = true
@@ -141,6 +142,26 @@ func (r *Recovery) hasLostSource() bool {
 	})
 }
 
+// maybeReadStreamsEarly requests the owners' streams once it is certain that no memory has the log's start, and
+// reports whether the rest of the chain is to come from them. Recoveries that first waited for their fetches would
+// ask one after another, and each pass downloads most of a stream. See journal/saturated-failovers.md.
+func (r *Recovery) maybeReadStreamsEarly() bool {
+	baseIndex := r.checkpoint.Position.Index
+	spansStart := func(base, end record.Position) bool { return base.Index <= baseIndex && baseIndex < end.Index }
+	holdsStart := func(source answer) bool {
+		return spansStart(source.Base, source.End) || slices.ContainsFunc(source.WitnessFragments,
+			func(held protocol.WitnessFragment) bool { return spansStart(held.Base, held.End) })
+	}
+	if r.durable.Index <= baseIndex || slices.ContainsFunc(r.answers, holdsStart) || r.lacksReplicaAnswer() {
+		return false
+	}
+	configs := r.getShard().Configs
+	for _, config := range configs[:len(configs)-1] {
+		r.requestEntries(config.Owner())
+	}
+	return r.assembly.pendingStreamCount > 0 && r.assembly.chain.Missing().Index <= r.durable.Index
+}
+
 // maybeFetch reports whether a peer is being asked for the missing entries.
 func (r *Recovery) maybeFetch() bool {
 	a, now := r.assembly, r.getNow()
@@ -196,9 +217,10 @@ func (r *Recovery) HandleFetchReply(from *peer.Link, reply *protocol.Fetch) {
 // expectsAnswer reports whether a reachable replica has yet to answer. Its memory is a far quicker
 // source than the streams.
 func (r *Recovery) expectsAnswer() bool {
-	if r.getNow()-r.StartedAt > peer.SilenceTimeout {
-		return false
-	}
+	return r.getNow()-r.StartedAt <= peer.SilenceTimeout && r.lacksReplicaAnswer()
+}
+
+func (r *Recovery) lacksReplicaAnswer() bool {
 	m := r.manager
 	return slices.ContainsFunc(listEarlierConfigs(r.getShard()), func(config clustermap.Config) bool {
 		return slices.ContainsFunc(config.Replicas[:], func(process clustermap.Incarnation) bool {

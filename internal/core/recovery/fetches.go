@@ -42,6 +42,11 @@ func (m *Manager) admitFetch(r *Recovery, source *peer.Link) bool {
 	return false
 }
 
+// HasWaitingFetches reports whether recoveries wait for their turn to fetch from a peer.
+func (m *Manager) HasWaitingFetches() bool {
+	return slices.ContainsFunc(m.fetchQueues, func(queue *fetchQueue) bool { return len(queue.waiting) > 0 })
+}
+
 func (m *Manager) startWaitingFetches() {
 	for _, queue := range m.fetchQueues {
 		for queue.hasRoom() && len(queue.waiting) > 0 {

@@ -118,6 +118,9 @@ func (m *Manager) Advance() {
 	m.startStreamReads()
 }
 
+// CountRecoveries includes those that have ended since the last Advance.
+func (m *Manager) CountRecoveries() int { return len(m.recoveries) }
+
 // CountLoadedBytes returns the memory that recoveries hold or have reserved.
 func (m *Manager) CountLoadedBytes() int64 {
 	m.memory.mutex.Lock()

@@ -61,6 +61,10 @@ func (s *shard) getFlushEndIndex() uint64 {
 	if s.isReplica {
 		return s.log.End().Index
 	}
+	if s.durable.Epoch == s.config.Epoch {
+		// This spares each sweep a search through the entries of thousands of learners.
+		return s.submittedIndex
+	}
 	entries := s.log.GetFragment(s.submittedIndex, s.log.End().Index).Entries
 	return s.submittedIndex + uint64(sort.Search(len(entries), func(offset int) bool { return entries[offset].Position().Epoch == s.config.Epoch }))
 }

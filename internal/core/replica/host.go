@@ -251,7 +251,11 @@ func (h *Host) Advance(limit time.Duration) time.Duration {
 	if h.queue.advance() {
 		limit = h.Executor.Now()
 	}
-	limit = h.backfiller.advance(h.transmitter.advance(limit))
+	limit = h.transmitter.advance(limit)
+	// Backfill would share the links and the loop with the fetches of shards that are unavailable.
+	if !h.recoveries.HasWaitingFetches() {
+		limit = h.backfiller.advance(limit)
+	}
 	h.flusher.maybeFlushEarly()
 	return limit
 }

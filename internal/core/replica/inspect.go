@@ -51,3 +51,6 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	}
 	return m, d.Finish()
 }
+
+// HasRecoveries reports whether an owned shard still lacks its log.
+func (h *Host) HasRecoveries() bool { return h.recoveries.CountRecoveries() > 0 }
