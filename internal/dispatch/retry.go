@@ -132,6 +132,17 @@ func (l *Link) addToBacklog(call *Call) {
 	}
 }
 
+// drainBacklog lowers what may wait, after the success of call. A backlog that has delayed it for long leaves no
+// room to new calls. They would keep it standing on a node without spare capacity, and a busy account would get one
+// turn for each time that the whole queue is served. See journal/saturated-failovers.md.
+func (l *Link) drainBacklog(call *Call) {
+	drainedCost := call.cost / backlogDrainDivisor
+	if l.isNodeOverloaded && l.dispatcher.now-call.submittedAt > 2*maxBacklogAge {
+		drainedCost = backlogDrainDivisor * call.cost
+	}
+	l.backlogCost = max(l.backlogCost-drainedCost, 0)
+}
+
 func (l *Link) getRetryKey(call *Call) uint64 {
 	if call.budget.cause == record.CauseShard {
 		return uint64(l.dispatcher.selectShard(call))

@@ -186,7 +186,7 @@ func (l *Link) handleReply(payload []byte) error {
 		l.handleRefusal(call, reply.Failure)
 		return nil
 	}
-	l.backlogCost = max(l.backlogCost-call.cost/backlogDrainDivisor, 0)
+	l.drainBacklog(call)
 	call.Body = reply.Body
 	l.dispatcher.recordLatency(l.dispatcher.now - call.submittedAt)
 	l.dispatcher.finish(call)

@@ -1,0 +1,34 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// The load equals the node's capacity, so only refusals of new calls can drain the backlog.
+func TestBacklogOfFailoverDrainsOnSaturatedNode(t *testing.T) {
+	const outage = 6 * time.Second
+	m := newModel(t)
+	var hot, others outcomes
+	offerLoad := func(duration time.Duration) {
+		for range duration / stepDuration {
+			m.submitWrites(readsPerStep/20, hotAccount, true, &hot)
+			m.submitWrites(readsPerStep-readsPerStep/20, newAccounts, true, &others)
+			m.runSteps(1)
+		}
+	}
+	m.decide = func(uint64) (int, *record.Error) {
+		return 0, record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0, "recovering")
+	}
+	offerLoad(outage)
+	m.decide = nil
+	offerLoad(2 * outage)
+	for m.link.HasCalls() {
+		m.runSteps(1)
+	}
+	if longest := time.Duration(max(hot.maxStepCount, others.maxStepCount)) * stepDuration; longest > 15*time.Second {
+		t.Errorf("a call waited %v; the hot account got %+v, and the others %+v", longest, hot, others)
+	}
+}
