@@ -389,7 +389,8 @@ func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
 	isFull := p.isOverloaded(nextOwner) && p.actingCounts[nextOwner] > p.targetCounts[nextOwner]
-	if isFull && p.mayOwn(s.current.replicas, s.current.replicas[0]) {
+	// Without witnesses, an owner that shares its feed with a follower is a greater risk than an overload.
+	if isFull && (s.current.witnesses.countNodes() > 0 || p.mayOwn(s.current.replicas, s.current.replicas[0])) {
 		// It first hands off the shards that it holds for others.
 		// Members above their target cannot all wait for each other.
 		return false
