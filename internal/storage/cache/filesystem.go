@@ -2,9 +2,11 @@ package cache
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -184,15 +186,26 @@ func (d *directory) ReadAt(name string, data []byte, offset int64) error {
 }
 
 func (d *directory) TryReadAt(name string, data []byte, offset int64) bool {
-	file, readBytes := d.findOpenFile(name), 0
-	if file == nil {
-		return false
+	file := d.findOpenFile(name)
+	read := func(descriptor int) error { return readWithoutWaiting(descriptor, data, offset) }
+	return file != nil && controlFile(file, read) == nil
+}
+
+// readWithoutWaiting does not tell the scheduler of its system call. A miss starts the disk's request, which
+// takes long enough for the runtime to give the event loop's processor to a task.
+func readWithoutWaiting(descriptor int, data []byte, offset int64) error {
+	vector := unix.Iovec{Base: unsafe.SliceData(data)}
+	vector.SetLen(len(data))
+	// A 64-bit kernel ignores the offset's high word.
+	readBytes, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	if errno != 0 {
+		return errno
 	}
-	err := controlFile(file, func(descriptor int) (err error) {
-		readBytes, err = unix.Preadv2(descriptor, [][]byte{data}, offset, unix.RWF_NOWAIT)
-		return err
-	})
-	return err == nil && readBytes == len(data)
+	if int(readBytes) < len(data) {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
 }
 
 func (d *directory) WriteAt(name string, data []byte, offset int64) error {

@@ -126,19 +126,3 @@ func (s *Source) findFetched(part extent) (stored []byte, isFound bool) {
 	}
 	return nil, part.StoredBytes == 0
 }
-
-// readDisk returns the unverified bytes of part, or nil.
-func (s *Source) readDisk(part extent) (stored []byte, err error) {
-	if !s.cache.HasDisk() {
-		return nil, nil
-	}
-	err = s.wait(func() error {
-		if err := s.pool.diskAccesses.acquire(s.ctx); err != nil {
-			return err
-		}
-		defer s.pool.diskAccesses.release()
-		stored = s.cache.ReadDisk(s.ctx, part.info, part.Location)
-		return nil
-	})
-	return stored, err
-}

@@ -65,14 +65,13 @@ func (l *loopState) noteRead(p *part) (isRepeated bool) {
 
 // readOnLoop leaves damage to the task, which can fetch the part again.
 func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
-	sizeBytes := max(p.StoredBytes, p.DecodedBytes)
-	s.loop.remainingBytes -= sizeBytes + loopPartBytes
+	s.loop.remainingBytes -= p.getWorkBytes()
 	if s.loop.remainingBytes < 0 || !s.cache.HasDisk() {
 		return nil, ErrWouldBlock
 	}
 	isCached := t.class == cache.ClassMetadata || s.loop.noteRead(p)
 	var target *scratchPart[T]
-	if isCached || sizeBytes > maxReusedBytes {
+	if isCached || max(p.StoredBytes, p.DecodedBytes) > maxReusedBytes {
 		target = new(scratchPart[T])
 	} else {
 		target = t.getScratch(s.loop).takeNext()

@@ -17,6 +17,8 @@ type part struct {
 	extent
 	// values is the BlockEntry's of a block.
 	values table.Location
+	// upcoming, unless zero, is the last of the adjacent parts that the read expects to need.
+	upcoming table.Location
 	// isTransient keeps a part that a task reads once out of the memory cache.
 	isTransient bool
 }
@@ -32,6 +34,9 @@ func (p *part) getMemoryBytes() int64 {
 	}
 	return int64(p.StoredBytes + p.DecodedBytes)
 }
+
+// getWorkBytes returns what decoding the part counts against maxLoopBytes.
+func (p *part) getWorkBytes() int { return max(p.StoredBytes, p.DecodedBytes) + loopPartBytes }
 
 // partType describes one kind of part.
 type partType[T any] struct {
@@ -113,14 +118,18 @@ func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
 	if stored := s.findChunked(p.extent); stored != nil && t.parse(*p, stored, value) == nil {
 		return value, nil
 	}
-	stored, err := s.readDisk(p.extent)
+	stored, err := s.readDisk(p)
 	if stored == nil || err != nil {
+		return nil, err
+	}
+	if err := s.countDiskWork(p); err != nil {
 		return nil, err
 	}
 	if t.parse(*p, stored, value) == nil {
 		s.hasUsedDisk = true
 		return value, nil
 	}
+	s.lastDiskRead = fetchedExtent{}
 	s.cache.Reject(p.info, p.Location)
 	return nil, nil
 }

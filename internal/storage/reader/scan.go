@@ -116,6 +116,9 @@ func (i *layerIterator) LoadValue() (err error) {
 	}
 	if i.valueBlock == nil || i.valueOffset != pointer.Block.Offset {
 		values := part{extent: extent{i.cursor.info, pointer.Block}, isTransient: c.isSequential}
+		if c.source.canBlock() {
+			values.upcoming = i.locateLastExpectedValue()
+		}
 		i.valueOffset = values.Offset
 		i.valueBlock, err = valueBlocks.load(c.source, &values, func() error {
 			rest := c.bounds
@@ -131,6 +134,15 @@ func (i *layerIterator) LoadValue() (err error) {
 	}
 	i.current.Value = i.valueBlock.GetValue(&pointer)
 	return nil
+}
+
+// locateLastExpectedValue returns the value block of the last row of block that the scan is expected to take.
+func (i *layerIterator) locateLastExpectedValue() table.Location {
+	distance := max(min(i.scan.expectedRowCount-1, i.rows.End-i.rows.Start), 0)
+	if i.scan.isReverse {
+		distance = -distance
+	}
+	return i.block.LocateValue(i.rowIndex + distance).Block
 }
 
 // fetchRound fetches missing, which partition covers, and the blocks that hold the expected rows within rest.

@@ -36,10 +36,13 @@ type Source struct {
 	// decoded and fetched retain what this read has loaded, whatever the cache evicts.
 	decoded map[cache.Key]any
 	fetched []fetchedExtent
+	// lastDiskRead is the latest that took several parts. diskWorkBytes sums the parts from disk.
+	lastDiskRead  fetchedExtent
+	diskWorkBytes int
 
 	// These fields are the read's share of the pool.
 	decodedBytes, fetchedBytes, pageBytes, readAheadBytes int64
-	hasProcessor                                          bool
+	isClientRead, hasProcessor                            bool
 	cold                                                  coldCharge
 
 	hasUsedDisk, hasUsedBucket bool
@@ -61,6 +64,7 @@ func NewSource(ctx context.Context, client bucket.Client, c *cache.Cache, pool *
 
 // Run calls read with one of the pool's processors, which it gives up whenever it waits.
 func (s *Source) Run(read func(*Source) error) error {
+	s.isClientRead = true
 	defer s.releaseProcessor()
 	if err := s.acquireProcessor(); err != nil {
 		return err

@@ -31,7 +31,7 @@ func (s *Source) readExtent(ctx context.Context, e extent, verify func(stored []
 // readInParallel calls read for each index in [0, count). A client's read gives up its processor meanwhile.
 func (s *Source) readInParallel(count int, read func(ctx context.Context, index int) error) error {
 	readAll := func() error { return s.client.Runtime.RunParallel(s.ctx, count, maxParallelGetCount, read) }
-	if s.hasProcessor {
+	if s.isClientRead {
 		return s.waitForBucket(readAll)
 	}
 	return readAll()
