@@ -121,7 +121,7 @@ func (s *Step) Fetch(source *reader.Source) error {
 			tables = append(tables, info)
 		}
 	}
-	loaded, err := source.LoadMetadata(tables...)
+	loaded, err := source.LoadMetadataForPass(tables...)
 	if err != nil {
 		return err
 	}

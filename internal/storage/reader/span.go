@@ -21,6 +21,12 @@ func (s *Source) readExtent(ctx context.Context, e extent, verify func(stored []
 		}
 		s.cache.Reject(e.info, e.Location)
 	}
+	if fetched, isFetched := s.findFetched(e); isFetched {
+		// verify takes over the buffer, which may be recycled.
+		stored := bucket.Allocate(ctx, len(fetched))
+		copy(stored, fetched)
+		return e.describeCorruption(verify(stored))
+	}
 	stored, err := s.getExtent(ctx, e)
 	if err != nil {
 		return err
@@ -39,18 +45,36 @@ func (s *Source) readInParallel(count int, read func(ctx context.Context, index 
 
 // LoadMetadata returns all metadata of tables, with one round of GETs for what is not on disk.
 func (s *Source) LoadMetadata(tables ...*table.Info) ([]*table.Metadata, error) {
-	results := make([]*table.Metadata, len(tables))
+	loaded, _, err := s.loadMetadata(tables, 0)
+	return loaded, err
+}
+
+// LoadMetadataForPass is LoadMetadata before FetchSpans. The GET of a small table's metadata takes its blocks too,
+// which saves a request and a round trip.
+func (s *Source) LoadMetadataForPass(tables ...*table.Info) (loaded []*table.Metadata, err error) {
+	loaded, s.fetched, err = s.loadMetadata(tables, maxSkippedBytes)
+	return loaded, err
+}
+
+// loadMetadata also returns the bytes that it has read. A GET takes all of a table with at most maxDataBytes of blocks.
+func (s *Source) loadMetadata(tables []*table.Info, maxDataBytes int64) ([]*table.Metadata, []fetchedExtent, error) {
+	results, fetched := make([]*table.Metadata, len(tables)), make([]fetchedExtent, len(tables))
 	err := s.readInParallel(len(tables), func(ctx context.Context, index int) error {
 		info := tables[index]
-		return s.readExtent(ctx, extent{info, info.GetMetadataLocation()}, func(stored []byte) (err error) {
-			results[index], err = table.ParseMetadata(info, stored)
+		e := extent{info, info.GetMetadataLocation()}
+		if info.DataBytes <= maxDataBytes && !s.cache.HasOnDisk(info, e.Location) {
+			e.Location = e.Cover(table.Location{})
+		}
+		return s.readExtent(ctx, e, func(stored []byte) (err error) {
+			fetched[index] = fetchedExtent{e, stored}
+			results[index], err = table.ParseMetadata(info, e.Slice(stored, info.GetMetadataLocation()))
 			return err
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return results, nil
+	return results, fetched, nil
 }
 
 // Span is the consecutive blocks [Start, End) of a table, with their values. They cost one GET,
