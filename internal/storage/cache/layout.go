@@ -16,7 +16,7 @@ const (
 	// A collection adds topRankScore to the chunks of its highest record, and half of that at halfScoreRank.
 	topRankScore, halfScoreRank = 100, 10
 	maxPageRank                 = record.DefaultPageLimit - 1
-	minDeepRank                 = 200
+	minDeepRank                 = 400
 )
 
 func scoreRank(rank int) int { return topRankScore * halfScoreRank / (halfScoreRank + rank) }
