@@ -52,7 +52,7 @@ completeness was no better, since the controller missed them. It now also ends a
 
 ## Disk for a third
 
-This target is missed: GETs should have fallen to a third. Real nodes, 2,000 accounts each, the GET limit lifted, after 40 s, shared. Each row adds to the last:
+GETs should have fallen to a third. These steps missed that; [small-disks.md](small-disks.md) continues from them. Real nodes, 2,000 accounts each, the GET limit lifted, after 40 s, shared. Each row adds to the last:
 
 | | GETs for 100 reads | Conditional writes that wait |
 |---|---|---|
