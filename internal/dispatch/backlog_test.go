@@ -32,3 +32,23 @@ func TestBacklogOfFailoverDrainsOnSaturatedNode(t *testing.T) {
 		t.Errorf("a call waited %v; the hot account got %+v, and the others %+v", longest, hot, others)
 	}
 }
+
+func TestBacklogOfRecoveringShardIsBoundedOnlyOnOverloadedNode(t *testing.T) {
+	for creditFactor, expected := range map[float64]bool{1: false, 0.9: true} {
+		m := newModel(t)
+		m.creditFactor = creditFactor
+		m.decide = func(uint64) (int, *record.Error) {
+			return 0, record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0, "recovering")
+		}
+		var periods [2]outcomes
+		for index := range periods {
+			for range maxOverloadedWait / stepDuration {
+				m.submitWrites(10, newAccounts, true, &periods[index])
+				m.runSteps(1)
+			}
+		}
+		if periods[0] != (outcomes{}) || (periods[1] != outcomes{}) != expected {
+			t.Errorf("credit factor %v gave %+v, expected later refusals: %v", creditFactor, periods, expected)
+		}
+	}
+}

@@ -20,6 +20,9 @@ const (
 	retryTokenInterval     = 25 * time.Millisecond
 	tokensPerAcceptedRetry = 2
 	maxRetryTokenCount     = 100
+
+	// After maxOverloadedWait, the backlog of a failover to an overloaded node is an overload itself.
+	maxOverloadedWait = 2 * maxBacklogAge
 )
 
 // drawBackoff returns the delay before the next attempt of a call, a dial or a request for routes.
@@ -99,7 +102,7 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 	}
 	budget.refusedAt = d.now
 	switch limit := d.config.MaxPendingBytes; {
-	case l.shouldFailFast(call, refusal, budget):
+	case l.shouldFailFast(call, refusal, budget), l.isBacklogClosed(call, budget):
 		call.lastFailure = new(*refusal)
 		call.lastFailure.Code = record.CodeBufferFull
 		d.fail(call, l, nil)
@@ -132,12 +135,18 @@ func (l *Link) addToBacklog(call *Call) {
 	}
 }
 
+// isBacklogClosed reports whether a new fail-fast call may no longer wait for a recovering shard.
+func (l *Link) isBacklogClosed(call *Call, budget *retryBudget) bool {
+	return call.IsFailFast && !call.isAmbiguous && !call.isBacklog && budget.cause == record.CauseShard &&
+		l.isNodeOverloaded && l.dispatcher.now-budget.refusingSince > maxOverloadedWait
+}
+
 // drainBacklog lowers what may wait, after the success of call. A backlog that has delayed it for long leaves no
 // room to new calls. They would keep it standing on a node without spare capacity, and a busy account would get one
 // turn for each time that the whole queue is served. See journal/saturated-failovers.md.
 func (l *Link) drainBacklog(call *Call) {
 	drainedCost := call.cost / backlogDrainDivisor
-	if l.isNodeOverloaded && l.dispatcher.now-call.submittedAt > 2*maxBacklogAge {
+	if l.isNodeOverloaded && l.dispatcher.now-call.submittedAt > maxOverloadedWait {
 		drainedCost = backlogDrainDivisor * call.cost
 	}
 	l.backlogCost = max(l.backlogCost-drainedCost, 0)
