@@ -18,7 +18,7 @@ const (
 	billScale                              = 100
 )
 
-// billedNode is one node of the brief's cluster, with equally loaded shards.
+// billedNode is one node of a cluster of 60 nodes, with equally loaded shards.
 type billedNode struct {
 	*fixture
 	workload                      *workload

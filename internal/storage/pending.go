@@ -16,6 +16,9 @@ const readFailureLifetime = 15 * time.Second
 
 var errReadEnded = record.Errorf(record.CodeUnavailable, "the read was cancelled or has passed its timeout")
 
+// ErrReadCancelled ends a read whose caller has left. It is no refusal.
+var ErrReadCancelled = record.Errorf(record.CodeUnavailable, "the read was cancelled")
+
 // Caller identifies the request that waits for a read. Connection must be comparable.
 type Caller struct {
 	Connection any
@@ -25,13 +28,19 @@ type Caller struct {
 // CancelRead ends the pending read of caller, if there is one. Its callback still runs, later.
 func (e *Engine) CancelRead(caller Caller) {
 	if p := e.callers[caller]; p != nil {
+		p.isCallerGone = true
 		p.cancel()
 	}
 }
 
 // CancelReads ends the pending reads of a connection.
 func (e *Engine) CancelReads(connection any) {
-	e.cancelPending(func(p *pendingTask) bool { return p.caller.Connection == connection })
+	for p := range e.pending {
+		if p.caller.Connection == connection {
+			p.isCallerGone = true
+			p.cancel()
+		}
+	}
 }
 
 // cancelPending runs no callback, so the order of the map has no effect.
@@ -65,6 +74,7 @@ type pendingTask struct {
 	cancel               context.CancelFunc
 	deadline, bucketWait time.Duration
 	restartCount         int
+	isCallerGone         bool
 	hasUsedDisk          bool
 }
 
@@ -182,6 +192,8 @@ func (p *pendingTask) finish(failure *record.Error) {
 	}
 	if p.shard.failure != nil {
 		failure = p.shard.failure
+	} else if failure == errReadEnded && p.isCallerGone {
+		failure = ErrReadCancelled
 	}
 	p.done(failure)
 }

@@ -118,11 +118,10 @@ func (p *poll) readShard(
 	for position.NextIndex == 0 && len(losses) > 0 && (p.IsOpening() || losses[0].TimeMs*1000 < p.SinceUs) {
 		position.LossEpoch, losses = losses[0].Epoch, losses[1:]
 	}
-	section := change.Section{End: position}
+	section, committed := change.Section{End: position}, source.GetCommitPosition()
 	switch {
 	case p.IsOpening():
 		if position.NextIndex == 0 {
-			committed := source.GetCommitPosition()
 			section.End.OpeningEpoch, section.End.NextIndex = committed.Epoch, committed.Index+1
 		}
 		return section
@@ -132,8 +131,9 @@ func (p *poll) readShard(
 		section.Failure = record.Errorf(record.CodeCursorExpired,
 			"shard %d has had more loss reports since the cursor's position than the cluster retains", position.Shard)
 		return section
-	case len(losses) == 0 && position.NextIndex > source.GetCommitPosition().Index+1:
-		// New writes reuse the indexes up to position, and the consumer would skip them.
+	case len(losses) == 0 && position.NextIndex > committed.Index+1 && position.LossEpoch <= committed.Epoch:
+		// New writes reuse the indexes up to position, and the consumer would skip them. A later loss epoch
+		// says instead that this owner was replaced.
 		section.State, section.Failure = change.Failed, errDiscardedCursor
 		return section
 	case position.NextIndex > 0:

@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
 )
 
 const (
@@ -140,6 +141,10 @@ func (r *responder) abandon(o *owner, w *waiter) {
 }
 
 func (r *responder) fail(call Call, failure *record.Error) {
+	if failure == storage.ErrReadCancelled {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
+		return
+	}
 	call.Client.Commit(wire.AppendErrorReply(r.beginReply(&call, failure.Code), call.ID, failure))
 }
 

@@ -30,7 +30,7 @@ func AppendChange(dst []byte, change *client.Change) []byte {
 	return append(dst, "]}"...)
 }
 
-// appendTime writes six decimals, so that times sort as text. The added nanosecond keeps the fast
+// appendTime writes eight decimals, so that times sort as text. The added nanosecond keeps the fast
 // standard layout from trimming zeros, and is cut off again.
 func appendTime(dst []byte, t time.Time) []byte {
 	dst = time.UnixMicro(t.UnixMicro()).Add(time.Nanosecond).UTC().AppendFormat(dst, time.RFC3339Nano)

@@ -36,14 +36,17 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
+// releasedNames restores the field names from which the golden frames were derived.
+var releasedNames = strings.NewReplacer("BaseIndex", "FloorIndex", "WitnessFragments", "WitnessRuns")
+
 // fillValue derives every exported field from its name, so a new field changes no other, and shows in any
 // encoding that has it.
 func fillValue(value reflect.Value, path string) {
-	number := uint64(codec.Checksum([]byte(path))%100 + 1)
+	number := uint64(codec.Checksum([]byte(releasedNames.Replace(path)))%100 + 1)
 	switch kind := value.Kind(); {
 	case !value.CanSet():
 	case value.Type() == reflect.TypeFor[record.Fragment]():
-		value.Set(reflect.ValueOf(newRun()))
+		value.Set(reflect.ValueOf(newFragment()))
 	case kind == reflect.Struct:
 		for index := range value.NumField() {
 			fillValue(value.Field(index), path+"."+value.Type().Field(index).Name)
@@ -73,8 +76,8 @@ func newFilled[T any]() *T {
 	return filled
 }
 
-// newRun returns an entry of each kind.
-func newRun() record.Fragment {
+// newFragment returns an entry of each kind.
+func newFragment() record.Fragment {
 	getPosition := func(index uint64) record.Position { return record.Position{Epoch: 3, Index: index} }
 	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{
 		ID: record.RequestID{1, 2}, Account: []byte("alice"), OperationCount: 3,
