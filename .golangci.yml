@@ -13,6 +13,7 @@ linters:
     - durationcheck
     - errorlint
     - forbidigo
+    - lll
     - misspell
     - nolintlint
     - unconvert
@@ -56,6 +57,9 @@ linters:
       forbid:
         - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$
           msg: the deterministic core receives the time as an argument
+    lll:
+      line-length: 120
+      tab-width: 4
     errcheck:
       exclude-functions:
         - (io.Closer).Close
@@ -67,6 +71,9 @@ linters:
     presets:
       - std-error-handling
     rules:
+      # A struct tag cannot span lines.
+      - linters: [lll]
+        source: '`.*help:"'
       - linters: [forbidigo]
         path-except: internal/(control|core|storage)/
       - linters: [forbidigo]

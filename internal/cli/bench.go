@@ -105,7 +105,9 @@ func (c *BenchCommand) collectMeasurements(ctx context.Context, streams *Streams
 func (c *BenchCommand) buildConfig() (bench.Config, error) {
 	// The library reads 0 as "the default", which an explicit flag does not mean.
 	if min(c.Accounts, c.ListLimit, int(c.InFlightLimit)) < 1 {
-		return bench.Config{}, fmt.Errorf("--accounts (%d), --list-limit (%d) and --in-flight-limit (%d) must be at least 1", c.Accounts, c.ListLimit, c.InFlightLimit)
+		return bench.Config{}, fmt.Errorf(
+			"--accounts (%d), --list-limit (%d) and --in-flight-limit (%d) must be at least 1",
+			c.Accounts, c.ListLimit, c.InFlightLimit)
 	}
 	options, err := c.Options()
 	return bench.Config{
@@ -116,7 +118,8 @@ func (c *BenchCommand) buildConfig() (bench.Config, error) {
 		ReadRatio: c.ReadRatio, ListRatio: c.ListRatio, ListLimit: c.ListLimit,
 		AccountCount: c.Accounts, ZipfExponent: c.Zipf, ValueBytes: int(c.ValueSize), KeyCount: c.Keys, Seed: c.Seed,
 		GeneratorCount: c.Generators, SendInterval: c.SendInterval, InFlightBytes: int64(c.InFlightLimit),
-		VerifyAll: c.VerifyAll, WatchNode: c.WatchNode, HottestCount: c.ExceptHottest, RecordTimeline: c.Timeline != "" || c.Save != "",
+		VerifyAll: c.VerifyAll, WatchNode: c.WatchNode, HottestCount: c.ExceptHottest,
+		RecordTimeline: c.Timeline != "" || c.Save != "",
 	}, err
 }
 

@@ -86,7 +86,8 @@ func (c *Core) listHintRecipients(id record.ShardID) []clustermap.Incarnation {
 	return slices.DeleteFunc(candidates, func(process clustermap.Incarnation) bool {
 		member := m.FindMember(process)
 		return member == nil ||
-			process != config.NextOwner && member.ID != m.Target.GetOwnerID(id) && member.ID != m.Target.GetSuccessorID(id)
+			process != config.NextOwner && member.ID != m.Target.GetOwnerID(id) &&
+				member.ID != m.Target.GetSuccessorID(id)
 	})
 }
 

@@ -78,8 +78,8 @@ func TestDurationsOutOfRangeAreClamped(t *testing.T) {
 func BenchmarkObserve(b *testing.B) {
 	var h Histogram
 	b.ReportAllocs()
-	for duration := time.Duration(
-		0); b.Loop(); duration = (duration + 7919*time.Microsecond) % (20 * time.Millisecond) {
+	const step, limit = 7919 * time.Microsecond, 20 * time.Millisecond
+	for duration := time.Duration(0); b.Loop(); duration = (duration + step) % limit {
 		h.Observe(duration)
 	}
 }

@@ -63,7 +63,8 @@ type manifestVersion struct {
 }
 
 func (f *followedShard) isOutdated() bool {
-	return !f.hasLoaded && !f.IsEmpty || f.Checkpoint.IsAfter(f.loaded.checkpoint) || f.hintedSequence > f.loaded.sequence
+	return !f.hasLoaded && !f.IsEmpty || f.Checkpoint.IsAfter(f.loaded.checkpoint) ||
+		f.hintedSequence > f.loaded.sequence
 }
 
 // FollowShards replaces the set of followed shards. They must be in the order of their IDs.

@@ -68,7 +68,9 @@ func newGenerator(r *runner, target target, index, generatorCount int) *generato
 		measurements: NewMeasurements(), causes: causeCache{}, receipts: newReceiptStore(r.config, generatorCount),
 	}
 	g.schedule = newSchedule(r.config, g.random, generatorCount)
-	g.operations[0] = client.Operation{Collection: getCollection(r.shape.HasFixedKeys), Value: make([]byte, r.config.ValueBytes)}
+	g.operations[0] = client.Operation{
+		Collection: getCollection(r.shape.HasFixedKeys), Value: make([]byte, r.config.ValueBytes),
+	}
 	g.requests.New = func() any {
 		q := &request{}
 		q.onWrite = func(revision client.Revision, err error) { g.completeWrite(q, revision, err) }
@@ -97,7 +99,8 @@ func (g *generator) sendRequest(offset time.Duration, kind requestKind) {
 	case kind == kindGet:
 		g.target.GetAsync(q.account, operation.Collection, q.key, deadline, q.onGet)
 	case kind == kindList:
-		g.target.ListAsync(q.account, operation.Collection, client.ListOptions{Limit: g.config.ListLimit, Reverse: true}, deadline, q.onList)
+		g.target.ListAsync(q.account, operation.Collection,
+			client.ListOptions{Limit: g.config.ListLimit, Reverse: true}, deadline, q.onList)
 	default:
 		operation.Key = q.key
 		fillValue(operation.Value, q.account, q.key, q.Version)
@@ -151,14 +154,16 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 	defer g.releaseRequest(q)
 	latency := time.Since(g.start) - q.offset
 	if err == nil {
-		if q.Position, err = record.ParseRevision(string(revision)); err != nil {
+		q.Position, err = record.ParseRevision(string(revision))
+		if err != nil {
 			g.reportMismatch(q.newMismatch(false, "%v", err))
 			return
 		}
 	}
 	scheduled := g.start.Add(q.offset)
 	outcome := WriteOutcome{
-		Scheduled: scheduled, Completed: scheduled.Add(latency), Position: q.Position, Err: err, IsHot: q.kind == kindHotWrite,
+		Scheduled: scheduled, Completed: scheduled.Add(latency),
+		Position: q.Position, Err: err, IsHot: q.kind == kindHotWrite,
 	}
 	if err != nil || g.config.OnWrite != nil || g.shardGroups != nil {
 		outcome.Shard = SelectShard(q.account, g.shardCount)
@@ -233,7 +238,8 @@ func (g *generator) measureWrite(receipt Receipt, outcome *WriteOutcome, latency
 		getHistogram(m.Groups, group, reportDigits).Record(latency, isFailed)
 	}
 	if g.config.RecordTimeline {
-		getHistogram(m.Timeline, outcome.Scheduled.UnixNano()/int64(TimelineInterval), timelineDigits).Record(latency, isFailed)
+		getHistogram(m.Timeline, outcome.Scheduled.UnixNano()/int64(TimelineInterval), timelineDigits).Record(latency,
+			isFailed)
 	}
 }
 

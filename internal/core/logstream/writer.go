@@ -171,8 +171,8 @@ func (w *Writer) Submit(batch Batch) {
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
-		elementCount := len(segment.Extents) + len(segment.Floors.Positions) + len(
-			segment.Fragments) + len(segment.LowestPositions)
+		elementCount := len(segment.Extents) + len(segment.Floors.Positions) +
+			len(segment.Fragments) + len(segment.LowestPositions)
 		for _, listed := range segment.directories {
 			elementCount += len(listed.fragments)/2 + 1
 		}

@@ -73,7 +73,10 @@ type Manager struct {
 
 // NewManager returns a Manager. The caller then passes it the map with SetMap.
 func NewManager(config Config) *Manager {
-	return &Manager{config: config, streamWindow: logstream.Window{LimitBytes: config.StreamReadBytes}, answerReads: map[clustermap.Incarnation]answerRead{}}
+	return &Manager{
+		config: config, streamWindow: logstream.Window{LimitBytes: config.StreamReadBytes},
+		answerReads: map[clustermap.Incarnation]answerRead{},
+	}
 }
 
 // SetMap adopts current. The caller must then cancel or advance each recovery.
@@ -82,11 +85,16 @@ func (m *Manager) SetMap(current *clustermap.Map) { m.current = current }
 // Begin returns the recovery of a shard's current epoch, which starts with its first Advance. Only the
 // recovery may change what local holds, until onComplete has run or the recovery is cancelled.
 func (m *Manager) Begin(local Holder, onComplete func(Result)) *Recovery {
-	r := &Recovery{manager: m, local: local, header: local.DescribeLog().Header, onComplete: onComplete, StartedAt: m.config.Executor.Now()}
+	r := &Recovery{
+		manager: m, local: local, header: local.DescribeLog().Header, onComplete: onComplete,
+		StartedAt: m.config.Executor.Now(),
+	}
 	if earlier := listEarlierConfigs(r.getShard()); len(earlier) > 0 {
 		r.previousOwner = earlier[0].Owner()
 	}
-	index := sort.Search(len(m.recoveries), func(index int) bool { return m.recoveries[index].previousOwner > r.previousOwner })
+	index := sort.Search(len(m.recoveries), func(index int) bool {
+		return m.recoveries[index].previousOwner > r.previousOwner
+	})
 	m.recoveries = slices.Insert(m.recoveries, index, r)
 	r.beginAttempt()
 	return r

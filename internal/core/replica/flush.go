@@ -66,7 +66,9 @@ func (s *shard) getFlushEndIndex() uint64 {
 		return s.submittedIndex
 	}
 	entries := s.log.GetFragment(s.submittedIndex, s.log.End().Index).Entries
-	return s.submittedIndex + uint64(sort.Search(len(entries), func(offset int) bool { return entries[offset].Position().Epoch == s.config.Epoch }))
+	return s.submittedIndex + uint64(sort.Search(len(entries), func(offset int) bool {
+		return entries[offset].Position().Epoch == s.config.Epoch
+	}))
 }
 
 // getEndIndex covers the whole log once the process stops, since a new epoch could make the rest due after
@@ -98,9 +100,10 @@ func (f *flusher) mustFlushAsFollower(s *shard, lookahead time.Duration) bool {
 // hasLostOwner reports whether an owner has failed, and no successor has sent its log yet. The map can
 // say so before this process suspects that owner, or after it has stopped watching it.
 func (f *flusher) hasLostOwner(s *shard) bool {
-	return !s.isFollowing && slices.ContainsFunc(f.current.Shards[s.id].Unsuperseded(), func(config clustermap.Config) bool {
-		return f.current.GetState(config.Owner()) != clustermap.Up
-	})
+	return !s.isFollowing &&
+		slices.ContainsFunc(f.current.Shards[s.id].Unsuperseded(), func(config clustermap.Config) bool {
+			return f.current.GetState(config.Owner()) != clustermap.Up
+		})
 }
 
 // isBucketSlow reports whether a new write would miss its flush deadline.
@@ -181,7 +184,9 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		}
 		endIndex := f.getEndIndex(s)
 		s.log.ShareEntries()
-		batch.Fragments = append(batch.Fragments, logstream.ShardFragment{Shard: s.id, Fragment: s.log.GetFragment(s.submittedIndex, endIndex)})
+		batch.Fragments = append(batch.Fragments, logstream.ShardFragment{
+			Shard: s.id, Fragment: s.log.GetFragment(s.submittedIndex, endIndex),
+		})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
 		batch.SizeBytes += s.log.CountBytes(s.submittedIndex, endIndex)
 		s.submittedIndex = endIndex
@@ -215,7 +220,8 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 func (f *flusher) advanceDurable(maxCount int) (hasMore bool) {
 	for count := 0; count < maxCount && f.flushed.Peek() != nil; count++ {
 		o := *f.flushed.Peek()
-		if f.flushed.Pop(); !o.isEnded {
+		f.flushed.Pop()
+		if !o.isEnded {
 			o.advanceDurable()
 		}
 	}

@@ -12,8 +12,8 @@ type Message struct {
 	Shard record.ShardID
 	Epoch record.Epoch
 	Round uint64
-	// Run holds the frame's entries. It aliases the payload.
-	Run record.Fragment
+	// Fragment holds the frame's entries. It aliases the payload.
+	Fragment record.Fragment
 	// End is the end of a fragment, of a log, or of the entries to fetch.
 	End, Durable record.Position
 	// BaseIndex is where the sender's log starts, the base of a hedge, or where a fetch stops.
@@ -35,10 +35,11 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	switch frameType {
 	case wire.FrameAppend:
 		message := protocol.ReadAppend(&d, nil)
-		m.Round, m.Durable, m.Run, m.End = message.Round, message.Durable, message.Fragment, message.Fragment.End()
+		m.Round, m.Durable, m.Fragment, m.End = message.Round, message.Durable, message.Fragment, message.Fragment.End()
 	case wire.FrameHedge:
 		message := protocol.ReadHedge(&d, nil)
-		m.Round, m.BaseIndex, m.Run, m.End = message.Round, message.Base.Index, message.Fragment, message.Fragment.End()
+		m.Round, m.BaseIndex, m.Fragment, m.End = message.Round,
+			message.Base.Index, message.Fragment, message.Fragment.End()
 	case wire.FrameAppendReply, wire.FrameHedgeReply:
 		reply := protocol.ReadAppendReply(&d)
 		m.Round, m.IsAccepted, m.End, m.BaseIndex = reply.Round, reply.IsAccepted, reply.End, reply.BaseIndex
@@ -47,7 +48,7 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 		m.End, m.Durable, m.BaseIndex = answer.End, answer.Durable, answer.Base.Index
 	case wire.FrameFetch, wire.FrameFetchReply, wire.FrameBackfill, wire.FrameBackfillReply:
 		message := protocol.ReadFetch(&d)
-		m.End, m.BaseIndex, m.Run = message.Last, message.AfterIndex, message.Fragment
+		m.End, m.BaseIndex, m.Fragment = message.Last, message.AfterIndex, message.Fragment
 	}
 	return m, d.Finish()
 }

@@ -30,7 +30,8 @@ func TestBusyShardDoesNotStarveOthersOnFullLink(t *testing.T) {
 	f.senders[2].TakeFrames()
 	f.sendWrite(f.encodeWrite(findAccount(0, 2), 1000))
 	for _, frame := range f.senders[2].TakeFrames() {
-		if message, _ := InspectFrame(frame.Type, frame.Payload); message.Shard == 1 && len(message.Run.Entries) == 1 {
+		message, _ := InspectFrame(frame.Type, frame.Payload)
+		if message.Shard == 1 && len(message.Fragment.Entries) == 1 {
 			return
 		}
 	}

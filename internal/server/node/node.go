@@ -63,22 +63,28 @@ type node struct {
 // Run runs a node until it fails or ctx ends. It then hands its shards over, flushes all that it
 // holds, and returns.
 func Run(ctx context.Context, config Config) error {
-	n := &node{config: config, peers: map[clustermap.Incarnation]*peerConnections{}, clients: map[*clientHandler]struct{}{}}
+	n := &node{
+		config: config, peers: map[clustermap.Incarnation]*peerConnections{}, clients: map[*clientHandler]struct{}{},
+	}
 	err := validateConfig(&config)
 	if err != nil {
 		return err
 	}
-	if n.budget, err = divideMemory(&config); err != nil {
+	n.budget, err = divideMemory(&config)
+	if err != nil {
 		return err
 	}
 	if bufferBytes := n.budget.limits.BufferBytes; bufferBytes < config.BufferLimitBytes {
-		config.Logger.Warn("the buffer limit is lowered to fit the memory limit", "requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
+		config.Logger.Warn("the buffer limit is lowered to fit the memory limit",
+			"requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
 	}
 	if config.ErasureDelay > 0 && config.ErasureDelay < minSafeErasureDelay {
 		config.Logger.Warn("the erasure delay may be missed if a bucket request takes up to 500 ms",
 			"erasure_delay", config.ErasureDelay, "min_safe_delay", minSafeErasureDelay)
 	}
-	if n.guard, err = security.NewGuard(config.CredentialsDirectory, config.Insecure, config.ListenAddress, config.HTTPListenAddress); err != nil {
+	n.guard, err = security.NewGuard(config.CredentialsDirectory,
+		config.Insecure, config.ListenAddress, config.HTTPListenAddress)
+	if err != nil {
 		return err
 	}
 	if config.LoopCPU != nil {
@@ -99,19 +105,22 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer httpListener.Close()
-	if n.identity, err = createIdentity(&config, listener.Addr().(*net.TCPAddr)); err != nil {
+	n.identity, err = createIdentity(&config, listener.Addr().(*net.TCPAddr))
+	if err != nil {
 		return err
 	}
-	n.httpURL = httpapi.FormatPublicURL(n.identity.Address, listener.Addr(), httpListener.Addr(), n.guard.ServerTLS() != nil)
+	n.httpURL = httpapi.FormatPublicURL(n.identity.Address,
+		listener.Addr(), httpListener.Addr(), n.guard.ServerTLS() != nil)
 	openHTTP, stopHTTP, err := n.listenHTTP(httpListener)
 	if err != nil {
 		return err
 	}
 	defer stopHTTP()
-	if n.store, err = s3store.Open(ctx, s3store.Config{
+	n.store, err = s3store.Open(ctx, s3store.Config{
 		URL: config.BucketURL, Endpoint: config.BucketEndpoint, ClientName: config.ID, Logger: config.Logger,
 		MaxInFlightCount: int(n.budget.totalBytes / memoryPerBucketRequestBytes),
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	defer n.store.Close()
@@ -130,7 +139,8 @@ func validateConfig(config *Config) error {
 		return fmt.Errorf("the commit policy is %q, expected quorum or in-sync", config.CommitPolicy)
 	}
 	return cmp.Or(record.ValidateName("the node ID", []byte(config.ID), maxLabelBytes),
-		record.ValidateName("the rack", []byte(config.Rack), maxLabelBytes), record.ValidateName("the feed", []byte(config.Feed), maxLabelBytes))
+		record.ValidateName("the rack", []byte(config.Rack), maxLabelBytes),
+		record.ValidateName("the feed", []byte(config.Feed), maxLabelBytes))
 }
 
 func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, error) {
@@ -140,7 +150,8 @@ func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, er
 		return clustermap.Identity{}, fmt.Errorf("resolve the advertised address: %w", err)
 	}
 	if len(endpoint.IP) == 0 || endpoint.IP.IsUnspecified() {
-		return clustermap.Identity{}, fmt.Errorf("peers cannot dial %s: set --advertise to an address of this machine", address)
+		return clustermap.Identity{}, fmt.Errorf("peers cannot dial %s: set --advertise to an address of this machine",
+			address)
 	}
 	// A template can put any IP address in brackets.
 	host, port, _ := net.SplitHostPort(address)
@@ -166,7 +177,8 @@ func findHeldEndpoint(bound, advertised *net.TCPAddr) (string, error) {
 	}
 	addresses, err := net.InterfaceAddrs()
 	if err != nil {
-		return "", fmt.Errorf("a wildcard --listen needs the list of this machine's addresses, from an AF_NETLINK socket: %w", err)
+		return "", fmt.Errorf(
+			"a wildcard --listen needs the list of this machine's addresses, from an AF_NETLINK socket: %w", err)
 	}
 	for _, address := range addresses {
 		if network, ok := address.(*net.IPNet); ok && network.IP.Equal(advertised.IP) {
@@ -201,7 +213,8 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 
 func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap bool, err error) {
 	for {
-		_, err := client.WithMaxAttempts(startAttemptCount).Get(bucket.WithPriority(ctx, bucket.PriorityMap), clustermap.Key, bucket.Range{})
+		_, err := client.WithMaxAttempts(startAttemptCount).Get(
+			bucket.WithPriority(ctx, bucket.PriorityMap), clustermap.Key, bucket.Range{})
 		if err == nil || errors.Is(err, bucket.ErrNotFound) {
 			return err == nil, nil
 		}
@@ -221,13 +234,15 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	if err != nil {
 		return err
 	}
-	if n.loop, err = transport.NewLoop(int(max(n.budget.connectionBytes, minRequestBytes))); err != nil {
+	n.loop, err = transport.NewLoop(int(max(n.budget.connectionBytes, minRequestBytes)))
+	if err != nil {
 		return err
 	}
 	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
 	n.core = core.New(n.getCoreConfig(blockCache), initial)
 	openHTTP()
-	config.Logger.Info("node started", "incarnation", n.identity.Incarnation, "cluster", n.clusterID, "address", n.identity.Address,
+	config.Logger.Info("node started", "incarnation", n.identity.Incarnation,
+		"cluster", n.clusterID, "address", n.identity.Address,
 		"memory_limit_bytes", n.budget.totalBytes, "buffer_limit_bytes", n.budget.limits.BufferBytes)
 
 	n.goroutines.Go(func() { n.accept(listener) })
@@ -251,16 +266,22 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 	return core.Config{
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
-			MemtableLimitBytes: n.budget.memtableBytes, CheckpointAge: config.CheckpointAge, ErasureDelay: config.ErasureDelay,
+			MemtableLimitBytes: n.budget.memtableBytes,
+			CheckpointAge:      config.CheckpointAge, ErasureDelay: config.ErasureDelay,
 			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
-			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1), ReadParallelism: max((runtime.GOMAXPROCS(0)-1)/2, 2),
-			Cache: blockCache, Logger: config.Logger,
+			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1),
+			ReadParallelism:       max((runtime.GOMAXPROCS(0)-1)/2, 2),
+			Cache:                 blockCache, Logger: config.Logger,
 		},
-		TrimInterval: min(logstream.DefaultTrimInterval, cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
-		IsInSync:     config.CommitPolicy == "in-sync", InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
+		TrimInterval: min(logstream.DefaultTrimInterval,
+			cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
+		IsInSync:         config.CommitPolicy == "in-sync",
+		InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		SilenceTimeout: config.SilenceTimeout,
-		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 { return time.Now().UnixMilli() },
+		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
+			return time.Now().UnixMilli()
+		},
 		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err

@@ -28,7 +28,8 @@ func TestMemoryBudgetFitsLimit(t *testing.T) {
 				t.Fatalf("budget %+v exceeds its limit", budget)
 			case reservedBytes < budget.runtimeBytes-100:
 				t.Fatalf("budget %+v leaves memory unused", budget)
-			case totalBytes > 3<<30 && (3*limits.RequestBytes > r.requestBytes || httpapi.GetMemoryBytes(totalBytes) > r.httpBytes):
+			case totalBytes > 3<<30 &&
+				(3*limits.RequestBytes > r.requestBytes || httpapi.GetMemoryBytes(totalBytes) > r.httpBytes):
 				t.Fatalf("budget %+v has limits above their reservations", budget)
 			case limits.BufferBytes > budget.memtableBytes || 2*limits.BufferBytes > limits.FollowerLogBytes:
 				t.Fatalf("budget %+v has no room for a full buffer", budget)
@@ -54,7 +55,10 @@ func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 		"buffer limit":       func(c *Config) { c.BufferLimitBytes = c.MemoryLimitBytes + 1 },
 	} {
 		// Without a bucket URL, a config that passed would still start nothing.
-		config := Config{ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 1 << 30, ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0"}
+		config := Config{
+			ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 1 << 30,
+			ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0",
+		}
 		change(&config)
 		if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected an error about %q", err, expected)
@@ -80,7 +84,8 @@ func TestShortErasureDelayLogsWarning(t *testing.T) {
 // Two incarnations with one endpoint prove that the first is dead, so the endpoint must be one
 // that the process itself holds. No address here is dialed or resolved through DNS.
 func TestEndpointIsHeldOrUnique(t *testing.T) {
-	loopback, wildcard := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7}, &net.TCPAddr{IP: net.IPv6unspecified, Port: 7}
+	loopback := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 7}
+	wildcard := &net.TCPAddr{IP: net.IPv6unspecified, Port: 7}
 	for _, test := range []struct {
 		bound                *net.TCPAddr
 		advertised, expected string
@@ -96,8 +101,10 @@ func TestEndpointIsHeldOrUnique(t *testing.T) {
 		if err != nil || first.Incarnation == 0 || first.Incarnation == second.Incarnation {
 			t.Fatalf("got incarnations %v and %v, and error %v", first.Incarnation, second.Incarnation, err)
 		}
-		if test.expected == "" && first.Endpoint == second.Endpoint || test.expected != "" && first.Endpoint != test.expected {
-			t.Errorf("bound %v, advertised %q: got endpoints %q and %q, expected %q", test.bound, test.advertised, first.Endpoint, second.Endpoint, test.expected)
+		if test.expected == "" && first.Endpoint == second.Endpoint ||
+			test.expected != "" && first.Endpoint != test.expected {
+			t.Errorf("bound %v, advertised %q: got endpoints %q and %q, expected %q",
+				test.bound, test.advertised, first.Endpoint, second.Endpoint, test.expected)
 		}
 	}
 	for _, advertised := range []string{"", ":7", "0.0.0.0:7", "127.0.0.1"} {
@@ -119,7 +126,10 @@ func TestRequiredPermission(t *testing.T) {
 		{wire.FrameAdmin, `{"action":"status"}`, security.PermissionMonitor},
 		{wire.FrameAdmin, `{"action":"drain"}`, security.PermissionAdmin},
 		{wire.FrameAdmin, `{"action":"status","ACTION":"declare-dead"}`, security.PermissionAdmin},
-		{wire.FrameAdmin, `{"action":"status"}` + strings.Repeat(" ", status.MaxRequestBytes), security.PermissionAdmin},
+		{
+			wire.FrameAdmin, `{"action":"status"}` + strings.Repeat(" ", status.MaxRequestBytes),
+			security.PermissionAdmin,
+		},
 		{wire.FrameAdmin, `{`, security.PermissionAdmin},
 	} {
 		if actual := getRequiredPermission(test.frameType, []byte(test.body)); actual != test.expected {

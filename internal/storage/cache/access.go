@@ -73,7 +73,9 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 		return nil
 	}
 	data := bucket.Allocate(ctx, part.StoredBytes)
-	readFile := func(name string, dst []byte, offset int64) bool { return c.disk.files.ReadAt(name, dst, offset) == nil }
+	readFile := func(name string, dst []byte, offset int64) bool {
+		return c.disk.files.ReadAt(name, dst, offset) == nil
+	}
 	if !stored.copyTo(data, readFile) {
 		c.Reject(info, part)
 		return nil

@@ -43,7 +43,8 @@ type Cache struct {
 // logged and leaves only the memory cache.
 func New(config Config) (*Cache, error) {
 	if config.MemoryLimitBytes < 0 || config.DiskLimitBytes < 0 {
-		return nil, fmt.Errorf("the cache limits are %d bytes of memory and %d bytes of disk, expected neither to be negative",
+		return nil, fmt.Errorf(
+			"the cache limits are %d bytes of memory and %d bytes of disk, expected neither to be negative",
 			config.MemoryLimitBytes, config.DiskLimitBytes)
 	}
 	c := &Cache{disk: &diskCache{

@@ -104,7 +104,8 @@ func TestMemoryKeepsMetadataAndReferencedBlocks(t *testing.T) {
 	if c.Get(getKey(0)) != "metadata" || c.Get(getKey(1)) != 1 || c.Get(getKey(2)) != nil || c.Get(getKey(99)) != 99 {
 		t.Error("expected the metadata, the referenced block and the newest block to stay, and an old block to go")
 	}
-	if fill(c, 0, newClaim(cache.RoleOwner, newInfo(1))); c.Get(getKey(1)) == nil || c.Get(getKey(99)) != nil {
+	fill(c, 0, newClaim(cache.RoleOwner, newInfo(1)))
+	if c.Get(getKey(1)) == nil || c.Get(getKey(99)) != nil {
 		t.Error("expected only the claimed table to stay")
 	}
 }
@@ -288,10 +289,12 @@ func TestUnclaimedFilesExpire(t *testing.T) {
 	fill(newCache(t, cache.Config{FileSystem: files}), 0, newClaim(cache.RoleOwner, newInfo(1)))
 	c := newCache(t, cache.Config{FileSystem: files})
 	c.AddTable(t.Context(), cache.NewTable{Info: newInfo(2), Object: make([]byte, tableBytes)})
-	if c.Update(retention-1, nil, retention); len(files.Files) != 2 {
+	c.Update(retention-1, nil, retention)
+	if len(files.Files) != 2 {
 		t.Errorf("%d files remain within the retention, expected 2", len(files.Files))
 	}
-	if c.Update(retention, nil, retention); len(files.Files) != 0 {
+	c.Update(retention, nil, retention)
+	if len(files.Files) != 0 {
 		t.Errorf("%d files remain after the retention", len(files.Files))
 	}
 }
@@ -304,14 +307,16 @@ func TestFullDiskDelaysDownloads(t *testing.T) {
 		t.Error("expected an error, no download, and no wait for one, right after a failed write")
 	}
 	files.IsFull = false
-	if fill(c, time.Hour); c.GetDiskError() != nil {
+	fill(c, time.Hour)
+	if c.GetDiskError() != nil {
 		t.Errorf("the error after a successful write is %v", c.GetDiskError())
 	}
 	expectStored(t, c, newInfo(1), true, true)
 }
 
 func TestUnusableDirectoryLeavesMemoryCache(t *testing.T) {
-	if c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")}); c.HasDisk() || c.GetDiskError() == nil {
+	c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")})
+	if c.HasDisk() || c.GetDiskError() == nil {
 		t.Error("expected an error and no disk cache")
 	}
 	if _, err := cache.New(cache.Config{DiskLimitBytes: -1}); err == nil {

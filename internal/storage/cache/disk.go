@@ -86,7 +86,8 @@ func (d *diskCache) adoptFile(info FileInfo) bool {
 	var id table.ID
 	var checksum uint32
 	var sizeBytes int64
-	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64), &id.Shard, &id.Epoch, &id.Number, &checksum, &sizeBytes)
+	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64),
+		&id.Shard, &id.Epoch, &id.Number, &checksum, &sizeBytes)
 	isValid := err == nil && d.formatFileName(id, checksum, sizeBytes) == info.Name
 	if !isValid || sizeBytes <= 0 || sizeBytes > maxFileBytes || d.tables[id] != nil {
 		return false

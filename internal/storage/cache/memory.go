@@ -101,7 +101,8 @@ func (c *Cache) Get(key Key) any {
 		}
 		return nil
 	}
-	if c.memory.hitCount.Add(1); !entry.isReferenced.Load() {
+	c.memory.hitCount.Add(1)
+	if !entry.isReferenced.Load() {
 		entry.isReferenced.Store(true)
 	}
 	return entry.value
@@ -182,7 +183,8 @@ func (m *memoryCache) remove(element *list.Element) {
 	link.Store(entry.next.Load())
 	m.queues[entry.class].Remove(element)
 	m.usedBytes[entry.class] -= entry.sizeBytes
-	if delete(m.elements[entry.key.Table], entry.key.Offset); len(m.elements[entry.key.Table]) == 0 {
+	delete(m.elements[entry.key.Table], entry.key.Offset)
+	if len(m.elements[entry.key.Table]) == 0 {
 		delete(m.elements, entry.key.Table)
 	}
 }

@@ -36,7 +36,8 @@ func (e extent) describeCorruption(err error) error {
 }
 
 func (s *Source) getExtent(ctx context.Context, e extent) ([]byte, error) {
-	object, err := s.client.Get(ctx, e.info.ID.ObjectKey(), bucket.Range{Offset: e.Offset, Length: int64(e.StoredBytes)})
+	object, err := s.client.Get(ctx, e.info.ID.ObjectKey(),
+		bucket.Range{Offset: e.Offset, Length: int64(e.StoredBytes)})
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil, &MissingTableError{e.info.ID}
 	}
@@ -81,13 +82,15 @@ func (s *Source) waitForBucket(block func() error) error {
 func (s *Source) fetchExtents(extents []extent, store func(context.Context, fetchedExtent)) error {
 	results := make([]fetchedExtent, len(extents))
 	err := s.waitForBucket(func() error {
-		return s.client.Runtime.RunParallel(s.ctx, len(extents), maxParallelGetCount, func(ctx context.Context, index int) error {
-			stored, err := s.getSharedExtent(ctx, extents[index])
-			if results[index] = (fetchedExtent{extents[index], stored}); err == nil {
-				store(ctx, results[index])
-			}
-			return err
-		})
+		return s.client.Runtime.RunParallel(s.ctx, len(extents),
+			maxParallelGetCount, func(ctx context.Context, index int) error {
+				stored, err := s.getSharedExtent(ctx, extents[index])
+				results[index] = (fetchedExtent{extents[index], stored})
+				if err == nil {
+					store(ctx, results[index])
+				}
+				return err
+			})
 	})
 	if err == nil {
 		s.fetched = append(s.fetched, results...)

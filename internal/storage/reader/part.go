@@ -54,7 +54,9 @@ var (
 		parse: parseBlock, getScratch: func(l *loopState) *scratchParts[table.Block] { return &l.blocks },
 	}
 	valueBlocks = partType[table.ValueBlock]{
-		parse: parseValueBlock, getScratch: func(l *loopState) *scratchParts[table.ValueBlock] { return &l.valueBlocks },
+		parse: parseValueBlock, getScratch: func(l *loopState) *scratchParts[table.ValueBlock] {
+			return &l.valueBlocks
+		},
 	}
 )
 
@@ -178,7 +180,9 @@ func (s *Source) widenMetadata(part extent) extent {
 // loadRoot and loadPartition serve scans, which go on to the following partitions. They therefore
 // fetch all of the table's metadata.
 func (s *Source) loadRoot(info *table.Info) (*table.Root, error) {
-	return roots.load(s, &part{extent: extent{info, info.GetRootLocation()}}, func() error { return s.fetchMetadata(info) })
+	return roots.load(s, &part{extent: extent{info, info.GetRootLocation()}}, func() error {
+		return s.fetchMetadata(info)
+	})
 }
 
 func (s *Source) loadPartition(info *table.Info, location table.Location) (*table.Partition, error) {
@@ -203,7 +207,9 @@ func (s *Source) findPartition(info *table.Info, key *row.Key) (_ *table.Partiti
 
 // loadKeyPartition returns the partition of key in a table. If that takes a GET, the tables that
 // listOthers returns share the round.
-func (s *Source) loadKeyPartition(info *table.Info, key *row.Key, listOthers func() []*table.Info) (*table.Partition, error) {
+func (s *Source) loadKeyPartition(
+	info *table.Info, key *row.Key, listOthers func() []*table.Info,
+) (*table.Partition, error) {
 	for {
 		partition, missing, err := s.findPartition(info, key)
 		if partition != nil || err != nil {
@@ -211,7 +217,8 @@ func (s *Source) loadKeyPartition(info *table.Info, key *row.Key, listOthers fun
 		}
 		extents := []extent{s.widenMetadata(missing)}
 		for _, other := range listOthers() {
-			if partition, missing, err = s.findPartition(other, key); err != nil {
+			partition, missing, err = s.findPartition(other, key)
+			if err != nil {
 				return nil, err
 			} else if partition == nil {
 				extents = append(extents, s.widenMetadata(missing))

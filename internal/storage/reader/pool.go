@@ -49,7 +49,8 @@ type Pool struct {
 func NewPool(limits Limits) *Pool {
 	p := &Pool{limits: limits}
 	if limits.ProcessorCount > 0 {
-		p.processors, p.diskAccesses = gate{semaphore.NewWeighted(limits.ProcessorCount)}, gate{semaphore.NewWeighted(maxDiskAccessCount)}
+		p.processors, p.diskAccesses = gate{semaphore.NewWeighted(limits.ProcessorCount)},
+			gate{semaphore.NewWeighted(maxDiskAccessCount)}
 		p.gets = new(singleflight.Group)
 	}
 	return p

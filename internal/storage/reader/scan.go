@@ -43,7 +43,8 @@ func (c *scan) open(memtables []memtable.Account) row.Iterator {
 	}
 	iterators := make([]layerIterator, len(c.layers))
 	for index := range iterators {
-		iterators[index].scan, iterators[index].cursor = c, newBlockCursor(c.source, &c.layers[index], &c.bounds, c.isReverse)
+		iterators[index].scan, iterators[index].cursor = c,
+			newBlockCursor(c.source, &c.layers[index], &c.bounds, c.isReverse)
 		inputs = append(inputs, &iterators[index])
 	}
 	return row.Merge(inputs, c.isReverse)
@@ -155,7 +156,9 @@ func (c *scan) fetchRound(missing extent, partition *table.Partition, rest *row.
 	c.plannedRowCount, c.isSequential = p.rowCount, c.isSequential || p.rowCount > roundGrowthFactor*record.MaxPageLimit
 	if c.isSequential {
 		if windowBytes := c.source.reserveReadAhead(); windowBytes > 0 {
-			p.readsAhead, p.rowCount, p.sizeBytes = true, max(p.rowCount, readAheadPageCount*c.pageRowCount), windowBytes
+			p.readsAhead = true
+			p.rowCount = max(p.rowCount, readAheadPageCount*c.pageRowCount)
+			p.sizeBytes = windowBytes
 		}
 	}
 	p.round.addExtent(missing, partition)

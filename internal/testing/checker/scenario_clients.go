@@ -65,8 +65,8 @@ func runManyClients(h *harness) {
 		h.AddViolation(verdict.Timing, "%d calls failed because of the pause", count)
 	}
 	h.checkUnaffected("calls from 3 s after the pause", after.histogram.Summarize(), normal.histogram.Summarize())
-	expectedBytes := normalBytes * float64(
-		pauseDuration+overloadRecoveryDeadline+phaseDuration) / float64(phaseDuration)
+	totalDuration := pauseDuration + overloadRecoveryDeadline + phaseDuration
+	expectedBytes := normalBytes * float64(totalDuration) / float64(phaseDuration)
 	controlRatio := 1 - expectedBytes/(pausedBytes+resumedBytes+afterBytes)
 	h.AddFigure("bytes caused by the pause", "%.1f%%", 100*controlRatio)
 	if controlRatio > maxControlRatio {

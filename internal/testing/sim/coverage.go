@@ -153,11 +153,11 @@ func (k *checker) coverReply(code record.Code) {
 
 func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 	switch {
-	case frame.Type == wire.FrameFetchReply && len(frame.Run.Entries) > 0:
+	case frame.Type == wire.FrameFetchReply && len(frame.Fragment.Entries) > 0:
 		k.Coverage[PathFetch]++
 		k.Coverage.countIf(PathChunkedFetch,
-			frame.Run.Previous.Index > max(frame.BaseIndex, s.manifest.Checkpoint.Position.Index))
-	case frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0:
+			frame.Fragment.Previous.Index > max(frame.BaseIndex, s.manifest.Checkpoint.Position.Index))
+	case frame.Type == wire.FrameBackfillReply && len(frame.Fragment.Entries) > 0:
 		k.Coverage[PathBackfill]++
 	case frame.Type == wire.FrameAppend, frame.Type == wire.FrameLogAnswer:
 		s.logEnds[frame.From] = frame.End

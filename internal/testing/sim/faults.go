@@ -158,7 +158,7 @@ func (i *injector) armTrigger() {
 		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch,
 			wire.FrameBackfill, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameAppend)
 		rule = i.InterceptFrames(func(frame *Frame) Action {
-			entries := frame.Run.Entries
+			entries := frame.Fragment.Entries
 			isStart := len(entries) > 0 && entries[len(entries)-1].Kind() == record.EntryStart
 			return fire(frame.Type == frameType && (isStart || frameType != wire.FrameAppend), frame.From, frame.To)
 		})

@@ -155,9 +155,9 @@ func (k *checker) observeSent(frame *Frame) {
 	switch frame.Type {
 	case wire.FrameAppend:
 		s.getEpoch(frame.Epoch).hasAppend = true
-		k.observeFragment(s, frame.Run)
+		k.observeFragment(s, frame.Fragment)
 	case wire.FrameHedge, wire.FrameFetchReply, wire.FrameBackfillReply:
-		k.observeFragment(s, frame.Run)
+		k.observeFragment(s, frame.Fragment)
 	}
 	k.coverFrame(s, frame)
 }

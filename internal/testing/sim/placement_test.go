@@ -172,7 +172,7 @@ func TestShortLogsShareRoundTrips(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	isCopied := map[record.ShardID]bool{}
 	c.InterceptFrames(func(frame *Frame) Action {
-		if frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0 {
+		if frame.Type == wire.FrameBackfillReply && len(frame.Fragment.Entries) > 0 {
 			isCopied[frame.Shard] = true
 		}
 		return Pass

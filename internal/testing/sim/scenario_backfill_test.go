@@ -39,8 +39,8 @@ func TestSoleSurvivorsLogsAreCopiedBeforeItFails(t *testing.T) {
 		s.RunFor(logstream.FlushDeadline)
 		isCopied := map[record.ShardID]bool{}
 		s.InterceptFrames(func(frame *Frame) Action {
-			if frame.Type == wire.FrameBackfillReply && len(frame.Run.Entries) > 0 &&
-				frame.Run.Previous.Index == 0 && slices.Contains(shards, frame.Shard) {
+			if frame.Type == wire.FrameBackfillReply && len(frame.Fragment.Entries) > 0 &&
+				frame.Fragment.Previous.Index == 0 && slices.Contains(shards, frame.Shard) {
 				isCopied[frame.Shard] = true
 			}
 			return Pass

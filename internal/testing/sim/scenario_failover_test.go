@@ -59,7 +59,7 @@ func TestScenarioRestartedFollowerDoesNotAcknowledgeStaleOwner(t *testing.T) {
 		s.waitUntil("the restart", restarted.isServing)
 		s.RunFor(settleTime)
 		appends := s.matchFrames(Pass, func(frame *Frame) bool {
-			return frame.From == s.owner && len(frame.Run.Entries) > 0
+			return frame.From == s.owner && len(frame.Fragment.Entries) > 0
 		})
 		s.requireNoResult(s.Send(s.owner, s.newPut("key", "stale")), s.Send(s.owner, s.newGet("initial")))
 		s.require(appends.hasMatched(), "the stale owner to replicate its write")

@@ -268,7 +268,7 @@ func (s *scenario) matchFramesTo(action Action, frameType wire.FrameType, receiv
 // dropEntriesTo loses the appends that carry entries. The receivers still confirm reads.
 func (s *scenario) dropEntriesTo(receivers ...*Process) *interception {
 	return s.matchFrames(Drop, func(frame *Frame) bool {
-		return frame.Type == wire.FrameAppend && len(frame.Run.Entries) > 0 && slices.Contains(receivers, frame.To)
+		return frame.Type == wire.FrameAppend && len(frame.Fragment.Entries) > 0 && slices.Contains(receivers, frame.To)
 	})
 }
 

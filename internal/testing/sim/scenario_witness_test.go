@@ -180,7 +180,7 @@ func TestScenarioRunSurvivesTruncationOfInheritedEntry(t *testing.T) {
 		s.matchFrames(Drop, func(frame *Frame) bool {
 			switch frame.Type {
 			case wire.FrameAppend:
-				return frame.Epoch < 5 && len(frame.Run.Entries) > 0 &&
+				return frame.Epoch < 5 && len(frame.Fragment.Entries) > 0 &&
 					frame.End.Epoch == frame.Epoch && (frame.Epoch != 3 || frame.To != s.spares[0])
 			case wire.FrameHedge:
 				return frame.Epoch != 3 || frame.To != s.witnesses[0]

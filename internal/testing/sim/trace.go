@@ -77,7 +77,7 @@ func (c *Cluster) recordFrame(frame *Frame) {
 	default:
 		c.tracef("%v -> %v %s s%d e%d round %d entries %d end %v durable %v floor %d accepted %t",
 			frame.From, frame.To, frameNames[frame.Type],
-			m.Shard, m.Epoch, m.Round, len(m.Run.Entries), tracePosition(m.End),
+			m.Shard, m.Epoch, m.Round, len(m.Fragment.Entries), tracePosition(m.End),
 			tracePosition(m.Durable), m.BaseIndex, m.IsAccepted)
 	}
 }

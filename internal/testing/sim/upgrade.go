@@ -55,7 +55,7 @@ func isVersion2Frame(frame *Frame) bool {
 		restricted, encodeErr := nodereport.Encode(report, clusterversion.V2)
 		return decodeErr == nil && encodeErr == nil && bytes.Equal(restricted, frame.Payload)
 	}
-	return frame.Type <= lastVersion2Frame && !slices.ContainsFunc(frame.Run.Entries, isNewerEntry)
+	return frame.Type <= lastVersion2Frame && !slices.ContainsFunc(frame.Fragment.Entries, isNewerEntry)
 }
 
 func isNewerEntry(entry record.Entry) bool {
