@@ -267,3 +267,16 @@ func TestCursorBeyondLogExpiresOnlyOnConfirmedOwner(t *testing.T) {
 		}
 	}
 }
+
+// Replicas that were all declared dead by mistake still confirm each other.
+func TestReplacedOwnerDoesNotExpireCursorOfLaterEpoch(t *testing.T) {
+	f := newFixture(t, 1)
+	f.shards[0].durableIndex = 5
+	f.cursor.Positions[0].NextIndex, f.cursor.Positions[0].LossEpoch = 7, 2
+	f.sendRequest(1, 10, 0)
+	for _, section := range f.expectReply(2 * confirmationTimeout).Sections {
+		if section.Failure != nil {
+			t.Errorf("the section is %+v, expected no failure", section)
+		}
+	}
+}
