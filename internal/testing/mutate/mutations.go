@@ -169,7 +169,7 @@ var witnessMutations = []mutation{
 		"o.recipients[1].matchIndex, o.commitIndex)", "o.recipients[1].matchIndex)"),
 	replace("rule_03_fragment_restarts_at_gap", witnessFile, "reply := protocol.AppendReply{",
 		"if message.Fragment.Previous.Index > fragment.End().Index "+
-			"{\nrun.raiseBase(message.Fragment.Previous)\n}\nreply := protocol.AppendReply{"),
+			"{\nfragment.raiseBase(message.Fragment.Previous)\n}\nreply := protocol.AppendReply{"),
 	replace("rule_03_last_hedge_wins", witnessFile, "reply.IsAccepted, reply.End =",
 		"fragment.Truncate(max(sent.End().Index, fragment.Base().Index))\nreply.IsAccepted, reply.End ="),
 	replace("rule_03_empty_fragment_dropped", witnessFile, "from.Send(wire.FrameHedgeReply,",
