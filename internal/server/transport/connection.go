@@ -75,10 +75,18 @@ func (c *Connection) Start(handler Handler) {
 
 // Buffer implements wire.Sender.
 func (c *Connection) Buffer() []byte {
-	if free := c.loop.freeBuffers; c.output == nil && len(free) > 0 && !c.isClosed {
-		c.output, c.loop.freeBuffers = free[len(free)-1], free[:len(free)-1]
+	if c.output == nil && !c.isClosed {
+		c.output = c.loop.takeFreeBuffer()
 	}
 	return c.output
+}
+
+// takeFreeBuffer returns an empty send buffer, which may be nil.
+func (l *Loop) takeFreeBuffer() (buffer []byte) {
+	if lastIndex := len(l.freeBuffers) - 1; lastIndex >= 0 {
+		buffer, l.freeBuffers = l.freeBuffers[lastIndex], l.freeBuffers[:lastIndex]
+	}
+	return buffer
 }
 
 // Commit implements wire.Sender.
@@ -140,7 +148,7 @@ func (c *Connection) read() (isFull bool) {
 	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
 	// TLS yields less than it has read.
 	isFull = len(buffer)-len(c.partial) > maxBytes/2
-	c.loop.hasFullRead = c.loop.hasFullRead || isFull
+	c.loop.hasPartialTransfer = c.loop.hasPartialTransfer || isFull
 	rest, err := c.deliverFrames(buffer)
 	if len(c.partial) == 0 || len(rest) < len(buffer) {
 		c.progressAt = c.loop.now
@@ -178,13 +186,24 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 
 func (c *Connection) write() {
 	c.isDirty = false
+	for hasNextBatch := !c.isClosed; hasNextBatch; {
+		hasNextBatch = c.writeOutput()
+	}
 	if c.isClosed {
 		return
 	}
+	c.isCongested = c.Backlog() > 0
+	c.loop.hasPartialTransfer = c.loop.hasPartialTransfer || c.isCongested
+	c.trackHeldBytes()
+	c.updateEvents()
+}
+
+// writeOutput reports whether the socket has taken all of output, and postponed replies have replaced it.
+func (c *Connection) writeOutput() (hasNextBatch bool) {
 	count, err := c.socket.write(c.output[c.writtenBytes:], &c.loop.cipherBuffer)
 	if err != nil {
 		c.fail(err)
-		return
+		return false
 	}
 	c.writtenBytes, c.progressAt = c.writtenBytes+count, c.loop.now
 	switch unwritten := c.output[c.writtenBytes:]; {
@@ -193,12 +212,11 @@ func (c *Connection) write() {
 			c.loop.freeBuffers = append(c.loop.freeBuffers, c.output[:0])
 		}
 		c.output, c.writtenBytes = c.postponed.popBatch(), 0
+		return c.output != nil && c.socket.countUnwritten() == 0
 	case len(unwritten) <= c.writtenBytes:
 		c.output, c.writtenBytes = append(c.output[:0], unwritten...), 0
 	}
-	c.isCongested = c.Backlog() > 0
-	c.trackHeldBytes()
-	c.updateEvents()
+	return false
 }
 
 func (c *Connection) updateEvents() {

@@ -40,9 +40,10 @@ type Loop struct {
 	isStopping   bool
 	stopped      chan struct{}
 	saturation   saturation
+	threadClock  threadClock
 	batchPolicy  batchPolicy
-	// hasFullRead says that a read of this iteration has probably left data in its socket.
-	hasFullRead bool
+	// hasPartialTransfer says that a read or write of this iteration has probably left data for the next.
+	hasPartialTransfer bool
 
 	connections map[int32]*Connection
 	// dirty connections have output to write in this iteration. holding lists the clients with
@@ -85,6 +86,7 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("poll an eventfd: %w", err), unix.Close(l.posted.fd), unix.Close(epollFD))
 	}
+	l.saturation.takeRunnableTime = l.threadClock.takeRunnableTime
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
 }
@@ -145,7 +147,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if err != nil {
 			return fmt.Errorf("wait for events: %w", err)
 		}
-		l.now, l.readyClientCount, l.hasFullRead = l.readClock(), l.countClients(events[:count]), false
+		l.now, l.readyClientCount, l.hasPartialTransfer = l.readClock(), l.countClients(events[:count]), false
 		l.saturation.recordWait(idleSince, l.now)
 		l.renewTimeSlice()
 		for _, event := range events[:count] {
@@ -159,7 +161,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		}
 		l.writeDirty()
 		idleSince = l.readClock()
-		hasWorkLeft := deadline <= l.now || l.hasFullRead || count == maxEventCount
+		hasWorkLeft := deadline <= l.now || l.hasPartialTransfer || count == maxEventCount
 		if count > 0 && !hasWorkLeft {
 			l.collectBatch()
 		}
@@ -245,5 +247,6 @@ func (l *Loop) close() {
 	}
 	l.cancel()
 	l.launcher.close()
+	l.threadClock.close()
 	_, _ = unix.Close(l.posted.fd), unix.Close(l.epollFD)
 }

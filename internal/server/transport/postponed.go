@@ -1,6 +1,8 @@
 package transport
 
-// Replies may reach a client in any order. On a congested connection the large ones wait apart, so that
+import "slices"
+
+// Replies may reach a client in any order. On a connection that is behind, the large ones wait apart, so that
 // acknowledgements pass all but maxUnsentBytes in the kernel and one batch.
 const (
 	maxUnsentBytes      = 128 << 10
@@ -17,15 +19,25 @@ type postponedReplies struct {
 // maybePostpone takes the argument of Commit, and returns it without its new frames if they must wait.
 func (c *Connection) maybePostpone(buffer []byte) []byte {
 	frames, p := buffer[len(c.output):], &c.postponed
-	if !c.isClient || !c.isCongested || len(frames) < largeReplyBytes {
+	isBehind := c.isCongested || len(c.output) >= postponedBatchBytes
+	if !c.isClient || !isBehind || len(frames) < largeReplyBytes {
 		return buffer
 	}
 	if len(p.batches) == 0 || len(p.batches[len(p.batches)-1]) >= postponedBatchBytes {
-		p.batches = append(p.batches, make([]byte, 0, postponedBatchBytes+len(frames)))
+		p.batches = append(p.batches, c.loop.takeBatchBuffer(postponedBatchBytes+len(frames)))
 	}
 	last := &p.batches[len(p.batches)-1]
 	*last, p.sizeBytes = append(*last, frames...), p.sizeBytes+len(frames)
 	return buffer[:len(c.output)]
+}
+
+// takeBatchBuffer reuses no buffer of over twice sizeBytes, since only a batch's length counts as held memory.
+func (l *Loop) takeBatchBuffer(sizeBytes int) []byte {
+	buffer := l.takeFreeBuffer()
+	if cap(buffer) > 2*sizeBytes {
+		buffer = nil
+	}
+	return slices.Grow(buffer, sizeBytes)
 }
 
 // popBatch returns nil if the queue is empty.

@@ -12,6 +12,8 @@ const (
 type saturation struct {
 	intervalStartedAt, idleTime time.Duration
 	isSaturated                 bool
+	// takeRunnableTime returns how long the loop has run or waited for a CPU since the last call, or 0 if unknown.
+	takeRunnableTime func() time.Duration
 }
 
 // recordWait takes the time from the end of one iteration to the start of the next.
@@ -25,7 +27,9 @@ func (s *saturation) recordWait(from, to time.Duration) {
 	if s.isSaturated {
 		maxIdleTime *= 2
 	}
-	*s = saturation{intervalStartedAt: to, isSaturated: s.idleTime < maxIdleTime}
+	// On a machine with too few CPUs, most of a wait passes after the event that ends it.
+	idleTime := min(s.idleTime, elapsed-s.takeRunnableTime())
+	s.intervalStartedAt, s.idleTime, s.isSaturated = to, 0, idleTime < maxIdleTime
 }
 
 // IsSaturated reports whether the loop has recently had almost no time to spare.

@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"os"
+	"runtime"
 	"testing"
 	"time"
 )
 
 func TestSaturationHasHysteresis(t *testing.T) {
-	var s saturation
+	s := saturation{takeRunnableTime: func() time.Duration { return 0 }}
 	for index, step := range []struct {
 		idlePercent int
 		expected    bool
@@ -16,5 +18,35 @@ func TestSaturationHasHysteresis(t *testing.T) {
 		if s.isSaturated != step.expected {
 			t.Errorf("after interval %d, isSaturated is %t", index, s.isSaturated)
 		}
+	}
+}
+
+func TestWaitForCPUIsNotIdleTime(t *testing.T) {
+	for runnablePercent, expected := range map[time.Duration]bool{50: false, 95: true} {
+		s := saturation{takeRunnableTime: func() time.Duration { return saturationInterval * runnablePercent / 100 }}
+		s.recordWait(saturationInterval/10, saturationInterval)
+		if s.isSaturated != expected {
+			t.Errorf("isSaturated is %t for a loop that is runnable %d%% of the time", s.isSaturated, runnablePercent)
+		}
+	}
+}
+
+func TestThreadClockAdvancesOnlyOnOneThread(t *testing.T) {
+	if _, err := os.Stat("/proc/self/schedstat"); err != nil {
+		t.Skip("the kernel keeps no scheduler statistics")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var clock threadClock
+	defer clock.close()
+	for startedAt := time.Now(); clock.takeRunnableTime() <= 0; {
+		if time.Since(startedAt) > testTimeout {
+			t.Fatal("the clock of a running thread does not advance")
+		}
+	}
+	result := make(chan time.Duration)
+	go func() { result <- clock.takeRunnableTime() }()
+	if actual := <-result; actual != 0 {
+		t.Errorf("the first reading on another thread is %v, expected 0", actual)
 	}
 }
