@@ -17,7 +17,8 @@ const (
 //
 // It ends once it has 7/8 of the calls that were recently outstanding at once. So a lone call never
 // waits, and callers that each wait for their reply end a batch by themselves. Calls that arrive
-// regardless of replies make each batch larger than the last, until it lasts the whole interval.
+// regardless of replies make each batch larger than the last, until it lasts the whole interval. A client with
+// few calls in an interval holds none, however many are outstanding: a batch would save it almost nothing.
 type batch struct {
 	// links have held output.
 	links []*Link
@@ -32,6 +33,8 @@ type batch struct {
 	replyCount                         int
 	minLatency, sampledSince, interval time.Duration
 	isDense                            bool
+	// drainedAt is when a leaky bucket, which drains fewCallsCount calls in each minBatchInterval, is empty.
+	drainedAt time.Duration
 }
 
 func (d *Dispatcher) recordLatency(latency time.Duration) {
@@ -51,9 +54,20 @@ func (d *Dispatcher) recordLatency(latency time.Duration) {
 	b.replyCount, b.sampledSince = 0, d.now
 }
 
+func (b *batch) recordArrivals(callCount int64, now time.Duration) {
+	drainTime := time.Duration(callCount) * minBatchInterval / fewCallsCount
+	b.drainedAt = min(max(b.drainedAt, now)+drainTime, now+maxBatchInterval)
+}
+
+// hasHighCallRate reports whether calls arrive fast enough to share system calls or packets.
+func (b *batch) hasHighCallRate(now time.Duration) bool {
+	return b.isDense || b.drainedAt-now > minBatchInterval
+}
+
 // holdOutput adds the link's output, with callCount new calls, to the batch.
 func (l *Link) holdOutput(callCount int64) {
 	b := &l.dispatcher.batch
+	b.recordArrivals(callCount, l.dispatcher.now)
 	b.callCount += callCount
 	b.outstandingCount += callCount
 	b.peakCount = max(b.peakCount, b.outstandingCount)
@@ -77,7 +91,7 @@ func (d *Dispatcher) expireBatch() {
 
 func (d *Dispatcher) maybeEndBatch() {
 	b := &d.batch
-	if len(b.links) == 0 || b.callCount < b.targetCount && !d.isDue(b.endsAt) {
+	if len(b.links) == 0 || b.callCount < b.targetCount && b.hasHighCallRate(d.now) && !d.isDue(b.endsAt) {
 		return
 	}
 	for _, l := range b.links {

@@ -44,6 +44,8 @@ type connectionState struct {
 	failedAt time.Duration
 	// failingSince is the first failure after the last reply, or Never. No dial begins before dialAt.
 	failingSince, dialAt time.Duration
+	// preconnectAt is when the link dials although it has no call, or Never.
+	preconnectAt time.Duration
 	// silentSince is when the node last sent a byte or a reply became due, or Never if none is. It
 	// outlasts expired calls, so that short deadlines cannot hide a dead connection.
 	silentSince time.Duration
@@ -82,7 +84,7 @@ func (l *Link) Connect() {
 
 func (l *Link) disconnect(cause error) {
 	if l.phase == dialing || l.phase == connected {
-		l.phase, l.creditLimit = closing, 0
+		l.phase, l.creditLimit = closing, min(l.creditLimit, l.last.totalCost)
 		l.dispatcher.driver.Disconnect(l, cause)
 	}
 }
@@ -168,7 +170,8 @@ func (l *Link) watchConnection() {
 	if l.phase == disconnected && l.outstandingCount == 0 {
 		l.silentSince = Never
 	}
-	if l.HasCalls() && l != d.unrouted {
+	if l.HasCalls() && l != d.unrouted || d.isDue(l.preconnectAt) {
+		l.preconnectAt = Never
 		l.Connect()
 	}
 	if l.silentSince == Never || !d.isDue(l.silentSince+suspicionDelay) {

@@ -143,13 +143,19 @@ func (l *Link) maybeShed(call *Call) bool {
 	if l.queue.isEmpty() {
 		return false
 	}
+	// Calls beyond a withdrawn grant wait in the socket. As they drain, that part of a backlog moves to the queue.
+	uncreditedCost := max(l.last.totalCost-l.creditLimit, 0)
 	if !l.hasStandingQueue() {
-		l.backlogCost = max(l.backlogCost, l.getWaitingCost())
+		l.backlogCost = max(l.backlogCost, l.getWaitingCost()+uncreditedCost)
 		return false
 	}
 	// Half of a window is half of the time that the node lets requests wait in its socket.
 	tolerance := (l.creditLimit - l.answered.totalCost) / 2
-	if l.costs[queued] <= l.backlogCost+tolerance || l.estimateCostAhead(call) <= tolerance {
+	if !l.isShedding() {
+		// A backlog grows for a while without any overload if the node drains those of other clients first.
+		tolerance *= 4
+	}
+	if l.costs[queued]+uncreditedCost <= l.backlogCost+tolerance || l.estimateCostAhead(call) <= tolerance {
 		return false
 	}
 	// The larger the excess, the sooner a backlog stops delaying the calls that are accepted.
@@ -162,11 +168,18 @@ func (l *Link) estimateCostAhead(call *Call) int64 {
 	return (l.queue.getLaneCost(call.ShardHash) + call.cost) * int64(len(l.queue.lanes))
 }
 
+// isShedding reports whether the overload that last made the queue refuse a call goes on. It gets no
+// second burst, although the queue runs empty whenever the node catches up for a moment.
+func (l *Link) isShedding() bool {
+	elapsed := l.dispatcher.now - l.shedAt
+	return elapsed < burstDuration || l.isNodeOverloaded && elapsed < maxBacklogAge
+}
+
 // hasStandingQueue reports whether the queue outlasts a burst although the node answers. The calls of a
 // silent node wait for its successor.
 func (l *Link) hasStandingQueue() bool {
 	now, silence := l.dispatcher.now, l.getSilence()
-	if now-l.shedAt < burstDuration {
+	if l.isShedding() {
 		return l.phase == connected && silence < pingDelay
 	}
 	// Unless the node says that it is overloaded, the network is slow, which is usually over soon.

@@ -122,3 +122,19 @@ func TestCallsStayInClientWhileNodeGrantsNoCredit(t *testing.T) {
 		t.Errorf("with credit, the calls gave %+v", results)
 	}
 }
+
+func TestQueueThatRunsEmptyDuringOverloadAdmitsNoFurtherBurst(t *testing.T) {
+	m := newModel(t)
+	m.creditFactor = 0.99
+	var onset, later outcomes
+	for cycle := range 10 {
+		for range 50 {
+			m.submitWrites(3*readsPerStep, newAccounts, true, []*outcomes{&onset, &later}[min(cycle, 1)])
+			m.runSteps(1)
+		}
+		m.runSteps(15)
+	}
+	if later.successCount < 9*50*readsPerStep || later.maxStepCount > 10 {
+		t.Errorf("the calls after the onset gave %+v, expected the node's capacity within 10 steps", later)
+	}
+}

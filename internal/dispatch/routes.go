@@ -226,12 +226,14 @@ func (d *Dispatcher) handleRouteUpdate(l *Link, encoded []byte) (err error) {
 
 // adoptRoutes moves every call whose owner has changed. A late reply from its old owner is ignored.
 func (d *Dispatcher) adoptRoutes(routes *wire.Routes) {
+	previousNodes := d.nodes
 	d.routes, d.nodes = routes, make([]*Link, len(routes.Nodes))
 	for index, node := range routes.Nodes {
 		d.nodes[index] = d.findOrAddLink(node.Address)
 		// The node may have restarted.
 		d.nodes[index].dialAt = d.now
 	}
+	d.schedulePreconnects(previousNodes)
 	d.driver.PublishRoutes(routes, d.nodes)
 	d.moveCalls(d.unrouted)
 	var kept []*Link
@@ -246,6 +248,21 @@ func (d *Dispatcher) adoptRoutes(routes *wire.Routes) {
 		l.failCalls(nil, nil)
 	}
 	d.links = kept
+}
+
+// schedulePreconnects makes a client that uses all nodes dial a new one before shards move to it. Otherwise
+// all clients would dial during that move, each with a call waiting for the handshake.
+func (d *Dispatcher) schedulePreconnects(previousNodes []*Link) {
+	isUnused := func(l *Link) bool { return l.phase != connected }
+	if len(previousNodes) == 0 || slices.ContainsFunc(previousNodes, isUnused) {
+		return
+	}
+	for _, l := range d.nodes {
+		if l.phase == disconnected {
+			l.preconnectAt = d.now + d.config.DrawDuration(pingDelay)
+			d.scheduleAdvance(l.preconnectAt)
+		}
+	}
 }
 
 func (d *Dispatcher) moveCalls(from *Link) {

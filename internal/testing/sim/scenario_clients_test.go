@@ -167,3 +167,57 @@ func TestWaitingClientsLearnOfFailoverAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// startBusyLoad returns fail-fast clients, and the rate at which they keep the nodes busyPercent busy.
+func startBusyLoad(t *testing.T, nodeCount, busyPercent int) (_ *clientLoad, callsPerSecond int) {
+	const nodeCallsPerSecond = 2000
+	l := startClientLoad(t, nodeCount, 10*nodeCount, 4)
+	l.ClientTraffic.FrameTime = time.Second / nodeCallsPerSecond
+	for _, client := range l.clients {
+		client.IsFailFast = true
+	}
+	return l, nodeCount * nodeCallsPerSecond * busyPercent / 100
+}
+
+// The backlog of the outage saturates the successors. The busiest then has 15 of the 60 shards, and is 78% busy.
+func TestFailoverCausesNoRefusalOfFailFastCalls(t *testing.T) {
+	l, callsPerSecond := startBusyLoad(t, 6, 52)
+	l.After(time.Second, l.GetOwner(0).CrashSilently)
+	result := l.sendCalls(callsPerSecond, 6*time.Second)
+	after := l.sendCalls(callsPerSecond, time.Second)
+	if count := result.failureCount + after.failureCount; count > 0 || after.getP99() > 50*time.Millisecond {
+		t.Errorf("%d calls failed, and the p99 afterwards is %v, expected none and 50 ms", count, after.getP99())
+	}
+	if p99 := result.getP99(); p99 < 500*time.Millisecond {
+		t.Errorf("the p99 is %v, so the failover has built no backlog", p99)
+	}
+}
+
+// At 600,000 writes/s on 12 nodes, the loops are 75% busy, and the machine stalls them for up to 200 ms.
+func TestStallsOfBusyNodesCauseNoRefusalOfFailFastCalls(t *testing.T) {
+	l, callsPerSecond := startBusyLoad(t, 3, 75)
+	for index := range 12 {
+		l.After(time.Duration(index+1)*500*time.Millisecond, func() {
+			l.processes[index%len(l.processes)].addWork(l.drawDuration(50*time.Millisecond, 200*time.Millisecond))
+		})
+	}
+	result := l.sendCalls(callsPerSecond, 7*time.Second)
+	if p99 := result.getP99(); result.failureCount > 0 || p99 < 50*time.Millisecond || p99 > 250*time.Millisecond {
+		t.Errorf("%d calls failed, and the p99 is %v, expected none and one stall", result.failureCount, p99)
+	}
+}
+
+func TestClientsConnectToReturningNodeBeforeTheirNextCall(t *testing.T) {
+	l := startClientLoad(t, 6, 60, 10)
+	returning := l.GetOwner(0)
+	l.sendCalls(1000, time.Second)
+	returning.Pause()
+	l.sendCalls(1000, 3*time.Second)
+	returning.Resume()
+	l.RunFor(5 * time.Second)
+	for index, client := range l.clients {
+		if !slices.ContainsFunc(returning.clients, func(c *clientConnection) bool { return c.client == client }) {
+			t.Errorf("client %d has no connection to the node", index)
+		}
+	}
+}
