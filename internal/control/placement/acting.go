@@ -304,12 +304,7 @@ func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) 
 	others := replicas.withSlot(slot, noNode)
 	candidates := slices.DeleteFunc(p.listCandidates(s, sampleCount), p.isUnfitToOwn)
 	owner = chooseNode(candidates, others, emptySet, func(node int) rank {
-		// Witnesses cover an owner that shares its feed, so with them an idle member outranks a separate feed.
-		usedShare := min(p.actingCounts[node], len(p.Map.Shards)/len(p.Map.Target.Nodes)) * min(p.witnessCount, 1)
-		return rank{
-			countSharing(p.racks, others, node), usedShare,
-			p.getReplicaOverlap(others, slot, node), p.actingCounts[node],
-		}
+		return rank{p.getReplicaOverlap(others, slot, node), p.actingCounts[node]}
 	})
 	if owner == noNode {
 		return replicas

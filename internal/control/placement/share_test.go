@@ -14,7 +14,11 @@ func TestRollingKillsAndReturnsGiveNoNodeTwiceItsShare(t *testing.T) {
 		random, c := rand.New(rand.NewPCG(seed, 0)), newCluster(t, newNodes(6, 6, 3), 600)
 		applyPlan := func() {
 			c.applyPlan()
-			for _, count := range c.countOwnedShards() {
+			ownedCounts := map[clustermap.Incarnation]int{}
+			for _, shard := range c.Map.Shards {
+				ownedCounts[shard.Current().Owner()]++
+			}
+			for _, count := range ownedCounts {
 				requireAtMost(t, fmt.Sprintf("seed %d: owned shards", seed), count, 2*600/6)
 			}
 			if random.IntN(2) == 0 {
@@ -32,26 +36,4 @@ func TestRollingKillsAndReturnsGiveNoNodeTwiceItsShare(t *testing.T) {
 		c.converge()
 		c.requireTarget()
 	}
-}
-
-func TestIdleNodesShareTakeoversThatNoSurvivorHasRoomFor(t *testing.T) {
-	c := newCluster(t, newNodes(6, 6, 3), 600)
-	for node := range 6 {
-		c.getMember(node).State = clustermap.Down
-		c.applyPlan()
-		c.restartNode(node)
-		c.applyPlan()
-	}
-	ownedCounts := c.countOwnedShards()
-	for _, node := range []int{1, 3, 4} {
-		requireAtMost(t, "shards of a node that was idle", ownedCounts[c.getMember(node).Incarnation], 100)
-	}
-}
-
-func (c *cluster) countOwnedShards() map[clustermap.Incarnation]int {
-	ownedCounts := map[clustermap.Incarnation]int{}
-	for _, shard := range c.Map.Shards {
-		ownedCounts[shard.Current().Owner()]++
-	}
-	return ownedCounts
 }
