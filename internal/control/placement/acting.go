@@ -243,7 +243,11 @@ func (p *configPlanner) repair(s *shardState) (next roles, isPossible bool) {
 		return next, false
 	default:
 		next = p.chooseGoal(s)
-		next.replicas = p.replaceOverloadedOwner(s, next.replicas)
+		// As in admitHandoff, which would otherwise move the shard back at once.
+		replicas := p.replaceOverloadedOwner(s, next.replicas)
+		if p.witnessCount > 0 || p.mayOwn(replicas, replicas[0]) {
+			next.replicas = replicas
+		}
 		next.witnesses = p.chooseWitnesses(s, next.replicas)
 	}
 	next.replicas = p.addDrainingMembers(next.replicas)
