@@ -54,7 +54,7 @@ func (d *diskCache) findOrAddTable(info *table.Info) *cachedTable {
 	if info.KeyBytes > 0 && t.indexStart == len(t.chunks) {
 		t.uninspected = info
 	}
-	t.metadataBytes = info.MetadataBytes
+	t.info = info
 	d.setIndexStart(t, int(info.GetKeyLocation().Offset/d.chunkBytes))
 	return t
 }

@@ -55,8 +55,10 @@ type cachedTable struct {
 	checksum  uint32
 	sizeBytes int64
 	fileName  string
-	// metadataBytes is 0 for a file of an earlier process that no claim has named.
-	metadataBytes int64
+	// info is nil for a file of an earlier process that no claim has named.
+	info *table.Info
+	// demotedBytes is what limitKeys has taken from the index.
+	demotedBytes int64
 
 	chunks []chunk
 	// predicted has the class that the table's layout gives each chunk. It is nil until the disk is scarce.

@@ -93,7 +93,7 @@ func (d *diskCache) isScattered(t *cachedTable, class chunkClass, room *fillRoom
 // awaitsOwnedLayouts reports whether owned values will take the free space as soon as their keys have been inspected.
 func (d *diskCache) awaitsOwnedLayouts() bool {
 	isAwaited := func(t *cachedTable) bool {
-		return t.shard != nil && t.role == RoleOwner && t.uninspected != nil && d.now >= t.retryAt
+		return t.isOwned() && t.uninspected != nil && d.now >= t.retryAt
 	}
 	return d.isScarce && d.stats.Load().Owned.TotalBytes > d.limitBytes && slices.ContainsFunc(d.order, isAwaited)
 }

@@ -94,7 +94,7 @@ func (d *diskCache) applyLayout(info *table.Info, found *layout) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	t := d.findTable(info)
-	if t == nil {
+	if t == nil || t.demotedBytes > 0 {
 		return
 	}
 	t.uninspected = nil

@@ -24,8 +24,8 @@ func (d *diskCache) sumFileBytes() int64 { return d.sumUsedBytes(0) - d.overflow
 func (d *diskCache) computeOverflowLimit() int64 {
 	var tableBytes, metadataBytes int64
 	for _, t := range d.order {
-		if t.shard != nil && t.role == RoleOwner {
-			tableBytes, metadataBytes = tableBytes+t.sizeBytes, metadataBytes+t.metadataBytes
+		if t.isOwned() {
+			tableBytes, metadataBytes = tableBytes+t.sizeBytes, metadataBytes+t.info.MetadataBytes
 		}
 	}
 	// The fill begins with the most important chunks, which should outlast a restart.

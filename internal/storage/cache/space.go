@@ -60,6 +60,7 @@ func (d *diskCache) updateLimit() {
 	d.fileLimitBytes = d.computeLimit(freeBytes + d.sumFileBytes())
 	d.overflow.limitBytes = d.computeOverflowLimit()
 	d.limitBytes = d.fileLimitBytes + d.overflow.limitBytes
+	d.limitKeys()
 	d.makeRoom(priorityCount)
 	d.publishStats()
 	stats := d.stats.Load()

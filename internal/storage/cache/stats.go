@@ -51,7 +51,7 @@ func (d *diskCache) publishStats() {
 		warmth := &stats.Successor
 		if t.role == RoleOwner {
 			warmth = &stats.Owned
-			stats.IndexBytes += t.usedBytes[classIndex] + t.missingBytes[classIndex]
+			stats.IndexBytes += t.sumIndexBytes() + t.demotedBytes
 			if t.age == ageHeads || t.shard.Manifest.HeadsIndex == 0 {
 				stats.ResidentBytes += t.sizeBytes
 			}
