@@ -68,3 +68,26 @@ With the GET limit and the normal rate, `--gets-per-node 92 --writes-per-node 10
 **Still missed.** Without spare memory, GETs are 3.7 times the bound. Most accounts have yet to be read after four minutes, and the ranks do not tell which
 collections an application reads. The fill of 6 GB also takes nine times as long as in these runs. Until it has the keys, a miss costs up to two GETs for each run, so the
 first 20 s on 12 machines had about twice the GETs of `423436e`. Nothing here changes that.
+
+## A failover that doubles a node's tables
+
+With `--nodes 4 --racks 4 --accounts-per-node 3000 --memory-limit 256MiB --warm-up 15s --duration 15s kill`, one survivor was left with room for 14% of its tables, because placement
+follows requests. Its keys exceeded that and displaced every value. Some tables' keys are now demoted in that case, until the rest takes 55% of the room.
+
+| `BenchmarkSmallDisk`, `-cache-memory-mib 28 -fill-mb 20` | No limit | 75% | **55%** | 45% |
+|---|---|---|---|---|
+| `-disk-share 0.12` | 64 | 36 | **32** | 29 |
+| `-disk-share 0.18` | 23 | 22 | **19** | 19 |
+
+A limit of 75% that applied to every disk was rejected: it also catches a third's keys before they are inspected, and 0.12% of the first conditional writes waited.
+
+| The 15 s after the kill, one run each | `423436e` | Before | With the overflow and ranks | Also with demotion |
+|---|---|---|---|---|
+| GETs for 100 reads | 17 | 43 | 42 | 39 |
+| Reads that waited for the bucket | 11% | 31% | 29% | 19% |
+| Read p99 | 0.6 s | 17 s | 16 s | 13 s |
+| Failed reads of 31,000; the same with `--checkpoint-age 10s` | 0 | 37; 1,206 | 26; 1,959 | 1; 63 |
+
+**This is still worse than `423436e`.** The survivor made about 480 GETs a second, all that the 128 connections of such a node allow. The old release always has heads, which need 4% of the data,
+and its misses cost one GET for each run instead of two. Here heads are written only once the disk is found to be too small. Keeping them on every small disk cost half as many
+GETs again without a failure; see [keys-and-values.md](keys-and-values.md#heads).
