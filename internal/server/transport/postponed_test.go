@@ -30,3 +30,20 @@ func TestSmallReplyPassesLargeOnesOnlyForClients(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstOfLargeRepliesKeepsSendBufferSmall(t *testing.T) {
+	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
+		const pageCount, pageBytes = 40, 50 << 10
+		pages := generateFrames(slices.Repeat([]int{pageBytes}, pageCount)...)
+		s := f.connect(true, nil, echoFrame)
+		f.loop.Call(func() {
+			for page := range slices.Chunk(pages, wire.HeaderBytes+pageBytes) {
+				s.send(page[wire.HeaderBytes:])
+			}
+			if capacity := cap(s.connection.output); capacity > maxFreeBufferBytes {
+				f.Errorf("the send buffer has grown to %d bytes, which cannot be reused", capacity)
+			}
+		})
+		f.expectBytes(s, pages)
+	})
+}

@@ -22,11 +22,13 @@ func TestSaturationHasHysteresis(t *testing.T) {
 }
 
 func TestWaitForCPUIsNotIdleTime(t *testing.T) {
-	for runnablePercent, expected := range map[time.Duration]bool{50: false, 95: true} {
-		s := saturation{takeRunnableTime: func() time.Duration { return saturationInterval * runnablePercent / 100 }}
+	for runnableTime, expected := range map[time.Duration]bool{
+		saturationInterval / 2: false, saturationInterval * 95 / 100: true,
+	} {
+		s := saturation{takeRunnableTime: func() time.Duration { return runnableTime }}
 		s.recordWait(saturationInterval/10, saturationInterval)
 		if s.isSaturated != expected {
-			t.Errorf("isSaturated is %t for a loop that is runnable %d%% of the time", s.isSaturated, runnablePercent)
+			t.Errorf("isSaturated is %t for a loop that is runnable for %v", s.isSaturated, runnableTime)
 		}
 	}
 }
