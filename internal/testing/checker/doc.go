@@ -74,6 +74,8 @@
 //     Further bounds: Writable in 5 s; no loss.
 //   - five-deaths: Five random nodes die silently. Further bounds: Writable in 5 s; each waiting shard
 //     is explained.
+//   - repeated-storms: Five random nodes are paused for 6 s, or 15 s if a shard must wait, and the next
+//     five 7 s after their return. Further bounds: Writable in 15 s; no running node is marked down.
 //   - follower-fault: A follower is paused or killed, in turn. Further bounds: Its shards' p99.9 is
 //     under 20 ms.
 //   - dead-witnesses: Two witnesses and a follower of one shard fall silent.

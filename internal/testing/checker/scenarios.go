@@ -56,6 +56,7 @@ var Scenarios = []Scenario{
 		cutsLinks: true, run: runPairReturn,
 	},
 	{Name: "five-deaths", Summary: "trials: five random nodes die silently", run: runFiveDeaths},
+	{Name: "repeated-storms", Summary: "trials: five nodes are paused, return, and so on", run: runRepeatedStorms},
 	{Name: "follower-fault", Summary: "trials: one follower is paused or killed", run: runFollowerFault},
 	{
 		Name: "dead-witnesses", Summary: "trials: a shard's witnesses die, and then a follower is paused",
