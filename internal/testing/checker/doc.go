@@ -61,6 +61,8 @@
 //     links to all peers; to two followers; then all links, those to clients too, of a node that has
 //     just taken over from a dead one. Further bounds: Every shard is writable before the links heal.
 //   - cache-faults: A corrupt cache, a full disk, an unwritable cache directory.
+//   - successor-caches: An owner dies after its successor's cache was damaged, and after the successor
+//     returned with an old one. Then an account is erased. Further bounds: No cache keeps its record.
 //   - false-death: One, then three, paused replicas are declared dead and resume. Further bounds: They
 //     exit.
 //   - pair-death: An owner and a follower die silently. Further bounds: Writable in 5 s.

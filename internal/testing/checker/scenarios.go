@@ -49,6 +49,10 @@ var Scenarios = []Scenario{
 		Name: "cache-faults", Summary: "a corrupt, full or unwritable cache disk", configure: checkpointOften,
 		run: runCacheFaults,
 	},
+	{
+		Name: "successor-caches", Summary: "a successor's cache is damaged, stale, or has an account that is erased",
+		configure: checkpointAndEraseOften, run: runSuccessorCaches,
+	},
 	{Name: "false-death", Summary: "paused nodes are declared dead and resume", run: runFalseDeath},
 	{Name: "pair-death", Summary: "trials: an owner and a follower die silently", run: runPairDeath},
 	{

@@ -2,10 +2,8 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,24 +12,21 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
 )
 
 // putMarkedRecord stores a record that compression leaves as it is, and returns a part of its value.
 func (f *fixture) putMarkedRecord(account string) (marker []byte) {
-	value := make([]byte, 64<<10)
-	_, _ = rand.Read(value)
+	value, marker := testcluster.NewMarkedValue()
 	f.runCommand(string(value), "put", account, "c", "k", "-").expectSuccess()
-	return value[1000:1032]
+	return marker
 }
 
 // listCacheFiles returns the paths of a node's cache files that contain marker.
 func (f *fixture) listCacheFiles(id string, marker []byte) []string {
-	paths, err := filepath.Glob(filepath.Join(f.Nodes[f.FindNode(id)].CacheDirectory, "*"))
+	paths, err := testcluster.ListMarkedFiles(f.Nodes[f.FindNode(id)].CacheDirectory, marker)
 	requireSuccess(f.t, err)
-	return slices.DeleteFunc(paths, func(path string) bool {
-		content, _ := os.ReadFile(path)
-		return !bytes.Contains(content, marker)
-	})
+	return paths
 }
 
 func (f *fixture) waitForCache(id string, marker []byte, isCached bool) {

@@ -1,7 +1,9 @@
 package testcluster
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -61,4 +63,24 @@ func (c *Cluster) BlockCache(node int) (restore func()) {
 		return errors.Join(os.RemoveAll(directory), os.WriteFile(directory, nil, 0o400))
 	})
 	return func() { c.AbortOnError("unblock a cache", os.RemoveAll(directory)) }
+}
+
+// NewMarkedValue returns a value that compression leaves as it is, and a part of it for ListMarkedFiles.
+func NewMarkedValue() (value, marker []byte) {
+	value = make([]byte, 64<<10)
+	_, _ = rand.Read(value) // It never fails.
+	return value, value[1000:1032]
+}
+
+// ListMarkedFiles returns the paths of the files in a cache directory that contain marker.
+func ListMarkedFiles(directory string, marker []byte) (paths []string, _ error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		content, _ := os.ReadFile(path) // The node may have removed it.
+		if bytes.Contains(content, marker) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
 }

@@ -74,6 +74,9 @@ func (r *Recording) drawAccountName(prefix string, shard int) string {
 // IsAccount reports whether name belongs to a sequential client.
 func IsAccount(name string) bool { return strings.HasPrefix(name, accountPrefix) }
 
+// FormatProbeName returns the name of an account that a scenario may delete.
+func FormatProbeName(suffix string) string { return probePrefix + suffix }
+
 // IsProbe reports whether name belongs to a probe, which may be deleted.
 func IsProbe(name string) bool { return strings.HasPrefix(name, probePrefix) }
 
