@@ -52,3 +52,17 @@ func TestBacklogOfRecoveringShardIsBoundedOnlyOnOverloadedNode(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyAccountSendsItsOverdueCallsInOneTurn(t *testing.T) {
+	m := newModel(t)
+	var hot, others outcomes
+	m.submitWrites(30_000, newAccounts, true, &others)
+	m.submitWrites(1000, hotAccount, true, &hot)
+	m.submitWrites(30_000, newAccounts, true, &others)
+	for m.link.HasCalls() {
+		m.runStep(readsPerStep / 4)
+	}
+	if hot.successCount != 1000 || hot.maxStepCount > others.maxStepCount*2/3 {
+		t.Errorf("the hot account got %+v and the others %+v, expected the order of submission", hot, others)
+	}
+}

@@ -68,13 +68,22 @@ func (q *fairQueue) takeTurn(now time.Duration) *Call {
 		source = &q.overtaken
 	}
 	l := getFirstLane(source)
-	l.moveTo(&q.turns, now)
+	if !l.keepsTurn(now) {
+		l.moveTo(&q.turns, now)
+	}
 	return l.getFirstCall()
 }
 
 func getFirstLane(lanes *list.List) *lane { return lanes.Front().Value.(*lane) }
 
 func (l *lane) getFirstCall() *Call { return l.calls[0] }
+
+// keepsTurn lets a lane send all its overdue fail-fast calls. In the long queue of a failover, a busy account
+// would otherwise get one turn in seconds. Refusals bound the number of such calls.
+func (l *lane) keepsTurn(now time.Duration) bool {
+	call := l.getFirstCall()
+	return call.IsFailFast && call.state == queued && now-call.submittedAt > maxOverloadedWait
+}
 
 // isOvertaken exempts the calls whose queue is bounded in another way.
 func (l *lane) isOvertaken(now time.Duration) bool {
