@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -27,6 +28,10 @@ import (
 
 // PhaseNames are those of Main.
 const PhaseNames = aged.TrafficNames + ",kill,rolling-restart,drain,empty-disk,growth"
+
+// ballastBytes, which are never touched, space the generator's collections. One process takes the pages of a whole
+// cluster into a small heap, and each collection delays its calls by milliseconds, which count as latency.
+const ballastBytes = 512 << 20
 
 var cacheShares = map[string]float64{"all": testcluster.FullCacheShare, "third": 1.0 / 3}
 
@@ -81,6 +86,7 @@ func (m *Main) Measure(ctx context.Context, output io.Writer) (verdict.Result, e
 			return err
 		}
 		defer load.Close()
+		defer runtime.KeepAlive(make([]byte, ballastBytes))
 		phaseRunner{c, load, m.WarmUp}.measurePhase("cold-start", func() {})
 		reportFill()
 		for _, name := range m.Phases {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -60,6 +61,7 @@ func (r *Remote) Measure(ctx context.Context, output io.Writer) (_ verdict.Resul
 		return verdict.Result{}, err
 	}
 	defer load.Close()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	end := cmp.Or(r.StartAt, time.Now())
 	sleepUntilEnd := func() { testcluster.SleepFor(ctx, time.Until(end)) }
 	sleepUntilEnd()
