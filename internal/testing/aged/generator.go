@@ -3,6 +3,7 @@ package aged
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	requestTimeout = 20 * time.Second
 	// maxPendingCount bounds the goroutines of the reads, and those of the writes. A request beyond it fails unsent.
 	maxPendingCount = 100_000
+	// senderRate is the requests a second from which a load takes another sender.
+	senderRate = 10_000
 )
 
 // traffic is the load of the whole cluster.
@@ -37,10 +40,9 @@ type Load struct {
 	// ledgers is indexed by shard.
 	ledgers []*ledger
 
-	// Only the caller of sendLoad uses these.
-	random      *rand.Rand
-	firstKeyAt  time.Time
-	latestKeyAt time.Time
+	// firstKeyUs and latestKeyUs are the Unix times in this load's keys.
+	firstKeyUs  int64
+	latestKeyUs atomic.Int64
 
 	pending                             sync.WaitGroup
 	pendingReadCount, pendingWriteCount atomic.Int64
@@ -49,89 +51,111 @@ type Load struct {
 
 // sendLoad sends the part of t that belongs to its shards until ctx ends, and waits for the replies.
 func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
-	drawAccount := bench.NewZipfSampler(l.config.Shape.CountAccounts(), zipfExponent)
+	senderCount := min(1+int(t.rate*t.kinds.sumWeights()/senderRate), max(runtime.GOMAXPROCS(0)/4, 1))
+	t.rate /= float64(senderCount)
+	for range senderCount {
+		s := sender{l, rand.New(rand.NewPCG(rand.Uint64(), 0))}
+		l.pending.Go(func() { s.sendRequests(ctx, t, results) })
+	}
+	l.pending.Wait()
+}
+
+// sender starts requests as a Poisson process. The sum of several is one too, and a sender that waits for a busy
+// ledger or the collector then delays only its share.
+type sender struct {
+	*Load
+	random *rand.Rand
+}
+
+func (s sender) sendRequests(ctx context.Context, t traffic, results *recorder) {
+	drawAccount := bench.NewZipfSampler(s.config.Shape.CountAccounts(), zipfExponent)
 	if t.isUniform {
-		drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(l.config.Shape.CountAccounts())) }
+		drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(s.config.Shape.CountAccounts())) }
 	}
 	meanGap := float64(time.Second) / (t.rate * t.kinds.sumWeights())
 	for scheduledAt := results.startedAt; ctx.Err() == nil; {
-		gap := l.random.ExpFloat64() * meanGap / l.config.getRateFactor(scheduledAt)
+		gap := s.random.ExpFloat64() * meanGap / s.config.getRateFactor(scheduledAt)
 		scheduledAt = scheduledAt.Add(time.Duration(gap))
-		kind, accountIndex := t.kinds.draw(l.random), drawAccount(l.random)
+		kind, accountIndex := t.kinds.draw(s.random), drawAccount(s.random)
 		if kind == kindHistoryList || kind == kindHistoryGet {
-			accountIndex = l.drawAccountBySize()
+			accountIndex = s.drawAccountBySize()
 		}
-		shard := l.config.Shape.GetShard(accountIndex)
-		if !l.config.Part.Contains(shard) {
+		shard := s.config.Shape.GetShard(accountIndex)
+		if !s.config.Part.Contains(shard) {
 			continue
 		}
-		r := &request{Load: l, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard}
-		l.chooseTarget(r, &t.mix, l.config.Shape.GetAccount(accountIndex))
+		r := &request{Load: s.Load, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard}
+		s.chooseTarget(r, &t.mix, s.config.Shape.GetAccount(accountIndex))
 		// time.Sleep rounds up to a millisecond, which would count as latency.
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
 		r.interval = results.beginRequest(scheduledAt)
-		l.pending.Go(r.run)
+		s.pending.Go(r.run)
 	}
-	l.pending.Wait()
 }
 
-func (l *Load) chooseTarget(r *request, m *mix, account dataset.Account) {
-	kind := dataset.DrawKind(l.random)
+func (s sender) chooseTarget(r *request, m *mix, account dataset.Account) {
+	kind := dataset.DrawKind(s.random)
 	switch r.kind {
 	case kindList:
-		kind = m.listCollections.draw(l.random)
+		kind = m.listCollections.draw(s.random)
 	case kindRecentGet:
-		kind = m.recentCollections.draw(l.random)
+		kind = m.recentCollections.draw(s.random)
 	case kindAbsentGet:
-		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[l.random.IntN(2)]
+		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[s.random.IntN(2)]
 	}
-	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), l.ledgers[r.shard]
+	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), s.ledgers[r.shard]
 	c := &r.collection
-	r.key = c.GetKey(l.random.IntN(c.RecordCount))
-	if r.kind == kindDelete && !l.chooseDeletion(r) {
+	r.key = c.GetKey(s.random.IntN(c.RecordCount))
+	if r.kind == kindDelete && !s.chooseDeletion(r) {
 		r.kind = kindCreate
 	}
 	switch r.kind {
 	case kindPut, kindCreate:
-		r.written = r.ledger.beginCreate(c, l.drawNewKey(r))
+		r.written = r.ledger.beginCreate(c, s.drawNewKey(r))
 	case kindList:
-		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(l.random)
-		r.hasNextPage = l.random.Float64() < m.nextPageRatio
+		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(s.random)
+		r.hasNextPage = s.random.Float64() < m.nextPageRatio
 	case kindHistoryList:
-		r.pageLimit = m.pageLimits.draw(l.random)
+		r.pageLimit = m.pageLimits.draw(s.random)
 	case kindRecentGet:
-		r.key = r.ledger.drawHighKey(c, recentCount, l.random)
+		r.key = r.ledger.drawHighKey(c, recentCount, s.random)
 	case kindAbsentGet:
-		r.key = l.drawNewKey(r)
+		r.key = s.drawNewKey(r)
 	}
 }
 
 // chooseDeletion falls back on this load's own records, since a busy account soon has no aged one left to delete.
-func (l *Load) chooseDeletion(r *request) (isFound bool) {
+func (s sender) chooseDeletion(r *request) (isFound bool) {
 	r.written, isFound = r.ledger.beginDelete(&r.collection, r.key)
 	if !isFound {
-		age := time.Duration(l.random.Int64N(int64(l.latestKeyAt.Sub(l.firstKeyAt)) + 1))
-		r.written, isFound = r.ledger.beginDelete(&r.collection, r.collection.NewKey(l.latestKeyAt.Add(-age)))
+		keyUs := s.firstKeyUs + s.random.Int64N(s.latestKeyUs.Load()-s.firstKeyUs+1)
+		r.written, isFound = r.ledger.beginDelete(&r.collection, r.collection.NewKey(time.UnixMicro(keyUs)))
 	}
 	r.written.DeleteScheduledUs = r.scheduledAt.UnixMicro()
 	return isFound
 }
 
 // drawNewKey never returns a key twice.
-func (l *Load) drawNewKey(r *request) dataset.Key {
-	l.latestKeyAt = time.UnixMicro(max(l.latestKeyAt.UnixMicro()+1, r.scheduledAt.UnixMicro()))
-	return r.collection.NewKey(l.latestKeyAt)
+func (s sender) drawNewKey(r *request) dataset.Key {
+	for {
+		latestUs := s.latestKeyUs.Load()
+		keyUs := max(latestUs+1, r.scheduledAt.UnixMicro())
+		isDrawn := s.latestKeyUs.CompareAndSwap(latestUs, keyUs)
+		if isDrawn {
+			return r.collection.NewKey(time.UnixMicro(keyUs))
+		}
+	}
 }
 
 // drawAccountBySize makes all records about equally likely.
-func (l *Load) drawAccountBySize() uint32 {
+func (s sender) drawAccountBySize() uint32 {
 	// maxWeight bounds the mean number of draws, to about 25.
-	maxWeight := 20 * float64(l.config.Shape.Records)
+	maxWeight := 20 * float64(s.config.Shape.Records)
 	for {
-		index := l.random.Uint32N(uint32(l.config.Shape.CountAccounts()))
-		if l.random.Float64()*maxWeight < l.config.Shape.GetAccount(index).Weight {
+		index := s.random.Uint32N(uint32(s.config.Shape.CountAccounts()))
+		if s.random.Float64()*maxWeight < s.config.Shape.GetAccount(index).Weight {
 			return index
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -73,8 +72,8 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now().Truncate(time.Microsecond)
-	l := &Load{config: config, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), firstKeyAt: now, latestKeyAt: now}
+	l := &Load{config: config, firstKeyUs: time.Now().UnixMicro()}
+	l.latestKeyUs.Store(l.firstKeyUs)
 	for range config.Shape.CountShards() {
 		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))
 	}
