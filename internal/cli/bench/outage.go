@@ -19,8 +19,6 @@ const (
 	// succeeds. So probes add little to an outage or an overload, and still find its end at once.
 	probeTickInterval = 20 * time.Millisecond
 	probesPerSuccess  = 2
-	// A shard that has accepted a write is probed without those limits for unqueuedProbeDuration.
-	unqueuedProbeDuration = time.Second
 )
 
 // outageTracker measures outages that contain a failed write. Most accounts are written too rarely
@@ -92,16 +90,12 @@ func (t *outageTracker) recordFailure(account string, failure WriteOutcome) {
 // probeAccount returns an error only if the run ends first.
 func (t *outageTracker) probeAccount(account string, failure *WriteOutcome) (record.Position, error) {
 	operations := []client.Operation{{Collection: probeCollection, Key: "probe", Value: []byte("probe")}}
-	var acknowledgedAt time.Time
 	for {
-		if time.Since(acknowledgedAt) > unqueuedProbeDuration {
-			select {
-			case <-t.ticks:
-			case <-t.credits:
-			case <-t.acknowledged[failure.Shard]:
-				acknowledgedAt = time.Now()
-			case <-t.ctx.Done():
-			}
+		select {
+		case <-t.ticks:
+		case <-t.credits:
+		case <-t.acknowledged[failure.Shard]:
+		case <-t.ctx.Done():
 		}
 		ctx, cancel := context.WithTimeout(t.ctx, t.config.Timeout)
 		revision, err := t.target.Write(ctx, client.Write{Account: account, Operations: operations})
