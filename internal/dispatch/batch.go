@@ -7,6 +7,9 @@ const (
 	// bounds. Unlike a mean, that latency includes neither the bucket nor this delay.
 	minBatchInterval, maxBatchInterval = time.Millisecond, 8 * time.Millisecond
 	samplePeriod                       = 100 * time.Millisecond
+	// A batch lasts minBatchInterval less than that, since so much of a call is spent in busy nodes and not on the
+	// network, but at least minHoldTime. See journal/read-latency.md.
+	minHoldTime = 250 * time.Microsecond
 	// Up to fewCallsCount outstanding calls, a batch takes only half of them, since more would save little.
 	fewCallsCount = 8
 	// Beyond maxBatchBytes on one connection, a larger write saves nothing.
@@ -104,9 +107,9 @@ func (d *Dispatcher) maybeEndBatch() {
 	}
 	b.targetCount = max(min(targetCount, 2*b.callCount), b.targetCount*7/8)
 	b.links, b.callCount, b.peakCount = b.links[:0], 0, 0
-	b.endsAt = d.now + minBatchInterval
+	b.endsAt = d.now + minHoldTime
 	if b.isDense {
-		b.endsAt = max(b.endsAt, d.now+b.interval)
+		b.endsAt = max(b.endsAt, d.now+b.interval-minBatchInterval)
 	}
 }
 

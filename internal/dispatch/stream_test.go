@@ -52,7 +52,7 @@ func TestBatchesFollowTheCallers(t *testing.T) {
 	}
 	m := newModel(t)
 	r := runBatches(m, batchRoundTrip, func(int) int { return 1 })
-	if r.writeCount > r.finishedCount/50 || r.longestCall > minBatchInterval+batchRoundTrip {
+	if r.writeCount > r.finishedCount/20 || r.longestCall > minHoldTime+batchRoundTrip {
 		t.Errorf("%d calls at a fixed rate took %d writes, and up to %v", r.finishedCount, r.writeCount, r.longestCall)
 	}
 	r = runBatches(m, batchRoundTrip, func(pendingCount int) int { return 1 - pendingCount })

@@ -16,7 +16,7 @@ const (
 	// the first, and a node's share of the spike is above the second.
 	minBusyFrameRate, maxBusyFrameRate = 10_000, 24_000
 	// The full delay is the network's round trip, within these bounds.
-	minFullBatchDelay, maxFullBatchDelay = 500 * time.Microsecond, 2 * time.Millisecond
+	minFullBatchDelay, maxFullBatchDelay = 250 * time.Microsecond, 2 * time.Millisecond
 	rateWindow                           = 10 * time.Millisecond
 	// A sample moves an average by 1/smoothingDivisor of their difference.
 	smoothingDivisor = 4

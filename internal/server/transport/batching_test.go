@@ -13,9 +13,9 @@ func TestBatchDelayFollowsFrameRateAndRoundTrip(t *testing.T) {
 		roundTrip, expected time.Duration
 	}{
 		{100, 0, 0},
-		{1_000_000, 50 * time.Microsecond, 500 * time.Microsecond},
+		{1_000_000, 50 * time.Microsecond, 250 * time.Microsecond},
 		{minBusyFrameRate, 0, 0},
-		{(minBusyFrameRate + maxBusyFrameRate) / 2, 0, 250 * time.Microsecond},
+		{(minBusyFrameRate + maxBusyFrameRate) / 2, 0, 125 * time.Microsecond},
 		{maxBusyFrameRate, 1500 * time.Microsecond, 1500 * time.Microsecond},
 		{maxBusyFrameRate, 80 * time.Millisecond, 2 * time.Millisecond},
 	} {
