@@ -27,7 +27,7 @@ Twelve nodes on 32 quiet vCPUs, 250 B, two reads a write, three alternating runs
 | 108,000 | 113, 106, 103 | 2.2, 2.0, 1.3 | 37, 33, 36 | 5.5, 5.2, 5.3 |
 | 300,000 | 42, 34, 32 | 33, 6.0, 5.7 | 25, 24, 25 | 12, 11, 11 |
 
-So 1 ms saves 70% of the CPU and doubles the p99. Latency ranks above CPU, so the least delay is 0.5 ms.
+So 1 ms saves 70% of the CPU and doubles the p99. Latency ranks above CPU, so the least delay was 0.5 ms, and is [now 0.25](read-latency.md).
 
 **The cost.** A node cannot tell a busy open-loop load from a small pool of callers that each await their reply. Such a pool gets the longer latency, and so a lower rate, once it passes about
 4,000 calls a second on one node. `--batch-delay 1us` turns the delay off.

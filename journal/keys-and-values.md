@@ -112,4 +112,4 @@ Finalizing a cluster of that size under load, with disk for everything, rewrote 
 
 `--evict-page-cache --accounts-per-node 2000 --memory-limit 256MiB`, with six nodes, the bucket and the load on 12 shared cores. At the normal rate, reads had a p99 of 4.0 ms and
 writes of 3.8. **The uniform spike saturated those cores**: 480 µs for a write and its reads against 223 without eviction, and a read p99 of 864 ms against 76. An earlier run
-on a busier machine had 4.6 s. The event loop used 43% of a core. A read that misses repeats its work in a task, which allocates and caches every block.
+on a busier machine had 4.6 s. The event loop used 43% of a core. A read that misses repeats its work in a task, which allocates and caches every block. [Read latency](read-latency.md) has the causes.
