@@ -75,7 +75,7 @@ only with each other. No other account's write failed.
 | 9,000 writes/s, and the owner is paused for 14 s | 93%; 98, 99% | 490; 364, 194 |
 
 - The first row had 18% while writes could use a quarter of the followers' memory, all of it as a reserve. A third of the memtables' size for checkpoints, instead of a quarter, gained nothing.
-- The second row's loss is not explained. A client of `423436e` got 9,400 a second from the new node.
+- The second row's loss was [explained and fixed later](overload-tails.md). A client of `423436e` got 9,400 a second from the new node.
 - A flood whose queue ran empty for a moment was granted a new burst. Keeping its flow for 0.5 s lowered the third row's median from 665 to 115 ms.
 
 ## Three times the rate
