@@ -53,3 +53,14 @@ The only running node of a feed is a replica of every shard. Seconds after its s
 to a half of a core, and needs about 10 to 15 s for their logs. The profile is flat. The client's backlog then drains, and new fail-fast
 calls are refused meanwhile. Two things were not tried: lower credit on all nodes while any recovers, and serving unconditional writes before
 the old part of a log has arrived.
+
+Later runs on a less busy machine, with the longest outage of the background and of a sequential client, in seconds. None of these changes is kept.
+
+| Change | Runs |
+|---|---|
+| None | 29; 13.5 |
+| `--batch-delay 2ms` | 11.5; 12.4 and 14.8; 13.5 |
+| Refused calls count against the backlog's allowance, so that new calls cannot fill it | 7.6; 9.2 and 16.5; 12.1 |
+| That, and retries go to the front of the queue; four clusters at once, each with a sixth less throughput | 18 to 31; 12.9 to 19.5 |
+
+With 10,000 writes/s alone, after 35 s at 25,000, one run of the unchanged build had an outage of 17.3 s.

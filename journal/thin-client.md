@@ -99,3 +99,9 @@ These are the values to tune, without buffer sizes and batching.
 | Before | 41 | 15 in `window.go`, 11 for five backoffs, 4 for the retry budget and queue, 6 in `monitor.go`, 5 for routes |
 | Client | 19 | `suspicionDelay`, `pingDelay`, `SilenceTimeout`, `minUploadBytesPerSecond`, `searchPauseFactor`, `promptReplyTimeout`, `backoffDivisor`, `minBackoff`, `maxBackoff`, `retryTokenInterval`, `tokensPerAcceptedRetry`, `maxRetryTokenCount`, `burstDuration`, `backlogDrainDivisor`, `maxBacklogAge`, `maxBucketBacklogCost`, `overtakenInterval`, `fixedWindowBytes`, 64 paused accounts |
 | Node | 10 | `callCostBytes`, `creditInterval`, `overloadedPoolBytes`, `maxShareBytes`, `minWindowBytes`, `grantBytes`, `poolGrowthInterval`, `poolShrinkFactor`, `maxPressure`, `retainedRoutesCount` |
+
+## A retry budget that never refilled
+
+On 60 machines the hottest account's reads stayed at exactly 40 a second for minutes after its node had stopped refusing them. New calls queue behind an account's
+retries, and each token went to the oldest call, which expired before its reply and so earned no further token. A call that is about to expire now yields to later ones
+of its account. We did not refill the budget for an expired attempt instead, because a node that still refuses would then get every call once.

@@ -76,11 +76,17 @@ type outcomes struct {
 }
 
 func (m *model) submitWrite(accountHash uint64, isFailFast bool, onFinish func(*Call)) *Call {
+	return m.submitWriteUntil(Never, accountHash, isFailFast, onFinish)
+}
+
+func (m *model) submitWriteUntil(
+	deadline time.Duration, accountHash uint64, isFailFast bool, onFinish func(*Call),
+) *Call {
 	id := m.newRequestID()
 	frame := binary.LittleEndian.AppendUint64(append(wire.BeginRequest(nil, wire.FrameWrite, 0), id[:]...), accountHash)
 	call := &Call{Request: Request{
 		Frame: wire.EndFrame(frame, 0), ShardHash: accountHash<<16 | accountHash&1,
-		Deadline: Never, DriverState: onFinish,
+		Deadline: deadline, DriverState: onFinish,
 		IsMutation: true, HasGeneratedID: true, IsFailFast: isFailFast, IsBounded: true,
 	}}
 	m.Submit(call)

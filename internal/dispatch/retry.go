@@ -171,10 +171,21 @@ func (l *Link) releaseRetries() {
 	for _, budget := range l.budgets {
 		budget.emptyAt = max(budget.emptyAt, d.now-maxRetryTokenCount*retryTokenInterval)
 		for !budget.calls.isEmpty() && d.isDue(budget.emptyAt+retryTokenInterval) {
+			call := budget.calls.takeTurn(d.now)
+			if calls := call.lane.calls; call.isExpiring(d.now) && !calls[len(calls)-1].isExpiring(d.now) {
+				// It would not live to refill the budget, and by the next token neither would the next call.
+				l.setState(call, backingOff)
+				continue
+			}
 			budget.emptyAt += retryTokenInterval
-			l.enqueue(budget.calls.takeTurn(d.now))
+			l.enqueue(call)
 		}
 	}
+}
+
+// isExpiring reports whether a call has waited for most of its time, and has less left than a node may queue it.
+func (call *Call) isExpiring(now time.Duration) bool {
+	return call.Deadline-now < min((now-call.submittedAt)/backoffDivisor, pingDelay)
 }
 
 // refillAfterRetry takes the reply to a call that has been refused before.

@@ -139,3 +139,34 @@ func TestRequestIDIsRenewedOnlyIfOldAndUnused(t *testing.T) {
 		t.Error("the ID was renewed after an ambiguous attempt")
 	}
 }
+
+func TestAccountRecoversFromRefusalsThatOutlastItsDeadlines(t *testing.T) {
+	const callsPerStep, timeout = 20, 5 * time.Second
+	for _, roundTripStepCount := range []int{3, 15} {
+		m, successCount := newModel(t), 0
+		refusal := record.NewRefusal(record.CodeUnavailable, record.CauseAccount, 10*stepDuration, "refused")
+		m.decide = func(uint64) (int, *record.Error) { return roundTripStepCount, refusal }
+		countSuccess := func(call *Call) {
+			if call.Failure == nil && m.now-call.submittedAt < maxBackoff {
+				successCount++
+			}
+		}
+		runLoad := func(duration time.Duration) {
+			for range duration / stepDuration {
+				for range callsPerStep {
+					m.submitWriteUntil(m.now+timeout, hotAccount, false, countSuccess)
+				}
+				m.runSteps(1)
+			}
+		}
+		runLoad(2 * timeout)
+		refusal = nil
+		runLoad(3 * time.Second)
+		successCount = 0
+		runLoad(time.Second)
+		if expected := callsPerStep * int(time.Second/stepDuration); successCount < expected {
+			t.Errorf("with a round trip of %d steps, %d calls a second succeed promptly, expected %d",
+				roundTripStepCount, successCount, expected)
+		}
+	}
+}
