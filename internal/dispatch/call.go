@@ -103,6 +103,9 @@ type Call struct {
 type attempt struct {
 	callID                            uint64
 	totalCount, totalCost, totalBytes int64
+	// answeredCost is the totalCost that the node had answered at sentAt.
+	answeredCost int64
+	sentAt       time.Duration
 }
 
 // isRouted reports whether the call goes to the owner of a shard.

@@ -68,10 +68,15 @@ func (q *fairQueue) takeTurn(now time.Duration) *Call {
 		source = &q.overtaken
 	}
 	l := getFirstLane(source)
-	if !l.keepsTurn(now) {
+	call := l.getFirstCall()
+	switch {
+	case call.isOvertaken(now - call.submittedAt):
+		// Among the new lanes, one account's backlog would take all the turns that they leave.
+		l.moveTo(&q.overtaken, now)
+	case !l.keepsTurn(now):
 		l.moveTo(&q.turns, now)
 	}
-	return l.getFirstCall()
+	return call
 }
 
 func getFirstLane(lanes *list.List) *lane { return lanes.Front().Value.(*lane) }
@@ -85,10 +90,13 @@ func (l *lane) keepsTurn(now time.Duration) bool {
 	return call.IsFailFast && call.state == queued && now-call.submittedAt > maxOverloadedWait
 }
 
-// isOvertaken exempts the calls whose queue is bounded in another way.
 func (l *lane) isOvertaken(now time.Duration) bool {
-	call := l.getFirstCall()
-	return now-l.queuedAt > burstDuration && !call.IsFailFast && !call.isBacklog
+	return l.getFirstCall().isOvertaken(now - l.queuedAt)
+}
+
+// isOvertaken exempts the calls whose queue is bounded in another way.
+func (call *Call) isOvertaken(waitTime time.Duration) bool {
+	return waitTime > burstDuration && !call.IsFailFast && !call.isBacklog
 }
 
 func (l *lane) moveTo(target *list.List, now time.Duration) {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -13,6 +14,8 @@ const (
 	fixedWindowBytes = 1 << 20
 	// A call ID has the attempt's number on its connection above the index of its slot.
 	slotIndexBits = 26
+	// A round trip beyond maxNetworkRoundTrip is attributed to queues.
+	maxNetworkRoundTrip = 250 * time.Millisecond
 )
 
 // stream is the state of a link's current connection.
@@ -26,6 +29,9 @@ type stream struct {
 	overloadedSince  time.Duration
 	// last is the newest attempt, and answered the newest that has a reply.
 	last, answered attempt
+	// transitCost is what the node has recently answered in minRoundTrip, which is 0 before the first reply.
+	transitCost  int64
+	minRoundTrip time.Duration
 	// output has the frames that the driver has not taken.
 	output                 []byte
 	isInBatch, isOutputDue bool
@@ -84,6 +90,7 @@ func (l *Link) transmit(call *Call) {
 		l.last.callID |= wire.TimedCallFlag
 		call.Timing.Queued = d.now - call.submittedAt
 	}
+	l.last.answeredCost, l.last.sentAt = l.answered.totalCost, d.now
 	call.attempt = l.last
 	l.setState(call, sent)
 	start := len(l.output)
@@ -144,11 +151,11 @@ func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error)
 		_, l.timing, err = wire.ParseTiming(payload)
 	case wire.FrameCredit:
 		number, err = wire.ParseNumberFrame(payload)
-		l.creditLimit = int64(number)
+		l.creditLimit = int64(number) + l.transitCost
 		if !l.isNodeOverloaded {
 			l.overloadedSince = l.dispatcher.now
 		}
-		l.isNodeOverloaded = wire.IsOverloadCredit(l.creditLimit)
+		l.isNodeOverloaded = wire.IsOverloadCredit(int64(number))
 	case wire.FrameMapVersion:
 		number, err = wire.ParseNumberFrame(payload)
 		l.dispatcher.handleAnnouncement(l, number)
@@ -174,6 +181,7 @@ func (l *Link) handleReply(payload []byte) error {
 		return nil
 	}
 	l.recordAnswer(call.attempt)
+	l.updateTransitCost(call.attempt)
 	l.setState(call, detached)
 	if call.IsTimed {
 		timing.Queued += call.Timing.Queued
@@ -203,6 +211,16 @@ func (l *Link) findSentCall(callID uint64) *Call {
 		return call
 	}
 	return nil
+}
+
+// updateTransitCost takes an attempt that has just been answered. A grant is a round trip old when the calls
+// that it permits arrive, so transitCost more of them wait in no socket. Without that, an overloaded node's
+// equal windows would starve its distant clients. See journal/overload-tails.md.
+func (l *Link) updateTransitCost(answered attempt) {
+	roundTrip := max(l.dispatcher.now-answered.sentAt, time.Nanosecond)
+	l.minRoundTrip = min(roundTrip, cmp.Or(l.minRoundTrip, maxNetworkRoundTrip))
+	answeredCost := l.answered.totalCost - answered.answeredCost
+	l.transitCost = int64(float64(answeredCost) * float64(l.minRoundTrip) / float64(roundTrip))
 }
 
 // recordAnswer notes that the node has read all frames up to an attempt, since it reads them in order.

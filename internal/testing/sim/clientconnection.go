@@ -19,6 +19,8 @@ type ClientTraffic struct {
 	FrameTime, KiBTime time.Duration
 	// Delay is added to each direction.
 	Delay time.Duration
+	// BytesPerSecond, unless 0, limits what each process sends to all its clients.
+	BytesPerSecond int
 	// DataBytes counts writes, queries and their results, and ControlBytes all other frames, refusals included.
 	DataBytes, ControlBytes int
 	// RefusalCount counts the replies that a client may retry.
@@ -33,6 +35,7 @@ type clientConnection struct {
 	process           *Process
 	session           *sessions.Session
 	requests, replies pipe
+	unsent            replyQueue
 	// attempts has the writes and queries that the process has read and not answered, by call ID, and nil
 	// for other requests.
 	attempts map[uint64]*attempt
@@ -41,8 +44,9 @@ type clientConnection struct {
 
 // pipe is one direction of a clientConnection.
 type pipe struct {
-	cluster  *Cluster
-	from, to *Node
+	cluster    *Cluster
+	extraDelay time.Duration
+	from, to   *Node
 	// receive takes the next chunk, which is nil at the end, or else returns how much later it can.
 	receive   func(data []byte) time.Duration
 	queue     []chunk
@@ -52,7 +56,7 @@ type pipe struct {
 }
 
 func (p *pipe) send(data []byte) {
-	delay := p.cluster.ClientTraffic.Delay + p.cluster.drawNetworkDelay()
+	delay := p.cluster.ClientTraffic.Delay + p.extraDelay + p.cluster.drawNetworkDelay()
 	p.queue = append(p.queue, chunk{data, max(p.cluster.now, p.stalledUntil) + delay})
 	if !p.isPumping {
 		p.isPumping = true
@@ -96,6 +100,7 @@ func (cc *clientConnection) dial(deadline time.Duration) {
 		cc.process, p.clients = p, append(p.clients, cc)
 		cc.requests = pipe{cluster: c, from: home, to: p.Node, receive: cc.newRequestReader()}
 		cc.replies = pipe{cluster: c, from: p.Node, to: home, receive: cc.receiveReplies}
+		cc.requests.extraDelay, cc.replies.extraDelay = cc.client.Delay, cc.client.Delay
 		cc.client.getDispatcher()
 		cc.link.HandleConnected(cc.client.MinorVersion)
 		p.handle(func() { cc.session = p.Core.HandleClientOpen(cc, cc.client.MinorVersion) })
@@ -179,6 +184,8 @@ func (cc *clientConnection) newRequestReader() func([]byte) time.Duration {
 		case frame == nil:
 			p.clients = slices.DeleteFunc(p.clients, func(other *clientConnection) bool { return other == cc })
 			p.handle(func() { p.Core.HandleClientClose(cc) })
+		case cc.Backlog() >= pauseBacklogBytes:
+			return time.Millisecond
 		case c.ClientTraffic.FrameTime > 0 && !hasTurn:
 			hasTurn = true
 			p.addWork(c.ClientTraffic.FrameTime)
@@ -209,7 +216,7 @@ func (cc *clientConnection) handleRequest(frameType wire.FrameType, payload []by
 
 func (cc *clientConnection) Buffer() []byte { return nil }
 
-func (cc *clientConnection) Backlog() int { return 0 }
+func (cc *clientConnection) Backlog() int { return cc.unsent.sizeBytes }
 
 func (cc *clientConnection) Commit(data []byte) {
 	c, p := cc.client.cluster, cc.process
@@ -220,7 +227,14 @@ func (cc *clientConnection) Commit(data []byte) {
 			cc.observeReply(frame)
 		}
 	}
-	cc.replies.send(bytes.Clone(data))
+	if c.ClientTraffic.BytesPerSecond == 0 {
+		cc.replies.send(bytes.Clone(data))
+		return
+	}
+	cc.unsent.push(bytes.Clone(data))
+	if !cc.unsent.isSending {
+		cc.sendQueuedReplies()
+	}
 }
 
 func (cc *clientConnection) observeReply(frame []byte) {

@@ -15,6 +15,8 @@ type Client struct {
 	IsFailFast bool
 	// MinorVersion is that of later connections.
 	MinorVersion int
+	// Delay is added to each direction of later connections.
+	Delay time.Duration
 
 	cluster    *Cluster
 	home       *Node

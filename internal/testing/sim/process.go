@@ -87,6 +87,8 @@ type Process struct {
 	clients []*clientConnection
 	// busyUntil is when the process has done the work of ClientTraffic so far. It was last idle at busySince.
 	busySince, busyUntil time.Duration
+	// sendingUntil is when the link to the clients is free again.
+	sendingUntil time.Duration
 }
 
 // String returns the node ID and the number of the start, like "n3.2".
