@@ -105,3 +105,24 @@ for 0.75 s. A profile divides the extra work mostly among touching new memory, t
 
 The early dial takes the handshake out of 4% of the calls, but shows no gain in the p99. The second row helps only shards that have never had a checkpoint.
 Not tried: a bound on the planned moves in one map, at the price of more maps.
+
+## A hot account and a distant client
+
+On separate machines, a hot account's pages filled its node's link, and one client's writes of other accounts to that node waited for the whole spike, 23 s.
+`TestHotAccountStarvesNoOtherAccountOfDistantClient` simulates 8 s of that, with round trips of 20 to 150 ms. A full link alone delayed no such write by over 0.5 s.
+They starved once the node's processor was saturated too, for two reasons:
+
+- **An overloaded node grants about equal windows**, so a client's rate fell with its round trip. The client now adds to each grant what the node answers in
+  the connection's shortest round trip, of at most 250 ms. That much is in transit, and waits in no socket.
+- **The hot account took seven of eight turns** once the other lanes were overtaken, because each turn made its lane new again. A lane whose call has waited
+  for over 100 ms now returns to the overtaken ones.
+
+| Longest write of another account, s | The three near clients | The distant client |
+|---|---|---|
+| Before | 3.1 | 6.6 |
+| Only the turns | 3.0 | 7.2 |
+| Only the grants | 3.9 | 1.9 |
+| **Both** | 2.3 | 2.0 |
+
+With both, four other seeds gave at most 2.6 s, and a spike of 20 s gave 2.3. Simulated fail-fast clients at three times the capacity and a round trip of 80 ms
+keep their p99 of 245 ms. **Not confirmed on separate machines**: that run did not record whether the node's event loop was saturated.
