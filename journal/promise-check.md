@@ -1,5 +1,68 @@
 # Independent promise check
 
+Each check was made by a model that wrote none of the product. [Earlier checks](#earlier-checks) used a tool of their own, which is now part of `qshard-check`.
+
+## Sixty nodes, through an upgrade
+
+### Method
+
+Sixty virtual machines of 4 cores are in six racks on three feeds, with 4,096 shards, TLS and tokens. Twelve more hold the stand-in, with its default latency and limits. Eighteen of 8 cores each run
+`qshard-check record --aged --rate 60000 --consumers 4 --probes 8 --bridge ...` for a part of the shards, and then `audit --segments ...` without `--quick`. Traffic crosses user-space tunnels,
+the least round trip is 3 ms, and some machines lose a quarter of their processor time to other tenants.
+
+- **Data:** 600,000 aged accounts in the format of `423436e`.
+- **Load:** 60,000 writes/s of about 250 B, each with two reads of the social mix, by Zipf. The hottest account has 4,100 writes and 8,200 reads a second, all from one client.
+  Conflicting and sequential clients add about 13,000 writes/s through Go, TypeScript, HTTP and straight to present and former owners.
+- **Flags:** `--memory-limit 7GiB --erasure-delay 3m --checkpoint-age 90s`. The last two let erasures end within the run, and make logs shorter than by default.
+- **The GET limit is lifted until four racks are upgraded.** In a rehearsal `423436e` failed 6.5% of this mix's reads under the limit, before any fault. A second model checked that decision.
+
+| Second | Event |
+|---|---|
+| 30 to 280 | Every 50 s the ten nodes of one rack get SIGTERM together, and start the new binary |
+| 330 | `finalize-upgrade`, which rewrites all tables |
+| 420 to 460 | The spike, 180,000 writes/s. The controller falls silent at 445, and restarts with an empty disk 20 s later |
+| 490; 515 | PUTs take 2 s, for 20 s; the bucket answers nothing, for 15 s |
+| 555 to 585 | An owner is paused. Five nodes of five racks fall silent 10 s later, with the bucket limited to 300 PUTs and 500 GETs a second. The owner resumes 2 s after that. The five restart with empty disks |
+| 635 to 655 | The 20 nodes of one feed are stopped and lose all packets, are killed, and restart with empty disks |
+| 715; 750; 785 | Partitions of 20 s: 20 nodes, one node and the rest, all with the bucket and the clients; two racks apart; two nodes cannot send to 20 |
+| 820 | All nodes are stopped under load. They are killed, and start with empty disks, 5 s later |
+
+The 144 accounts are deleted between seconds 230 and 620, and the stand-ins' and caches' files are searched for their markers at 810. The 144 rollbacks are spread over the whole run.
+
+### What the audit could not see
+
+| Promise | Now |
+|---|---|
+| A flush within 5 s. Only the last 5 s before the power cut were tested | `record-segments` gives each PUT's commit time, against every write of the sequential clients |
+| A flushed write survives anything. Its loss was permitted within 5 s of a power cut | Checked for the same writes |
+| P3. An acknowledgement without peers or bucket showed only if the write was then lost | An isolated node may give no definite reply. No write may be acknowledged 5 s into an outage of the bucket |
+| The spike | `--spike-start` and `--spike-end` |
+| No crash; the memory limit; erased bytes are gone | Outside the audit: exit codes, peak resident memory, and the search for markers |
+
+`TestCheckReportsEachCorruption` has a case for each of the first three. I also reviewed three earlier corrections of the checker around lost rejections and timed-out searches.
+Each applies only where a loss is both permitted and reported, and a second timeout is still a violation.
+
+### Rehearsals
+
+1. **One machine**, 12 nodes, 300 writes/s, no partitions. The only violations were answers of the node that the list of faults called isolated, which shows that this check can fail.
+2. **Twelve machines** (`49f0690`), with 20 s for each rack and the GET limit throughout. It gave **no verdict**: my script started two nodes before the killed process had freed its port,
+   so shards rightly waited for them. Calls failed under `423436e` from the start, until three racks were upgraded. The spike came 15 s after the finalization, whose rewrite saturated the three stand-ins.
+   In it, about one node's share of one client's writes waited for 23 s, while two other clients' p99.9 was under 5 s.
+
+### Run K
+
+**On `1c758cf`, 5 of 18 audits failed. None found lost data or a wrong answer.**
+
+1. **The hottest account's reads were locked at 40 a second**, of 8,200, at the normal load and for minutes, while its node refused nothing. That is the rate of the Go client's retry budget: each token went to
+   a call that expired before its reply. 75% of that generator's reads failed. Its writes waited 15 to 20 s in 134 seconds of the run, under `423436e` and again after the bucket's outage and the first partition.
+   The audit bounds no read's wait, so only the latency report and `qshard top` showed the lock.
+2. **At the spike, two slow generators each starved on one node**, with 234 violations and 25,500 failed writes, also of ordinary accounts. Those nodes used half of their processors.
+   The same shards' sequential clients waited under 5 s.
+3. **At the spike, writes to one more busy shard waited 15 to 20 s**: 37 violations and 6,900 failed writes.
+4. **One erasure of 144 was confirmed after 186 s of 180.** Its account was deleted 10 s before the bucket's outage of 15 s. The guarantee requires a working bucket, but the audit deducts nothing, and I left it so.
+
+## Earlier checks
+
 I am a model, and wrote none of the product. I listed the promises of the brief and the documents, and checked them on separate virtual
 machines with `internal/testing/promisecheck`.
 
@@ -16,7 +79,7 @@ machines with `internal/testing/promisecheck`.
 | I | `794ef19` | 9 of 2 cores | Faults | 632,580 | None |
 | J | `8d63aa9` | 6 of 1 core | Faults | 134,773 | None |
 
-## Method
+### Their method
 
 Nodes have 4 cores and 68 shards each, in six racks, with TLS and tokens. The stand-in has its default latency, and limits in proportion to the nodes.
 Traffic crosses user-space tunnels on the same cores, and processors differ by up to a factor of two.
@@ -39,7 +102,7 @@ promisecheck audit --endpoint $RESTORED_NODES --backup-start $TIME audited resto
 promisecheck check restored faults.json --erasure-deadline 3m                                       # faults.go defines the file
 ```
 
-## Schedules
+### Schedules
 
 [The hour](separate-machines.md#an-hour-on-aged-data) has default flags. The fault schedule takes 10 minutes, with `--erasure-delay 3m --checkpoint-age 90s --declare-dead-after 30s`.
 A silent death is SIGSTOP, and after about 20 s SIGKILL and a restart. An interrupted backup, two complete ones into another store, a restore and `verify` run
@@ -66,7 +129,7 @@ beside the faults, and three further nodes serve the copy.
 
 Over the first eight rows, the longest outage that the open-loop load saw was 5.5, 5.6 and 5.7 s.
 
-## Promises
+### Promises
 
 | Promise | Result in D to G |
 |---|---|
@@ -90,7 +153,7 @@ Over the first eight rows, the longest outage that the open-loop load saw was 5.
 | A node stays within `--memory-limit` | **1,035 of 1,024 MiB on one node of D**, and 1,024 in E. At most 9.6 of 11.8 GiB in F |
 | Brief: a post is saved in under 20 ms | **Missed at the tail** on these machines: without faults, 8.6 ms at the median and 25 ms at p99 |
 
-## Findings
+### Findings
 
 1. **Erasure from the log was late** in D: up to 238 s, with the bytes in four segments. After `ec2ee98` no search found any.
 2. **A rollback stalled other reads for 10 to 20 s** in D and E, and conditional writes with them. I first blamed the bucket client's rate limit, and then the memory for reads.
@@ -106,7 +169,7 @@ Over the first eight rows, the longest outage that the open-loop load saw was 5.
 One of F's six load machines was lost after about 40 minutes, with its recording, so F's verdict covers 1,136 of 1,364 shards. G was audited four minutes late, after a
 clean restart on `c65dea1`, because I had put the audit of the restore first.
 
-## Run H
+### Run H
 
 Another model, which wrote parts of the product, ran the checker and the fault schedule unchanged, and wrote this section. The nodes had the default memory limit.
 The partitions were smaller than D's: one node could not send to six, and five of 15 were cut off.
@@ -119,7 +182,7 @@ The partitions were smaller than D's: one node could not send to six, and five o
 
 E had passed with 15 nodes before findings 3 and 4 were fixed, so H does not confirm those fixes. The first has a [comparison on one machine](erasure-invariants.md#confirmation-on-60-nodes).
 
-## Runs I and J
+### Runs I and J
 
 A third model, which wrote none of the product, ran the fault schedule for its 10 minutes, and wrote this section and the next. The checker now also requires each loss report
 exactly once in the change stream. J repeats I after three more fixes, at the size that the remaining machine time allowed.
@@ -168,7 +231,7 @@ Without H's commit on these machines, a regression is not excluded.
 Five rehearsals on one machine had at most a tenth of the background load, and no partitions or clock jumps. The second, on `6c62e5f`, found 4 of 48 erasures [confirmed late](erasure-invariants.md#confirmation-on-60-nodes), after up to 219 s.
 Their shards had changed owner every 20 s. After `02763c4` the slowest took 148 s. That is probably the cause of finding 5 too.
 
-## The upgrade, and two further faults
+### The upgrade, and two further faults
 
 These ran on one machine: six nodes with TLS and `--shards 256 --memory-limit 1GiB --processors 4 --cache-limit 200MiB --checkpoint-age 40s --erasure-delay 2m`. A Go program built against `4fab224`
 ran throughout, without a restart. It sent 1,000 conditional batches a second, and compared gets, lists and exports with a model. It saw no wrong answer.
@@ -183,7 +246,7 @@ ran throughout, without a restart. It sent 1,000 conditional batches a second, a
 
 The packaged unit, the alerts and a proxy (steps 5 and 6) were not part of it.
 
-## Runs A to C
+### Runs A to C
 
 Three checks of 8.5 minutes on 60 nodes (`9ec7ae0`, `475e580`, `0cc7c75`) recorded 12.8 million writes, with no violation of P1 to P5 and a longest outage of 10.7 s. They also had a false
 declaration of death, a deleted map, a slow link, packet loss and a feed's death at the spike.
@@ -192,7 +255,7 @@ declaration of death, a deleted map, a slow link, packet loss and a feed's death
 - 5 of 384 rollbacks failed with "not serving when the rollback began". I blamed a wait of 3 s, wrongly: the cause was a change of routes during the opening.
 - The checker reported false violations of order, because a lost write that is repeated under its ID applies later. It now orders replies by time; another model checked the change.
 
-## The P5 violation
+### The P5 violation
 
 The first three checks ran for 2 to 5 minutes on empty clusters of 2-core machines. None found a violation of P1 to P4.
 
@@ -202,7 +265,7 @@ The first three checks ran for 2 to 5 minutes on empty clusters of 2-core machin
 - `2871f1b`: at most 7.4 s, except that up to 13% of the shards that lost an owner and a follower waited, because the survivor was marked. [Hedges](commit-policy.md)
   replaced marks, and no such shard waited now. Writes took 14 to 21 ms at the median and 66 to 88 ms at p99.
 
-## Not checked
+### Not checked
 
 The expiry of history; 40 million stored accounts; `quorum` on separate machines; copied buckets; a damaged segment of a dead process; and a real S3. The faults
 that only A to C had were not repeated. The background's records and the aged data are only sampled. Each schedule ran once on each commit.
