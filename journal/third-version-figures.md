@@ -78,3 +78,29 @@ Means of 150 ms on `64ea919`, in ms.
 | List of 1,000 | 1.2, 1.1, 1.2 | 6.7, 8.2, 6.2 | |
 
 `BenchmarkBill` gave 47.9, 19.1 and 19.1 write-class requests a second for memtables of 200, 800 and 2,500 MiB.
+
+## Sixty machines
+
+`20ebdba` alternated with `423436e`, each under its own default Go client: 60 nodes of 4 vCPUs, 18 load machines of 8, 180,000 writes/s with two reads each, runs of 4 s.
+The results of nine load machines were too large to copy, and we deleted them before we noticed. Larger files have more clients or wider histograms, so these tails are probably
+too low, for both versions.
+
+| Clients; value | Write p99, ms | Of `423436e` | Median's ratio: writes; reads; CPU | Failed calls; of `423436e` |
+|---|---|---|---|---|
+| 20; 250 B | 44, 37, 34, 36, 34 | 48, 43, 45, 39, 42 | 0.82; 0.82; 0.78 | 0; 0 |
+| 20; 1 KiB | 53, 69, 44, 42, 35 | 62, 53, 48, 50, 40 | 0.87; 0.86; 0.83 | 0; 0 |
+| 60; 250 B | 59, 50, 48, 51, 45 | 88, 219, 62, 67, 48 | 0.74; 0.74; 0.82 | 0; 0 |
+| 60; 1 KiB | 103, 57, 63, 394, 104 | 248, 405, 122, 109, 110 | 0.84; 0.57; 0.88 | 2,015; 545 |
+
+The aim for each ratio was 0.6. One run with paused nodes followed, at the first row's load:
+
+| Paused | Longest ordinary wait, s | Aim | p99 within twice its normal | After the return |
+|---|---|---|---|---|
+| One node | 1.1 | 1 | after 1 s | at once |
+| Five | 2.5 | 1.5 | after 2 s | at once |
+| A feed, with the controller | 2.9 | 2 | after 2 s | not in the remaining 10 s; the client refused 3,304 writes |
+
+An earlier build, on other machines, had 0.9, 2.4 and 1.8 s.
+
+`6cdfd5e` ran that load for ten minutes without a fault. The write and read p99 were 42 ms, and no node failed over. The p99 of a second was mostly 35 to 40 ms at both ends,
+and about 47 in the eighth minute. The client refused 458 of 324 million calls; the writes among them were all of the ten hottest accounts.

@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-// The brief's cluster. billScale divides a node's rate, accounts, memory and table size.
+// A cluster of 60 nodes. billScale divides a node's rate, accounts, memory and table size.
 const (
 	billNodeCount, billShardCount          = 60, 68
 	billWritesPerSecond, billShardAccounts = 1000, 10_000
