@@ -129,6 +129,16 @@ at `ad6bf9b`, in six runs on nine nodes, under both policies.
 Seed 186484 later failed because that extension ignored writes in the first epoch, which has no start entry. The check was corrected, and a
 second reader confirmed it. The failures that the throttle fault found are in [slow links](slow-links.md).
 
+At `1c758cf`, 8 of 100,000 seeds failed:
+
+- Open: in six, such as 3086525, planned moves deadlock while a node is down. All shards serve, but status is not ready. A full member takes no shard while it owns more than its
+  target, but with a node down its goal can exceed that target. Commit `6241b43` also counts the shards whose future owner it is,
+  up to the limit for substitutes. Its test then fails 3 of 1,000 cases instead of 22, so it is not in the product. Without that cap, rolling kills gave a node
+  201 shards against a bound of 200. The goal itself should probably respect the bound.
+- Open: in 3048265 the next owner's cache fill falls behind checkpoints on a slow bucket. Each of the three warming rounds then takes its
+  maximum of 23 s, and the check allows 60 s.
+- Open: in 3057038 exports pass their 15 s timeout with an 8 KB cache, no disk and a slow bucket. Writes succeed. The cause is not confirmed.
+
 ## Cost of a seed
 
 The aim was a third of 85 ms, so that a million seeds would fit beside other work. It was missed. On a quiet core of an AMD EPYC a seed
