@@ -129,6 +129,15 @@ at `ad6bf9b`, in six runs on nine nodes, under both policies.
 Seed 186484 later failed because that extension ignored writes in the first epoch, which has no start entry. The check was corrected, and a
 second reader confirmed it. The failures that the throttle fault found are in [slow links](slow-links.md).
 
+At `1c758cf`, 8 of 100,000 seeds failed:
+
+- In six, such as 3086525, planned moves deadlocked while a node was down. A full member took no shard while it owned more than its
+  target, but with a node down its goal can exceed that target. The limit now also counts the shards whose future owner it is,
+  up to the limit for substitutes. Without that cap, rolling kills gave a node 201 shards against a bound of 200.
+- Open: in 3048265 the next owner's cache fill falls behind checkpoints on a slow bucket. Each of the three warming rounds then takes its
+  maximum of 23 s, and the check allows 60 s.
+- Open: in 3057038 exports pass their 15 s timeout with an 8 KB cache, no disk and a slow bucket. Writes succeed. The cause is not confirmed.
+
 ## Cost of a seed
 
 The aim was a third of 85 ms, so that a million seeds would fit beside other work. It was missed. On a quiet core of an AMD EPYC a seed

@@ -392,11 +392,13 @@ func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
 
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
-	isFull := p.isOverloaded(nextOwner) && p.actingCounts[nextOwner] > p.targetCounts[nextOwner]
+	// While nodes are away, a member's goal can exceed its target, up to the limit for substitutes.
+	goalCount := max(p.targetCounts[nextOwner], min(p.initialOwnedCounts[nextOwner], p.ownedLimits.overload))
+	isFull := p.isOverloaded(nextOwner) && p.actingCounts[nextOwner] > goalCount
 	// Without witnesses, an owner that shares its feed with a follower is a greater risk than an overload.
 	if isFull && (s.current.witnesses.countNodes() > 0 || p.mayOwn(s.current.replicas, s.current.replicas[0])) {
 		// It first hands off the shards that it holds for others.
-		// Members above their target cannot all wait for each other.
+		// Members above their goal give more shards than they take, so they cannot all wait for each other.
 		return false
 	}
 	if slices.Contains(p.findReport(nextOwner).WarmShards, s.id) {

@@ -37,3 +37,23 @@ func TestRollingKillsAndReturnsGiveNoNodeTwiceItsShare(t *testing.T) {
 		c.requireTarget()
 	}
 }
+
+// While a node is down, all others can own more than their target, and must not wait for each other.
+func TestShardsReturnWhileAnotherNodeIsDown(t *testing.T) {
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		nodeCount := 4 + random.IntN(4)
+		c := newCluster(t, newNodes(nodeCount, 2+random.IntN(nodeCount-1), 1+random.IntN(3)), 3+random.IntN(14))
+		order := random.Perm(nodeCount)
+		returning := order[1 : 2+random.IntN(2)]
+		for _, node := range order[:1+len(returning)] {
+			c.getMember(node).State = clustermap.Down
+			c.converge()
+		}
+		for _, node := range returning {
+			c.getMember(node).State = clustermap.Up
+			c.converge()
+		}
+		requireAtMost(t, fmt.Sprintf("seed %d: pending returns", seed), CountPendingReturns(c.Map), 0)
+	}
+}
