@@ -4,6 +4,8 @@ Each check was made by a model that wrote none of the product. [Earlier checks](
 
 ## Sixty nodes, through an upgrade
 
+**Both runs failed, the [second](#run-l) after fixes. Neither found a lost write outside the guarantees, or a wrong answer.** At the spike, writes of ordinary accounts still wait for over 15 s on a few nodes.
+
 ### Method
 
 Sixty virtual machines of 4 cores are in six racks on three feeds, with 4,096 shards, TLS and tokens. Twelve more hold the stand-in, with its default latency and limits. Eighteen of 8 cores each run
@@ -60,6 +62,63 @@ Each applies only where a loss is both permitted and reported, and a second time
    The same shards' sequential clients waited under 5 s.
 3. **At the spike, writes to one more busy shard waited 15 to 20 s**: 37 violations and 6,900 failed writes.
 4. **One erasure of 144 was confirmed after 186 s of 180.** Its account was deleted 10 s before the bucket's outage of 15 s. The guarantee requires a working bucket, but the audit deducts nothing, and I left it so.
+
+### Run L
+
+The same machines and schedule, on `70c2b73`, after `64ea919` for finding 1 and `1290fab` for finding 2. **8 of 18 audits failed.**
+
+1. **The spike was worse than in K.** Writes of six generators waited 15 to 20 s, in over 700 violations, and 86,711 failed, against 32,430. The printed violations of five generators name chiefly three nodes, with both
+   pairs of K among them, so `1290fab` did not remove the cause. The sixth waited on many nodes, and was probably behind itself: the p99 of all send delays was 15 s. I suspected the credit of slow clients, but did not prove it.
+2. **The hottest shard's writes waited 15 to 20 s** in 86 violations, all in the first two minutes, mostly under `423436e`. The lock at 40 reads a second is gone. But that account exceeds its node at the normal load:
+   6,100 of its 8,200 reads a second were served. Its backlog fills the generator's limit of pending reads, which then fails other accounts' reads unsent.
+3. **One erasure was confirmed after 190 s of 180**, again of an account that was deleted 10 s before the bucket's outage.
+4. **One history is undecided.** Its search timed out. It spans the last power cut, and has 33 attempts with an unknown outcome.
+5. **583,851 writes were not read back**, because the machine time ended first.
+6. **The cold start took 81 s.** The stand-in's router ran out of file descriptors, while other tenants took up to half of its processor time. Nodes reported unflushed ages of up to 45 s meanwhile.
+   I did not determine whether the nodes' connections caused or only prolonged that.
+
+### Results
+
+| Promise | K | L |
+|---|---|---|
+| P1, P4: background writes read back after the power cut; wrong | 52,909,195; 0 | 52,355,616; 0 |
+| Those lost within the guarantee's limits, each under a report | 30,823 | 15,612 |
+| P1: flush within 5 s of a working bucket, for 6.85 million writes; highest p99 of an audit | Kept; 2.5 s | Kept; 2.5 s |
+| P2, batches, conditions, retries: linearizable histories | All 99,250 | 99,109 of 99,110 |
+| The same, for 4,096 sequential clients with 1.7 million writes through TypeScript | Kept | Kept |
+| P3: refused writes that appeared; last acknowledgement in the bucket's outage | 0; 4.2 s | 0; 4.3 s |
+| P3: definite replies of the isolated node, from 5 s after the partition's scheduled start | 0 of 341 | 0 of 283 |
+| P5 after deaths and partitions | Kept, except on the hottest shard and at the spike | Kept, except at the spike |
+| Changes that were the same live and in the replay | All 61.1 million | All 60.9 million |
+| Erasures confirmed in time; markers left | 143 of 144; 0 | 143 of 144; 0 |
+| Rollbacks | All 144 exact | All 144 exact |
+| Failed writes in the upgrade of the first two racks; of the other four | 57,754; 0 | 34,735; 0 |
+| Failed reads in the upgrade. The generators without a timing violation had none | 2.8 million | 1.8 million |
+| Crashes; peak memory of 7 GiB | 0; 4.5 GiB | 0; 4.8 GiB |
+| Cold start with empty disks, until all shards serve | 23 s | 81 s |
+| A post in 20 ms: write median and p99 at the normal load | 12 and 38 ms | 12 and 70 ms |
+| The same at the spike | 37 ms and 19.7 s | 39 ms and over 20 s |
+| Failed reads at the normal load; read p99 of the generators without a timing violation | 9%; 30 ms | 4%; 43 ms |
+
+The first figure below is the longest time between two acknowledgements of any shard's sequential client, which is 2.2 to 2.6 s without a fault. The second is the longest wait of a background write,
+whose timeout is 20 s. Both leave out what the guarantees exempt.
+
+| Longest outage, s | K | L |
+|---|---|---|
+| Upgrade of the first two racks | 3.6; 21.0 | 4.7; 20.3 |
+| Upgrade of the other four | 4.3; 3.1 | 4.7; 4.7 |
+| The controller's death at the spike | 4.8; 20.4 | 3.7; 20.4 |
+| PUTs of 2 s | 2.6; 2.6 | 2.6; 2.0 |
+| After the bucket's outage | 5.6; 20.0 | 5.5; 6.1 |
+| Five deaths and a stale owner | 7.3; 20.1 | 6.8; 5.6 |
+| A feed's power cut | 8.1; 20.0 | 8.9; 2.4 |
+| Its return | 3.6; 20.0 | 3.5; 11.4 |
+| A minority and an isolated node | 8.9; 20.5 | 9.0; 13.9 |
+| Two racks apart | 5.4; 17.1 | 6.7; 2.7 |
+| A one-way partition | 6.4; 5.6 | 6.3; 5.5 |
+
+These runs did not check values of 1 KB, 40 million accounts, the default checkpoint age and erasure delay, clients of `423436e`, a downgrade, backups, damage, clock jumps, declarations of death, `quorum`,
+the expiry of history, or a real S3. P4 shows only through its effects. No check bounds a read's wait. A power cut is SIGSTOP, SIGKILL and a deleted cache.
 
 ## Earlier checks
 
