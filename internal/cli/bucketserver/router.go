@@ -26,8 +26,12 @@ const (
 	// redirectUserAgent marks the clients that follow a 307 for every method.
 	redirectUserAgent = "qshard"
 
-	upstreamCallTimeout        = 30 * time.Second
-	maxIdleUpstreamConnections = 1024
+	upstreamCallTimeout = 30 * time.Second
+	// maxIdleProxyConnections is for all upstreams together: 3,500 PUTs a second that take 500 ms.
+	maxIdleProxyConnections = 2048
+	// maxCallsPerUpstream bounds the connections of listings and batch deletes. Each of those calls all upstreams,
+	// so a burst would otherwise take a multiple of the clients' file descriptors. The calls have no injected delay.
+	maxCallsPerUpstream = 64
 )
 
 // router spreads the objects over upstreams, which are ordinary servers, by a hash of their names.
@@ -35,13 +39,21 @@ const (
 // bucket. The data does not: the router redirects the client to the upstream.
 type router struct {
 	upstreams []*url.URL
-	transport *http.Transport
+	// proxyTransport has one active connection for each client whose request is proxied.
+	proxyTransport, callTransport *http.Transport
 }
 
 func newRouter(upstreams []string) (*router, error) {
-	result := &router{transport: &http.Transport{
-		MaxIdleConnsPerHost: maxIdleUpstreamConnections, IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
-	}}
+	result := &router{
+		proxyTransport: &http.Transport{
+			MaxIdleConns: maxIdleProxyConnections, MaxIdleConnsPerHost: maxIdleProxyConnections,
+			IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
+		},
+		callTransport: &http.Transport{
+			MaxConnsPerHost: maxCallsPerUpstream, MaxIdleConnsPerHost: maxCallsPerUpstream,
+			IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
+		},
+	}
 	for _, upstream := range upstreams {
 		parsed, err := url.Parse(upstream)
 		if err != nil || parsed.Scheme != "http" || parsed.Host == "" || strings.Trim(parsed.Path, "/") != "" {
@@ -70,7 +82,7 @@ func (r *router) forward(w http.ResponseWriter, admitted *request) {
 		return
 	}
 	proxy := httputil.ReverseProxy{
-		Transport: r.transport,
+		Transport: r.proxyTransport,
 		ErrorLog:  discardLog,
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.Out.URL, proxied.Out.Host = &target, ""
@@ -107,7 +119,7 @@ func (r *router) call(ctx context.Context, method, target string, input, output 
 	if err != nil {
 		return err
 	}
-	reply, err := r.transport.RoundTrip(outgoing)
+	reply, err := r.callTransport.RoundTrip(outgoing)
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,8 @@ func newServer(config Config) (s *server, err error) {
 
 func (s *server) close() error {
 	if s.router != nil {
-		s.router.transport.CloseIdleConnections()
+		s.router.proxyTransport.CloseIdleConnections()
+		s.router.callTransport.CloseIdleConnections()
 	}
 	return s.store.medium.close()
 }
