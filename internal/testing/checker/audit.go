@@ -52,11 +52,16 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	a.AddFigure("loss reports", "%d", len(a.losses.reports))
 	a.checkRoutes(recording.Accounts, recording.Routes)
 	a.checkRefusals(recording)
-	a.auditHistories(ctx, recording.Accounts)
 	a.checkBackgroundOutages(recording)
-	// The background and the replay take the longest, so they run concurrently with the rest.
+	summary := summarizeHistories(recording.Accounts)
+	a.completeHistories(ctx, recording.Accounts)
+	// The searches, the background and the replay take the longest, so they run concurrently with the rest.
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() {
+		lossCount := a.checkHistories(recording.Accounts)
+		a.AddFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount)
+	})
 	tasks.Go(func() { a.auditBackground(ctx, recording) })
 	if recording.Changes != nil {
 		if !a.isQuick {
@@ -163,8 +168,8 @@ func (a *auditor) checkRoutes(accounts []*history.Account, routes []string) {
 	}
 }
 
-func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Account) {
-	summary := summarizeHistories(accounts)
+// completeHistories adds the final reads. The histories do not change afterwards.
+func (a *auditor) completeHistories(ctx context.Context, accounts []*history.Account) {
 	reads, readCtx := errgroup.WithContext(ctx)
 	reads.SetLimit(finalReadConcurrency)
 	for _, account := range accounts {
@@ -175,12 +180,18 @@ func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Accoun
 	if err := reads.Wait(); err != nil {
 		a.AddViolation(verdict.Safety, "the final reads failed: %v", err)
 	}
+	for _, account := range accounts {
+		a.excuseDamage(account)
+	}
+}
+
+// checkHistories returns the number of histories that only a permitted loss explains.
+func (a *auditor) checkHistories(accounts []*history.Account) int64 {
 	var lossCount atomic.Int64
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, account := range accounts {
 		checks.Go(func() error {
-			a.excuseDamage(account)
 			if hasLoss, err := a.losses.checkHistory(account); hasLoss {
 				lossCount.Add(1)
 			} else if err != nil {
@@ -191,7 +202,7 @@ func (a *auditor) auditHistories(ctx context.Context, accounts []*history.Accoun
 		})
 	}
 	_ = checks.Wait() // No check returns an error.
-	a.AddFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount.Load())
+	return lossCount.Load()
 }
 
 // summarizeHistories shows how much of the model a run exercised.

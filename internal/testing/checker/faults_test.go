@@ -67,7 +67,7 @@ func newFixture() *fixture {
 	}}
 }
 
-func (f *fixture) check() verdict.Result {
+func (f *fixture) check(t *testing.T) verdict.Result {
 	shard := status.Shard{Owner: "n0", Followers: []string{"n1", "n2"}, Witnesses: []string{"n3", "n4", "n5"}}
 	recording := &Recording{
 		Routes: []string{workload.RouteGo, workload.RouteHTTP}, Sequential: f.Recording,
@@ -76,11 +76,13 @@ func (f *fixture) check() verdict.Result {
 	a := &auditor{
 		Reporter: verdict.NewReporter(io.Discard), allowances: &allowances{losses: lossPolicy{reports: f.LossReports}},
 		maxOutage: guarantee.FailoverDeadline, erasureDeadline: 10 * time.Second, storedLog: newFlushMonitor("", ""),
+		directory: t.TempDir(),
 	}
 	a.addFaults(f.faults, recording.Placements)
 	a.checkEmittedLosses(changeLog{{Losses: f.EmittedLosses}}, []int{0}, f.LossReports)
 	a.checkSequential(recording)
 	a.checkRefusals(recording)
+	a.checkHistories(f.histories)
 	for _, segment := range f.segments {
 		a.storedLog.addSegment(segment)
 	}
@@ -143,6 +145,30 @@ func (f *fixture) addIsolatedReply(code record.Code) {
 	f.histories = []*history.Account{{Operations: []history.Operation{{Attempts: []history.Attempt{attempt}}}}}
 }
 
+// addUnknownWrites records two acknowledged puts, count writes with an unknown outcome across a power cut, of which
+// one deletes the second put, and a final list that finds only the cell found.
+func (f *fixture) addUnknownWrites(count int, found history.Cell) {
+	f.loseWrites(2, "n0", "n1", "n2")
+	account := &history.Account{Name: "bob"}
+	addWrite := func(change history.Change, attempt history.Attempt) {
+		account.Operations = append(account.Operations, history.Operation{
+			ID: history.WriteID(len(account.Operations) + 1), Changes: []history.Change{change},
+			Attempts: []history.Attempt{attempt},
+		})
+	}
+	addWrite(history.Change{Key: 0}, history.Attempt{Call: getTime(1), Return: getTime(1), Revision: getRevision(1)})
+	addWrite(history.Change{Key: 1}, history.Attempt{Call: getTime(2), Return: getTime(2), Revision: getRevision(2)})
+	for index := range count {
+		attempt := history.Attempt{Call: f.End, Return: getTime(stepCount + 1), Code: record.CodeOutcomeUnknown}
+		addWrite(history.Change{Key: (index + 1) % history.KeyCount, Delete: index == 0}, attempt)
+	}
+	account.Operations = append(account.Operations, history.Operation{
+		Kind: history.KindList, Cells: [history.KeyCount]history.Cell{found},
+		Attempts: []history.Attempt{{Call: getTime(stepCount + 9), Return: getTime(stepCount + 9)}},
+	})
+	f.histories = []*history.Account{account}
+}
+
 func TestCheckReportsEachCorruption(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -177,6 +203,12 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 		}},
 		{"refusal by an isolated node", "", func(f *fixture) { f.addIsolatedReply(record.CodeUnavailable) }},
 		{"answer of an isolated node", "refusals", func(f *fixture) { f.addIsolatedReply(record.CodeOK) }},
+		{"many unknown writes across a power cut", "", func(f *fixture) {
+			f.addUnknownWrites(40, history.Cell{Writer: 1, Revision: getRevision(1)})
+		}},
+		{"old write lost among unknown writes", "account bob of shard 0: no order", func(f *fixture) {
+			f.addUnknownWrites(8, history.Cell{})
+		}},
 		{"stale read", "order", func(f *fixture) { f.Steps[8].Observed = f.Stored[7] }},
 		{"reused revision", "order", func(f *fixture) { f.Stored[8].Revision = f.Stored[7].Revision }},
 		{"falling revision", "order", func(f *fixture) { f.Steps[8].Attempts[0].Revision = getRevision(7) }},
@@ -215,7 +247,7 @@ func TestCheckReportsEachCorruption(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture()
 			test.corrupt(f)
-			violations := f.check().Violations
+			violations := f.check(t).Violations
 			isExpected := func(v verdict.Violation) bool { return strings.HasPrefix(v.Text, test.expected) }
 			if slices.ContainsFunc(violations, isExpected) != (test.expected != "") {
 				t.Errorf("the violations are %v, expected %q", violations, test.expected)
@@ -228,7 +260,7 @@ func TestLongestOutageListsItsRequests(t *testing.T) {
 	f := newFixture()
 	f.addOutage(10)
 	expected := "; requests: 08:00:30.001 read via : ok)"
-	figures := f.check().Figures
+	figures := f.check(t).Figures
 	if !slices.ContainsFunc(figures, func(figure verdict.Figure) bool {
 		return strings.HasPrefix(figure.Value, "10s") && strings.HasSuffix(figure.Value, expected)
 	}) {

@@ -39,7 +39,7 @@ func (a *Account) Check(timeout time.Duration) error {
 	if err := cmp.Or(a.checkReplies(), valuesErr, retryErr); err != nil {
 		return err
 	}
-	switch porcupine.CheckOperationsTimeout(model, encodeSteps(steps), timeout) {
+	switch searchOrder(steps, timeout) {
 	case porcupine.Ok:
 		return nil
 	case porcupine.Illegal:
