@@ -24,6 +24,7 @@ const (
 	groupSendDelays = "send delays"
 
 	hotAccountCount = 10
+	minStall        = 5 * time.Second
 )
 
 var summaryGroups = []string{
@@ -37,10 +38,24 @@ type interval struct {
 	Time   time.Time             `json:"time"`
 	Groups map[string]*latencies `json:"groups,omitempty"`
 	// Failure is the error of one of the failed calls.
-	Failure string              `json:"failure,omitempty"`
-	Bucket  *bucketserver.Stats `json:"bucket,omitempty"`
+	Failure string `json:"failure,omitempty"`
+	// FailureCounts is keyed by the kind of call and its error.
+	FailureCounts countMap `json:"failure_counts,omitempty"`
+	// StallCounts has the calls that took at least minStall from their sending, by the address of the shard's owner.
+	StallCounts countMap            `json:"stall_counts,omitempty"`
+	Bucket      *bucketserver.Stats `json:"bucket,omitempty"`
 
 	pendingCount int
+}
+
+// countMap is a multiset. The zero value is empty.
+type countMap map[string]int64
+
+func (c *countMap) add(key string, count int64) {
+	if *c == nil {
+		*c = countMap{}
+	}
+	(*c)[key] += count
 }
 
 func (i *interval) getGroup(name string) *latencies {
@@ -68,6 +83,9 @@ func (i *interval) addRequests(other *interval) {
 	if i.Failure == "" {
 		i.Failure = other.Failure
 	}
+	for cause, count := range other.FailureCounts {
+		i.FailureCounts.add(cause, count)
+	}
 }
 
 func (i *interval) printSummary(w io.Writer) {
@@ -84,6 +102,9 @@ func (i *interval) printSummary(w io.Writer) {
 	}
 	if i.Failure != "" {
 		printLine(w, "  first failure: %s", i.Failure)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(i.FailureCounts)) {
+		printLine(w, "  %d failed %s", i.FailureCounts[cause], cause)
 	}
 	if writeMs := i.getGroup(groupWrites).getPercentileMs(99); writeMs > 0 {
 		printLine(w, "  read p99: %.2f times the write p99", i.getGroup(groupReads).getPercentileMs(99)/writeMs)

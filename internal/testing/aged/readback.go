@@ -1,7 +1,9 @@
 package aged
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +13,11 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
-const readBackConcurrency = 1024
+const (
+	// A read-back takes concurrentShardCount shards at a time, so that their waits for the bucket overlap.
+	concurrentShardCount = 4
+	readsPerShard        = 1024
+)
 
 // Writes has every record that a load has tried to create or delete. The zero value is empty.
 type Writes struct {
@@ -26,6 +32,19 @@ func (l *Load) GetWrites() Writes {
 		writes.Entries = append(writes.Entries, shard.written.Items()...)
 	}
 	return writes
+}
+
+// groupByShard returns the indexes of each shard's entries. The largest group is first, because it takes the longest.
+func (w Writes) groupByShard() [][]int {
+	groups, shard := make([][]int, w.Shape.CountShards()), 0
+	for index, e := range w.Entries {
+		if index == 0 || e.CollectionID != w.Entries[index-1].CollectionID {
+			shard = w.Shape.GetShard(w.Shape.GetCollection(e.CollectionID).AccountIndex)
+		}
+		groups[shard] = append(groups[shard], index)
+	}
+	slices.SortFunc(groups, func(a, b []int) int { return cmp.Compare(len(b), len(a)) })
+	return groups
 }
 
 // ReadBack is like that of bench.Ledger, but stops at the first read that fails.
@@ -63,6 +82,12 @@ func (w Writes) ReadBack(
 		}
 		return nil
 	}
-	_ = task.Goroutines{}.RunParallel(ctx, len(w.Entries), readBackConcurrency, readRecord) // See counts.Unverified.
+	groups := w.groupByShard()
+	readShard := func(ctx context.Context, groupIndex int) error {
+		group := groups[groupIndex]
+		readMember := func(ctx context.Context, index int) error { return readRecord(ctx, group[index]) }
+		return task.Goroutines{}.RunParallel(ctx, len(group), readsPerShard, readMember)
+	}
+	_ = task.Goroutines{}.RunParallel(ctx, len(groups), concurrentShardCount, readShard) // See counts.Unverified.
 	return counts
 }

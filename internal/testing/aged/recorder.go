@@ -3,8 +3,10 @@ package aged
 import (
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 )
 
 // shardOwner is the node that last answered for a shard.
@@ -52,8 +54,24 @@ func (r *recorder) endRequest(i *interval) {
 	i.pendingCount--
 }
 
+// describeFailure omits the digits of err, so that addresses and durations do not multiply the causes.
+func describeFailure(sent *request, err error) string {
+	if err == nil {
+		return ""
+	}
+	calls, accounts := groupReads, groupOrdinary
+	if sent.kind.isWrite() {
+		calls = groupWrites
+	}
+	if sent.collection.AccountIndex < hotAccountCount {
+		accounts = "hot accounts"
+	}
+	return calls + " of " + accounts + ": " + strings.Join(strings.FieldsFunc(err.Error(), unicode.IsDigit), "N")
+}
+
 func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result outcome) {
 	address, i := sent.client.FindOwner(sent.account).Address, sent.interval
+	cause := describeFailure(sent, result.failure)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	owner := &r.owners[sent.shard]
@@ -62,6 +80,12 @@ func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result out
 	}
 	if result.failure != nil && i.Failure == "" {
 		i.Failure = result.failure.Error()
+	}
+	if result.failure != nil {
+		i.FailureCounts.add(cause, 1)
+	}
+	if result.latency-sendDelay >= minStall {
+		i.StallCounts.add(address, 1)
 	}
 	i.getGroup(groupSendDelays).record(outcome{latency: sendDelay})
 	isRead := !sent.kind.isWrite()

@@ -18,6 +18,8 @@ type outageJudge struct {
 	longest    map[string]describedOutage
 	// exemptCount counts the outages beyond the bound that the guarantees permit.
 	exemptCount int
+	// violationCounts is keyed like longest, and then by the shard's owner.
+	violationCounts map[string]map[string]int
 }
 
 type describedOutage struct {
@@ -28,13 +30,14 @@ type describedOutage struct {
 func (a *auditor) newOutageJudge(recording *Recording, source string) *outageJudge {
 	return &outageJudge{
 		auditor: a, placements: recording.Placements, source: source, longest: map[string]describedOutage{},
+		violationCounts: map[string]map[string]int{},
 	}
 }
 
 // checkOutage takes the account of a sequential client, whose requests tell an unwritable shard from a client
 // that was reading or pausing, or nil.
 func (j *outageJudge) checkOutage(outage shardInterval, account *sequential.Account) {
-	name := "longest outage of " + j.source
+	name := j.source
 	for _, f := range slices.Backward(j.faults) {
 		if f.Start.Before(outage.Start.Add(outage.getDuration() / 2)) {
 			name += " after " + f.Name
@@ -50,10 +53,14 @@ func (j *outageJudge) checkOutage(outage shardInterval, account *sequential.Acco
 		j.longest[name] = describedOutage{unexempt, description}
 	}
 	if unexempt > j.maxOutage {
+		placement := j.placements.findBefore(outage.Shard, outage.Start.Add(j.maxOutage))
+		if j.violationCounts[name] == nil {
+			j.violationCounts[name] = map[string]int{}
+		}
+		j.violationCounts[name][placement.Owner]++
 		j.AddViolation(verdict.Timing,
 			"failover: an outage of %s lasted %v outside any exemption, the limit is %v: %v: %+v",
-			j.source, verdict.RoundDuration(unexempt), j.maxOutage, outage,
-			j.placements.findBefore(outage.Shard, outage.Start.Add(j.maxOutage)))
+			j.source, verdict.RoundDuration(unexempt), j.maxOutage, outage, placement)
 	} else if outage.getDuration() > j.maxOutage {
 		j.exemptCount++
 	}
@@ -61,8 +68,11 @@ func (j *outageJudge) checkOutage(outage shardInterval, account *sequential.Acco
 
 func (j *outageJudge) addFigures() {
 	for _, name := range slices.Sorted(maps.Keys(j.longest)) {
-		j.AddFigure(name, "%v outside exemptions (%.400s)",
+		j.AddFigure("longest outage of "+name, "%v outside exemptions (%.400s)",
 			verdict.RoundDuration(j.longest[name].duration), j.longest[name].description)
+		if counts := j.violationCounts[name]; counts != nil {
+			j.AddFigure("outages over the limit, by owner, of "+name, "%v", counts)
+		}
 	}
 	if j.exemptCount > 0 {
 		j.AddFigure("exempt outages of "+j.source, "%d", j.exemptCount)

@@ -62,9 +62,9 @@ func (r *Recording) Check(reporter *verdict.Reporter, policy Policy) {
 			c.checkChanges(account, "replayed", account.Replayed)
 		}
 	}
-	var longestErasure time.Duration
+	var erasureTimes []time.Duration
 	for _, e := range r.Erasures {
-		longestErasure = max(longestErasure, c.checkErasure(e))
+		erasureTimes = append(erasureTimes, c.checkErasure(e))
 	}
 	required := []string{"reads"}
 	for _, route := range c.Routes {
@@ -77,7 +77,8 @@ func (r *Recording) Check(reporter *verdict.Reporter, policy Policy) {
 	}
 	reporter.AddFigure("sequential clients", "%s", c.formatCounts())
 	if len(r.Erasures) > 0 {
-		reporter.AddFigure("longest erasure", "%v", longestErasure)
+		reporter.AddFigure("longest erasure", "%v", slices.Max(erasureTimes))
+		reporter.AddFigure("erasure times", "%v", erasureTimes)
 	}
 }
 
