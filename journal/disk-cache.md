@@ -48,7 +48,12 @@ under 0.5. Write-class requests were 6.4 and 6.6 a second. A successor downloads
 checkpoints and merges write.
 
 A move first waited until the next owner was at most 4 s behind. An owner that merged faster than the fill then never moved. Counting only moments of
-completeness was no better, since the controller missed them. It now also ends after three bounded rounds.
+completeness was no better, since the controller missed them. Three rounds, each of which stored the tables known at its start, came next. A round was
+bounded only by the checkpoint age, so a fill that fell behind held a move for 69 s in simulator seed 3048265, and could for 30 minutes with the defaults.
+
+A move now waits only while waiting pays: it goes ahead once the bytes that the node's fill lacks have reached no new minimum for 10 s. A large fill that
+progresses is still awaited, however long it takes. Not built: a fixed timeout, which would move a new node's shards cold, and a minimum for each shard,
+whose tables may wait behind those of the others.
 
 ## Disk for a third
 

@@ -199,6 +199,46 @@ func TestWarmingEndsDespiteFrequentCheckpoints(t *testing.T) {
 	})
 }
 
+// startSlowNode returns a node whose fill has three chunks in flight.
+func (f *fixture) startSlowNode() *node {
+	f.newCache = func() *cache.Cache {
+		return newCache(f.tb, cache.Config{DiskLimitBytes: 64 << 20, FileSystem: new(cachetest.FileSystem)})
+	}
+	f.config.MemtableLimitBytes, f.bucket.maxLatency = 30_000, 100*time.Millisecond
+	return f.startNode()
+}
+
+func TestWarmingEndsWhenTablesGrowFasterThanFill(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	next, start := f.startSlowNode(), f.now
+	for key := 0; !warmShard(next.engine, f.checkpoints[len(f.checkpoints)-1].Position); key += 400 {
+		if f.now-start > 20*time.Second {
+			t.Fatalf("the move still waits after %v for a fill that falls behind", f.now-start)
+		}
+		f.fill("bob", key, 400)
+		f.checkpoint()
+		f.advance(500 * time.Millisecond)
+	}
+}
+
+func TestWarmingWaitsForSlowFillThatProgresses(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	f.fill("alice", 200, 5000)
+	f.checkpoint()
+	next, start, checkpoint := f.startSlowNode(), f.now, f.checkpoints[len(f.checkpoints)-1]
+	f.waitUntil("the shard is warm", func() bool { return warmShard(next.engine, checkpoint.Position) })
+	if f.now-start < 20*time.Second {
+		t.Errorf("the shard is warm after %v, expected a fill of over 20s", f.now-start)
+	}
+	f.shard.Close()
+	f.bucket.isDown = true
+	f.open(next, checkpoint)
+	for key := 0; key < 5200; key += 100 {
+		_, failure := f.read(newGet("alice", fmt.Sprintf("%07d", key)))
+		expectCode(t, failure, record.CodeOK)
+	}
+}
+
 func TestErasurePurgesDiskCaches(t *testing.T) {
 	formerDirectory, directory := t.TempDir(), t.TempDir()
 	f := newDiskFixture(t, formerDirectory)

@@ -17,11 +17,9 @@ const (
 	// follow checkpoints.
 	pollInterval = 20 * time.Second
 	never        = time.Duration(math.MaxInt64)
-	// A shard whose tables change faster than the fill is never complete on disk. It counts as warm after
-	// warmRoundCount rounds, each of which stores the tables that were known at its start. A round takes at least
-	// minRoundDuration, and at most CheckpointAge more, because newer tables can starve older ones.
-	warmRoundCount   = 3
-	minRoundDuration = 3 * time.Second
+	// fillStallTimeout ends the wait of moves for a fill whose backlog has stopped shrinking, because tables change
+	// faster than it stores them. See journal/disk-cache.md.
+	fillStallTimeout = 10 * time.Second
 )
 
 // FollowedShard is a shard whose tables the node keeps on disk also while it does not own it.
@@ -51,9 +49,8 @@ type followedShard struct {
 
 	// isFilled says that the disk has all of manifest that it can hold.
 	isFilled bool
-	// roundCount counts the rounds in the present Role.
-	roundCount     int
-	roundStartedAt time.Duration
+	// isFillStalled says that fillStallTimeout has passed in the present Role.
+	isFillStalled bool
 }
 
 // manifestVersion is a lower bound of a shard's stored manifest.
@@ -72,7 +69,7 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 	if !e.config.Cache.HasDisk() {
 		return
 	}
-	now, previous := e.executor.Now(), e.warming.followed
+	previous := e.warming.followed
 	next := make([]*followedShard, len(shards))
 	for index, shard := range shards {
 		f := e.findFollowedShard(shard.ID)
@@ -80,7 +77,8 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 			f = &followedShard{pollAt: e.drawPollTime()}
 		}
 		if f.Role != shard.Role {
-			f.isFilled, f.roundCount, f.roundStartedAt = false, 0, now
+			f.isFilled, f.isFillStalled = false, false
+			e.warming.hasNewShards = true
 			e.noteChangedShard(shard.ID)
 		}
 		if f.pollAt == never && !shard.IsReplica {
@@ -96,7 +94,8 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 	}
 }
 
-// IsWarm reports whether a followed shard's reads would be as local on this node as its disk allows.
+// IsWarm reports whether a followed shard's reads would be as local on this node as its disk allows,
+// or the fill has stopped gaining on its tables.
 func (e *Engine) IsWarm(id record.ShardID) bool {
 	f := e.findFollowedShard(id)
 	switch {
@@ -106,19 +105,26 @@ func (e *Engine) IsWarm(id record.ShardID) bool {
 		// The owner reports a manifest that is unreadable or foreign, so a move need not wait for one.
 		return f.hasLoaded || !f.isOutdated()
 	default:
-		return f.isFilled && !f.isOutdated() || f.roundCount >= warmRoundCount
+		return f.isFilled && !f.isOutdated() || f.isFillStalled
 	}
 }
 
-// noteLag takes the time for which the oldest table that the disk lacks has been claimed.
-func (e *Engine) noteLag(f *followedShard, lag time.Duration, isLagging bool) {
-	now, isClaimPending := e.executor.Now(), slices.Contains(e.warming.changed, f.ID)
-	f.isFilled = !isLagging && !isClaimPending
-	switch {
-	case f.manifest == nil:
-		f.roundCount, f.roundStartedAt = 0, now
-	case now-f.roundStartedAt >= minRoundDuration+min(lag, e.config.CheckpointAge):
-		f.roundCount, f.roundStartedAt = f.roundCount+1, now
+// noteBacklogs takes the result of cache.MeasureBacklogs. hasNewShards says that earlier ones are not comparable.
+// The progress is that of the node, since a shard may have to wait for the others.
+func (e *Engine) noteBacklogs(backlogs map[record.ShardID]int64, hasNewShards bool) {
+	now, state := e.executor.Now(), &e.warming
+	var totalBytes int64
+	for _, f := range state.followed {
+		totalBytes += backlogs[f.ID]
+	}
+	if hasNewShards || totalBytes < state.minBacklogBytes {
+		state.minBacklogBytes, state.minBacklogAt = totalBytes, now
+	}
+	isStalled := !state.hasNewShards && now-state.minBacklogAt >= fillStallTimeout
+	for _, f := range state.followed {
+		_, hasBacklog := backlogs[f.ID]
+		f.isFilled = !hasBacklog && !slices.Contains(state.changed, f.ID)
+		f.isFillStalled = f.isFillStalled || isStalled && f.manifest != nil
 	}
 }
 
@@ -179,6 +185,7 @@ func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
 	f.loaded.checkpoint = record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position)
 	f.loaded.sequence = max(f.loaded.sequence, m.Sequence)
 	if f.manifest == nil || m.Sequence > f.manifest.Sequence {
+		e.warming.hasNewShards = e.warming.hasNewShards || f.manifest == nil
 		f.manifest, f.hasLoaded, f.isFilled = m, true, false
 		if f.hintedSequence < m.Sequence {
 			f.pollAt = e.drawPollTime()

@@ -56,6 +56,12 @@ type warmingState struct {
 	isUpdating       bool
 	updateAt         time.Duration
 
+	// hasNewShards says that a shard in changed has a new role or its first manifest. minBacklogBytes is the least
+	// that the fill has lacked since the cache got such a claim, and minBacklogAt is when.
+	hasNewShards    bool
+	minBacklogBytes int64
+	minBacklogAt    time.Duration
+
 	lanes       [laneCount]fillLane
 	isThrottled [laneCount]bool
 	// isReserving is true while a task chooses downloads, and needsDownloads if another must follow it.
@@ -152,29 +158,23 @@ func (e *Engine) tickCache(now time.Duration) {
 	if c == nil || state.isUpdating || len(state.changed)+len(state.purges) == 0 && now < state.updateAt {
 		return
 	}
-	update := e.takeCacheUpdate(now)
+	update, hasNewShards := e.takeCacheUpdate(now), state.hasNewShards
+	state.hasNewShards = false
 	state.isUpdating, state.updateAt = true, now+cacheUpdateInterval
 	e.executor.Spawn(func(context.Context) func() {
 		update.applyTo(c)
-		lags := c.MeasureLags()
+		backlogs := c.MeasureBacklogs()
 		return func() {
 			state.isUpdating = false
 			for _, purge := range update.purges {
 				purge.done(purge.isPurged)
 			}
-			e.noteLags(lags)
+			e.noteBacklogs(backlogs, hasNewShards)
+			if len(backlogs) > 0 {
+				e.startDownloads()
+			}
 		}
 	})
-}
-
-func (e *Engine) noteLags(lags map[record.ShardID]time.Duration) {
-	for _, f := range e.warming.followed {
-		lag, isLagging := lags[f.ID]
-		e.noteLag(f, lag, isLagging)
-	}
-	if len(lags) > 0 {
-		e.startDownloads()
-	}
 }
 
 // startDownloads uses what the lanes have free.

@@ -303,7 +303,7 @@ func TestFullDiskDelaysDownloads(t *testing.T) {
 	files := &cachetest.FileSystem{IsFull: true}
 	c := newCache(t, cache.Config{FileSystem: files})
 	fill(c, 0, newClaim(cache.RoleOwner, newInfo(1)))
-	if fill(c, time.Second) != 0 || len(c.MeasureLags()) > 0 || c.GetDiskError() == nil {
+	if fill(c, time.Second) != 0 || len(c.MeasureBacklogs()) > 0 || c.GetDiskError() == nil {
 		t.Error("expected an error, no download, and no wait for one, right after a failed write")
 	}
 	files.IsFull = false

@@ -151,17 +151,23 @@ func (d *diskCache) selectWindow(t *cachedTable, class chunkClass, maxBytes int6
 	return chunkRange{first, min(first+maxCount, len(t.chunks))}
 }
 
-// MeasureLags returns the shards of which the fill has yet to store something, each with the time for which it
-// has known its oldest such table.
-func (c *Cache) MeasureLags() map[record.ShardID]time.Duration {
+// MeasureBacklogs returns the shards with tables of which the fill has yet to store something, each with the bytes
+// of those tables that are not stored.
+func (c *Cache) MeasureBacklogs() map[record.ShardID]int64 {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	lags, room := map[record.ShardID]time.Duration{}, d.measureFillRoom()
+	backlogs, room := map[record.ShardID]int64{}, d.measureFillRoom()
 	for _, t := range d.order {
-		if _, isMissing := d.findFillClass(t, &room); isMissing || t.reservedBytes > 0 || d.needsLayout(t) {
-			lags[t.id.Shard] = max(lags[t.id.Shard], d.now-t.claimedAt)
+		_, isMissing := d.findFillClass(t, &room)
+		if !isMissing && t.reservedBytes == 0 && !d.needsLayout(t) {
+			continue
 		}
+		backlogBytes := t.reservedBytes
+		for _, missingBytes := range t.missingBytes {
+			backlogBytes += missingBytes
+		}
+		backlogs[t.id.Shard] += backlogBytes
 	}
-	return lags
+	return backlogs
 }
