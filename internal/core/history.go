@@ -20,7 +20,9 @@ const (
 	// An owner reads the bucket for up to maxErasureCheckCount erasure queries at once, each
 	// erasureCheckParallelism streams at a time.
 	maxErasureCheckCount    = 2
-	erasureCheckParallelism = 4
+	erasureCheckParallelism = 16
+	// erasureCheckAttemptCount keeps one throttled request of a hundred from failing the whole check.
+	erasureCheckAttemptCount = 3
 	// maxRelocatedLogQueryCount bounds the memory of the queries that wait for a slow listing. It is high, because a
 	// caller needs the answers of all nodes in one round.
 	maxRelocatedLogQueryCount = 4096
@@ -46,7 +48,7 @@ type history struct {
 }
 
 type removedMember struct {
-	clustermap.Member
+	id        clustermap.Incarnation
 	removedAt time.Duration
 }
 
@@ -80,8 +82,7 @@ func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Inc
 		h.expireRemovedMembers()
 		for _, member := range previous.Members {
 			if next.FindMember(member.Incarnation) == nil {
-				member.IsCollected = true
-				h.removed = append(h.removed, removedMember{member, h.getNow()})
+				h.removed = append(h.removed, removedMember{member.Incarnation, h.getNow()})
 			}
 		}
 	}
@@ -220,26 +221,34 @@ func (c *Core) answerRelocatedLogQueries() {
 // checkAbsentStreams checks the streams of the processes that a client cannot ask. From those that were
 // collected, it deletes what late PUTs have stored since.
 func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) {
-	members := slices.DeleteFunc(slices.Clone(c.current.Members), func(member clustermap.Member) bool {
-		return member.State == clustermap.Up
-	})
+	client, current := c.bucket.WithMaxAttempts(erasureCheckAttemptCount), c.current.Map
+	var uncollected, collected []logstream.Stream
+	for _, member := range current.Members {
+		stream := logstream.Stream{Client: client, ID: member.Incarnation}
+		if member.IsCollected {
+			collected = append(collected, stream)
+		} else if member.State != clustermap.Up {
+			uncollected = append(uncollected, stream)
+		}
+	}
 	c.history.expireRemovedMembers()
 	for _, removed := range c.history.removed {
-		members = append(members, removed.Member)
+		collected = append(collected, logstream.Stream{Client: client, ID: removed.id})
 	}
-	client, current := c.bucket.WithMaxAttempts(1), c.current.Map
+	check := func(ctx context.Context, index int) error {
+		mayHold, err := uncollected[index].MayHoldEntries(ctx, query.shard, query.deletion)
+		if mayHold {
+			return errErasurePending
+		}
+		return err
+	}
+	sweep := func(ctx context.Context, index int) error { return collected[index].Sweep(ctx, current) }
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		err := client.Runtime.RunParallel(ctx, len(members),
-			erasureCheckParallelism, func(ctx context.Context, index int) error {
-				stream := logstream.Stream{Client: client, ID: members[index].Incarnation}
-				if members[index].IsCollected {
-					return stream.Sweep(ctx, current)
-				}
-				if mayHold, err := stream.MayHoldEntries(ctx, query.shard, query.deletion); !mayHold {
-					return err
-				}
-				return errErasurePending
-			})
+		// Most checks that fail do so here, and then cost no sweep.
+		err := client.Runtime.RunParallel(ctx, len(uncollected), erasureCheckParallelism, check)
+		if err == nil {
+			err = client.Runtime.RunParallel(ctx, len(collected), erasureCheckParallelism, sweep)
+		}
 		return func() { done(err == nil) }
 	})
 }

@@ -9,6 +9,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 )
 
+// The defaults of Config.CheckpointAge and Config.ErasureDelay.
+const (
+	DefaultCheckpointAge = 10 * time.Minute
+	DefaultErasureDelay  = 30 * time.Minute
+)
+
 // Config configures an Engine. Zero values select the defaults.
 type Config struct {
 	// ClusterID ties the stored objects to their cluster.
@@ -17,13 +23,13 @@ type Config struct {
 	// Engine.FreeBytes. The buffers of checkpoints, compactions and reads take at most about as
 	// much again. The default is 256 MiB.
 	MemtableLimitBytes int64
-	// CheckpointAge is the longest that an entry stays outside the tables. The default is 10 minutes.
+	// CheckpointAge is the longest that an entry stays outside the tables.
 	CheckpointAge time.Duration
 	// MaxLogBytes is the size of all memtables above which checkpoints start although memory is free.
 	// It bounds what a recovery from the node's log stream downloads. The default is MemtableLimitBytes.
 	MaxLogBytes int64
 	// ErasureDelay is the longest that a table holds bytes of a deleted account, provided that the
-	// bucket is available. The default is 30 minutes.
+	// bucket is available.
 	ErasureDelay time.Duration
 	// HistoryRetention is how long a shard keeps its changes and its replaced records. With 0 it keeps none.
 	HistoryRetention time.Duration
@@ -56,9 +62,9 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.MemtableLimitBytes = cmp.Or(c.MemtableLimitBytes, 256<<20)
-	c.CheckpointAge = cmp.Or(c.CheckpointAge, 10*time.Minute)
+	c.CheckpointAge = cmp.Or(c.CheckpointAge, DefaultCheckpointAge)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, c.MemtableLimitBytes)
-	c.ErasureDelay = cmp.Or(c.ErasureDelay, 30*time.Minute)
+	c.ErasureDelay = cmp.Or(c.ErasureDelay, DefaultErasureDelay)
 	c.IdleDelay = cmp.Or(c.IdleDelay, 30*time.Second)
 	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), c.getErasurePhase()/2)
 	c.SnapshotTimeout = cmp.Or(c.SnapshotTimeout, time.Minute)

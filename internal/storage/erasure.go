@@ -40,7 +40,9 @@ type deletionBatch struct {
 func (s *Shard) requireErasure(requestTimeMs int64) {
 	e, state := s.engine, &s.compactions.erasure
 	if state.waitingIndex == 0 {
-		state.dueAt = e.executor.Now() + e.config.getErasurePhase()
+		// The phase counts from the commit time, so that a takeover does not restart it.
+		age := max(time.Duration(e.getTimeUs()-s.timeUs)*time.Microsecond, 0)
+		state.dueAt = e.executor.Now() + e.config.getErasurePhase() - age
 	}
 	if state.waitingIndex == 0 || len(state.unerased) == 0 {
 		state.unerased = append(state.unerased, deletionBatch{timeUs: s.timeUs})

@@ -21,7 +21,7 @@ const (
 	// streamCheckInterval separates the checks of one absent member's stream.
 	streamCheckInterval = 4 * time.Second
 	// maxStreamTrimCount bounds the trims that run at once.
-	maxStreamTrimCount = 4
+	maxStreamTrimCount = 8
 )
 
 // streamCheck is the state of the log stream of a member that is not up.
@@ -77,6 +77,7 @@ func (c *Controller) checkStreams() {
 			check.IsCollected = check.IsCollected && check.IsSealed
 		}
 	}
+	var absent []*clustermap.Member
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		if member.State == clustermap.Up || member.IsCollected {
@@ -87,8 +88,15 @@ func (c *Controller) checkStreams() {
 		}
 		if check := c.streams[member.Incarnation]; now-check.noticedAt >= streamCheckInterval/2 {
 			c.maybeCheckSeal(member, check)
-			c.maybeTrimStream(member, check)
+			absent = append(absent, member)
 		}
+	}
+	// The least recently trimmed stream is first, since a round of trims can outlast their interval.
+	slices.SortStableFunc(absent, func(a, b *clustermap.Member) int {
+		return cmp.Compare(c.streams[a.Incarnation].trimming.endedAt, c.streams[b.Incarnation].trimming.endedAt)
+	})
+	for _, member := range absent {
+		c.maybeTrimStream(member, c.streams[member.Incarnation])
 	}
 }
 

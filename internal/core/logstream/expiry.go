@@ -11,8 +11,10 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// An expiry copies the fragments of up to expiryShardCount shards at once, through a window of backgroundWindowBytes.
+// An expiry reads up to expiryManifestCount manifests at once. It copies the fragments of up to expiryShardCount
+// shards at once, through a window of backgroundWindowBytes.
 const (
+	expiryManifestCount   = 16
 	expiryShardCount      = 4
 	backgroundWindowBytes = 4 << 20
 )
@@ -126,15 +128,14 @@ func (s Stream) replaceSegments(
 		bound: lowerBound{sequence: found.bound.sequence}, end: unexpired, segmentBytes: found.segmentBytes,
 		extents: overdue,
 	}
+	checkpoints, err := s.readCheckpoints(ctx, overdue, expiry)
+	if err != nil {
+		return err
+	}
 	results := make([]lowerBound, len(overdue))
-	err := s.Client.Runtime.RunParallel(ctx, len(overdue),
-		expiryShardCount, func(ctx context.Context, index int) error {
-			shard := overdue[index].Shard
-			// A manifest that cannot be believed proves no checkpoint.
-			checkpoint, err := expiry.ReadCheckpoint(ctx, shard)
-			if err != nil && !record.IsCorruption(err) {
-				return err
-			}
+	err = s.Client.Runtime.RunParallel(ctx, len(overdue),
+		expiryShardCount, func(ctx context.Context, index int) (err error) {
+			shard, checkpoint := overdue[index].Shard, checkpoints[index]
 			// A floor can end an abandoned branch of the log, so only the checkpoint's index excludes fragments.
 			floor := record.MaxPosition(checkpoint, next.floors.Positions[shard])
 			results[index].floors.raise(shard, floor)
@@ -152,6 +153,19 @@ func (s Stream) replaceSegments(
 	}
 	*bound = next
 	return nil
+}
+
+// readCheckpoints returns the checkpoint of the shard of each extent. A corrupt manifest proves none.
+func (s Stream) readCheckpoints(ctx context.Context, extents []Extent, expiry Expiry) ([]record.Position, error) {
+	checkpoints := make([]record.Position, len(extents))
+	return checkpoints, s.Client.Runtime.RunParallel(ctx, len(extents),
+		expiryManifestCount, func(ctx context.Context, index int) (err error) {
+			checkpoints[index], err = expiry.ReadCheckpoint(ctx, extents[index].Shard)
+			if record.IsCorruption(err) {
+				return nil
+			}
+			return err
+		})
 }
 
 // copyFragments stores the fragments of the one shard of request that end after floor, if there are any.
