@@ -68,7 +68,7 @@ func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range) row.Iter
 		if bytes.Compare(info.Last.Account, rest.Start.Account) < 0 {
 			return nil, nil
 		}
-		root, err := s.loadRoot(info)
+		root, err := s.loadRoot(info, func() []*table.Info { return nil })
 		if err != nil {
 			return nil, err
 		}

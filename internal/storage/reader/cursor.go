@@ -50,7 +50,7 @@ func (c *blockCursor) hasNext() (_ bool, err error) {
 			err = c.openPartition()
 		case !c.tableIndexes.IsEmpty():
 			c.info = c.tables[c.tableIndexes.TakeNext(c.isReverse)]
-			c.root, err = c.source.loadRoot(c.info)
+			c.root, err = c.source.loadRoot(c.info, c.listUpcomingTables)
 			if err == nil {
 				c.partitionIndexes = c.root.SearchRange(c.bounds)
 			}
@@ -59,6 +59,18 @@ func (c *blockCursor) hasNext() (_ bool, err error) {
 		}
 	}
 	return err == nil, err
+}
+
+// listUpcomingTables returns the tables after the current one that one round of blocks can reach. A round for
+// the metadata of each small table could take so long that a merge replaces them before every attempt ends.
+func (c *blockCursor) listUpcomingTables() (upcoming []*table.Info) {
+	indexes, precedingBytes := c.tableIndexes, c.info.SizeBytes()
+	for !indexes.IsEmpty() && precedingBytes < maxPlannedBytes && len(upcoming) < maxParallelGetCount-1 {
+		info := c.tables[indexes.TakeNext(c.isReverse)]
+		upcoming = append(upcoming, info)
+		precedingBytes += info.SizeBytes()
+	}
+	return upcoming
 }
 
 func (c *blockCursor) openPartition() (err error) {

@@ -178,19 +178,24 @@ func (s *Source) widenMetadata(part extent) extent {
 }
 
 // loadRoot and loadPartition serve scans, which go on to the following partitions. They therefore
-// fetch all of the table's metadata.
-func (s *Source) loadRoot(info *table.Info) (*table.Root, error) {
+// fetch all of the table's metadata. That of the tables which listOthers returns shares the round.
+func (s *Source) loadRoot(info *table.Info, listOthers func() []*table.Info) (*table.Root, error) {
 	return roots.load(s, &part{extent: extent{info, info.GetRootLocation()}}, func() error {
-		return s.fetchMetadata(info)
+		extents := []extent{{info, info.GetMetadataLocation()}}
+		for _, other := range listOthers() {
+			root := extent{other, other.GetRootLocation()}
+			if !s.isDecoded(root) && !s.isLocal(root) {
+				extents = append(extents, extent{other, other.GetMetadataLocation()})
+			}
+		}
+		return s.fetchToDisk(extents...)
 	})
 }
 
 func (s *Source) loadPartition(info *table.Info, location table.Location) (*table.Partition, error) {
-	return partitions.load(s, &part{extent: extent{info, location}}, func() error { return s.fetchMetadata(info) })
-}
-
-func (s *Source) fetchMetadata(info *table.Info) error {
-	return s.fetchToDisk(extent{info, info.GetMetadataLocation()})
+	return partitions.load(s, &part{extent: extent{info, location}}, func() error {
+		return s.fetchToDisk(extent{info, info.GetMetadataLocation()})
+	})
 }
 
 // findPartition returns the partition of key in a table, or else the part that takes a GET.

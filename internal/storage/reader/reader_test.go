@@ -338,6 +338,22 @@ func TestLongScanReadsAhead(t *testing.T) {
 	}
 }
 
+func TestScanOfSmallTablesFetchesTheirMetadataTogether(t *testing.T) {
+	s := newShard(t, 1, 10, 512)
+	for key := range 200 {
+		s.write("alice", record.Operation{Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key)})
+	}
+	s.checkpoint()
+	for _, query := range []record.Query{{Kind: record.QueryExport}, {Kind: record.QueryRecords, Reverse: true}} {
+		query.Account, query.Collection, query.Limit = []byte("alice"), []byte("posts"), 1000
+		s.checkQuery(query)
+		if s.store.roundCount > 3 {
+			t.Errorf("query kind %d read %d tables in %d rounds of GETs, expected two for metadata and one for blocks",
+				query.Kind, s.tableCount, s.store.roundCount)
+		}
+	}
+}
+
 func TestRefreshReplacesDeletedHeadRecords(t *testing.T) {
 	s, _ := newAgedShard(t, 200)
 	for _, key := range []string{"0000799", "0000795"} {
