@@ -74,27 +74,46 @@ type configPlanner struct {
 	// handoffCounts counts, for each member, the unprepared takeovers in this call.
 	// actingCounts counts the shards that it owns, whatever their goal.
 	handoffCounts, actingCounts []int
-	// targetCounts counts the shards that the target gives it.
-	targetCounts       []int
-	initialOwnedCounts []int
-	memberLoads        memberLoads
+	initialOwnedCounts          []int
+	memberLoads                 memberLoads
+
+	// blockedCount counts the moves that wait only for room on their next owner, unless isExchanging admits them.
+	// inactiveCount counts the shards that get their goal after a recovery.
+	blockedCount, inactiveCount int
+	isExchanging                bool
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
 // replaces failed participants at once. Any other move first names its new replicas as learners and
 // its next owner, and starts an epoch only once they are ready.
-func PlanConfigs(input Input) (plan Plan) {
-	m := input.Map
-	p := configPlanner{
-		Input: input, selector: newSelector(m, input.Loads),
-		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
-		targetCounts: make([]int, len(m.Members)),
+func PlanConfigs(input Input) Plan {
+	if len(input.Map.Target.Shards) == 0 {
+		return Plan{}
 	}
-	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.stableCount)
-	if len(m.Target.Shards) == 0 {
+	p := newConfigPlanner(input)
+	plan := p.planShards()
+	if p.blockedCount == 0 || p.blockedCount < plan.PendingCount || len(plan.Changes)+p.inactiveCount > 0 {
 		return plan
 	}
-	reports, recentReports := input.Reports.IndexShards(m), input.RecentReports.IndexShards(m)
+	// Nothing else can make room for the blocked moves. Together they take each member to its goal.
+	p = newConfigPlanner(input)
+	p.isExchanging = true
+	return p.planShards()
+}
+
+func newConfigPlanner(input Input) *configPlanner {
+	m := input.Map
+	p := &configPlanner{
+		Input: input, selector: newSelector(m, input.Loads),
+		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
+	}
+	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.stableCount)
+	return p
+}
+
+func (p *configPlanner) planShards() (plan Plan) {
+	m := p.Map
+	reports, recentReports := p.Reports.IndexShards(m), p.RecentReports.IndexShards(m)
 	getState := func(id record.ShardID) shardState {
 		return shardState{
 			Shard: &m.Shards[id], id: id, copyset: m.Target.Shards[id].Copyset,
@@ -105,20 +124,20 @@ func PlanConfigs(input Input) (plan Plan) {
 	isAtTarget := make([]bool, len(m.Shards))
 	for id := range record.ShardID(len(m.Shards)) {
 		s := getState(id)
-		p.addUsage(id, s.current, 1)
+		p.addCurrentUsage(&s, 1)
 		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
-		emptySet.withSlot(0, s.target.replicas[0]).addTo(p.targetCounts, 1)
-		p.memberLoads.addShard(&s, input.Loads[id])
+		p.inactiveCount += toPenalty(!s.Current().IsActive)
+		p.memberLoads.addShard(&s, p.Loads[id])
 		isAtTarget[id] = s.current.isSameAs(s.target) && p.isComplete(s.current)
 	}
 	p.initialOwnedCounts = slices.Clone(p.ownedCounts)
 	for id := range record.ShardID(len(m.Shards)) {
-		if isAtTarget[id] && !p.memberLoads.isCandidate(p.byTargetNode[m.Target.Shards[id].Owner], input.Loads[id]) {
+		if isAtTarget[id] && !p.memberLoads.isCandidate(p.byTargetNode[m.Target.Shards[id].Owner], p.Loads[id]) {
 			continue
 		}
 		s := getState(id)
 		previous := s.current
-		p.addUsage(s.id, s.current, -1)
+		p.addCurrentUsage(&s, -1)
 		emptySet.withSlot(0, previous.replicas[0]).addTo(p.actingCounts, -1)
 		p.maybeOffload(&s)
 		next, goal, isPlanned := p.planShard(&s)
@@ -266,11 +285,8 @@ func (p *configPlanner) addDrainingMembers(replicas nodeSet) nodeSet {
 	return replicas
 }
 
-// isOverloaded reports whether one more shard would take node beyond maxActingShare. Absent nodes count
-// toward the mean while the others have room, since they are often back within seconds.
-func (p *configPlanner) isOverloaded(node int) bool {
-	return p.actingCounts[node] >= max(maxActingShare*len(p.Map.Shards)/len(p.Map.Target.Nodes), p.ownedLimits.excess+1)
-}
+// isOverloaded reports whether one more shard would take node beyond maxActingShare.
+func (p *configPlanner) isOverloaded(node int) bool { return p.actingCounts[node] >= p.maxOwnedCount }
 
 // isStuck reports whether the shard's recovery waits for the memory of an owner that is above its share.
 func (p *configPlanner) isStuck(s *shardState) bool {
@@ -392,20 +408,18 @@ func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
 
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
-	isFull := p.isOverloaded(nextOwner) && p.actingCounts[nextOwner] > p.targetCounts[nextOwner]
+	isWarm := slices.Contains(p.findReport(nextOwner).WarmShards, s.id)
+	if !isWarm && (!p.isHandoffUrgent(s) || p.handoffCounts[nextOwner] > p.ownedLimits.excess/handoffRoundCount) {
+		return false
+	}
 	// Without witnesses, an owner that shares its feed with a follower is a greater risk than an overload.
-	if isFull && (s.current.witnesses.countNodes() > 0 || p.mayOwn(s.current.replicas, s.current.replicas[0])) {
+	isOnOneFeed := s.current.witnesses.countNodes() == 0 && !p.mayOwn(s.current.replicas, s.current.replicas[0])
+	if p.isOverloaded(nextOwner) && !isOnOneFeed && !p.isExchanging {
 		// It first hands off the shards that it holds for others.
-		// Members above their target cannot all wait for each other.
+		p.blockedCount++
 		return false
 	}
-	if slices.Contains(p.findReport(nextOwner).WarmShards, s.id) {
-		return true
-	}
-	if !p.isHandoffUrgent(s) || p.handoffCounts[nextOwner] > p.ownedLimits.excess/handoffRoundCount {
-		return false
-	}
-	p.handoffCounts[nextOwner]++
+	p.handoffCounts[nextOwner] += toPenalty(!isWarm)
 	return true
 }
 

@@ -23,9 +23,13 @@ type selector struct {
 	// stableCount, which is at least 1, counts the available members that are not quarantined.
 	witnessCount, stableCount  int
 	ownedLimits, replicaLimits roleLimits
+	// maxOwnedCount is maxActingShare in shards.
+	maxOwnedCount int
 	// weights is indexed by shard, and the slices below it by node. They count each shard's goal.
 	weights                                                 []int
 	replicaCounts, witnessCounts, ownedCounts, ownedWeights []int
+	// returningCounts counts the shards that are yet to be planned, and whose goal will then add to ownedCounts.
+	returningCounts []int
 }
 
 func newSelector(m *clustermap.Map, loads []float64) selector {
@@ -33,6 +37,7 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	p := selector{
 		current: m, byTargetNode: slices.Repeat([]int{noNode}, len(m.Target.Nodes)),
 		replicaCounts: newCounts(), witnessCounts: newCounts(), ownedCounts: newCounts(), ownedWeights: newCounts(),
+		returningCounts: newCounts(),
 	}
 	nodes, stableCount := make([]clustermap.Node, len(m.Members)), 0
 	for index := range m.Members {
@@ -55,6 +60,9 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	p.topology, p.weights = newTopology(nodes), getWeights(loads, stableCount)
 	p.ownedLimits, p.replicaLimits = newRoleLimits(len(m.Shards), stableCount),
 		newRoleLimits(len(emptySet)*len(m.Shards), stableCount)
+	// Absent nodes count toward this mean while the others have room, since they are often back within seconds.
+	p.maxOwnedCount = max(maxActingShare*len(m.Shards)/len(m.Target.Nodes), p.ownedLimits.excess+1)
+	p.ownedLimits.overload = min(p.ownedLimits.overload, p.maxOwnedCount)
 	return p
 }
 
@@ -87,6 +95,14 @@ func (p *selector) addUsage(shard record.ShardID, r roles, delta int) {
 	}
 }
 
+// addCurrentUsage counts a shard that has no goal yet.
+func (p *selector) addCurrentUsage(s *shardState, delta int) {
+	p.addUsage(s.id, s.current, delta)
+	if owner := s.target.replicas[0]; owner != noNode && owner != s.current.getFutureOwner() {
+		p.returningCounts[owner] += delta
+	}
+}
+
 // listCandidates returns the available members that have or should have a role in the shard, and up
 // to otherCount others. The result is valid until the next call.
 func (p *selector) listCandidates(s *shardState, otherCount int) []int {
@@ -115,7 +131,8 @@ func (p *selector) getQuarantinePenalty(node int) int {
 func (p *selector) chooseGoal(s *shardState) roles {
 	replicas := p.fillReplicas(s, s.target.replicas, p.listCandidates(s, sampleCount))
 	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
-		isTarget, usage := node == s.target.replicas[0], p.ownedLimits.classify(p.ownedCounts[node])
+		isTarget := node == s.target.replicas[0]
+		usage := p.ownedLimits.classify(p.ownedCounts[node] + p.returningCounts[node])
 		return rank{
 			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
 			toPenalty(p.sharesFeed(replicas, node)), toPenalty(!isTarget),
