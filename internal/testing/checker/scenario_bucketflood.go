@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,16 +18,19 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
 const (
-	floodCollection = "qshard.flood"
+	floodCollection, longKeyCollection = "qshard.flood", "qshard.keys"
 	// Each node gets oldAccountsPerNode accounts of oldRecordCount records, which is several times its caches.
 	// Three quarters of the accounts flood.
 	oldAccountsPerNode, oldRecordCount, oldValueBytes = 4, 1000, 32 << 10
-	floodCheckpointAge                                = 10 * time.Second
-	bucketFloodDuration                               = 16 * time.Second
+	// A condition needs no value, so the same accounts also get more bytes of keys than the caches hold.
+	longKeyCount        = 80_000
+	floodCheckpointAge  = 10 * time.Second
+	bucketFloodDuration = 16 * time.Second
 )
 
 // recordClient is the Go client or the HTTP API.
@@ -44,8 +49,7 @@ func shrinkCaches(c *Config) {
 func runBucketFlood(h *harness) {
 	const getsPerNode = 92
 	h.WaitUntilSettled()
-	h.AbortOnError("write old records", h.writeOldRecords())
-	h.Sleep(floodCheckpointAge + overloadRecoveryDeadline)
+	h.fillOldAccounts(h.writeLargeValues)
 	getRate := float64(getsPerNode * h.config.NodeCount)
 	h.ImpairBucket("few GETs", func(s *bucketserver.Settings) { s.GetLimitPerS = getRate })
 	overHTTP, err := httpclient.New(h.GetClientOptions())
@@ -56,6 +60,7 @@ func runBucketFlood(h *harness) {
 	defer overHTTP.Close()
 	h.checkBucketFlood("reads over HTTP", overHTTP, 4*getRate, readOldRecord)
 	h.checkBucketFlood("reads", h.Client, 4*getRate, readOldRecord)
+	h.fillOldAccounts(h.writeLongKeys)
 	h.checkBucketFlood("conditions", h.Client, 4*getRate, recreateOldRecord)
 	h.CheckMemory("bucket flood")
 }
@@ -67,20 +72,43 @@ func newPut(account string, operation client.Operation) client.Write {
 	return client.Write{Account: account, Operations: []client.Operation{operation}}
 }
 
-func (h *harness) writeOldRecords() error {
+// fillOldAccounts calls write for each account, and waits until the records have left the memtables.
+func (h *harness) fillOldAccounts(write func(account string) error) {
 	var writers errgroup.Group
-	for account := range oldAccountsPerNode * h.config.NodeCount {
-		writers.Go(func() (err error) {
-			value := make([]byte, oldValueBytes)
-			for key := 0; key < oldRecordCount && err == nil; key++ {
-				cryptorand.Read(value)
-				put := newPut(getOldAccount(account), client.Operation{Key: fmt.Sprint(key), Value: value})
-				_, err = h.Client.Write(h.Context, put)
-			}
-			return err
-		})
+	for index := range oldAccountsPerNode * h.config.NodeCount {
+		writers.Go(func() error { return write(getOldAccount(index)) })
 	}
-	return writers.Wait()
+	h.AbortOnError("write old records", writers.Wait())
+	h.Sleep(floodCheckpointAge + overloadRecoveryDeadline)
+}
+
+func (h *harness) writeLargeValues(account string) (err error) {
+	value := make([]byte, oldValueBytes)
+	for key := 0; key < oldRecordCount && err == nil; key++ {
+		cryptorand.Read(value)
+		_, err = h.Client.Write(h.Context, newPut(account, client.Operation{Key: fmt.Sprint(key), Value: value}))
+	}
+	return err
+}
+
+func (h *harness) writeLongKeys(account string) (err error) {
+	operations := make([]client.Operation, 100)
+	for first := 0; first < longKeyCount && err == nil; first += len(operations) {
+		for index := range operations {
+			operations[index] = client.Operation{Collection: longKeyCollection, Key: getLongKey(first + index)}
+		}
+		_, err = h.Client.Write(h.Context, client.Write{Account: account, Operations: operations})
+	}
+	return err
+}
+
+// getLongKey returns a key of the greatest length, which hardly compresses. Keys are ordered by index.
+func getLongKey(index int) string {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(index))
+	random := make([]byte, record.MaxKeyBytes)
+	_, _ = rand.NewChaCha8(seed).Read(random)
+	return fmt.Sprintf("%06d%s", index, base64.URLEncoding.EncodeToString(random))[:record.MaxKeyBytes]
 }
 
 func readOldRecord(ctx context.Context, c recordClient, account string) error {
@@ -89,7 +117,8 @@ func readOldRecord(ctx context.Context, c recordClient, account string) error {
 }
 
 func recreateOldRecord(ctx context.Context, c recordClient, account string) error {
-	_, err := c.Write(ctx, newPut(account, client.Operation{Key: fmt.Sprint(rand.N(oldRecordCount)), IfAbsent: true}))
+	create := client.Operation{Collection: longKeyCollection, Key: getLongKey(rand.N(longKeyCount)), IfAbsent: true}
+	_, err := c.Write(ctx, client.Write{Account: account, Operations: []client.Operation{create}})
 	if errors.Is(err, client.ErrConditionFailed) {
 		return nil
 	}
@@ -116,13 +145,19 @@ func (h *harness) checkBucketFlood(name string, c recordClient, floodRate float6
 		return h.offerCalls(rate, duration, func(ctx context.Context) error { return call(ctx, c, drawAccount()) })
 	}
 	normal := offer(writeAndReadNewRecord, drawFlooding, localRate, overloadPhaseDuration)
+	before := h.GetBucketStats()
 	var flood, local, other bench.Latency
 	var loads sync.WaitGroup
 	loads.Go(func() { flood = offer(floodCall, drawFlooding, floodRate, bucketFloodDuration) })
 	loads.Go(func() { local = offer(writeAndReadNewRecord, drawFlooding, localRate, bucketFloodDuration) })
 	loads.Go(func() { other = offer(readOldRecord, drawOther, otherRate, bucketFloodDuration) })
 	loads.Wait()
-	h.AddFigure(name+": flood", "%d of %d calls served", flood.Count-flood.FailedCount, flood.Count)
+	after := h.GetBucketStats()
+	h.AddFigure(name+": flood", "%d of %d calls served; %d GETs, %d throttled",
+		flood.Count-flood.FailedCount, flood.Count, after.Get-before.Get, after.Throttled-before.Throttled)
+	if flood.FailedCount == 0 || after.Throttled == before.Throttled {
+		h.AbortOnError(name, errors.New("the flood did not exceed the bucket's GET limit"))
+	}
 	h.checkUnaffected(name+": the same accounts' local calls", local, normal)
 	h.AddFigure(name+": other accounts' old records", "%d of %d failed; %v", other.FailedCount, other.Count, other)
 	if other.FailedCount > 0 {
