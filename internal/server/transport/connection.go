@@ -141,8 +141,7 @@ func (c *Connection) read() (isFull bool) {
 	if isShared {
 		buffer = append(c.loop.readBuffer[:0], c.partial...)
 	} else if !c.isWaiting {
-		// One allocation holds the frame and the excess of its last read.
-		buffer = slices.Grow(buffer, c.getPartialFrameBytes()+readBytes-len(buffer))
+		buffer = slices.Grow(buffer, c.getTurnBytes()-len(buffer))
 	}
 	maxBytes := c.getReadBytes()
 	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)

@@ -231,12 +231,12 @@ func TestLargeFramesBeyondTotalLimitTakeTurns(t *testing.T) {
 		frame, reply := generateFrames(4<<20), []byte("done")
 		var sessions []*session
 		for range 8 {
-			sessions = append(sessions, f.connect(true, frame[:contendedReadBytes], func(s *session, _ []byte) error {
+			sessions = append(sessions, f.connect(true, frame[:minReadBytes], func(s *session, _ []byte) error {
 				return echoFrame(s, reply)
 			}))
 		}
 		for _, s := range sessions {
-			f.writeAsync(s, slices.Concat(frame[contendedReadBytes:], frame))
+			f.writeAsync(s, slices.Concat(frame[minReadBytes:], frame))
 		}
 		for _, s := range sessions {
 			f.expectBytes(s, appendFrame(appendFrame(nil, reply), reply))
@@ -246,16 +246,30 @@ func TestLargeFramesBeyondTotalLimitTakeTurns(t *testing.T) {
 
 func TestStalledLargeFrameLosesItsTurn(t *testing.T) {
 	f, frame := newFixture(t, 8<<20), generateFrames(4<<20)
-	stalled := f.connect(true, frame[:contendedReadBytes], echoFrame)
+	stalled := f.connect(true, frame[:minReadBytes], echoFrame)
 	f.waitUntil("the first frame has its turn", func() bool {
 		return stalled.connection.isQueued && !stalled.connection.isWaiting
 	})
-	waiting := f.connect(true, frame[:contendedReadBytes], echoFrame)
+	waiting := f.connect(true, frame[:minReadBytes], echoFrame)
 	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
 	f.loop.Call(func() { f.now += turnTimeout })
 	if cause := f.waitForClose(stalled); !errors.Is(cause, errSlowClient) {
 		t.Errorf("got %v, expected %v", cause, errSlowClient)
 	}
-	f.writeAsync(waiting, frame[contendedReadBytes:])
+	f.writeAsync(waiting, frame[minReadBytes:])
 	f.expectBytes(waiting, frame)
+}
+
+func TestFrameThatFitsPassesLargerOnesThatWait(t *testing.T) {
+	f, large, medium := newFixture(t, 12<<20), generateFrames(4<<20), generateFrames(1<<20)
+	stalled := f.connect(true, large[:minReadBytes], echoFrame)
+	f.waitUntil("the first frame has its turn", stalled.connection.hasTurn)
+	waiting := f.connect(true, large[:minReadBytes], echoFrame)
+	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
+	passing := f.connect(true, nil, echoFrame)
+	f.writeAsync(passing, medium)
+	f.expectBytes(passing, medium)
+	if len(stalled.closed)+len(waiting.closed) > 0 {
+		t.Error("the frame got its turn only after a larger one had timed out")
+	}
 }

@@ -16,13 +16,11 @@ const (
 	// progressTimeout ends a client that reads none of its replies, or does not finish a frame.
 	progressTimeout = 30 * time.Second
 
-	// A client's frame over largeFrameBytes waits for its turn in the socket's buffer. Reading all
-	// such frames at once would exceed the clients' memory before any of them is complete.
-	largeFrameBytes = 64 << 10
+	// minReadBytes is what a client may send in any iteration, and hold without a turn. The rest of a larger frame
+	// waits in the socket's buffer: reading all at once would exceed the clients' memory before any is complete.
+	minReadBytes = 16 << 10
 	// turnTimeout ends a client that does not finish its large frame while others wait.
 	turnTimeout = 5 * time.Second
-	// contendedReadBytes replaces readBytes while frames wait, since each holds its first read.
-	contendedReadBytes = 16 << 10
 )
 
 var errSlowClient = errors.New("the client does not read its replies or finish its request")
@@ -54,23 +52,23 @@ func (c *Connection) queueLargeFrame(hasDelivered bool) {
 		l.largeFrames = slices.DeleteFunc(l.largeFrames, func(other *Connection) bool { return other == c })
 	}
 	// A header alone holds no memory, and so takes no turn.
-	if c.isClient && !c.isQueued && len(c.partial) >= contendedReadBytes && c.getPartialFrameBytes() > largeFrameBytes {
+	if c.isClient && !c.isQueued && len(c.partial) >= minReadBytes {
 		c.isQueued, c.isWaiting, l.largeFrames = true, true, append(l.largeFrames, c)
+		l.hasWaitingFrames = len(l.largeFrames) > 1
 	}
 }
 
-// getReadBytes divides readBytes among the ready clients, down to contendedReadBytes each. Otherwise an
+// getReadBytes divides readBytes among the ready clients, down to minReadBytes each. Otherwise an
 // overloaded node would accept more in an iteration than its peers' connections carry in one, and its
 // timers and takeovers would run a few times a second. See journal/overload.md.
 func (c *Connection) getReadBytes() int {
-	frames := c.loop.largeFrames
-	switch hasTurn := c.isQueued && !c.isWaiting; {
-	case !c.isClient || hasTurn:
+	switch {
+	case !c.isClient || c.hasTurn():
 		return readBytes
-	case len(frames) > 1 && frames[len(frames)-1].isWaiting:
-		return contendedReadBytes
+	case c.loop.hasWaitingFrames:
+		return minReadBytes
 	}
-	return max(readBytes/max(c.loop.readyClientCount, 1), contendedReadBytes)
+	return max(readBytes/max(c.loop.readyClientCount, 1), minReadBytes)
 }
 
 func (l *Loop) countClients(events []unix.EpollEvent) (count int) {
@@ -82,22 +80,35 @@ func (l *Loop) countClients(events []unix.EpollEvent) (count int) {
 	return count
 }
 
-// admitLargeFrames gives the oldest large frames half of the clients' memory, and at least one its turn.
+// getTurnBytes returns the size of the buffer that collects the incomplete frame and the excess of its last read.
+func (c *Connection) getTurnBytes() int { return c.getPartialFrameBytes() + readBytes }
+
+// admitLargeFrames gives turns to the frames that fit in half of the clients' memory, and at least to one.
+// A frame may pass larger ones, but not the oldest.
 func (l *Loop) admitLargeFrames() {
 	l.largeFrames = slices.DeleteFunc(l.largeFrames, func(c *Connection) bool { return c.isClosed })
-	totalBytes := 0
-	for index, c := range l.largeFrames {
-		totalBytes += c.getPartialFrameBytes() + readBytes
-		if index > 0 && totalBytes > l.maxClientBacklogBytes/2 {
-			if oldest := l.largeFrames[0]; l.now-oldest.turnAt > turnTimeout {
-				oldest.fail(errSlowClient)
-			}
-			return
-		}
-		if c.isWaiting {
-			c.isWaiting, c.turnAt = false, l.now
+	usedBytes := 0
+	for _, c := range l.largeFrames {
+		if !c.isWaiting {
+			usedBytes += c.getTurnBytes()
 		}
 	}
+	l.hasWaitingFrames = false
+	for index, c := range l.largeFrames {
+		hasRoom := usedBytes == 0 || usedBytes+c.getTurnBytes() <= l.maxClientBacklogBytes/2
+		if c.isWaiting && hasRoom && (index == 0 || !l.largeFrames[0].isWaiting) {
+			c.isWaiting, c.turnAt = false, l.now
+			usedBytes += c.getTurnBytes()
+		}
+		l.hasWaitingFrames = l.hasWaitingFrames || c.isWaiting
+	}
+}
+
+func (c *Connection) hasTurn() bool { return c.isQueued && !c.isWaiting }
+
+func (c *Connection) isOverdue() bool {
+	l := c.loop
+	return l.now-c.progressAt > progressTimeout || l.hasWaitingFrames && c.hasTurn() && l.now-c.turnAt > turnTimeout
 }
 
 // limitClients pauses the clients that have much to read or must wait for their turn. It ends those
@@ -110,7 +121,7 @@ func (l *Loop) limitClients() {
 	})
 	totalBytes := 0
 	for _, c := range l.holding {
-		if l.now-c.progressAt > progressTimeout {
+		if c.isOverdue() {
 			c.fail(errSlowClient)
 			continue
 		}

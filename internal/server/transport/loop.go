@@ -54,7 +54,8 @@ type Loop struct {
 	readBuffer            []byte
 	cipherBuffer          []byte
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
-	largeFrames []*Connection
+	largeFrames      []*Connection
+	hasWaitingFrames bool
 	// readyClientCount is the number of clients with an event in this iteration.
 	readyClientCount int
 

@@ -3,11 +3,10 @@ package transport
 import "slices"
 
 // Replies may reach a client in any order. On a connection that is behind, the large ones wait apart, so that
-// acknowledgements pass all but maxUnsentBytes in the kernel and one batch.
+// acknowledgements pass all but two batches of maxUnsentBytes: the one in the kernel, and the one that refills it.
 const (
-	maxUnsentBytes      = 128 << 10
-	largeReplyBytes     = 4 << 10
-	postponedBatchBytes = 64 << 10
+	maxUnsentBytes  = 96 << 10
+	largeReplyBytes = 4 << 10
 )
 
 // postponedReplies is a queue of batches of whole frames.
@@ -19,12 +18,12 @@ type postponedReplies struct {
 // maybePostpone takes the argument of Commit, and returns it without its new frames if they must wait.
 func (c *Connection) maybePostpone(buffer []byte) []byte {
 	frames, p := buffer[len(c.output):], &c.postponed
-	isBehind := c.isCongested || len(c.output) >= postponedBatchBytes
+	isBehind := c.isCongested || len(c.output) >= maxUnsentBytes
 	if !c.isClient || !isBehind || len(frames) < largeReplyBytes {
 		return buffer
 	}
-	if len(p.batches) == 0 || len(p.batches[len(p.batches)-1]) >= postponedBatchBytes {
-		p.batches = append(p.batches, c.loop.takeBatchBuffer(postponedBatchBytes+len(frames)))
+	if len(p.batches) == 0 || len(p.batches[len(p.batches)-1]) >= maxUnsentBytes {
+		p.batches = append(p.batches, c.loop.takeBatchBuffer(maxUnsentBytes+len(frames)))
 	}
 	last := &p.batches[len(p.batches)-1]
 	*last, p.sizeBytes = append(*last, frames...), p.sizeBytes+len(frames)
