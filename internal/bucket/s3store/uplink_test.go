@@ -34,9 +34,8 @@ func TestTablesYieldOnlyWhileFlushIsLate(t *testing.T) {
 		time.Sleep(2 * lateFlushDelay)
 		expectRead(table, partBytes, 0)
 		expectRead(flush, partBytes, 0)
-		expectRead(table, yieldBytes, yieldInterval)
 		expectRead(open(bucket.PriorityFlush), partBytes, 0)
-		time.Sleep(yieldDuration)
+		expectRead(table, yieldBytes, yieldDuration)
 		expectRead(table, partBytes, 0)
 	})
 }
