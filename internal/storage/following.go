@@ -69,13 +69,12 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 	if !e.config.Cache.HasDisk() {
 		return
 	}
-	previous := e.warming.followed
-	next := make([]*followedShard, len(shards))
+	hasSameID := func(f *followedShard, shard FollowedShard) bool { return f.ID == shard.ID }
+	if !slices.EqualFunc(e.warming.followed, shards, hasSameID) {
+		e.replaceFollowedShards(shards)
+	}
 	for index, shard := range shards {
-		f := e.findFollowedShard(shard.ID)
-		if f == nil {
-			f = &followedShard{pollAt: e.drawPollTime()}
-		}
+		f := e.warming.followed[index]
 		if f.Role != shard.Role {
 			f.isFilled, f.isFillStalled = false, false
 			e.warming.hasNewShards = true
@@ -84,7 +83,18 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 		if f.pollAt == never && !shard.IsReplica {
 			f.pollAt = e.drawPollTime()
 		}
-		f.FollowedShard, next[index] = shard, f
+		f.FollowedShard = shard
+	}
+}
+
+// replaceFollowedShards keeps the state of the shards that stay.
+func (e *Engine) replaceFollowedShards(shards []FollowedShard) {
+	previous, next := e.warming.followed, make([]*followedShard, len(shards))
+	for index, shard := range shards {
+		next[index] = e.findFollowedShard(shard.ID)
+		if next[index] == nil {
+			next[index] = &followedShard{pollAt: e.drawPollTime()}
+		}
 	}
 	e.warming.followed = next
 	for _, f := range previous {
