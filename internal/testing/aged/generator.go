@@ -39,6 +39,8 @@ type Load struct {
 	config Config
 	// ledgers is indexed by shard.
 	ledgers []*ledger
+	// isInPart is indexed by account. A sender draws the whole cluster's requests, and drops those of other parts.
+	isInPart []bool
 
 	// firstKeyUs and latestKeyUs are the Unix times in this load's keys.
 	firstKeyUs  int64
@@ -60,8 +62,8 @@ func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
 	l.pending.Wait()
 }
 
-// sender starts requests as a Poisson process. The sum of several is one too, and a sender that waits for a busy
-// ledger or the collector then delays only its share.
+// sender starts requests as a Poisson process. The sum of several is one too, and a sender that waits for the
+// collector then delays only its share. It takes no lock that the check of a reply holds.
 type sender struct {
 	*Load
 	random *rand.Rand
@@ -80,57 +82,60 @@ func (s sender) sendRequests(ctx context.Context, t traffic, results *recorder) 
 		if kind == kindHistoryList || kind == kindHistoryGet {
 			accountIndex = s.drawAccountBySize()
 		}
-		shard := s.config.Shape.GetShard(accountIndex)
-		if !s.config.Part.Contains(shard) {
+		if !s.isInPart[accountIndex] {
 			continue
 		}
-		r := &request{Load: s.Load, results: results, kind: kind, scheduledAt: scheduledAt, shard: shard}
-		s.chooseTarget(r, &t.mix, s.config.Shape.GetAccount(accountIndex))
+		r := &request{Load: s.Load, results: results, kind: kind, scheduledAt: scheduledAt}
 		// time.Sleep rounds up to a millisecond, which would count as latency.
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
 		r.interval = results.beginRequest(scheduledAt)
-		s.pending.Go(r.run)
+		s.pending.Go(func() {
+			r.chooseTarget(&t.mix, accountIndex)
+			r.run()
+		})
 	}
 }
 
-func (s sender) chooseTarget(r *request, m *mix, account dataset.Account) {
-	kind := dataset.DrawKind(s.random)
+func (r *request) chooseTarget(m *mix, accountIndex uint32) {
+	account, random := r.config.Shape.GetAccount(accountIndex), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	r.shard = r.config.Shape.GetShard(accountIndex)
+	kind := dataset.DrawKind(random)
 	switch r.kind {
 	case kindList:
-		kind = m.listCollections.draw(s.random)
+		kind = m.listCollections.draw(random)
 	case kindRecentGet:
-		kind = m.recentCollections.draw(s.random)
+		kind = m.recentCollections.draw(random)
 	case kindAbsentGet:
-		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[s.random.IntN(2)]
+		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[random.IntN(2)]
 	}
-	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), s.ledgers[r.shard]
+	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), r.ledgers[r.shard]
 	c := &r.collection
-	r.key = c.GetKey(s.random.IntN(c.RecordCount))
-	if r.kind == kindDelete && !s.chooseDeletion(r) {
+	r.key = c.GetKey(random.IntN(c.RecordCount))
+	if r.kind == kindDelete && !r.chooseDeletion(random) {
 		r.kind = kindCreate
 	}
 	switch r.kind {
 	case kindPut, kindCreate:
-		r.written = r.ledger.beginCreate(c, s.drawNewKey(r))
+		r.written = r.ledger.beginCreate(c, r.drawNewKey())
 	case kindList:
-		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(s.random)
-		r.hasNextPage = s.random.Float64() < m.nextPageRatio
+		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(random)
+		r.hasNextPage = random.Float64() < m.nextPageRatio
 	case kindHistoryList:
-		r.pageLimit = m.pageLimits.draw(s.random)
+		r.pageLimit = m.pageLimits.draw(random)
 	case kindRecentGet:
-		r.key = r.ledger.drawHighKey(c, recentCount, s.random)
+		r.key = r.ledger.drawHighKey(c, recentCount, random)
 	case kindAbsentGet:
-		r.key = s.drawNewKey(r)
+		r.key = r.drawNewKey()
 	}
 }
 
 // chooseDeletion falls back on this load's own records, since a busy account soon has no aged one left to delete.
-func (s sender) chooseDeletion(r *request) (isFound bool) {
+func (r *request) chooseDeletion(random *rand.Rand) (isFound bool) {
 	r.written, isFound = r.ledger.beginDelete(&r.collection, r.key)
 	if !isFound {
-		keyUs := s.firstKeyUs + s.random.Int64N(s.latestKeyUs.Load()-s.firstKeyUs+1)
+		keyUs := r.firstKeyUs + random.Int64N(r.latestKeyUs.Load()-r.firstKeyUs+1)
 		r.written, isFound = r.ledger.beginDelete(&r.collection, r.collection.NewKey(time.UnixMicro(keyUs)))
 	}
 	r.written.DeleteScheduledUs = r.scheduledAt.UnixMicro()
@@ -138,11 +143,11 @@ func (s sender) chooseDeletion(r *request) (isFound bool) {
 }
 
 // drawNewKey never returns a key twice.
-func (s sender) drawNewKey(r *request) dataset.Key {
+func (r *request) drawNewKey() dataset.Key {
 	for {
-		latestUs := s.latestKeyUs.Load()
+		latestUs := r.latestKeyUs.Load()
 		keyUs := max(latestUs+1, r.scheduledAt.UnixMicro())
-		isDrawn := s.latestKeyUs.CompareAndSwap(latestUs, keyUs)
+		isDrawn := r.latestKeyUs.CompareAndSwap(latestUs, keyUs)
 		if isDrawn {
 			return r.collection.NewKey(time.UnixMicro(keyUs))
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
@@ -45,7 +46,7 @@ type interval struct {
 	StallCounts countMap            `json:"stall_counts,omitempty"`
 	Bucket      *bucketserver.Stats `json:"bucket,omitempty"`
 
-	pendingCount int
+	pendingCount atomic.Int64
 }
 
 // countMap is a multiset. The zero value is empty.

@@ -21,7 +21,11 @@ type logicalTime uint32
 const never logicalTime = math.MaxUint32
 
 // span is the time from before a request was sent until after its reply arrived.
-type span struct{ start, end logicalTime }
+type span struct {
+	start, end logicalTime
+	// highestTimeKey is at least each time key whose creation was acknowledged before start.
+	highestTimeKey dataset.Key
+}
 
 // entry is what is known of a record. A key is created at most once, and deleted at most once.
 type entry struct {
@@ -79,17 +83,26 @@ type observation struct {
 	revision record.Position
 }
 
+type recordID struct {
+	key          dataset.Key
+	collectionID uint32
+}
+
 // ledger is the expected content of one shard: the data set, and the writes of its only writer. It takes about
 // 120 bytes for each write, and is safe for concurrent use.
 type ledger struct {
 	revisions dataset.Revisions
 	// isUsed says that earlier loads have created and deleted records.
 	isUsed bool
-	// clock advances only under mutex.
-	clock atomic.Uint32
+	// clock and highestTimeKey rise only under mutex. See span.
+	clock          atomic.Uint32
+	highestTimeKey atomic.Uint64
 
 	mutex   sync.Mutex
 	written *btree.BTreeG[entry]
+	// unacknowledged has the creations that are pending, were refused or have an unknown outcome. No read must find
+	// them. In written, a backlog of writes would slow every scan, and thereby grow.
+	unacknowledged map[recordID]entry
 }
 
 func newLedger(revisions dataset.Revisions, isUsed bool) *ledger {
@@ -97,7 +110,15 @@ func newLedger(revisions dataset.Revisions, isUsed bool) *ledger {
 		return a.CollectionID < b.CollectionID || a.CollectionID == b.CollectionID && a.Key < b.Key
 	}
 	written := btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
-	return &ledger{revisions: revisions, isUsed: isUsed, written: written}
+	l := &ledger{revisions: revisions, isUsed: isUsed, written: written, unacknowledged: map[recordID]entry{}}
+	l.highestTimeKey.Store(dataset.EndUs)
+	return l
+}
+
+// beginSpan reads the clock first, which resolveWrite advances last.
+func (l *ledger) beginSpan() span {
+	start := l.getTime()
+	return span{start: start, highestTimeKey: dataset.Key(l.highestTimeKey.Load())}
 }
 
 func (l *ledger) getTime() logicalTime { return logicalTime(l.clock.Load()) }
@@ -115,7 +136,7 @@ func (l *ledger) getAgedEntry(c *dataset.Collection, rank int) entry {
 	return e
 }
 
-// descend iterates over the entries of c from the key highest down. It requires l.mutex.
+// descend iterates over the aged and acknowledged entries of c from the key highest down. It requires l.mutex.
 func (l *ledger) descend(c *dataset.Collection, highest dataset.Key) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		rank, isOpen := c.FindRank(highest), true
@@ -160,7 +181,7 @@ func (l *ledger) beginCreate(c *dataset.Collection, key dataset.Key) entry {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	e := entry{Key: key, CollectionID: c.GetID(), CreatedAt: never, DeleteSentAt: never, DeletedAt: never}
-	l.written.Set(e)
+	l.unacknowledged[recordID{key, e.CollectionID}] = e
 	return e
 }
 
@@ -191,7 +212,7 @@ func (l *ledger) beginDelete(c *dataset.Collection, highest dataset.Key) (entry,
 
 // resolveWrite takes the result of beginCreate or beginDelete, and a zero revision for a refusal. A write with
 // an unknown outcome stays unresolved.
-func (l *ledger) resolveWrite(e entry, revision record.Position) {
+func (l *ledger) resolveWrite(c *dataset.Collection, e entry, revision record.Position) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch isDelete := e.DeleteSentAt != never; {
@@ -201,7 +222,13 @@ func (l *ledger) resolveWrite(e entry, revision record.Position) {
 		e.DeletedAt, e.DeleteRevision = l.advanceTime(), revision
 	case revision.IsZero():
 		e.DeletedAt = 0
+		l.unacknowledged[recordID{e.Key, e.CollectionID}] = e
+		return
 	default:
+		delete(l.unacknowledged, recordID{e.Key, e.CollectionID})
+		if c.IsTimeKeyed {
+			l.highestTimeKey.Store(max(l.highestTimeKey.Load(), uint64(e.Key)))
+		}
 		e.CreatedAt, e.Revision = l.advanceTime(), revision
 	}
 	l.written.Set(e)
@@ -209,14 +236,23 @@ func (l *ledger) resolveWrite(e entry, revision record.Position) {
 
 // checkRange requires that found, in descending order, is what a read may return for the keys lowest to highest.
 func (l *ledger) checkRange(c *dataset.Collection, read span, lowest, highest dataset.Key, found []observation) error {
+	if c.IsTimeKeyed {
+		// A late reply would otherwise cost a step for each record that was created meanwhile.
+		highest = min(highest, read.highestTimeKey)
+		if len(found) > 0 {
+			highest = max(highest, found[0].key)
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for e := range l.descend(c, highest) {
-		for l.isUsed && len(found) > 0 && found[0].key > e.Key {
-			found = found[1:]
-		}
-		if e.Key < lowest || len(found) > 0 && found[0].key > e.Key {
+		if e.Key < lowest {
 			break
+		}
+		for ; len(found) > 0 && found[0].key > e.Key; found = found[1:] {
+			if err := l.checkUnacknowledged(c, read, found[0]); err != nil {
+				return err
+			}
 		}
 		if len(found) > 0 && found[0].key == e.Key {
 			if err := e.checkFound(c, read, found[0].revision); err != nil {
@@ -230,8 +266,22 @@ func (l *ledger) checkRange(c *dataset.Collection, read span, lowest, highest da
 			break
 		}
 	}
-	if len(found) > 0 && !l.isUsed {
-		return fmt.Errorf("the record %s was never written", c.FormatKey(found[0].key))
+	for _, remaining := range found {
+		if err := l.checkUnacknowledged(c, read, remaining); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkUnacknowledged judges a found record that is neither aged nor acknowledged. It requires l.mutex.
+func (l *ledger) checkUnacknowledged(c *dataset.Collection, read span, found observation) error {
+	e, isSent := l.unacknowledged[recordID{found.key, c.GetID()}]
+	switch {
+	case isSent:
+		return e.checkFound(c, read, found.revision)
+	case l.isUsed:
+		return nil
+	}
+	return fmt.Errorf("the record %s was never written", c.FormatKey(found.key))
 }

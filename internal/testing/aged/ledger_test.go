@@ -1,6 +1,7 @@
 package aged
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -28,16 +29,16 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 		return e
 	}
 	for _, index := range []int{acknowledged, deleted, beingDeleted, kept, deletedLater} {
-		l.resolveWrite(written[index], revision)
+		l.resolveWrite(&c, written[index], revision)
 	}
-	l.resolveWrite(written[refused], record.Position{})
-	l.resolveWrite(beginDelete(deleted), revision)
-	l.resolveWrite(beginDelete(kept), record.Position{})
-	r := &request{ledger: l, collection: c, key: dataset.MaxKey, span: span{start: l.getTime()}}
-	l.resolveWrite(written[concurrent], revision)
-	l.resolveWrite(beginDelete(beingDeleted), revision)
+	l.resolveWrite(&c, written[refused], record.Position{})
+	l.resolveWrite(&c, beginDelete(deleted), revision)
+	l.resolveWrite(&c, beginDelete(kept), record.Position{})
+	r := &request{ledger: l, collection: c, key: dataset.MaxKey, span: l.beginSpan()}
+	l.resolveWrite(&c, written[concurrent], revision)
+	l.resolveWrite(&c, beginDelete(beingDeleted), revision)
 	r.noteReply()
-	l.resolveWrite(beginDelete(deletedLater), revision)
+	l.resolveWrite(&c, beginDelete(deletedLater), revision)
 
 	// newPage returns the written records with these indexes, and then two aged ones.
 	newPage := func(indexes ...int) (page []entry) {
@@ -54,6 +55,8 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 		"required only":        {page: required, isValid: true},
 		"optional too":         {page: newPage(7, kept, beingDeleted, concurrent, unresolved, 0), isValid: true},
 		"stale":                {page: newPage(deletedLater, kept)},
+		"only aged records":    {page: newPage()},
+		"unknown inner record": {page: slices.Insert(slices.Clone(required), 2, entry{Key: dataset.EndUs + 1})},
 		"refused deletion":     {page: newPage(deletedLater, acknowledged)},
 		"future deletion":      {page: newPage(kept, acknowledged)},
 		"refused creation":     {page: newPage(deletedLater, kept, refused, acknowledged)},
@@ -66,10 +69,7 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 	} {
 		var page client.Page
 		for _, e := range test.page {
-			page.Records = append(page.Records, client.Record{
-				Key: c.FormatKey(e.Key), Revision: client.Revision(e.Revision.String()),
-				Value: c.AppendValue(nil, e.Key),
-			})
+			page.Records = append(page.Records, newRecord(&c, e.Key, e.Revision))
 			if !test.isLast {
 				page.Cursor = c.FormatKey(e.Key)
 			}
@@ -82,5 +82,38 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 		if _, err := r.checkPage(page); err == nil {
 			t.Errorf("%s: a wrong value was accepted", name)
 		}
+	}
+}
+
+// BenchmarkCheckPage checks the hottest account's newest 40 posts, while later ones are unacknowledged.
+func BenchmarkCheckPage(b *testing.B) {
+	shape := dataset.Accounts{AccountsPerNode: 1, Records: 100}.GetShape(1, 1)
+	account, revision := shape.GetAccount(0), record.Position{Epoch: 2, Index: 1}
+	c := account.GetCollection(dataset.Posts)
+	for _, backlogCount := range []int{0, 10_000} {
+		l, page := newLedger(dataset.Revisions{}, false), client.Page{Cursor: c.FormatKey(dataset.EndUs)}
+		r := &request{ledger: l, collection: c, key: dataset.MaxKey, pageLimit: 40}
+		for index := range r.pageLimit + backlogCount {
+			e := l.beginCreate(&c, dataset.Key(dataset.EndUs+index))
+			if index < r.pageLimit {
+				l.resolveWrite(&c, e, revision)
+				page.Records = slices.Insert(page.Records, 0, newRecord(&c, e.Key, revision))
+			}
+		}
+		r.span = l.beginSpan()
+		r.noteReply()
+		b.Run(fmt.Sprint("backlog=", backlogCount), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := r.checkPage(page); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func newRecord(c *dataset.Collection, key dataset.Key, revision record.Position) client.Record {
+	return client.Record{
+		Key: c.FormatKey(key), Revision: client.Revision(revision.String()), Value: c.AppendValue(nil, key),
 	}
 }

@@ -77,6 +77,10 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	for range config.Shape.CountShards() {
 		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))
 	}
+	l.isInPart = make([]bool, config.Shape.CountAccounts())
+	for index := range l.isInPart {
+		l.isInPart[index] = config.Part.Contains(config.Shape.GetShard(uint32(index)))
+	}
 	l.client, err = client.New(config.Client)
 	return l, err
 }

@@ -3,6 +3,7 @@ package aged
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,7 @@ func (l *Load) GetWrites() Writes {
 	writes := Writes{Shape: l.config.Shape}
 	for _, shard := range l.ledgers {
 		writes.Entries = append(writes.Entries, shard.written.Items()...)
+		writes.Entries = slices.AppendSeq(writes.Entries, maps.Values(shard.unacknowledged))
 	}
 	return writes
 }
@@ -56,6 +58,7 @@ func (w Writes) ReadBack(
 		expected.written.Set(e)
 	}
 	expected.clock.Store(uint32(never - 1))
+	expected.highestTimeKey.Store(uint64(dataset.MaxKey))
 	var mutex sync.Mutex
 	counts := bench.Counts{Unverified: int64(len(w.Entries))}
 	readRecord := func(ctx context.Context, index int) error {
@@ -64,7 +67,7 @@ func (w Writes) ReadBack(
 		r := &request{
 			Load: load, kind: kindOldGet, ledger: expected, account: c.GetAccountName(), collection: c, key: e.Key,
 		}
-		r.scheduledAt, r.span.start = time.Now(), expected.getTime()
+		r.scheduledAt, r.span = time.Now(), expected.beginSpan()
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		err := r.get(ctx)

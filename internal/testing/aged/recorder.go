@@ -22,9 +22,12 @@ type recorder struct {
 	startedAt      time.Time
 	intervalLength time.Duration
 
-	mutex sync.Mutex
+	openMutex sync.Mutex
 	// open is in time order.
 	open []*interval
+
+	// mutex also guards the figures of the open intervals.
+	mutex sync.Mutex
 	// owners is indexed by shard.
 	owners []shardOwner
 
@@ -38,21 +41,17 @@ type recorder struct {
 // clock, so that those of several generators can be merged.
 func (r *recorder) beginRequest(scheduledAt time.Time) *interval {
 	start := scheduledAt.Truncate(r.intervalLength)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.openMutex.Lock()
+	defer r.openMutex.Unlock()
 	if len(r.open) == 0 || start.After(r.open[len(r.open)-1].Time) {
 		r.open = append(r.open, &interval{Phase: r.phaseName, Time: start})
 	}
 	current := r.open[len(r.open)-1]
-	current.pendingCount++
+	current.pendingCount.Add(1)
 	return current
 }
 
-func (r *recorder) endRequest(i *interval) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	i.pendingCount--
-}
+func (r *recorder) endRequest(i *interval) { i.pendingCount.Add(-1) }
 
 // describeFailure omits the digits of err, so that addresses and durations do not multiply the causes.
 func describeFailure(sent *request, err error) string {
@@ -107,14 +106,14 @@ func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result out
 func (r *recorder) takeFinished(isSending bool) []*interval {
 	// minSlowCount keeps a few reads from deciding the p99 of a phase's partial last interval.
 	const minSlowCount = 10
-	r.mutex.Lock()
+	r.openMutex.Lock()
 	count := 0
-	for count < len(r.open) && r.open[count].pendingCount == 0 && (count+1 < len(r.open) || !isSending) {
+	for count < len(r.open) && r.open[count].pendingCount.Load() == 0 && (count+1 < len(r.open) || !isSending) {
 		count++
 	}
 	finished := slices.Clone(r.open[:count])
 	r.open = slices.Delete(r.open, 0, count)
-	r.mutex.Unlock()
+	r.openMutex.Unlock()
 
 	for _, next := range finished {
 		r.total.addRequests(next)

@@ -50,11 +50,11 @@ func (c *ReportCommand) Run() error {
 }
 
 // mergeFiles returns the whole range of time, and its steps in order.
-func (c *ReportCommand) mergeFiles() (total period, rows []*period, err error) {
+func (c *ReportCommand) mergeFiles() (total *period, rows []*period, err error) {
 	if c.Step <= 0 {
-		return total, nil, fmt.Errorf("--step is %v, expected a positive duration", c.Step)
+		return nil, nil, fmt.Errorf("--step is %v, expected a positive duration", c.Step)
 	}
-	steps := map[time.Time]*period{}
+	total, steps := &period{}, map[time.Time]*period{}
 	addToStep := func(at time.Time, line *interval) {
 		start := at.Truncate(c.Step).UTC()
 		if steps[start] == nil {

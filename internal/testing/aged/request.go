@@ -1,7 +1,6 @@
 package aged
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
-var errUnsent = fmt.Errorf("%d requests are pending: %w", maxPendingCount, client.ErrBufferFull)
+var errUnsent = fmt.Errorf("not sent, because %d requests are pending: %w", maxPendingCount, client.ErrBufferFull)
 
 // isFailure reports whether err is a refusal or a timeout. Any other error is a wrong answer.
 func isFailure(err error) bool {
@@ -73,7 +72,7 @@ func (r *request) measureCall(call func(context.Context) error) {
 	var timing client.TimingRecorder
 	ctx, cancel := context.WithDeadline(context.Background(), r.scheduledAt.Add(requestTimeout))
 	defer cancel()
-	r.span.start = r.ledger.getTime()
+	r.span = r.ledger.beginSpan()
 	sendDelay := time.Since(r.scheduledAt)
 	err := call(client.WithTimingRecorder(ctx, &timing))
 	result := outcome{latency: r.repliedAt.Sub(r.scheduledAt), bucketWait: timing.GetLongest().Bucket}
@@ -106,7 +105,7 @@ func (r *request) newMismatch(err error) bench.Mismatch {
 func (r *request) refuse(context.Context) error {
 	r.noteReply()
 	if r.kind.isWrite() {
-		r.ledger.resolveWrite(r.written, record.Position{})
+		r.ledger.resolveWrite(&r.collection, r.written, record.Position{})
 	}
 	return errUnsent
 }
@@ -126,7 +125,7 @@ func (r *request) write(ctx context.Context) error {
 		revision, err = record.ParseRevision(string(text))
 	}
 	if !errors.Is(err, client.ErrOutcomeUnknown) {
-		r.ledger.resolveWrite(r.written, revision)
+		r.ledger.resolveWrite(&r.collection, r.written, revision)
 	}
 	if r.config.OnWrite != nil {
 		r.config.OnWrite(bench.WriteOutcome{
@@ -198,20 +197,17 @@ func (r *request) checkPage(page client.Page) (lowest dataset.Key, _ error) {
 // parseRecords checks each value, and that the keys descend from r.key.
 func (r *request) parseRecords(records []client.Record) ([]observation, error) {
 	observations, highest := make([]observation, len(records)), r.key
-	expected := make([]byte, 0, 1024)
-	for index, found := range records {
-		key, isValid := r.collection.ParseKey(found.Key)
-		if !isValid || key > highest {
-			return nil, fmt.Errorf("the key %q is malformed or out of order", found.Key)
-		}
-		if !bytes.Equal(found.Value, r.collection.AppendValue(expected, key)) {
-			return nil, fmt.Errorf("the record %s has the wrong value %q", found.Key, found.Value)
-		}
-		revision, err := record.ParseRevision(string(found.Revision))
+	cache := recordCaches.Get().(*recordCache)
+	defer recordCaches.Put(cache)
+	for index := range records {
+		found, err := cache.parseRecord(&r.collection, &records[index])
 		if err != nil {
 			return nil, err
 		}
-		observations[index], highest = observation{key, revision}, key-1
+		if found.key > highest {
+			return nil, fmt.Errorf("the key %q is out of order", records[index].Key)
+		}
+		observations[index], highest = found, found.key-1
 	}
 	return observations, nil
 }
