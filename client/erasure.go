@@ -11,8 +11,7 @@ import (
 )
 
 // IsErased reports whether the bucket and the running nodes' caches hold no more bytes of an account from
-// before its deletion, whose revision DeleteAccount returned. Tables take up to the nodes' --erasure-delay.
-// The log takes a little longer than their --checkpoint-age.
+// before its deletion, whose revision DeleteAccount returned. That takes up to the nodes' --erasure-delay.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
 	position, err := record.ParseRevision(string(deletion))
 	if err != nil {

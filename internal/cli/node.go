@@ -53,8 +53,8 @@ type NodeCommand struct {
 	CommitPolicy     string         `group:"Cluster" enum:"in-sync,quorum" default:"in-sync" help:"With in-sync, shards keep serving when any two nodes die together. With quorum, a shard that loses its owner and a follower waits for one of them."`
 	SilenceTimeout   time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
 	DeclareDeadAfter time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Declare a node dead once it has reached neither its peers nor the bucket for this long, at least 10s (default: never). Risk: if it was only paused or cut off from both, its unflushed acknowledged writes can be lost and reads can be stale. Use it only where a supervisor ends silent nodes sooner."`
-	CheckpointAge    time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table (default: 10m)."`
-	ErasureDelay     time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables keep the bytes of a deleted account (default: 30m)."`
+	CheckpointAge    time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table; at most a third of --erasure-delay (default: 10m)."`
+	ErasureDelay     time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables and the log keep the bytes of a deleted account (default: 30m)."`
 	HistoryRetention *time.Duration `group:"Cluster" placeholder:"DURATION" help:"How long the change stream and past states are kept, or 0 to keep none (default: 72h)."`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"Lowest level to log: debug, info, warn or error."`

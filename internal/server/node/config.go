@@ -3,13 +3,14 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"time"
-)
 
-// minSafeErasureDelay covers a flush and 40 sequential bucket requests of 500 ms.
-const minSafeErasureDelay = 25 * time.Second
+	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/storage"
+)
 
 // Config configures a node. Zero limits and durations select the defaults.
 type Config struct {
@@ -49,7 +50,7 @@ type Config struct {
 	DeclareDeadAfter time.Duration
 	// CheckpointAge is the longest that an entry stays outside the tables.
 	CheckpointAge time.Duration
-	// ErasureDelay is the longest that the tables keep the bytes of a deleted account.
+	// ErasureDelay is the longest that the bucket keeps the bytes of a deleted account. It can lower CheckpointAge.
 	ErasureDelay time.Duration
 	// HistoryRetention is how long changes and replaced records are kept. nil selects the default.
 	HistoryRetention *time.Duration
@@ -65,4 +66,16 @@ type Config struct {
 	// Version is the build's version, shown in the cluster's status.
 	Version string
 	Logger  *slog.Logger
+}
+
+func (c *Config) warnAboutErasureDelay() {
+	if c.ErasureDelay > 0 && c.ErasureDelay < core.MinSafeErasureDelay {
+		c.Logger.Warn("the erasure delay may be missed if a bucket request takes up to 500 ms",
+			"erasure_delay", c.ErasureDelay, "min_safe_delay", core.MinSafeErasureDelay)
+	}
+	checkpointAge, _ := core.SelectLogTiming(c.CheckpointAge, c.ErasureDelay)
+	if checkpointAge < cmp.Or(c.CheckpointAge, storage.DefaultCheckpointAge) {
+		c.Logger.Warn("the checkpoint age is lowered to fit --erasure-delay, which costs more bucket requests",
+			"checkpoint_age", checkpointAge)
+	}
 }

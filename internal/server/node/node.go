@@ -18,7 +18,6 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
-	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
@@ -78,10 +77,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Logger.Warn("the buffer limit is lowered to fit the memory limit",
 			"requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
 	}
-	if config.ErasureDelay > 0 && config.ErasureDelay < minSafeErasureDelay {
-		config.Logger.Warn("the erasure delay may be missed if a bucket request takes up to 500 ms",
-			"erasure_delay", config.ErasureDelay, "min_safe_delay", minSafeErasureDelay)
-	}
+	config.warnAboutErasureDelay()
 	n.guard, err = security.NewGuard(config.CredentialsDirectory,
 		config.Insecure, config.ListenAddress, config.HTTPListenAddress)
 	if err != nil {
@@ -263,19 +259,19 @@ func (n *node) advance() (deadline time.Duration) {
 
 func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 	config := &n.config
+	checkpointAge, trimInterval := core.SelectLogTiming(config.CheckpointAge, config.ErasureDelay)
 	return core.Config{
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes,
-			CheckpointAge:      config.CheckpointAge, ErasureDelay: config.ErasureDelay,
+			CheckpointAge:      checkpointAge, ErasureDelay: config.ErasureDelay,
 			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
 			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1),
 			ReadParallelism:       max((runtime.GOMAXPROCS(0)-1)/2, 2),
 			Cache:                 blockCache, Logger: config.Logger,
 		},
-		TrimInterval: min(logstream.DefaultTrimInterval,
-			cmp.Or(config.CheckpointAge, logstream.DefaultTrimInterval)),
+		TrimInterval:     trimInterval,
 		IsInSync:         config.CommitPolicy == "in-sync",
 		InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
 		SilenceTimeout: config.SilenceTimeout,
