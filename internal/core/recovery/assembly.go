@@ -30,9 +30,10 @@ type assembly struct {
 	// isInherited says that the assembly began in an earlier epoch, so its streams may have grown since.
 	isInherited bool
 
-	// source is the peer that was last asked, at fetchedAt, or nil once it has replied.
-	source    *peer.Link
-	fetchedAt time.Duration
+	// source is the peer that was last asked, at fetchedAt for requestedCount entries, or nil once it has replied.
+	source         *peer.Link
+	fetchedAt      time.Duration
+	requestedCount int64
 
 	// streams lists the requested streams, of which pendingStreamCount are not read yet.
 	streams            []clustermap.Incarnation
@@ -180,7 +181,7 @@ func (r *Recovery) maybeFetch() bool {
 			request.AfterIndex = max(request.AfterIndex, ownEnd.Index)
 		}
 		source.link.Send(wire.FrameFetch, request.AppendTo)
-		a.source, a.fetchedAt = source.link, now
+		a.source, a.fetchedAt, a.requestedCount = source.link, now, int64(request.Last.Index-request.AfterIndex)
 		return true
 	}
 	// A source that is only busy is still far quicker than the streams.
@@ -202,8 +203,9 @@ func (r *Recovery) HandleFetchReply(from *peer.Link, reply *protocol.Fetch) {
 		r.Advance()
 		return
 	}
-	// Entries beyond the durable point are within the buffer limit, and never make a failover wait.
 	sizeBytes := shardlog.CountEntryBytes(fragment.Entries)
+	r.manager.recordFetchReply(from, len(fragment.Entries), sizeBytes)
+	// Entries beyond the durable point are within the buffer limit, and never make a failover wait.
 	if fragment.Previous.Index < r.durable.Index && !a.memory.take(sizeBytes) {
 		remainingCount := fragment.Previous.Index - min(reply.AfterIndex, fragment.Previous.Index)
 		r.requeue(sizeBytes / int64(len(fragment.Entries)) * int64(remainingCount))

@@ -6,14 +6,31 @@ import (
 	"github.com/wuhollow/qshard/internal/core/peer"
 )
 
-// MaxFetchCount bounds the fetches that await one peer. The peer encodes each reply at once, so those
-// of a thousand recoveries would stall its event loop and fill its link until it is suspected.
-const MaxFetchCount = 32
+// A peer encodes each reply at once, so those of a thousand recoveries could stall its event loop and fill its link
+// until it is suspected. MinFetchCount fetches may always await one peer. More may while their replies are expected
+// to fit in windowTransferCount times Config.TransferBytes, because a round trip between saturated nodes takes a
+// fifth of a second. See journal/saturated-failovers.md.
+const (
+	MinFetchCount       = 32
+	windowTransferCount = 8
+)
+
+// GetReplyBytes returns the size of the reply to a fetch on a link with backlogBytes. One long log can take half of
+// the window. The result is 0 if the requester has far underestimated its replies, and must repeat the fetch.
+func GetReplyBytes(transferBytes, backlogBytes int64) int64 {
+	if backlogBytes > (MinFetchCount+windowTransferCount)*transferBytes {
+		return 0
+	}
+	return max(windowTransferCount/2*transferBytes-backlogBytes, transferBytes)
+}
 
 // fetchQueue has the recoveries that fetch from source, and those that wait to.
 type fetchQueue struct {
 	source           *peer.Link
+	transferBytes    int64
 	running, waiting []*Recovery
+	// The replies of source have had fetchedCount entries with fetchedBytes.
+	fetchedCount, fetchedBytes int64
 }
 
 // hasRoom first drops the fetches that were answered, have timed out, or whose recovery has moved on.
@@ -22,16 +39,30 @@ func (q *fetchQueue) hasRoom() bool {
 		return r.phase != phaseAssembling || r.assembly.source != q.source ||
 			r.getNow()-r.assembly.fetchedAt >= FetchTimeout
 	})
-	return len(q.running) < MaxFetchCount
+	return len(q.running) < MinFetchCount ||
+		q.fetchedCount > 0 && q.estimateRunningBytes() < windowTransferCount*q.transferBytes
+}
+
+func (q *fetchQueue) estimateRunningBytes() (sizeBytes int64) {
+	entryBytes, maxReplyBytes := q.fetchedBytes/q.fetchedCount, GetReplyBytes(q.transferBytes, 0)
+	for _, r := range q.running {
+		sizeBytes += min(r.assembly.requestedCount*entryBytes, maxReplyBytes)
+	}
+	return sizeBytes
+}
+
+func (m *Manager) findOrAddFetchQueue(source *peer.Link) *fetchQueue {
+	index := slices.IndexFunc(m.fetchQueues, func(queue *fetchQueue) bool { return queue.source == source })
+	if index < 0 {
+		index = len(m.fetchQueues)
+		m.fetchQueues = append(m.fetchQueues, &fetchQueue{source: source, transferBytes: m.config.TransferBytes})
+	}
+	return m.fetchQueues[index]
 }
 
 // admitFetch reports whether r may send a fetch to source now. If not, r is advanced when there is room.
 func (m *Manager) admitFetch(r *Recovery, source *peer.Link) bool {
-	index := slices.IndexFunc(m.fetchQueues, func(queue *fetchQueue) bool { return queue.source == source })
-	if index < 0 {
-		index, m.fetchQueues = len(m.fetchQueues), append(m.fetchQueues, &fetchQueue{source: source})
-	}
-	queue := m.fetchQueues[index]
+	queue := m.findOrAddFetchQueue(source)
 	if queue.hasRoom() {
 		queue.running = append(queue.running, r)
 		return true
@@ -40,6 +71,12 @@ func (m *Manager) admitFetch(r *Recovery, source *peer.Link) bool {
 		r.awaitedQueue, queue.waiting = queue, append(queue.waiting, r)
 	}
 	return false
+}
+
+func (m *Manager) recordFetchReply(source *peer.Link, entryCount int, sizeBytes int64) {
+	queue := m.findOrAddFetchQueue(source)
+	queue.fetchedCount += int64(entryCount)
+	queue.fetchedBytes += sizeBytes
 }
 
 // HasWaitingFetches reports whether recoveries wait for their turn to fetch from a peer.

@@ -25,6 +25,8 @@ type Config struct {
 	Peers  *peer.Table
 	// ReadCheckpoint is storage.Engine.ReadCheckpoint.
 	ReadCheckpoint func(context.Context, integrity.Constraint) (record.Checkpoint, error)
+	// TransferBytes is replica.Limits.TransferBytes.
+	TransferBytes int64
 	// StreamReadBytes bounds what recoveries download from streams at once.
 	StreamReadBytes int64
 	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will

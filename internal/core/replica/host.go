@@ -36,7 +36,7 @@ type Limits struct {
 	// MaxResendBytes is how much of the durable log a follower is sent in order. One that lacks more
 	// skips to the durable point, and fetches its gap in the background.
 	MaxResendBytes int64
-	// TransferBytes bounds the entries in one fetch, and the backlog of a link.
+	// TransferBytes bounds the backlog that appends cause on a link. Recoveries get a multiple of it.
 	TransferBytes int64
 	// StreamReadBytes bounds the segments that recoveries download at once.
 	StreamReadBytes int64
@@ -121,7 +121,7 @@ func NewHost(config Config, shardCount int) *Host {
 	h.backfiller = backfiller{environment: shared, memory: &h.memory, indexer: &h.indexer}
 	h.recoveries = recovery.NewManager(recovery.Config{
 		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket,
-		Peers: config.Peers, StreamReadBytes: config.Limits.StreamReadBytes,
+		Peers: config.Peers, TransferBytes: config.Limits.TransferBytes, StreamReadBytes: config.Limits.StreamReadBytes,
 		ReadCheckpoint: config.Engine.ReadCheckpoint, GetMemoryLimit: h.memory.getRecoveryLimit,
 		OnChange: func() { h.needsReport = true }, Logger: config.Logger,
 	})

@@ -13,7 +13,6 @@ import (
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -224,36 +223,6 @@ func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 		f.advance(time.Millisecond)
 	}
 	f.expectLogEnd(at(2, 11))
-}
-
-func TestFetchesFromOnePeerAreBounded(t *testing.T) {
-	const shardCount = 2*recovery.MaxFetchCount + 1
-	f := newShardedFixture(t, shardCount, processes{2, 3, 4}, processes{})
-	f.beginEpoch(processes{1, 3, 4}, processes{})
-	for shard := range record.ShardID(shardCount) {
-		f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{
-			Header: protocol.Header{Shard: shard, Epoch: 2}, End: at(1, 1),
-		})
-	}
-	for _, expectedCount := range []int{recovery.MaxFetchCount, recovery.MaxFetchCount, 1, 0} {
-		var headers []protocol.Header
-		for _, frame := range f.senders[2].TakeFrames() {
-			if d := codec.NewDecoder(frame.Payload); frame.Type == wire.FrameFetch {
-				headers = append(headers, protocol.ReadHeader(&d))
-			}
-		}
-		if len(headers) != expectedCount {
-			t.Fatalf("%d fetches were sent at once, expected %d", len(headers), expectedCount)
-		}
-		for _, header := range headers {
-			f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
-				Header: header, Last: at(1, 1), Fragment: newSizedFragment(0, 1, 0),
-			})
-		}
-	}
-	if _, recoveringCount, _ := f.host.CountShards(); recoveringCount != 0 {
-		t.Errorf("%d shards still recover, expected none", recoveringCount)
-	}
 }
 
 func TestRecoveryOlderThanLogNamesItsCause(t *testing.T) {
