@@ -64,7 +64,7 @@ type Engine struct {
 	tailBytes int64
 
 	checkpointCount, compactionCount int
-	listingCount                     int
+	listingCount, manifestLoadCount  int
 	pacedCheckpointBytes             int64
 	pipelines                        pipeline.Resources
 	inspections                      limiter.Queue

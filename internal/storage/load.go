@@ -47,7 +47,7 @@ func (s *Shard) reloadManifest(done func(*record.Error)) {
 func (s *Shard) maybeCheckManifest(now time.Duration) {
 	state, known := &s.loads, s.manifest
 	switch {
-	case state.isRunning:
+	case state.isRunning || s.canDeferLoad():
 	case state.isNeeded || state.hasFailed || s.getCorruption() != nil:
 		if now >= state.retryAt {
 			s.reloadManifest(func(*record.Error) {})
@@ -68,12 +68,21 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 	}
 }
 
+// canDeferLoad paces the first loads of a saturated node while no read or checkpoint waits for them. A thousand
+// at once would take a fifth of its processor time during the takeover. See journal/saturated-failovers.md.
+func (s *Shard) canDeferLoad() bool {
+	e := s.engine
+	return s.loads.isNeeded && !s.checkpoints.isScheduled &&
+		e.warming.isThrottled[followedLane] && e.manifestLoadCount >= maxInspectionCount
+}
+
 func (s *Shard) maybeLoadManifest() {
 	e, state := s.engine, &s.loads
-	if state.isRunning || len(state.nextWaiters) == 0 && !state.isNeeded {
+	if state.isRunning || len(state.nextWaiters) == 0 && (!state.isNeeded || s.canDeferLoad()) {
 		return
 	}
 	state.isRunning, state.waiters, state.nextWaiters = true, state.nextWaiters, nil
+	e.manifestLoadCount++
 	client, id, epoch, known := e.client.WithMaxAttempts(maxAttemptCount), s.id, s.epoch, s.manifest
 	e.executor.Spawn(func(ctx context.Context) func() {
 		loaded, err := manifest.Load(ctx, client, id)
@@ -81,6 +90,7 @@ func (s *Shard) maybeLoadManifest() {
 			err = integrity.CheckOrigin(ctx, client, loaded, e.config.ClusterID, epoch)
 		}
 		return func() {
+			e.manifestLoadCount--
 			if err == nil && s.failure == nil {
 				err = s.adoptManifest(loaded, known)
 			}

@@ -30,3 +30,22 @@ func TestSaturatedNodeFillsSlowlyButCompletely(t *testing.T) {
 		t.Errorf("a saturated node made %d GETs, expected under a quarter of %d", getCounts[true], getCounts[false])
 	}
 }
+
+func TestSaturatedNodePacesManifestLoadsOfTakeovers(t *testing.T) {
+	const shardCount = 400
+	loadedAt := map[bool]time.Duration{}
+	for _, isSaturated := range []bool{false, true} {
+		f := newFixture(t, 1, storage.Config{})
+		engine := f.startNode().engine
+		engine.ThrottleFill(isSaturated, true)
+		initialCount := f.bucket.getCount
+		for shard := range record.ShardID(shardCount) {
+			engine.Open(shardCount+shard, 2, record.Checkpoint{}, func(record.Checkpoint) {})
+		}
+		f.waitUntil("all manifests are loaded", func() bool { return f.bucket.getCount-initialCount >= shardCount })
+		loadedAt[isSaturated] = f.now
+	}
+	if loadedAt[true] <= 4*loadedAt[false] {
+		t.Errorf("the loads of a saturated node took %v, expected over four times %v", loadedAt[true], loadedAt[false])
+	}
+}
