@@ -129,7 +129,8 @@ func (s Stream) loadDirectories(
 	groupEnds = slices.CompactFunc(groupEnds, func(a, b Sequence) bool {
 		return a/groupSegmentCount == b/groupSegmentCount
 	})
-	groups, sizeBytes := make([][]directory, len(groupEnds)), min(headerReadBytes, request.Window.getMaxRangeBytes())
+	groups := make([][]directory, len(groupEnds))
+	sizeBytes := min(s.getHeaderReadBytes(), request.Window.getMaxRangeBytes())
 	err := s.Client.Runtime.RunParallel(ctx, len(groups), maxParallelReads, func(ctx context.Context, group int) error {
 		return s.runWindowed(ctx, request, sizeBytes, func(ctx context.Context, windowed Stream) error {
 			header, err := windowed.readHeader(ctx, groupEnds[group])

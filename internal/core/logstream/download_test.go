@@ -163,3 +163,26 @@ func TestHeaderLargerThanFirstRead(t *testing.T) {
 	}
 	f.expectIndexes(f.mustDownload(&Request{Shards: []record.ShardID{200}, Window: &Window{}}), 200, 9)
 }
+
+func TestLargeHeaderTakesOneGetIfItsShardCountIsExpected(t *testing.T) {
+	const shardCount = 10_000
+	f, segment := newFixture(t), &Segment{Stream: testStreamID}
+	for shard := range record.ShardID(shardCount) {
+		segment.Extents = append(segment.Extents, Extent{Shard: shard, End: newPosition(1)})
+	}
+	err := f.reader.Client.Create(f.Context(), getSlotKey(testStreamID, 0), AppendSegment(nil, segment))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for ownedShardCount, expectedGetCount := range map[int]int64{0: 2, shardCount: 1} {
+		f.reader.OwnedShardCount = ownedShardCount
+		header, err := f.reader.readHeader(f.Context(), 0)
+		if err != nil || len(header.Extents) != shardCount {
+			t.Fatalf("reading the header gave error %v, expected %d extents", err, shardCount)
+		}
+		getCount := f.readerStore.getCount.Swap(0)
+		if getCount != expectedGetCount {
+			t.Errorf("OwnedShardCount %d took %d GETs, expected %d", ownedShardCount, getCount, expectedGetCount)
+		}
+	}
+}

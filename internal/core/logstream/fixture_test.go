@@ -71,10 +71,10 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, store: memstore.New()}
 	f.readerStore.Store = f.store
-	f.reader = Stream{bucket.Client{Store: &f.readerStore, Runtime: &f.executor}, testStreamID}
+	f.reader = Stream{Client: bucket.Client{Store: &f.readerStore, Runtime: &f.executor}, ID: testStreamID}
 	f.writer = NewWriter(WriterConfig{
 		Stream: Stream{
-			bucket.Client{Store: f.store, Runtime: &f.executor}, testStreamID,
+			Client: bucket.Client{Store: f.store, Runtime: &f.executor}, ID: testStreamID,
 		}, ShardCount: testShardCount, GetExpiry: f.getExpiry,
 		OnFatal: func(err error) { f.fatalErr = err }, Logger: slog.New(slog.DiscardHandler),
 	}, &f.executor)

@@ -89,7 +89,7 @@ func (w *Writer) findUnexpired() Sequence {
 // trim, so that it is reported before a higher bound makes it harmless.
 func (w *Writer) startMaintenance(bound *lowerBound) {
 	m := &w.maintenance
-	stream := Stream{w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), w.config.Stream.ID}
+	stream := Stream{Client: w.config.Stream.Client.WithMaxAttempts(bucket.JobAttemptCount), ID: w.config.Stream.ID}
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
 	unexpired, expiry, relocatedLogs := w.findUnexpired(), w.config.GetExpiry(), m.relocatedLogs

@@ -17,10 +17,16 @@ import (
 type Stream struct {
 	Client bucket.Client
 	ID     clustermap.Incarnation
+	// OwnedShardCount, unless 0, is an upper estimate for the writer. It spares a large header a second GET.
+	OwnedShardCount int
 }
 
-// headerReadBytes holds the header of a node that writes to 300 shards in every segment.
-const headerReadBytes = 64 << 10
+// headerReadBytes holds the header of a node that writes to headerShardCount shards in every segment.
+const headerReadBytes, headerShardCount = 64 << 10, 300
+
+func (s Stream) getHeaderReadBytes() int64 {
+	return headerReadBytes * int64(max(s.OwnedShardCount, headerShardCount)) / headerShardCount
+}
 
 // errCollected reports that an object was deleted while it was being read. Every entry in it is then
 // in a relocated log or a checkpoint, which is why a recovery reads the manifest after the streams.
@@ -77,9 +83,9 @@ func (s Stream) readSlot(ctx context.Context, sequence Sequence, byteRange bucke
 
 // readHeader returns a segment that is known to have been written, without its fragments.
 func (s Stream) readHeader(ctx context.Context, sequence Sequence) (*Segment, error) {
-	data, err := s.readSlot(ctx, sequence, bucket.Range{Length: headerReadBytes})
+	data, err := s.readSlot(ctx, sequence, bucket.Range{Length: s.getHeaderReadBytes()})
 	headerBytes := getHeaderBytes(data)
-	if len(data) == headerReadBytes && (headerBytes == 0 || headerBytes > len(data)) {
+	if int64(len(data)) == s.getHeaderReadBytes() && (headerBytes == 0 || headerBytes > len(data)) {
 		data, err = s.readSlot(ctx, sequence, bucket.Range{Length: int64(headerBytes)})
 	}
 	if err != nil {

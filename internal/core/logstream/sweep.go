@@ -29,7 +29,7 @@ func listStreams(ctx context.Context, client bucket.Client) (streams []listedStr
 			continue
 		}
 		if len(streams) == 0 || id != lastID {
-			streams, lastID = append(streams, listedStream{Stream: Stream{client, id}}), id
+			streams, lastID = append(streams, listedStream{Stream: Stream{Client: client, ID: id}}), id
 		}
 		last := &streams[len(streams)-1]
 		last.objects = append(last.objects, object)

@@ -41,7 +41,7 @@ func checkSharedWindow(t *testing.T, isVersion1 bool, maxGetCount int32) {
 			runningCount.Add(-1)
 		}
 	}
-	stream := Stream{bucket.Client{Store: &f.readerStore, Runtime: task.Goroutines{}}, testStreamID}
+	stream := Stream{Client: bucket.Client{Store: &f.readerStore, Runtime: task.Goroutines{}}, ID: testStreamID}
 	var reads sync.WaitGroup
 	for range readCount {
 		reads.Go(func() {
@@ -97,7 +97,7 @@ func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0, 1, 1, 2)
 	store := &failingStore{Store: f.store, key: getSlotKey(testStreamID, 0), hasFailed: make(chan struct{})}
-	stream, window := Stream{bucket.Client{Store: store, Runtime: task.Goroutines{}}, testStreamID}, &Window{}
+	stream, window := Stream{Client: bucket.Client{Store: store, Runtime: task.Goroutines{}}, ID: testStreamID}, &Window{}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	failing, result := &Request{Shards: []record.ShardID{0}, Window: window}, make(chan error)
@@ -120,7 +120,7 @@ func TestEntriesOutliveReusedBuffers(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0, 0, 0)
 	var buffers [][]byte
-	stream := Stream{bucket.Client{Store: recordingStore{f.store, &buffers}, Runtime: &f.executor}, testStreamID}
+	stream := Stream{Client: bucket.Client{Store: recordingStore{f.store, &buffers}, Runtime: &f.executor}, ID: testStreamID}
 	contents, err := stream.Read(t.Context(), &Request{Shards: []record.ShardID{0}, Window: &Window{}})
 	if err != nil {
 		t.Fatal(err)

@@ -106,8 +106,10 @@ func (m *Manager) startStreamReads() {
 			continue
 		}
 		read.request = m.newStreamRequest(read)
+		// A node owns at most about twice its share.
+		ownedShardCount := 2 * len(m.current.Shards) / max(len(m.current.Target.Nodes), 2)
+		stream := logstream.Stream{Client: m.config.Bucket, ID: read.stream, OwnedShardCount: ownedShardCount}
 		m.config.Executor.Spawn(func(ctx context.Context) func() {
-			stream := logstream.Stream{Client: m.config.Bucket, ID: read.stream}
 			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), read.request)
 			return func() { m.completeStreamRead(read, contents, err) }
 		})
