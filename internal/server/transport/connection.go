@@ -54,6 +54,10 @@ type Connection struct {
 // Attach adds socket to the loop. The caller then calls Start.
 func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 	c := &Connection{loop: l, socket: socket, isClient: isClient, events: unix.EPOLLIN}
+	if !isClient {
+		l.batchPolicy.recordRoundTrip(socket.getMinRoundTrip())
+		socket.growReceiveWindow(maxPeerReadCount * readBytes)
+	}
 	err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, socket.fd,
 		&unix.EpollEvent{Events: c.events, Fd: int32(socket.fd)})
 	if err != nil {
@@ -61,9 +65,6 @@ func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 		return nil, fmt.Errorf("register socket: %w", err)
 	}
 	l.connections[int32(socket.fd)] = c
-	if !isClient {
-		l.batchPolicy.recordRoundTrip(socket.getMinRoundTrip())
-	}
 	return c, nil
 }
 
@@ -185,8 +186,8 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 
 func (c *Connection) write() {
 	c.isDirty = false
-	for hasNextBatch := !c.isClosed; hasNextBatch; {
-		hasNextBatch = c.writeOutput()
+	for canWriteMore := !c.isClosed; canWriteMore; {
+		canWriteMore = c.writeOutput()
 	}
 	if c.isClosed {
 		return
@@ -197,8 +198,8 @@ func (c *Connection) write() {
 	c.updateEvents()
 }
 
-// writeOutput reports whether the socket has taken all of output, and postponed replies have replaced it.
-func (c *Connection) writeOutput() (hasNextBatch bool) {
+// writeOutput reports whether the socket has taken all that it was offered, and more is waiting.
+func (c *Connection) writeOutput() (canWriteMore bool) {
 	count, err := c.socket.write(c.output[c.writtenBytes:], &c.loop.cipherBuffer)
 	if err != nil {
 		c.fail(err)
@@ -215,7 +216,8 @@ func (c *Connection) writeOutput() (hasNextBatch bool) {
 	case len(unwritten) <= c.writtenBytes:
 		c.output, c.writtenBytes = append(c.output[:0], unwritten...), 0
 	}
-	return false
+	// TLS takes readBytes at a time, which would be all that a peer gets in an iteration of a saturated loop.
+	return !c.isClient && c.socket.secure != nil && c.socket.countUnwritten() == 0
 }
 
 func (c *Connection) updateEvents() {

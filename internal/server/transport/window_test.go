@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestPeersGetLargerReceiveBufferThanClients(t *testing.T) {
+	f := newFixture(t, noLimitBytes)
+	getOption := func(s *session, option int) int {
+		value, err := unix.GetsockoptInt(s.connection.socket.fd, unix.SOL_SOCKET, option)
+		f.check(err)
+		return value
+	}
+	peer, client := f.connect(false, nil, echoFrame), f.connect(true, nil, echoFrame)
+	peerBytes, clientBytes := getOption(peer, unix.SO_RCVBUF), getOption(client, unix.SO_RCVBUF)
+	if peerBytes <= clientBytes || getOption(peer, unix.SO_RCVLOWAT) != 1 {
+		t.Errorf("a peer has SO_RCVBUF %d and SO_RCVLOWAT %d, expected more than a client's %d, and 1",
+			peerBytes, getOption(peer, unix.SO_RCVLOWAT), clientBytes)
+	}
+}
+
+func TestOneIterationWritesAllThatPeersSocketTakes(t *testing.T) {
+	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
+		peer, payload := f.connect(false, nil, echoFrame), make([]byte, readBytes*5/4)
+		fd := peer.connection.socket.fd
+		f.check(unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*readBytes))
+		f.check(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 2*readBytes))
+		var backlogBytes int
+		f.loop.Call(func() {
+			peer.send(payload)
+			peer.connection.write()
+			backlogBytes = peer.connection.Backlog()
+		})
+		if backlogBytes != 0 {
+			f.Errorf("%d bytes are unwritten, expected none", backlogBytes)
+		}
+		f.expectBytes(peer, appendFrame(nil, payload))
+	})
+}
