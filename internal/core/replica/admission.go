@@ -179,5 +179,6 @@ func (q *admissionQueue) maybeResume(request waitingRequest) (cost int, isTaken 
 // costs the node nothing.
 func (h *Host) GetCreditFactor() float64 {
 	roundDelay := h.queue.waiting.EstimateRoundDelay(h.Executor.Now())
-	return max(1-float64(roundDelay)/float64(admission.TargetDelay/2), 0)
+	// A few flows that wait for their own share cause a short round, and must not throttle other clients.
+	return min(max(2-float64(roundDelay)/float64(admission.TargetDelay/4), 0), 1)
 }
