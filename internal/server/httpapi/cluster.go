@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -20,8 +21,10 @@ func (s *server) getPlacement(x *exchange) error {
 }
 
 func (s *server) listShards(x *exchange) error {
-	shards, err := s.Client.GetShards(x.startTimeout())
-	return x.replyWithJSON(status.Shards{Shards: shards}, err)
+	return s.replyWithList(x, s.shardListSlots, "shard lists", func(ctx context.Context) (any, error) {
+		shards, err := s.Client.GetShards(ctx)
+		return status.Shards{Shards: shards}, err
+	})
 }
 
 func (s *server) getStatus(x *exchange) error {

@@ -153,13 +153,15 @@ func (s *server) listAccounts(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	page, err := s.Client.ListAccounts(x.startTimeout(), limit, x.query.Get("cursor"))
-	body := struct {
-		Accounts []account `json:"accounts"`
-		Cursor   string    `json:"cursor,omitempty"`
-	}{Cursor: page.Cursor}
-	for _, listed := range page.Accounts {
-		body.Accounts = append(body.Accounts, account(listed))
-	}
-	return x.replyWithJSON(body, err)
+	return s.replyWithList(x, s.accountListSlots, "account lists", func(ctx context.Context) (any, error) {
+		page, err := s.Client.ListAccounts(ctx, limit, x.query.Get("cursor"))
+		body := struct {
+			Accounts []account `json:"accounts"`
+			Cursor   string    `json:"cursor,omitempty"`
+		}{Cursor: page.Cursor}
+		for _, listed := range page.Accounts {
+			body.Accounts = append(body.Accounts, account(listed))
+		}
+		return body, err
+	})
 }

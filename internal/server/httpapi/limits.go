@@ -1,32 +1,28 @@
 package httpapi
 
 import (
+	"context"
+	"net/http"
+
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
-	// memoryPerConnectionBytes of the node's limit permit one connection. It holds typicalConnectionBytes,
-	// and about 150 KiB with the longest header and the largest reply that needs no budget.
+	// memoryPerConnectionBytes of the node's limit permit one connection. It holds connectionBytes with a small
+	// body and its copy for the owner, and about 150 KiB with the longest header and a reply of chunkBytes.
 	memoryPerConnectionBytes = 512 << 10
-	typicalConnectionBytes   = 40 << 10
+	connectionBytes          = 56 << 10
 	maxConnectionCount       = 8192
 
-	// budgetDivisor gives each of the three byte budgets its share of the node's limit. A body is held
-	// up to three times: as received, decoded, and encoded for the owner.
+	// budgetDivisor gives each budget its share of the node's limit.
 	budgetDivisor  = 32
 	maxBudgetBytes = 64 << 20
-	// smallBodyDivisor lets every connection send 2 KiB at once.
-	smallBodyDivisor = 256
-	// minBodyBudgetBytes fits the largest write in base64.
-	minBodyBudgetBytes = 8 << 20
 	// maxBatchBodyBytes fits the largest write with every byte escaped as \u00XX.
 	maxBatchBodyBytes = 32 << 20
-
-	// memoryPerListingBytes of the node's limit permit one listing of each kind, which holds up to two pages.
-	memoryPerListingBytes            = 128 << 20
-	minListingCount, maxListingCount = 1, 16
 )
 
 // budget is a semaphore that knows its size.
@@ -37,37 +33,39 @@ type budget struct {
 
 func newBudget(size int64) budget { return budget{semaphore.NewWeighted(size), size} }
 
-// limits bound the memory of requests. Each kind has its own budget, so that slow clients of one
-// kind leave the others working.
+// limits bound the memory of requests. A small request needs only its connection, so no other can delay it.
+// Each kind of large one has its own budget, so that slow clients of one kind leave the others working.
 type limits struct {
 	connectionLimit int64
-	smallBodyBudget budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
 	bodyBudget, resultBudget budget
 	// readAheadBudget counts results that wait for their turn in a reply. Nothing waits for it.
-	readAheadBudget                               budget
+	readAheadBudget budget
+	// exportSlots is a budget in pages. The other slots bound the lists being built, whose replies then
+	// count as results.
 	exportSlots, accountListSlots, shardListSlots budget
 }
 
+// newLimits gives all budgets the same size, but each at least its largest item. A body as long as the
+// largest frame fits any write in base64.
 func newLimits(memoryBytes int64) limits {
 	budgetBytes := min(memoryBytes/budgetDivisor, maxBudgetBytes)
-	listingCount := min(max(memoryBytes/memoryPerListingBytes, minListingCount), maxListingCount)
+	pageCount := max(budgetBytes/record.MaxPageBytes, 1)
 	return limits{
 		connectionLimit:  min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
-		smallBodyBudget:  newBudget(memoryBytes / smallBodyDivisor),
-		bodyBudget:       newBudget(max(budgetBytes, minBodyBudgetBytes)),
+		bodyBudget:       newBudget(max(budgetBytes, wire.MaxPayloadBytes)),
 		resultBudget:     newBudget(max(budgetBytes, record.MaxPageBytes)),
 		readAheadBudget:  newBudget(budgetBytes),
-		exportSlots:      newBudget(listingCount),
-		accountListSlots: newBudget(listingCount), shardListSlots: newBudget(listingCount),
+		exportSlots:      newBudget(pageCount),
+		accountListSlots: newBudget(pageCount), shardListSlots: newBudget(pageCount),
 	}
 }
 
 // GetMemoryBytes returns what the server of a node with memoryLimitBytes holds when all its limits are reached.
 func GetMemoryBytes(memoryLimitBytes int64) int64 {
 	l := newLimits(memoryLimitBytes)
-	return l.connectionLimit*typicalConnectionBytes +
-		l.smallBodyBudget.size + l.bodyBudget.size + l.resultBudget.size + l.readAheadBudget.size
+	return l.connectionLimit*connectionBytes + l.exportSlots.size*record.MaxPageBytes +
+		l.bodyBudget.size + l.resultBudget.size + l.readAheadBudget.size
 }
 
 // newRefusal counts and returns the error of a request for which a budget has no room.
@@ -86,13 +84,23 @@ func (b budget) acquireSlot(x *exchange, name string) error {
 	return nil
 }
 
-// limitConcurrency returns a handler that waits for one of slots.
-func limitConcurrency(slots budget, name string, handle func(*exchange) error) func(*exchange) error {
-	return func(x *exchange) error {
-		if err := slots.acquireSlot(x, name); err != nil {
-			return err
-		}
-		defer slots.Release(1)
-		return handle(x)
+// replyWithList replies with the JSON of what build returns, and holds one of slots until then.
+func (s *server) replyWithList(x *exchange, slots budget, name string, build func(context.Context) (any, error)) error {
+	if err := slots.acquireSlot(x, name); err != nil {
+		return err
 	}
+	defer slots.Release(1)
+	body, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) ([]byte, int, error) {
+		list, err := build(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		body, err := json.Marshal(list)
+		return body, len(body), err
+	})
+	defer s.releaseResult(reservedBytes)
+	if err == nil {
+		x.reply(http.StatusOK, jsonType, append(body, '\n'))
+	}
+	return err
 }

@@ -57,10 +57,9 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPost, accountPath+"/rollback", write,
 		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "dry_run")
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
-	add(http.MethodGet, "/v1/accounts", read,
-		limitConcurrency(s.accountListSlots, "account lists", s.listAccounts), "limit", "cursor")
+	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
-	add(http.MethodGet, "/v1/shards", monitor, limitConcurrency(s.shardListSlots, "shard lists", s.listShards))
+	add(http.MethodGet, "/v1/shards", monitor, s.listShards)
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
 	add(http.MethodGet, "/v1/top", read, s.getTop, "limit")
 	add(http.MethodGet, "/v1/routes", monitor, s.getRoutes)
