@@ -1,19 +1,28 @@
 package storage
 
+import "cmp"
+
 // GetBufferReservation returns the memory that an engine needs beside its memtables, for the tables that
 // it writes, merges, downloads and reads.
 func GetBufferReservation(memtableLimitBytes int64) int64 { return memtableLimitBytes / 2 }
 
+// getReadLimit returns the memory of all reads from tables.
+func (c *Config) getReadLimit() int64 {
+	limitBytes := max(c.MemtableLimitBytes/4, minReadBudgetBytes)
+	return min(limitBytes, cmp.Or(c.MaxReadBytes, limitBytes))
+}
+
 // CountExcessBufferBytes returns by how much the buffers exceed their reservation. Each kind has its own
 // limit, so that none waits for another. When many are near theirs, the caller must make room.
 func (e *Engine) CountExcessBufferBytes() int64 {
-	// Reads may exceed their share on a node that is smaller than a few pages. They wait for the bucket,
-	// and no checkpoint frees their memory, so they must not stop writes.
-	readBytes := min(e.readPool.GetUsedBytes(), e.config.MemtableLimitBytes/4)
+	// A lone read may exceed its share. It may wait for the bucket, and no checkpoint frees its memory, so it
+	// must not stop writes.
+	reservedBytes := GetBufferReservation(e.config.MemtableLimitBytes)
+	readBytes := min(e.readPool.GetUsedBytes(), e.config.getReadLimit(), reservedBytes)
 	usedBytes := e.pipelines.CheckpointMemory.GetUsedBytes() + e.pipelines.CompactionMemory.GetUsedBytes() + readBytes +
 		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.tailBytes
 	for _, loaded := range e.intervals {
 		usedBytes += loaded.sizeBytes
 	}
-	return max(usedBytes-GetBufferReservation(e.config.MemtableLimitBytes), 0)
+	return max(usedBytes-reservedBytes, 0)
 }

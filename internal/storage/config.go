@@ -23,6 +23,8 @@ type Config struct {
 	// Engine.FreeBytes. The buffers of checkpoints, compactions and reads take at most about as
 	// much again. The default is 256 MiB.
 	MemtableLimitBytes int64
+	// MaxReadBytes, unless 0, bounds the memory of reads from tables even below the size of a few pages.
+	MaxReadBytes int64
 	// CheckpointAge is the longest that an entry stays outside the tables.
 	CheckpointAge time.Duration
 	// MaxLogBytes is the size of all memtables above which checkpoints start although memory is free.

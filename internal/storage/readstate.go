@@ -49,7 +49,7 @@ func newReadState(config *Config) readState {
 	return readState{
 		cachedSource: reader.NewCachedSource(config.Cache),
 		readPool: reader.NewPool(reader.Limits{
-			MemoryBytes: max(config.MemtableLimitBytes/4, minReadBudgetBytes), ColdCount: config.getMaxPendingCount(),
+			MemoryBytes: config.getReadLimit(), ColdCount: config.getMaxPendingCount(),
 			ProcessorCount: int64(config.ReadParallelism),
 		}),
 		pending: map[*pendingTask]struct{}{}, callers: map[Caller]*pendingTask{},

@@ -83,7 +83,7 @@ func (q *admissionQueue) awaitRecovery(s *shard, call Call, payload []byte) {
 }
 
 func (q *admissionQueue) enqueue(flow flowKey, call Call, payload []byte) limiter.Excess {
-	limitBytes := q.host.Limits.RequestBytes
+	limitBytes := q.host.Limits.RequestBytes - q.host.responder.lookupBytes
 	if flow.isRecovering {
 		// Hundreds of shards may recover at once, and together must leave room for those that serve.
 		limitBytes /= 2

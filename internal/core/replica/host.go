@@ -28,8 +28,8 @@ type Limits struct {
 	BufferBytes int64
 	// FollowerLogBytes is the memory for entries beyond the memtables' limit; see logMemory.
 	FollowerLogBytes int64
-	// RequestBytes bounds each of three kinds: the requests that wait for admission, the writes that wait
-	// for tables, and the results that wait for followers. The default is BufferBytes.
+	// RequestBytes bounds each of two kinds: the requests that wait for admission or for tables, and the
+	// results that wait for followers. The default is BufferBytes.
 	RequestBytes int64
 	// SegmentBytes is the amount of new entries that triggers a flush early.
 	SegmentBytes int64

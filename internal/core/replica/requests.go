@@ -138,7 +138,9 @@ func (h *Host) admitWrite(o *owner, write *record.Write, request admission.Reque
 // prefetch loads what the write's conditions need and then handles the write again. Other writes
 // go on meanwhile.
 func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
-	if h.responder.lookupBytes > h.Limits.RequestBytes {
+	// Like a flow of the queue, these writes hold only as much as is free.
+	freeBytes := h.Limits.RequestBytes - h.queue.waiting.GetSize() - h.responder.lookupBytes
+	if h.responder.lookupBytes > max(freeBytes, 0) {
 		h.responder.fail(call, errLookupsFull)
 		return
 	}

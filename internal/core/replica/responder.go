@@ -13,13 +13,8 @@ import (
 const (
 	// waiterTimeout is how long a reply waits for followers before the client is told to retry.
 	waiterTimeout = 3 * time.Second
-	// A page over largePageBytes is refused to a client that is behind, whose connection would
-	// otherwise exceed its memory and be closed with all its calls.
-	largePageBytes = 64 << 10
-	// heldRequestOverheadBytes is charged for each request that is held, besides its payload.
-	heldRequestOverheadBytes = 128
-
-	maxPooledPageBytes, maxFreePageBytes = 128 << 10, 2 << 20
+	// maxPooledPageBytes bounds the unused capacity of a reused buffer, since only a page's length is charged.
+	maxPooledPageBytes = 128 << 10
 )
 
 // Call identifies a client's request.
@@ -87,8 +82,10 @@ func (r *responder) takePage() (buffer []byte) {
 	return buffer[:0]
 }
 
+// recyclePage keeps page in the memory that the waiting results leave unused.
 func (r *responder) recyclePage(page []byte) {
-	if page != nil && cap(page) <= maxPooledPageBytes && r.freePageBytes < maxFreePageBytes {
+	hasRoom := r.resultBytes+int64(r.freePageBytes+cap(page)) <= r.Limits.RequestBytes
+	if page != nil && cap(page) <= maxPooledPageBytes && hasRoom {
 		r.freePages, r.freePageBytes = append(r.freePages, page), r.freePageBytes+cap(page)
 	}
 }
@@ -111,7 +108,8 @@ func (r *responder) complete(w *waiter) {
 		r.fail(w.Call, w.failure)
 		return
 	}
-	if len(w.page) > largePageBytes && int64(w.Client.Backlog()) > r.Limits.BufferBytes/2 {
+	// A connection that exceeds the clients' memory would be closed with all its calls.
+	if !w.IsWrite && int64(w.Client.Backlog()+len(w.page)) > max(r.Limits.RequestBytes, wire.MaxPayloadBytes) {
 		r.fail(w.Call, record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies",
 			w.Client.Backlog()))
 		return
@@ -158,4 +156,5 @@ func (r *responder) beginReply(call *Call, code record.Code) []byte {
 	return wire.AppendTiming(call.Client.Buffer(), call.ID, call.timing)
 }
 
-func countHeldBytes(payload []byte) int64 { return int64(len(payload)) + heldRequestOverheadBytes }
+// countHeldBytes charges a held request or result as a client's credit does.
+func countHeldBytes(payload []byte) int64 { return int64(len(payload)) + admission.RequestCost }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/sysinfo"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -14,46 +15,53 @@ import (
 const (
 	minMemoryLimitBytes = 96 << 20
 	minBufferLimitBytes = 64 << 10
-	// unmanagedBytes covers the binary's pages, and the frames that are allocated past the Go runtime's
-	// limit before the collector reacts.
+	// unmanagedBytes covers the binary's pages, and the largest frame, which is allocated at once and so can
+	// pass the Go runtime's limit before the collector reacts.
 	unmanagedBytes = 40 << 20
+	// runtimePercent of the rest is the Go runtime's limit, which is a soft one.
+	runtimePercent = 94
 	// fixedBytes covers the heap of an idle node.
 	fixedBytes = 16 << 20
+
+	// clientDivisor gives connections, waiting requests and waiting results each a share of the heap that the
+	// HTTP API leaves. The percentages divide what those three leave.
+	clientDivisor      = 32
+	memtablePercent    = 26
+	followerLogPercent = 40
+	cachePercent       = 13
 
 	// memoryPerBucketRequestBytes of the limit permit one bucket request of each class at a time.
 	// Its connection and stacks take up to 100 KiB.
 	memoryPerBucketRequestBytes = 2 << 20
-	// minRequestBytes fits the largest frame twice. No kind of request gets less, even on a node whose
-	// reservation for it is smaller.
-	minRequestBytes = 16 << 20
 	// maxSegmentBytes for each processor also download about 50 MB/s if a GET takes 300 ms.
 	maxSegmentBytes = 16 << 20
 )
 
-// reservations divide the heap, and sum to it. See journal/flow-control.md.
+// reservations divide the heap, and sum to it. Every limit of the node is within one of them.
+// See journal/flow-control.md.
 type reservations struct {
 	httpBytes, memtableBytes, tableBufferBytes, followerLogBytes, cacheBytes int64
-	// requestBytes is for the three kinds of replica.Limits.RequestBytes, and connectionBytes for incomplete
-	// requests and unread replies.
-	requestBytes, connectionBytes int64
+	// connectionBytes is for incomplete requests and unread replies, besides the frame in unmanagedBytes.
+	// requestBytes is for both kinds of replica.Limits.RequestBytes.
+	connectionBytes, requestBytes int64
 	// garbageBytes is what the collector has when all others are used in full.
 	garbageBytes int64
 }
 
 func divideHeap(heapBytes, httpBytes int64) reservations {
-	percentBytes := (heapBytes - httpBytes) / 100
-	r := reservations{
-		httpBytes:        httpBytes,
-		memtableBytes:    24 * percentBytes,
-		followerLogBytes: 37 * percentBytes,
-		cacheBytes:       12 * percentBytes,
-		requestBytes:     3 * percentBytes,
-		connectionBytes:  4 * percentBytes,
-		garbageBytes:     8 * percentBytes,
-	}
+	shareBytes := (heapBytes - httpBytes) / clientDivisor
+	r := reservations{httpBytes: httpBytes, connectionBytes: shareBytes, requestBytes: 2 * shareBytes}
+	dataBytes := heapBytes - r.httpBytes - r.connectionBytes - r.requestBytes
+	r.memtableBytes = dataBytes / 100 * memtablePercent
+	r.followerLogBytes = dataBytes / 100 * followerLogPercent
+	r.cacheBytes = dataBytes / 100 * cachePercent
 	r.tableBufferBytes = storage.GetBufferReservation(r.memtableBytes)
+	r.garbageBytes = dataBytes - r.memtableBytes - r.followerLogBytes - r.cacheBytes - r.tableBufferBytes
 	return r
 }
+
+// getConnectionLimit returns what all clients' connections may hold.
+func (r *reservations) getConnectionLimit() int { return int(r.connectionBytes) + wire.MaxPayloadBytes }
 
 // memoryBudget divides the memory limit.
 type memoryBudget struct {
@@ -68,18 +76,17 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("the memory limit is %d bytes, expected at least %d",
 			totalBytes, minMemoryLimitBytes)
 	}
-	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * 94
-	heapBytes := runtimeBytes - fixedBytes
-	// Like minRequestBytes, the least limits of the HTTP API exceed what a very small node can reserve.
-	r := divideHeap(heapBytes, min(httpapi.GetMemoryBytes(totalBytes), heapBytes/5))
+	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * runtimePercent
+	r := divideHeap(runtimeBytes-fixedBytes, httpapi.GetMemoryBytes(totalBytes))
 
-	// Unflushed entries are within the memtables and the followers' logs.
-	bufferBytes := cmp.Or(config.BufferLimitBytes, heapBytes/100*10)
+	// The other logs must fit the unflushed entries that a node holds as both followers and as a witness.
+	maxBufferBytes := r.followerLogBytes / 3
+	bufferBytes := cmp.Or(config.BufferLimitBytes, maxBufferBytes)
 	if bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes {
 		return memoryBudget{}, fmt.Errorf("the buffer limit is %d bytes, expected %d to the memory limit of %d",
 			bufferBytes, minBufferLimitBytes, totalBytes)
 	}
-	bufferBytes = min(bufferBytes, heapBytes/100*12)
+	bufferBytes = min(bufferBytes, maxBufferBytes)
 	// tuneRuntime has yet to raise GOMAXPROCS, which therefore reflects a CPU quota.
 	processorCount := int64(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)))
 	// Even with a small buffer, a node reads in parallel the segments that a larger one has written.
@@ -87,8 +94,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 	return memoryBudget{
 		totalBytes: totalBytes, runtimeBytes: runtimeBytes, reservations: r,
 		limits: replica.Limits{
-			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes,
-			RequestBytes: max(r.requestBytes/3, minRequestBytes),
+			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
 			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
 		},

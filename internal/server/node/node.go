@@ -230,7 +230,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	if err != nil {
 		return err
 	}
-	n.loop, err = transport.NewLoop(int(max(n.budget.connectionBytes, minRequestBytes)))
+	n.loop, err = transport.NewLoop(n.budget.getConnectionLimit())
 	if err != nil {
 		return err
 	}
@@ -263,7 +263,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 	return core.Config{
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
-			MemtableLimitBytes: n.budget.memtableBytes,
+			MemtableLimitBytes: n.budget.memtableBytes, MaxReadBytes: n.budget.tableBufferBytes,
 			CheckpointAge:      checkpointAge, ErasureDelay: config.ErasureDelay,
 			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },

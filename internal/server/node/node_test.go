@@ -9,38 +9,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
-
-func TestMemoryBudgetFitsLimit(t *testing.T) {
-	for totalBytes := int64(minMemoryLimitBytes); totalBytes < 1<<41; totalBytes += totalBytes / 3 {
-		for _, bufferBytes := range []int64{0, minBufferLimitBytes, totalBytes} {
-			budget, err := divideMemory(&Config{MemoryLimitBytes: totalBytes, BufferLimitBytes: bufferBytes})
-			limits := budget.limits
-			r := budget.reservations
-			reservedBytes := fixedBytes + r.httpBytes + r.memtableBytes + r.tableBufferBytes + r.followerLogBytes +
-				r.cacheBytes + r.requestBytes + r.connectionBytes + r.garbageBytes
-			switch {
-			case err != nil:
-				t.Fatal(err)
-			case budget.runtimeBytes+unmanagedBytes > totalBytes || reservedBytes > budget.runtimeBytes:
-				t.Fatalf("budget %+v exceeds its limit", budget)
-			case reservedBytes < budget.runtimeBytes-100:
-				t.Fatalf("budget %+v leaves memory unused", budget)
-			case totalBytes > 3<<30 &&
-				(3*limits.RequestBytes > r.requestBytes || httpapi.GetMemoryBytes(totalBytes) > r.httpBytes):
-				t.Fatalf("budget %+v has limits above their reservations", budget)
-			case limits.BufferBytes > budget.memtableBytes || 2*limits.BufferBytes > limits.FollowerLogBytes:
-				t.Fatalf("budget %+v has no room for a full buffer", budget)
-			case limits.SegmentBytes <= 0 || limits.SegmentBytes >= limits.BufferBytes:
-				t.Fatalf("budget %+v fills its buffer before it flushes", budget)
-			case limits.RequestBytes <= wire.MaxPayloadBytes:
-				t.Fatalf("budget %+v has no room for the largest request", budget)
-			}
-		}
-	}
-}
 
 func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 	for expected, change := range map[string]func(*Config){

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+func TestLimitsSumToMemoryLimitAtEverySize(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		totalBytes := minMemoryLimitBytes + random.Int64N(1<<random.IntN(42))
+		drawnBufferBytes := minBufferLimitBytes + random.Int64N(totalBytes/4)
+		for _, bufferBytes := range []int64{0, minBufferLimitBytes, drawnBufferBytes, totalBytes} {
+			checkMemoryBudget(t, &Config{
+				MemoryLimitBytes: totalBytes, BufferLimitBytes: bufferBytes, ProcessorCount: 1 + random.IntN(128),
+			})
+		}
+	}
+}
+
+// checkMemoryBudget sums the limits that the node's parts are given, and not their reservations.
+func checkMemoryBudget(t *testing.T, config *Config) {
+	budget, err := divideMemory(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	limits := budget.limits
+	liveBytes := fixedBytes + httpapi.GetMemoryBytes(budget.totalBytes) +
+		int64(budget.getConnectionLimit()-wire.MaxPayloadBytes) + 2*limits.RequestBytes +
+		budget.memtableBytes + storage.GetBufferReservation(budget.memtableBytes) +
+		limits.FollowerLogBytes + budget.cacheBytes
+	switch {
+	case budget.runtimeBytes+unmanagedBytes > config.MemoryLimitBytes:
+		t.Fatalf("budget %+v exceeds its limit", budget)
+	case liveBytes+budget.garbageBytes != budget.runtimeBytes:
+		t.Fatalf("budget %+v has limits that sum to %d", budget, liveBytes)
+	case budget.garbageBytes < budget.memtableBytes/4:
+		t.Fatalf("budget %+v has no room for garbage", budget)
+	case limits.BufferBytes > budget.memtableBytes || 3*limits.BufferBytes > limits.FollowerLogBytes:
+		t.Fatalf("budget %+v has no room for a full buffer", budget)
+	case limits.SegmentBytes <= 0 || limits.SegmentBytes >= limits.BufferBytes:
+		t.Fatalf("budget %+v fills its buffer before it flushes", budget)
+	case limits.StreamReadBytes <= 0 || limits.StreamReadBytes > limits.FollowerLogBytes/2:
+		t.Fatalf("budget %+v has no room for its downloads", budget)
+	case limits.RequestBytes <= 0 || budget.getConnectionLimit() <= wire.MaxPayloadBytes:
+		t.Fatalf("budget %+v has no room for the largest request", budget)
+	}
+}
