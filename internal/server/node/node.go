@@ -264,7 +264,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, MaxReadBytes: n.budget.tableBufferBytes,
-			CheckpointAge:      checkpointAge, ErasureDelay: config.ErasureDelay,
+			CheckpointAge: checkpointAge, ErasureDelay: config.ErasureDelay,
 			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
 			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1),
