@@ -21,6 +21,7 @@ const (
 	// poolGrowthInterval, up to 32 MiB. An overload undoes that poolShrinkFactor times as fast.
 	poolShrinkFactor   = 4
 	poolGrowthInterval = 250 * time.Millisecond
+	maxPressure        = 8 * poolGrowthInterval
 	minWindowBytes     = 8 << 10
 	// A grant can cost a packet, so it waits until it adds half of a window, or grantBytes.
 	grantBytes = 128 << 10
@@ -55,6 +56,7 @@ func (s *Session) chargeCost(cost int64) {
 		s.table.activeCount.current++
 	}
 	s.recentCost.current += cost
+	s.table.pool.iterationCost += cost
 	s.readCost += cost
 	s.maybeGrantCredit()
 }
@@ -65,13 +67,13 @@ func (s *Session) maybeGrantCredit() {
 	}
 	t, now := s.table, s.table.config.GetNow()
 	factor := t.config.GetCreditFactor()
-	pool, isOverloaded := t.updatePool(now, factor)
+	pool := t.pool.getSize()
 	share := min(pool/max(t.activeCount.getLarger(now), 1), maxShareBytes)
 	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * factor)
 	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
 	limit := s.readCost + window
 	if limit > s.creditLimit+min(window/2, grantBytes) || limit < s.creditLimit-window {
-		s.creditLimit = wire.MarkCredit(limit, isOverloaded)
+		s.creditLimit = wire.MarkCredit(limit, pool <= maxShareBytes)
 		s.sendNumber(wire.FrameCredit, uint64(s.creditLimit))
 	}
 	if s.creditLimit <= s.readCost {
@@ -79,24 +81,41 @@ func (s *Session) maybeGrantCredit() {
 	}
 }
 
-func (t *Table) updatePool(now time.Duration, factor float64) (sizeBytes int64, isOverloaded bool) {
-	const maxPressure = 8 * poolGrowthInterval
-	isOverloaded = factor < 1 || t.config.IsSaturated != nil && t.config.IsSaturated()
-	if elapsed := now - t.pressureAt; isOverloaded {
-		t.pressure = min(t.pressure+poolShrinkFactor*min(elapsed, creditInterval), maxPressure)
-	} else {
-		t.pressure = max(t.pressure-elapsed, 0)
-	}
-	t.pressureAt = now
-	if isOverloaded {
-		return overloadedPoolBytes, true
-	}
-	sizeBytes = overloadedPoolBytes << ((maxPressure - t.pressure) / poolGrowthInterval)
-	return sizeBytes, sizeBytes <= maxShareBytes
+// creditPool is what the active connections share.
+type creditPool struct {
+	// iterationCost has been read in this iteration of the event loop, and batchCost is its moving average.
+	iterationCost, batchCost int64
+	isOverloaded             bool
+	// pressure is how long after updatedAt the pool regains its full size.
+	pressure, updatedAt time.Duration
 }
 
-// Advance grants credit to the sessions that have none, once the node can take calls again.
+func (p *creditPool) getSize() int64 {
+	if p.isOverloaded {
+		return overloadedPoolBytes
+	}
+	return overloadedPoolBytes << ((maxPressure - p.pressure) / poolGrowthInterval)
+}
+
+func (t *Table) updatePool() {
+	p, now := &t.pool, t.config.GetNow()
+	p.batchCost, p.iterationCost = (3*p.batchCost+p.iterationCost)/4, 0
+	// A loop with small batches may have no idle time either. But it spends that time on packets, and would serve
+	// larger batches about as fast, so less credit would only starve its clients.
+	hasSocketBacklog := p.batchCost >= overloadedPoolBytes && t.config.IsSaturated != nil && t.config.IsSaturated()
+	p.isOverloaded = hasSocketBacklog || t.config.GetCreditFactor() < 1
+	if elapsed := now - p.updatedAt; p.isOverloaded {
+		p.pressure = min(p.pressure+poolShrinkFactor*min(elapsed, creditInterval), maxPressure)
+	} else {
+		p.pressure = max(p.pressure-elapsed, 0)
+	}
+	p.updatedAt = now
+}
+
+// Advance must end each iteration of the event loop. It grants credit to the sessions that have none, once the
+// node can take calls again.
 func (t *Table) Advance() {
+	t.updatePool()
 	if len(t.outOfCredit) == 0 || t.config.GetCreditFactor() == 0 {
 		return
 	}

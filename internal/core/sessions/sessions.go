@@ -15,7 +15,7 @@ type Config struct {
 	GetNow func() time.Duration
 	// GetCreditFactor scales all windows, from 1 down to 0 for a node that can take no more calls.
 	GetCreditFactor func() float64
-	// IsSaturated, unless nil, reports whether requests wait in sockets for the node's processor.
+	// IsSaturated, unless nil, reports whether the event loop has almost no idle time.
 	IsSaturated func() bool
 }
 
@@ -28,8 +28,7 @@ type Table struct {
 
 	// activeCount counts the sessions that have recently used credit.
 	activeCount recentSum
-	// pressure is how long after pressureAt the pool of credit regains its full size.
-	pressure, pressureAt time.Duration
+	pool        creditPool
 	// outOfCredit sessions have used all their credit, and were granted none.
 	outOfCredit []*Session
 

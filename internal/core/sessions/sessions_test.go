@@ -76,6 +76,8 @@ func TestWindowsShrinkAsConnectionsBecomeActive(t *testing.T) {
 	for index := range clients {
 		opened = append(opened, table.Open(&clients[index], 1))
 	}
+	table.Open(new(wiretest.Recorder), 1).RecordFrame(wire.FrameWrite, 1<<20)
+	table.Advance()
 	for _, session := range slices.Concat(opened, opened) {
 		session.RecordFrame(wire.FrameQuery, 100)
 	}
@@ -83,6 +85,24 @@ func TestWindowsShrinkAsConnectionsBecomeActive(t *testing.T) {
 		frames := clients[index].TakeFrames()
 		if limit, _ := wire.ParseNumberFrame(frames[len(frames)-1].Payload); limit > 20<<10 || limit < 8<<10 {
 			t.Fatalf("connection %d has the credit limit %d, expected 8 to 20 KiB", index, limit)
+		}
+	}
+}
+
+func TestSaturatedLoopKeepsLargeWindowsWhileItsBatchesAreSmall(t *testing.T) {
+	for batchSize, expected := range map[int]bool{60: false, 200: true} {
+		table, client := newTable(), new(wiretest.Recorder)
+		session := table.Open(client, 1)
+		for range 20 {
+			table.Advance()
+			for range batchSize {
+				session.RecordFrame(wire.FrameQuery, 100)
+			}
+		}
+		frames := client.TakeFrames()
+		limit, _ := wire.ParseNumberFrame(frames[len(frames)-1].Payload)
+		if actual := wire.IsOverloadCredit(int64(limit)); actual != expected {
+			t.Errorf("with %d requests in each iteration, overload is %t", batchSize, actual)
 		}
 	}
 }

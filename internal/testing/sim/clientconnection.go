@@ -140,6 +140,24 @@ func (p *Process) isSaturated() bool {
 	return p.cluster.ClientTraffic.FrameTime > 0 && p.busyUntil >= now && now-p.busySince > 100*time.Millisecond
 }
 
+// maybeBeginSaturatedBatch lets an iteration of a saturated event loop last until it has read the waiting requests.
+func (p *Process) maybeBeginSaturatedBatch() {
+	if p.isBatching || !p.isSaturated() {
+		return
+	}
+	c, waitingCount := p.cluster, 0
+	for _, cc := range p.clients {
+		for _, request := range cc.requests.queue {
+			if request.readyAt <= c.now {
+				waitingCount++
+			}
+		}
+	}
+	const maxBatchSize = 128
+	p.isBatching = true
+	p.post(time.Duration(min(waitingCount-1, maxBatchSize))*c.ClientTraffic.FrameTime, p.endBatch)
+}
+
 // resetClients breaks the connections of the process's clients.
 func (p *Process) resetClients() {
 	for _, cc := range p.clients {
@@ -192,6 +210,7 @@ func (cc *clientConnection) newRequestReader() func([]byte) time.Duration {
 			return p.busyUntil - c.now
 		default:
 			hasTurn = false
+			p.maybeBeginSaturatedBatch()
 			p.handle(func() { cc.handleRequest(wire.FrameType(frame[wire.HeaderBytes-1]), frame[wire.HeaderBytes:]) })
 		}
 		return 0
