@@ -64,6 +64,10 @@ func (k *call) release() {
 
 // deliverResult must not run under the mutex. Body may alias a connection's buffer until it returns.
 func (c *Client) deliverResult(k *call) {
+	if k.IsShared && k.IsBounded {
+		// A callback may modify its slices.
+		k.Body = bytes.Clone(k.Body)
+	}
 	if k.Failure != nil {
 		k.err = attachCause(k.Failure, k.Cause)
 		if k.Node == nil && k.Frame != nil {

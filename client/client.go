@@ -12,6 +12,9 @@
 // or on the caller's if the call is refused at once. It must not block or call Close, Flush or Receive,
 // and the slices passed to it are valid only until it returns. A zero deadline is no deadline. Calls
 // that are pending at the same time may apply in any order.
+//
+// Equal reads that are pending at the same time share requests. Each still sees every write that was
+// acknowledged before it began.
 package client
 
 import (

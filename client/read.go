@@ -202,6 +202,9 @@ func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 	k.isStep = query.Kind == record.QueryExport && query.Snapshot != 0 || query.Kind == record.QueryRelease ||
 		query.CursorRevision != (record.Position{})
 	k.Frame, k.ShardHash = wire.EndFrame(record.AppendQuery(k.Frame, query), 0), record.HashAccount(query.Account)
+	// One pooled buffer holds both.
+	buffer := record.AppendQueryIdentity(k.Frame, *query)
+	k.Frame, k.Identity = buffer[:len(k.Frame)], buffer[len(k.Frame):]
 	if query.Kind.NamesShard() {
 		k.ShardHash = uint64(query.Shard)
 	}

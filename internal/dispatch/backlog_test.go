@@ -66,3 +66,18 @@ func TestBusyAccountSendsItsOverdueCallsInOneTurn(t *testing.T) {
 		t.Errorf("the hot account got %+v and the others %+v, expected the order of submission", hot, others)
 	}
 }
+
+func TestFirstSuccessOfShardReleasesItsBacklog(t *testing.T) {
+	const callCount, roundTripStepCount = 1000, 40
+	m := newModel(t)
+	refusal := record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0, "recovering")
+	m.decide = func(uint64) (int, *record.Error) { return roundTripStepCount, refusal }
+	var results outcomes
+	m.submitWrites(callCount, newAccounts, true, &results)
+	m.runSteps(300)
+	refusal = nil
+	m.runSteps(3 * roundTripStepCount)
+	if results.successCount != callCount {
+		t.Errorf("three round trips after the recovery, the calls gave %+v", results)
+	}
+}

@@ -23,6 +23,8 @@ type Request struct {
 	// Frame is the encoded request, with any call ID. A call without one finishes when a node has
 	// answered a new request for routes.
 	Frame []byte
+	// Identity, unless empty, is equal for the reads that one reply can answer.
+	Identity []byte
 	// ShardHash selects the shard: an account's hash, or a shard's index.
 	ShardHash uint64
 	// Node, unless nil, gets one attempt of the call whatever the routes say. Such a call waits for no credit.
@@ -51,6 +53,8 @@ type Request struct {
 type Result struct {
 	// Body aliases the input of HandleInput.
 	Body []byte
+	// IsShared says that other calls have the same Body.
+	IsShared bool
 	// Failure is nil after a success. It has CodeOutcomeUnknown if any attempt may have been applied.
 	Failure *record.Error
 	// Cause is the deadline, cancellation or Close that ended the call, or nil.
@@ -66,6 +70,7 @@ const (
 	sent
 	backingOff
 	due
+	sharing
 	finished
 )
 
@@ -78,6 +83,11 @@ type Call struct {
 	isAmbiguous bool
 	// isBacklog marks a call that has waited for a failover. Such a backlog is finite, and so no overload.
 	isBacklog bool
+	// isLeader marks a call that sharedReads counts under identityHash.
+	isLeader     bool
+	identityHash uint64
+	// pendingWriteCount is the counter of Dispatcher.pendingWriteCounts that includes the call, or nil.
+	pendingWriteCount *int
 	// link holds the call in its slot with slotIndex, unless it is detached or finished.
 	link      *Link
 	slotIndex int
@@ -106,6 +116,8 @@ type attempt struct {
 	// answeredCost is the totalCost that the node had answered at sentAt.
 	answeredCost int64
 	sentAt       time.Duration
+	// lastSequence is that of the newest call that had been submitted.
+	lastSequence uint64
 }
 
 // isRouted reports whether the call goes to the owner of a shard.
@@ -119,6 +131,12 @@ func (d *Dispatcher) finish(call *Call) {
 	if call.Node != nil && call == call.Node.routeRequest {
 		d.handleRouteReply(call)
 		return
+	}
+	if call.pendingWriteCount != nil {
+		*call.pendingWriteCount--
+	}
+	if call.isLeader {
+		d.replaceLeader(call)
 	}
 	d.driver.Finish(call)
 }
@@ -147,6 +165,8 @@ func (d *Dispatcher) fail(call *Call, link *Link, cause error) {
 // explainDelay says why a call that no node has refused is still pending.
 func (d *Dispatcher) explainDelay(call *Call, link *Link) *record.Error {
 	switch {
+	case link == d.sharedReads.waiting:
+		return d.explainDelay(call, d.findLink(call))
 	case link.isRetired:
 		return record.Errorf(record.CodeUnavailable, "%s has left the cluster", link.Endpoint)
 	case link.failure != nil:

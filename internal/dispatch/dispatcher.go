@@ -66,9 +66,12 @@ type Dispatcher struct {
 	// links has each of seeds and nodes once. Nodes that advertise one address share a link.
 	links, seeds, nodes []*Link
 	// unrouted holds the calls whose shard has no owner. It never connects.
-	unrouted *Link
-	search   routeSearch
-	batch    batch
+	unrouted    *Link
+	sharedReads sharedReads
+	// pendingWriteCounts has the number of fail-fast writes of each shard.
+	pendingWriteCounts []int
+	search             routeSearch
+	batch              batch
 	// mismatch is the failure of a seed at mismatchAt. It is nil unless all links are being dialed because of it.
 	mismatch   *record.Error
 	mismatchAt time.Duration
@@ -80,6 +83,7 @@ func New(config Config) *Dispatcher {
 	d := &Dispatcher{config: config, driver: config.Driver, timerAt: Never, routes: &wire.Routes{}}
 	d.search = routeSearch{askAt: Never, startedAt: Never}
 	d.unrouted = d.newLink("")
+	d.sharedReads = sharedReads{leaderCounts: map[uint64]int{}, waiting: d.newLink("")}
 	for _, endpoint := range config.Endpoints {
 		d.seeds = append(d.seeds, d.findOrAddLink(endpoint))
 	}
@@ -96,6 +100,9 @@ func (d *Dispatcher) SetTime(now time.Duration) { d.now = max(d.now, now) }
 func (d *Dispatcher) Submit(call *Call) {
 	d.lastSequence++
 	call.sequence, call.submittedAt = d.lastSequence, d.now
+	if len(call.Frame) > 0 {
+		call.cost = wire.GetCreditCost(wire.FrameType(call.Frame[wire.HeaderBytes-1]), len(call.Frame)-wire.HeaderBytes)
+	}
 	link := d.findLink(call)
 	switch {
 	case d.closeCause != nil:
@@ -104,6 +111,8 @@ func (d *Dispatcher) Submit(call *Call) {
 		d.fail(call, link, errDeadline)
 	case link.isRetired:
 		d.fail(call, link, nil)
+	case len(call.Identity) > 0:
+		d.admitRead(call, link)
 	default:
 		link.admit(call)
 	}
@@ -123,6 +132,7 @@ func (d *Dispatcher) Close(cause error) {
 }
 
 func (d *Dispatcher) failAll(reason *record.Error, cause error) {
+	d.sharedReads.waiting.failCalls(reason, cause)
 	d.unrouted.failCalls(reason, cause)
 	for _, link := range d.links {
 		link.failCalls(reason, cause)
@@ -132,6 +142,7 @@ func (d *Dispatcher) failAll(reason *record.Error, cause error) {
 // Advance does what has fallen due.
 func (d *Dispatcher) Advance() {
 	d.timerAt = Never
+	d.sharedReads.waiting.maybeSweep()
 	d.unrouted.advance()
 	for _, link := range d.links {
 		link.advance()

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
@@ -168,15 +169,20 @@ func (m *model) handleRequest(frameType wire.FrameType, payload []byte) {
 		m.table.HandleSubscribe(m, callID, body)
 		return
 	}
+	var result []byte
 	if frameType == wire.FrameWrite {
+		m.lastRequestID, body = record.RequestID(body), body[len(m.lastRequestID):]
+	} else {
+		result = binary.LittleEndian.AppendUint64(bytes.Clone(body), uint64(m.step))
+	}
+	if frameType == wire.FrameWrite || frameType == wire.FrameQuery {
 		m.attemptCount++
-		m.lastRequestID = record.RequestID(body)
 		if m.decide != nil {
-			stepCount, failure = m.decide(binary.LittleEndian.Uint64(body[len(m.lastRequestID):]))
+			stepCount, failure = m.decide(binary.LittleEndian.Uint64(body))
 		}
 	}
 	if step := m.step + stepCount; failure == nil {
-		m.delayedReplies[step] = wire.AppendReply(m.delayedReplies[step], callID, nil)
+		m.delayedReplies[step] = wire.AppendReply(m.delayedReplies[step], callID, result)
 	} else {
 		m.delayedReplies[step] = wire.AppendErrorReply(m.delayedReplies[step], callID, failure)
 	}

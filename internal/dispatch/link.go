@@ -144,30 +144,31 @@ func (l *Link) failCalls(reason *record.Error, cause error) {
 }
 
 func (l *Link) advance() {
-	if l.dispatcher.isDue(l.sweepAt) {
-		l.sweep()
-	}
+	l.maybeSweep()
 	l.releaseRetries()
 	l.watchConnection()
 }
 
-// sweep expires calls and ends backoffs. One pass over an array costs less than a timer for each call.
-func (l *Link) sweep() {
+// maybeSweep expires calls and ends backoffs. One pass over an array costs less than a timer for each call.
+func (l *Link) maybeSweep() {
 	d, nextAt := l.dispatcher, Never
+	if !d.isDue(l.sweepAt) {
+		return
+	}
 	dueCalls := l.listCalls(func(s slot) bool {
 		if s.dueAt > d.now {
 			nextAt = min(nextAt, s.dueAt)
 		}
 		return s.dueAt <= d.now
 	})
+	l.sweepAt = nextAt
 	for _, call := range dueCalls {
 		if call.Deadline <= d.now {
 			d.fail(call, l, errDeadline)
 		} else {
-			nextAt = min(nextAt, call.Deadline)
 			l.endBackoff(call)
 		}
 	}
-	l.sweepAt = max(nextAt, d.now+minBackoff)
+	l.sweepAt = max(l.sweepAt, d.now+minBackoff)
 	d.scheduleAdvance(l.sweepAt)
 }

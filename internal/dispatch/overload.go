@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
@@ -42,9 +41,9 @@ type pause struct {
 	refusal *record.Error
 }
 
-// getPauseKey tells accounts apart, and each one's reads from its writes. The low bits of a hash select
+// getLaneKey tells accounts apart, and each one's reads from its writes. The low bits of a hash select
 // the shard, and so vary little on one link.
-func (call *Call) getPauseKey() uint64 {
+func (call *Call) getLaneKey() uint64 {
 	if call.IsMutation {
 		return ^call.ShardHash >> 16
 	}
@@ -55,7 +54,7 @@ func (l *Link) pauseAccount(call *Call, refusal *record.Error) {
 	if l.pauses == nil {
 		l.pauses = new([len(l.pauses)]pause)
 	}
-	key := call.getPauseKey()
+	key := call.getLaneKey()
 	l.pauses[key%uint64(len(l.pauses))] = pause{key, l.dispatcher.now + min(refusal.RetryAfter, maxBackoff), refusal}
 }
 
@@ -68,7 +67,7 @@ func (l *Link) findPause(call *Call) *record.Error {
 	if l.pauses == nil {
 		return nil
 	}
-	key := call.getPauseKey()
+	key := call.getLaneKey()
 	if p := &l.pauses[key%uint64(len(l.pauses))]; p.key == key && l.dispatcher.now < p.endsAt {
 		return p.refusal
 	}
@@ -79,9 +78,8 @@ func (l *Link) findPause(call *Call) *record.Error {
 // the bucket says nothing about other calls, and those because of a shard have the shard's lane.
 func (l *Link) findRetries(call *Call) *lane {
 	for _, budget := range l.budgets {
-		retries := budget.calls.lanes[call.ShardHash]
-		if retries != nil && budget.cause != record.CauseBucket && budget.cause != record.CauseShard &&
-			retries.getFirstCall().IsMutation == call.IsMutation {
+		retries := budget.calls.lanes[call.getLaneKey()]
+		if retries != nil && budget.cause != record.CauseBucket && budget.cause != record.CauseShard {
 			return retries
 		}
 	}
@@ -91,9 +89,6 @@ func (l *Link) findRetries(call *Call) *lane {
 // admit takes over a new call, or fails it.
 func (l *Link) admit(call *Call) {
 	d := l.dispatcher
-	if len(call.Frame) > 0 {
-		call.cost = wire.GetCreditCost(wire.FrameType(call.Frame[wire.HeaderBytes-1]), len(call.Frame)-wire.HeaderBytes)
-	}
 	var refusal *record.Error
 	if call.isRouted() {
 		refusal, call.lastFailure = l.findPause(call), l.checkRoom(call)
@@ -115,21 +110,33 @@ func (l *Link) checkRoom(call *Call) *record.Error {
 	d, pendingCost := l.dispatcher, l.costs[queued]+l.costs[sent]
 	// The backlog of some accounts leaves room for the first call of any other.
 	if limit := d.config.MaxPendingBytes; call.IsBounded && pendingCost >= limit {
-		isFirstOfAccount := !l.queue.isEmpty() && l.queue.getLaneCost(call.ShardHash) == 0
+		isFirstOfAccount := !l.queue.isEmpty() && l.queue.getLaneCost(call.getLaneKey()) == 0
 		if !isFirstOfAccount || l.estimateCostAhead(call)+l.costs[sent] >= limit {
 			return record.Errorf(record.CodeBufferFull, "the calls that wait for one node exceed MaxPendingBytes (%d)",
 				limit)
 		}
 	}
+	// Refusals at random would leave the unluckiest of thousands of shards without a write for long.
+	isOnlyWrite := call.IsFailFast && call.IsMutation && d.countPendingWrite(call) == 1
 	switch {
 	case call.IsFailFast && l.hasOldRetries(call):
 		l.pauseAccount(call, errBacklogged)
 		return errBacklogged
-	case call.IsFailFast && l.maybeShed(call):
+	case call.IsFailFast && !isOnlyWrite && l.maybeShed(call):
 		return errOverloaded
 	default:
 		return nil
 	}
+}
+
+// countPendingWrite adds a write to the count of its shard until it finishes, and returns that count.
+func (d *Dispatcher) countPendingWrite(call *Call) int {
+	if !d.hasRoutes() {
+		return 0
+	}
+	call.pendingWriteCount = &d.pendingWriteCounts[d.selectShard(call)]
+	*call.pendingWriteCount++
+	return *call.pendingWriteCount
 }
 
 func (l *Link) hasOldRetries(call *Call) bool {
@@ -165,7 +172,7 @@ func (l *Link) maybeShed(call *Call) bool {
 
 // estimateCostAhead returns what the queue sends before a new call, if all lanes are as long as the call's.
 func (l *Link) estimateCostAhead(call *Call) int64 {
-	return (l.queue.getLaneCost(call.ShardHash) + call.cost) * int64(len(l.queue.lanes))
+	return (l.queue.getLaneCost(call.getLaneKey()) + call.cost) * int64(len(l.queue.lanes))
 }
 
 // isShedding reports whether the overload that last made the queue refuse a call goes on. It gets no

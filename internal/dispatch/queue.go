@@ -14,8 +14,18 @@ const overtakenInterval = 8
 //
 // A lane that has waited burstDuration for its turn is overtaken by newer ones. Otherwise a backlog of
 // many accounts would delay every new call until long after the overload that built it.
+//
+// Reads and writes share the turns by their numbers of lanes, which count up to overtakenInterval. So many accounts'
+// writes get half of them, and an overload delays the more frequent reads first.
 type fairQueue struct {
-	lanes map[uint64]*lane
+	lanes         map[uint64]*lane
+	reads, writes rotation
+	// writeBalance is positive if writes are due a turn.
+	writeBalance int
+}
+
+// rotation is the order of some lanes' turns.
+type rotation struct {
 	// Each lane is in one of these.
 	turns, overtaken list.List
 	popCount         int
@@ -23,10 +33,11 @@ type fairQueue struct {
 
 // lane is never empty.
 type lane struct {
-	queue *fairQueue
-	key   uint64
-	calls callHeap
-	cost  int64
+	queue    *fairQueue
+	rotation *rotation
+	key      uint64
+	calls    callHeap
+	cost     int64
 	// element is in list since queuedAt.
 	list     *list.List
 	element  *list.Element
@@ -48,9 +59,12 @@ func (q *fairQueue) push(call *Call, key uint64, now time.Duration) {
 	}
 	l := q.lanes[key]
 	if l == nil {
-		l = &lane{queue: q, key: key}
+		l = &lane{queue: q, rotation: &q.reads, key: key}
+		if call.IsMutation {
+			l.rotation = &q.writes
+		}
 		q.lanes[key] = l
-		l.moveTo(&q.turns, now)
+		l.moveTo(&l.rotation.turns, now)
 	}
 	l.cost += call.cost
 	call.lane = l
@@ -59,22 +73,34 @@ func (q *fairQueue) push(call *Call, key uint64, now time.Duration) {
 
 // takeTurn returns the next call, which stays in the queue until it is removed. The queue must not be empty.
 func (q *fairQueue) takeTurn(now time.Duration) *Call {
-	for q.turns.Len() > 0 && getFirstLane(&q.turns).isOvertaken(now) {
-		getFirstLane(&q.turns).moveTo(&q.overtaken, now)
+	readWeight, writeWeight := q.reads.getWeight(), q.writes.getWeight()
+	if readWeight == 0 || writeWeight > 0 && q.writeBalance > 0 {
+		q.writeBalance -= readWeight
+		return q.writes.takeTurn(now)
 	}
-	q.popCount++
-	source := &q.turns
-	if q.turns.Len() == 0 || q.overtaken.Len() > 0 && q.popCount%overtakenInterval == 0 {
-		source = &q.overtaken
+	q.writeBalance += writeWeight
+	return q.reads.takeTurn(now)
+}
+
+func (r *rotation) getWeight() int { return min(r.turns.Len()+r.overtaken.Len(), overtakenInterval) }
+
+func (r *rotation) takeTurn(now time.Duration) *Call {
+	for r.turns.Len() > 0 && getFirstLane(&r.turns).isOvertaken(now) {
+		getFirstLane(&r.turns).moveTo(&r.overtaken, now)
+	}
+	r.popCount++
+	source := &r.turns
+	if r.turns.Len() == 0 || r.overtaken.Len() > 0 && r.popCount%overtakenInterval == 0 {
+		source = &r.overtaken
 	}
 	l := getFirstLane(source)
 	call := l.getFirstCall()
 	switch {
 	case call.isOvertaken(now - call.submittedAt):
 		// Among the new lanes, one account's backlog would take all the turns that they leave.
-		l.moveTo(&q.overtaken, now)
+		l.moveTo(&r.overtaken, now)
 	case !l.keepsTurn(now):
-		l.moveTo(&q.turns, now)
+		l.moveTo(&r.turns, now)
 	}
 	return call
 }
@@ -82,6 +108,9 @@ func (q *fairQueue) takeTurn(now time.Duration) *Call {
 func getFirstLane(lanes *list.List) *lane { return lanes.Front().Value.(*lane) }
 
 func (l *lane) getFirstCall() *Call { return l.calls[0] }
+
+// getLateCall returns a leaf of the heap, which is usually among the newest calls.
+func (l *lane) getLateCall() *Call { return l.calls[len(l.calls)-1] }
 
 // keepsTurn lets a lane send all its overdue fail-fast calls. In the long queue of a failover, a busy account
 // would otherwise get one turn in seconds. Refusals bound the number of such calls.

@@ -156,7 +156,7 @@ func (l *Link) getRetryKey(call *Call) uint64 {
 	if call.budget.cause == record.CauseShard {
 		return uint64(l.dispatcher.selectShard(call))
 	}
-	return call.ShardHash
+	return call.getLaneKey()
 }
 
 func (l *Link) endBackoff(call *Call) {
@@ -172,7 +172,7 @@ func (l *Link) releaseRetries() {
 		budget.emptyAt = max(budget.emptyAt, d.now-maxRetryTokenCount*retryTokenInterval)
 		for !budget.calls.isEmpty() && d.isDue(budget.emptyAt+retryTokenInterval) {
 			call := budget.calls.takeTurn(d.now)
-			if calls := call.lane.calls; call.isExpiring(d.now) && !calls[len(calls)-1].isExpiring(d.now) {
+			if call.isExpiring(d.now) && !call.lane.getLateCall().isExpiring(d.now) {
 				// It would not live to refill the budget, and by the next token neither would the next call.
 				l.setState(call, backingOff)
 				continue
@@ -189,9 +189,17 @@ func (call *Call) isExpiring(now time.Duration) bool {
 }
 
 // refillAfterRetry takes the reply to a call that has been refused before.
-func (l *Link) refillAfterRetry(budget *retryBudget, failure *record.Error) {
-	if failure == nil || !IsTransient(failure) || failure.Cause != budget.cause {
-		budget.emptyAt -= tokensPerAcceptedRetry * retryTokenInterval
-		l.releaseRetries()
+func (l *Link) refillAfterRetry(call *Call, failure *record.Error) {
+	budget := call.budget
+	if failure != nil && IsTransient(failure) && failure.Cause == budget.cause {
+		return
 	}
+	if budget.cause == record.CauseShard {
+		// The shard serves again, so its other calls need no further trial.
+		for retries := budget.calls.lanes[l.getRetryKey(call)]; retries != nil && len(retries.calls) > 0; {
+			l.enqueue(retries.getFirstCall())
+		}
+	}
+	budget.emptyAt -= tokensPerAcceptedRetry * retryTokenInterval
+	l.releaseRetries()
 }

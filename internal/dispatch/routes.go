@@ -233,6 +233,9 @@ func (d *Dispatcher) adoptRoutes(routes *wire.Routes) {
 		// The node may have restarted.
 		d.nodes[index].dialAt = d.now
 	}
+	if len(d.pendingWriteCounts) != len(routes.Owners) {
+		d.pendingWriteCounts = make([]int, len(routes.Owners))
+	}
 	d.schedulePreconnects(previousNodes)
 	d.driver.PublishRoutes(routes, d.nodes)
 	d.moveCalls(d.unrouted)

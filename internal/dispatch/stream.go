@@ -53,7 +53,7 @@ func (l *Link) enqueue(call *Call) {
 	}
 	l.setState(call, queued)
 	if call.isRouted() {
-		l.queue.push(call, call.ShardHash, d.now)
+		l.queue.push(call, call.getLaneKey(), d.now)
 	}
 	switch {
 	case l != d.unrouted:
@@ -90,7 +90,7 @@ func (l *Link) transmit(call *Call) {
 		l.last.callID |= wire.TimedCallFlag
 		call.Timing.Queued = d.now - call.submittedAt
 	}
-	l.last.answeredCost, l.last.sentAt = l.answered.totalCost, d.now
+	l.last.answeredCost, l.last.sentAt, l.last.lastSequence = l.answered.totalCost, d.now, d.lastSequence
 	call.attempt = l.last
 	l.setState(call, sent)
 	start := len(l.output)
@@ -188,7 +188,7 @@ func (l *Link) handleReply(payload []byte) error {
 		call.Timing = timing
 	}
 	if call.budget != nil {
-		l.refillAfterRetry(call.budget, reply.Failure)
+		l.refillAfterRetry(call, reply.Failure)
 	}
 	if reply.Failure != nil {
 		l.handleRefusal(call, reply.Failure)

@@ -116,6 +116,16 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	return codec.AppendUvarint(dst, uint64(timeoutMs))
 }
 
+// AppendQueryIdentity appends bytes that are equal for queries with the same answer. It appends nothing for
+// the kinds that have state on the node, or are no ordinary reads of an account.
+func AppendQueryIdentity(dst []byte, query Query) []byte {
+	if query.Kind > QueryCollections {
+		return dst
+	}
+	query.Timeout = 0
+	return AppendQuery(dst, &query)
+}
+
 // ParseQuery decodes and validates untrusted bytes. The names alias encoded.
 func ParseQuery(encoded []byte) (Query, error) {
 	d := codec.NewDecoder(encoded)

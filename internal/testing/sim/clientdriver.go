@@ -53,7 +53,12 @@ func (client *Client) getDispatcher() *dispatch.Dispatcher {
 
 // Start executes call, with a deadline after timeout, but no sooner than after attemptTimeout.
 func (client *Client) Start(call *Call, timeout time.Duration) *Call {
+	var identity []byte
+	if call.frameType == wire.FrameQuery {
+		identity = record.AppendQueryIdentity(nil, call.query)
+	}
 	client.getDispatcher().Submit(&dispatch.Call{Request: dispatch.Request{
+		Identity:  identity,
 		Frame:     wire.EndFrame(append(wire.BeginFrame(nil, call.frameType), call.payload...), 0),
 		ShardHash: call.getAccountHash(),
 		Deadline:  client.cluster.now + max(timeout, attemptTimeout), DriverState: call,

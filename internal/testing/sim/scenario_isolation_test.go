@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // One account's reads need six times the node's link. All calls together need 156% of its processor, and the
@@ -24,7 +26,10 @@ func TestHotAccountStarvesNoOtherAccountOfDistantClient(t *testing.T) {
 	for endAt := l.now + duration; l.now < endAt && l.Err() == nil; l.RunFor(2 * time.Millisecond) {
 		for index, client := range l.clients {
 			for range readsPerWrite {
-				client.Start(l.NewGet("hot", "k"), FailoverDeadline)
+				// A condition that never holds keeps the reads from sharing requests.
+				read := l.NewGet("hot", "k")
+				read.query.IfNotRevision = record.Position{Index: l.random.Uint64()}
+				client.Start(read, FailoverDeadline)
 			}
 			call, startedAt := l.NewPut("u"+strconv.Itoa(l.random.IntN(2000)), "k", value), l.now
 			call.onDone = func() {

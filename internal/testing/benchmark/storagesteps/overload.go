@@ -29,6 +29,8 @@ type overload struct {
 func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []string) []overload {
 	pickAccount := func() string { return getAccount(rand.N(r.Accounts)) }
 	pickPagedAccount := func() string { return pagedAccounts[rand.N(len(pagedAccounts))] }
+	// A bound beyond all keys keeps lists from sharing a request.
+	drawEnd := func() string { return fmt.Sprint("z", rand.Uint64()) }
 	write := func(operations []client.Operation) func(context.Context, *client.Client) error {
 		return func(ctx context.Context, c *client.Client) error {
 			return dropResult(c.Write(ctx, client.Write{Account: pickAccount(), Operations: operations}))
@@ -37,8 +39,8 @@ func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []strin
 	sendHTTP := func(method string, getAccount func() string, path string, body []byte) func(context.Context,
 		*client.Client) error {
 		return func(ctx context.Context, _ *client.Client) error {
-			return sendRequest(ctx, method, r.Processes.Nodes[0].HTTPURL+strings.Replace(path, "*", getAccount(), 1),
-				body, io.Discard)
+			target := strings.NewReplacer("*", getAccount(), "END", drawEnd()).Replace(path)
+			return sendRequest(ctx, method, r.Processes.Nodes[0].HTTPURL+target, body, io.Discard)
 		}
 	}
 	const recordsPath = "/v1/accounts/*/records/" + scratchCollection
@@ -46,9 +48,9 @@ func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []strin
 	encodedValue := base64.StdEncoding.EncodeToString(largest[0].Value)
 	return []overload{
 		{"Go client, 4 MiB pages", 32, 4, func(ctx context.Context, c *client.Client) error {
-			return dropResult(c.List(ctx, pickPagedAccount(), scratchCollection, client.ListOptions{}))
+			return dropResult(c.List(ctx, pickPagedAccount(), scratchCollection, client.ListOptions{End: drawEnd()}))
 		}},
-		{"HTTP, 4 MiB pages", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath, nil)},
+		{"HTTP, 4 MiB pages", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath+"?end=END", nil)},
 		{"HTTP, 1 MiB values", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath+"/0", nil)},
 		{"HTTP, exports", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, "/v1/accounts/*/export", nil)},
 		{"Go client, shard lists", 32, 16, func(ctx context.Context, c *client.Client) error {
