@@ -80,6 +80,9 @@ func (q *FairQueue[Key, Request]) IsEmpty() bool { return len(q.flows) == 0 }
 // HasFlow reports whether a request of key waits, or has recently been refused.
 func (q *FairQueue[Key, Request]) HasFlow(key Key) bool { return !q.IsEmpty() && q.flows[key] != nil }
 
+// CountFlows returns the number of flows that take turns.
+func (q *FairQueue[Key, Request]) CountFlows() int { return len(q.flows) }
+
 // GetSize returns the sum of the waiting requests' sizes.
 func (q *FairQueue[Key, Request]) GetSize() int64 { return q.size }
 

@@ -165,3 +165,21 @@ func TestOwnReadsKeepShareAmongManyAccounts(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnReadsLeaveFewAccountsTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newModelNode(newReadBucket(30))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		node.saturate(ctx, bucket.PriorityRead, 64)
+		failedCount := 0
+		for range 100 {
+			if node.request(bucket.WithRequester(ctx, 1), bucket.PriorityRead) != nil {
+				failedCount++
+			}
+		}
+		if failedCount > 0 {
+			t.Errorf("%d of an account's 100 sequential reads failed, expected none", failedCount)
+		}
+	})
+}

@@ -19,9 +19,6 @@ const (
 	// maxDeferrableInFlight sustains 1,000 requests a second at a mean latency of 500 ms.
 	maxDeferrableInFlight = 512
 	maxWaitersPerPriority = 1 << 16
-	// The node's own requests have a turn of ownTurnCount, and each account one of 1. Manifests and the
-	// cache's fill end the misses with which they compete.
-	ownTurnCount = 32
 	// maxDispatchDelay makes waiters notice that the rate limit has grown.
 	maxDispatchDelay = 100 * time.Millisecond
 
@@ -62,7 +59,8 @@ type waiter struct {
 	admitted chan struct{}
 	// hasLeft says that the caller no longer waits.
 	hasLeft bool
-	cost    int
+	// isOwn says that ownRequester waits.
+	isOwn bool
 }
 
 // lane admits the requests of one class in strict order of priority, and within a priority the accounts
@@ -100,7 +98,9 @@ func newLane(fairnessGain float64, deferrableLimit int) *lane {
 	l.ownRequester.IsAccepted.Store(true)
 	for priority := range l.queues {
 		l.queues[priority] = limiter.FairQueue[uint64, *waiter]{
-			Quantum: ownTurnCount, TargetDelay: bucket.RequesterTimeout / 2, BurstDuration: bucket.RequesterTimeout / 2,
+			// admitWaiter divides the quantum by the number of flows.
+			Quantum:     maxWaitersPerPriority,
+			TargetDelay: bucket.RequesterTimeout / 2, BurstDuration: bucket.RequesterTimeout / 2,
 		}
 	}
 	l.timer = time.AfterFunc(maxDispatchDelay, func() {
@@ -150,10 +150,7 @@ func (l *lane) enqueue(w *waiter, requester *bucket.Requester) error {
 		return errQueueFull
 	case requester.IsAccepted.Load() || queue.Check(requester.AccountHash, now) == limiter.NoExcess:
 		requester.IsAccepted.Store(true)
-		w.admitted, w.cost = make(chan struct{}), ownTurnCount
-		if requester == &l.ownRequester {
-			w.cost = 1
-		}
+		w.admitted, w.isOwn = make(chan struct{}), requester == &l.ownRequester
 		queue.Push(requester.AccountHash, w, 1, now)
 		return nil
 	case l.deferrableInFlight == l.deferrableLimit:
@@ -247,13 +244,19 @@ func (l *lane) dispatch() {
 	}
 }
 
+// admitWaiter gives each account one request in a round, and the node's own work as many as there are flows.
+// Manifests and the cache's fill end the misses with which they compete.
 func (l *lane) admitWaiter(w *waiter) (cost int, isTaken bool) {
 	if w.hasLeft {
 		return 0, true
 	}
 	l.admit(w.demand)
 	close(w.admitted)
-	return w.cost, true
+	queue := &l.queues[w.priority]
+	if w.isOwn {
+		return max(queue.Quantum/queue.CountFlows(), 1), true
+	}
+	return queue.Quantum, true
 }
 
 // release ends an attempt of which throttledCount requests got 503.
