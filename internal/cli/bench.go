@@ -6,18 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/bench"
-)
-
-// A collection delays the generators by milliseconds, which count as latency. The ballast, which is
-// never touched, spaces collections by at least 128 MiB of allocations however small the heap is.
-const (
-	benchGCPercent    = 400
-	benchBallastBytes = 32 << 20
 )
 
 // BenchCommand generates open-loop load and checks the answers.
@@ -96,8 +87,7 @@ func (c *BenchCommand) collectMeasurements(ctx context.Context, streams *Streams
 				p.Elapsed.Round(time.Second), c.Duration, p.Acknowledged, p.Failed, p.Wrong, p.InFlight))
 		}
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
-	defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+	defer bench.SpaceCollections()()
 	report, err := bench.Run(ctx, config)
 	return report.Measurements, err
 }

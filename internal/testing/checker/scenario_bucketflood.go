@@ -48,6 +48,7 @@ func shrinkCaches(c *Config) {
 // runBucketFlood asks for four times the GETs that the bucket allows, through the client of other calls.
 func runBucketFlood(h *harness) {
 	const getsPerNode = 92
+	defer bench.SpaceCollections()()
 	h.WaitUntilSettled()
 	h.fillOldAccounts(h.writeLargeValues)
 	getRate := float64(getsPerNode * h.config.NodeCount)
