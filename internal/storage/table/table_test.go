@@ -212,14 +212,17 @@ func TestFilterRejectsAbsentKeys(t *testing.T) {
 	}
 }
 
-func TestCompressesWhatSavesSpace(t *testing.T) { forEachLayout(t, checkCompression) }
+func TestCompressesWhatSavesSpace(t *testing.T) {
+	const defaultBlockBytes = 32 << 10
+	t.Run("version 2", func(t *testing.T) { checkCompression(t, defaultBlockBytes, false, 100) })
+	// Each value block of 8 KiB stores the repeated value once.
+	t.Run("version 3", func(t *testing.T) { checkCompression(t, defaultBlockBytes, true, 145) })
+	t.Run("version 3 with value blocks of 32 KiB", func(t *testing.T) {
+		checkCompression(t, defaultBlockBytes*valueBlockDivisor, true, 100)
+	})
+}
 
-func checkCompression(t *testing.T, separatesKeys bool) {
-	// The limits are for 32 KiB that are compressed together.
-	blockBytes := 32 << 10
-	if separatesKeys {
-		blockBytes *= valueBlockDivisor
-	}
+func checkCompression(t *testing.T, blockBytes int, separatesKeys bool, maxRepeatedBytes int64) {
 	random, count := rand.NewChaCha8([32]byte{}), 0
 	generateRandom := func() []byte {
 		value := make([]byte, 1000)
@@ -232,7 +235,7 @@ func checkCompression(t *testing.T, separatesKeys bool) {
 		maxBytes      int64
 	}{
 		"random":          {generateRandom, 1060},
-		"repeated random": {func() []byte { return repeated }, 100},
+		"repeated random": {func() []byte { return repeated }, maxRepeatedBytes},
 		"text after random": {func() []byte {
 			count++
 			if count > 500 {
