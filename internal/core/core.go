@@ -27,6 +27,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -239,7 +240,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameCancel:
 		c.sessions.HandleCancel(client, call.ID)
 		c.history.Cancel(client, call.ID)
-		c.engine.CancelRead(storage.Caller{Connection: client, CallID: call.ID})
+		c.engine.CancelRead(reads.Caller{Connection: client, CallID: call.ID})
 	case wire.FrameRoutes, wire.FrameSubscribe:
 		c.handleRoutes(call, frameType, body)
 	case wire.FramePing:

@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -85,7 +86,7 @@ func BenchmarkWrite(b *testing.B) {
 					}
 					start := time.Now()
 					for index, position := range positions {
-						if owners[index].Evaluate(&writes[index], nil).Kind == storage.VerdictAccept {
+						if owners[index].Evaluate(&writes[index], nil).Kind == evaluation.VerdictAccept {
 							owners[index].AppendWrite(position, &writes[index])
 						}
 					}

@@ -18,11 +18,8 @@ func (e *Engine) CountExcessBufferBytes() int64 {
 	// A lone read may exceed its share. It may wait for the bucket, and no checkpoint frees its memory, so it
 	// must not stop writes.
 	reservedBytes := GetBufferReservation(e.config.MemtableLimitBytes)
-	readBytes := min(e.readPool.GetUsedBytes(), e.config.getReadLimit(), reservedBytes)
+	readBytes := min(e.reads.GetBufferBytes(), e.config.getReadLimit(), reservedBytes)
 	usedBytes := e.pipelines.CheckpointMemory.GetUsedBytes() + e.pipelines.CompactionMemory.GetUsedBytes() + readBytes +
-		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.tailBytes
-	for _, loaded := range e.intervals {
-		usedBytes += loaded.sizeBytes
-	}
+		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.changelog.GetBufferBytes()
 	return max(usedBytes-reservedBytes, 0)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 )
 
 func newCache(tb testing.TB, config cache.Config) *cache.Cache {
@@ -52,7 +53,7 @@ func TestWarmShardNeedsFewRequests(t *testing.T) {
 			ID: newRequestID(f.getWallTimeMs(), f.random), Account: []byte(account), HasIfAccountRevision: true,
 			IfAccountRevision: revision,
 		}
-		if verdict := f.evaluate(encodeWrite(t, header, operation)); verdict.Kind != storage.VerdictAccept {
+		if verdict := f.evaluate(encodeWrite(t, header, operation)); verdict.Kind != evaluation.VerdictAccept {
 			t.Fatalf("the verdict is %+v", verdict)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
@@ -152,7 +153,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 			Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs),
 			TimeUs: end.TimeUs,
 		}
-		if write := findLastWrite(s.frozen[count].Entries()); write != nil {
+		if write := changelog.FindLastWrite(s.frozen[count].Entries()); write != nil {
 			hasWrites, end.TimeUs = true, max(end.TimeUs, write.TimeUs())
 		}
 	}
@@ -209,14 +210,4 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bo
 		}
 	}
 	return j
-}
-
-// findLastWrite returns the last EntryWrite among entries, or nil.
-func findLastWrite(entries []record.Entry) record.Entry {
-	for _, entry := range slices.Backward(entries) {
-		if entry.Kind() == record.EntryWrite {
-			return entry
-		}
-	}
-	return nil
 }

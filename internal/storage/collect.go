@@ -8,33 +8,11 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
-
-// maxDeleteCount is the most keys that S3 deletes in one request.
-const maxDeleteCount = 1000
-
-// garbageQueue holds the tables of all shards that no manifest can name again, the oldest first.
-// Deleting one is safe at any later time, however long this node is paused.
-type garbageQueue struct {
-	tables    []garbageTable
-	isRunning bool
-	retryAt   time.Duration
-	// isAwaited says that the report of an erasure waits for the next DELETE.
-	isAwaited bool
-	// closed has the ended ownerships that may still store or delete a table.
-	closed []*Shard
-	// err is the result of the last DELETE.
-	err error
-}
-
-type garbageTable struct {
-	shard    *Shard
-	id       table.ID
-	queuedAt time.Duration
-}
 
 // listReplacedTables returns the tables of previous and of the finished jobs that next does not name. A
 // job has such a table if the history that it has rewritten has expired meanwhile.
@@ -56,11 +34,10 @@ func (s *Shard) deleteTables(ids []table.ID) {
 	if len(ids) == 0 {
 		return
 	}
-	e, pinned := s.engine, s.collectPinnedTables()
+	e, pinned := s.engine, s.reads.CollectPinnedTables()
 	for _, id := range ids {
 		if !pinned[id] {
-			e.garbage.tables = append(e.garbage.tables, garbageTable{s, id, e.executor.Now()})
-			s.collection.queuedCount++
+			e.garbage.AddTable(&s.garbage, id)
 		} else if !slices.Contains(s.collection.pinned, id) {
 			s.collection.pinned = append(s.collection.pinned, id)
 		}
@@ -72,49 +49,8 @@ func (s *Shard) deleteUnpinnedTables() {
 	if ids := s.collection.pinned; len(ids) > 0 {
 		s.collection.pinned = nil
 		s.deleteTables(ids)
-		s.awaitQueuedGarbage()
+		s.erasures.progress.AwaitGarbage(s.garbage.Counts)
 	}
-}
-
-func (e *Engine) maybeDeleteGarbage(now time.Duration) {
-	queue, delay := &e.garbage, e.config.CollectionDelay
-	queue.closed = slices.DeleteFunc(queue.closed, func(s *Shard) bool {
-		return len(s.commits.uncommitted) == 0 && s.collection.deletedCount == s.collection.queuedCount
-	})
-	if queue.isRunning || len(queue.tables) == 0 || now < queue.retryAt {
-		return
-	}
-	age := now - queue.tables[0].queuedAt
-	if age < delay && (len(queue.tables) < maxDeleteCount && !queue.isAwaited || age < delay/8) {
-		return
-	}
-	var keys []string
-	count := 0
-	// The youngest stay, so that reads that are still using them need not start again.
-	for ; count < min(len(queue.tables), maxDeleteCount) && now-queue.tables[count].queuedAt >= delay/8; count++ {
-		if garbage := queue.tables[count]; garbage.shard.getCorruption() == nil {
-			keys = append(keys, garbage.id.ObjectKey())
-		}
-	}
-	queue.isRunning, queue.isAwaited = true, false
-	client := e.client.WithMaxAttempts(bucket.JobAttemptCount)
-	e.executor.Spawn(func(ctx context.Context) func() {
-		err := client.Delete(bucket.WithPriority(ctx, bucket.PriorityBackground), keys)
-		return func() {
-			queue.isRunning, queue.err = false, err
-			if err != nil {
-				e.stats.FailureCount++
-				e.config.Logger.Warn("deleting replaced tables failed", "count", len(keys), "error", err)
-				queue.retryAt = e.executor.Now() + e.executor.Jitter(failureDelay)
-				return
-			}
-			e.stats.DeletedTableCount += int64(len(keys))
-			for _, garbage := range queue.tables[:count] {
-				garbage.shard.collection.deletedCount++
-			}
-			queue.tables = slices.Delete(queue.tables, 0, count)
-		}
-	})
 }
 
 // collectionState tracks the search for orphans: tables that a crashed or stale owner wrote but
@@ -132,9 +68,8 @@ type collectionState struct {
 	pinned []table.ID
 	// fenceCount counts the commits after which the listing is repeated.
 	fenceCount int
-	// queuedCount and deletedCount count the tables that have entered and left the garbageQueue.
-	// orphanEndCount is queuedCount after the last orphan.
-	queuedCount, deletedCount, orphanEndCount uint64
+	// orphanEndCount is garbage.Counts.Queued after the last orphan.
+	orphanEndCount uint64
 }
 
 // isUnfinished reports whether the shard may have garbage that is not queued for deletion.
@@ -144,7 +79,7 @@ func (c *collectionState) isUnfinished() bool {
 
 func (s *Shard) requireCollection(now time.Duration) {
 	if e, state := s.engine, &s.collection; !state.isNeeded {
-		state.isNeeded, state.dueAt = true, now+e.executor.Jitter(e.config.getErasurePhase()/2)
+		state.isNeeded, state.dueAt = true, now+e.executor.Jitter(erasure.GetPhase(e.config.ErasureDelay)/2)
 	}
 }
 
@@ -219,8 +154,8 @@ func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 func (s *Shard) deleteOrphans(ids []table.ID) {
 	if len(ids) > 0 {
 		s.deleteTables(ids)
-		s.awaitQueuedGarbage()
-		s.collection.orphanEndCount = s.collection.queuedCount
+		s.erasures.progress.AwaitGarbage(s.garbage.Counts)
+		s.collection.orphanEndCount = s.garbage.Queued
 	}
 }
 

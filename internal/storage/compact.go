@@ -48,7 +48,6 @@ type compactionState struct {
 	// quietEstimate identifies the input of the last estimate on a quiet shard.
 	quietEstimate estimateInput
 
-	erasure erasureState
 	refresh refreshState
 }
 

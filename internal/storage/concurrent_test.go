@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -67,7 +68,7 @@ func TestTasksShareNothingMutable(t *testing.T) {
 		})
 		header.ID, operation.IfAbsent, operation.Key =
 			newRequestID(int64(index), random), true, fmt.Append(nil, random.IntN(500))
-		startEvaluation(t, shard, encodeWrite(t, header, operation), func(storage.Verdict) {})
+		startEvaluation(t, shard, encodeWrite(t, header, operation), func(evaluation.Verdict) {})
 		executor.now += 50 * time.Millisecond
 		engine.Tick(int64(index) - 100)
 		executor.runCompletions(8)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 )
 
 // The defaults of Config.CheckpointAge and Config.ErasureDelay.
@@ -68,7 +69,7 @@ func (c Config) withDefaults() Config {
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, c.MemtableLimitBytes)
 	c.ErasureDelay = cmp.Or(c.ErasureDelay, DefaultErasureDelay)
 	c.IdleDelay = cmp.Or(c.IdleDelay, 30*time.Second)
-	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), c.getErasurePhase()/2)
+	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), erasure.GetPhase(c.ErasureDelay)/2)
 	c.SnapshotTimeout = cmp.Or(c.SnapshotTimeout, time.Minute)
 	c.BlockBytes = cmp.Or(c.BlockBytes, 32<<10)
 	c.TableBytes = cmp.Or(c.TableBytes, int(min(max(c.MemtableLimitBytes/12, 1<<20), 64<<20)))
@@ -77,14 +78,6 @@ func (c Config) withDefaults() Config {
 	c.BackgroundParallelism = cmp.Or(c.BackgroundParallelism, 2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
-}
-
-// getErasurePhase divides ErasureDelay among gathering deletions, ending the running ranges of merges,
-// rewriting tables, and waiting for exports and the DELETE. It first reserves the time that even the
-// smallest erasure needs: for a flush, and for dozens of sequential requests to the bucket.
-func (c Config) getErasurePhase() time.Duration {
-	const phaseCount, reserve = 4, 20 * time.Second
-	return max(c.ErasureDelay-reserve, c.ErasureDelay/phaseCount) / phaseCount
 }
 
 // getMaxPendingCount bounds the reads and lookups that wait for tables.
@@ -104,9 +97,6 @@ const (
 	// pendingTaskBytes covers the stack and the bucket connection of a read that waits for tables.
 	pendingTaskBytes                 = 128 << 10
 	minPendingCount, maxPendingCount = 256, 4096
-	// maxRestartCount bounds how often a read starts again because its tables were replaced.
-	maxRestartCount  = 4
-	maxSnapshotCount = 256
 	// minReadBudgetBytes fits the largest page with its blocks on the smallest node.
 	minReadBudgetBytes = 16 << 20
 

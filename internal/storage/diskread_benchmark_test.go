@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
@@ -134,12 +135,12 @@ func (f *agedFixture) measureConditions(b *testing.B, name string, queries []rec
 	f.measure(b, name, len(writes), func(index int) bool {
 		shard := f.shards[queries[index].Shard]
 		verdict := shard.Evaluate(writes[index], nil)
-		if verdict.Kind == storage.VerdictPending {
-			shard.Prefetch(writes[index], func(*storage.Lookup, *record.Error) {})
-		} else if (verdict.Kind == storage.VerdictAccept) != (keySuffix != "") || verdict.Failure != nil {
+		if verdict.Kind == evaluation.VerdictPending {
+			shard.Prefetch(writes[index], func(*evaluation.Lookup, *record.Error) {})
+		} else if (verdict.Kind == evaluation.VerdictAccept) != (keySuffix != "") || verdict.Failure != nil {
 			b.Fatalf("the verdict is %+v", verdict)
 		}
-		return verdict.Kind == storage.VerdictPending
+		return verdict.Kind == evaluation.VerdictPending
 	})
 }
 

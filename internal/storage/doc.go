@@ -6,6 +6,14 @@
 // an erasure rewrites the tables that hold a deleted account. Package pipeline writes the tables, and
 // package integrity checks what is stored.
 //
+// Only this package changes a shard. The packages that serve requests see it through reads.Store:
+//
+//   - evaluation: whether a write is a duplicate, and whether its conditions hold.
+//   - reads: queries about the current state, and exports.
+//   - changelog: changes, and queries about the past.
+//
+// Package erasure schedules and plans erasures, and package garbage deletes replaced tables.
+//
 // All methods belong to the node's event loop, and none blocks. Tasks see only immutable values:
 // manifests, frozen memtables and detached views. See package task for the rules that keep the
 // engine deterministic in the simulator.
@@ -77,23 +85,4 @@
 // history of up to 512 collections whose newest records were deleted. Until then, a list of such a
 // collection costs a GET. A shard has no heads, and is resident whole, while it is smaller than a
 // sixteenth of a table or the heads would hold over two thirds of its records.
-//
-// # Deleted records
-//
-// Tombstones stay in the tables until a merge reaches the oldest run. A list that meets 128 in a row
-// records their range as an empty range, and later lists skip it in either direction. One list of an account
-// records at a time, while the others wait for its result; if it times out, the next resumes where it
-// ended. A put splits an empty range. A shard remembers 128 empty ranges for each of 64 accounts, until it moves.
-//
-// # Bounds of a read
-//
-//   - A read on the event loop: 2,048 rows or 2 MiB from memory, of which 384 KiB may be decoded from
-//     the page cache. It waits for no lock and no disk. Otherwise it runs in a task.
-//   - Reads in tasks: Just under half as many as there are processors, and at least two, compute at a
-//     time, in turns of 2,048 rows. 32 use the disk.
-//   - A read's life: It ends when its caller cancels it, its timeout passes, its connection closes or
-//     its shard moves. A client that sends no timeout gets 10 s.
-//   - Reads from the bucket: A third of the pending reads and three quarters of their memory. One is
-//     refused with unavailable after waiting 1 s for the bucket's rate limit, and at once if others
-//     have waited 0.5 s.
 package storage

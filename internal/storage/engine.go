@@ -9,8 +9,13 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/limiter"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/garbage"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -30,7 +35,13 @@ type Stats struct {
 	FailureCount, CorruptionCount int64
 	// InvalidManifestCount counts the manifests that validation has kept from the bucket. Each is a bug.
 	InvalidManifestCount int64
-	ReadStats
+
+	reads.Stats
+	// CacheHits and CacheMisses count lookups in the memory cache.
+	CacheHits, CacheMisses int64
+	cache.DiskStats
+	// FillCount and FillBytes count the GETs of the cache's fill.
+	FillCount, FillBytes int64
 }
 
 // Engine is the storage of one node.
@@ -57,18 +68,19 @@ type Engine struct {
 	corruptBytes int64
 	pressure     pressure
 
-	readState
+	reads       *reads.Node
+	changelog   *changelog.Node
+	warming     warmingState
 	headsPolicy headsPolicy
-	// intervals and the shards' tails, which have tailBytes, serve ReadChanges.
-	intervals []*loadedInterval
-	tailBytes int64
 
 	checkpointCount, compactionCount int
 	listingCount, manifestLoadCount  int
 	pacedCheckpointBytes             int64
 	pipelines                        pipeline.Resources
 	inspections                      limiter.Queue
-	garbage                          garbageQueue
+	garbage                          garbage.Queue
+	// closed has the ended ownerships that may still store or delete a table.
+	closed []*Shard
 }
 
 // NewEngine returns an engine with no open shard, at the newest cluster version.
@@ -78,9 +90,21 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	e := &Engine{
 		config: config, executor: executor, client: client,
 		pressure:    newPressure(executor.Now()),
-		readState:   newReadState(&config),
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}
+	e.garbage = garbage.Queue{Executor: executor, Client: client, Logger: config.Logger, Delay: config.CollectionDelay}
+	e.reads = reads.NewNode(reads.Config{
+		Executor: executor, Client: client.WithMaxAttempts(maxAttemptCount), Cache: config.Cache,
+		Limits: reader.Limits{
+			MemoryBytes: config.getReadLimit(), ColdCount: config.getMaxPendingCount(),
+			ProcessorCount: int64(config.ReadParallelism),
+		},
+		SnapshotTimeout: config.SnapshotTimeout, MaxPinnedBytes: limitBytes / 4,
+	})
+	e.changelog = changelog.NewNode(changelog.Config{
+		Executor: executor, NewSource: e.newBackgroundSource, GetTimeUs: e.getTimeUs,
+		MaxIntervalBytes: limitBytes / 4, MaxTailBytes: limitBytes / 8,
+	})
 	e.pipelines = pipeline.Resources{
 		Executor: executor, Client: e.client, NewSource: e.newBackgroundSource,
 		CheckpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 4},
@@ -109,8 +133,12 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.requests.Expire(horizonMs)
 	e.maybeEvictRequests()
 	e.pressure.observe(now)
-	e.tickReads(now)
-	e.expireIntervals(now)
+	e.reads.Tick(now)
+	for _, s := range e.shards {
+		s.reads.Tick(now)
+	}
+	e.tickCache(now)
+	e.changelog.Tick(now)
 	e.updateHeadsPolicy(now)
 	e.corruptBytes = min(e.countCorruptBytes(), e.config.MemtableLimitBytes/4)
 	e.reclaimMemory(now)
@@ -119,13 +147,16 @@ func (e *Engine) Tick(horizonMs int64) {
 		e.sweepIndex = (e.sweepIndex + 1) % len(e.shards)
 		e.shards[e.sweepIndex].schedule(now)
 	}
-	e.maybeDeleteGarbage(now)
+	e.closed = slices.DeleteFunc(e.closed, func(s *Shard) bool {
+		return len(s.commits.uncommitted) == 0 && s.garbage.Deleted == s.garbage.Queued
+	})
+	e.garbage.Tick(now)
 }
 
 // getUsedBytes leaves out up to a quarter of the limit for corrupt shards, so that the others
 // have room even if one of them had filled the memory.
 func (e *Engine) getUsedBytes() int64 {
-	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() + e.snapshots.pinnedBytes
+	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() + e.reads.GetPinnedBytes()
 }
 
 // FreeBytes returns the unused part of MemtableLimitBytes. The caller must refuse writes as it
@@ -134,9 +165,16 @@ func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getU
 
 // GetStats returns the current statistics.
 func (e *Engine) GetStats() Stats {
-	stats := e.stats
+	stats, deletions, cached := e.stats, e.garbage.GetStats(), e.config.Cache.GetStats()
 	stats.MemtableBytes, stats.RequestBytes = e.getUsedBytes(), e.requests.SizeBytes()
-	stats.ReadStats = e.getReadStats()
+	stats.DeletedTableCount = deletions.DeletedCount
+	stats.FailureCount += deletions.FailureCount
+	stats.Stats = e.reads.GetStats()
+	stats.CacheHits, stats.CacheMisses, stats.DiskStats = cached.MemoryHits, cached.MemoryMisses, cached.DiskStats
+	stats.FillCount, stats.FillBytes = e.warming.fillCount, e.warming.fillBytes
+	if !e.config.Cache.HasDisk() {
+		stats.Owned.TotalBytes = stats.StoredBytes
+	}
 	return stats
 }
 

@@ -5,51 +5,26 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// erasedState tracks how far erasures are complete, for those who wait for one.
-type erasedState struct {
-	// rewrittenIndex becomes index once the shard has deleted awaitedGarbageCount tables.
-	index, rewrittenIndex uint64
-	awaitedGarbageCount   uint64
-}
-
-// getRewrittenIndex returns the log index through which the tables of m have no bytes of a deleted account.
-func getRewrittenIndex(m *manifest.Manifest, totals manifest.Totals) uint64 {
-	if totals.HasUnerasedDeletion {
-		return m.ErasedIndex
-	}
-	return m.Checkpoint.Position.Index
-}
-
 // GetErasedIndex returns a log index through which no table that this owner knows of has bytes of a
 // deleted account.
-func (s *Shard) GetErasedIndex() uint64 { return s.compactions.erasure.erased.index }
+func (s *Shard) GetErasedIndex() uint64 { return s.erasures.progress.GetErasedIndex() }
 
 // ExpediteErasure ends the delays that batch listings and deletions, because each takeover restarts them.
 func (s *Shard) ExpediteErasure() {
 	s.collection.dueAt = 0
-	if s.collection.deletedCount < s.compactions.erasure.erased.awaitedGarbageCount {
-		s.engine.garbage.isAwaited = true
+	if s.erasures.progress.IsAwaitingGarbage(s.garbage.Counts) {
+		s.engine.garbage.Expedite()
 	}
-}
-
-// awaitQueuedGarbage keeps the erased index from advancing until the tables now in the queue are deleted.
-func (s *Shard) awaitQueuedGarbage() {
-	s.compactions.erasure.erased.awaitedGarbageCount = s.collection.queuedCount
 }
 
 func (s *Shard) advanceErasedIndex() {
 	if s.loads.isNeeded || s.getCorruption() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
 		return
 	}
-	state, rewrittenIndex := &s.compactions.erasure.erased, getRewrittenIndex(s.manifest, s.totals)
-	for state.index < rewrittenIndex && s.collection.deletedCount >= state.awaitedGarbageCount {
-		state.index, state.rewrittenIndex = state.rewrittenIndex, max(state.rewrittenIndex, rewrittenIndex)
-		s.awaitQueuedGarbage()
-	}
+	s.erasures.progress.Advance(s.manifest, s.totals, s.garbage.Counts)
 }
 
 // CheckStoredTables lists the shard's tables, and tells done whether this owner knows all of them. Any
@@ -83,9 +58,9 @@ func (s *Shard) addKnownTables(known map[table.ID]bool) {
 	for _, id := range slices.Concat(s.listUncommittedTables(), s.collection.pinned) {
 		known[id] = true
 	}
-	for _, garbage := range s.engine.garbage.tables {
-		if garbage.shard == s && s.collection.deletedCount >= s.collection.orphanEndCount {
-			known[garbage.id] = true
+	if s.garbage.Deleted >= s.collection.orphanEndCount {
+		for _, id := range s.engine.garbage.ListTables(&s.garbage) {
+			known[id] = true
 		}
 	}
 }
@@ -101,8 +76,8 @@ func (s *Shard) listUncommittedTables() (ids []table.ID) {
 // tables, and those that its ended ownerships never committed. It tells done whether nothing remains.
 func (e *Engine) PurgeShard(shard record.ShardID, erasedIndex uint64, done func(isPurged bool)) {
 	switch {
-	case slices.ContainsFunc(e.garbage.closed, func(s *Shard) bool { return s.id == shard }):
-		e.garbage.isAwaited = true
+	case slices.ContainsFunc(e.closed, func(s *Shard) bool { return s.id == shard }):
+		e.garbage.Expedite()
 		done(false)
 	case e.config.Cache == nil:
 		done(true)

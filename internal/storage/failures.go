@@ -118,7 +118,7 @@ func (s *Shard) CheckWritable() *record.Error {
 // resumeJobs forgets the failures that a repaired object has caused.
 func (s *Shard) resumeJobs() {
 	s.checkpoints.retryAt, s.commits.retryAt, s.compactions.retryAt, s.collection.retryAt = 0, 0, 0, 0
-	s.compactions.erasure.retryAt, s.compactions.needsReview = 0, true
+	s.erasures.retryAt, s.compactions.needsReview = 0, true
 	maps.DeleteFunc(s.failures.jobErrors, func(_ status.Job, err error) bool { return isCorruption(err) })
 }
 
@@ -234,8 +234,8 @@ func (e *Engine) ListFailures() (failures []status.Failure) {
 	if err := e.config.Cache.GetDiskError(); err != nil {
 		failures = append(failures, status.NewFailure(status.JobDiskCache, status.NoShard, err, false))
 	}
-	if e.garbage.err != nil {
-		failures = append(failures, status.NewFailure(status.JobCollection, status.NoShard, e.garbage.err, false))
+	if err := e.garbage.GetStats().Err; err != nil {
+		failures = append(failures, status.NewFailure(status.JobCollection, status.NoShard, err, false))
 	}
 	return failures
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -255,27 +256,27 @@ func (f *fixture) read(query record.Query) (page record.Page, failure *record.Er
 }
 
 // startEvaluation calls done with the first verdict that is not pending. One Prefetch must suffice.
-func startEvaluation(tb testing.TB, shard *storage.Shard, write *record.Write, done func(storage.Verdict)) {
-	if verdict := shard.Evaluate(write, nil); verdict.Kind != storage.VerdictPending {
+func startEvaluation(tb testing.TB, shard *storage.Shard, write *record.Write, done func(evaluation.Verdict)) {
+	if verdict := shard.Evaluate(write, nil); verdict.Kind != evaluation.VerdictPending {
 		done(verdict)
 		return
 	}
-	shard.Prefetch(write, func(lookup *storage.Lookup, failure *record.Error) {
-		verdict := storage.Verdict{Kind: storage.VerdictRefused, Failure: failure}
+	shard.Prefetch(write, func(lookup *evaluation.Lookup, failure *record.Error) {
+		verdict := evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: failure}
 		if failure == nil {
 			verdict = shard.Evaluate(write, lookup)
 		}
-		if verdict.Kind == storage.VerdictPending {
+		if verdict.Kind == evaluation.VerdictPending {
 			tb.Fatal("the verdict is still pending after Prefetch")
 		}
 		done(verdict)
 	})
 }
 
-func (f *fixture) evaluate(write *record.Write) (verdict storage.Verdict) {
+func (f *fixture) evaluate(write *record.Write) (verdict evaluation.Verdict) {
 	f.tb.Helper()
 	isDone := false
-	startEvaluation(f.tb, f.shard, write, func(v storage.Verdict) { verdict, isDone = v, true })
+	startEvaluation(f.tb, f.shard, write, func(v evaluation.Verdict) { verdict, isDone = v, true })
 	f.waitUntil("the evaluation ends", func() bool { return isDone })
 	return verdict
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -98,7 +99,7 @@ func TestOpensGoldenBucket(t *testing.T) {
 		}
 	}
 	verdict := f.evaluate(&first)
-	if verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[0].Position() {
+	if verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != f.log[0].Position() {
 		t.Errorf("the verdict on a stored request is %+v, expected a duplicate", verdict)
 	}
 	_, failure := f.readPast(record.Query{

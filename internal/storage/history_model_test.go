@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 // describeChange ignores what tables do not keep of a write.
@@ -57,9 +58,9 @@ func (r *modelRun) mayHaveExpired(index uint64) bool {
 // consumeChanges reads and checks the consumer's next page. The consumer sometimes goes back.
 func (r *modelRun) consumeChanges() {
 	if r.random.IntN(30) == 0 {
-		r.consumer = storage.ChangeQuery{AfterIndex: uint64(r.random.IntN(r.durableIndex + 1))}
+		r.consumer = changelog.Query{AfterIndex: uint64(r.random.IntN(r.durableIndex + 1))}
 		if len(r.log) > 0 && r.random.IntN(2) == 0 {
-			r.consumer = storage.ChangeQuery{SinceUs: pick(r.random, r.log...).TimeUs()}
+			r.consumer = changelog.Query{SinceUs: pick(r.random, r.log...).TimeUs()}
 		}
 	}
 	r.checkNextChanges()
@@ -78,7 +79,7 @@ func (r *modelRun) checkNextChanges() {
 	}
 	switch {
 	case failure != nil && failure.Code == record.CodeCursorExpired && r.mayHaveExpired(query.AfterIndex):
-		r.consumer = storage.ChangeQuery{AfterIndex: uint64(r.durableIndex)}
+		r.consumer = changelog.Query{AfterIndex: uint64(r.durableIndex)}
 		return
 	case failure != nil && failure.Code != record.CodeUnavailable:
 		r.tb.Fatalf("ReadChanges(%+v) failed: %v", query, failure)
@@ -104,12 +105,12 @@ func (r *modelRun) checkNextChanges() {
 	if !slices.Equal(actual, expected) {
 		r.tb.Fatalf("ReadChanges(%+v) returned\n%.80q\nexpected\n%.80q", query, actual, expected)
 	}
-	r.consumer = storage.ChangeQuery{AfterIndex: page.EndIndex}
+	r.consumer = changelog.Query{AfterIndex: page.EndIndex}
 }
 
 // checkAllChanges reads the whole retained history of a shard whose log is durable.
 func (r *modelRun) checkAllChanges() {
-	r.consumer = storage.ChangeQuery{}
+	r.consumer = changelog.Query{}
 	r.waitUntil("the consumer has caught up", func() bool {
 		r.checkNextChanges()
 		return r.consumer.AfterIndex == uint64(len(r.log))
@@ -154,7 +155,7 @@ func (f *fixture) readPast(query record.Query) (rows []record.Row, failure *reco
 func (f *fixture) readPastPage(query *record.Query) (page record.Page, failure *record.Error) {
 	isDone := false
 	query.Timeout = record.MaxQueryTimeout
-	f.shard.ReadPast(query, storage.Caller{}, func(encoded []byte, result *record.Error) {
+	f.shard.ReadPast(query, reads.Caller{}, func(encoded []byte, result *record.Error) {
 		page, _ = record.ParsePage(encoded, nil)
 		failure, isDone = result, true
 	})

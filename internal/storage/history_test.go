@@ -8,11 +8,13 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 func TestCheckpointCostsLiveConsumerNoGet(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
-	query := storage.ChangeQuery{MaxCount: 1000, MaxBytes: 1 << 20}
+	query := changelog.Query{MaxCount: 1000, MaxBytes: 1 << 20}
 	for round := range 5 {
 		page, failure := f.shard.ReadChanges(query)
 		if failure != nil || page.IsLoading || len(page.Entries) != min(round, 1)*10 {
@@ -67,7 +69,7 @@ func TestReplacedValueIsKeptForRetentionOnly(t *testing.T) {
 	query.AtUs = f.log[0].TimeUs()
 	_, failure := f.readPast(query)
 	expectCode(t, failure, record.CodeCursorExpired)
-	_, failure = f.shard.ReadChanges(storage.ChangeQuery{MaxCount: 1})
+	_, failure = f.shard.ReadChanges(changelog.Query{MaxCount: 1})
 	expectCode(t, failure, record.CodeCursorExpired)
 	if f.hasStoredBytes(values[0][:100]) || f.hasStoredBytes(values[5][:100]) || !f.hasStoredBytes(values[6][:100]) {
 		t.Errorf("expected only the last value in the bucket, which has %+v", f.verify())
@@ -92,7 +94,7 @@ func TestCompressibleIntervalsAreLoadedWithinMemory(t *testing.T) {
 	for range 5 {
 		loadedCount = 0
 		for _, shard := range shards {
-			page, _ := shard.ReadChanges(storage.ChangeQuery{MaxCount: 1})
+			page, _ := shard.ReadChanges(changelog.Query{MaxCount: 1})
 			loadedCount += len(page.Entries)
 		}
 		f.advance(time.Second)
@@ -157,7 +159,7 @@ func TestPastExportOmitsLaterWriteAtReusedIndex(t *testing.T) {
 
 func TestRepeatedDeletionsOfOneAccountDoNotStallChanges(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
-	query := storage.ChangeQuery{MaxCount: 1000, MaxBytes: 1 << 20}
+	query := changelog.Query{MaxCount: 1000, MaxBytes: 1 << 20}
 	var expected, actual []record.Position
 	for range 4 {
 		expected = append(expected, f.write("bob", newPut("1", nil)))
@@ -190,7 +192,7 @@ func TestConcurrentPastReadsResolveTheirTimeOnce(t *testing.T) {
 		query := record.Query{Kind: record.QueryDifference, Account: []byte("bob"), Limit: 1, AtUs: f.log[0].TimeUs()}
 		startCount, doneCount := f.bucket.getRequestCount(), 0
 		for range readCount {
-			f.shard.ReadPast(&query, storage.Caller{}, func(_ []byte, failure *record.Error) {
+			f.shard.ReadPast(&query, reads.Caller{}, func(_ []byte, failure *record.Error) {
 				expectCode(t, failure, record.CodeNotFound)
 				doneCount++
 			})

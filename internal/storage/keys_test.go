@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -42,7 +43,7 @@ func (f *fixture) checkKeysNeedNoValue() {
 		create.IfAbsent = true
 		deletion.Delete, deletion.HasIfRevision, deletion.IfRevision = true, true, f.log[key].Position()
 		first, second := f.evaluate(f.newWrite("alice", create)), f.evaluate(f.newWrite("alice", deletion))
-		if first.Kind != storage.VerdictConditionFailed || second.Kind != storage.VerdictAccept {
+		if first.Kind != evaluation.VerdictConditionFailed || second.Kind != evaluation.VerdictAccept {
 			f.tb.Fatalf("record %d: the verdict on a create is %+v, and on a conditional delete %+v",
 				key, first, second)
 		}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 )
 
 // model is the state of a shard after a prefix of its log. It is immutable.
@@ -54,19 +54,19 @@ func (a modelAccount) listRows() (rows []record.Row) {
 	return rows
 }
 
-func (m model) checkConditions(write *record.Write) storage.Verdict {
+func (m model) checkConditions(write *record.Write) evaluation.Verdict {
 	account, isPresent := m[string(write.Account)]
 	if write.HasIfAccountRevision && (!isPresent || account.revision != write.IfAccountRevision) {
-		return storage.Verdict{Kind: storage.VerdictConditionFailed, OperationIndex: record.NoOperation}
+		return evaluation.Verdict{Kind: evaluation.VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
 	for index, operation := range write.Operations() {
 		found, isPresent := account.records[joinKey(operation.Collection, operation.Key)]
 		if operation.IfAbsent && isPresent ||
 			operation.HasIfRevision && (!isPresent || found.Revision != operation.IfRevision) {
-			return storage.Verdict{Kind: storage.VerdictConditionFailed, OperationIndex: index}
+			return evaluation.Verdict{Kind: evaluation.VerdictConditionFailed, OperationIndex: index}
 		}
 	}
-	return storage.Verdict{Kind: storage.VerdictAccept}
+	return evaluation.Verdict{Kind: evaluation.VerdictAccept}
 }
 
 // answer returns the result of query in the form of describeResult.

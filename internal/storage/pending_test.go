@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 const deletedRecordCount = 20_000
@@ -92,7 +93,7 @@ func TestPutAmongTombstonesIsListed(t *testing.T) {
 }
 
 func TestReadEndsWithItsCallerOrShard(t *testing.T) {
-	caller := storage.Caller{Connection: "connection", CallID: 7}
+	caller := reads.Caller{Connection: "connection", CallID: 7}
 	for name, test := range map[string]struct {
 		timeout  time.Duration
 		end      func(*fixture)

@@ -15,7 +15,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -36,7 +38,7 @@ type modelRun struct {
 	keyCount     int
 	pendingCount int
 	// consumer is the position of the reader of changes.
-	consumer storage.ChangeQuery
+	consumer changelog.Query
 	// accountRows caches the directories of tables.
 	accountRows map[table.ID][]row.Row
 }
@@ -147,7 +149,7 @@ func (r *modelRun) generateWrite() *record.Write {
 }
 
 // expectVerdict evaluates write against the model and the whole log.
-func (r *modelRun) expectVerdict(write *record.Write) storage.Verdict {
+func (r *modelRun) expectVerdict(write *record.Write) evaluation.Verdict {
 	for _, entry := range r.log {
 		first := record.Rejection{OperationIndex: record.NoOperation}
 		switch entry.Kind() {
@@ -164,10 +166,10 @@ func (r *modelRun) expectVerdict(write *record.Write) storage.Verdict {
 			continue
 		}
 		if first.Digest != write.Digest() {
-			return storage.Verdict{Kind: storage.VerdictRefused}
+			return evaluation.Verdict{Kind: evaluation.VerdictRefused}
 		}
-		return storage.Verdict{
-			Kind: storage.VerdictDuplicate, Position: entry.Position(),
+		return evaluation.Verdict{
+			Kind: evaluation.VerdictDuplicate, Position: entry.Position(),
 			IsRejection: entry.Kind() == record.EntryRejection, OperationIndex: first.OperationIndex,
 		}
 	}
@@ -199,7 +201,7 @@ func (r *modelRun) trackCall() func(*record.Error) bool {
 func (r *modelRun) submitWrite(write *record.Write) {
 	r.requests = append(r.requests, write)
 	finish := r.trackCall()
-	startEvaluation(r.tb, r.shard, write, func(verdict storage.Verdict) {
+	startEvaluation(r.tb, r.shard, write, func(verdict evaluation.Verdict) {
 		isOld := write.ID.TimeMs() < r.getWallTimeMs()-r.requestLifetime.Milliseconds()
 		if !finish(verdict.Failure) ||
 			isOld && verdict.Failure != nil && verdict.Failure.Code == record.CodeRequestExpired {
@@ -211,9 +213,9 @@ func (r *modelRun) submitWrite(write *record.Write) {
 		switch expected := r.expectVerdict(write); {
 		case verdict != expected:
 			r.tb.Fatalf("the verdict is %+v, expected %+v", verdict, expected)
-		case verdict.Kind == storage.VerdictAccept:
+		case verdict.Kind == evaluation.VerdictAccept:
 			r.appendEntry(record.EntryWrite, write.Encoded)
-		case verdict.Kind == storage.VerdictConditionFailed:
+		case verdict.Kind == evaluation.VerdictConditionFailed:
 			r.appendEntry(record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))
 		}
 	})

@@ -1,11 +1,6 @@
 package storage
 
-import (
-	"slices"
-	"time"
-
-	"github.com/wuhollow/qshard/internal/storage/dedupe"
-)
+import "time"
 
 const (
 	// requestLimitDivisor of MemtableLimitBytes is the most that request IDs take before the oldest are
@@ -23,38 +18,7 @@ func (e *Engine) maybeEvictRequests() {
 	}
 	var keptTimesMs []int64
 	for _, s := range e.shards {
-		for _, lookup := range s.lookups {
-			keptTimesMs = append(keptTimesMs, lookup.write.ID.TimeMs())
-		}
+		keptTimesMs = s.evaluator.AppendLookupTimes(keptTimesMs)
 	}
 	e.requests.Evict(limitBytes, e.getTimeUs()/1000-minEvictedAge.Milliseconds(), keptTimesMs)
-}
-
-// mayBeEvicted reports whether the request may be among the applied entries although the index lacks it.
-func (s *Shard) mayBeEvicted(key dedupe.Key) bool {
-	return key.TimeMs() <= s.maxRequestTimeMs && key.TimeMs() < s.engine.requests.EvictedBeforeMs()
-}
-
-// memtableRequests is the requests of a shard's memtables at one instant.
-type memtableRequests [][]dedupe.Request
-
-func (s *Shard) listMemtableRequests() (requests memtableRequests) {
-	for _, frozen := range s.frozen {
-		requests = append(requests, frozen.Requests())
-	}
-	if s.active != nil {
-		requests = append(requests, s.active.Requests())
-	}
-	return requests
-}
-
-// findRequest passes over all requests, so it belongs in a task.
-func (m memtableRequests) findRequest(key dedupe.Key) requestResult {
-	for _, requests := range m {
-		index := slices.IndexFunc(requests, func(request dedupe.Request) bool { return request.Key == key })
-		if index >= 0 {
-			return requestResult{requests[index].Outcome, true}
-		}
-	}
-	return requestResult{}
 }

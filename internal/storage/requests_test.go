@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 )
 
 func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
@@ -23,7 +24,7 @@ func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
 	}
 	for index := 0; index < len(f.log); index += 111 {
 		verdict := f.evaluate(new(f.log[index].Write()))
-		if verdict.Kind != storage.VerdictDuplicate || verdict.Position != f.log[index].Position() {
+		if verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != f.log[index].Position() {
 			t.Fatalf("the verdict on the retry of write %d is %+v, expected a duplicate", index, verdict)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -50,7 +51,7 @@ func TestWritesNeedNoBucketAfterTakeover(t *testing.T) {
 	f.bucket.isDown = true
 	f.takeOver()
 	verdict := f.shard.Evaluate(f.newWrite("alice", newPut("new", nil)), nil)
-	if verdict.Kind != storage.VerdictAccept {
+	if verdict.Kind != evaluation.VerdictAccept {
 		t.Errorf("the verdict is %+v, expected acceptance", verdict)
 	}
 	_, failure := f.read(newGet("alice", "0000001"))
@@ -126,7 +127,7 @@ func TestCloseEndsPendingCallsLater(t *testing.T) {
 	startRead(t, f.shard, newGet("alice", "0000001"), func(_ record.Page, failure *record.Error) {
 		failures = append(failures, failure)
 	})
-	f.shard.Prefetch(f.newWrite("alice"), func(_ *storage.Lookup, failure *record.Error) {
+	f.shard.Prefetch(f.newWrite("alice"), func(_ *evaluation.Lookup, failure *record.Error) {
 		failures = append(failures, failure)
 	})
 	f.shard.Close()
@@ -153,7 +154,7 @@ func TestHorizonJumpExpiresOnlyForgottenRequests(t *testing.T) {
 	f.requestLifetime = record.RequestIDLifetime
 	for range 2 {
 		expectCode(t, f.evaluate(first).Failure, record.CodeRequestExpired)
-		if verdict := f.evaluate(later); verdict.Kind != storage.VerdictAccept {
+		if verdict := f.evaluate(later); verdict.Kind != evaluation.VerdictAccept {
 			t.Errorf("the verdict is %+v, expected acceptance", verdict)
 		}
 		f.takeOver()

@@ -1,15 +1,18 @@
 package storage
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/prefetch"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/garbage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 // maxPrefetchedEntryBytes of a new entry are loaded while its digest is computed.
@@ -21,7 +24,7 @@ const maxPrefetchedEntryBytes = 2 << 10
 // They may also hold entries before it, when an earlier owner has checkpointed beyond base. That
 // is harmless: a key's newest version in the memtables is its newest overall.
 type Shard struct {
-	// The fields through base are the two cache lines that a write uses.
+	// A write uses only the fields through reads, which are first so that they share cache lines.
 	engine *Engine
 	// failure is set once the shard is closed or fenced. It then holds no memory and starts no task.
 	failure *record.Error
@@ -29,18 +32,19 @@ type Shard struct {
 	// active takes the next entry. It is nil until then.
 	active        *memtable.Memtable
 	memtableBytes int64
-	scope         dedupe.Scope
-	// maxRequestTimeMs covers the applied entries, and base covers those before them.
-	maxRequestTimeMs int64
 	// timeUs is the last commit time.
 	timeUs int64
 	// mayRefuseWrites spares CheckWritable a look at failures.
 	mayRefuseWrites bool
-	base            record.Checkpoint
+	evaluator       evaluation.Evaluator
+	reads           reads.Shard
+	changelog       *changelog.Shard
 
-	id      record.ShardID
-	epoch   record.Epoch
-	durable record.Position
+	base       record.Checkpoint
+	id         record.ShardID
+	epoch      record.Epoch
+	durable    record.Position
+	openTimeUs int64
 	// frozen is in log order, and indexed.
 	frozen []*memtable.Memtable
 
@@ -56,9 +60,10 @@ type Shard struct {
 	checkpoints checkpointState
 	compactions compactionState
 	collection  collectionState
-	history     historyState
+	garbage     garbage.Owner
+	erasures    erasureState
 	failures    failureState
-	shardReadState
+	hints       hintState
 }
 
 // Open makes this node the owner of a shard. base is a checkpoint that is in the bucket, and the
@@ -77,11 +82,17 @@ func (e *Engine) Open(
 func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 	e.openCount++
 	s := &Shard{
-		engine: e, id: shard, applied: base.Position, durable: base.Position, scope: dedupe.Scope(e.openCount),
+		engine: e, id: shard, applied: base.Position, durable: base.Position,
 		base: base, timeUs: base.TimeUs, reported: base.Position,
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
-	s.history.openTimeUs = e.getTimeUs()
+	s.openTimeUs = e.getTimeUs()
+	s.garbage.IsCorrupt = func() bool { return s.getCorruption() != nil }
+	s.reads = e.reads.NewShard(shard, store{s})
+	s.changelog = e.changelog.NewShard(shard, store{s}, &s.reads)
+	s.evaluator = evaluation.NewEvaluator(evaluation.Config{
+		Store: store{s}, Reads: &s.reads, Base: base, Requests: &e.requests, Scope: dedupe.Scope(e.openCount),
+	})
 	return s
 }
 
@@ -120,12 +131,13 @@ func (s *Shard) stop(failure *record.Error) {
 	}
 	s.failure = failure
 	s.engine.removeShard(s)
-	s.engine.garbage.closed = append(s.engine.garbage.closed, s)
-	s.stopReads()
+	s.engine.closed = append(s.engine.closed, s)
+	s.reads.Close()
+	s.engine.noteChangedShard(s.id)
 	s.addMemtableBytes(-s.memtableBytes)
 	s.active, s.frozen = nil, nil
 	s.setManifest(&manifest.Manifest{Shard: s.id})
-	s.expireTails(math.MaxInt64)
+	s.changelog.Close()
 	s.maybeCommit()
 }
 
@@ -172,10 +184,10 @@ func (s *Shard) Apply(entry record.Entry) {
 }
 
 func (s *Shard) addWrite(entry record.Entry, position record.Position, request *dedupe.Request, write *record.Write) {
-	s.noteWrite(write)
+	s.reads.NoteWrite(write)
 	s.addEntry(entry, position, request, write.OperationCount)
 	if write.DeleteAccount && s.failure == nil {
-		s.history.addDeletion(string(write.Account), position.Index)
+		s.changelog.AddDeletion(string(write.Account), position.Index)
 		s.requireErasure(write.ID.TimeMs())
 	}
 }
@@ -187,8 +199,7 @@ func (s *Shard) addEntry(entry record.Entry, position record.Position, request *
 	s.applied = position
 	s.engine.pressure.appliedBytes += int64(len(entry))
 	if request != nil {
-		s.engine.requests.Add(s.scope, request)
-		s.maxRequestTimeMs = max(s.maxRequestTimeMs, request.Key.TimeMs())
+		s.evaluator.AddRequest(request)
 	}
 	if s.active == nil {
 		if s.applied.Index <= s.getCoveredIndex() {
@@ -239,11 +250,11 @@ func (s *Shard) retireMemtables(next *manifest.Manifest) {
 	for count < len(s.frozen) && s.frozen[count].GetCheckpoint().Position.Index <= coveredIndex {
 		count++
 	}
-	s.rebaseSnapshots(next)
-	s.rebaseLookups(s.frozen[:count], coveredIndex)
+	s.reads.RebaseSnapshots(next)
+	s.evaluator.RebaseLookups(s.frozen[:count], coveredIndex)
 	for _, retired := range s.frozen[:count] {
 		s.addMemtableBytes(-retired.SizeBytes())
-		s.keepTail(retired)
+		s.changelog.KeepTail(retired)
 	}
 	s.frozen = slices.Delete(s.frozen, 0, count)
 }
@@ -266,7 +277,7 @@ func (s *Shard) schedule(now time.Duration) {
 	if s.manifest == nil {
 		return
 	}
-	s.expireTails(now)
+	s.changelog.Tick(now)
 	s.maybeCheckRepairs(now)
 	if s.getCorruption() == nil {
 		s.maybeCommit()

@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -139,7 +140,7 @@ func (e *Engine) takeCacheUpdate(now time.Duration) *cacheUpdate {
 func (u *cacheUpdate) applyTo(c *cache.Cache) {
 	for index, claim := range u.claims {
 		if claim.Manifest != nil {
-			u.claims[index].ErasedIndex = getRewrittenIndex(claim.Manifest, claim.Manifest.ComputeTotals())
+			u.claims[index].ErasedIndex = erasure.GetRewrittenIndex(claim.Manifest, claim.Manifest.ComputeTotals())
 		}
 	}
 	c.Update(u.now, u.claims, u.retention)

@@ -17,7 +17,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/histogram"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
 const (
@@ -43,7 +43,7 @@ const (
 type Source interface {
 	// GetCommitPosition returns a position at or after that of every write that this owner has acknowledged.
 	GetCommitPosition() record.Position
-	ReadChanges(query storage.ChangeQuery) (storage.ChangePage, *record.Error)
+	ReadChanges(query changelog.Query) (changelog.Page, *record.Error)
 	// RequestConfirmation starts a round, which IsConfirmed once followers have shown that no later epoch had begun.
 	RequestConfirmation() (round uint64)
 	IsConfirmed(round uint64) bool

@@ -13,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
 const shardCount = 2
@@ -32,7 +32,7 @@ func (s *fakeShard) GetCommitPosition() record.Position {
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }
 
-func (s *fakeShard) ReadChanges(query storage.ChangeQuery) (page storage.ChangePage, _ *record.Error) {
+func (s *fakeShard) ReadChanges(query changelog.Query) (page changelog.Page, _ *record.Error) {
 	page.EndIndex = min(query.AfterIndex, s.durableIndex)
 	if query.SinceUs != 0 {
 		page.EndIndex = min(uint64(query.SinceUs-1)/1000, s.durableIndex)

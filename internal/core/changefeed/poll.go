@@ -9,7 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
 var errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
@@ -45,7 +45,7 @@ func (p *poll) refuse(failure *record.Error) {
 // readShards reports whether the consumer should hear of the result even if it has no item.
 func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 	p.sections = p.sections[:0]
-	room, current := storage.ChangeQuery{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes}, config.GetMap()
+	room, current := changelog.Query{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes}, config.GetMap()
 	for _, position := range p.Positions {
 		if room.MaxCount <= 0 || room.MaxBytes <= 0 {
 			p.sections = append(p.sections, change.Section{End: position, State: change.HasMore})
@@ -92,7 +92,7 @@ func findLossReports(all []clustermap.LossReport, position change.Position) []cl
 // readGeneration is readShard for a position that may come from before the bucket was replaced by an earlier
 // copy. It raises LossEpoch to the generation, past no report, because every client keeps that field in its cursor.
 func (p *poll) readGeneration(
-	m *clustermap.Map, source Source, position change.Position, query storage.ChangeQuery,
+	m *clustermap.Map, source Source, position change.Position, query changelog.Query,
 ) change.Section {
 	if m.IsDiscarded(position.LossEpoch) {
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
@@ -113,7 +113,7 @@ func (p *poll) readGeneration(
 
 // readShard returns the writes after position, up to the next loss report and with it.
 func (p *poll) readShard(
-	source Source, position change.Position, losses []clustermap.LossReport, query storage.ChangeQuery,
+	source Source, position change.Position, losses []clustermap.LossReport, query changelog.Query,
 ) change.Section {
 	for position.NextIndex == 0 && len(losses) > 0 && (p.IsOpening() || losses[0].TimeMs*1000 < p.SinceUs) {
 		position.LossEpoch, losses = losses[0].Epoch, losses[1:]
@@ -153,7 +153,7 @@ func (p *poll) readShard(
 	return section
 }
 
-func (p *poll) fillSection(section *change.Section, page *storage.ChangePage, losses []clustermap.LossReport) {
+func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses []clustermap.LossReport) {
 	// A later loss can take entries that an earlier one had recovered, before they became durable.
 	gapIndex := uint64(math.MaxUint64)
 	for _, loss := range losses {

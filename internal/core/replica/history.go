@@ -5,7 +5,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/changefeed"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 // These name no shard, because one request for changes can get them thousands of times.
@@ -33,7 +34,7 @@ func (h *Host) FindChangeSource(id record.ShardID) (changefeed.Source, *record.E
 
 func (s changeSource) GetCommitPosition() record.Position { return s.log.GetPosition(s.commitIndex) }
 
-func (s changeSource) ReadChanges(query storage.ChangeQuery) (storage.ChangePage, *record.Error) {
+func (s changeSource) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
 	return s.store.ReadChanges(query)
 }
 
@@ -66,7 +67,7 @@ func (o *owner) getHistoryRange() record.HistoryRange {
 }
 
 func (h *Host) readHistoryRange(o *owner, call Call) {
-	caller := storage.Caller{Connection: call.Client, CallID: call.ID}
+	caller := reads.Caller{Connection: call.Client, CallID: call.ID}
 	o.store.ReadHistoryStart(caller, func(timeUs int64, failure *record.Error) {
 		retained := o.getHistoryRange()
 		retained.CompleteAfterUs = timeUs
@@ -91,7 +92,7 @@ func (h *Host) readPast(o *owner, call Call, query *record.Query) {
 		return
 	}
 	account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
-	caller := storage.Caller{Connection: call.Client, CallID: call.ID}
+	caller := reads.Caller{Connection: call.Client, CallID: call.ID}
 	o.store.ReadPast(query, caller, func(page []byte, failure *record.Error) {
 		wait := h.Executor.Now() - startedAt
 		h.confirmRead(o, call.addWait(wait, wait), o.beginRequest(account, record.HashAccount(account)), page, failure)

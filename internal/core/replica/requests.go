@@ -8,7 +8,8 @@ import (
 	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 var (
@@ -68,7 +69,7 @@ func (h *Host) findOwner(call Call, id record.ShardID, payload []byte) *owner {
 	return nil
 }
 
-func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Lookup) {
+func (h *Host) handleWrite(call Call, write *record.Write, lookup *evaluation.Lookup) {
 	accountHash := record.HashAccount(write.Account)
 	o := h.findOwner(call, record.SelectShard(accountHash, len(h.shards)), write.Encoded)
 	if o == nil {
@@ -88,11 +89,11 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 		return
 	}
 	switch verdict := o.store.Evaluate(write, lookup); verdict.Kind {
-	case storage.VerdictRefused:
+	case evaluation.VerdictRefused:
 		h.responder.fail(call, verdict.Failure)
-	case storage.VerdictPending:
+	case evaluation.VerdictPending:
 		h.prefetch(o, call, write)
-	case storage.VerdictDuplicate:
+	case evaluation.VerdictDuplicate:
 		reply := waiter{
 			Call: call, index: o.log.End().Index, round: o.requestConfirmation(), createdAt: h.Executor.Now(),
 			revision: verdict.Position,
@@ -101,13 +102,13 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *storage.Looku
 			reply.failure = record.NewConditionError(verdict.OperationIndex)
 		}
 		o.waiters.Push(reply)
-	case storage.VerdictAccept, storage.VerdictConditionFailed:
+	case evaluation.VerdictAccept, evaluation.VerdictConditionFailed:
 		if failure := h.admitWrite(o, write, request); failure != nil {
 			h.responder.fail(call, failure)
 			return
 		}
 		reply := waiter{Call: call, createdAt: h.Executor.Now(), grant: h.queue.start(request, len(write.Encoded), 0)}
-		if verdict.Kind == storage.VerdictAccept {
+		if verdict.Kind == evaluation.VerdictAccept {
 			reply.revision = o.appendWrite(write)
 		} else {
 			o.appendEntry(record.EntryRejection, record.EncodeRejection(write, verdict.OperationIndex))
@@ -146,7 +147,7 @@ func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
 	}
 	h.responder.lookupBytes += countHeldBytes(write.Encoded)
 	retained, startedAt := record.ViewWrite(bytes.Clone(write.Encoded)), h.Executor.Now()
-	o.store.Prefetch(&retained, func(lookup *storage.Lookup, failure *record.Error) {
+	o.store.Prefetch(&retained, func(lookup *evaluation.Lookup, failure *record.Error) {
 		h.responder.lookupBytes -= countHeldBytes(retained.Encoded)
 		switch elapsed := h.Executor.Now() - startedAt; {
 		case o.isEnded:
@@ -183,10 +184,10 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 }
 
 // startRead asks for the confirmation while the task runs. That only has to follow the request's arrival.
-func (h *Host) startRead(o *owner, call Call, pending *storage.PendingRead, account []byte) {
+func (h *Host) startRead(o *owner, call Call, pending *reads.PendingRead, account []byte) {
 	startedAt := h.Executor.Now()
 	call.arrivalRound = o.requestConfirmation()
-	pending.Caller = storage.Caller{Connection: call.Client, CallID: call.ID}
+	pending.Caller = reads.Caller{Connection: call.Client, CallID: call.ID}
 	pending.Start(func(page []byte, failure *record.Error) {
 		request := o.beginRequest(account, record.HashAccount(account))
 		call.hasReadDisk = pending.HasUsedDisk()

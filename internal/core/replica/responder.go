@@ -7,7 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 const (
@@ -139,7 +139,7 @@ func (r *responder) abandon(o *owner, w *waiter) {
 }
 
 func (r *responder) fail(call Call, failure *record.Error) {
-	if failure == storage.ErrReadCancelled {
+	if failure == reads.ErrReadCancelled {
 		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
 		return
 	}

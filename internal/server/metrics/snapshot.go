@@ -63,7 +63,7 @@ type Snapshot struct {
 	TableCount                       int
 	CheckpointCount, CompactionCount uint64
 	CacheHitCount, CacheMissCount    uint64
-	// See storage.ReadStats.
+	// See storage.Stats.
 	ColdReadCount, IndexBytes, FillCount, FillBytes int64
 }
 

@@ -106,11 +106,12 @@ var requestMutations = []mutation{
 		"reply.round = o.requestConfirmation()"),
 	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, position, &request, 0)",
 		"_ = request\ns.addEntry(entry, position, nil, 0)"),
-	replace("request_id_ignored", "storage/evaluate.go", "case request.isFound:", "case false:"),
-	replace("request_id_not_read_from_tables", "storage/evaluate.go", "case !s.mayPrecedeBase(key):", "case true:"),
+	replace("request_id_ignored", "storage/evaluation/evaluate.go", "case request.isFound:", "case false:"),
+	replace("request_id_not_read_from_tables",
+		"storage/evaluation/requests.go", "case !e.mayPrecedeBase(key):", "case true:"),
 	disable("request_id_never_expires", admissionFile, "age > record.RequestIDLifetime").
-		andReplace("storage/evaluate.go", "key.TimeMs() < requests.ForgottenBeforeMs()", "false").
-		andReplace("storage/evaluate.go", "key.TimeMs() < m.HorizonMs", "false"),
+		andReplace("storage/evaluation/requests.go", "key.TimeMs() < requests.ForgottenBeforeMs()", "false").
+		andReplace("storage/evaluation/requests.go", "key.TimeMs() < m.HorizonMs", "false"),
 	replace("appended_write_reported_as_refused",
 		"core/replica/responder.go", "record.CodeOutcomeUnknown", "record.CodeUnavailable"),
 	disable("append_without_reachable_follower", requestsFile, "!s.owner.recipients[0].isReachable()"),

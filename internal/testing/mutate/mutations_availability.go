@@ -13,8 +13,8 @@ var availabilityMutations = []mutation{
 		withTest("server/httpapi", "TestRealCluster").
 		withTest("testing/e2e", "TestRecordCommands"),
 	replace("availability_erasure_late", "storage/erasure.go",
-		"e.executor.Now() + e.config.getErasurePhase()", "e.executor.Now() + e.config.ErasureDelay*3/2").
+		"e.executor.Now() + erasure.GetPhase(e.config.ErasureDelay)", "e.executor.Now() + e.config.ErasureDelay*3/2").
 		withTest("testing/sim", "TestErasureKeepsItsDeadlineUnderLoad"),
-	replace("availability_erasure_postponed", "storage/erasure.go", "state.coveredIndex >= state.dueIndex", "true").
+	replace("availability_erasure_postponed", "storage/erasure/schedule.go", "s.readyIndex >= s.dueIndex", "true").
 		withTest("testing/sim", "TestErasureKeepsItsDeadlineUnderLoad"),
 }

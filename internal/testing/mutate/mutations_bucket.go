@@ -50,7 +50,7 @@ var storageMutations = []mutation{
 	replace("commit_before_audit", "storage/commit.go", " || s.collection.needsAudit", ""),
 	replace("erasure_skips_unfinished_merge",
 		"storage/compaction/erasure.go", "m.ListCurrentTables()", "slices.Collect(m.Tables())"),
-	replace("erasure_skips_history", "storage/erasure.go", "next.History.ReplaceTables(retained)", ""),
+	replace("erasure_skips_history", "storage/erasure/rewrite.go", "next.History.ReplaceTables(retained)", ""),
 	replace("erasure_ignores_successor", "storage/cache/catalog.go", "d.shards[id].ErasedIndex >= erasedIndex", "true"),
 	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go", "t.shard == nil && t.id.Shard == id", "false"),
 	disable("erasure_ignores_late_table", "storage/erased.go", "isTable && !known[id]"),

@@ -1,4 +1,4 @@
-package storage
+package reads
 
 import (
 	"bytes"
@@ -14,8 +14,11 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// finishedSnapshotTimeout is how long a snapshot outlives its last page, for a client that retries it.
-const finishedSnapshotTimeout = 5 * time.Second
+const (
+	maxSnapshotCount = 256
+	// finishedSnapshotTimeout is how long a snapshot outlives its last page, for a client that retries it.
+	finishedSnapshotTimeout = 5 * time.Second
+)
 
 // snapshot is one account as of a log index, for the pages of an export.
 //
@@ -44,8 +47,8 @@ type snapshotSet struct {
 
 // evictSnapshot releases one of the snapshots for which isCandidate is true: of the account that has
 // the most, the one that has been idle longest. Abandoned exports so give way to running ones.
-func (e *Engine) evictSnapshot(isCandidate func(*snapshot) bool) {
-	candidates := slices.DeleteFunc(slices.Clone(e.snapshots.all), func(held *snapshot) bool {
+func (n *Node) evictSnapshot(isCandidate func(*snapshot) bool) {
+	candidates := slices.DeleteFunc(slices.Clone(n.snapshots.all), func(held *snapshot) bool {
 		return !isCandidate(held)
 	})
 	counts := map[string]int{}
@@ -56,26 +59,26 @@ func (e *Engine) evictSnapshot(isCandidate func(*snapshot) bool) {
 		return cmp.Or(cmp.Compare(counts[string(b.account)], counts[string(a.account)]),
 			cmp.Compare(a.expiresAt, b.expiresAt))
 	})
-	e.releaseSnapshots(func(held *snapshot) bool { return held == victim })
+	n.releaseSnapshots(func(held *snapshot) bool { return held == victim })
 }
 
 func (s *Shard) createSnapshot(account []byte) *snapshot {
-	set := &s.engine.snapshots
+	set, state := &s.node.snapshots, s.store.GetState()
 	if len(set.all) == maxSnapshotCount {
-		s.engine.evictSnapshot(func(*snapshot) bool { return true })
+		s.node.evictSnapshot(func(*snapshot) bool { return true })
 	}
 	set.createdCount++
 	created := &snapshot{
 		// The epoch keeps another owner from mistaking the ID for one of its own.
-		id: uint64(s.epoch)<<32 | uint64(set.createdCount), shard: s, account: bytes.Clone(account),
-		index: max(s.applied.Index, s.getCoveredIndex()), view: s.getDetachedView(account), deadline: math.MaxInt64,
+		id: uint64(state.Epoch)<<32 | uint64(set.createdCount), shard: s, account: bytes.Clone(account),
+		index: max(state.Applied.Index, state.CoveredIndex), view: s.GetDetachedView(account), deadline: math.MaxInt64,
 	}
 	set.all = append(set.all, created)
 	return created
 }
 
 func (s *Shard) findSnapshot(query *record.Query) *snapshot {
-	for _, held := range s.engine.snapshots.all {
+	for _, held := range s.node.snapshots.all {
 		if held.id == query.Snapshot && held.shard == s && bytes.Equal(held.account, query.Account) {
 			return held
 		}
@@ -83,9 +86,9 @@ func (s *Shard) findSnapshot(query *record.Query) *snapshot {
 	return nil
 }
 
-func (e *Engine) releaseSnapshots(isReleased func(*snapshot) bool) {
+func (n *Node) releaseSnapshots(isReleased func(*snapshot) bool) {
 	var released []*snapshot
-	e.snapshots.all = slices.DeleteFunc(e.snapshots.all, func(held *snapshot) bool {
+	n.snapshots.all = slices.DeleteFunc(n.snapshots.all, func(held *snapshot) bool {
 		if !isReleased(held) {
 			return false
 		}
@@ -93,31 +96,31 @@ func (e *Engine) releaseSnapshots(isReleased func(*snapshot) bool) {
 		return true
 	})
 	for _, held := range released {
-		e.snapshots.pinnedBytes -= held.pinnedBytes
-		held.shard.deleteUnpinnedTables()
+		n.snapshots.pinnedBytes -= held.pinnedBytes
+		held.shard.store.DeleteUnpinnedTables()
 	}
 }
 
-func (e *Engine) expireSnapshots(now time.Duration) {
-	e.releaseSnapshots(func(held *snapshot) bool { return now >= min(held.expiresAt, held.deadline) })
+func (n *Node) expireSnapshots(now time.Duration) {
+	n.releaseSnapshots(func(held *snapshot) bool { return now >= min(held.expiresAt, held.deadline) })
 	// An export must not take the memory that writes need, so it fails instead.
-	for e.snapshots.pinnedBytes > e.config.MemtableLimitBytes/4 {
-		e.evictSnapshot(func(held *snapshot) bool { return held.pinnedBytes > 0 })
+	for n.snapshots.pinnedBytes > n.config.MaxPinnedBytes {
+		n.evictSnapshot(func(held *snapshot) bool { return held.pinnedBytes > 0 })
 	}
 }
 
-// limitSnapshots gives the shard's detached snapshots a deadline.
-func (s *Shard) limitSnapshots(deadline time.Duration) {
-	for _, held := range s.engine.snapshots.all {
+// LimitSnapshots gives the shard's detached snapshots a deadline.
+func (s *Shard) LimitSnapshots(deadline time.Duration) {
+	for _, held := range s.node.snapshots.all {
 		if held.shard == s && held.isDetached {
 			held.deadline = min(held.deadline, deadline)
 		}
 	}
 }
 
-// collectPinnedTables returns the tables that the shard's snapshots read.
-func (s *Shard) collectPinnedTables() (pinned map[table.ID]bool) {
-	for _, held := range s.engine.snapshots.all {
+// CollectPinnedTables returns the tables that the shard's snapshots read.
+func (s *Shard) CollectPinnedTables() (pinned map[table.ID]bool) {
+	for _, held := range s.node.snapshots.all {
 		if held.shard != s {
 			continue
 		}
@@ -131,15 +134,15 @@ func (s *Shard) collectPinnedTables() (pinned map[table.ID]bool) {
 	return pinned
 }
 
-// rebaseSnapshots moves the shard's snapshots to next, or detaches them. It runs while the
+// RebaseSnapshots moves the shard's snapshots to next, or detaches them. It runs while the
 // memtables that next covers are still there, and frozen.
-func (s *Shard) rebaseSnapshots(next *manifest.Manifest) {
-	e, coveredIndex := s.engine, next.Checkpoint.Position.Index
-	for _, held := range e.snapshots.all {
+func (s *Shard) RebaseSnapshots(next *manifest.Manifest) {
+	n, state, coveredIndex := s.node, s.store.GetState(), next.Checkpoint.Position.Index
+	for _, held := range n.snapshots.all {
 		if held.shard != s || held.isDetached {
 			continue
 		}
-		if !s.hasWriteBetween(held.account, held.index, coveredIndex) {
+		if !state.hasWriteBetween(held.account, held.index, coveredIndex) {
 			// A running page may still use the old slice.
 			held.view = reader.View{Manifest: next, Memtables: slices.DeleteFunc(slices.Clone(held.view.Memtables),
 				func(part memtable.Account) bool { return part.Revision.Index <= coveredIndex })}
@@ -149,17 +152,17 @@ func (s *Shard) rebaseSnapshots(next *manifest.Manifest) {
 		for _, part := range held.view.Memtables {
 			held.pinnedBytes += part.PinnedBytes
 		}
-		e.snapshots.pinnedBytes += held.pinnedBytes
+		n.snapshots.pinnedBytes += held.pinnedBytes
 	}
 }
 
 // hasWriteBetween reports whether account may have a write after firstIndex and through lastIndex.
-func (s *Shard) hasWriteBetween(account []byte, firstIndex, lastIndex uint64) bool {
-	if lastIndex <= firstIndex || lastIndex > s.applied.Index {
+func (s *State) hasWriteBetween(account []byte, firstIndex, lastIndex uint64) bool {
+	if lastIndex <= firstIndex || lastIndex > s.Applied.Index {
 		return lastIndex > firstIndex
 	}
 	key := memtable.NewAccountKey(account)
-	return slices.ContainsFunc(s.frozen, func(frozen *memtable.Memtable) bool {
+	return slices.ContainsFunc(s.Frozen, func(frozen *memtable.Memtable) bool {
 		part, isPresent := frozen.FindAccount(key)
 		return isPresent && part.Revision.Index > firstIndex && frozen.FirstIndex() <= lastIndex
 	})

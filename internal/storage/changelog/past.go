@@ -1,4 +1,4 @@
-package storage
+package changelog
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/history"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 // resolvedTime is the last log index at a time, which a rollback needs for many accounts.
@@ -19,36 +20,36 @@ type resolvedTime struct {
 
 type pastRead struct {
 	shard *Shard
-	task  pendingTask
+	task  reads.Task
 	query record.Query
 	page  []byte
 }
 
 // ReadPast answers a QueryExport, QueryDifference or QueryChangedKeys as of query.AtUs, and calls done later.
 // It holds nothing between pages, so another owner can continue an export.
-func (s *Shard) ReadPast(query *record.Query, caller Caller, done func(page []byte, failure *record.Error)) {
+func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {
 	r := &pastRead{shard: s, query: *query}
 	r.query.Account, r.query.Collection, r.query.Key = bytes.Clone(query.Account),
 		bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	r.query.End = bytes.Clone(query.End)
-	r.task = pendingTask{shard: s, caller: caller, needsOwnManifest: true,
-		prepare: r.prepare, done: func(failure *record.Error) {
-			if failure != nil {
-				r.page = nil
-			}
-			done(r.page, failure)
-		}}
-	r.task.start(query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
+	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare}
+	r.task.Done = func(failure *record.Error) {
+		if failure != nil {
+			r.page = nil
+		}
+		done(r.page, failure)
+	}
+	s.reads.StartTask(&r.task, query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
 }
 
-func (r *pastRead) prepare() (tableRead, *record.Error) {
-	s, query := r.shard, &r.query
-	retained, index := &s.manifest.History, uint64(0)
+func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
+	s, query, state := r.shard, &r.query, r.shard.store.GetState()
+	retained, index := &state.Manifest.History, uint64(0)
 	switch number := retained.FindTime(query.AtUs); {
-	case query.AtUs < s.getHistoryStartTimeUs():
-		return nil, s.newExpiredError()
-	case query.AtUs == s.history.resolved.timeUs:
-		index = s.history.resolved.index
+	case query.AtUs < s.GetStartTimeUs(state.Manifest):
+		return nil, s.newExpiredError(state.Manifest)
+	case query.AtUs == s.resolved.timeUs:
+		index = s.resolved.index
 	case number < len(retained.Intervals):
 		return r.resolveTime(&retained.Intervals[number]), nil
 	default:
@@ -59,9 +60,9 @@ func (r *pastRead) prepare() (tableRead, *record.Error) {
 		index = min(index, query.Snapshot-1)
 	}
 	if index < retained.StartIndex {
-		return nil, s.newExpiredError()
+		return nil, s.newExpiredError(state.Manifest)
 	}
-	view, logEnd := s.getDetachedView(query.Account), s.getLogEnd()
+	view, logEnd := s.reads.GetDetachedView(query.Account), state.GetLogEnd()
 	return func(source *reader.Source) (err error) {
 		r.page, err = view.AppendPastPage(nil, source, query, index, logEnd)
 		return err
@@ -70,26 +71,26 @@ func (r *pastRead) prepare() (tableRead, *record.Error) {
 
 // resolveTime returns an attempt that only finds the query's time in interval, after which the read is
 // repeated. If another read is doing that already, it returns nil and waits for it.
-func (r *pastRead) resolveTime(interval *manifest.Interval) tableRead {
-	state, timeUs := &r.shard.history, r.query.AtUs
-	if waiters, isResolving := state.timeWaiters[timeUs]; isResolving {
-		state.timeWaiters[timeUs] = append(waiters, &r.task)
+func (r *pastRead) resolveTime(interval *manifest.Interval) reads.TableRead {
+	s, timeUs := r.shard, r.query.AtUs
+	if waiters, isResolving := s.timeWaiters[timeUs]; isResolving {
+		s.timeWaiters[timeUs] = append(waiters, &r.task)
 		return nil
 	}
-	if state.timeWaiters == nil {
-		state.timeWaiters = map[int64][]*pendingTask{}
+	if s.timeWaiters == nil {
+		s.timeWaiters = map[int64][]*reads.Task{}
 	}
-	state.timeWaiters[timeUs] = nil
+	s.timeWaiters[timeUs] = nil
 	var timeline *history.Timeline
-	r.task.observe = func(err error) (shouldRepeat bool) {
-		waiters := state.timeWaiters[timeUs]
-		delete(state.timeWaiters, timeUs)
-		r.task.observe = nil
+	r.task.Observe = func(err error) (shouldRepeat bool) {
+		waiters := s.timeWaiters[timeUs]
+		delete(s.timeWaiters, timeUs)
+		r.task.Observe = nil
 		if err == nil {
-			state.resolved = resolvedTime{timeUs, timeline.FindIndex(timeUs)}
+			s.resolved = resolvedTime{timeUs, timeline.FindIndex(timeUs)}
 		}
 		for _, waiter := range waiters {
-			waiter.attempt(nil)
+			waiter.Attempt(nil)
 		}
 		return err == nil
 	}
@@ -103,11 +104,11 @@ func (r *pastRead) resolveTime(interval *manifest.Interval) tableRead {
 func (s *Shard) findRecentIndex(timeUs int64) uint64 {
 	for _, entries := range s.listEntriesInMemory() {
 		if count := sort.Search(len(entries), func(offset int) bool {
-			write := findLastWrite(entries[:offset+1])
+			write := FindLastWrite(entries[:offset+1])
 			return write != nil && write.TimeUs() > timeUs
 		}); count < len(entries) {
 			return entries[count].Position().Index - 1
 		}
 	}
-	return s.applied.Index
+	return s.store.GetState().Applied.Index
 }

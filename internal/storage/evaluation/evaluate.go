@@ -1,4 +1,4 @@
-package storage
+package evaluation
 
 import (
 	"errors"
@@ -50,25 +50,19 @@ var (
 		"the request ID was already used for a different write to this account")
 )
 
-// Evaluate checks a write against the end of the log: first for a duplicate, then its conditions.
+// Evaluate checks a write against the end of an open shard's log: first for a duplicate, then its conditions.
 // lookup is nil, or the result of a Prefetch of the same write.
-func (s *Shard) Evaluate(write *record.Write, lookup *Lookup) Verdict {
-	if s.failure != nil {
-		return Verdict{Kind: VerdictRefused, Failure: s.failure}
-	}
-	if lookup != nil && lookup.shard != s {
+func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
+	if lookup != nil && lookup.evaluator != e {
 		lookup = nil
 	}
 	key := dedupe.NewKey(write.ID, record.HashAccount(write.Account))
-	// These arrive while the caller admits the write.
-	s.engine.requests.Prefetch(s.scope, key)
-	if s.active != nil {
-		s.active.Prefetch()
-	}
-	request, err := s.findRequest(key, lookup)
+	// This arrives while the caller admits the write.
+	e.requests.Prefetch(e.scope, key)
+	request, err := e.findRequest(key, lookup)
 	switch {
 	case err != nil:
-		return s.describeError(err)
+		return e.describeError(err)
 	case request.isFound && request.outcome.Digest != write.Digest():
 		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
 	case request.isFound:
@@ -80,62 +74,14 @@ func (s *Shard) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 	case !hasCondition(write):
 		return Verdict{Kind: VerdictAccept}
 	}
-	defer s.releaseView()
-	return s.checkConditions(write, lookup)
+	return e.checkConditions(write, lookup)
 }
 
-func (s *Shard) describeError(err error) Verdict {
+func (e *Evaluator) describeError(err error) Verdict {
 	if errors.Is(err, reader.ErrWouldBlock) {
 		return Verdict{Kind: VerdictPending}
 	}
-	return Verdict{Kind: VerdictRefused, Failure: s.describeFailure(err)}
-}
-
-// requestResult is the outcome of a request, if the log has one.
-type requestResult struct {
-	outcome dedupe.Outcome
-	isFound bool
-}
-
-func (s *Shard) findRequest(key dedupe.Key, lookup *Lookup) (result requestResult, err error) {
-	requests := &s.engine.requests
-	if key.TimeMs() <= s.maxRequestTimeMs {
-		result.outcome, result.isFound = requests.Find(s.scope, key)
-		if result.isFound {
-			return result, nil
-		}
-		if key.TimeMs() < requests.ForgottenBeforeMs() {
-			return result, errRequestExpired
-		}
-	}
-	switch {
-	case s.mayBeEvicted(key) && (lookup == nil || lookup.evictedCount != requests.EvictedCount()):
-		return result, reader.ErrWouldBlock
-	case s.mayBeEvicted(key):
-		// The index has any request that was applied since the lookup began.
-		return lookup.request, nil
-	case !s.mayPrecedeBase(key):
-		return result, nil
-	case lookup != nil:
-		// The entries through base never change, so this part of a lookup is never stale.
-		return lookup.request, nil
-	case s.getReadManifest() == nil:
-		return result, reader.ErrWouldBlock
-	}
-	return findStoredRequest(s.engine.cachedSource.Begin(), s.getReadManifest(), key)
-}
-
-// mayPrecedeBase reports whether the request may be among the entries that were never applied here.
-func (s *Shard) mayPrecedeBase(key dedupe.Key) bool {
-	return key.TimeMs() <= s.base.MaxRequestTimeMs && !s.base.Position.IsZero()
-}
-
-func findStoredRequest(source *reader.Source, m *manifest.Manifest, key dedupe.Key) (result requestResult, err error) {
-	if key.TimeMs() < m.HorizonMs {
-		return result, errRequestExpired
-	}
-	result.outcome, result.isFound, err = reader.FindRequest(source, m, key)
-	return result, err
+	return Verdict{Kind: VerdictRefused, Failure: e.store.DescribeFailure(err)}
 }
 
 func isConditional(operation *record.Operation) bool {
@@ -156,23 +102,24 @@ func matchesRevision(actual, expected record.Position) bool {
 	return !actual.IsZero() && actual == expected
 }
 
-func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
-	source, view := s.engine.cachedSource.Begin(), s.getView(write.Account)
-	if !write.IfUnchangedAfter.IsZero() && !s.isUnchanged(write, view.Memtables) {
+func (e *Evaluator) checkConditions(write *record.Write, lookup *Lookup) Verdict {
+	source, view := e.reads.BeginSource(), e.reads.AcquireView(write.Account)
+	defer e.reads.ReleaseView(&view)
+	if !write.IfUnchangedAfter.IsZero() && !e.isUnchanged(write, view.Memtables) {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
-	hasLookup := lookup != nil && lookup.coveredIndex == s.getCoveredIndex()
+	hasLookup := lookup != nil && lookup.coveredIndex == e.store.GetState().CoveredIndex
 	if hasLookup {
 		// What the memtables do not decide has not changed since the lookup.
 		for _, retired := range slices.Backward(lookup.retired) {
 			view.AddMemtable(retired, memtable.NewAccountKey(write.Account))
 		}
-		view.Manifest, s.engine.viewScratch = nil, view.Memtables
+		view.Manifest = nil
 	}
 	if write.HasIfAccountRevision {
 		revision, err := view.FindRevision(source, write.Account)
 		if err != nil && !hasLookup {
-			return s.describeError(err)
+			return e.describeError(err)
 		} else if err != nil {
 			revision = lookup.accountRevision
 		}
@@ -192,7 +139,7 @@ func (s *Shard) checkConditions(write *record.Write, lookup *Lookup) Verdict {
 		key := row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}
 		revision, err := view.FindRecordRevision(source, &key)
 		if err != nil && !hasLookup {
-			return s.describeError(err)
+			return e.describeError(err)
 		} else if err != nil {
 			revision = lookup.revisions[index]
 		}

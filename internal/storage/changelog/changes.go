@@ -1,4 +1,4 @@
-package storage
+package changelog
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 const (
@@ -17,12 +18,10 @@ const (
 	tailDuration = 10 * time.Second
 	// consumerTimeout after the last ReadChanges, a shard keeps no tail.
 	consumerTimeout = time.Minute
-	// tailLimitDivisor of MemtableLimitBytes bounds the tails of all shards.
-	tailLimitDivisor = 8
 )
 
-// ChangeQuery selects a page of a shard's changes.
-type ChangeQuery struct {
+// Query selects a page of a shard's changes.
+type Query struct {
 	// The page begins after the log index AfterIndex or, unless SinceUs is 0, at that commit time.
 	AfterIndex uint64
 	SinceUs    int64
@@ -30,8 +29,8 @@ type ChangeQuery struct {
 	MaxCount, MaxBytes int
 }
 
-// ChangePage is the result of ReadChanges.
-type ChangePage struct {
+// Page is the result of ReadChanges.
+type Page struct {
 	// Entries are writes, in log order. See history.ReadWrites for those that come from tables.
 	Entries []record.Entry
 	// EndIndex is the AfterIndex of the next page. It is meaningless if IsLoading.
@@ -50,34 +49,35 @@ type tail struct {
 
 // ReadChanges returns the next writes up to the durable point, without those that a later deletion of
 // their account has erased. It never blocks.
-func (s *Shard) ReadChanges(query ChangeQuery) (ChangePage, *record.Error) {
-	if s.failure != nil {
-		return ChangePage{}, s.failure
+func (s *Shard) ReadChanges(query Query) (Page, *record.Error) {
+	state := s.store.GetState()
+	if state.Failure != nil {
+		return Page{}, state.Failure
 	}
-	s.history.keepsTailUntil = s.engine.executor.Now() + consumerTimeout
+	s.keepsTailUntil = s.node.config.Executor.Now() + consumerTimeout
 	if query.SinceUs != 0 {
-		if s.manifest == nil {
-			return ChangePage{IsLoading: true}, s.getCorruption()
+		if !state.HasOwnManifest {
+			return Page{IsLoading: true}, state.Corruption
 		}
-		if query.SinceUs <= s.getHistoryStartTimeUs() {
-			return ChangePage{}, s.newExpiredError()
+		if query.SinceUs <= s.GetStartTimeUs(state.Manifest) {
+			return Page{}, s.newExpiredError(state.Manifest)
 		}
-		query.AfterIndex = min(s.findIndexBefore(query.SinceUs), s.durable.Index)
+		query.AfterIndex = min(s.findIndexBefore(query.SinceUs), state.Durable.Index)
 	}
-	if query.AfterIndex >= s.durable.Index {
-		return ChangePage{EndIndex: query.AfterIndex}, nil
+	if query.AfterIndex >= state.Durable.Index {
+		return Page{EndIndex: query.AfterIndex}, nil
 	}
 	for _, entries := range s.listEntriesInMemory() {
 		if offset := query.AfterIndex + 1 - entries[0].Position().Index; offset < uint64(len(entries)) {
 			return s.selectChanges(query, entries[offset:], entries[len(entries)-1].Position().Index), nil
 		}
 	}
-	return s.readStoredChanges(query)
+	return s.readStoredChanges(&state, query)
 }
 
 // findIndexBefore returns a log index before the first write at sinceUs, and within one interval of it.
 func (s *Shard) findIndexBefore(sinceUs int64) uint64 {
-	retained := &s.manifest.History
+	retained := &s.store.GetState().Manifest.History
 	switch number := retained.FindTime(sinceUs - 1); number {
 	case len(retained.Intervals):
 		return s.findRecentIndex(sinceUs - 1)
@@ -90,35 +90,36 @@ func (s *Shard) findIndexBefore(sinceUs int64) uint64 {
 
 // listEntriesInMemory returns non-empty sequences of consecutive entries, in log order.
 func (s *Shard) listEntriesInMemory() (sequences [][]record.Entry) {
-	for _, kept := range s.history.tails {
+	for _, kept := range s.tails {
 		sequences = append(sequences, kept.entries)
 	}
-	for _, frozen := range s.frozen {
+	state := s.store.GetState()
+	for _, frozen := range state.Frozen {
 		sequences = append(sequences, frozen.Entries())
 	}
-	if s.active != nil {
-		sequences = append(sequences, s.active.Entries())
+	if state.Active != nil {
+		sequences = append(sequences, state.Active.Entries())
 	}
 	return sequences
 }
 
-func (s *Shard) readStoredChanges(query ChangeQuery) (ChangePage, *record.Error) {
-	if s.manifest == nil {
-		return ChangePage{IsLoading: true}, s.getCorruption()
+func (s *Shard) readStoredChanges(state *reads.State, query Query) (Page, *record.Error) {
+	if !state.HasOwnManifest {
+		return Page{IsLoading: true}, state.Corruption
 	}
-	retained := &s.manifest.History
+	retained := &state.Manifest.History
 	if query.AfterIndex < retained.StartIndex {
-		return ChangePage{}, s.newExpiredError()
+		return Page{}, s.newExpiredError(state.Manifest)
 	}
 	number := retained.FindIndex(query.AfterIndex)
 	if number == len(retained.Intervals) {
-		return s.selectChanges(query, nil, s.getCoveredIndex()), nil
+		return s.selectChanges(query, nil, state.CoveredIndex), nil
 	}
 	loaded := s.requestInterval(&retained.Intervals[number])
 	if loaded == nil || loaded.isLoading {
-		return ChangePage{IsLoading: true}, nil
+		return Page{IsLoading: true}, nil
 	} else if loaded.failure != nil {
-		return ChangePage{}, loaded.failure
+		return Page{}, loaded.failure
 	}
 	offset := sort.Search(len(loaded.entries), func(offset int) bool {
 		return loaded.entries[offset].Position().Index > query.AfterIndex &&
@@ -130,12 +131,13 @@ func (s *Shard) readStoredChanges(query ChangeQuery) (ChangePage, *record.Error)
 }
 
 // selectChanges fills a page from entries, which have all writes from the query's start through endIndex.
-func (s *Shard) selectChanges(query ChangeQuery, entries []record.Entry, endIndex uint64) ChangePage {
-	page, sizeBytes := ChangePage{EndIndex: min(endIndex, s.durable.Index)}, 0
-	page.HasMore = page.EndIndex < s.durable.Index
+func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint64) Page {
+	state := s.store.GetState()
+	page, sizeBytes := Page{EndIndex: min(endIndex, state.Durable.Index)}, 0
+	page.HasMore = page.EndIndex < state.Durable.Index
 	for scannedCount, entry := range entries {
 		index := entry.Position().Index
-		if index > s.durable.Index {
+		if index > state.Durable.Index {
 			break
 		}
 		isFull := len(page.Entries) >= query.MaxCount || sizeBytes >= query.MaxBytes
@@ -146,12 +148,12 @@ func (s *Shard) selectChanges(query ChangeQuery, entries []record.Entry, endInde
 		if entry.Kind() != record.EntryWrite || entry.TimeUs() < query.SinceUs {
 			continue
 		}
-		switch deletionIndex := s.history.findNextDeletion(entry); {
+		switch deletionIndex := s.findNextDeletion(entry); {
 		case deletionIndex == 0:
 			page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
-		case deletionIndex > s.durable.Index:
+		case deletionIndex > state.Durable.Index:
 			// The deletion hides the write already, but may yet be lost.
-			return ChangePage{Entries: page.Entries, EndIndex: index - 1}
+			return Page{Entries: page.Entries, EndIndex: index - 1}
 		}
 	}
 	return page
@@ -159,63 +161,63 @@ func (s *Shard) selectChanges(query ChangeQuery, entries []record.Entry, endInde
 
 // findNextDeletion returns the log index of the first deletion of write's account after it, or 0. With the
 // last one, an account that is deleted more often than the log is flushed would stall its shard's changes.
-func (h *historyState) findNextDeletion(write record.Entry) uint64 {
-	if len(h.deletions) == 0 {
+func (s *Shard) findNextDeletion(write record.Entry) uint64 {
+	if len(s.deletions) == 0 {
 		return 0
 	}
-	indexes := h.deletions[string(write.Write().Account)]
+	indexes := s.deletions[string(write.Write().Account)]
 	if offset, _ := slices.BinarySearch(indexes, write.Position().Index+1); offset < len(indexes) {
 		return indexes[offset]
 	}
 	return 0
 }
 
-func (h *historyState) addDeletion(account string, index uint64) {
-	if h.deletions == nil {
-		h.deletions = map[string][]uint64{}
+// AddDeletion hides the writes to account before a log index.
+func (s *Shard) AddDeletion(account string, index uint64) {
+	if s.deletions == nil {
+		s.deletions = map[string][]uint64{}
 	}
-	if offset, isKnown := slices.BinarySearch(h.deletions[account], index); !isKnown {
-		h.deletions[account] = slices.Insert(h.deletions[account], offset, index)
+	if offset, isKnown := slices.BinarySearch(s.deletions[account], index); !isKnown {
+		s.deletions[account] = slices.Insert(s.deletions[account], offset, index)
 	}
 }
 
-// keepTail keeps the recent entries of a retired memtable, if the shard has a consumer.
-func (s *Shard) keepTail(retired *memtable.Memtable) {
-	e, entries := s.engine, retired.Entries()
-	if e.executor.Now() >= s.history.keepsTailUntil {
+// KeepTail keeps the recent entries of a retired memtable, if the shard has a consumer.
+func (s *Shard) KeepTail(retired *memtable.Memtable) {
+	n, entries := s.node, retired.Entries()
+	if n.config.Executor.Now() >= s.keepsTailUntil {
 		return
 	}
-	kept, start := tail{expiresAt: e.executor.Now() + tailDuration}, len(entries)
-	minTimeUs := e.getTimeUs() - tailDuration.Microseconds()
-	freeBytes := e.config.MemtableLimitBytes/tailLimitDivisor - e.tailBytes
+	kept, start := tail{expiresAt: n.config.Executor.Now() + tailDuration}, len(entries)
+	minTimeUs := n.config.GetTimeUs() - tailDuration.Microseconds()
+	freeBytes := n.config.MaxTailBytes - n.tailBytes
 	for ; start > 0 && kept.sizeBytes < freeBytes &&
 		(entries[start-1].Kind() != record.EntryWrite || entries[start-1].TimeUs() >= minTimeUs); start-- {
 		kept.sizeBytes += int64(len(entries[start-1]))
 	}
 	kept.entries = slices.Clone(entries[start:])
 	if len(kept.entries) > 0 {
-		s.history.tails, e.tailBytes = append(s.history.tails, kept), e.tailBytes+kept.sizeBytes
+		s.tails, n.tailBytes = append(s.tails, kept), n.tailBytes+kept.sizeBytes
 	}
 }
 
-// expireTails drops the tails that are due at now, and the deletions that have nothing left to hide.
-func (s *Shard) expireTails(now time.Duration) {
-	state := &s.history
-	for len(state.tails) > 0 && now >= state.tails[0].expiresAt {
-		s.engine.tailBytes -= state.tails[0].sizeBytes
-		state.tails = slices.Delete(state.tails, 0, 1)
+// Tick drops the tails that are due at now, and the deletions that have nothing left to hide. It needs the manifest.
+func (s *Shard) Tick(now time.Duration) {
+	for len(s.tails) > 0 && now >= s.tails[0].expiresAt {
+		s.node.tailBytes -= s.tails[0].sizeBytes
+		s.tails = slices.Delete(s.tails, 0, 1)
 	}
-	erasedIndex := s.manifest.ErasedIndex
+	erasedIndex := s.store.GetState().Manifest.ErasedIndex
 	if sequences := s.listEntriesInMemory(); len(sequences) > 0 {
 		erasedIndex = min(erasedIndex, sequences[0][0].Position().Index)
 	}
-	if erasedIndex > state.prunedIndex {
-		state.prunedIndex = erasedIndex
-		for account, indexes := range state.deletions {
+	if erasedIndex > s.prunedIndex {
+		s.prunedIndex = erasedIndex
+		for account, indexes := range s.deletions {
 			if offset, _ := slices.BinarySearch(indexes, erasedIndex+1); offset < len(indexes) {
-				state.deletions[account] = indexes[offset:]
+				s.deletions[account] = indexes[offset:]
 			} else {
-				delete(state.deletions, account)
+				delete(s.deletions, account)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package storage
+package evaluation
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -22,8 +23,8 @@ type Lookup struct {
 	// BucketWait is the duration of the lookup's attempts that made GETs.
 	BucketWait time.Duration
 
-	shard *Shard
-	write *record.Write
+	evaluator *Evaluator
+	write     *record.Write
 
 	// request is valid until the index evicts more than the evictedCount at the lookup's end.
 	request         requestResult
@@ -39,28 +40,28 @@ type Lookup struct {
 
 // Prefetch reads what Evaluate needs for write, and calls done later, on the loop. write must stay
 // valid until then.
-func (s *Shard) Prefetch(write *record.Write, done func(*Lookup, *record.Error)) {
-	lookup := &Lookup{shard: s, write: write}
-	s.lookups = append(s.lookups, lookup)
-	p := &pendingTask{shard: s, prepare: lookup.prepare}
-	p.done = func(failure *record.Error) {
-		s.lookups = slices.DeleteFunc(s.lookups, func(other *Lookup) bool { return other == lookup })
-		lookup.evictedCount = s.engine.requests.EvictedCount()
-		lookup.write, lookup.BucketWait = nil, p.bucketWait
+func (e *Evaluator) Prefetch(write *record.Write, done func(*Lookup, *record.Error)) {
+	lookup := &Lookup{evaluator: e, write: write}
+	e.lookups = append(e.lookups, lookup)
+	t := &reads.Task{Prepare: lookup.prepare}
+	t.Done = func(failure *record.Error) {
+		e.lookups = slices.DeleteFunc(e.lookups, func(other *Lookup) bool { return other == lookup })
+		lookup.evictedCount = e.requests.EvictedCount()
+		lookup.write, lookup.BucketWait = nil, t.GetBucketWait()
 		if failure != nil {
 			done(nil, failure)
 		} else {
 			done(lookup, nil)
 		}
 	}
-	p.start(write.Account, record.DefaultQueryTimeout)
+	e.reads.StartTask(t, write.Account, record.DefaultQueryTimeout)
 }
 
-func (l *Lookup) prepare() (tableRead, *record.Error) {
-	s, write := l.shard, l.write
-	l.retired, l.coveredIndex = nil, s.getCoveredIndex()
-	view, key := s.getDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
-	needsRequest, recentRequests := s.mayPrecedeBase(key) || s.mayBeEvicted(key), s.listMemtableRequests()
+func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
+	e, write := l.evaluator, l.write
+	l.retired, l.coveredIndex = nil, e.store.GetState().CoveredIndex
+	view, key := e.reads.GetDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
+	needsRequest, recentRequests := e.mayPrecedeBase(key) || e.mayBeEvicted(key), e.listMemtableRequests()
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
 			l.request = recentRequests.findRequest(key)
@@ -110,14 +111,15 @@ func (l *Lookup) findRevisions(source *reader.Source, view *reader.View) error {
 	})
 }
 
-// rebaseLookups hands the running lookups the memtables that a manifest through coveredIndex retires.
-func (s *Shard) rebaseLookups(retired []*memtable.Memtable, coveredIndex uint64) {
+// RebaseLookups hands the running lookups the memtables that a manifest through coveredIndex retires.
+func (e *Evaluator) RebaseLookups(retired []*memtable.Memtable, coveredIndex uint64) {
+	state := e.store.GetState()
 	// Entries that the manifest covers before they are applied never reach a memtable.
-	if coveredIndex > s.applied.Index {
+	if coveredIndex > state.Applied.Index {
 		return
 	}
-	for _, lookup := range s.lookups {
-		if lookup.coveredIndex != s.getCoveredIndex() {
+	for _, lookup := range e.lookups {
+		if lookup.coveredIndex != state.CoveredIndex {
 			continue
 		}
 		lookup.coveredIndex = coveredIndex

@@ -1,4 +1,4 @@
-package storage
+package reads
 
 import (
 	"bytes"
@@ -8,66 +8,28 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
 var errSnapshotExpired = record.Errorf(record.CodeRequestExpired,
 	"the owner no longer holds the export's snapshot; start the export again")
 
-// getView returns the current state of an account. It aliases account, and is valid until the next
-// call or Apply.
-func (s *Shard) getView(account []byte) reader.View {
-	view := reader.View{
-		Memtables: s.engine.viewScratch[:0], Manifest: s.getReadManifest(), EmptyRanges: s.getEmptyRanges(account),
-	}
-	key := memtable.NewAccountKey(account)
-	s.indexActive()
-	if s.active != nil {
-		view.AddMemtable(s.active, key)
-	}
-	for _, frozen := range slices.Backward(s.frozen) {
-		view.AddMemtable(frozen, key)
-	}
-	s.engine.viewScratch = view.Memtables
-	return view
-}
-
-// releaseView keeps the last result of getView from pinning its memtables.
-func (s *Shard) releaseView() { clear(s.engine.viewScratch) }
-
-// getDetachedView returns the current state of an account, for a task.
-func (s *Shard) getDetachedView(account []byte) reader.View {
-	view := s.getView(bytes.Clone(account))
-	view.Memtables, view.EmptyRanges = slices.Clone(view.Memtables), slices.Clone(view.EmptyRanges)
-	s.releaseView()
-	// Only the newest part can be in the active memtable.
-	if len(view.Memtables) > 0 {
-		view.Memtables[0].Detach()
-	}
-	return view
-}
-
-// Read answers a valid query. If it need not wait it returns dst with the encoded record.Page
+// Read answers a valid query on an open shard. If it need not wait it returns dst with the encoded record.Page
 // appended, or a failure. Otherwise it returns a PendingRead, which has its own copy of the query.
 func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *record.Error, pending *PendingRead) {
-	if s.failure != nil {
-		return nil, s.failure, nil
-	}
 	if query.Kind == record.QueryRelease {
 		released := s.findSnapshot(query)
-		s.engine.releaseSnapshots(func(held *snapshot) bool { return held == released })
+		s.node.releaseSnapshots(func(held *snapshot) bool { return held == released })
 		return record.AppendPageTrailer(dst, record.Position{}, 0, false), nil, nil
 	}
 	var err error
 	if query.Kind != record.QueryAccounts && query.Kind != record.QueryExport {
 		// A local View would escape to the heap.
-		s.engine.view = s.getView(query.Account)
-		page, _, err = s.engine.view.AppendPage(dst, s.engine.cachedSource.Begin(), reader.Request{Query: query})
-		s.engine.view = reader.View{}
-		s.releaseView()
+		s.node.view = s.AcquireView(query.Account)
+		page, _, err = s.node.view.AppendPage(dst, s.BeginSource(), reader.Request{Query: query})
+		s.ReleaseView(&s.node.view)
 		if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownEmptyRange) {
-			return page, s.describeFailure(err), nil
+			return page, s.store.DescribeFailure(err), nil
 		}
 	}
 	pending = &PendingRead{shard: s, query: *query, hasMetEmptyRange: errors.Is(err, reader.ErrUnknownEmptyRange)}
@@ -77,17 +39,14 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 	return nil, nil, pending
 }
 
-// HasLastReadUsedDisk reports whether the Read that has just returned took bytes from the disk cache.
-func (e *Engine) HasLastReadUsedDisk() bool { return e.cachedSource.HasUsedDisk() }
-
 // PendingRead is a read that needs a task. It holds no resource until it is started.
 type PendingRead struct {
-	// Caller, if set before Start, lets Engine.CancelRead and Engine.CancelReads end the read.
+	// Caller, if set before Start, lets Node.CancelRead and Node.CancelReads end the read.
 	Caller Caller
 
 	shard *Shard
 	query record.Query
-	task  pendingTask
+	task  Task
 	// snapshot is that of an export.
 	snapshot *snapshot
 	// hasMetEmptyRange is true if the last attempt needed a recorder.
@@ -102,10 +61,10 @@ type PendingRead struct {
 // instant between the two calls or, for a later page of an export, at the instant of the first.
 // The read fails once the query's timeout has passed.
 func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
-	r.task = pendingTask{
-		shard: r.shard, caller: r.Caller, prepare: r.prepare, observe: r.observeAttempt,
-		needsOwnManifest: r.query.Kind == record.QueryExport,
-		done: func(failure *record.Error) {
+	r.task = Task{
+		Caller: r.Caller, Prepare: r.prepare, Observe: r.observeAttempt,
+		NeedsOwnManifest: r.query.Kind == record.QueryExport,
+		Done: func(failure *record.Error) {
 			r.updateSnapshot(failure)
 			if failure != nil {
 				r.page = nil
@@ -113,7 +72,7 @@ func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 			done(r.page, failure)
 		},
 	}
-	r.task.start(r.query.Account, cmp.Or(r.query.Timeout, record.DefaultQueryTimeout))
+	r.shard.StartTask(&r.task, r.query.Account, cmp.Or(r.query.Timeout, record.DefaultQueryTimeout))
 }
 
 // GetBucketWait returns the duration of the read's attempts that made GETs.
@@ -123,13 +82,14 @@ func (r *PendingRead) GetBucketWait() time.Duration { return r.task.bucketWait }
 func (r *PendingRead) HasUsedDisk() bool { return r.task.hasUsedDisk }
 
 // prepare captures the state for one attempt.
-func (r *PendingRead) prepare() (tableRead, *record.Error) {
+func (r *PendingRead) prepare() (TableRead, *record.Error) {
 	s, query := r.shard, &r.query
 	if query.Kind == record.QueryAccounts {
-		memtables, m := slices.Clone(s.frozen), s.getReadManifest()
-		s.indexActive()
-		if s.active != nil {
-			memtables = append(memtables, s.active.Snapshot())
+		s.store.IndexMemtables()
+		state := s.store.GetState()
+		memtables, m := slices.Clone(state.Frozen), state.Manifest
+		if state.Active != nil {
+			memtables = append(memtables, state.Active.Snapshot())
 		}
 		return func(source *reader.Source) (err error) {
 			r.page, err = reader.ListAccounts(source, memtables, m, query)
@@ -149,7 +109,7 @@ func (r *PendingRead) prepare() (tableRead, *record.Error) {
 	var view reader.View
 	request := reader.Request{Query: query, Recorder: r.recorder}
 	if query.Kind != record.QueryExport {
-		view = s.getDetachedView(query.Account)
+		view = s.GetDetachedView(query.Account)
 	} else if failure := r.acquireSnapshot(); failure != nil {
 		return nil, failure
 	} else {
@@ -188,12 +148,12 @@ func (r *PendingRead) acquireSnapshot() *record.Error {
 			return errSnapshotExpired
 		}
 	}
-	r.snapshot.expiresAt = s.engine.executor.Now() + s.engine.config.SnapshotTimeout
+	r.snapshot.expiresAt = s.node.config.Executor.Now() + s.node.config.SnapshotTimeout
 	return nil
 }
 
 func (r *PendingRead) releaseSnapshot() {
-	r.shard.engine.releaseSnapshots(func(held *snapshot) bool { return held == r.snapshot })
+	r.shard.node.releaseSnapshots(func(held *snapshot) bool { return held == r.snapshot })
 }
 
 // updateSnapshot shortens the life of a snapshot that the client will not continue.
@@ -203,6 +163,6 @@ func (r *PendingRead) updateSnapshot(failure *record.Error) {
 	case r.query.Snapshot == 0:
 		r.releaseSnapshot()
 	case failure == nil:
-		r.snapshot.expiresAt = min(r.snapshot.expiresAt, r.shard.engine.executor.Now()+finishedSnapshotTimeout)
+		r.snapshot.expiresAt = min(r.snapshot.expiresAt, r.shard.node.config.Executor.Now()+finishedSnapshotTimeout)
 	}
 }

@@ -1,4 +1,4 @@
-package storage
+package reads
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ type accountEmptyRanges struct {
 	isRecording bool
 	// unwritten excludes the keys that were put since the recording read took its view.
 	unwritten reader.EmptyRanges
-	waiters   []*pendingTask
+	waiters   []*Task
 }
 
 // getEmptyRanges returns the empty ranges of account, which are valid until the next write.
@@ -46,8 +46,8 @@ func (s *Shard) noteEmptyRangesUsed(state *accountEmptyRanges) {
 	state.useCount = s.emptyRangeUseCount
 }
 
-// noteWrite removes the keys that write puts from its account's empty ranges.
-func (s *Shard) noteWrite(write *record.Write) {
+// NoteWrite removes the keys that write puts from its account's empty ranges.
+func (s *Shard) NoteWrite(write *record.Write) {
 	state := s.emptyRanges[string(write.Account)]
 	if state == nil {
 		return
@@ -68,9 +68,9 @@ func (s *Shard) noteWrite(write *record.Write) {
 	}
 }
 
-// beginRecording lets p record the empty ranges of account, and call endRecording. Otherwise it refuses p, or
-// calls its attempt once the running recording has ended.
-func (s *Shard) beginRecording(account []byte, p *pendingTask) (mayRecord bool, failure *record.Error) {
+// beginRecording lets t record the empty ranges of account, and call endRecording. Otherwise it refuses t, or
+// calls its Attempt once the running recording has ended.
+func (s *Shard) beginRecording(account []byte, t *Task) (mayRecord bool, failure *record.Error) {
 	state := s.emptyRanges[string(account)]
 	if state == nil {
 		state = new(accountEmptyRanges)
@@ -87,13 +87,13 @@ func (s *Shard) beginRecording(account []byte, p *pendingTask) (mayRecord bool, 
 		return true, nil
 	}
 	if len(state.waiters) == maxEmptyRangeWaiterCount {
-		state.waiters[0].attempt(record.Errorf(record.CodeUnavailable,
+		state.waiters[0].Attempt(record.Errorf(record.CodeUnavailable,
 			"%d reads of the account wait for a scan of its deleted records", maxEmptyRangeWaiterCount))
 		state.waiters = state.waiters[1:]
 	}
 	failure = s.checkPendingCount(true)
 	if failure == nil {
-		state.waiters = append(state.waiters, p)
+		state.waiters = append(state.waiters, t)
 	}
 	return false, failure
 }
@@ -119,7 +119,7 @@ func (s *Shard) endRecording(account []byte, recorded reader.EmptyRanges) {
 	waiters := state.waiters
 	*state = accountEmptyRanges{known: state.known.Join(recorded.Intersect(state.unwritten)), useCount: state.useCount}
 	// The last has the most time left, should it have to continue the recording.
-	for _, p := range slices.Backward(waiters) {
-		p.attempt(nil)
+	for _, t := range slices.Backward(waiters) {
+		t.Attempt(nil)
 	}
 }

@@ -1,4 +1,4 @@
-package storage
+package evaluation
 
 import (
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -6,16 +6,11 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// getLogEnd returns a position for IfUnchangedAfter. Even that of an empty log is not zero, which is no condition.
-func (s *Shard) getLogEnd() record.Position {
-	return record.MaxPosition(s.applied, record.Position{Epoch: 1})
-}
-
 // isUnchanged evaluates write.IfUnchangedAfter, given the account's parts of the memtables. Tables forget
 // deletes and a loss reuses indexes, so it fails for a position before the checkpoint or of another epoch.
-func (s *Shard) isUnchanged(write *record.Write, parts []memtable.Account) bool {
-	after := write.IfUnchangedAfter
-	if after.Epoch != s.getLogEnd().Epoch || after.Index < s.getCoveredIndex() {
+func (e *Evaluator) isUnchanged(write *record.Write, parts []memtable.Account) bool {
+	state, after := e.store.GetState(), write.IfUnchangedAfter
+	if after.Epoch != state.GetLogEnd().Epoch || after.Index < state.CoveredIndex {
 		return false
 	}
 	for index := range parts {

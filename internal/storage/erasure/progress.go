@@ -1,0 +1,41 @@
+package erasure
+
+import (
+	"github.com/wuhollow/qshard/internal/storage/garbage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+// GetRewrittenIndex returns the log index through which the tables of m have no bytes of a deleted account.
+func GetRewrittenIndex(m *manifest.Manifest, totals manifest.Totals) uint64 {
+	if totals.HasUnerasedDeletion {
+		return m.ErasedIndex
+	}
+	return m.Checkpoint.Position.Index
+}
+
+// Progress tracks how far erasures are complete, for those who wait for one.
+type Progress struct {
+	// rewrittenIndex becomes erasedIndex once the shard has deleted awaitedCount tables.
+	erasedIndex, rewrittenIndex uint64
+	awaitedCount                uint64
+}
+
+// GetErasedIndex returns the log index through which deleted accounts are in no table, nor in a replaced one.
+func (p *Progress) GetErasedIndex() uint64 { return p.erasedIndex }
+
+// AwaitGarbage keeps the erased index from advancing until the tables that are now queued are deleted.
+func (p *Progress) AwaitGarbage(counts garbage.Counts) { p.awaitedCount = counts.Queued }
+
+// IsAwaitingGarbage reports whether only a DELETE can advance the erased index.
+func (p *Progress) IsAwaitingGarbage(counts garbage.Counts) bool {
+	return counts.Deleted < p.awaitedCount
+}
+
+// Advance moves the erased index towards that of m. counts must include every table that m has replaced.
+func (p *Progress) Advance(m *manifest.Manifest, totals manifest.Totals, counts garbage.Counts) {
+	rewrittenIndex := GetRewrittenIndex(m, totals)
+	for p.erasedIndex < rewrittenIndex && !p.IsAwaitingGarbage(counts) {
+		p.erasedIndex, p.rewrittenIndex = p.rewrittenIndex, max(p.rewrittenIndex, rewrittenIndex)
+		p.AwaitGarbage(counts)
+	}
+}

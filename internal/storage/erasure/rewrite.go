@@ -1,0 +1,40 @@
+package erasure
+
+import (
+	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/pipeline"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+)
+
+// Rewrite removes the accounts whose deletions are in the tables of Input. It covers runs, heads, unfinished
+// merges and history in one commit, so no merge may run beside it.
+type Rewrite struct {
+	Input     *manifest.Manifest
+	deletions map[string]uint64
+}
+
+// Plan is the Plan of the rewrite's pipeline.
+func (r *Rewrite) Plan(source *reader.Source) (_ []*compaction.Step, err error) {
+	r.deletions, err = compaction.FindDeletions(source, r.Input)
+	if err != nil {
+		return nil, err
+	}
+	return compaction.PlanErasure(source, r.Input, r.deletions)
+}
+
+// EditManifest replaces the tables in next with the outputs of the finished pipeline.
+func (r *Rewrite) EditManifest(next *manifest.Manifest, finished *pipeline.Pipeline) {
+	current, retained := manifest.Replacements{}, manifest.Replacements{}
+	for index, step := range finished.Steps {
+		if step.IsInHistory {
+			retained[step.Replaces] = finished.Outputs[index].Main
+		} else {
+			current[step.Replaces] = finished.Outputs[index].Main
+		}
+	}
+	next.ReplaceTables(current)
+	next.History.ReplaceTables(retained)
+	next.EraseProgressKeys(r.deletions)
+	next.ErasedIndex = max(next.ErasedIndex, r.Input.Checkpoint.Position.Index)
+}

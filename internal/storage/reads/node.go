@@ -1,0 +1,76 @@
+package reads
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+// Config configures a Node.
+type Config struct {
+	Executor task.Executor
+	// Client must bound its attempts, because callers wait for it.
+	Client bucket.Client
+	// Cache may be nil.
+	Cache *cache.Cache
+	// Limits.ColdCount also bounds the tasks that wait on the loop.
+	Limits reader.Limits
+	// SnapshotTimeout is the longest pause between two pages of an export.
+	SnapshotTimeout time.Duration
+	// MaxPinnedBytes bounds the retired memtables that snapshots keep in memory.
+	MaxPinnedBytes int64
+}
+
+// Node holds what the reads of all shards share.
+type Node struct {
+	config Config
+	// cachedSource, view and viewScratch serve the reads that finish on the loop.
+	cachedSource *reader.Source
+	view         reader.View
+	viewScratch  []memtable.Account
+
+	pool          *reader.Pool
+	pending       map[*Task]struct{}
+	callers       map[Caller]*Task
+	coldReadCount int64
+	snapshots     snapshotSet
+}
+
+// NewNode returns a Node without shards.
+func NewNode(config Config) *Node {
+	return &Node{
+		config: config, cachedSource: reader.NewCachedSource(config.Cache), pool: reader.NewPool(config.Limits),
+		pending: map[*Task]struct{}{}, callers: map[Caller]*Task{},
+	}
+}
+
+// Tick ends the snapshots and tasks that have timed out.
+func (n *Node) Tick(now time.Duration) {
+	n.expireSnapshots(now)
+	n.cancelPending(func(t *Task) bool { return now >= t.deadline })
+}
+
+// Stats is a snapshot of a Node's gauges and cumulative counters.
+type Stats struct {
+	PendingReadCount, SnapshotCount int64
+	// ColdReadCount counts the attempts of tasks that made a GET.
+	ColdReadCount int64
+}
+
+// GetStats returns the current statistics.
+func (n *Node) GetStats() Stats {
+	return Stats{int64(len(n.pending)), int64(len(n.snapshots.all)), n.coldReadCount}
+}
+
+// GetBufferBytes returns the memory of the running tasks.
+func (n *Node) GetBufferBytes() int64 { return n.pool.GetUsedBytes() }
+
+// GetPinnedBytes returns the size of the retired memtables that snapshots keep.
+func (n *Node) GetPinnedBytes() int64 { return n.snapshots.pinnedBytes }
+
+// HasLastReadUsedDisk reports whether the Read that has just returned took bytes from the disk cache.
+func (n *Node) HasLastReadUsedDisk() bool { return n.cachedSource.HasUsedDisk() }

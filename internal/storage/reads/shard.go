@@ -1,0 +1,124 @@
+package reads
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// Store is one ownership of a shard.
+type Store interface {
+	GetState() State
+	// IndexMemtables makes all applied entries visible to reads.
+	IndexMemtables()
+	// WaitForManifest calls done, later, when a load of the manifest has ended.
+	WaitForManifest(done func(*record.Error))
+	// ResolveMissingTable calls done, later, with nil if a table that gave a 404 was merely replaced.
+	ResolveMissingTable(id table.ID, done func(*record.Error))
+	// DescribeFailure converts the result of a read into what a client gets, and records any damage.
+	DescribeFailure(error) *record.Error
+	// SetReadError sets or clears the bucket error that status reports.
+	SetReadError(error)
+	// DeleteUnpinnedTables follows the end of a snapshot.
+	DeleteUnpinnedTables()
+}
+
+// State is the content of a shard. It is valid until the shard changes.
+type State struct {
+	// Failure is set once the ownership has ended.
+	Failure *record.Error
+	Epoch   record.Epoch
+	// Applied is the end of the log, and the entries through Durable are committed and flushed.
+	Applied, Durable record.Position
+	// CoveredIndex is the last log index that the tables are known to hold.
+	CoveredIndex uint64
+	// Frozen is in log order. Active follows it, or is nil.
+	Frozen []*memtable.Memtable
+	Active *memtable.Memtable
+	// Unless HasOwnManifest, Manifest is nil or one that the node has followed, which suffices for current reads.
+	Manifest       *manifest.Manifest
+	HasOwnManifest bool
+	// Corruption says why the shard is marked corrupt, or is nil.
+	Corruption *record.Error
+}
+
+// GetLogEnd returns a position for IfUnchangedAfter. Even that of an empty log is not zero, which is no condition.
+func (s *State) GetLogEnd() record.Position {
+	return record.MaxPosition(s.Applied, record.Position{Epoch: 1})
+}
+
+// Shard serves the reads of one Store.
+type Shard struct {
+	// emptyRanges is first, because each write uses it.
+	emptyRanges        map[string]*accountEmptyRanges
+	emptyRangeUseCount uint64
+
+	node  *Node
+	id    record.ShardID
+	store Store
+	// readFailureEndsAt is 0 unless a failed read is being reported.
+	readFailureEndsAt time.Duration
+}
+
+// NewShard returns a Shard by value, so that it can share its Store's cache lines. It must not move once used.
+func (n *Node) NewShard(id record.ShardID, store Store) Shard {
+	return Shard{node: n, id: id, store: store}
+}
+
+// Tick ends the report of a failed read when it is due.
+func (s *Shard) Tick(now time.Duration) {
+	if now >= s.readFailureEndsAt {
+		s.clearReadFailure()
+	}
+}
+
+// Close ends the shard's reads and snapshots. State.Failure must be set.
+func (s *Shard) Close() {
+	s.node.releaseSnapshots(func(held *snapshot) bool { return held.shard == s })
+	s.node.cancelPending(func(t *Task) bool { return t.shard == s })
+}
+
+// BeginSource returns the source of a read on the loop, which never blocks. It is valid until the next call.
+func (s *Shard) BeginSource() *reader.Source { return s.node.cachedSource.Begin() }
+
+// AcquireView returns the current state of an account, and aliases account. ReleaseView must follow before the
+// node's next view or write.
+func (s *Shard) AcquireView(account []byte) reader.View {
+	s.store.IndexMemtables()
+	state, key := s.store.GetState(), memtable.NewAccountKey(account)
+	view := reader.View{
+		Memtables: s.node.viewScratch[:0], Manifest: state.Manifest, EmptyRanges: s.getEmptyRanges(account),
+	}
+	if state.Active != nil {
+		view.AddMemtable(state.Active, key)
+	}
+	for _, frozen := range slices.Backward(state.Frozen) {
+		view.AddMemtable(frozen, key)
+	}
+	return view
+}
+
+// ReleaseView keeps the result of AcquireView from pinning its memtables.
+func (s *Shard) ReleaseView(view *reader.View) {
+	clear(view.Memtables)
+	s.node.viewScratch, *view = view.Memtables, reader.View{}
+}
+
+// GetDetachedView returns the current state of an account, for a task.
+func (s *Shard) GetDetachedView(account []byte) reader.View {
+	view := s.AcquireView(bytes.Clone(account))
+	detached := view
+	detached.Memtables, detached.EmptyRanges = slices.Clone(view.Memtables), slices.Clone(view.EmptyRanges)
+	s.ReleaseView(&view)
+	// Only the newest part can be in the active memtable.
+	if len(detached.Memtables) > 0 {
+		detached.Memtables[0].Detach()
+	}
+	return detached
+}

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reads"
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
+
+// Evaluate checks a write against the end of the log. See evaluation.Evaluator.
+func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup) evaluation.Verdict {
+	if s.failure != nil {
+		return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: s.failure}
+	}
+	// This arrives while the caller admits the write.
+	if s.active != nil {
+		s.active.Prefetch()
+	}
+	return s.evaluator.Evaluate(write, lookup)
+}
+
+// Prefetch reads what Evaluate needs for write. See evaluation.Evaluator.
+func (s *Shard) Prefetch(write *record.Write, done func(*evaluation.Lookup, *record.Error)) {
+	s.evaluator.Prefetch(write, done)
+}
+
+// Read answers a valid query about the current state. See reads.Shard.
+func (s *Shard) Read(query *record.Query, dst []byte) ([]byte, *record.Error, *reads.PendingRead) {
+	if s.failure != nil {
+		return nil, s.failure, nil
+	}
+	return s.reads.Read(query, dst)
+}
+
+// ReadPast answers a query as of query.AtUs. See changelog.Shard.
+func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {
+	s.changelog.ReadPast(query, caller, done)
+}
+
+// ReadChanges returns the next page of writes. See changelog.Shard.
+func (s *Shard) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
+	return s.changelog.ReadChanges(query)
+}
+
+// ReadHistoryStart calls done later with HistoryRange.CompleteAfterUs.
+func (s *Shard) ReadHistoryStart(caller reads.Caller, done func(timeUs int64, failure *record.Error)) {
+	s.changelog.ReadStartTime(caller, done)
+}
+
+// CancelRead ends the pending read of caller, if there is one. Its callback still runs, later.
+func (e *Engine) CancelRead(caller reads.Caller) { e.reads.CancelRead(caller) }
+
+// CancelReads ends the pending reads of a connection.
+func (e *Engine) CancelReads(connection any) { e.reads.CancelReads(connection) }
+
+// HasLastReadUsedDisk reports whether the Read that has just returned took bytes from the disk cache.
+func (e *Engine) HasLastReadUsedDisk() bool { return e.reads.HasLastReadUsedDisk() }
+
+// store implements reads.Store, whose methods are not for a Shard's caller.
+type store struct{ shard *Shard }
+
+func (a store) GetState() reads.State {
+	s := a.shard
+	return reads.State{
+		Failure: s.failure, Epoch: s.epoch, Applied: s.applied, Durable: s.durable, CoveredIndex: s.getCoveredIndex(),
+		Frozen: s.frozen, Active: s.active,
+		Manifest: s.getReadManifest(), HasOwnManifest: s.manifest != nil, Corruption: s.getCorruption(),
+	}
+}
+
+func (a store) IndexMemtables() { a.shard.indexActive() }
+
+func (a store) WaitForManifest(done func(*record.Error)) { a.shard.waitForManifest(done) }
+
+func (a store) ResolveMissingTable(id table.ID, done func(*record.Error)) {
+	a.shard.resolveMissingTable(id, done)
+}
+
+func (a store) DescribeFailure(err error) *record.Error { return a.shard.describeFailure(err) }
+
+func (a store) SetReadError(err error) { a.shard.noteJobResult(status.JobRead, err) }
+
+func (a store) DeleteUnpinnedTables() { a.shard.deleteUnpinnedTables() }
