@@ -60,8 +60,7 @@ type manifestVersion struct {
 }
 
 func (f *followedShard) isOutdated() bool {
-	return !f.hasLoaded && !f.IsEmpty || f.Checkpoint.IsAfter(f.loaded.checkpoint) ||
-		f.hintedSequence > f.loaded.sequence
+	return !f.hasLoaded || f.Checkpoint.IsAfter(f.loaded.checkpoint) || f.hintedSequence > f.loaded.sequence
 }
 
 // FollowShards replaces the set of followed shards. They must be in the order of their IDs.
@@ -80,10 +79,15 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 			e.warming.hasNewShards = true
 			e.noteChangedShard(shard.ID)
 		}
+		f.FollowedShard = shard
+		if shard.IsEmpty && !f.hasLoaded {
+			// A load would find nothing. That stays true in later epochs, until the caller hears of a checkpoint.
+			e.adoptFollowedManifest(f, &manifest.Manifest{Shard: f.ID})
+			f.pollAt = never
+		}
 		if f.pollAt == never && !shard.IsReplica {
 			f.pollAt = e.drawPollTime()
 		}
-		f.FollowedShard = shard
 	}
 }
 
@@ -158,7 +162,7 @@ func (e *Engine) loadFollowedManifests(now time.Duration) {
 	for _, role := range [...]cache.Role{cache.RoleIncoming, cache.RoleSuccessor, cache.RoleOwner} {
 		for _, f := range e.warming.followed {
 			// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
-			isDue := now >= f.pollAt && !f.IsEmpty || f.isOutdated() && role != cache.RoleOwner
+			isDue := now >= f.pollAt || f.isOutdated() && role != cache.RoleOwner
 			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount >= e.getFillRequestLimit(followedLane) {
 				continue
 			}

@@ -68,12 +68,13 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 	}
 }
 
-// canDeferLoad paces the first loads of a saturated node while no read or checkpoint waits for them. A thousand
-// at once would take a fifth of its processor time during the takeover. See journal/saturated-failovers.md.
+// canDeferLoad paces the first loads that reads will not need, and on a saturated node all for which no read or
+// checkpoint waits. A thousand at once would take a fifth of its processor time during the takeover. See
+// journal/saturated-failovers.md.
 func (s *Shard) canDeferLoad() bool {
 	e := s.engine
-	return s.loads.isNeeded && !s.checkpoints.isScheduled &&
-		e.warming.isThrottled[followedLane] && e.manifestLoadCount >= maxInspectionCount
+	return s.loads.isNeeded && !s.checkpoints.isScheduled && e.manifestLoadCount >= maxInspectionCount &&
+		(e.warming.isThrottled[followedLane] || s.getReadManifest() != nil)
 }
 
 func (s *Shard) maybeLoadManifest() {

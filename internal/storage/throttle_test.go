@@ -31,21 +31,44 @@ func TestSaturatedNodeFillsSlowlyButCompletely(t *testing.T) {
 	}
 }
 
-func TestSaturatedNodePacesManifestLoadsOfTakeovers(t *testing.T) {
+// measureManifestLoads returns the time in which a node starts the loads of many shards that it opens at base.
+func measureManifestLoads(t *testing.T, base record.Checkpoint, isSaturated bool) time.Duration {
 	const shardCount = 400
-	loadedAt := map[bool]time.Duration{}
-	for _, isSaturated := range []bool{false, true} {
-		f := newFixture(t, 1, storage.Config{})
-		engine := f.startNode().engine
-		engine.ThrottleFill(isSaturated, true)
-		initialCount := f.bucket.getCount
-		for shard := range record.ShardID(shardCount) {
-			engine.Open(shardCount+shard, 2, record.Checkpoint{}, func(record.Checkpoint) {})
-		}
-		f.waitUntil("all manifests are loaded", func() bool { return f.bucket.getCount-initialCount >= shardCount })
-		loadedAt[isSaturated] = f.now
+	f := newFixture(t, 1, storage.Config{})
+	engine := f.startNode().engine
+	engine.ThrottleFill(isSaturated, true)
+	initialCount := f.bucket.getCount
+	for shard := range record.ShardID(shardCount) {
+		engine.Open(shardCount+shard, 2, base, func(record.Checkpoint) {})
 	}
-	if loadedAt[true] <= 4*loadedAt[false] {
-		t.Errorf("the loads of a saturated node took %v, expected over four times %v", loadedAt[true], loadedAt[false])
+	f.waitUntil("all manifests are loaded", func() bool { return f.bucket.getCount-initialCount >= shardCount })
+	return f.now
+}
+
+func TestManifestLoadsOfTakeoversArePacedIfSaturatedOrUnneeded(t *testing.T) {
+	base := record.Checkpoint{Position: record.Position{Epoch: 1, Index: 1}}
+	unpaced := measureManifestLoads(t, base, false)
+	saturated, unneeded := measureManifestLoads(t, base, true), measureManifestLoads(t, record.Checkpoint{}, false)
+	if min(saturated, unneeded) <= 4*unpaced {
+		t.Errorf("the loads took %v on a saturated node and %v for shards without tables, expected over four times %v",
+			saturated, unneeded, unpaced)
+	}
+}
+
+func TestReplicaLoadsNoManifestBeforeFirstCheckpoint(t *testing.T) {
+	f := newDiskFixture(t, t.TempDir())
+	f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }
+	f.advance(time.Minute)
+	engine, initialCount := f.startNode().engine, f.bucket.getCount
+	engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor, IsReplica: true, IsEmpty: true}})
+	engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor, IsReplica: true}})
+	f.advance(time.Minute)
+	engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleIncoming, IsReplica: true}})
+	f.advance(time.Second)
+	if getCount := f.bucket.getCount - initialCount; getCount > 0 || !engine.IsWarm(0) {
+		t.Errorf("IsWarm is %v after %d GETs, expected true without any", engine.IsWarm(0), getCount)
+	}
+	if warmShard(engine, f.checkpoints[len(f.checkpoints)-1].Position) {
+		t.Error("the shard is warm, although it has a checkpoint whose manifest is not loaded")
 	}
 }
