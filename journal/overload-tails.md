@@ -95,7 +95,7 @@ Reserving part of the client's retries for them was dropped: after 2 s of refusa
 
 ## Many clients
 
-`many-clients --nodes 6 --shards 4096` **still misses**. About 5.7 s after the resume, one map returns 683 shards and begins 2,048 epochs. The two cores go from 70% busy to full
+`many-clients --nodes 6 --shards 4096` missed at first. About 5.7 s after the resume, one map returned 683 shards and began 2,048 epochs. The two cores went from 70% busy to full
 for 0.75 s. A profile divides the extra work mostly among touching new memory, the manifests' GETs with their new connections, and 2,000 handshakes.
 
 | With `--preallocate` | p99 from 3 s on, ms, against the normal |
@@ -104,7 +104,24 @@ for 0.75 s. A profile divides the extra work mostly among touching new memory, t
 | Not kept: also spreading over 1.5 s the GETs of manifests that no read needs | Quiet: 61, 4.9; 21, 14 |
 
 The early dial takes the handshake out of 4% of the calls, but shows no gain in the p99. The second row helps only shards that have never had a checkpoint.
-Not tried: a bound on the planned moves in one map, at the price of more maps.
+
+**Wrong guess: the epochs are the cost.** In a `perf` profile of the 1.5 s around that map, the six nodes spent 30 ms adopting it, and about 450 ms on GETs of manifests with their connections.
+No read needed any of them. The returning node had also loaded each manifest before it called the shard warm, although none existed. Two changes, timed only together:
+
+- A new owner starts at most 16 of the loads that reads do not need, as a saturated one did already. On a shared machine, the returning node's peak fell from 156 to 95 ms of processor
+  time in a quarter of a second, and the return still came after 6.1 s. That build also spared successors their first load, which the next change replaced.
+- A replica remembers across epochs that a shard has no manifest, as it remembers a loaded one. This helps only shards without a checkpoint, which here are all.
+
+| Quiet machine, alternating, with `--memory-limit 2GiB --node-flag=--preallocate` | Before | After |
+|---|---|---|
+| p99 from 3 s on, ms, against the normal | 73, 160; 102, 5.1; 47, 4.7 | 6.0, 4.7; 25, 17; 5.3, 4.9 |
+| Time from the resume to the return, s | 5.9, 6.1, 5.7 | 2.6, 2.3, 2.5 |
+| Longest call at the return, ms | 243, 284, 224 | 199, 100, 131 |
+| Bytes caused by the pause, % | 4.4, 2.8, 4.6 | 2.2, 5.3, 3.2 |
+
+So the p99 meets its target mostly because the return now ends within the 3 s. It still delays calls for 0.1 to 0.2 s, and on a shared machine it came after 3.5 s. One run missed the 5% of bytes.
+The checker's own garbage collections cause the high normal values and the 25 ms: one process holds all 2,000 clients, and each collection delays calls by 50 to 120 ms. A change of routes often starts one,
+because each client copies 32 KiB of owners. Not tried: narrower owners, and a bound on the planned moves in one map, which would send every client more updates.
 
 ## A hot account and a distant client
 

@@ -1,6 +1,7 @@
 # Placement
 
 This is the planner of `4fab224`, which has its code and tests. [Restarts and moves](restarts.md) says why and how it was replaced.
+Only [the last section](#moves-between-full-members) is about the present one.
 
 ## Problem
 
@@ -214,3 +215,31 @@ searching once it has moves to emit and has examined 400 copysets.
   has only one rack left, because racks rank before feeds.
 - Where a rack spans feeds, the best spread can be more than one step away, and is then not found.
 - A cluster that grows one node at a time from 3 ends with 5.5 peers a node, so a death spreads over fewer successors.
+
+## Moves between full members
+
+No member may own over twice its share, so a move to a full one waited until that had handed off the shards which it held for others. The argument against
+deadlock was that not all members can be above their target. With a node down they can, and six simulator seeds never became ready. The limit for substitutes,
+175% of the mean of the running nodes, could also exceed the bound, so some goals were out of reach.
+
+`TestShardsReturnWhileAnotherNodeIsDown` takes down two or three of 4 to 7 nodes with 3 to 16 shards, and returns all but one.
+
+| Option | Histories that deadlock |
+|---|---|
+| A full member waits while it is above its target | 22 of 1,000 |
+| Above the shards whose future owner it is | Not counted: rolling kills gave a node 201 shards against a bound of 200 |
+| The same, up to the limit for substitutes (commit `6241b43`) | 3 of 1,000 |
+| **It always waits, unless nothing else is pending. All blocked moves then share one map** | 0 of 30,000 |
+
+The last rule needs no estimate of a goal: once every pending move is ready and blocked, making them all takes each member exactly to its goal. So the bound
+is now only as good as the goals. Each row adds to the one before:
+
+| Goals | Histories of 30,000 that end above the bound |
+|---|---|
+| Unchanged | 1,438 |
+| The limit for substitutes is at most the bound | 490 |
+| A returning node's own shards count before it is chosen as a substitute for others | 1, with 5 shards against 4 |
+
+I had expected the second row to suffice. But shards are planned in order, so a node that had just returned looked empty, and got substitutes' roles before its own.
+The counts leave out clusters without witnesses and those whose target is uneven, where an owner that is alone on its feed outranks the bound.
+The price of the rule is that a blocked move also waits for unrelated ones, and for every recovery.

@@ -129,15 +129,13 @@ at `ad6bf9b`, in six runs on nine nodes, under both policies.
 Seed 186484 later failed because that extension ignored writes in the first epoch, which has no start entry. The check was corrected, and a
 second reader confirmed it. The failures that the throttle fault found are in [slow links](slow-links.md).
 
-At `1c758cf`, 8 of 100,000 seeds failed:
+At `1c758cf`, 8 of 100,000 seeds failed, all for lack of progress. No check was changed.
 
-- Open: in six, such as 3086525, planned moves deadlock while a node is down. All shards serve, but status is not ready. A full member takes no shard while it owns more than its
-  target, but with a node down its goal can exceed that target. Commit `6241b43` also counts the shards whose future owner it is,
-  up to the limit for substitutes. Its test then fails 3 of 1,000 cases instead of 22, so it is not in the product. Without that cap, rolling kills gave a node
-  201 shards against a bound of 200. The goal itself should probably respect the bound.
-- Open: in 3048265 the next owner's cache fill falls behind checkpoints on a slow bucket. Each of the three warming rounds then takes its
-  maximum of 23 s, and the check allows 60 s.
-- Open: in 3057038 exports pass their 15 s timeout with an 8 KB cache, no disk and a slow bucket. Writes succeed. The cause is not confirmed.
+| Seeds | Cause | Change | Regression test |
+|---|---|---|---|
+| 3027542, 3057908, 3076222, 3086525, 3088459, 3098554 | With a node down, planned moves waited for room on members whose goal left them full. | Goals respect the bound, and moves that wait only for each other share a map. See [placement](placement.md#moves-between-full-members). | `TestShardsReturnWhileAnotherNodeIsDown` |
+| 3048265 | The next owner's fill fell behind the checkpoints, and each of three warming rounds took its maximum of 23 s. | A move waits only while the fill's backlog shrinks. See [the disk cache](disk-cache.md). | `TestWarmingEndsWhenTablesGrowFasterThanFill` |
+| 3057038 | A cold export loaded the metadata of a run's 16 small tables one by one, in up to 19 rounds of up to 0.5 s. By then a merge had deleted one of its tables, so it began again, and an 8 KB cache had kept nothing. | A scan fetches together the metadata of the tables that its next round can reach. That export takes 3 rounds. | `TestScanOfSmallTablesFetchesTheirMetadataTogether` |
 
 ## Cost of a seed
 
