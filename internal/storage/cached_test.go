@@ -136,12 +136,13 @@ func TestDiskCacheServesOwnTablesAndSurvivesDamage(t *testing.T) {
 		}
 		// An open file outlives its deletion until the cache notices.
 		f.advance(time.Second)
-		if getCount := f.countGets(100); getCount == 0 || getCount > 2 {
-			t.Errorf("a read of a %s cache file made %d GETs, expected one for the index and one for the value",
-				name, getCount)
-		}
+		earlierGetCount := f.bucket.getCount
+		f.countGets(100)
 		f.advance(5 * time.Second)
-		if f.countGets(199) != 0 {
+		if getCount := f.bucket.getCount - earlierGetCount; getCount != 2 {
+			t.Errorf("a %s cache file cost %d GETs, expected one for the read and one for the refill", name, getCount)
+		}
+		if f.countGets(199) != 0 || len(listFiles(directory)) == 0 {
 			t.Errorf("a %s cache file was not downloaded again", name)
 		}
 	}
