@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// smallBodyBytes are part of each connection's memory, so neither large uploads nor requests that wait
-	// for a shard or the bucket delay ordinary writes.
+	// smallBodyBytes has a budget of its own, so large uploads never delay ordinary writes.
 	smallBodyBytes = 16 << 10
 	// maxDiscardedBytes bounds what is read of a refused request.
 	maxDiscardedBytes = 4 * maxBatchBodyBytes
@@ -37,7 +36,18 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if err != nil {
 		return err
 	}
+	if len(head) <= memoryPerConnectionBytes/smallBodyDivisor {
+		// That much is the connection's own, so no request that waits for a shard or the bucket can hold it.
+		return consume(head)
+	}
 	if len(head) <= smallBodyBytes {
+		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
+		if !s.smallBodyBudget.TryAcquire(int64(len(head))) &&
+			s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
+			return x.newRefusal(record.CodeBufferFull,
+				"other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
+		}
+		defer s.smallBodyBudget.Release(int64(len(head)))
 		return consume(head)
 	}
 

@@ -111,15 +111,3 @@ func TestSmallNodeLimitsBatchBodyButTakesLargestWrite(t *testing.T) {
 	e.send(http.MethodPost, batchPath, encodeBatch("value", strings.Repeat(`\u0000`, 1<<19))).expectError(
 		http.StatusRequestEntityTooLarge, "too_large")
 }
-
-func TestWaitingSmallWritesDelayNoOther(t *testing.T) {
-	e, node, s := startScripted(t, func(c *Config) { c.MemoryLimitBytes = 96 << 20 })
-	value := strings.Repeat("a", smallBodyBytes)
-	head := e.formatHead(http.MethodPut, recordPath, fmt.Sprint("Content-Length: ", len(value)))
-	for range s.connectionLimit / 4 {
-		e.open(head + value)
-		node.Receive()
-	}
-	recordWrites(node)
-	e.send(http.MethodPut, recordPath, value).expectOK()
-}

@@ -12,15 +12,17 @@ import (
 )
 
 const (
-	// memoryPerConnectionBytes of the node's limit permit one connection. It holds connectionBytes with a small
-	// body and its copy for the owner, and about 150 KiB with the longest header and a reply of chunkBytes.
+	// memoryPerConnectionBytes of the node's limit permit one connection. It holds typicalConnectionBytes,
+	// and about 150 KiB with the longest header and the largest reply that needs no budget.
 	memoryPerConnectionBytes = 512 << 10
-	connectionBytes          = 56 << 10
+	typicalConnectionBytes   = 40 << 10
 	maxConnectionCount       = 8192
 
 	// budgetDivisor gives each budget its share of the node's limit.
 	budgetDivisor  = 32
 	maxBudgetBytes = 64 << 20
+	// smallBodyDivisor lets every connection send 2 KiB at once.
+	smallBodyDivisor = 256
 	// maxBatchBodyBytes fits the largest write with every byte escaped as \u00XX.
 	maxBatchBodyBytes = 32 << 20
 )
@@ -33,10 +35,11 @@ type budget struct {
 
 func newBudget(size int64) budget { return budget{semaphore.NewWeighted(size), size} }
 
-// limits bound the memory of requests. A small request needs only its connection, so no other can delay it.
-// Each kind of large one has its own budget, so that slow clients of one kind leave the others working.
+// limits bound the memory of requests. Each kind has its own budget, so that slow clients of one
+// kind leave the others working.
 type limits struct {
 	connectionLimit int64
+	smallBodyBudget budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
 	bodyBudget, resultBudget budget
 	// readAheadBudget counts results that wait for their turn in a reply. Nothing waits for it.
@@ -53,6 +56,7 @@ func newLimits(memoryBytes int64) limits {
 	pageCount := max(budgetBytes/record.MaxPageBytes, 1)
 	return limits{
 		connectionLimit:  min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
+		smallBodyBudget:  newBudget(memoryBytes / smallBodyDivisor),
 		bodyBudget:       newBudget(max(budgetBytes, wire.MaxPayloadBytes)),
 		resultBudget:     newBudget(max(budgetBytes, record.MaxPageBytes)),
 		readAheadBudget:  newBudget(budgetBytes),
@@ -64,8 +68,8 @@ func newLimits(memoryBytes int64) limits {
 // GetMemoryBytes returns what the server of a node with memoryLimitBytes holds when all its limits are reached.
 func GetMemoryBytes(memoryLimitBytes int64) int64 {
 	l := newLimits(memoryLimitBytes)
-	return l.connectionLimit*connectionBytes + l.exportSlots.size*record.MaxPageBytes +
-		l.bodyBudget.size + l.resultBudget.size + l.readAheadBudget.size
+	return l.connectionLimit*typicalConnectionBytes + l.exportSlots.size*record.MaxPageBytes +
+		l.smallBodyBudget.size + l.bodyBudget.size + l.resultBudget.size + l.readAheadBudget.size
 }
 
 // newRefusal counts and returns the error of a request for which a budget has no room.
