@@ -93,7 +93,10 @@ func (r *responder) recyclePage(page []byte) {
 // releasePage ends the use of a read's result.
 func (r *responder) releasePage(w *waiter) {
 	r.resultBytes -= countHeldBytes(w.page)
-	r.recyclePage(w.page)
+	// A task allocates its own page. Keeping those would fill the pool with buffers that nothing takes.
+	if w.arrivalRound == 0 {
+		r.recyclePage(w.page)
+	}
 }
 
 func (r *responder) complete(w *waiter) {
