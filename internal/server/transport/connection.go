@@ -56,7 +56,7 @@ func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 	c := &Connection{loop: l, socket: socket, isClient: isClient, events: unix.EPOLLIN}
 	if !isClient {
 		l.batchPolicy.recordRoundTrip(socket.getMinRoundTrip())
-		socket.growReceiveWindow(maxPeerReadCount * readBytes)
+		socket.growBuffers(maxPeerReadCount * readBytes)
 	}
 	err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, socket.fd,
 		&unix.EpollEvent{Events: c.events, Fd: int32(socket.fd)})
