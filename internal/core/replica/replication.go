@@ -120,13 +120,19 @@ func countWireBytes(log *shardlog.Log, fragment record.Fragment) uint64 {
 		count*shardlog.EntryOverheadBytes
 }
 
+// shouldSkipDurableLog reports whether the recipient is to get the durable entries that it lacks by backfill, which
+// is paced and delays no commit. Hundreds of recipients start at once, so even their short logs can fill a link.
+func (r *recipient) shouldSkipDurableLog() bool {
+	o := r.owner
+	isEmpty := r.sentIndex == o.checkpoint.Position.Index
+	return isEmpty && (r.slot >= firstLearnerSlot || r.isBlocked) ||
+		o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes
+}
+
 func (r *recipient) sendAppend() {
 	o := r.owner
 	r.sentIndex = max(r.sentIndex, o.checkpoint.Position.Index)
-	// Hundreds of learners start at once, so even their short logs would fill the links. Backfill is paced.
-	isEmptyLearner := r.slot >= firstLearnerSlot && r.sentIndex == o.checkpoint.Position.Index
-	if r.sentIndex < o.durable.Index &&
-		(isEmptyLearner || o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes) {
+	if r.sentIndex < o.durable.Index && r.shouldSkipDurableLog() {
 		r.sentIndex = o.durable.Index
 	}
 	message := protocol.Append{
