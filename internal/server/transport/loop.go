@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -56,6 +57,8 @@ type Loop struct {
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
 	largeFrames      []*Connection
 	hasWaitingFrames bool
+	// backloggedPeers have filled their last read of this iteration.
+	backloggedPeers []*Connection
 	// readyClientCount is the number of clients with an event in this iteration.
 	readyClientCount int
 
@@ -157,6 +160,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if count == maxEventCount {
 			l.pollPeers()
 		}
+		l.readBackloggedPeers()
 		if !l.isStopping {
 			deadline = advance()
 		}
@@ -198,12 +202,24 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 	if event.Events&^unix.EPOLLOUT == 0 {
 		return
 	}
-	for range maxPeerReadCount {
-		isFull := connection.read()
-		if !isFull || connection.isClient {
-			return
+	isFull := connection.read()
+	if isFull && !connection.isClient {
+		l.backloggedPeers = append(l.backloggedPeers, connection)
+	}
+}
+
+// readBackloggedPeers gives the peers their further reads in turn. It ends early, and writes the replies so far, if
+// the iteration has lasted saturationInterval. A node that is silent for six times as long is marked down.
+func (l *Loop) readBackloggedPeers() {
+	for readCount := 1; readCount < maxPeerReadCount && len(l.backloggedPeers) > 0; readCount++ {
+		l.backloggedPeers = slices.DeleteFunc(l.backloggedPeers, func(peer *Connection) bool { return !peer.read() })
+		if l.readClock()-l.now > saturationInterval {
+			l.writeDirty()
+			break
 		}
 	}
+	clear(l.backloggedPeers)
+	l.backloggedPeers = l.backloggedPeers[:0]
 }
 
 // pollPeers serves the peers and the posted functions without an event. epoll reports ready sockets in
