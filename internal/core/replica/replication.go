@@ -121,12 +121,18 @@ func countWireBytes(log *shardlog.Log, fragment record.Fragment) uint64 {
 }
 
 // shouldSkipDurableLog reports whether the recipient is to get the durable entries that it lacks by backfill, which
-// is paced and delays no commit. Hundreds of recipients start at once, so even their short logs can fill a link.
+// is slow but delays no commit. Hundreds of recipients start at once, so even their short logs can fill a link. A
+// follower still gets them in order on such a link if the shard can commit without it.
 func (r *recipient) shouldSkipDurableLog() bool {
 	o := r.owner
-	isEmpty := r.sentIndex == o.checkpoint.Position.Index
-	return isEmpty && (r.slot >= firstLearnerSlot || r.isBlocked) ||
-		o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes
+	if o.log.CountBytes(r.sentIndex, o.durable.Index) > o.host.Limits.MaxResendBytes {
+		return true
+	}
+	if r.slot >= firstLearnerSlot {
+		return r.sentIndex == o.checkpoint.Position.Index
+	}
+	other := o.recipients[1-r.slot]
+	return r.isBlocked && (!other.isReachable() || other.sentIndex < o.durable.Index)
 }
 
 func (r *recipient) sendAppend() {
