@@ -6,22 +6,20 @@ import (
 	"github.com/wuhollow/qshard/internal/core/peer"
 )
 
-// A peer encodes each reply at once, so those of a thousand recoveries could stall its event loop and fill its link
-// until it is suspected. MinFetchCount fetches may always await one peer. More may while their replies are expected
-// to fit in windowTransferCount times Config.TransferBytes, because a round trip between saturated nodes takes a
-// fifth of a second. See journal/saturated-failovers.md.
-const (
-	MinFetchCount       = 32
-	windowTransferCount = 8
-)
+// FetchWindowCount bounds the fetches that await one peer, unless their replies are expected to fit in as many times
+// Config.TransferBytes. The peer encodes each reply at once, so those of a thousand recoveries could stall its event
+// loop and fill its link until it is suspected. But a round trip between saturated nodes takes half a second, so
+// short logs must share one. See journal/saturated-failovers.md.
+const FetchWindowCount = 32
 
-// GetReplyBytes returns the size of the reply to a fetch on a link with backlogBytes. One long log can take half of
-// the window. The result is 0 if the requester has far underestimated its replies, and must repeat the fetch.
+// GetReplyBytes returns the size of the reply to a fetch on a link with backlogBytes. One long log can take an eighth
+// of the window. The result is 0 if the requester has far underestimated its replies, and must repeat the fetch.
 func GetReplyBytes(transferBytes, backlogBytes int64) int64 {
-	if backlogBytes > (MinFetchCount+windowTransferCount)*transferBytes {
+	windowBytes := FetchWindowCount * transferBytes
+	if backlogBytes > windowBytes*5/4 {
 		return 0
 	}
-	return max(windowTransferCount/2*transferBytes-backlogBytes, transferBytes)
+	return max(windowBytes/8-backlogBytes, transferBytes)
 }
 
 // fetchQueue has the recoveries that fetch from source, and those that wait to.
@@ -39,8 +37,8 @@ func (q *fetchQueue) hasRoom() bool {
 		return r.phase != phaseAssembling || r.assembly.source != q.source ||
 			r.getNow()-r.assembly.fetchedAt >= FetchTimeout
 	})
-	return len(q.running) < MinFetchCount ||
-		q.fetchedCount > 0 && q.estimateRunningBytes() < windowTransferCount*q.transferBytes
+	return len(q.running) < FetchWindowCount ||
+		q.fetchedCount > 0 && q.estimateRunningBytes() < FetchWindowCount*q.transferBytes
 }
 
 func (q *fetchQueue) estimateRunningBytes() (sizeBytes int64) {

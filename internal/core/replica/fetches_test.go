@@ -11,13 +11,13 @@ import (
 )
 
 func TestFetchesFromOnePeerAreBounded(t *testing.T) {
-	const minCount, shardCount = recovery.MinFetchCount, 4*recovery.MinFetchCount + 1
+	const minCount, shardCount = recovery.FetchWindowCount, 4*recovery.FetchWindowCount + 1
 	for name, test := range map[string]struct {
 		logBytes       int
 		expectedCounts []int
 	}{
-		"long logs":   {512 << 10, []int{minCount, minCount, minCount, minCount, 1, 0}},
-		"medium logs": {128 << 10, []int{minCount, 2 * minCount, minCount + 1, 0}},
+		"long logs":   {1 << 20, []int{minCount, minCount, minCount, minCount, 1, 0}},
+		"medium logs": {512 << 10, []int{minCount, 2 * minCount, minCount + 1, 0}},
 		"short logs":  {0, []int{minCount, shardCount - minCount, 0}},
 	} {
 		t.Run(name, func(t *testing.T) { checkFetchRounds(t, shardCount, test.logBytes, test.expectedCounts) })
@@ -72,9 +72,9 @@ func TestFetchRepliesShrinkAndEndAsLinkFills(t *testing.T) {
 			entryCounts = append(entryCounts, len(message.Fragment.Entries))
 		}
 	}
-	if len(entryCounts) < recovery.MinFetchCount || len(entryCounts) > fetchCount/2 ||
+	if len(entryCounts) < recovery.FetchWindowCount || len(entryCounts) > fetchCount/2 ||
 		entryCounts[0] != 4 || entryCounts[1] != 1 {
 		t.Errorf("the replies have %v entries, expected 4 and then 1, in %d to %d replies",
-			entryCounts, recovery.MinFetchCount, fetchCount/2)
+			entryCounts, recovery.FetchWindowCount, fetchCount/2)
 	}
 }

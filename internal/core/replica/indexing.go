@@ -8,10 +8,10 @@ import (
 // A new owner applies the inherited entries to its memtable in batches, one for each iteration of the
 // event loop, so that its other shards go on. A batch grows with the previous iteration's duration.
 // A fixed one would leave an overloaded loop almost no time for takeovers. See journal/overload.md.
-// The largest takes about 150 ms on a fifth of a processor, so that the node is still heard.
+// The largest takes about 200 ms on a fifth of a processor, so that the node is still heard.
 const (
 	indexedEntriesPerMs                    = 500
-	minIndexBatchCount, maxIndexBatchCount = 1000, 8000
+	minIndexBatchCount, maxIndexBatchCount = 1000, 10_000
 )
 
 // indexer holds the owners that have inherited entries to apply, the one with the fewest first.
