@@ -17,7 +17,7 @@
 //   - That follower is still late, or is suspected: sends new entries to the witnesses at once.
 //   - An epoch has just begun, and no follower is suspected: first waits for as long as the unflushed
 //     entries take at 16 MiB/s, up to 2 s.
-//   - A follower lacks durable entries, and only its link is full: hedges at once.
+//   - A follower lacks durable entries, which wait for its full link: hedges at once.
 //   - One of the two witnesses is late too: also sends to the third.
 //   - Both followers are slow but keep replying: waits, because a hedge would only spread the
 //     congestion.

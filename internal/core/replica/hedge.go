@@ -163,11 +163,10 @@ func (o *owner) findSlowerFollower() (slower, other *channel, askedAt time.Durat
 	return nil, nil, 0
 }
 
-// awaitsResend reports whether the slower follower lacks durable entries, and only its link is full. It replies as
+// awaitsResend reports whether the slower follower lacks durable entries, which wait for its link. It replies as
 // often as the other, but the shard's turns among all that resend their logs can take seconds.
-func (o *owner) awaitsResend(slower, other *channel) bool {
-	return slower.blocked.Len() > 0 && other.blocked.Len() == 0 &&
-		min(o.recipients[0].matchIndex, o.recipients[1].matchIndex) < o.durable.Index
+func (o *owner) awaitsResend(slower *channel) bool {
+	return slower.resending.Len() > 0 && min(o.recipients[0].matchIndex, o.recipients[1].matchIndex) < o.durable.Index
 }
 
 // maybeHedge returns the time of the next check if that is before limit, and whether one is needed.
@@ -187,7 +186,7 @@ func (o *owner) maybeHedge(limit time.Duration) (_ time.Duration, isPending bool
 		}
 		return limit, false
 	}
-	if !slower.isKnownLate() && !o.awaitsResend(slower, other) {
+	if !slower.isKnownLate() && !o.awaitsResend(slower) {
 		if lateAt := t.getHedgeTime(slower, other, askedAt); lateAt > now {
 			return min(limit, lateAt), true
 		}

@@ -15,8 +15,20 @@ type channel struct {
 	*peer.Link
 	roundTripEstimate
 	confirmations
-	// blocked lists the recipients that wait for the link's backlog to drain.
-	blocked limiter.FIFO[*recipient]
+	// blocked lists the recipients that wait for the link's backlog to drain. Those that lack durable entries
+	// are in resending instead, because their shards can commit without them.
+	blocked, resending limiter.FIFO[*recipient]
+}
+
+func (c *channel) isCongested() bool { return c.blocked.Len()+c.resending.Len() > 0 }
+
+func (c *channel) enqueueRecipient(r *recipient) {
+	r.isBlocked = true
+	if !r.isWitness() && r.sentIndex < r.owner.durable.Index && !r.shouldSkipDurableLog() {
+		c.resending.Push(r)
+	} else {
+		c.blocked.Push(r)
+	}
 }
 
 // transmitter sends what all owners have produced in an iteration of the event loop.
@@ -117,27 +129,41 @@ func (t *transmitter) sendPending(r *recipient) {
 			r.sendMessage()
 			continue
 		}
-		if c.blocked.Peek() == nil {
+		if !c.isCongested() {
 			t.congested = append(t.congested, c)
 		}
-		r.isBlocked = true
-		c.blocked.Push(r)
+		c.enqueueRecipient(r)
 	}
 }
 
 // serveBlocked sends one message for each waiting recipient, round-robin, so that neither a busy shard
 // nor hedges can starve the others on a link. It reports whether none is left.
 func (t *transmitter) serveBlocked(c *channel) (isEmpty bool) {
-	for c.blocked.Peek() != nil && !t.isFull(c) {
-		r := *c.blocked.Peek()
-		c.blocked.Pop()
-		if r.isCurrent() && r.hasUnsent() {
-			r.sendMessage()
-		}
-		r.isBlocked = r.isCurrent() && r.hasUnsent()
-		if r.isBlocked {
-			c.blocked.Push(r)
+	// A link that new entries keep full still resends one message in each iteration.
+	if c.resending.Len() > 0 && !t.isFull(c) {
+		c.serveNext(&c.resending)
+		if c.blocked.Len() > 0 {
+			c.serveNext(&c.blocked)
 		}
 	}
-	return c.blocked.Peek() == nil
+	for c.isCongested() && !t.isFull(c) {
+		if c.blocked.Len() > 0 {
+			c.serveNext(&c.blocked)
+		} else {
+			c.serveNext(&c.resending)
+		}
+	}
+	return !c.isCongested()
+}
+
+func (c *channel) serveNext(queue *limiter.FIFO[*recipient]) {
+	r := *queue.Peek()
+	queue.Pop()
+	if r.isCurrent() && r.hasUnsent() {
+		r.sendMessage()
+	}
+	r.isBlocked = false
+	if r.isCurrent() && r.hasUnsent() {
+		c.enqueueRecipient(r)
+	}
 }

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,4 +40,24 @@ func TestOneIterationWritesAllThatPeersSocketTakes(t *testing.T) {
 		}
 		f.expectBytes(peer, appendFrame(nil, payload))
 	})
+}
+
+func TestSlowIterationEndsItsReadsOfPeer(t *testing.T) {
+	const framesPerRead = 4
+	const frameCount = maxPeerReadCount * framesPerRead
+	f, countsByIteration := newFixture(t, noLimitBytes), map[time.Duration]int{}
+	peer := f.connect(false, nil, func(*session, []byte) error {
+		countsByIteration[f.loop.Now()]++
+		f.now += saturationInterval
+		// The sender fills the socket meanwhile.
+		time.Sleep(time.Millisecond)
+		return nil
+	})
+	f.check(<-f.writeAsync(peer, generateFrames(slices.Repeat([]int{readBytes / framesPerRead}, frameCount)...)))
+	f.waitUntil("all frames are read", func() bool { return peer.frameCount == frameCount })
+	for _, count := range countsByIteration {
+		if count > 2*framesPerRead {
+			t.Errorf("a slow iteration read %d frames, expected at most %d", count, 2*framesPerRead)
+		}
+	}
 }
