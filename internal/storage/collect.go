@@ -53,9 +53,13 @@ func (s *Shard) deleteUnpinnedTables() {
 	}
 }
 
+// maxListingInterval bounds the life of a table that the bucket has stored long after its sender gave up. No event
+// follows such a PUT, and the table may hold an erased account.
+const maxListingInterval = 6 * time.Hour
+
 // collectionState tracks the search for orphans: tables that a crashed or stale owner wrote but
-// never committed, or replaced but never deleted. It costs a LIST, so it follows only an event
-// that can leave one: a takeover, a failed job, or an erasure on a shard that was taken over.
+// never committed, or replaced but never deleted. It costs a LIST, so within maxListingInterval it
+// follows only an event that can leave one: a takeover, a failed job, or an erasure on a shard that was taken over.
 type collectionState struct {
 	hasPredecessor      bool
 	isNeeded, isRunning bool
@@ -64,6 +68,7 @@ type collectionState struct {
 	needsAudit bool
 	// dueAt applies to a busy shard, and retryAt to any.
 	dueAt, retryAt time.Duration
+	listedAt       time.Duration
 	// pinned is the garbage that exports still read.
 	pinned []table.ID
 	// fenceCount counts the commits after which the listing is repeated.
@@ -85,6 +90,9 @@ func (s *Shard) requireCollection(now time.Duration) {
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	e, state := s.engine, &s.collection
+	if now-state.listedAt >= maxListingInterval && s.manifest.Sequence > 0 {
+		s.requireCollection(now)
+	}
 	if !state.isNeeded || state.isRunning || s.loads.isNeeded ||
 		s.failures.manifestDamage != nil || now < state.retryAt {
 		return
@@ -99,7 +107,7 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	if state.needsAudit {
 		priority = bucket.PriorityCheckpoint
 	}
-	state.isNeeded, state.isRunning = false, true
+	state.isNeeded, state.isRunning, state.listedAt = false, true, now
 	e.listingCount++
 	client, m, epoch := e.client.WithMaxAttempts(bucket.JobAttemptCount), s.manifest, s.epoch
 	e.executor.Spawn(func(ctx context.Context) func() {

@@ -34,7 +34,7 @@
 //   - Replaced tables are deleted: within 30 s, in one request for the node; an export keeps those
 //     that it reads.
 //   - Tables are listed, and orphans deleted: before a new owner's first commit, after a failed job,
-//     and after an erasure on a shard that was taken over.
+//     after an erasure on a shard that was taken over, and every 6 hours.
 //
 // A write's age counts from its commit, also under a new owner, which waits at most a twentieth of
 // --checkpoint-age with an overdue checkpoint.

@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -161,4 +162,38 @@ func TestReloadDuringSwapDoesNotConfirmErasure(t *testing.T) {
 		t.Errorf("GetErasedIndex = %d although %s exists, expected less than %d", index, key, deletion.Index)
 	}
 	f.waitUntil("the erasure is confirmed", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
+}
+
+func TestTakeoverDoesNotRestartWaitOfDeletion(t *testing.T) {
+	const delay = 3 * time.Minute
+	f := newFixture(t, 1, storage.Config{ErasureDelay: delay, IdleDelay: time.Hour})
+	f.write("alice", newPut("1", nil))
+	f.checkpoint()
+	deletion := f.write("alice")
+	f.advance(erasure.GetPhase(delay) * 3 / 4)
+	f.takeOver()
+	f.markDurable()
+	f.advance(erasure.GetPhase(delay) / 2)
+	if index := f.loadManifest().ErasedIndex; index < deletion.Index {
+		t.Fatalf("the manifest is erased through index %d, expected %d", index, deletion.Index)
+	}
+}
+
+func TestTableStoredAfterErasureIsCollectedByPeriodicListing(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	marker := generateBytes(f.random, 100)
+	f.write("alice", newPut("1", marker))
+	f.checkpoint()
+	key := f.listTables()[0]
+	data := f.getObject(key).Data
+	deletion := f.write("alice")
+	f.checkpoint()
+	f.waitUntil("the erasure is confirmed", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
+	if err := f.getAuditClient().Create(t.Context(), key, data); err != nil || !f.hasStoredBytes(marker) {
+		t.Fatalf("the late PUT has not stored the value: %v", err)
+	}
+	f.advance(6*time.Hour + time.Minute)
+	if f.hasStoredBytes(marker) {
+		t.Fatal("the bucket still has the late table")
+	}
 }
