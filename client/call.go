@@ -85,7 +85,9 @@ func (c *Client) deliverResult(k *call) {
 		if k.err == nil && k.reserve != nil && !k.reserve(len(k.Body)) {
 			k.Body, k.err = nil, newDroppedReplyError()
 		}
-		k.Body = bytes.Clone(k.Body)
+		if !k.IsShared {
+			k.Body = bytes.Clone(k.Body)
+		}
 		k.finished <- struct{}{}
 		return
 	}
@@ -143,6 +145,10 @@ func (c *Client) waitForResult(ctx context.Context, k *call) ([]byte, error) {
 	}
 	if k.recorder != nil {
 		k.recorder.record(k.Timing)
+	}
+	if k.IsShared {
+		// The goroutine that receives could not make the copies of all callers.
+		return bytes.Clone(k.Body), k.err
 	}
 	return k.Body, k.err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -249,23 +250,39 @@ func decodeRecord(collection, key string, body []byte, err error) (Record, error
 	}, nil
 }
 
+// rowScratches spares each caller's goroutine the growth of its stack.
+var rowScratches = sync.Pool{New: func() any { return new([record.DefaultPageLimit]record.Row) }}
+
 func decodePage(collection string, isKeysOnly bool, body []byte, err error) (Page, error) {
-	var scratch [record.DefaultPageLimit]record.Row
+	scratch := rowScratches.Get().(*[record.DefaultPageLimit]record.Row)
+	defer rowScratches.Put(scratch)
 	rows, err := decodeRows(scratch[:], body, err)
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Records: make([]Record, len(rows.Rows))}
+	// All keys and revisions share one allocation.
+	var text strings.Builder
+	textBytes := 0
+	for index := range rows.Rows {
+		textBytes += len(rows.Rows[index].Key) + record.RevisionBytes
+	}
+	text.Grow(textBytes)
+	addText := func(data []byte) string {
+		text.Write(data)
+		return text.String()[text.Len()-len(data):]
+	}
+	page, revision := Page{Records: make([]Record, len(rows.Rows))}, make([]byte, 0, record.RevisionBytes)
 	for index, row := range rows.Rows {
 		if isKeysOnly {
 			row.Value = nil
 		}
 		page.Records[index] = Record{
-			Collection: collection, Key: string(row.Key), Revision: Revision(row.Revision.String()), Value: row.Value,
+			Collection: collection, Key: addText(row.Key), Value: row.Value,
+			Revision: Revision(addText(record.AppendRevision(revision, row.Revision))),
 		}
 	}
 	if rows.HasMore {
-		page.Cursor = page.Records[len(page.Records)-1].Key
+		page.Cursor = strings.Clone(page.Records[len(page.Records)-1].Key)
 	}
 	return page, nil
 }

@@ -51,7 +51,7 @@ type Request struct {
 
 // Result is the outcome of a Call.
 type Result struct {
-	// Body aliases the input of HandleInput.
+	// Body aliases the input of HandleInput, unless IsShared.
 	Body []byte
 	// IsShared says that other calls have the same Body.
 	IsShared bool

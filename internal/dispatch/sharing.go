@@ -53,7 +53,9 @@ func (d *Dispatcher) replaceLeader(leader *Call) {
 			d.promoteRead(waiting)
 			return
 		}
-		leader.IsShared = true
+		if !leader.IsShared {
+			leader.Body, leader.IsShared = bytes.Clone(leader.Body), true
+		}
 		call.Result = leader.Result
 		if leader.Failure != nil {
 			call.Failure = new(*leader.Failure)

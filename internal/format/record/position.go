@@ -57,12 +57,18 @@ func MaxPosition(a, b Position) Position {
 
 // String returns the public revision: 24 hexadecimal digits that sort like Compare.
 func (p Position) String() string {
+	return string(AppendRevision(make([]byte, 0, RevisionBytes), p))
+}
+
+// RevisionBytes is the length of Position.String.
+const RevisionBytes = 2 * PositionBytes
+
+// AppendRevision appends p.String().
+func AppendRevision(dst []byte, p Position) []byte {
 	var raw [PositionBytes]byte
-	var text [2 * PositionBytes]byte
 	binary.BigEndian.PutUint32(raw[:], uint32(p.Epoch))
 	binary.BigEndian.PutUint64(raw[4:], p.Index)
-	hex.Encode(text[:], raw[:])
-	return string(text[:])
+	return hex.AppendEncode(dst, raw[:])
 }
 
 // ParseRevision is the inverse of Position.String.
