@@ -142,4 +142,4 @@ They starved once the node's processor was saturated too, for two reasons:
 | **Both** | 2.3 | 2.0 |
 
 With both, four other seeds gave at most 2.6 s, and a spike of 20 s gave 2.3. Simulated fail-fast clients at three times the capacity and a round trip of 80 ms
-keep their p99 of 245 ms. **Not confirmed on separate machines**: that run did not record whether the node's event loop was saturated.
+keep their p99 of 245 ms. On separate machines this did not suffice; [the causes there](shared-reads.md) were others.

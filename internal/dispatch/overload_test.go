@@ -19,6 +19,10 @@ func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
 			m.submitWrites(readsPerStep/2, newAccounts, isFailFast, []*outcomes{&recovering, &after}[min(step/100, 1)])
 			m.runSteps(1)
 		}
+		finishedCount := onset.successCount + onset.refusalCount + during.successCount + during.refusalCount
+		if expected := 3 * overloadStepCount * readsPerStep; finishedCount != expected {
+			t.Errorf("fail fast %t: %d calls of the overload finished, expected %d", isFailFast, finishedCount, expected)
+		}
 		// While a backlog drains, a new call waits for one window in the socket.
 		maxStepCount := 4
 		if isFailFast {

@@ -69,8 +69,11 @@ func TestBatchesFollowTheRoundTrip(t *testing.T) {
 		return stepCount % 20 / 19
 	}
 	// The interval takes a second to grow.
-	for range 12 {
-		runBatches(m, roundTrip, countNewCalls)
+	for round := range 12 {
+		r := runBatches(m, roundTrip, countNewCalls)
+		if round <= 2 && r.longestCall > roundTrip+minBatchInterval {
+			t.Errorf("a call of round %d took %v, expected a batch of at most %v", round, r.longestCall, minBatchInterval)
+		}
 	}
 	r := runBatches(m, roundTrip, countNewCalls)
 	if r.writeCount > r.finishedCount/15 || r.longestCall > 2*roundTrip {
