@@ -58,3 +58,4 @@ In the second run the generator's own ledger fell up to 15 s behind; see [the ch
 - That reads and writes should simply alternate. One account's reads then got half of the turns, and others' writes waited 6.2 s instead of 2.7.
 - That a grant need only add half of a window. The onset of one account's flood then refused 165 calls of others in `TestOverloadRefusesOnlyItsCause`.
 - That batches can be measured over 25 ms. One iteration of a slow node lasts longer.
+- That the next leader should be the waiting read with the latest deadline. Callers also cancel, and after an outage each such leader was canceled before its reply.

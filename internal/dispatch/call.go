@@ -86,6 +86,8 @@ type Call struct {
 	// isLeader marks a call that sharedReads counts under identityHash.
 	isLeader     bool
 	identityHash uint64
+	// isLateLeader marks a leader that promoteRead has taken from the newest waiting reads.
+	isLateLeader bool
 	// pendingWriteCount is the counter of Dispatcher.pendingWriteCounts that includes the call, or nil.
 	pendingWriteCount *int
 	// link holds the call in its slot with slotIndex, unless it is detached or finished.

@@ -190,11 +190,11 @@ func (call *Call) isExpiring(now time.Duration) bool {
 
 // refillAfterRetry takes the reply to a call that has been refused before.
 func (l *Link) refillAfterRetry(call *Call, failure *record.Error) {
-	budget := call.budget
-	if failure != nil && IsTransient(failure) && failure.Cause == budget.cause {
+	budget, isRefused := call.budget, failure != nil && IsTransient(failure)
+	if isRefused && failure.Cause == budget.cause {
 		return
 	}
-	if budget.cause == record.CauseShard {
+	if !isRefused && budget.cause == record.CauseShard {
 		// The shard serves again, so its other calls need no further trial.
 		for retries := budget.calls.lanes[l.getRetryKey(call)]; retries != nil && len(retries.calls) > 0; {
 			l.enqueue(retries.getFirstCall())

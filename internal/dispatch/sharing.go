@@ -50,7 +50,7 @@ func (d *Dispatcher) replaceLeader(leader *Call) {
 	for waiting := s.waiting.queue.lanes[key]; waiting != nil && len(waiting.calls) > 0; {
 		call := waiting.getFirstCall()
 		if !leader.answers(call) {
-			d.promoteRead(waiting)
+			d.promoteRead(waiting, leader)
 			return
 		}
 		if !leader.IsShared {
@@ -70,11 +70,12 @@ func (d *Dispatcher) replaceLeader(leader *Call) {
 	}
 }
 
-// promoteRead makes a leader of a waiting read. After an outage, the oldest ones would each expire before its reply.
-func (d *Dispatcher) promoteRead(waiting *lane) {
-	call := waiting.getFirstCall()
-	if later := waiting.getLateCall(); later.Deadline > call.Deadline && bytes.Equal(later.Identity, call.Identity) {
-		call = later
+// promoteRead makes a leader of a waiting read, usually a late one: after an outage, the oldest ones would each end
+// before its reply. If a late leader was given up, the oldest follows, so that short-lived reads starve no other.
+func (d *Dispatcher) promoteRead(waiting *lane, previous *Call) {
+	call, isOldestDue := waiting.getFirstCall(), previous.isLateLeader && previous.Cause != nil
+	if later := waiting.getLateCall(); !isOldestDue && bytes.Equal(later.Identity, call.Identity) {
+		call, later.isLateLeader = later, true
 	}
 	d.sharedReads.waiting.detach(call)
 	call.isLeader = true
