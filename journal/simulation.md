@@ -137,6 +137,10 @@ At `1c758cf`, 8 of 100,000 seeds failed, all for lack of progress. No check was 
 | 3048265 | The next owner's fill fell behind the checkpoints, and each of three warming rounds took its maximum of 23 s. | A move waits only while the fill's backlog shrinks. See [the disk cache](disk-cache.md). | `TestWarmingEndsWhenTablesGrowFasterThanFill` |
 | 3057038 | A cold export loaded the metadata of a run's 16 small tables one by one, in up to 19 rounds of up to 0.5 s. By then a merge had deleted one of its tables, so it began again, and an 8 KB cache had kept nothing. | A scan fetches together the metadata of the tables that its next round can reach. That export takes 3 rounds. | `TestScanOfSmallTablesFetchesTheirMetadataTogether` |
 
+A later change gave seed 1000000200 another path, on which it broke P5. A recovery that exceeds the memory limit is admitted alone, unless checkpoints are about to raise that limit, which was
+assumed whenever the memtables were over theirs. But this node owned no shard: request IDs and the index that it had prepared for the same takeover held the 30,000 bytes, so the recovery waited
+for memory that only it could free. It now waits only while an owned shard has memtables (`TestRecoveryAwaitsNoMemoryThatOnlyStandbysHold`).
+
 ## Cost of a seed
 
 The aim was a third of 85 ms, so that a million seeds would fit beside other work. It was missed. On a quiet core of an AMD EPYC a seed

@@ -163,6 +163,11 @@ func (e *Engine) getUsedBytes() int64 {
 // nears 0, because Apply never does.
 func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getUsedBytes() }
 
+// CanCheckpointsFreeMemory is false if only standbys, request IDs and snapshots use MemtableLimitBytes.
+func (e *Engine) CanCheckpointsFreeMemory() bool {
+	return slices.ContainsFunc(e.shards, func(s *Shard) bool { return s.memtableBytes > 0 })
+}
+
 // GetStats returns the current statistics.
 func (e *Engine) GetStats() Stats {
 	stats, deletions, cached := e.stats, e.garbage.GetStats(), e.config.Cache.GetStats()

@@ -77,7 +77,8 @@ func (m *logMemory) getFreeMemtableBytes() int64 { return m.Engine.FreeBytes() -
 // getRecoveryLimit includes the memtables' limit, because recovered logs become memtables.
 func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
 	freeBytes := m.getFreeMemtableBytes()
-	return m.Limits.FollowerLogBytes - m.getDownloadBytes() - m.pinnedBytes + freeBytes, freeBytes < 0
+	willRise = freeBytes < 0 && (m.unindexedBytes > 0 || m.Engine.CanCheckpointsFreeMemory())
+	return m.Limits.FollowerLogBytes - m.getDownloadBytes() - m.pinnedBytes + freeBytes, willRise
 }
 
 func (m *logMemory) canBackfill(s *shard) bool {

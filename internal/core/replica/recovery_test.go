@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
 )
 
 // recoverFromDamagedStream starts an epoch after the death of processes 2 and 3. The stream of 2 has
@@ -211,6 +212,24 @@ func TestFirstPassOverStreamCompletesTheLogsThatFit(t *testing.T) {
 func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.setRecoveryLimit(2500)
+	f.expectFetchOfLargeLog()
+}
+
+func TestRecoveryAwaitsNoMemoryThatOnlyStandbysHold(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	f.host.Limits.FollowerLogBytes = 2500
+	f.host.Engine = storage.NewEngine(storage.Config{MemtableLimitBytes: 100}, &f.executor, f.host.Bucket)
+	entry := record.NewWriteEntry(nil, at(1, 1), 1, f.encodeWrite("a", 1))
+	f.host.Engine.NewStandby(0, record.Checkpoint{}).Apply([]record.Entry{entry})
+	if freeBytes := f.host.Engine.FreeBytes(); freeBytes >= 0 {
+		t.Fatalf("%d bytes are free, expected the standby to exceed MemtableLimitBytes", freeBytes)
+	}
+	f.expectFetchOfLargeLog()
+}
+
+// expectFetchOfLargeLog takes over a log of 10 KB from process 2.
+func (f *fixture) expectFetchOfLargeLog() {
+	f.Helper()
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10), Durable: at(1, 10)})
 	for range 20 {
