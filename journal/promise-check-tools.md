@@ -46,6 +46,18 @@ The last measurement is from a quiet machine, with all changes together. The par
 
 So 70,000 calls a second still fill three cores. The remaining cost is spread over goroutines, timers, the client and the collector.
 
+### On the check's own machines
+
+There the hottest part still fell behind, by up to 15 s. One lock served its whole shard. And the first touch of memory costs those virtual machines 5.5 s a GiB, so a backlog that grows the heap slows
+the generator further. Each row is a spike of 30 s from 8 cores to 12 nodes; the changes have one run each.
+
+| Change | Send delay p99; longest, ms | Waits for locks in the first 21 s, s |
+|---|---|---|
+| None, three runs | 762, 101, 5,145; 2,490, 444, 14,942 | 43,355 in the last |
+| A ledger for each collection of the ten hottest accounts (kept), and a cache of values 8 times as large (dropped: generating values took as long) | 196; 410 | 314 |
+| Those, and growing each stack before it takes the lock (dropped: the runtime's pool of stacks has a lock too) | 2,834; 2,982 | 502 |
+| The ledgers, and `GOGC=off GOMEMLIMIT=6GiB` with 50 s instead of 10 before the spike, so that the heap is touched by then (kept) | 15; 124 | |
+
 ## The read-back did not finish
 
 It began after the search that timed out, and read one shard at a time, waiting for each one's cold reads. The searches now run beside it, and it reads four shards at a time, the largest first.

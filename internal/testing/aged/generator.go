@@ -22,6 +22,8 @@ const (
 	maxPendingCount = 100_000
 	// senderRate is the requests a second from which a load takes another sender.
 	senderRate = 10_000
+	// hotCollectionCount collections have a ledger each, because one lock cannot carry the hottest account.
+	hotCollectionCount = hotAccountCount * int(dataset.KindCount)
 )
 
 // traffic is the load of the whole cluster.
@@ -37,7 +39,7 @@ type traffic struct {
 type Load struct {
 	client *client.Client
 	config Config
-	// ledgers is indexed by shard.
+	// ledgers has one element for each collection of the hot accounts, and then one for the rest of each shard.
 	ledgers []*ledger
 	// isInPart is indexed by account. A sender draws the whole cluster's requests, and drops those of other parts.
 	isInPart []bool
@@ -98,6 +100,13 @@ func (s sender) sendRequests(ctx context.Context, t traffic, results *recorder) 
 	}
 }
 
+func (l *Load) getLedger(c *dataset.Collection, shard int) *ledger {
+	if c.AccountIndex < hotAccountCount {
+		return l.ledgers[c.GetID()]
+	}
+	return l.ledgers[hotCollectionCount+shard]
+}
+
 func (r *request) chooseTarget(m *mix, accountIndex uint32) {
 	account, random := r.config.Shape.GetAccount(accountIndex), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	r.shard = r.config.Shape.GetShard(accountIndex)
@@ -110,8 +119,9 @@ func (r *request) chooseTarget(m *mix, accountIndex uint32) {
 	case kindAbsentGet:
 		kind = [...]dataset.Kind{dataset.Likes, dataset.Follows}[random.IntN(2)]
 	}
-	r.account, r.collection, r.ledger = account.GetName(), account.GetCollection(kind), r.ledgers[r.shard]
+	r.account, r.collection = account.GetName(), account.GetCollection(kind)
 	c := &r.collection
+	r.ledger = r.getLedger(c, r.shard)
 	r.key = c.GetKey(random.IntN(c.RecordCount))
 	if r.kind == kindDelete && !r.chooseDeletion(random) {
 		r.kind = kindCreate

@@ -88,8 +88,8 @@ type recordID struct {
 	collectionID uint32
 }
 
-// ledger is the expected content of one shard: the data set, and the writes of its only writer. It takes about
-// 120 bytes for each write, and is safe for concurrent use.
+// ledger is the expected content of some collections: the data set, and the writes of their only writer. It takes
+// about 120 bytes for each write, and is safe for concurrent use.
 type ledger struct {
 	revisions dataset.Revisions
 	// isUsed says that earlier loads have created and deleted records.

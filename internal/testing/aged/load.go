@@ -74,7 +74,7 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	}
 	l := &Load{config: config, firstKeyUs: time.Now().UnixMicro()}
 	l.latestKeyUs.Store(l.firstKeyUs)
-	for range config.Shape.CountShards() {
+	for range hotCollectionCount + config.Shape.CountShards() {
 		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))
 	}
 	l.isInPart = make([]bool, config.Shape.CountAccounts())
@@ -142,8 +142,9 @@ func (l *Load) newRecorder(ctx context.Context, phaseName string) (*recorder, er
 	if err != nil {
 		return nil, err
 	}
-	if len(routes.Owners) != len(l.ledgers) {
-		return nil, fmt.Errorf("the cluster has %d shards, and the data set %d", len(routes.Owners), len(l.ledgers))
+	shardCount := l.config.Shape.CountShards()
+	if len(routes.Owners) != shardCount {
+		return nil, fmt.Errorf("the cluster has %d shards, and the data set %d", len(routes.Owners), shardCount)
 	}
 	owners := make([]shardOwner, len(routes.Owners))
 	for shard, node := range routes.Owners {

@@ -29,9 +29,9 @@ type Writes struct {
 // GetWrites requires that no phase runs.
 func (l *Load) GetWrites() Writes {
 	writes := Writes{Shape: l.config.Shape}
-	for _, shard := range l.ledgers {
-		writes.Entries = append(writes.Entries, shard.written.Items()...)
-		writes.Entries = slices.AppendSeq(writes.Entries, maps.Values(shard.unacknowledged))
+	for _, expected := range l.ledgers {
+		writes.Entries = append(writes.Entries, expected.written.Items()...)
+		writes.Entries = slices.AppendSeq(writes.Entries, maps.Values(expected.unacknowledged))
 	}
 	return writes
 }
