@@ -2,9 +2,10 @@ import type { Attempt } from "./connection.js";
 import { convertToError, type Failure, type QshardError } from "./errors.js";
 import { FrameType, getCreditCost, type Message } from "./frames.js";
 import type { Link } from "./link.js";
-import type { FairQueue } from "./queue.js";
+import type { Rotation } from "./queue.js";
 import { encodeRequestId } from "./request-id.js";
 import type { RetryBudget } from "./retry.js";
+import type { ReadBatch } from "./sharing.js";
 
 /** This leaves most of a request ID's 60 s for resolving an ambiguous attempt. */
 const REQUEST_ID_RENEWAL_AGE_MS = 10_000;
@@ -28,13 +29,22 @@ export class Call {
   hasGeneratedId = false;
   /** Marks a call that its node may hold, so that silence means nothing. */
   isLongPoll = false;
+  /** If defined, this is equal for the reads that one reply can answer. */
+  identity: string | undefined;
+  /** Marks the request of a ReadBatch, which has no caller of its own. */
+  isShared = false;
   readonly target: Target;
   readonly limits: Limits;
   readonly cost: number;
   readonly result: Promise<Buffer>;
 
+  /** -1 unless routes have selected the link. */
+  shard = -1;
   link: Link | undefined;
-  queue: FairQueue | undefined;
+  attachedAt = 0;
+  rotation: Rotation | undefined;
+  /** Set for a read that takes the result of a shared request, and so never has a link. */
+  batch: ReadBatch | undefined;
   /** The unanswered transmission. The last one had callId. */
   attempt: Attempt | undefined;
   callId = 0;

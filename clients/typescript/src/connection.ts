@@ -6,6 +6,8 @@ import { addRequest, type Frame, getCreditCost, type Message } from "./frames.js
 /** How far a client runs ahead of the replies of a node that grants no credit. */
 const FIXED_WINDOW_BYTES = 1 << 20;
 const BATCH_INTERVAL_MS = 1;
+/** A longer round trip is attributed to queues. */
+const MAX_NETWORK_ROUND_TRIP_MS = 250;
 /** Up to this size, Node.js allocates from its pool. */
 const INITIAL_OUTPUT_BYTES = 2048;
 
@@ -13,6 +15,9 @@ const INITIAL_OUTPUT_BYTES = 2048;
 export interface Attempt {
   totalCount: number;
   totalCost: number;
+  /** The totalCost that the node had answered at sentAt. */
+  answeredCost: number;
+  sentAt: number;
 }
 
 export interface ConnectionListener {
@@ -26,10 +31,14 @@ export interface ConnectionListener {
 export class Connection {
   readonly isLegacy: boolean;
   readonly openedAt = performance.now();
-  creditLimit: number;
+  lastPing: Attempt | undefined;
   readonly #session: Session;
   readonly #listener: ConnectionListener;
-  #last: Attempt = { totalCount: 0, totalCost: 0 };
+  #creditLimit: number;
+  /** What the node has recently answered in the shortest round trip. */
+  #transitCost = 0;
+  #minRoundTripMs = MAX_NETWORK_ROUND_TRIP_MS;
+  #last: Attempt = { totalCount: 0, totalCost: 0, answeredCost: 0, sentAt: 0 };
   #answered: Attempt = this.#last;
   #writtenCount = 0;
   #output: Encoder | undefined;
@@ -41,11 +50,11 @@ export class Connection {
     this.#session = session;
     this.#listener = listener;
     this.isLegacy = session.isLegacy;
-    this.creditLimit = session.isLegacy ? FIXED_WINDOW_BYTES : 0;
+    this.#creditLimit = session.isLegacy ? FIXED_WINDOW_BYTES : 0;
   }
 
   get hasCredit(): boolean {
-    return this.#last.totalCost < this.creditLimit;
+    return this.#last.totalCost < this.#creditLimit;
   }
 
   get unansweredCost(): number {
@@ -75,9 +84,22 @@ export class Connection {
 
   send(message: Message, callId: number): Attempt {
     this.#output = addRequest(this.#output ?? new Encoder(INITIAL_OUTPUT_BYTES), message, callId);
-    this.#last = { totalCount: this.#last.totalCount + 1, totalCost: this.#last.totalCost + getCreditCost(message) };
+    this.#last = {
+      totalCount: this.#last.totalCount + 1,
+      totalCost: this.#last.totalCost + getCreditCost(message),
+      answeredCost: this.#answered.totalCost,
+      sentAt: performance.now(),
+    };
     this.#scheduleFlush();
     return this.#last;
+  }
+
+  /**
+   * A grant is a round trip old when the calls that it permits arrive, so the calls in transit wait in no socket.
+   * Without adding them, an overloaded node's equal windows would starve its distant clients.
+   */
+  recordGrant(limit: number): void {
+    this.#creditLimit = limit + this.#transitCost;
   }
 
   /** The node reads frames in order, so it has read all up to one that it answers. */
@@ -85,8 +107,11 @@ export class Connection {
     if (attempt.totalCount > this.#answered.totalCount) {
       this.#answered = attempt;
     }
+    const roundTripMs = Math.max(performance.now() - attempt.sentAt, Number.EPSILON);
+    this.#minRoundTripMs = Math.min(this.#minRoundTripMs, roundTripMs);
+    this.#transitCost = (this.#answered.totalCost - attempt.answeredCost) * (this.#minRoundTripMs / roundTripMs);
     if (this.isLegacy) {
-      this.creditLimit = this.#answered.totalCost + FIXED_WINDOW_BYTES;
+      this.#creditLimit = this.#answered.totalCost + FIXED_WINDOW_BYTES;
     }
   }
 

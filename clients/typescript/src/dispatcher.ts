@@ -8,6 +8,7 @@ import { selectShard } from "./hash.js";
 import { Link, type LinkOwner } from "./link.js";
 import { MIN_BACKOFF_MS } from "./retry.js";
 import { applyRouteUpdate, NO_ROUTES, type Routes } from "./routes.js";
+import { SharedReads } from "./sharing.js";
 import { RouteSubscription } from "./subscription.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
@@ -34,6 +35,7 @@ export class Dispatcher implements LinkOwner {
   readonly #callsBySignal = new Map<AbortSignal, Set<Call>>();
   readonly #subscription = new RouteSubscription(this);
   readonly #failures = new FailureReporter(this);
+  readonly #sharedReads = new SharedReads((request) => this.submit(request));
   readonly #unroutedCalls = new Set<Call>();
   #unroutedCost = 0;
   /** Runs while any call is pending. */
@@ -58,16 +60,18 @@ export class Dispatcher implements LinkOwner {
 
   submit(call: Call): Promise<Buffer> {
     const { signal, deadline } = call.limits;
-    const link = this.#findLink(call);
+    const link = this.#resolveLink(call);
     if (this.closeCause || signal?.aborted) {
       call.fail({ code: "unavailable", message: "the call was not sent" }, this.closeCause ?? signal?.reason);
-    } else if (call.isRouted && (link?.pendingCost ?? this.#unroutedCost) >= this.#maxPendingBytes) {
+    } else if (call.isRouted && !this.#hasRoom(call, link)) {
       const message = `the calls that wait for one node exceed maxPendingBytes (${this.#maxPendingBytes})`;
       call.onFinish = this.#forgetCall;
       call.fail({ code: "buffer_full", message });
     } else {
       this.#trackCall(call);
-      this.#assignCall(call, link);
+      if (!call.batch) {
+        this.#assignCall(call, link);
+      }
       this.scheduleSweep(deadline);
     }
     return call.result;
@@ -100,7 +104,7 @@ export class Dispatcher implements LinkOwner {
   }
 
   listCalls(link: Link | undefined): Call[] {
-    return [...this.#calls].filter((call) => call.link === link);
+    return [...this.#calls].filter((call) => call.link === link && !call.batch);
   }
 
   async dial(endpoint: string, signal: AbortSignal): Promise<Session> {
@@ -151,10 +155,10 @@ export class Dispatcher implements LinkOwner {
     this.routes = routes;
     this.#addLinks(routes.nodes);
     for (const call of this.#calls) {
-      const link = this.#findLink(call);
+      const link = this.#resolveLink(call);
       if (call.message === ROUTE_WAIT) {
         call.succeed(EMPTY);
-      } else if (link !== call.link) {
+      } else if (link !== call.link && !call.batch) {
         this.#unassignCall(call);
         this.#assignCall(call, link);
       }
@@ -181,7 +185,16 @@ export class Dispatcher implements LinkOwner {
     link.close(message);
   }
 
-  #findLink({ target }: Call): Link | undefined {
+  #hasRoom(call: Call, link: Link | undefined): boolean {
+    if (this.#sharedReads.mustWait(call)) {
+      return this.#sharedReads.waitingCost < this.#maxPendingBytes;
+    }
+    return link ? link.hasRoom(call, this.#maxPendingBytes) : this.#unroutedCost < this.#maxPendingBytes;
+  }
+
+  /** Sets the shard of a routed call, once there are routes. */
+  #resolveLink(call: Call): Link | undefined {
+    const { target } = call;
     const { owners } = this.routes;
     if (typeof target === "object") {
       return target;
@@ -189,7 +202,8 @@ export class Dispatcher implements LinkOwner {
     if (owners.length === 0) {
       return undefined;
     }
-    return this.getLink(owners[typeof target === "number" ? target : selectShard(target, owners.length)]);
+    call.shard = typeof target === "number" ? target : selectShard(target, owners.length);
+    return this.getLink(owners[call.shard]);
   }
 
   #assignCall(call: Call, link: Link | undefined): void {
@@ -213,6 +227,9 @@ export class Dispatcher implements LinkOwner {
     const { signal } = call.limits;
     call.onFinish = this.#forgetCall;
     this.#calls.add(call);
+    if (call.identity !== undefined) {
+      this.#sharedReads.add(call);
+    }
     if (signal) {
       this.#callsBySignal.set(signal, (this.#callsBySignal.get(signal) ?? new Set<Call>()).add(call));
       signal.addEventListener("abort", this.#handleAbort);
@@ -229,6 +246,7 @@ export class Dispatcher implements LinkOwner {
       this.#callsBySignal.delete(signal);
       signal.removeEventListener("abort", this.#handleAbort);
     }
+    this.#sharedReads.remove(call);
     if (error) {
       this.#failures.countFailure(call, error);
     }
@@ -241,7 +259,8 @@ export class Dispatcher implements LinkOwner {
     }
   };
 
-  #explainDelay({ lastFailure, link }: Call): Failure {
+  #explainDelay(call: Call): Failure {
+    const { lastFailure, link } = this.#sharedReads.findRequest(call);
     const fallback = link ? `${link.endpoint} has not replied` : "no owner of the shard is known";
     return lastFailure ?? { code: "unavailable", message: (link ?? this.#subscription).failure?.message ?? fallback };
   }

@@ -20,7 +20,7 @@ export class FailureReporter {
 
   countFailure(call: Call, error: QshardError): void {
     const isCanceled = error.cause !== undefined && error.cause !== TIMEOUT;
-    if (!call.isRouted || isCanceled || !(isTransient(error) || error.code === "data_corrupt")) {
+    if (!call.isRouted || call.isShared || isCanceled || !(isTransient(error) || error.code === "data_corrupt")) {
       return;
     }
     const writeCounter = error.code === "outcome_unknown" ? "unknown_outcome_count" : "refused_count";

@@ -1,6 +1,6 @@
 import type { Call } from "./call.js";
 import { Decoder, EMPTY } from "./codec.js";
-import { type Attempt, Connection, type ConnectionListener } from "./connection.js";
+import { Connection, type ConnectionListener } from "./connection.js";
 import { describeDialFailure, type Session } from "./dial.js";
 import { type Failure, isCredentialFailure, isTransient } from "./errors.js";
 import { decodeReply, type Frame, FrameType, type Reply } from "./frames.js";
@@ -19,6 +19,11 @@ const MAX_CALL_ID = 2 ** 30 - 1;
 const CAUSE_NONE = 0;
 const CAUSE_SHARD = 3;
 const NEVER = Number.POSITIVE_INFINITY;
+
+/** Tells shards apart, and each one's reads from its writes. */
+function getCountKey(call: Call): number {
+  return 2 * call.shard + Number(call.isWrite);
+}
 
 export interface LinkOwner {
   dial(endpoint: string, signal: AbortSignal): Promise<Session>;
@@ -39,7 +44,6 @@ export class Link implements ConnectionListener {
   connection: Connection | undefined;
   /** Why the link is not connected. */
   failure: Failure | undefined;
-  pendingCost = 0;
 
   readonly #owner: LinkOwner;
   readonly #queue = new FairQueue();
@@ -47,6 +51,9 @@ export class Link implements ConnectionListener {
   readonly #pinnedQueue = new FairQueue();
   readonly #sent = new Map<number, Call>();
   readonly #budgets = new Map<number, RetryBudget>();
+  /** The numbers of pending calls, by getCountKey. */
+  readonly #pendingCounts = new Map<number, number>();
+  #pendingCost = 0;
   #longPollCount = 0;
   #lastCallId = 0;
   #dialing: AbortController | undefined;
@@ -55,7 +62,7 @@ export class Link implements ConnectionListener {
   #failingSince = NEVER;
   /** When the node last sent a byte or began to owe one. It outlasts calls, so short timeouts hide no dead socket. */
   #silentSince = NEVER;
-  #ping: { attempt: Attempt; deadline: number } | undefined;
+  #pingDeadline = NEVER;
 
   constructor(endpoint: string, owner: LinkOwner) {
     this.endpoint = endpoint;
@@ -68,20 +75,31 @@ export class Link implements ConnectionListener {
     return hasJustFailed || now - this.#silentSince >= maxSilenceMs;
   }
 
+  /** A shard's only write and only read get extra room, so that the backlog of others cannot starve it. */
+  hasRoom(call: Call, maxPendingCost: number): boolean {
+    return this.#pendingCost < (this.#pendingCounts.get(getCountKey(call)) ? 1 : 2) * maxPendingCost;
+  }
+
   attach(call: Call): void {
     call.link = this;
-    this.pendingCost += call.cost;
+    call.attachedAt = performance.now();
+    this.#countCall(call, 1);
     this.#enqueue(call);
   }
 
   /** A late reply to the call is ignored. */
   detach(call: Call): void {
-    call.queue?.remove(call);
+    call.rotation?.remove(call);
+    if (call.attempt && call.isRouted) {
+      const now = performance.now();
+      this.#queue.recordAbandonedCall(call, now);
+      call.budget?.calls.recordAbandonedCall(call, now);
+    }
     this.#abandonAttempt(call);
     call.link = undefined;
     call.budget = undefined;
     call.retryAt = NEVER;
-    this.pendingCost -= call.cost;
+    this.#countCall(call, -1);
   }
 
   close(reason: string): void {
@@ -109,7 +127,7 @@ export class Link implements ConnectionListener {
     if (type === FrameType.reply) {
       this.#handleReply(decodeReply(payload));
     } else if (type === FrameType.credit && this.connection) {
-      this.connection.creditLimit = Number(new Decoder(payload).readUint64());
+      this.connection.recordGrant(Number(new Decoder(payload).readUint64()));
     } else if (type === FrameType.mapVersion) {
       this.#owner.handleAnnouncement(this, Number(new Decoder(payload).readUint64()));
     } else if (type === FrameType.routeUpdate) {
@@ -127,7 +145,7 @@ export class Link implements ConnectionListener {
     while (connection?.hasCredit && !this.#queue.isEmpty) {
       this.#transmit(connection, this.#queue.takeTurn());
     }
-    this.#ping = undefined;
+    this.#pingDeadline = NEVER;
     this.#silentSince = this.#sent.size > this.#longPollCount || this.#hasQueuedCalls ? performance.now() : NEVER;
   }
 
@@ -139,7 +157,14 @@ export class Link implements ConnectionListener {
     return !this.#queue.isEmpty || !this.#pinnedQueue.isEmpty;
   }
 
+  #countCall(call: Call, delta: 1 | -1): void {
+    const key = getCountKey(call);
+    this.#pendingCounts.set(key, (this.#pendingCounts.get(key) ?? 0) + delta);
+    this.#pendingCost += delta * call.cost;
+  }
+
   #enqueue(call: Call): void {
+    call.rotation?.remove(call);
     if (this.#silentSince === NEVER && !call.isLongPoll) {
       this.#silentSince = performance.now();
     }
@@ -182,7 +207,7 @@ export class Link implements ConnectionListener {
 
   #handleReply({ callId, body, failure }: Reply): void {
     const call = this.#sent.get(callId);
-    const attempt = callId === PING_CALL_ID ? this.#ping?.attempt : call?.attempt;
+    const attempt = callId === PING_CALL_ID ? this.connection?.lastPing : call?.attempt;
     this.#failingSince = NEVER;
     if (attempt) {
       this.connection?.recordAnswer(attempt);
@@ -196,6 +221,12 @@ export class Link implements ConnectionListener {
       this.#handleRefusal(call, failure);
     } else {
       call.succeed(body);
+    }
+    if (budget && budget === this.#budgets.get(CAUSE_SHARD) && !(failure && isTransient(failure))) {
+      // The shard serves again, so its other calls need no further trial.
+      for (const retry of budget.calls.listLane(call.shard)) {
+        this.#enqueue(retry);
+      }
     }
     if (budget && call.budget !== budget) {
       budget.refillAfterRetry();
@@ -222,7 +253,7 @@ export class Link implements ConnectionListener {
     if (!call.budget) {
       call.refusedSince = now;
     }
-    call.budget = this.#budgets.get(cause) ?? new RetryBudget();
+    call.budget = this.#budgets.get(cause) ?? new RetryBudget(cause === CAUSE_SHARD ? "shard" : "target");
     this.#budgets.set(cause, call.budget);
     call.lastFailure = failure;
     call.retryAt = now + drawBackoffMs(now - call.refusedSince, failure.retryAfterMs);
@@ -242,14 +273,13 @@ export class Link implements ConnectionListener {
 
   /** The timeout counts from the ping, so a stall of this process's event loop closes no connection. */
   #probeConnection(connection: Connection, now: number): void {
-    this.#ping ??= {
-      deadline: now + SILENCE_TIMEOUT_MS - PING_DELAY_MS + connection.unansweredCost / MIN_UPLOAD_BYTES_PER_MS,
-      attempt: connection.send(
-        { type: connection.isLegacy ? FrameType.routes : FrameType.ping, body: EMPTY },
-        PING_CALL_ID,
-      ),
-    };
-    if (now > this.#ping.deadline) {
+    if (this.#pingDeadline === NEVER) {
+      const uploadMs = connection.unansweredCost / MIN_UPLOAD_BYTES_PER_MS;
+      const type = connection.isLegacy ? FrameType.routes : FrameType.ping;
+      this.#pingDeadline = now + SILENCE_TIMEOUT_MS - PING_DELAY_MS + uploadMs;
+      connection.lastPing = connection.send({ type, body: EMPTY }, PING_CALL_ID);
+    }
+    if (now > this.#pingDeadline) {
       connection.close(`no reply for ${Math.round(now - this.#silentSince)} ms`);
     }
   }
@@ -280,7 +310,7 @@ export class Link implements ConnectionListener {
     const now = performance.now();
     this.connection = undefined;
     this.failure = failure;
-    this.#ping = undefined;
+    this.#pingDeadline = NEVER;
     this.#failedAt = now;
     this.#failingSince = Math.min(this.#failingSince, now);
     this.#dialAt = now + drawBackoffMs(now - this.#failingSince);

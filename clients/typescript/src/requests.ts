@@ -4,7 +4,7 @@ import { Decoder } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { isTransient, QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
-import { decodePage, encodeQuery, type Query, type RowPage } from "./query.js";
+import { decodePage, encodeQuery, type Query, QueryKind, type RowPage } from "./query.js";
 import type { Revision, Write } from "./types.js";
 import { encodeWrite } from "./write.js";
 
@@ -33,7 +33,10 @@ export function sendQuery(
   limits: Limits,
   target: Target = query.shard ?? query.account ?? "",
 ): Promise<Buffer> {
-  return dispatcher.submit(new Call({ type: FrameType.query, body: encodeQuery(query) }, target, limits));
+  const call = new Call({ type: FrameType.query, body: encodeQuery(query) }, target, limits);
+  // The other kinds have state on the node, or are no ordinary reads of an account.
+  call.identity = query.kind <= QueryKind.collections ? call.message.body.toString("latin1") : undefined;
+  return dispatcher.submit(call);
 }
 
 export async function readPage(dispatcher: Dispatcher, query: Query, limits: Limits): Promise<RowPage> {

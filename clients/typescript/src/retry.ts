@@ -1,5 +1,5 @@
 import type { Call } from "./call.js";
-import { FairQueue } from "./queue.js";
+import { FairQueue, type LaneKey } from "./queue.js";
 
 export const MIN_BACKOFF_MS = 4;
 export const MAX_BACKOFF_MS = 500;
@@ -18,9 +18,13 @@ export function drawBackoffMs(failingMs: number, retryAfterMs = 0): number {
  */
 export class RetryBudget {
   /** The calls whose backoff has ended. */
-  readonly calls = new FairQueue();
+  readonly calls: FairQueue;
   /** When the budget had, or will have, exactly no token. */
   #emptyAt = Number.NEGATIVE_INFINITY;
+
+  constructor(laneKey: LaneKey) {
+    this.calls = new FairQueue(laneKey);
+  }
 
   refillAfterRetry(): void {
     this.#emptyAt -= TOKENS_PER_ACCEPTED_RETRY * TOKEN_INTERVAL_MS;

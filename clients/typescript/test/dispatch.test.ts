@@ -1,35 +1,12 @@
 import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
-import { type TestContext, test } from "node:test";
-import { Encoder, formatRevision } from "../src/codec.js";
-import { Client, type ClientOptions, type QshardError } from "../src/index.js";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type QshardError } from "../src/index.js";
 import { decodeWrite } from "../src/write.js";
-import { Code, type Request, ScriptedNode } from "./scripted-node.js";
-import { listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
-
-const REVISION = formatRevision(1, 7);
-const SUCCESS = new Encoder().addRevision(REVISION).getBytes();
-
-interface Fixture {
-  client: Client;
-  owner: ScriptedNode;
-  other: ScriptedNode;
-}
-
-async function startFixture(
-  context: TestContext,
-  minorVersion = 1,
-  options: Partial<ClientOptions> = {},
-): Promise<Fixture> {
-  const [owner, other] = [await ScriptedNode.start(context), await ScriptedNode.start(context)];
-  for (const node of [owner, other]) {
-    node.minorVersion = minorVersion;
-    node.publishRoutes([owner, other]);
-  }
-  const client = new Client({ endpoints: [owner.address], timeoutMs: TIMEOUT_MS, ...options });
-  context.after(() => client.close());
-  return { client, owner, other };
-}
+import { REVISION, SUCCESS, startFixture } from "./fixture.js";
+import { Code, type Request } from "./scripted-node.js";
+import { listIndexes, waitUntil } from "./support.js";
 
 const endings: [string, (request: Request) => void, string][] = [
   ["not_owner", (request) => request.refuse(Code.notOwner), "invalid_argument"],
@@ -77,6 +54,26 @@ test("a silent connection is replaced", async (context) => {
   (await owner.receiveRequest()).socket.removeAllListeners("data");
   (await owner.receiveRequest()).reply(SUCCESS);
   assert.equal(await result, REVISION);
+});
+
+test("a ping reopens the window of minor version 0, also if its reply takes several reads", async (context) => {
+  const { client, owner } = await startFixture(context, 0);
+  const controller = new AbortController();
+  const abandoned = assert.rejects(client.put("alice", "c", "k", Buffer.alloc(1 << 20), controller));
+  const { socket } = await owner.receiveRequest();
+  controller.abort();
+  await abandoned;
+  const write = socket.write.bind(socket);
+  let written = Promise.resolve();
+  context.mock.method(socket, "write", (frame: Buffer) => {
+    written = written.then(async () => {
+      write(frame.subarray(0, 1));
+      await sleep(50);
+      write(frame.subarray(1));
+    });
+  });
+  owner.onRequest = (request) => request.reply(SUCCESS);
+  assert.equal(await client.put("alice", "c", "k", "v"), REVISION);
 });
 
 test("calls wait for credit, accounts take turns, and only a sent write has an unknown outcome", async (context) => {

@@ -2,17 +2,21 @@ import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
 import { EMPTY, Encoder } from "../src/codec.js";
-import { CALL_ID_BYTES, type Frame, FrameReader, FrameType } from "../src/frames.js";
+import { CALL_ID_BYTES, type Frame, FrameReader, FrameType, getCreditCost } from "../src/frames.js";
 import { waitUntil } from "./support.js";
 
 export const Code = {
   invalidArgument: 1,
+  notFound: 5,
   conditionFailed: 6,
   bufferFull: 7,
+  unavailable: 8,
   outcomeUnknown: 9,
   requestExpired: 10,
   notOwner: 12,
 } as const;
+
+export const SHARD_COUNT = 4;
 
 function sendFrame(socket: net.Socket, type: number, payload: Buffer): void {
   socket.write(new Encoder().addUint32(payload.length).addUint8(type).addFixed(payload).getBytes());
@@ -35,6 +39,10 @@ export class Request {
     this.socket = socket;
   }
 
+  get cost(): number {
+    return getCreditCost(this);
+  }
+
   reply(body: Buffer, code = 0): void {
     sendFrame(this.socket, FrameType.reply, Buffer.concat([this.callId, Buffer.of(code), body]));
   }
@@ -42,9 +50,14 @@ export class Request {
   refuse(code: number): void {
     this.reply(Buffer.alloc(4, 0xff), code);
   }
+
+  refuseForRecovery(): void {
+    const [causeFlag, shardCause] = [0x80, 3];
+    this.reply(new Encoder().addUint8(shardCause).addUint32(0).getBytes(), Code.unavailable | causeFlag);
+  }
 }
 
-/** A node of a cluster with one shard. It answers handshakes and routes, and leaves the rest to the test. */
+/** A node of a cluster with SHARD_COUNT shards. It answers handshakes and routes, and leaves the rest to the test. */
 export class ScriptedNode {
   address = "";
   clusterId = "scripted";
@@ -53,6 +66,7 @@ export class ScriptedNode {
   /** A paused node ignores every frame. */
   isPaused = false;
   readonly requests: Request[] = [];
+  onRequest: (request: Request) => unknown = (request) => this.requests.push(request);
   readonly canceledIds: Buffer[] = [];
   readonly reports: unknown[] = [];
   #creditLimit = Number.MAX_SAFE_INTEGER;
@@ -62,7 +76,7 @@ export class ScriptedNode {
 
   static async start(context: TestContext): Promise<ScriptedNode> {
     const node = new ScriptedNode();
-    const server = net.createServer((socket) => node.#serve(socket)).listen(0, "127.0.0.1");
+    const server = net.createServer({ noDelay: true }, (socket) => node.#serve(socket)).listen(0, "127.0.0.1");
     await once(server, "listening");
     node.address = `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
     context.after(() => server.close());
@@ -79,7 +93,7 @@ export class ScriptedNode {
     this.#broadcast(FrameType.credit, encodeNumber(limit));
   }
 
-  /** The first of the nodes owns the shard. */
+  /** The first of the nodes owns all shards. */
   publishRoutes(nodes: ScriptedNode[]): void {
     this.#mapVersion++;
     const output = new Encoder().addUint64(BigInt(this.#mapVersion));
@@ -93,7 +107,7 @@ export class ScriptedNode {
         .addBytes("id")
         .addBytes(address);
     }
-    this.#routes = output.addVarint(1).addVarint(1).addVarint(1).getBytes();
+    this.#routes = output.addVarint(1).addVarint(SHARD_COUNT).addFixed(Buffer.alloc(SHARD_COUNT, 1)).getBytes();
     this.#broadcast(FrameType.mapVersion, encodeNumber(this.#mapVersion));
   }
 
@@ -135,7 +149,7 @@ export class ScriptedNode {
       this.reports.push(JSON.parse(request.body.toString()));
       request.reply(Buffer.from("{}"));
     } else {
-      this.requests.push(request);
+      this.onRequest(request);
     }
   }
 }

@@ -1,4 +1,5 @@
 import { readFileSync } from "node:fs";
+import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
 
@@ -32,4 +33,11 @@ export async function waitUntil(isMet: () => boolean | Promise<boolean>): Promis
 
 export function listIndexes(count: number): number[] {
   return [...Array(count).keys()];
+}
+
+/** Until the test ends, `performance.now` returns the result's `now`. */
+export function freezeClock(context: TestContext): { now: number } {
+  const clock = { now: Math.ceil(performance.now()) };
+  context.mock.method(performance, "now", () => clock.now);
+  return clock;
 }
