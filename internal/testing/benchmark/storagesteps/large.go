@@ -41,7 +41,7 @@ func (r *runner) measureLargeAccount(ctx context.Context) error {
 		{"export", func() error { return r.checkLargeAccount(r.Client.Export(ctx, largeAccount)) }},
 		{"HTTP export", func() error {
 			return sendRequest(ctx, http.MethodGet, r.Processes.Nodes[0].HTTPURL+"/v1/accounts/"+largeAccount+"/export",
-				nil, io.Discard)
+				nil, nil, io.Discard)
 		}},
 	} {
 		result, startedAt := make(chan error, 1), time.Now()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,11 +27,12 @@ type overload struct {
 	send                         func(ctx context.Context, c *client.Client) error
 }
 
+// drawEnd returns a bound beyond all keys, which keeps lists from sharing a request.
+func drawEnd() string { return fmt.Sprint("z", rand.Uint64()) }
+
 func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []string) []overload {
 	pickAccount := func() string { return getAccount(rand.N(r.Accounts)) }
 	pickPagedAccount := func() string { return pagedAccounts[rand.N(len(pagedAccounts))] }
-	// A bound beyond all keys keeps lists from sharing a request.
-	drawEnd := func() string { return fmt.Sprint("z", rand.Uint64()) }
 	write := func(operations []client.Operation) func(context.Context, *client.Client) error {
 		return func(ctx context.Context, c *client.Client) error {
 			return dropResult(c.Write(ctx, client.Write{Account: pickAccount(), Operations: operations}))
@@ -40,7 +42,7 @@ func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []strin
 		*client.Client) error {
 		return func(ctx context.Context, _ *client.Client) error {
 			target := strings.NewReplacer("*", getAccount(), "END", drawEnd()).Replace(path)
-			return sendRequest(ctx, method, r.Processes.Nodes[0].HTTPURL+target, body, io.Discard)
+			return sendRequest(ctx, method, r.Processes.Nodes[0].HTTPURL+target, nil, body, io.Discard)
 		}
 	}
 	const recordsPath = "/v1/accounts/*/records/" + scratchCollection
@@ -51,7 +53,13 @@ func (r *runner) listOverloads(largest []client.Operation, pagedAccounts []strin
 			return dropResult(c.List(ctx, pickPagedAccount(), scratchCollection, client.ListOptions{End: drawEnd()}))
 		}},
 		{"HTTP, 4 MiB pages", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath+"?end=END", nil)},
-		{"HTTP, 1 MiB values", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, recordsPath+"/0", nil)},
+		{"HTTP, 1 MiB values", 256, 0, func(ctx context.Context, _ *client.Client) error {
+			// A revision that no record has keeps the reads from sharing a request.
+			absent := record.Position{Epoch: 1, Index: 1<<62 + rand.Uint64N(1<<62)}
+			target := r.Processes.Nodes[0].HTTPURL + strings.Replace(recordsPath, "*", pickPagedAccount(), 1) + "/0"
+			header := http.Header{"If-None-Match": {strconv.Quote(absent.String())}}
+			return sendRequest(ctx, http.MethodGet, target, header, nil, io.Discard)
+		}},
 		{"HTTP, exports", 256, 0, sendHTTP(http.MethodGet, pickPagedAccount, "/v1/accounts/*/export", nil)},
 		{"Go client, shard lists", 32, 16, func(ctx context.Context, c *client.Client) error {
 			return dropResult(c.GetShards(ctx))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -72,11 +73,12 @@ func (r *runner) measureIdle(ctx context.Context) error {
 var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxOverloadConnectionCount}}
 
 // sendRequest copies the body of a 200 reply to output. Any other status is an error.
-func sendRequest(ctx context.Context, method, url string, body []byte, output io.Writer) error {
+func sendRequest(ctx context.Context, method, url string, header http.Header, body []byte, output io.Writer) error {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	maps.Copy(request.Header, header)
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (r *runner) measureCollectionLists(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, listTimeout)
 			defer cancel()
 			page, err := r.Client.List(ctx, deletingAccount, collection,
-				client.ListOptions{Limit: 2 * keptRecordCount, Reverse: index%2 == 1})
+				client.ListOptions{Limit: 2 * keptRecordCount, Reverse: index%2 == 1, End: drawEnd()})
 			if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 				failureCount.Add(1)
 				return nil
