@@ -10,7 +10,10 @@ export interface ClientOptions {
   token?: string;
   /** The default of `CallOptions.timeoutMs`. It is 20,000, which outlasts a failover. */
   timeoutMs?: number;
-  /** Bounds the calls that wait for one node: 256 MiB by default. A call beyond it fails with `buffer_full`. */
+  /**
+   * Bounds the calls that wait for one node: 256 MiB by default. A call beyond it fails with `buffer_full`, except
+   * that the only pending write or read of a shard has twice the bound.
+   */
   maxPendingBytes?: number;
 }
 
