@@ -55,6 +55,70 @@ download whole streams for 10 to 14 s, and the profile is flat: clearing pages t
 - Wrong guess: that fair GETs suffice. A read reserves its memory before it queues, so the flood kept others from reaching the queue.
 - Wrong guess: that the node's own reads are one flow like any other. The fill then got 2.5 GETs a second in the model, and with 32 turns it gets over 6.
 
+### The flood again
+
+Once keys were cached apart from values, all 35,329 conditions were served, so that phase could not fail. Its accounts now get 80,000 keys of 512 bytes each, and 10,200
+are served. Each phase aborts unless the bucket throttles and some of the flood fails.
+
+| p99 of local calls, ms, against the normal | HTTP | Go client | Conditions |
+|---|---|---|---|
+| Six shared cores | 5.0, 1.7 | 3.2, 0.8 | |
+| The same with `GOGC=2000` for the checker and the stand-in | 3.7, 1.6 | 1.5, 1.0 | 2.0, 1.3 |
+| **The checker spaces its collections as `qshard bench` does**, at twice the machine's load | 8.9, 2.6 | 1.7, 0.8 | 2.8, 1.7 |
+| The same on 32 quiet cores, three runs | 5.4, 3.5; 5.1, 2.6; 4.9, 2.7 | 2.7, 1.6; 2.5, 1.6; 2.8, 1.8 | 2.7, 4.0; 2.4, 2.5; 2.7, 2.8 |
+
+The second quiet run failed with one violation, whose text was not kept. It was probably HTTP's, before rounding. **So HTTP is at the bound on a quiet machine, and misses on six cores.**
+We found no queue in which local calls wait: a node's loop is 8% busy, while the six cores are half busy. Slow calls are densest in the flood's first 2 s. The nodes'
+collections overlap 2.4% of the calls, whose median is then 4.5 ms instead of 1.9. Not tried: reusing the 80 MB/s that a node allocates for these reads.
+
+- Wrong guess: that local calls wait for the generator's 256 connections to each node. Few slow ones do.
+- One read of another account failed after 1.0 s. Wrong guess: that 503s used up its timeout, but they take 50 ms. The node's own turn of 32 GETs can: at 30 a second, the model
+  failed 94 of an account's 100 reads. That turn now has as many GETs as there are flows, and the model fails none. The Go client still retries a few such reads.
+
+## Limits that sum to the budget
+
+Below 3 GiB, the queue, conditions, results, connections and reads from tables each had 16 MiB whatever was reserved, and exports had no reservation.
+Each limit now is its reservation. The buffer is a third of the other logs, which must hold it for two followers and a witness.
+
+| Option | Verdict |
+|---|---|
+| Reserve the largest request for every kind | Over 45 MiB, where a node of 96 MiB has a heap of 37. |
+| Take any excess from the other logs | Slow clients could then stop writes. |
+| **Reserve it where a smaller limit would refuse it for good**: an HTTP body, result and export, and one frame | The other kinds admit a request whole while they have room. The frame is in the 40 MiB outside the runtime's limit, which did not grow. |
+
+| Memory limit | 96 MiB | 256 MiB | 1 GiB | 4 GiB |
+|---|---|---|---|---|
+| Memtables before; now, MiB | 7.0; 2.3 | 36; 32 | 175; 164 | 784; 755 |
+
+`qshard-check storage overload --duration 6s`, with nodes of 256 MiB on six shared cores, in two alternating pairs:
+
+| Load | Peak before, MiB | Now | Served before | Now |
+|---|---|---|---|---|
+| 4 MiB writes | 268, 276 | 246, 252 | 205, 208 | 201, 199 |
+| The same over HTTP | 260, 259 | 240, 239 | 95, 113 | 123, 98 |
+| 1 KiB writes | 265, 266 | 249, 238 | 286,000, 294,000 | 266,000, 244,000 |
+| 16 KiB writes on 8,000 HTTP connections | 273, 276 | **269**, 240 | 5,800, 6,800 | 5,600, 4,000 |
+| 4 MiB pages | 237, 230 | 229, 225 | 2,217, 2,025 | 1,163, 1,008 |
+| Exports | 238, 228 | 225, 232 | 563, 674 | 242, 292 |
+
+- **The gateway of the fourth row can still exceed its limit.** Its spans then have 26 to 62 MiB of free slots, probably left by the smaller writes before. Peers' send buffers, at 12 MB, and bucket
+  connections have no reservation either. Nodes of 96 MiB serve the largest writes and pages, and floods take them to 126 MiB instead of 151.
+- Wrong guess: that the smaller limits of results and connections halved the pages. Restoring them changed nothing. That data just fitted the memtables and caches: with 256 shards
+  the old code served 452 pages with 224 MiB and 832 with 256, and the new one 1,240 with 300. With 1 GiB, exports differ by less than the noise.
+- Not kept, in `ef2d05a`: charging bodies of up to 16 KiB to their connection. Then conditions that wait for the bucket cannot delay other writes of 2 to 16 KiB, which they still can.
+  But each body is held three times, so a connection took 88 KiB, which the smallest nodes cannot reserve.
+
+Four of the [floods of one account](#floods-of-one-account), for 6 s each, alternating. No other account's write failed. The first row is bound by memory, and is **worse**.
+
+| Flood | It gets: before; now | Others' write p99, ms: before; now |
+|---|---|---|
+| 12 accounts with PUTs of 2 s, on nodes of 256 MiB | 35%; 30% | 0.55; 0.54 |
+| 200,000 lists a second* | 14,800, 12,800; 14,600, 15,300 | 7.1, 8.8; 7.0, 7.9 |
+| A tenth of that, on 1.1 Gbit/s* | 2,010, 2,030; 2,080, 2,090 | 31, 29; 33, 23 |
+| 64 MB/s on 1.35 Gbit/s* | 34, 29%; 33, 33% | 76, 90; 64, 73 |
+
+\* With `ef2d05a`, which leaves 4% less memory for data.
+
 ## A fixed bound in flight
 
 The first version let an account have 2 MiB in flight, whatever the round trip. That caps it at 3,600 writes/s at 150 ms. Half of that bound gave other accounts
@@ -120,9 +184,29 @@ These are all constants of the files that handled overload in `423436e`, without
 | `core/admission/shard.go` | 3 | `minShardCost`, `idleCost`, `drainInterval` |
 | `core/replica/admission.go` | 3 | `maxIterationCost`, `turnCost`, `maxUnsentReplyBytes` |
 | `core/replica/memory.go` | 1 | `marginDivisor` |
-| `core/replica/responder.go` | 5 | `waiterTimeout`, `largePageBytes`, `heldRequestOverheadBytes`, `maxPooledPageBytes`, `maxFreePageBytes` |
-| `server/node/limits.go` | 7 | `minMemoryLimitBytes`, `minBufferLimitBytes`, `unmanagedBytes`, `fixedBytes`, `memoryPerBucketRequestBytes`, `minRequestBytes`, `maxSegmentBytes` |
+| `core/replica/responder.go` | 2 | `waiterTimeout`, `maxPooledPageBytes` |
+| `server/node/limits.go` | 11 | `minMemoryLimitBytes`, `minBufferLimitBytes`, `unmanagedBytes`, `runtimePercent`, `fixedBytes`, `clientDivisor`, `memtablePercent`, `followerLogPercent`, `cachePercent`, `memoryPerBucketRequestBytes`, `maxSegmentBytes` |
+| `server/transport/limits.go` | 4 | `pauseBacklogBytes`, `progressTimeout`, `minReadBytes`, `turnTimeout` |
+| `server/transport/postponed.go` | 2 | `maxUnsentBytes`, `largeReplyBytes` |
+| `server/httpapi/limits.go` | 7 | `memoryPerConnectionBytes`, `typicalConnectionBytes`, `maxConnectionCount`, `budgetDivisor`, `maxBudgetBytes`, `smallBodyDivisor`, `maxBatchBodyBytes` |
+| `bucket/s3store/uplink.go` | 3 | `lateFlushDelay`, `yieldDuration`, `yieldBytes` |
+| New in other files | 3 | `maxPeerReadCount`, `takeoverWriteCount`, `intervalPerShard` |
+| All | 48 | |
 
-These 28 replace 57. Ten more values are shares of memory without a name, and five are new elsewhere: `ownTurnCount`, `maxPeerReadCount`, `takeoverWriteCount`,
-`intervalPerShard` and `typicalConnectionBytes`. The 22 of the transport, the HTTP API and the uplink are unchanged. So the node has 65 of its 79 values,
-or 55 with a name, which misses the aim of half. [The client's](thin-client.md#constants) are counted there.
+The node has 48 of its 79, which **misses the aim of half**. Neither list counts ratios within expressions, such as the buffer's third. [The client's](thin-client.md#constants) are counted there.
+The first version had 65, with ten unnamed shares of memory:
+
+| Change | It removed |
+|---|---|
+| Clients' kinds of memory get equal shares, the buffer follows from the logs, and HTTP is reserved in full | `minRequestBytes` and four shares |
+| Garbage is computed as the remainder, which changes no mechanism | One share |
+| Listings are an HTTP budget in pages, and a body may always be as long as a frame | `memoryPerListingBytes`, `minListingCount`, `maxListingCount`, `minBodyBudgetBytes` |
+| A page of any size must fit its connection, reused pages take the results' free memory, and a held request is charged as credits are | `largePageBytes`, `maxFreePageBytes`, `heldRequestOverheadBytes` |
+| A frame that fits passes larger ones, and a postponed batch is what the kernel holds | `largeFrameBytes`, `postponedBatchBytes` |
+| A table waits until its yield ends, and the node's own GETs get half of a round | `yieldInterval`, `ownTurnCount` |
+
+Rejected without a run:
+
+- One budget for all of HTTP. A slow upload would block large reads, and `/v1/reads` would wait for results while it holds its body.
+- One timeout for slow clients. 30 s lets a stalled frame block others that long, and 5 s closes clients that are only paused.
+- Pausing a connection once it holds as much as is free. A large node would keep 200 MB for one client that does not read.

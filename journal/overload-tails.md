@@ -90,7 +90,7 @@ It now holds none below eight calls a millisecond, unless a batch gives most con
 | Shared | 6.4, 3.5 | 5.9, 4.4 | 3.2, 0.8 |
 | Quiet | 9.5, 3.4 | 4.5, 1.8 | 1.8, 1.6 |
 
-The scenario allows twice the normal or 5 ms, which the 9.5 misses. Its cause was not found. In an earlier shared run, 2 of the other accounts' 320 reads failed over HTTP.
+The scenario allows twice the normal or 5 ms, which the 9.5 misses. [Later runs](flow-control.md#the-flood-again) narrow down its cause, and show that these conditions made no flood. In an earlier shared run, 2 of the other accounts' 320 reads failed over HTTP.
 Reserving part of the client's retries for them was dropped: after 2 s of refusals it retries none at all.
 
 ## Many clients
