@@ -146,8 +146,12 @@ func (c *Connection) read() (isFull bool) {
 	}
 	maxBytes := c.getReadBytes()
 	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
+	inputBytes := len(buffer) - len(c.partial)
+	if c.isClient {
+		c.loop.clientInputBytes += inputBytes
+	}
 	// TLS yields less than it has read.
-	isFull = len(buffer)-len(c.partial) > maxBytes/2
+	isFull = inputBytes > maxBytes/2
 	c.loop.hasPartialTransfer = c.loop.hasPartialTransfer || isFull
 	rest, err := c.deliverFrames(buffer)
 	if len(c.partial) == 0 || len(rest) < len(buffer) {

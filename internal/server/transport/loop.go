@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -57,10 +56,10 @@ type Loop struct {
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
 	largeFrames      []*Connection
 	hasWaitingFrames bool
-	// backloggedPeers have filled their last read of this iteration.
-	backloggedPeers []*Connection
-	// readyClientCount is the number of clients with an event in this iteration.
-	readyClientCount int
+	// The backlogged connections have filled their last read of this iteration.
+	backloggedPeers, backloggedClients []*Connection
+	// readyClientCount is the number of clients with an event in this iteration, which has read clientInputBytes.
+	readyClientCount, clientInputBytes int
 
 	posted   mailbox
 	launcher *launcher
@@ -160,6 +159,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if count == maxEventCount {
 			l.pollPeers()
 		}
+		l.readBackloggedClients()
 		l.readBackloggedPeers()
 		if !l.isStopping {
 			deadline = advance()
@@ -203,23 +203,12 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 		return
 	}
 	isFull := connection.read()
-	if isFull && !connection.isClient {
+	switch {
+	case isFull && connection.isClient:
+		l.backloggedClients = append(l.backloggedClients, connection)
+	case isFull:
 		l.backloggedPeers = append(l.backloggedPeers, connection)
 	}
-}
-
-// readBackloggedPeers gives the peers their further reads in turn. It ends early, and writes the replies so far, if
-// the iteration has lasted saturationInterval. A node that is silent for six times as long is marked down.
-func (l *Loop) readBackloggedPeers() {
-	for readCount := 1; readCount < maxPeerReadCount && len(l.backloggedPeers) > 0; readCount++ {
-		l.backloggedPeers = slices.DeleteFunc(l.backloggedPeers, func(peer *Connection) bool { return !peer.read() })
-		if l.readClock()-l.now > saturationInterval {
-			l.writeDirty()
-			break
-		}
-	}
-	clear(l.backloggedPeers)
-	l.backloggedPeers = l.backloggedPeers[:0]
 }
 
 // pollPeers serves the peers and the posted functions without an event. epoll reports ready sockets in

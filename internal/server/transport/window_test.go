@@ -61,3 +61,31 @@ func TestSlowIterationEndsItsReadsOfPeer(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyClientGetsInputThatQuietOnesLeave(t *testing.T) {
+	const clientCount, busyFrameCount = 16, 50
+	f, iterations := newFixture(t, noLimitBytes), map[time.Duration]bool{}
+	busy := f.connect(true, nil, func(*session, []byte) error {
+		iterations[f.loop.Now()] = true
+		return nil
+	})
+	inputs := map[*session][]byte{busy: generateFrames(slices.Repeat([]int{1000}, busyFrameCount)...)}
+	for len(inputs) < clientCount {
+		inputs[f.connect(true, nil, echoFrame)] = generateFrames(1)
+	}
+	f.loop.Call(func() {
+		for s, input := range inputs {
+			_, err := s.remote.Write(input)
+			for receivedBytes := 0; receivedBytes < len(input) && err == nil; {
+				receivedBytes, err = unix.IoctlGetInt(s.connection.socket.fd, unix.SIOCINQ)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	f.waitUntil("all frames are read", func() bool { return busy.frameCount == busyFrameCount })
+	if len(iterations) != 1 {
+		t.Errorf("the busy client's frames took %d iterations, expected 1", len(iterations))
+	}
+}
