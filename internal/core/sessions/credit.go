@@ -86,23 +86,31 @@ type creditPool struct {
 	// iterationCost has been read in this iteration of the event loop, and batchCost is its moving average.
 	iterationCost, batchCost int64
 	isOverloaded             bool
+	// slowLoopBytes is overloadedPoolBytes for each creditInterval of a saturated loop's last iteration. Credit
+	// returns only once in an iteration, so a smaller pool would leave a slow loop almost no requests.
+	slowLoopBytes int64
 	// pressure is how long after updatedAt the pool regains its full size.
 	pressure, updatedAt time.Duration
 }
 
 func (p *creditPool) getSize() int64 {
 	if p.isOverloaded {
-		return overloadedPoolBytes
+		return max(overloadedPoolBytes, p.slowLoopBytes)
 	}
-	return overloadedPoolBytes << ((maxPressure - p.pressure) / poolGrowthInterval)
+	return max(overloadedPoolBytes<<((maxPressure-p.pressure)/poolGrowthInterval), p.slowLoopBytes)
 }
 
 func (t *Table) updatePool() {
 	p, now := &t.pool, t.config.GetNow()
 	p.batchCost, p.iterationCost = (3*p.batchCost+p.iterationCost)/4, 0
+	isSaturated := t.config.IsSaturated != nil && t.config.IsSaturated()
+	p.slowLoopBytes = 0
+	if isSaturated {
+		p.slowLoopBytes = min(overloadedPoolBytes*int64((now-p.updatedAt)/creditInterval), maxShareBytes)
+	}
 	// A loop with small batches may have no idle time either. But it spends that time on packets, and would serve
 	// larger batches about as fast, so less credit would only starve its clients.
-	hasSocketBacklog := p.batchCost >= overloadedPoolBytes && t.config.IsSaturated != nil && t.config.IsSaturated()
+	hasSocketBacklog := p.batchCost >= overloadedPoolBytes && isSaturated
 	p.isOverloaded = hasSocketBacklog || t.config.GetCreditFactor() < 1
 	if elapsed := now - p.updatedAt; p.isOverloaded {
 		p.pressure = min(p.pressure+poolShrinkFactor*min(elapsed, creditInterval), maxPressure)

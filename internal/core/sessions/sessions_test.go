@@ -106,3 +106,26 @@ func TestSaturatedLoopKeepsLargeWindowsWhileItsBatchesAreSmall(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolOfOverloadedNodeGrowsWithItsIterations(t *testing.T) {
+	for iterationTime, expectedBytes := range map[time.Duration]uint64{
+		time.Millisecond: 128 << 10, 100 * time.Millisecond: 512 << 10, time.Second: 1 << 20,
+	} {
+		var now time.Duration
+		table := sessions.NewTable(sessions.Config{
+			GetNow: func() time.Duration { return now }, GetCreditFactor: func() float64 { return 1 },
+			IsSaturated: func() bool { return true },
+		})
+		table.SetRoutes(newRoutes(1, 0, 0), true)
+		table.Open(new(wiretest.Recorder), 1).RecordFrame(wire.FrameWrite, 1<<20)
+		now = iterationTime
+		table.Advance()
+		client := new(wiretest.Recorder)
+		table.Open(client, 1)
+		frames := client.TakeFrames()
+		limit, _ := wire.ParseNumberFrame(frames[len(frames)-1].Payload)
+		if (limit+1)>>10 != expectedBytes>>10 || !wire.IsOverloadCredit(int64(limit)) {
+			t.Errorf("iterations of %v give credit %d, expected %d and overload", iterationTime, limit, expectedBytes)
+		}
+	}
+}
