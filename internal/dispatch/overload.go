@@ -186,7 +186,8 @@ func (l *Link) isShedding() bool {
 // silent node wait for its successor.
 func (l *Link) hasStandingQueue() bool {
 	now, silence := l.dispatcher.now, l.getSilence()
-	if l.isShedding() {
+	// A saturated node can be silent for burstDuration in each iteration of its loop.
+	if l.isShedding() || l.isNodeOverloaded && now-l.queuedSince > pingDelay {
 		return l.phase == connected && silence < pingDelay
 	}
 	// Unless the node says that it is overloaded, the network is slow, which is usually over soon.
