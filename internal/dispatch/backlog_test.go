@@ -42,7 +42,7 @@ func TestBacklogOfRecoveringShardIsBoundedOnlyOnOverloadedNode(t *testing.T) {
 		}
 		var periods [2]outcomes
 		for index := range periods {
-			for range maxOverloadedWait / stepDuration {
+			for range maxBacklogAge / stepDuration {
 				m.submitWrites(10, newAccounts, true, &periods[index])
 				m.runSteps(1)
 			}

@@ -11,7 +11,8 @@ const (
 	burstDuration = 100 * time.Millisecond
 	// A backlog is no overload while it shrinks by at least 1/backlogDrainDivisor of what the node serves.
 	backlogDrainDivisor = 8
-	// Refusals and a slow network count as overload after maxBacklogAge.
+	// Refusals, a slow network and the backlog of a failover to an overloaded node count as overload after
+	// maxBacklogAge.
 	maxBacklogAge = 2 * time.Second
 	// Calls that the bucket has no room for wait for seconds, and each may hold an HTTP connection.
 	maxBucketBacklogCost = 32 << 10

@@ -116,7 +116,7 @@ func (l *lane) getLateCall() *Call { return l.calls[len(l.calls)-1] }
 // would otherwise get one turn in seconds. Refusals bound the number of such calls.
 func (l *lane) keepsTurn(now time.Duration) bool {
 	call := l.getFirstCall()
-	return call.IsFailFast && call.state == queued && now-call.submittedAt > maxOverloadedWait
+	return call.IsFailFast && call.state == queued && now-call.submittedAt > maxBacklogAge
 }
 
 func (l *lane) isOvertaken(now time.Duration) bool {

@@ -20,9 +20,6 @@ const (
 	retryTokenInterval     = 25 * time.Millisecond
 	tokensPerAcceptedRetry = 2
 	maxRetryTokenCount     = 100
-
-	// After maxOverloadedWait, the backlog of a failover to an overloaded node is an overload itself.
-	maxOverloadedWait = 2 * maxBacklogAge
 )
 
 // drawBackoff returns the delay before the next attempt of a call, a dial or a request for routes.
@@ -138,7 +135,7 @@ func (l *Link) addToBacklog(call *Call) {
 // isBacklogClosed reports whether a new fail-fast call may no longer wait for a recovering shard.
 func (l *Link) isBacklogClosed(call *Call, budget *retryBudget) bool {
 	return call.IsFailFast && !call.isAmbiguous && !call.isBacklog && budget.cause == record.CauseShard &&
-		l.isNodeOverloaded && l.dispatcher.now-budget.refusingSince > maxOverloadedWait
+		l.isNodeOverloaded && l.dispatcher.now-budget.refusingSince > maxBacklogAge
 }
 
 // drainBacklog lowers what may wait, after the success of call. A backlog that has delayed it for long leaves no
@@ -146,7 +143,7 @@ func (l *Link) isBacklogClosed(call *Call, budget *retryBudget) bool {
 // turn for each time that the whole queue is served. See journal/saturated-failovers.md.
 func (l *Link) drainBacklog(call *Call) {
 	drainedCost := call.cost / backlogDrainDivisor
-	if l.isNodeOverloaded && l.dispatcher.now-call.submittedAt > maxOverloadedWait {
+	if l.isNodeOverloaded && l.dispatcher.now-call.submittedAt > maxBacklogAge {
 		drainedCost = backlogDrainDivisor * call.cost
 	}
 	l.backlogCost = max(l.backlogCost-drainedCost, 0)

@@ -23,7 +23,7 @@ func TestNodeWithSlowIterationsGetsBoundedBacklog(t *testing.T) {
 		m.SetTime(time.Duration(m.step) * stepDuration)
 	}
 	longest := time.Duration(results.maxStepCount) * stepDuration
-	if longest > maxOverloadedWait+time.Second {
+	if longest > 5*time.Second {
 		t.Errorf("three times the node's capacity gave %+v, so a call waited %v", results, longest)
 	}
 }
