@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
@@ -142,7 +143,7 @@ func (d *Dispatcher) countPendingWrite(call *Call) int {
 
 func (l *Link) hasOldRetries(call *Call) bool {
 	retries := l.findRetries(call)
-	return retries != nil && retries.cost > fixedWindowBytes &&
+	return retries != nil && retries.cost > wire.FullWindowBytes &&
 		l.dispatcher.now-retries.getFirstCall().submittedAt > maxBacklogAge
 }
 
@@ -221,7 +222,7 @@ func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBu
 	case refusal.Cause == record.CauseBucket:
 		toleratedCost += maxBucketBacklogCost
 	default:
-		toleratedCost += fixedWindowBytes
+		toleratedCost += wire.FullWindowBytes
 	}
 	return l.getWaitingCost() >= toleratedCost
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
@@ -182,7 +183,7 @@ func (l *Link) releaseRetries() {
 
 // isExpiring reports whether a call has waited for most of its time, and has less left than a node may queue it.
 func (call *Call) isExpiring(now time.Duration) bool {
-	return call.Deadline-now < min((now-call.submittedAt)/backoffDivisor, pingDelay)
+	return call.Deadline-now < min((now-call.submittedAt)/backoffDivisor, wire.MaxAdmissionDelay)
 }
 
 // refillAfterRetry takes the reply to a call that has been refused before.

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// fixedWindowBytes is how far a client runs ahead of the replies of a node that grants no credit.
-	fixedWindowBytes = 1 << 20
 	// A call ID has the attempt's number on its connection above the index of its slot.
 	slotIndexBits = 26
 	// A round trip beyond maxNetworkRoundTrip is attributed to queues.
@@ -230,6 +228,6 @@ func (l *Link) recordAnswer(answered attempt) {
 		l.answered = answered
 	}
 	if l.isLegacy {
-		l.creditLimit = l.answered.totalCost + fixedWindowBytes
+		l.creditLimit = l.answered.totalCost + wire.FullWindowBytes
 	}
 }

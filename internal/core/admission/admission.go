@@ -9,18 +9,19 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
 	// MaxDelay is the longest that a request waits for admission. It is also the age of an uncommitted
 	// entry beyond which its shard refuses all writes, which would otherwise all time out.
-	MaxDelay = time.Second
+	MaxDelay = wire.MaxAdmissionDelay
 	// TargetDelay is the wait for admission under a lasting overload.
 	TargetDelay = 100 * time.Millisecond
 
 	// RequestCost stands for a request's processor time. The rest of its cost is the bytes that the node
 	// sends for it. A write goes to two followers and the bucket.
-	RequestCost    = 1 << 10
+	RequestCost    = wire.CallCostBytes
 	writeCopyCount = 3
 	// An account's share of a reserve of memory is 1/reserveShareDivisor of what is left of it. Memory
 	// drains for seconds at a time, during which the account's usage decays.

@@ -16,7 +16,6 @@ import (
 const (
 	creditInterval      = 25 * time.Millisecond
 	overloadedPoolBytes = 128 << 10
-	maxShareBytes       = 1 << 20
 	// A node with small windows has idle moments although the overload lasts. So the pool only doubles in each
 	// poolGrowthInterval, up to 32 MiB. An overload undoes that poolShrinkFactor times as fast.
 	poolShrinkFactor   = 4
@@ -68,12 +67,12 @@ func (s *Session) maybeGrantCredit() {
 	t, now := s.table, s.table.config.GetNow()
 	factor := t.config.GetCreditFactor()
 	pool := t.pool.getSize()
-	share := min(pool/max(t.activeCount.getLarger(now), 1), maxShareBytes)
+	share := min(pool/max(t.activeCount.getLarger(now), 1), wire.FullWindowBytes)
 	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * factor)
 	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
 	limit := s.readCost + window
 	if limit > s.creditLimit+min(window/2, grantBytes) || limit < s.creditLimit-window {
-		s.creditLimit = wire.MarkCredit(limit, pool <= maxShareBytes)
+		s.creditLimit = wire.MarkCredit(limit, pool <= wire.FullWindowBytes)
 		s.sendNumber(wire.FrameCredit, uint64(s.creditLimit))
 	}
 	if s.creditLimit <= s.readCost {
@@ -106,7 +105,7 @@ func (t *Table) updatePool() {
 	isSaturated := t.config.IsSaturated != nil && t.config.IsSaturated()
 	p.slowLoopBytes = 0
 	if isSaturated {
-		p.slowLoopBytes = min(overloadedPoolBytes*int64((now-p.updatedAt)/creditInterval), maxShareBytes)
+		p.slowLoopBytes = min(overloadedPoolBytes*int64((now-p.updatedAt)/creditInterval), wire.FullWindowBytes)
 	}
 	// A loop with small batches may have no idle time either. But it spends that time on packets, and would serve
 	// larger batches about as fast, so less credit would only starve its clients.

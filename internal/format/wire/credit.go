@@ -1,16 +1,27 @@
 package wire
 
-import "github.com/wuhollow/qshard/internal/format/codec"
+import (
+	"time"
 
-// callCostBytes is the size that costs a node as much as the fixed work of a call.
-const callCostBytes = 1 << 10
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
+
+// Clients and nodes must agree on these.
+const (
+	// CallCostBytes stands for the processor time and the memory of a call, besides its payload.
+	CallCostBytes = 1 << 10
+	// FullWindowBytes is how far a client may run ahead of a node that keeps up, or that grants no credit.
+	FullWindowBytes = 1 << 20
+	// MaxAdmissionDelay is the longest that a node queues a request.
+	MaxAdmissionDelay = time.Second
+)
 
 // GetCreditCost returns the credit that a frame uses. Only writes and queries use any.
 func GetCreditCost(frameType FrameType, payloadBytes int) int64 {
 	if frameType != FrameWrite && frameType != FrameQuery {
 		return 0
 	}
-	return int64(payloadBytes + callCostBytes)
+	return int64(payloadBytes + CallCostBytes)
 }
 
 // AppendNumberFrame appends a frame whose payload is one u64: a FrameCredit, FrameMapVersion, FrameCancel or FramePing.
