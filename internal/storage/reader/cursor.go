@@ -10,7 +10,7 @@ import (
 
 // blockCursor visits the blocks of a layer that may hold keys within bounds. It reads only metadata.
 type blockCursor struct {
-	source    *Source
+	scan      *scan
 	layer     *layer
 	bounds    *row.Range
 	isReverse bool
@@ -29,8 +29,8 @@ type blockCursor struct {
 	allBlockIndexes row.Interval
 }
 
-func newBlockCursor(s *Source, l *layer, bounds *row.Range, isReverse bool) blockCursor {
-	c := blockCursor{source: s, layer: l, bounds: bounds, isReverse: isReverse}
+func newBlockCursor(s *scan, l *layer, bounds *row.Range) blockCursor {
+	c := blockCursor{scan: s, layer: l, bounds: bounds, isReverse: s.isReverse}
 	if l.account.IsConfined {
 		c.info, c.partition = l.info, l.partition
 		c.selectBlocks()
@@ -50,7 +50,7 @@ func (c *blockCursor) hasNext() (_ bool, err error) {
 			err = c.openPartition()
 		case !c.tableIndexes.IsEmpty():
 			c.info = c.tables[c.tableIndexes.TakeNext(c.isReverse)]
-			c.root, err = c.source.loadRoot(c.info, c.listUpcomingTables)
+			c.root, err = c.scan.source.loadRoot(c.info, c.listUpcomingTables)
 			if err == nil {
 				c.partitionIndexes = c.root.SearchRange(c.bounds)
 			}
@@ -61,20 +61,30 @@ func (c *blockCursor) hasNext() (_ bool, err error) {
 	return err == nil, err
 }
 
-// listUpcomingTables returns the tables after the current one that one round of blocks can reach. A round for
-// the metadata of each small table could take so long that a merge replaces them before every attempt ends.
-func (c *blockCursor) listUpcomingTables() (upcoming []*table.Info) {
-	indexes, precedingBytes := c.tableIndexes, c.info.SizeBytes()
-	for !indexes.IsEmpty() && precedingBytes < maxPlannedBytes && len(upcoming) < maxParallelGetCount-1 {
-		info := c.tables[indexes.TakeNext(c.isReverse)]
-		upcoming = append(upcoming, info)
-		precedingBytes += info.SizeBytes()
+// listUpcomingTables returns the other tables of all layers that one round of blocks can reach. A round for the
+// metadata of each small table could take so long that a merge replaces them before every attempt ends.
+func (c *blockCursor) listUpcomingTables() []*table.Info {
+	upcoming := c.appendReachableTables(nil, c.tables[c.tableIndexes.Start:c.tableIndexes.End], c.info.SizeBytes())
+	for index := range c.scan.layers {
+		if l := &c.scan.layers[index]; l != c.layer && !l.account.IsConfined {
+			upcoming = c.appendReachableTables(upcoming, l.run.FindTables(c.bounds), 0)
+		}
 	}
 	return upcoming
 }
 
+func (c *blockCursor) appendReachableTables(dst []*table.Info, run manifest.Run, precedingBytes int64) []*table.Info {
+	indexes, maxCount := row.Interval{End: len(run)}, len(dst)+maxParallelGetCount-1
+	for !indexes.IsEmpty() && precedingBytes < maxPlannedBytes && len(dst) < maxCount {
+		info := run[indexes.TakeNext(c.isReverse)]
+		dst = append(dst, info)
+		precedingBytes += info.SizeBytes()
+	}
+	return dst
+}
+
 func (c *blockCursor) openPartition() (err error) {
-	c.partition, err = c.source.loadPartition(c.info, c.root.GetLocation(c.partitionIndex))
+	c.partition, err = c.scan.source.loadPartition(c.info, c.root.GetLocation(c.partitionIndex))
 	if err == nil {
 		c.selectBlocks()
 	}

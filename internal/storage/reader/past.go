@@ -193,7 +193,7 @@ func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
 	inputs = append(inputs, row.IterateSlice(replaced, &rows.bounds))
 	for index := range layers {
 		inputs = append(inputs, &layerIterator{
-			scan: rows, cursor: newBlockCursor(w.source, &layers[index], &rows.bounds, false),
+			scan: rows, cursor: newBlockCursor(rows, &layers[index], &rows.bounds),
 		})
 	}
 	w.scan.rows = row.NewFullMerger(inputs)

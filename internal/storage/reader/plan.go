@@ -48,7 +48,7 @@ func isBefore(a, b *row.Key, isReverse bool) bool {
 func (p *plan) addBlocks(rest *row.Range) error {
 	layers := make([]plannedLayer, len(p.layers))
 	for index := range layers {
-		layers[index].cursor = newBlockCursor(p.source, &p.layers[index], rest, p.isReverse)
+		layers[index].cursor = newBlockCursor(p.scan, &p.layers[index], rest)
 		if err := layers[index].advance(); err != nil {
 			return err
 		}

@@ -340,10 +340,12 @@ func TestLongScanReadsAhead(t *testing.T) {
 
 func TestScanOfSmallTablesFetchesTheirMetadataTogether(t *testing.T) {
 	s := newShard(t, 1, 10, 512)
-	for key := range 200 {
-		s.write("alice", record.Operation{Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key)})
+	for run := range 5 {
+		for key := run; key < 500; key += 5 {
+			s.write("alice", record.Operation{Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key)})
+		}
+		s.checkpoint()
 	}
-	s.checkpoint()
 	for _, query := range []record.Query{{Kind: record.QueryExport}, {Kind: record.QueryRecords, Reverse: true}} {
 		query.Account, query.Collection, query.Limit = []byte("alice"), []byte("posts"), 1000
 		s.checkQuery(query)

@@ -43,8 +43,7 @@ func (c *scan) open(memtables []memtable.Account) row.Iterator {
 	}
 	iterators := make([]layerIterator, len(c.layers))
 	for index := range iterators {
-		iterators[index].scan, iterators[index].cursor = c,
-			newBlockCursor(c.source, &c.layers[index], &c.bounds, c.isReverse)
+		iterators[index].scan, iterators[index].cursor = c, newBlockCursor(c, &c.layers[index], &c.bounds)
 		inputs = append(inputs, &iterators[index])
 	}
 	return row.Merge(inputs, c.isReverse)
