@@ -97,7 +97,8 @@ func TestFailingReadBlocksNoOtherAndCanBeCancelled(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0, 1, 1, 2)
 	store := &failingStore{Store: f.store, key: getSlotKey(testStreamID, 0), hasFailed: make(chan struct{})}
-	stream, window := Stream{Client: bucket.Client{Store: store, Runtime: task.Goroutines{}}, ID: testStreamID}, &Window{}
+	stream := Stream{Client: bucket.Client{Store: store, Runtime: task.Goroutines{}}, ID: testStreamID}
+	window := &Window{}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	failing, result := &Request{Shards: []record.ShardID{0}, Window: window}, make(chan error)
@@ -120,7 +121,9 @@ func TestEntriesOutliveReusedBuffers(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0, 0, 0)
 	var buffers [][]byte
-	stream := Stream{Client: bucket.Client{Store: recordingStore{f.store, &buffers}, Runtime: &f.executor}, ID: testStreamID}
+	stream := Stream{
+		Client: bucket.Client{Store: recordingStore{f.store, &buffers}, Runtime: &f.executor}, ID: testStreamID,
+	}
 	contents, err := stream.Read(t.Context(), &Request{Shards: []record.ShardID{0}, Window: &Window{}})
 	if err != nil {
 		t.Fatal(err)
