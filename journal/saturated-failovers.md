@@ -2,17 +2,83 @@
 
 ## Problem
 
-Six nodes of 1 GiB with 4,096 shards share two cores, and each is killed and restarted once, 3 s apart. Outages exceeded P5's 15 s, and
-a node owned up to 1,768 shards, against a bound of 1,365. **The bound now holds. The outages still often exceed 15 s.**
+Six nodes of 1 GiB with 4,096 shards share two cores, and each is killed and restarted once, 3 s apart. The only running node of a feed is a replica
+of every shard, and takes over up to 1,365 of them seconds after its start. **Outages are shorter than they were, but exceeded P5's 15 s in 6 of 11 runs.**
 
 ```sh
 qshard-check run saturated-kills --nodes 6 --shards 4096 --memory-limit 1GiB --cache-limit 200MiB --rate 10000 --warm-up 30s
 ```
 
-The sequential clients add about 5,000 writes/s and their reads. A quarter to two fifths of the background's writes are refused, so the
-load is far beyond the two cores. The machine was shared, with a load average of 30 to 170, and equal builds differed by a factor of two.
+The command needs six cores, or it gives the nodes one. The sequential clients add about 5,000 writes/s and their reads. A quarter to two fifths of the
+background's writes are refused, so the load is far beyond the two cores. The machines were shared: before the first kill a request cost 61 to 90 µs,
+and equal builds differed by a factor of two. Only runs at the same time compare well.
 
-## Mechanisms
+## Results
+
+The longest outages are in seconds. The first two batches ran five clusters at once, on a machine whose host withheld 21% and 14% of their processor time.
+
+| Batch | `092f793`: background; sequential client | Now: background | Now: sequential client | Passed |
+|---|---|---|---|---|
+| First | 66.4; 37.0 | 13.7, 17.5, 16.1, 20.0 | 15.6, 16.7, 17.4, 16.0 | 0 of 4 |
+| Second | 22.6; 15.4 | 10.7, 10.0, 11.0, 8.5 | 13.3, 11.5, 11.3, 10.9 | 4 of 4 |
+| On a shared machine | 11.0; 11.7, an hour earlier | 14.6, 14.6, 7.9 | 15.7, 16.1, 11.3 | 1 of 3 |
+
+With 10,000 writes/s alone, after 35 s at 25,000, the longest outages were 15.8, 11.3, 18.8 and 5.2 s. Beside the last two, `092f793` had 33.2 and 5.2 s.
+
+## Where the time went
+
+Each node logged its recoveries by phase every second, and the client its queues.
+
+| Step | Time | Cause |
+|---|---|---|
+| Detection and the map | 0.5 s | |
+| Fetches from peers | 6 s | The loop had 10 to 20 iterations a second. A round trip moved 32 logs of 40 KB. |
+| Passes over streams | 2 to 4.5 s | Dependent GETs of 50 to 500 ms, and then most of three streams through a window of 16 MiB |
+| The first commit | Up to 4 s | A thousand short logs were resent to a new follower in turns, and new entries queued among them. |
+| The client's backlog | 4 to 10 s | It grew to 55 MB, while the node answered as little as 0.3 MB/s of it. |
+
+Wrong guess: that loading the logs takes the processor time. Most limits were amounts for one iteration or round trip, which assumed a millisecond.
+The profile is flat. The loops get 38 to 48% of the two cores, GETs 6 to 9%, and clearing pages 7 to 21%. Handling requests takes 7%, and indexing 4 to 7%.
+
+## Changes
+
+Each row adds to those before. The figures are the longest takeover, until its first commit, of single runs.
+
+| Change | Effect |
+|---|---|
+| None | Over 5.7 s |
+| Fetches are bounded by their expected bytes, 4 MiB, and one long log gets 2 MiB in a reply | Over 4.5 s: the link was now the limit |
+| Manifests that nothing awaits are paced | None measurable |
+| A peer's receive buffer holds 2 MiB. The kernel had often tuned it to 0.5 MB | 2.2 s, but 8.3 s on a busier machine |
+| A header of 1,365 shards takes one GET; TLS writes more than 256 KiB in an iteration | Not measured apart |
+| `TCP_NOTSENT_LOWAT` is 2 MiB for peers. `b96c956` had lowered it for them too | About 20 instead of 10 MB/s from a peer |
+| An iteration stops reading after 100 ms, and indexes at most 10,000 entries | The larger buffers had let one last 0.6 s, and its node was marked down |
+| The window of fetches is 16 MiB | 5.3 and 6.8 s, beside 7.7 and 7.4 with 8 MiB |
+| New entries precede resent logs, whose shards hedge at once. Of two new followers, one skips to the durable point | 3.1, 5.8 and 3.4 s |
+| A busy client gets the input that quiet ones leave, instead of an equal share | Not measured apart |
+| The pool of credit grows with the iteration's length | Windows of 0.4 to 2 MB in a backlog, where they had fallen to 80 KB |
+| A client sheds although the node is silent for over 100 ms | In the client's model, a longest wait under 5 s instead of 12.3 |
+| A failover's backlog on an overloaded node drains first after 2 s, not 4 | The longest wait was 8.1 s, beside 12.7. Refusals begin sooner. |
+
+| Not kept | Result |
+|---|---|
+| `--batch-delay 2ms` | Outages of 13.5 and 12.7 s, beside 11.0 and 11.7 |
+| Every new follower on a full link skips to the durable point (`67b8d2a`) | Takeovers of 8.7 and 9.5 s. Backfill moved 8 MB/s instead of 40, so the next ones read the bucket. |
+| Twice the window for streams | 2.9 and 5.6 s, beside 3.1 and 5.8 |
+
+## What remains
+
+- A takeover still takes 3 to 7 s, and up to 10 s on a starved machine. It is longest if its source is killed during the fetches.
+- The backlog then takes about as long again. A sequential client adds timeouts of 2 s, and steps whose conditions fail by design.
+- **Shards return more slowly than before:** the cluster was ready 76 to 116 s after the first kill, against 54 s, and one run of the first batch timed out there.
+  Backfill moves 128 KiB from each owner in a round trip, which closed about 40 gaps a second. Which change slowed it is not established.
+- Not tried: a backfill window that follows the round trip, fewer new requests while any node recovers, and serving unconditional writes before the old log has arrived.
+
+## Earlier work
+
+A node had owned up to 1,768 shards, against a bound of 1,365. These changes precede `092f793`.
+
+### Mechanisms
 
 | Mechanism | Change | Gain by itself |
 |---|---|---|
@@ -25,7 +91,7 @@ load is far beyond the two cores. The machine was shared, with a load average of
 
 Wrong guesses: no sampled node refused a write for memory, and the logs that were read showed no false failover or eviction.
 
-## Results
+### Results
 
 Each build adds to the one before, and has the other changes of its time.
 
@@ -39,20 +105,13 @@ Each build adds to the one before, and has the other changes of its time.
 
 At 15,000 writes/s the third build had 24.9 s and 16.2 s.
 
-## Not kept
+### Not kept
 
 | Attempt | Result |
 |---|---|
 | Spread takeovers over idle nodes whatever their feed (`0a78980`) | 14.7, 27.1 and 38.6 s, with up to 59 maps instead of 38 |
 | Probe without a limit for a second after an acknowledged write (`b87e6bc`) | 20.5 to 27.8 s in five runs |
 | Give a backlog every other turn in the client | 13.0 s instead of 13.1 in the model |
-
-## What remains
-
-The only running node of a feed is a replica of every shard. Seconds after its start it also takes over up to 1,365 shards, with a third
-to a half of a core, and needs about 10 to 15 s for their logs. The profile is flat. The client's backlog then drains, and new fail-fast
-calls are refused meanwhile. Two things were not tried: lower credit on all nodes while any recovers, and serving unconditional writes before
-the old part of a log has arrived.
 
 Later runs on a less busy machine, with the longest outage of the background and of a sequential client, in seconds. None of these changes is kept.
 
