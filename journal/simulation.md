@@ -141,6 +141,10 @@ A later change gave seed 1000000200 another path, on which it broke P5. A recove
 assumed whenever the memtables were over theirs. But this node owned no shard: request IDs and the index that it had prepared for the same takeover held the 30,000 bytes, so the recovery waited
 for memory that only it could free. It now waits only while an owned shard has memtables (`TestRecoveryAwaitsNoMemoryThatOnlyStandbysHold`).
 
+Seeds 4,100,001 to 4,160,000 and 1,004,100,001 to 1,004,120,000 then ran, in batches at commits from `1dcc41e` to `ef40e81`. Only 1004118409 failed, like 3057038: my first fix had
+joined the tables of one run, and this shard had 25 runs. The round now covers all runs, and that batch passes. The seed's exports still take up to 11 rounds, probably because its disk
+cache of 50,000 bytes evicts blocks that the scan had counted as local. I did not confirm that. A read still starts again whenever a merge deletes one of its tables.
+
 ## Cost of a seed
 
 The aim was a third of 85 ms, so that a million seeds would fit beside other work. It was missed. On a quiet core of an AMD EPYC a seed
