@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"regexp"
+
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wuhollow/qshard/client"
@@ -24,6 +26,12 @@ type operationBody struct {
 }
 
 type operationList []client.Operation
+
+var conditionPattern = regexp.MustCompile(`"if_[a-z_]+"\s*:\s*["t]`)
+
+// hasCondition scans any prefix of a batchBody, which takes no memory. It misses a member name with escapes,
+// which only selects the wrong budget.
+func hasCondition(prefix []byte) bool { return conditionPattern.Match(prefix) }
 
 func parseBatch(body []byte) (client.Write, error) {
 	var batch batchBody

@@ -42,12 +42,11 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	}
 	if len(head) <= smallBodyBytes {
 		// Only a complete body takes a share, so slow uploads cannot exhaust this budget.
-		if !s.smallBodyBudget.TryAcquire(int64(len(head))) &&
-			s.smallBodyBudget.Acquire(x.startTimeout(), int64(len(head))) != nil {
-			return x.newRefusal(record.CodeBufferFull,
-				"other requests hold this node's %d bytes for small request bodies", s.smallBodyBudget.size)
+		share := bodyShare{source: &s.smallBodyBudget}
+		defer share.release()
+		if err := share.acquire(x, int64(len(head)), head); err != nil {
+			return err
 		}
-		defer s.smallBodyBudget.Release(int64(len(head)))
 		return consume(head)
 	}
 
@@ -55,11 +54,11 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if declaredBytes < 0 {
 		reservedBytes = maxBytes
 	}
-	if s.bodyBudget.Acquire(x.startTimeout(), reservedBytes) != nil {
-		return x.newRefusal(record.CodeBufferFull, "other large requests hold this node's %d bytes for request bodies",
-			s.bodyBudget.size)
+	share := bodyShare{source: &s.bodyBudget}
+	defer share.release()
+	if err := share.acquire(x, reservedBytes, head); err != nil {
+		return err
 	}
-	defer s.bodyBudget.Release(reservedBytes)
 	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))
 	if _, err := body.ReadFrom(io.LimitReader(x.request.Body, maxBytes+1-int64(len(head)))); err != nil {
 		return newBodyError(err)
@@ -67,7 +66,66 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if int64(body.Len()) > maxBytes {
 		return record.Errorf(record.CodeTooLarge, "the body has more than %d bytes, which is the limit", maxBytes)
 	}
+	if err := share.chargeLateLookup(x, body.Bytes()); err != nil {
+		return err
+	}
 	return consume(body.Bytes())
+}
+
+// bodyShare is what a request holds of a bodyBudget.
+type bodyShare struct {
+	source                 *bodyBudget
+	sizeBytes, lookupBytes int64
+}
+
+// acquire waits for sizeBytes, for a body that starts with head. The caller calls release even after an error.
+func (b *bodyShare) acquire(x *exchange, sizeBytes int64, head []byte) (err error) {
+	if x.mayNeedBucket != nil && x.mayNeedBucket(head) {
+		b.lookupBytes, err = b.source.lookupBudget.acquireBytes(x, sizeBytes, "reads and conditional writes")
+		if err != nil {
+			return err
+		}
+	}
+	b.sizeBytes, err = b.source.acquireBytes(x, sizeBytes, "requests")
+	return err
+}
+
+// chargeLateLookup covers a condition that follows the head. It cannot wait, because it holds what plain writes need.
+func (b *bodyShare) chargeLateLookup(x *exchange, body []byte) error {
+	if b.lookupBytes > 0 || x.mayNeedBucket == nil || !x.mayNeedBucket(body) {
+		return nil
+	}
+	lookups := b.source.lookupBudget
+	sizeBytes := min(b.sizeBytes, lookups.size)
+	if !lookups.TryAcquire(sizeBytes) {
+		return lookups.refuseBody(x, "reads and conditional writes")
+	}
+	b.lookupBytes = sizeBytes
+	return nil
+}
+
+func (b *bodyShare) release() {
+	b.source.Release(b.sizeBytes)
+	if b.lookupBytes > 0 {
+		b.source.lookupBudget.Release(b.lookupBytes)
+	}
+}
+
+// acquireBytes waits for sizeBytes, or for all of a smaller budget. holders is the plural of its requests.
+func (b budget) acquireBytes(x *exchange, sizeBytes int64, holders string) (acquiredBytes int64, _ error) {
+	sizeBytes = min(sizeBytes, b.size)
+	if b.TryAcquire(sizeBytes) {
+		return sizeBytes, nil
+	}
+	if err := b.Acquire(x.startTimeout(), sizeBytes); err != nil {
+		return 0, b.refuseBody(x, holders)
+	}
+	return sizeBytes, nil
+}
+
+func (b budget) refuseBody(x *exchange, holders string) error {
+	return x.newRefusal(record.CodeBufferFull,
+		"other %s hold this node's %d bytes for their bodies of this size", holders, b.size)
 }
 
 // withoutBody wraps a mutation that takes no body, where a condition or dry_run would go unnoticed.

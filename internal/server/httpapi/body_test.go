@@ -1,16 +1,19 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
 func formatPuts(count int, escapedValue string) string {
@@ -110,4 +113,49 @@ func TestSmallNodeLimitsBatchBodyButTakesLargestWrite(t *testing.T) {
 		encodeBatch("value_base64", base64.StdEncoding.EncodeToString(make([]byte, 1<<20)))).expectOK()
 	e.send(http.MethodPost, batchPath, encodeBatch("value", strings.Repeat(`\u0000`, 1<<19))).expectError(
 		http.StatusRequestEntityTooLarge, "too_large")
+}
+
+func TestRequestsThatWaitForBucketDelayNoPlainWrite(t *testing.T) {
+	const put = `{"operations":[{"op":"put","collection":"c","key":"k",`
+	for name, request := range map[string]struct{ method, path, header, bodyFormat string }{
+		"If-None-Match":  {http.MethodPut, recordPath, "If-None-Match: *", "%s"},
+		"earlyCondition": {http.MethodPost, batchPath, "Accept: */*", put + `"if_absent":true,"value":"%s"}]}`},
+		"lateCondition": {
+			http.MethodPost, batchPath, "Accept: */*",
+			put + `"value":"%s","if_revision" : "` + scriptedRevision.String() + `"}]}`,
+		},
+		"reads": {http.MethodPost, "/v1/reads", "Accept: */*", `{"reads":[%s{"account":"a","collection":"c"}]}`},
+	} {
+		for _, sizeBytes := range []int{smallBodyBytes / 2, 8 * smallBodyBytes} {
+			t.Run(fmt.Sprint(name, "/", sizeBytes), func(t *testing.T) {
+				e, node, s := startScripted(t, func(c *Config) { c.MemoryLimitBytes = 96 << 20 })
+				var heldCount atomic.Int64
+				node.SetHandler(func(received *wiretest.Request) {
+					if bytes.Contains(received.Body, []byte("plain")) {
+						received.Acknowledge(scriptedRevision)
+					} else {
+						heldCount.Add(1)
+					}
+				})
+				budgetBytes := s.bodyBudget.size
+				if sizeBytes < smallBodyBytes {
+					budgetBytes = s.smallBodyBudget.size
+				}
+				body := fmt.Sprintf(request.bodyFormat, strings.Repeat(" ", sizeBytes))
+				head := e.formatHead(request.method, request.path+"?timeout=1m",
+					request.header, fmt.Sprint("Content-Length: ", len(body)))
+				fittingCount := budgetBytes / int64(len(body))
+				for range fittingCount + 2 {
+					e.open(head + body)
+				}
+				// Each write is larger than any room that the other requests can leave in a full budget.
+				for count := 0; count < 20 && !t.Failed(); count++ {
+					e.send(http.MethodPut, recordPath+"?timeout=20s", "plain"+body).expectOK()
+				}
+				if heldCount.Load() == 0 {
+					t.Error("no waiting request has reached the node")
+				}
+			})
+		}
+	}
 }

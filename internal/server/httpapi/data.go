@@ -14,6 +14,9 @@ import (
 const recordOverheadBytes = 64
 
 func (s *server) putRecord(x *exchange) error {
+	if header := x.request.Header; header["If-Match"] != nil || header["If-None-Match"] != nil {
+		x.mayNeedBucket = func([]byte) bool { return true }
+	}
 	return s.consumeBody(x, record.MaxValueBytes, func(value []byte) error {
 		return s.writeRecord(x, client.Operation{Value: value})
 	})
@@ -46,6 +49,7 @@ func (s *server) applyBatch(x *exchange) error {
 	if headers.ifAbsent || headers.ifRevision != "" {
 		return newInvalidArgumentError("a batch takes its conditions in the body, not in If-Match or If-None-Match")
 	}
+	x.mayNeedBucket = hasCondition
 	return s.consumeBody(x, min(maxBatchBodyBytes, s.bodyBudget.size), func(body []byte) error {
 		write, err := parseBatch(body)
 		if err != nil {

@@ -35,13 +35,22 @@ type budget struct {
 
 func newBudget(size int64) budget { return budget{semaphore.NewWeighted(size), size} }
 
+// bodyBudget counts request bodies. Those of requests that can wait for the bucket also count in lookupBudget,
+// which leaves half to plain writes.
+type bodyBudget struct {
+	budget
+	lookupBudget budget
+}
+
+func newBodyBudget(size int64) bodyBudget { return bodyBudget{newBudget(size), newBudget(size / 2)} }
+
 // limits bound the memory of requests. Each kind has its own budget, so that slow clients of one
 // kind leave the others working.
 type limits struct {
 	connectionLimit int64
-	smallBodyBudget budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
-	bodyBudget, resultBudget budget
+	smallBodyBudget, bodyBudget bodyBudget
+	resultBudget                budget
 	// readAheadBudget counts results that wait for their turn in a reply. Nothing waits for it.
 	readAheadBudget budget
 	// exportSlots is a budget in pages. The other slots bound the lists being built, whose replies then
@@ -56,8 +65,8 @@ func newLimits(memoryBytes int64) limits {
 	pageCount := max(budgetBytes/record.MaxPageBytes, 1)
 	return limits{
 		connectionLimit:  min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
-		smallBodyBudget:  newBudget(memoryBytes / smallBodyDivisor),
-		bodyBudget:       newBudget(max(budgetBytes, wire.MaxPayloadBytes)),
+		smallBodyBudget:  newBodyBudget(memoryBytes / smallBodyDivisor),
+		bodyBudget:       newBodyBudget(max(budgetBytes, wire.MaxPayloadBytes)),
 		resultBudget:     newBudget(max(budgetBytes, record.MaxPageBytes)),
 		readAheadBudget:  newBudget(budgetBytes),
 		exportSlots:      newBudget(pageCount),

@@ -45,7 +45,7 @@ func (list *readList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 }
 
 func (s *server) readMany(x *exchange) error {
-	x.isRead = true
+	x.isRead, x.mayNeedBucket = true, func([]byte) bool { return true }
 	return s.consumeBody(x, maxReadsBodyBytes, func(text []byte) error {
 		var body readsBody
 		if err := decodeBody(text, &body); err != nil {

@@ -30,6 +30,8 @@ type exchange struct {
 	// startTime is zero unless this is a data request, whose calls report to timing.
 	startTime time.Time
 	timing    client.TimingRecorder
+	// mayNeedBucket, unless nil, tells consumeBody from a prefix of the body whether the request reads records.
+	mayNeedBucket func(prefix []byte) bool
 }
 
 func (x *exchange) getContext() context.Context {
