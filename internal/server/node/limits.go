@@ -48,13 +48,18 @@ type reservations struct {
 	garbageBytes int64
 }
 
-func divideHeap(heapBytes, httpBytes int64) reservations {
+// divideHeap enlarges the other logs for bufferBytes, at the proportional expense of all other data, until the
+// memtables would no longer fit the buffer.
+func divideHeap(heapBytes, httpBytes, bufferBytes int64) reservations {
+	const restPercent = 100 - followerLogPercent
 	shareBytes := (heapBytes - httpBytes) / clientDivisor
 	r := reservations{httpBytes: httpBytes, connectionBytes: shareBytes, requestBytes: 2 * shareBytes}
 	dataBytes := heapBytes - r.httpBytes - r.connectionBytes - r.requestBytes
-	r.memtableBytes = dataBytes / 100 * memtablePercent
-	r.followerLogBytes = dataBytes / 100 * followerLogPercent
-	r.cacheBytes = dataBytes / 100 * cachePercent
+	maxBufferBytes := dataBytes / (restPercent + 3*memtablePercent) * memtablePercent
+	// The other logs must fit the unflushed entries that a node holds as both followers and as a witness.
+	r.followerLogBytes = max(dataBytes/100*followerLogPercent, 3*min(bufferBytes, maxBufferBytes))
+	percentBytes := (dataBytes - r.followerLogBytes) / restPercent
+	r.memtableBytes, r.cacheBytes = percentBytes*memtablePercent, percentBytes*cachePercent
 	r.tableBufferBytes = storage.GetBufferReservation(r.memtableBytes)
 	r.garbageBytes = dataBytes - r.memtableBytes - r.followerLogBytes - r.cacheBytes - r.tableBufferBytes
 	return r
@@ -77,9 +82,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 			totalBytes, minMemoryLimitBytes)
 	}
 	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * runtimePercent
-	r := divideHeap(runtimeBytes-fixedBytes, httpapi.GetMemoryBytes(totalBytes))
-
-	// The other logs must fit the unflushed entries that a node holds as both followers and as a witness.
+	r := divideHeap(runtimeBytes-fixedBytes, httpapi.GetMemoryBytes(totalBytes), config.BufferLimitBytes)
 	maxBufferBytes := r.followerLogBytes / 3
 	bufferBytes := cmp.Or(config.BufferLimitBytes, maxBufferBytes)
 	if bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes {

@@ -22,6 +22,17 @@ func TestLimitsSumToMemoryLimitAtEverySize(t *testing.T) {
 	}
 }
 
+// The second version accepted up to 12% of its heap.
+func TestBufferLimitOfSecondVersionIsNotLowered(t *testing.T) {
+	for totalBytes := int64(256 << 20); totalBytes < 1<<40; totalBytes += totalBytes / 10 {
+		expectedBytes := ((totalBytes-40<<20)/100*94 - 16<<20) / 100 * 12
+		budget, err := divideMemory(&Config{MemoryLimitBytes: totalBytes, BufferLimitBytes: expectedBytes})
+		if err != nil || budget.limits.BufferBytes != expectedBytes {
+			t.Errorf("the budget is %+v with error %v, expected a buffer of %d bytes", budget, err, expectedBytes)
+		}
+	}
+}
+
 // checkMemoryBudget sums the limits that the node's parts are given, and not their reservations.
 func checkMemoryBudget(t *testing.T, config *Config) {
 	budget, err := divideMemory(config)
@@ -38,7 +49,7 @@ func checkMemoryBudget(t *testing.T, config *Config) {
 		t.Fatalf("budget %+v exceeds its limit", budget)
 	case liveBytes+budget.garbageBytes != budget.runtimeBytes:
 		t.Fatalf("budget %+v has limits that sum to %d", budget, liveBytes)
-	case budget.garbageBytes < budget.memtableBytes/4:
+	case budget.garbageBytes < max(budget.memtableBytes/4, (budget.memtableBytes+limits.FollowerLogBytes)/14):
 		t.Fatalf("budget %+v has no room for garbage", budget)
 	case limits.BufferBytes > budget.memtableBytes || 3*limits.BufferBytes > limits.FollowerLogBytes:
 		t.Fatalf("budget %+v has no room for a full buffer", budget)
