@@ -120,6 +120,15 @@ func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
 	if stored := s.findChunked(p.extent); stored != nil && t.parse(*p, stored, value) == nil {
 		return value, nil
 	}
+	if p.StoredBytes > maxLoopBytes && !s.hasSiblings && s.cache.HasOnDisk(p.info, p.Location) {
+		// Any number of reads could otherwise hold such a part while they wait for a processor. Siblings would
+		// refuse each other in every attempt.
+		var loadingBytes int64
+		if err := s.reserve(&loadingBytes, int64(p.StoredBytes), s.pool.limits.MemoryBytes); err != nil {
+			return nil, err
+		}
+		defer s.release(&loadingBytes)
+	}
 	stored, err := s.readDisk(p)
 	if stored == nil || err != nil {
 		return nil, err

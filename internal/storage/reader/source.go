@@ -45,6 +45,8 @@ type Source struct {
 	isClientRead, hasProcessor                            bool
 	cold                                                  coldCharge
 
+	// hasSiblings marks the Sources of RunParallel.
+	hasSiblings                bool
 	hasUsedDisk, hasUsedBucket bool
 }
 
@@ -77,7 +79,7 @@ func (s *Source) RunParallel(count int, read func(source *Source, index int) err
 	sources := make([]Source, count)
 	err := s.wait(func() error {
 		return s.client.Runtime.RunParallel(s.ctx, count, count, func(ctx context.Context, index int) error {
-			sources[index] = Source{cache: s.cache, ctx: ctx, client: s.client, pool: s.pool}
+			sources[index] = Source{cache: s.cache, ctx: ctx, client: s.client, pool: s.pool, hasSiblings: true}
 			defer sources[index].Close()
 			return sources[index].Run(func(source *Source) error { return read(source, index) })
 		})
