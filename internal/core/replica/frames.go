@@ -34,7 +34,11 @@ func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []
 	if header.Epoch != s.config.Epoch {
 		return nil
 	}
-	return h.dispatchFrame(s, from, frameType, &d)
+	err := h.dispatchFrame(s, from, frameType, &d)
+	// These entries alias payload, and would keep a large frame's buffer alive.
+	clear(h.entryBuffer)
+	h.entryBuffer = h.entryBuffer[:0]
+	return err
 }
 
 func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType, d *codec.Decoder) error {

@@ -85,9 +85,20 @@ func (c *Connection) Buffer() []byte {
 // takeFreeBuffer returns an empty send buffer, which may be nil.
 func (l *Loop) takeFreeBuffer() (buffer []byte) {
 	if lastIndex := len(l.freeBuffers) - 1; lastIndex >= 0 {
-		buffer, l.freeBuffers = l.freeBuffers[lastIndex], l.freeBuffers[:lastIndex]
+		buffer = l.freeBuffers[lastIndex]
+		l.freeBuffers = slices.Delete(l.freeBuffers, lastIndex, lastIndex+1)
+		l.freeBufferBytes -= cap(buffer)
 	}
 	return buffer
+}
+
+// recycleBuffer keeps a written buffer if the free ones then have at most a quarter of the clients' memory.
+func (l *Loop) recycleBuffer(buffer []byte) {
+	hasRoom := len(l.freeBuffers) < maxFreeBufferCount && l.freeBufferBytes+cap(buffer) <= l.maxClientBacklogBytes/4
+	if buffer != nil && cap(buffer) <= maxFreeBufferBytes && hasRoom {
+		l.freeBuffers = append(l.freeBuffers, buffer[:0])
+		l.freeBufferBytes += cap(buffer)
+	}
 }
 
 // Commit implements wire.Sender.
@@ -212,9 +223,7 @@ func (c *Connection) writeOutput() (canWriteMore bool) {
 	c.writtenBytes, c.progressAt = c.writtenBytes+count, c.loop.now
 	switch unwritten := c.output[c.writtenBytes:]; {
 	case len(unwritten) == 0:
-		if c.output != nil && cap(c.output) <= maxFreeBufferBytes && len(c.loop.freeBuffers) < maxFreeBufferCount {
-			c.loop.freeBuffers = append(c.loop.freeBuffers, c.output[:0])
-		}
+		c.loop.recycleBuffer(c.output)
 		c.output, c.writtenBytes = c.postponed.popBatch(), 0
 		return c.output != nil && c.socket.countUnwritten() == 0
 	case len(unwritten) <= c.writtenBytes:

@@ -50,6 +50,7 @@ type Loop struct {
 	// unwritten output or an incomplete frame.
 	dirty, holding        []*Connection
 	freeBuffers           [][]byte
+	freeBufferBytes       int
 	maxClientBacklogBytes int
 	readBuffer            []byte
 	cipherBuffer          []byte
