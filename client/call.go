@@ -85,7 +85,8 @@ func (c *Client) deliverResult(k *call) {
 		if k.err == nil && k.reserve != nil && !k.reserve(len(k.Body)) {
 			k.Body, k.err = nil, newDroppedReplyError()
 		}
-		if !k.IsShared {
+		// A longer body has its buffer to itself; see keepPartialFrame.
+		if !k.IsShared && len(k.Body) <= maxBufferBytes {
 			k.Body = bytes.Clone(k.Body)
 		}
 		k.finished <- struct{}{}

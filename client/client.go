@@ -26,6 +26,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -49,6 +51,10 @@ type Options struct {
 	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and separately
 	// of those that it has refused. Each counts as 1 KiB more than its size. A call beyond it fails at once.
 	MaxPendingBytes int
+	// MaxReceiveBytes, unless 0, bounds the incomplete replies over 256 KiB of all nodes, but admits at least one.
+	// Other connections with such a reply wait for their turn. Without it, each node's reply can take 4 MiB or more.
+	// It excludes ManualPolling.
+	MaxReceiveBytes int
 	// ManualPolling leaves all reading and writing of established connections to the application's
 	// calls of Flush and Receive. No call completes without them. An event loop with a Client of its
 	// own spends less than half the CPU on a write, since no call moves between threads; see
@@ -72,6 +78,9 @@ type Client struct {
 	failures    failureCounter
 	// writtenByUs is the last time that checkFirstWrite has accepted, or 0.
 	writtenByUs atomic.Int64
+
+	// receiveBudget has Options.MaxReceiveBytes.
+	receiveBudget *semaphore.Weighted
 
 	// lifetime ends at Close, which then waits for goroutines.
 	lifetime   context.Context
@@ -99,6 +108,10 @@ func New(options Options) (*Client, error) {
 		return nil, record.Errorf(record.CodeInvalidArgument, "Options.MaxPendingBytes is %d, expected 0 or more",
 			options.MaxPendingBytes)
 	}
+	if options.MaxReceiveBytes < 0 || options.MaxReceiveBytes > 0 && options.ManualPolling {
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"Options.MaxReceiveBytes is %d, expected 0, or more without Options.ManualPolling", options.MaxReceiveBytes)
+	}
 	if options.Token != "" && options.TLS == nil {
 		return nil, record.Errorf(record.CodeInvalidArgument,
 			"Options.Token is set without Options.TLS, and would be sent in plaintext")
@@ -112,6 +125,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, origin: time.Now(), timer: time.NewTimer(dispatch.Never)}
 	c.dialContext, c.dispatcher, c.failures.changed = new(net.Dialer).DialContext, c.newDispatcher(), newSignal()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.receiveBudget = semaphore.NewWeighted(int64(options.MaxReceiveBytes))
 	c.routes.Store(&routeTable{replaced: make(chan struct{})})
 	c.goroutines.Go(c.runTimer)
 	c.goroutines.Go(c.runFailureReporter)

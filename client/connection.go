@@ -3,18 +3,20 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const (
 	// A batch over maxDirectWriteBytes is worth waking the connection's goroutine, so that its caller can go on.
 	maxDirectWriteBytes = 32 << 10
-	// A receive buffer doubles from minBufferBytes whenever a read fills it. No buffer over maxBufferBytes is kept.
+	// A receive buffer doubles from minBufferBytes whenever a read fills it, up to maxBufferBytes.
 	minBufferBytes = 4 << 10
-	maxBufferBytes = 256 << 10
+	maxBufferBytes = dispatch.MaxIdleBufferBytes
 )
 
 // connection is a socket, or TLS over it, after the handshake.
@@ -33,6 +35,8 @@ type connection struct {
 
 	// received is an incomplete frame, in receiveBuffer unless it is longer than that.
 	received, receiveBuffer []byte
+	// endReceiveTurn is nil unless that frame is over maxBufferBytes.
+	endReceiveTurn func()
 
 	// pollMutex makes Flush and Receive take turns. It keeps the socket from being closed, and its descriptor
 	// reused, during their system calls.
@@ -71,10 +75,12 @@ func (c *connection) takeBatch(isForced bool) (isTaken bool) {
 		return false
 	}
 	batch := c.link.TakeOutput(c.batch, isForced)
-	if batch != nil {
-		c.batch = batch
+	if batch == nil {
+		c.batch = dispatch.DropLargeBuffer(c.batch)
+		return false
 	}
-	return batch != nil
+	c.batch = batch
+	return true
 }
 
 func (c *connection) takeNextBatch(isForced bool) (isTaken bool) {
@@ -88,11 +94,15 @@ func (c *connection) writeBatch() (err error) {
 	if len(c.batch) > 0 {
 		_, err = c.Write(c.batch)
 	}
+	c.resetBatch()
+	return err
+}
+
+func (c *connection) resetBatch() {
 	if cap(c.batch) > max(maxBufferBytes, 4*len(c.batch)) {
 		c.batch = nil
 	}
 	c.batch = c.batch[:0]
-	return err
 }
 
 // writeDirectly writes one small batch on a caller's goroutine, and leaves any more to the connection's.
@@ -111,12 +121,16 @@ func (c *connection) writeDirectly() {
 
 func (c *connection) writeUntilIdle() error {
 	for isTaken := true; isTaken; isTaken = c.takeNextBatch(false) {
-		if err := c.writeBatch(); err != nil {
-			return err
+		// The socket copies what the kernel does not take, so it gets a large batch in parts.
+		for part := range slices.Chunk(c.batch, maxBufferBytes) {
+			if _, err := c.Write(part); err != nil {
+				return err
+			}
+			if err := c.socket.drainBacklog(); err != nil {
+				return err
+			}
 		}
-		if err := c.socket.drainBacklog(); err != nil {
-			return err
-		}
+		c.resetBatch()
 	}
 	return nil
 }
@@ -142,7 +156,8 @@ func (c *connection) receive() (isFull bool, _ error) {
 	return isFull, readErr
 }
 
-// keepPartialFrame retains the unparsed end of received, with room for its whole frame.
+// keepPartialFrame retains the unparsed end of received, with room for its whole frame. A frame over
+// maxBufferBytes gets a buffer that is never reused.
 func (c *connection) keepPartialFrame(rest []byte, shouldGrow bool) {
 	if shouldGrow && cap(c.receiveBuffer) < maxBufferBytes {
 		c.receiveBuffer = make([]byte, 0, max(2*cap(c.receiveBuffer), minBufferBytes))
@@ -152,10 +167,20 @@ func (c *connection) keepPartialFrame(rest []byte, shouldGrow bool) {
 		_, payloadBytes, _ := wire.ParseHeader(rest, wire.MaxPayloadBytes) // HandleInput has accepted this header.
 		frameBytes = wire.HeaderBytes + payloadBytes
 	}
-	switch {
-	case frameBytes <= cap(c.receiveBuffer):
-		c.received = append(c.receiveBuffer, rest...)
-	case frameBytes != cap(c.received) || len(rest) != len(c.received):
-		c.received = append(make([]byte, 0, frameBytes), rest...)
+	isOversized := frameBytes > cap(c.receiveBuffer)
+	if isOversized && frameBytes == cap(c.received) && len(rest) == len(c.received) {
+		return
 	}
+	if c.endReceiveTurn != nil {
+		c.endReceiveTurn()
+		c.endReceiveTurn = nil
+	}
+	if frameBytes > maxBufferBytes {
+		c.endReceiveTurn = c.link.client.waitForReceiveTurn(frameBytes)
+	}
+	buffer := c.receiveBuffer
+	if isOversized {
+		buffer = make([]byte, 0, frameBytes)
+	}
+	c.received = append(buffer, rest...)
 }

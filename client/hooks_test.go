@@ -13,3 +13,15 @@ func (c *Client) SetDialer(dial func(ctx context.Context, network, address strin
 
 // EmptyCallPool keeps a call's channel from entering or leaving a synctest bubble.
 func EmptyCallPool() { callPool = sync.Pool{New: callPool.New} }
+
+// SumBatchCapacities requires that no connection is being written.
+func (c *Client) SumBatchCapacities() (sizeBytes int) {
+	c.lock()
+	defer c.unlock()
+	for _, state := range c.dispatcher.ListLinks() {
+		if established := c.getLink(state).connection.Load(); established != nil {
+			sizeBytes += cap(established.batch)
+		}
+	}
+	return sizeBytes
+}

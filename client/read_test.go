@@ -27,6 +27,8 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		{Endpoints: []string{"https://localhost:1"}},
 		{Endpoints: []string{"http://localhost:1"}, TLS: &tls.Config{}},
 		{Endpoints: []string{"localhost:1"}, MaxPendingBytes: -1},
+		{Endpoints: []string{"localhost:1"}, MaxReceiveBytes: -1},
+		{Endpoints: []string{"localhost:1"}, MaxReceiveBytes: 1, ManualPolling: true},
 		{Endpoints: []string{"http://localhost:1"}, Token: "secret"},
 	} {
 		_, err := client.New(options)

@@ -14,6 +14,8 @@ const (
 	fewCallsCount = 8
 	// Beyond maxBatchBytes on one connection, a larger write saves nothing.
 	maxBatchBytes = 64 << 10
+	// MaxIdleBufferBytes bounds each buffer of a connection that has nothing to write and no incomplete frame.
+	MaxIdleBufferBytes = 256 << 10
 )
 
 // batch collects the frames of all links, so that they share system calls and wake-ups.
@@ -125,12 +127,20 @@ func (l *Link) releaseOutput() {
 // With isForced it does not wait for the end of the batch.
 func (l *Link) TakeOutput(spare []byte, isForced bool) []byte {
 	if len(l.output) == 0 || !isForced && !l.isOutputDue {
-		l.isFlushing = false
+		l.isFlushing, l.output = false, DropLargeBuffer(l.output)
 		return nil
 	}
 	output := l.output
 	l.output, l.isOutputDue = spare[:0], false
 	return output
+}
+
+// DropLargeBuffer returns buffer, or nil if it is empty and too large for an idle connection to keep.
+func DropLargeBuffer(buffer []byte) []byte {
+	if len(buffer) == 0 && cap(buffer) > MaxIdleBufferBytes {
+		return nil
+	}
+	return buffer
 }
 
 // HasOutput reports whether any frame waits for TakeOutput.

@@ -22,3 +22,13 @@ func TestOnlyHighCallRateIsBatched(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleLinkKeepsOnlySmallSpareBuffer(t *testing.T) {
+	for spareBytes, expectedBytes := range map[int]int{MaxIdleBufferBytes: MaxIdleBufferBytes, 4 << 20: 0} {
+		link := Link{stream: stream{output: []byte("frame")}}
+		link.TakeOutput(make([]byte, spareBytes), true)
+		if link.TakeOutput(nil, true) != nil || cap(link.output) != expectedBytes {
+			t.Errorf("the idle link keeps %d of %d bytes, expected %d", cap(link.output), spareBytes, expectedBytes)
+		}
+	}
+}

@@ -33,6 +33,8 @@ var errStopped = errors.New("this node has stopped")
 func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) {
 	gateway, err := client.New(client.Options{
 		Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
+		// A complete reply enters a budget of the HTTP API at once, or is garbage.
+		MaxReceiveBytes: int(n.budget.garbageBytes / 2),
 	})
 	if err != nil {
 		return nil, nil, err
