@@ -92,8 +92,9 @@ func divideMemory(config *Config) (memoryBudget, error) {
 	bufferBytes = min(bufferBytes, maxBufferBytes)
 	// tuneRuntime has yet to raise GOMAXPROCS, which therefore reflects a CPU quota.
 	processorCount := int64(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)))
-	// Even with a small buffer, a node reads in parallel the segments that a larger one has written.
-	streamReadBytes := max(bufferBytes/2, min(2*maxSegmentBytes, r.followerLogBytes/2))
+	// Even with a small buffer, a node reads in parallel the segments that a larger one has written. With
+	// over a quarter of the other logs, a small node would have too little left to recover a busy shard.
+	streamReadBytes := max(bufferBytes/2, min(2*maxSegmentBytes, r.followerLogBytes/4))
 	return memoryBudget{
 		totalBytes: totalBytes, runtimeBytes: runtimeBytes, reservations: r,
 		limits: replica.Limits{

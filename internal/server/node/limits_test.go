@@ -55,7 +55,7 @@ func checkMemoryBudget(t *testing.T, config *Config) {
 		t.Fatalf("budget %+v has no room for a full buffer", budget)
 	case limits.SegmentBytes <= 0 || limits.SegmentBytes >= limits.BufferBytes:
 		t.Fatalf("budget %+v fills its buffer before it flushes", budget)
-	case limits.StreamReadBytes <= 0 || limits.StreamReadBytes > limits.FollowerLogBytes/2:
+	case limits.StreamReadBytes <= 0 || limits.StreamReadBytes > limits.FollowerLogBytes/4:
 		t.Fatalf("budget %+v has no room for its downloads", budget)
 	case limits.RequestBytes <= 0 || budget.getConnectionLimit() <= wire.MaxPayloadBytes:
 		t.Fatalf("budget %+v has no room for the largest request", budget)
