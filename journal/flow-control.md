@@ -101,11 +101,11 @@ Each limit now is its reservation. The buffer is a third of the other logs, whic
 | 4 MiB pages | 237, 230 | 229, 225 | 2,217, 2,025 | 1,163, 1,008 |
 | Exports | 238, 228 | 225, 232 | 563, 674 | 242, 292 |
 
-- **The gateway of the fourth row can still exceed its limit.** Its spans then have 26 to 62 MiB of free slots, probably left by the smaller writes before. Peers' send buffers, at 12 MB, and bucket
+- **The gateway of the fourth row could still exceed its limit**, for [another cause](memory-limit.md) than this guess. Its spans then have 26 to 62 MiB of free slots, probably left by the smaller writes before. Peers' send buffers, at 12 MB, and bucket
   connections have no reservation either. Nodes of 96 MiB serve the largest writes and pages, and floods take them to 126 MiB instead of 151.
 - Wrong guess: that the smaller limits of results and connections halved the pages. Restoring them changed nothing. That data just fitted the memtables and caches: with 256 shards
   the old code served 452 pages with 224 MiB and 832 with 256, and the new one 1,240 with 300. With 1 GiB, exports differ by less than the noise.
-- Not kept, in `ef2d05a`: charging bodies of up to 16 KiB to their connection. Then conditions that wait for the bucket cannot delay other writes of 2 to 16 KiB, which they still can.
+- Not kept, in `ef2d05a`: charging bodies of up to 16 KiB to their connection. Then conditions that wait for the bucket cannot delay other writes of 2 to 16 KiB.
   But each body is held three times, so a connection took 88 KiB, which the smallest nodes cannot reserve.
 
 Four of the [floods of one account](#floods-of-one-account), for 6 s each, alternating. No other account's write failed. The first row is bound by memory, and is **worse**.
