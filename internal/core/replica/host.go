@@ -53,6 +53,8 @@ type Config struct {
 	Stream *logstream.Writer
 	Engine *storage.Engine
 	Logger *slog.Logger
+	// IsSaturated, unless nil, reports whether the event loop has almost no idle time.
+	IsSaturated func() bool
 }
 
 // Stats are a Host's cumulative measurements.
@@ -118,7 +120,9 @@ func NewHost(config Config, shardCount int) *Host {
 	h.queue = newAdmissionQueue(h)
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
-	h.backfiller = backfiller{environment: shared, memory: &h.memory, indexer: &h.indexer}
+	h.backfiller = backfiller{
+		environment: shared, memory: &h.memory, indexer: &h.indexer, repliedBytes: map[*peer.Link]int{},
+	}
 	h.recoveries = recovery.NewManager(recovery.Config{
 		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket,
 		Peers: config.Peers, TransferBytes: config.Limits.TransferBytes, StreamReadBytes: config.Limits.StreamReadBytes,
@@ -237,6 +241,7 @@ func (h *Host) Tick(clusterTimeMs int64) {
 // that one write to each peer carries the messages of all shards. It returns the time at which it
 // must be called again, if that is before limit.
 func (h *Host) Advance(limit time.Duration) time.Duration {
+	h.backfiller.endIteration()
 	if h.memory.isStale() {
 		h.beginSweep()
 		h.finishSweep()
