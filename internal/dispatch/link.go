@@ -52,6 +52,7 @@ type slot struct {
 func (d *Dispatcher) newLink(endpoint string) *Link {
 	l := &Link{Endpoint: endpoint, dispatcher: d, sweepAt: Never}
 	l.silentSince, l.failingSince, l.failedAt, l.shedAt, l.preconnectAt = Never, Never, -Never, -Never, Never
+	l.excessAt = -Never
 	// Each client asks the nodes for routes in an order of its own.
 	l.askedAt = -d.config.DrawDuration(Never)
 	return l

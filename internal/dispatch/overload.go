@@ -30,6 +30,8 @@ var (
 type overload struct {
 	// queuedSince is when the queue was last empty, and shedAt when it last refused a call.
 	queuedSince, shedAt time.Duration
+	// excessAt is when the load last exceeded the node, or one whose calls have since moved here.
+	excessAt time.Duration
 	// backlogCost is how much may wait because of a burst, a silent node or a failover.
 	backlogCost int64
 	// pauses repeats the node's refusals of accounts that exceed their share, so that they cost it nothing.
@@ -124,7 +126,16 @@ func (l *Link) checkRoom(call *Call) *record.Error {
 	case call.IsFailFast && l.hasOldRetries(call):
 		l.pauseAccount(call, errBacklogged)
 		return errBacklogged
+	case call.IsFailFast && !isOnlyWrite && l.isBacklogUndrainable():
+		// Only a node that answers can show that the excess has ended.
+		if l.IsSuspect() {
+			l.excessAt = d.now
+		}
+		return errOverloaded
 	case call.IsFailFast && !isOnlyWrite && l.maybeShed(call):
+		if l.isNodeOverloaded && l.queue.getLaneCost(call.getLaneKey()) == 0 {
+			l.excessAt = d.now
+		}
 		return errOverloaded
 	default:
 		return nil
@@ -145,6 +156,12 @@ func (l *Link) hasOldRetries(call *Call) bool {
 	retries := l.findRetries(call)
 	return retries != nil && retries.cost > wire.FullWindowBytes &&
 		l.dispatcher.now-retries.getFirstCall().submittedAt > maxBacklogAge
+}
+
+// isBacklogUndrainable reports whether calls pile up for shards whose load already exceeded their node before.
+// Their next owner would have no capacity to spare for a backlog either.
+func (l *Link) isBacklogUndrainable() bool {
+	return l.dispatcher.now-l.excessAt < maxBacklogAge && l.getWaitingCost() > wire.FullWindowBytes
 }
 
 // maybeShed reports whether the queue refuses a fail-fast call.

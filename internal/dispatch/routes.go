@@ -276,6 +276,7 @@ func (d *Dispatcher) moveCalls(from *Link) {
 		from.detach(call)
 		call.budget, call.isBacklog = nil, false
 		owner := d.findLink(call)
+		owner.excessAt = max(owner.excessAt, from.excessAt)
 		owner.attach(call)
 		owner.addToBacklog(call)
 		owner.enqueue(call)
