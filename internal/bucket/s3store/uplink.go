@@ -14,8 +14,9 @@ const (
 	// A flush that is still sending after lateFlushDelay makes tables yield for yieldDuration.
 	lateFlushDelay = 750 * time.Millisecond
 	yieldDuration  = 500 * time.Millisecond
-	// A table that yields sends yieldBytes after each wait, which keeps its request from timing out.
-	yieldBytes = 128 << 10
+	// A table that yields sends yieldBytes in each yieldInterval, which keeps its request from timing out.
+	yieldBytes    = 32 << 10
+	yieldInterval = 100 * time.Millisecond
 )
 
 // uplink is what the PUTs of a Store know about each other.
@@ -34,10 +35,10 @@ type upload struct {
 // waitForTurn returns how many of unsentBytes may be sent now.
 func (u *upload) waitForTurn(unsentBytes int) int {
 	end := u.uplink.yieldEnd.Load()
-	if u.priority < bucket.PriorityCheckpoint || unsentBytes <= yieldBytes || end == nil || time.Until(*end) <= 0 {
+	if u.priority < bucket.PriorityCheckpoint || unsentBytes <= yieldBytes || end == nil || time.Now().After(*end) {
 		return unsentBytes
 	}
-	time.Sleep(time.Until(*end))
+	time.Sleep(yieldInterval)
 	return yieldBytes
 }
 

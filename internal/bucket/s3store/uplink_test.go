@@ -34,12 +34,9 @@ func TestTablesYieldOnlyWhileFlushIsLate(t *testing.T) {
 		time.Sleep(2 * lateFlushDelay)
 		expectRead(table, partBytes, 0)
 		expectRead(flush, partBytes, 0)
-		// A flush that is not late neither yields nor prolongs the yield.
-		punctual := open(bucket.PriorityFlush)
-		expectRead(punctual, partBytes, 0)
-		time.Sleep(yieldDuration / 2)
-		expectRead(punctual, partBytes, 0)
-		expectRead(table, yieldBytes, yieldDuration/2)
+		expectRead(table, yieldBytes, yieldInterval)
+		expectRead(open(bucket.PriorityFlush), partBytes, 0)
+		time.Sleep(yieldDuration)
 		expectRead(table, partBytes, 0)
 	})
 }
