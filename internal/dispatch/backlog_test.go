@@ -81,3 +81,26 @@ func TestFirstSuccessOfShardReleasesItsBacklog(t *testing.T) {
 		t.Errorf("three round trips after the recovery, the calls gave %+v", results)
 	}
 }
+
+func TestSilentNodeGetsNoBacklogAfterOverload(t *testing.T) {
+	m := newModel(t)
+	var overload, silence, after outcomes
+	for range 200 {
+		m.submitWrites(2*readsPerStep, newAccounts, true, &overload)
+		m.runSteps(1)
+	}
+	for range 280 {
+		m.submitWrites(2*readsPerStep, newAccounts, true, &silence)
+		m.runStep(0)
+	}
+	if cost := m.link.getWaitingCost(); cost > 2<<20 {
+		t.Errorf("the waiting calls cost %d, expected about 1 MiB", cost)
+	}
+	for step := range 300 {
+		m.submitWrites(readsPerStep/2, newAccounts, true, []*outcomes{&silence, &after}[min(step/50, 1)])
+		m.runSteps(1)
+	}
+	if after.refusalCount > 0 {
+		t.Errorf("half of the node's capacity then gave %+v", after)
+	}
+}

@@ -126,16 +126,7 @@ func (l *Link) checkRoom(call *Call) *record.Error {
 	case call.IsFailFast && l.hasOldRetries(call):
 		l.pauseAccount(call, errBacklogged)
 		return errBacklogged
-	case call.IsFailFast && !isOnlyWrite && l.isBacklogUndrainable():
-		// Only a node that answers can show that the excess has ended.
-		if l.IsSuspect() {
-			l.excessAt = d.now
-		}
-		return errOverloaded
-	case call.IsFailFast && !isOnlyWrite && l.maybeShed(call):
-		if l.isNodeOverloaded && l.queue.getLaneCost(call.getLaneKey()) == 0 {
-			l.excessAt = d.now
-		}
+	case call.IsFailFast && !isOnlyWrite && (l.maybeShed(call) || l.maybeRefuseBacklog()):
 		return errOverloaded
 	default:
 		return nil
@@ -158,10 +149,19 @@ func (l *Link) hasOldRetries(call *Call) bool {
 		l.dispatcher.now-retries.getFirstCall().submittedAt > maxBacklogAge
 }
 
-// isBacklogUndrainable reports whether calls pile up for shards whose load already exceeded their node before.
+// maybeRefuseBacklog reports whether calls pile up for shards whose load already exceeded their node before.
 // Their next owner would have no capacity to spare for a backlog either.
-func (l *Link) isBacklogUndrainable() bool {
-	return l.dispatcher.now-l.excessAt < maxBacklogAge && l.getWaitingCost() > wire.FullWindowBytes
+func (l *Link) maybeRefuseBacklog() bool {
+	now := l.dispatcher.now
+	if now-l.excessAt >= maxBacklogAge || l.getWaitingCost() <= wire.FullWindowBytes {
+		return false
+	}
+	// Only a node that answers can show that the excess has ended.
+	if l.IsSuspect() {
+		l.excessAt = now
+	}
+	l.backlogCost = 0
+	return true
 }
 
 // maybeShed reports whether the queue refuses a fail-fast call.
@@ -183,6 +183,9 @@ func (l *Link) maybeShed(call *Call) bool {
 	}
 	if l.costs[queued]+uncreditedCost <= l.backlogCost+tolerance || l.estimateCostAhead(call) <= tolerance {
 		return false
+	}
+	if l.isNodeOverloaded && l.queue.getLaneCost(call.getLaneKey()) == 0 {
+		l.excessAt = l.dispatcher.now
 	}
 	// The larger the excess, the sooner a backlog stops delaying the calls that are accepted.
 	l.shedAt, l.backlogCost = l.dispatcher.now, max(l.backlogCost-call.cost/2, 0)

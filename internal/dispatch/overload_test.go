@@ -21,7 +21,8 @@ func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
 		}
 		finishedCount := onset.successCount + onset.refusalCount + during.successCount + during.refusalCount
 		if expected := 3 * overloadStepCount * readsPerStep; finishedCount != expected {
-			t.Errorf("fail fast %t: %d calls of the overload finished, expected %d", isFailFast, finishedCount, expected)
+			t.Errorf("fail fast %t: %d calls of the overload finished, expected %d",
+				isFailFast, finishedCount, expected)
 		}
 		// While a backlog drains, a new call waits for one window in the socket.
 		maxStepCount := 4

@@ -35,7 +35,8 @@ func TestSharedReadsAreNeverStaleAndFinishOnce(t *testing.T) {
 			for range random.IntN(30) {
 				key, step := random.Uint64N(3), m.step
 				onFinish := func(call *Call) {
-					if !pending[call] || m.now > call.Deadline+stepDuration || call.Failure != nil && call.Cause == nil {
+					isRefused := call.Failure != nil && call.Cause == nil
+					if !pending[call] || m.now > call.Deadline+stepDuration || isRefused {
 						t.Fatalf("seed %d: a read finished at %v with %+v", seed, m.now, call)
 					}
 					delete(pending, call)
@@ -43,13 +44,15 @@ func TestSharedReadsAreNeverStaleAndFinishOnce(t *testing.T) {
 						return
 					}
 					successCount++
-					actualKey, readStep := binary.LittleEndian.Uint64(call.Body), binary.LittleEndian.Uint64(call.Body[8:])
+					actualKey := binary.LittleEndian.Uint64(call.Body)
+					readStep := binary.LittleEndian.Uint64(call.Body[8:])
 					if actualKey != key || int(readStep) < step {
 						t.Fatalf("seed %d: a read of key %d in step %d got key %d of step %d",
 							seed, key, step, actualKey, readStep)
 					}
 				}
-				calls = append(calls, m.submitRead(key, time.Duration(1+random.IntN(100))*stepDuration, false, onFinish))
+				timeout := time.Duration(1+random.IntN(100)) * stepDuration
+				calls = append(calls, m.submitRead(key, timeout, false, onFinish))
 				pending[calls[len(calls)-1]] = true
 			}
 			if len(calls) > 0 {

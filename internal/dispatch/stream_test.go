@@ -72,7 +72,8 @@ func TestBatchesFollowTheRoundTrip(t *testing.T) {
 	for round := range 12 {
 		r := runBatches(m, roundTrip, countNewCalls)
 		if round <= 2 && r.longestCall > roundTrip+minBatchInterval {
-			t.Errorf("a call of round %d took %v, expected a batch of at most %v", round, r.longestCall, minBatchInterval)
+			t.Errorf("a call of round %d took %v, expected a batch of at most %v",
+				round, r.longestCall, minBatchInterval)
 		}
 	}
 	r := runBatches(m, roundTrip, countNewCalls)

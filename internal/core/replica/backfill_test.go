@@ -189,3 +189,22 @@ func TestOwnerServesBackfillOnlyAfterIndexing(t *testing.T) {
 		t.Errorf("served %d entries after indexing, expected 10", entryCount)
 	}
 }
+
+func TestBackfillWindowOfSaturatedLoopGrowsWithItsIterations(t *testing.T) {
+	const shardCount = 100
+	for isSaturated, expected := range map[bool]int{false: 1, true: 20} {
+		f := newShardedFixture(t, shardCount, processes{2, 3, 1}, processes{})
+		f.host.IsSaturated = func() bool { return isSaturated }
+		f.advance(0)
+		for id := range record.ShardID(shardCount) {
+			f.receive(2, wire.FrameAppend, &protocol.Append{
+				Header: protocol.Header{Shard: id, Epoch: 1}, Durable: at(1, 10), Fragment: newFragment(at(1, 10), 1),
+			})
+		}
+		f.advance(20 * time.Millisecond)
+		f.advance(0)
+		if actual := len(f.host.backfiller.transfers); actual != expected {
+			t.Errorf("saturated %t: %d transfers run, expected %d", isSaturated, actual, expected)
+		}
+	}
+}
