@@ -43,7 +43,7 @@ A batch whose first condition follows its first 16 KiB already holds its main sh
 ## The overload table
 
 Three alternating runs on a machine of 32 cores. Its host withheld processors in the last two pairs. The nodes share one loopback device, so the figures compare only with each other.
-Commit `8179d33` has the scripts in `scripts/overload`. The rows are `unshare -rn python3 table.py BINARY:ROW`, with ROW 1, 2, 3, 4 and 7.
+Commit `9ac7d9e` has the scripts in `scripts/overload`. The rows are `unshare -rn python3 table.py BINARY:ROW`, with ROW 1, 2, 3, 4 and 7.
 Each list has its own `End`, so none shares a request, and the flood reaches the node.
 
 | Flood | It gets: `423436e`; now | Others' write p99, ms: `423436e`; now |
