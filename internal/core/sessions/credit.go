@@ -33,7 +33,7 @@ type recentSum struct {
 }
 
 func (r *recentSum) advance(now time.Duration) {
-	switch interval := now / creditInterval; interval - r.interval {
+	switch interval := now / (4 * creditInterval); interval - r.interval {
 	case 0:
 	case 1:
 		*r = recentSum{interval: interval, previous: r.current}
@@ -68,7 +68,7 @@ func (s *Session) maybeGrantCredit() {
 	factor := t.config.GetCreditFactor()
 	pool := t.pool.getSize()
 	share := min(pool/max(t.activeCount.getLarger(now), 1), wire.FullWindowBytes)
-	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * factor)
+	window := int64(float64(max(share+s.recentCost.getLarger(now)/5, minWindowBytes)) * factor)
 	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
 	limit := s.readCost + window
 	if limit > s.creditLimit+min(window/2, grantBytes) || limit < s.creditLimit-window {
