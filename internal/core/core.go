@@ -125,7 +125,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
-		Peers: c.peers, Stream: c.stream, Engine: c.engine, Logger: logger,
+		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
 	}, shardCount)
 	c.history = c.newHistory()
 	c.sessions = c.newSessions()

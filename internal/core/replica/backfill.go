@@ -50,6 +50,25 @@ type backfiller struct {
 	nextRequestAt time.Duration
 	// meanReplyBytes is a moving average, or 0. windowBytes is what one owner's replies may take together.
 	meanReplyBytes, windowBytes int64
+	// iterationBytes is what backfillBytesPerSecond allows in an iteration of a saturated loop, and otherwise 0.
+	iterationBytes int64
+	iterationAt    time.Duration
+	// repliedBytes is the part of each link's backlog that replies have added in this iteration.
+	repliedBytes map[*peer.Link]int
+}
+
+func (b *backfiller) getMaxIterationBytes() int64 { return repliesPerBacklog * b.Limits.TransferBytes }
+
+// endIteration sizes the window of a saturated loop, whose round trips last as long as several iterations.
+func (b *backfiller) endIteration() {
+	now := b.Executor.Now()
+	elapsed := min(now-b.iterationAt, time.Second)
+	b.iterationBytes, b.iterationAt = b.iterationBytes*7/8, now
+	if b.isSaturated() {
+		allowedBytes := int64(elapsed * backfillBytesPerSecond / time.Second)
+		b.iterationBytes = max(b.iterationBytes, min(allowedBytes, b.getMaxIterationBytes()))
+	}
+	clear(b.repliedBytes)
 }
 
 // backfillCandidates has the shards with a gap that a sweep has visited, in order of priority: first those
@@ -115,6 +134,7 @@ func (b *backfiller) beginTransfers() {
 		return
 	}
 	maxCount := min(max(b.windowBytes/cmp.Or(b.meanReplyBytes, b.Limits.TransferBytes), 1), maxTransfersPerOwner)
+	maxCount = max(maxCount, b.iterationBytes/max(b.meanReplyBytes, b.Limits.TransferBytes/maxTransfersPerOwner, 1))
 	counts := map[clustermap.Incarnation]int64{}
 	for _, t := range b.transfers {
 		counts[t.shard.config.Owner()]++
@@ -161,12 +181,17 @@ func (b *backfiller) getReplyBytes(s *shard) int64 {
 // handleRequest sends no entries while appends fill the link, or while shards that await indexing are unavailable.
 func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.Fetch) {
 	reply := protocol.Fetch{Header: s.getHeader(), Last: request.Last, AfterIndex: request.AfterIndex}
-	maxBytes := b.getReplyBytes(s)
-	if from.IsConnected() && int64(from.Backlog()) < maxBytes && len(b.indexer.owners) == 0 {
+	if !from.IsConnected() {
+		return
+	}
+	maxBytes, backlogBytes := b.getReplyBytes(s), from.Backlog()
+	hasRoom := int64(backlogBytes-b.repliedBytes[from]) < maxBytes && int64(backlogBytes) < b.getMaxIterationBytes()
+	if hasRoom && len(b.indexer.owners) == 0 {
 		reply.Fragment = s.log.FindFragment(request.Last, request.AfterIndex, maxBytes)
 		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Fragment)
 	}
 	from.Send(wire.FrameBackfillReply, reply.AppendTo)
+	b.repliedBytes[from] += from.Backlog() - backlogBytes
 }
 
 func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {

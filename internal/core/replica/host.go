@@ -44,6 +44,8 @@ type Limits struct {
 
 // Config connects a Host to the rest of the node.
 type Config struct {
+	// IsSaturated, unless nil, reports whether the event loop has almost no idle time.
+	IsSaturated func() bool
 	Self     clustermap.Incarnation
 	Limits   Limits
 	Executor task.Executor
@@ -118,7 +120,9 @@ func NewHost(config Config, shardCount int) *Host {
 	h.queue = newAdmissionQueue(h)
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
-	h.backfiller = backfiller{environment: shared, memory: &h.memory, indexer: &h.indexer}
+	h.backfiller = backfiller{
+		environment: shared, memory: &h.memory, indexer: &h.indexer, repliedBytes: map[*peer.Link]int{},
+	}
 	h.recoveries = recovery.NewManager(recovery.Config{
 		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket,
 		Peers: config.Peers, TransferBytes: config.Limits.TransferBytes, StreamReadBytes: config.Limits.StreamReadBytes,
@@ -219,14 +223,23 @@ func (h *Host) HandleConnected(link *peer.Link) {
 	h.transmitter.handleConnected(link)
 }
 
+func (e *environment) isSaturated() bool { return e.IsSaturated != nil && e.IsSaturated() }
+
 // Tick runs the timers that need no better resolution than the node's tick.
 func (h *Host) Tick(clusterTimeMs int64) {
 	h.clusterTimeMs = clusterTimeMs
-	h.finishSweep()
+	// A saturated loop has a tick in every iteration, and would spend much of its time on sweeps.
+	if h.isSaturated() {
+		h.advanceSweep(saturatedSweepCount)
+	} else {
+		h.finishSweep()
+	}
 	h.flusher.advanceDurable(math.MaxInt)
 	h.recoveries.Tick()
 	h.transmitter.tick()
-	h.beginSweep()
+	if !h.sweep.isRunning {
+		h.beginSweep()
+	}
 	h.advanceSweep(sweepBatchCount)
 	if !h.isStopped {
 		h.answerWriter.Tick()
@@ -237,11 +250,14 @@ func (h *Host) Tick(clusterTimeMs int64) {
 // that one write to each peer carries the messages of all shards. It returns the time at which it
 // must be called again, if that is before limit.
 func (h *Host) Advance(limit time.Duration) time.Duration {
+	h.backfiller.endIteration()
 	if h.memory.isStale() {
 		h.beginSweep()
 		h.finishSweep()
 	}
-	if isSweeping := h.advanceSweep(sweepBatchCount); h.flusher.advanceDurable(durableBatchCount) || isSweeping {
+	isSweeping := !h.isSaturated() && h.advanceSweep(sweepBatchCount)
+	hasDurableWork := h.flusher.advanceDurable(durableBatchCount)
+	if isSweeping || hasDurableWork {
 		limit = h.Executor.Now()
 	}
 	h.recoveries.Advance()

@@ -11,7 +11,7 @@ import (
 // The largest takes about 200 ms on a fifth of a processor, so that the node is still heard.
 const (
 	indexedEntriesPerMs                    = 500
-	minIndexBatchCount, maxIndexBatchCount = 1000, 10_000
+	minIndexBatchCount, maxIndexBatchCount = 1000, 40_000
 )
 
 // indexer holds the owners that have inherited entries to apply, the one with the fewest first.

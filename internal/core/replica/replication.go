@@ -220,7 +220,7 @@ func (o *owner) probeRecipients() {
 		if isCommitLate && slot < firstWitnessSlot && o.getDelayAfter(r.matchIndex) > admission.MaxDelay {
 			o.host.Peers.RecordLateEntries(r.channel.Link)
 		}
-		if (r.hasPendingReply() || r.hasGap()) && r.channel.IsConnected() &&
+		if (r.hasPendingReply() || r.hasGap() && (!o.host.isSaturated() || o.getNow()-r.progressAt > 2e9)) && r.channel.IsConnected() &&
 			!r.isBlocked && o.getNow()-r.progressAt > protocol.ResendInterval {
 			r.probe()
 		}

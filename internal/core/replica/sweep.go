@@ -1,7 +1,7 @@
 package replica
 
 // sweepBatchCount shards take about 30 µs when none is in the CPU's cache.
-const sweepBatchCount = 64
+const sweepBatchCount, saturatedSweepCount = 64, 1400
 
 // sweep is a tick's visit to every held shard. A node of a small cluster holds thousands, which would
 // stall requests for milliseconds, so each iteration of the event loop visits one batch. What the parts

@@ -96,7 +96,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
-			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
+			StreamReadBytes: min(streamReadBytes, 4*processorCount*maxSegmentBytes),
 		},
 	}, nil
 }

@@ -21,7 +21,7 @@ func (s *Socket) growBuffers(sizeBytes int) {
 func (l *Loop) readBackloggedPeers() {
 	for readCount := 1; readCount < maxPeerReadCount && len(l.backloggedPeers) > 0; readCount++ {
 		l.backloggedPeers = slices.DeleteFunc(l.backloggedPeers, func(peer *Connection) bool { return !peer.read() })
-		if l.readClock()-l.now > saturationInterval {
+		if l.readClock()-l.now > 5*saturationInterval/2 {
 			l.writeDirty()
 			break
 		}
