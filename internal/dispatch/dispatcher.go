@@ -58,7 +58,7 @@ type Config struct {
 type Dispatcher struct {
 	config       Config
 	driver       Driver
-	now, timerAt time.Duration
+	shedUntil, now, timerAt time.Duration
 	// lastSequence counts the submitted calls.
 	lastSequence uint64
 

@@ -149,6 +149,9 @@ func (l *Link) hasOldRetries(call *Call) bool {
 
 // maybeShed reports whether the queue refuses a fail-fast call.
 func (l *Link) maybeShed(call *Call) bool {
+	if l.dispatcher.now < l.dispatcher.shedUntil {
+		return true
+	}
 	if l.queue.isEmpty() {
 		return false
 	}

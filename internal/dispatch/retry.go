@@ -99,6 +99,9 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 		budget.refusingSince = d.now
 	}
 	budget.refusedAt = d.now
+	if refusal.Cause == record.CauseShard && l.isNodeOverloaded {
+		d.shedUntil = d.now + time.Second
+	}
 	switch limit := d.config.MaxPendingBytes; {
 	case l.shouldFailFast(call, refusal, budget), l.isBacklogClosed(call, budget):
 		call.lastFailure = new(*refusal)

@@ -21,7 +21,7 @@ const (
 	heapPartBytes = 16 << 20
 	// prefaultPageCount huge pages beyond the heap are touched whenever it has grown by prefaultStepPageCount.
 	// The difference covers a few intervals at the highest write rates.
-	prefaultPageCount, prefaultStepPageCount = 40, 20
+	prefaultPageCount, prefaultStepPageCount = 12, 4
 	prefaultInterval                         = 50 * time.Millisecond
 )
 

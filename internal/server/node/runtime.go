@@ -23,7 +23,7 @@ const (
 // tuneRuntime fits the Go runtime to a heap of long-lived entries. See journal/memory.md.
 func tuneRuntime(budget memoryBudget, config *Config) heapRegion {
 	runtime.GOMAXPROCS(max(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)), minProcessorCount))
-	pacer := collectorPacer{goalBytes: budget.runtimeBytes / 100 * heapGoalPercent, maxPercent: maxGCPercent}
+	pacer := collectorPacer{goalBytes: budget.runtimeBytes / 100 * heapGoalPercent, maxPercent: 70}
 	if config.Preallocate {
 		// A heap that stayed below its goal would be returned to the kernel.
 		pacer.maxPercent = pacer.goalBytes / minLiveBytes * 100
