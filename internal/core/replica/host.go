@@ -258,7 +258,7 @@ func (h *Host) Advance(limit time.Duration) time.Duration {
 	}
 	limit = h.transmitter.advance(limit)
 	// Backfill would share the links and the loop with the fetches of shards that are unavailable.
-	if !h.recoveries.HasWaitingFetches() {
+	if !h.HasRecoveries() {
 		limit = h.backfiller.advance(limit)
 	}
 	h.flusher.maybeFlushEarly()

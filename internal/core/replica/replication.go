@@ -132,7 +132,7 @@ func (r *recipient) shouldSkipDurableLog() bool {
 		return r.sentIndex == o.checkpoint.Position.Index
 	}
 	other := o.recipients[1-r.slot]
-	return r.isBlocked && (!other.isReachable() || other.sentIndex < o.durable.Index)
+	return r.isBlocked && (o.host.IsSaturated() || !other.isReachable() || other.sentIndex < o.durable.Index)
 }
 
 func (r *recipient) sendAppend() {
