@@ -145,6 +145,9 @@ Seeds 4,100,001 to 4,160,000 and 1,004,100,001 to 1,004,120,000 then ran, in bat
 joined the tables of one run, and this shard had 25 runs. The round now covers all runs, and that batch passes. The seed's exports still take up to 11 rounds, probably because its disk
 cache of 50,000 bytes evicts blocks that the scan had counted as local. I did not confirm that. A read still starts again whenever a merge deletes one of its tables.
 
+At `25bdb16`, one of seeds 5000001 to 5100000 failed, and that was a fault of the check. In 5087057 a cache file's hole hid the start of a zstd frame, whose literals
+spelled the marker of an erased write. The table had only another account. A file that is a part of a stored object now counts only markers that the object has.
+
 ## Cost of a seed
 
 The aim was a third of 85 ms, so that a million seeds would fit beside other work. It was missed. On a quiet core of an AMD EPYC a seed

@@ -119,12 +119,40 @@ func (w *workload) findUnerasedOnDisks(deletions []*logEntry, processes []*Proce
 			continue
 		}
 		for _, name := range slices.Sorted(maps.Keys(p.disk.Files)) {
-			if err := w.findUnerasedIn(deletions, p.Node.ID+":"+name, listMarkers(p.disk.Files[name])); err != nil {
+			markers := w.listCachedMarkers(p.disk.Files[name])
+			if err := w.findUnerasedIn(deletions, p.Node.ID+":"+name, markers); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// listCachedMarkers returns the markers of a cache file. A hole can hide the start of a zstd frame, whose literals
+// then resemble other markers. So a part of an object in the bucket has only markers that the object has.
+func (w *workload) listCachedMarkers(file []byte) []int {
+	markers := listMarkers(file)
+	if len(markers) == 0 {
+		return nil
+	}
+	var stored []int
+	hasObject := false
+	for _, object := range w.bucket.objects {
+		if isSparseCopy(file, object.data) {
+			stored, hasObject = append(stored, w.getMarkers(object.etag, object.data)...), true
+		}
+	}
+	return slices.DeleteFunc(markers, func(number int) bool { return hasObject && !slices.Contains(stored, number) })
+}
+
+// isSparseCopy reports whether each byte of file is zero, or that of data at the same offset.
+func isSparseCopy(file, data []byte) bool {
+	for offset, value := range file {
+		if value != 0 && (offset >= len(data) || value != data[offset]) {
+			return false
+		}
+	}
+	return true
 }
 
 func (w *workload) findUnerasedIn(deletions []*logEntry, name string, markers []int) error {
