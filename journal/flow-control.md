@@ -189,11 +189,11 @@ These are all constants of the files that handled overload in `423436e`, without
 | `server/transport/limits.go` | 4 | `pauseBacklogBytes`, `progressTimeout`, `minReadBytes`, `turnTimeout` |
 | `server/transport/postponed.go` | 2 | `maxUnsentBytes`, `largeReplyBytes` |
 | `server/httpapi/limits.go` | 7 | `memoryPerConnectionBytes`, `typicalConnectionBytes`, `maxConnectionCount`, `budgetDivisor`, `maxBudgetBytes`, `smallBodyDivisor`, `maxBatchBodyBytes` |
-| `bucket/s3store/uplink.go` | 3 | `lateFlushDelay`, `yieldDuration`, `yieldBytes` |
+| `bucket/s3store/uplink.go` | 4 | `lateFlushDelay`, `yieldDuration`, `yieldBytes`, `yieldInterval` |
 | New in other files | 3 | `maxPeerReadCount`, `takeoverWriteCount`, `intervalPerShard` |
-| All | 48 | |
+| All | 49 | |
 
-The node has 48 of its 79, which **misses the aim of half**. Neither list counts ratios within expressions, such as the buffer's third. [The client's](thin-client.md#constants) are counted there.
+The node has 49 of its 79, which **misses the aim of half**. Neither list counts ratios within expressions, such as the buffer's third. [The client's](thin-client.md#constants) are counted there.
 The first version had 65, with ten unnamed shares of memory:
 
 | Change | It removed |
@@ -203,10 +203,11 @@ The first version had 65, with ten unnamed shares of memory:
 | Listings are an HTTP budget in pages, and a body may always be as long as a frame | `memoryPerListingBytes`, `minListingCount`, `maxListingCount`, `minBodyBudgetBytes` |
 | A page of any size must fit its connection, reused pages take the results' free memory, and a held request is charged as credits are | `largePageBytes`, `maxFreePageBytes`, `heldRequestOverheadBytes` |
 | A frame that fits passes larger ones, and a postponed batch is what the kernel holds | `largeFrameBytes`, `postponedBatchBytes` |
-| A table waits until its yield ends, and the node's own GETs get half of a round | `yieldInterval`, `ownTurnCount` |
+| The node's own GETs get half of a round | `ownTurnCount` |
 
 Rejected without a run:
 
+- A table that waits until its yield ends (`7821616`). Over HTTPS it would send only 32 KiB after each wait, a fifth of its rate.
 - One budget for all of HTTP. A slow upload would block large reads, and `/v1/reads` would wait for results while it holds its body.
 - One timeout for slow clients. 30 s lets a stalled frame block others that long, and 5 s closes clients that are only paused.
 - Pausing a connection once it holds as much as is free. A large node would keep 200 MB for one client that does not read.

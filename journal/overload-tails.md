@@ -36,7 +36,8 @@ Each time that it ran empty or a grant lacked the mark of overload, it was allow
 | The first two pairs, on a new machine with untouched memory | Did not reach that phase | 549, 688 |
 
 So 250 ms is met only on a quiet machine with touched memory. The rest is spread over the client's queue, the socket and replication, because each node has a
-third of a core. Not tried: a window from the mean of 100 ms, instead of the larger of two periods of 25 ms, which overestimates a node that runs in bursts.
+third of a core. A window of 20 ms from the mean of 100 ms (`c0dbcb0`) gave 257, 179 and 483 ms, against 315, 342 and 279, on the shared machine with
+`--preallocate`. It is not kept: the highest sustained rate fell by a step or two, and `TestBacklogOfSilentNodeCausesNoRefusal` failed. Without that flag, the kept version gave 536, 572 and 791 ms there.
 
 The run with 238 ms refused 1% of the calls at 80% of the highest rate, and the shared one none. In the pairs, one run of each version refused calls at
 that rate after the overload. The new measure of saturation may make that likelier: 60 nodes on four cores reported overload while they served nearly all calls with a p99 of 58 ms.

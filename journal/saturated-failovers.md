@@ -3,7 +3,7 @@
 ## Problem
 
 Six nodes of 1 GiB with 4,096 shards share two cores, and each is killed and restarted once, 3 s apart. The only running node of a feed is a replica
-of every shard, and takes over up to 1,365 of them seconds after its start. **Outages are shorter than they were, but exceeded P5's 15 s in 6 of 11 runs.**
+of every shard, and takes over up to 1,365 of them seconds after its start. **P5 now holds on an idle machine whose memory was touched. On a busy one with slow page faults, it still often fails.**
 
 ```sh
 qshard-check run saturated-kills --nodes 6 --shards 4096 --memory-limit 1GiB --cache-limit 200MiB --rate 10000 --warm-up 30s
@@ -15,7 +15,16 @@ and equal builds differed by a factor of two. Only runs at the same time compare
 
 ## Results
 
-The longest outages are in seconds. The first two batches ran five clusters at once, on a machine whose host withheld 21% and 14% of their processor time.
+The longest outages are in seconds.
+
+| Machine | `092f793`: background; sequential client | `25bdb16`: background | Sequential client | Passed |
+|---|---|---|---|---|
+| Idle, with touched memory; four clusters at once | 14.4, 13.4, 9.4; 14.6, 13.0, 12.6 | 8.6, 7.4, 7.9, 6.3, 5.7, 6.4, 7.6, 5.0, 8.7 | 11.1, 10.1, 10.2, 8.7, 7.6, 8.4, 10.1, 8.1, 10.5 | 9 of 9 |
+| Busy, and it returns free memory to its host | | 11.8, 12.4, 13.7 | 13.6, 12.7, **15.3** | 2 of 3 |
+
+With 10,000 writes/s alone, after 35 s at 25,000, `25bdb16` had outages of 0.2, 21.2, 0.2, 14.2, 0.3, 23.7, 0.3, 22.5, 0.2, 17.8, 0.3, 24.1 s on the busy machine.
+
+The next table is from `324450e`, before the [last attempts](#last-attempts). Its first two batches ran five clusters at once, on a machine whose host withheld 21% and 14% of their processor time.
 
 | Batch | `092f793`: background; sequential client | Now: background | Now: sequential client | Passed |
 |---|---|---|---|---|
@@ -66,13 +75,35 @@ Each row adds to those before. The figures are the longest takeover, until its f
 | Every new follower on a full link skips to the durable point (`67b8d2a`) | Takeovers of 8.7 and 9.5 s. Backfill moved 8 MB/s instead of 40, so the next ones read the bucket. |
 | Twice the window for streams | 2.9 and 5.6 s, beside 3.1 and 5.8 |
 
+## Last attempts
+
+These runs ended 20 s after the last kill, and mostly ran four at once on the busy machine. One build gave 8.7 to 23 s, so only large gains would show.
+In slow runs the same two cores served half as many requests. In one, the first touch of memory took 42% of the new owner's processor time.
+
+| Change | Longest outage of the background; of a sequential client | Kept |
+|---|---|---|
+| None | 16 to 23; 20 to 24 | |
+| A backfill window that grows with the iteration, fewer sweeps, and 40,000 indexed entries in an iteration | 18, 17; 19, 18 | Only the window |
+| That, and four times the window for streams | 15; 19 | No: it also raises the log limit |
+| That, and 15% of the credit during a node's recoveries | 19; 17 | No |
+| That, and a batch delay of 4 ms; also without prefaulting | 14, 15; 16, 19 | No |
+| The larger windows and batches, rarer probes, and reads for 250 ms (`19c24cf`) | 8.7 to 23; 11 to 21 | No: iterations of 0.5 s risk false failovers |
+| That, with heap growth of 100%; 50% | 21, 7.9; 18, 19 (background only) | No |
+| That, with two processors; without huge pages | 31; 21 (background only) | No |
+| That, and a client that sheds on all links during any recovery (`383b19a`) | 13, 19; 12, 20 | No |
+| **The backfill window alone** | 10 to 18; 11 to 17 | Yes: ready after 48 to 82 s, instead of 76 to over 120 |
+| **And no backlog for the successor of an overloaded node** | 8.1 to 18; 9.6 to 19 | Yes. Its gain is within the noise, but it bounds a backlog of 20 MB |
+| That, and saturated owners resend no logs (`7fbf491`) | 9.6 to 16; 11 to 17 | No |
+
+In rows three to five, "that" is the second row.
+
 ## What remains
 
-- A takeover still takes 3 to 7 s, and up to 10 s on a starved machine. It is longest if its source is killed during the fetches.
-- The backlog then takes about as long again. A sequential client adds timeouts of 2 s, and steps whose conditions fail by design.
-- **Shards return more slowly than before:** the cluster was ready 76 to 116 s after the first kill, against 54 s, and one run of the first batch timed out there.
-  Backfill moves 128 KiB from each owner in a round trip, which closed about 40 gaps a second. Which change slowed it is not established.
-- Not tried: a backfill window that follows the round trip, fewer new requests while any node recovers, and serving unconditional writes before the old log has arrived.
+- A takeover takes 3 to 7 s, and up to 14 s on a starved machine. The new owner then makes two or three iterations a second, each with at most 2 MiB from a peer.
+  Meanwhile it also receives the logs of all shards that it follows.
+- Three nodes own 1,365 shards each while the other three, which restarted later, have yet to catch up.
+- A sequential client adds timeouts of 2 s, and steps that fail by design. Among 4,096 of them, those add up to 7 s to the longest gap.
+- Not tried: serving unconditional writes before the old log has arrived, which needs another proof that a request ID is new.
 
 ## Earlier work
 

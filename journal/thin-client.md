@@ -97,8 +97,10 @@ These are the values to tune, without buffer sizes and batching.
 | | Count | Names |
 |---|---|---|
 | Before | 41 | 15 in `window.go`, 11 for five backoffs, 4 for the retry budget and queue, 6 in `monitor.go`, 5 for routes |
-| Client | 19 | `suspicionDelay`, `pingDelay`, `SilenceTimeout`, `minUploadBytesPerSecond`, `searchPauseFactor`, `promptReplyTimeout`, `backoffDivisor`, `minBackoff`, `maxBackoff`, `retryTokenInterval`, `tokensPerAcceptedRetry`, `maxRetryTokenCount`, `burstDuration`, `backlogDrainDivisor`, `maxBacklogAge`, `maxBucketBacklogCost`, `overtakenInterval`, `fixedWindowBytes`, 64 paused accounts |
-| Node | 10 | `callCostBytes`, `creditInterval`, `overloadedPoolBytes`, `maxShareBytes`, `minWindowBytes`, `grantBytes`, `poolGrowthInterval`, `poolShrinkFactor`, `maxPressure`, `retainedRoutesCount` |
+| Client | 21 | `suspicionDelay`, `pingDelay`, `SilenceTimeout`, `minUploadBytesPerSecond`, `searchPauseFactor`, `promptReplyTimeout`, `backoffDivisor`, `minBackoff`, `maxBackoff`, `retryTokenInterval`, `tokensPerAcceptedRetry`, `maxRetryTokenCount`, `burstDuration`, `backlogDrainDivisor`, `maxBacklogAge`, `maxBucketBacklogCost`, `overtakenInterval`, `FullWindowBytes`, `maxNetworkRoundTrip`, `maxLeaderCount`, 64 paused accounts |
+| Node | 10 | `saturationInterval`, `idleDivisor`, `creditInterval`, `overloadedPoolBytes`, `minWindowBytes`, `grantBytes`, `poolGrowthInterval`, `poolShrinkFactor`, `maxPressure`, `retainedRoutesCount` |
+
+With [the node's other 49](flow-control.md#the-constants-after), there are 80 instead of 120, which misses the aim of 60.
 
 ## A retry budget that never refilled
 

@@ -62,6 +62,16 @@ At 400,000 the generator's own delay has a p99 of 10 to 19 ms, against 7 to 14, 
 
 In the cold start, 0.6% of the reads and 0.03 to 0.04% of the writes waited for the bucket. A node had 95% of its 3.3 GB after 26 to 27 s.
 
+`25bdb16`, with shared reads, ran on another idle machine. No request failed.
+
+| Phase | Read p99, ms | Write p99, ms | Longest request, ms | GETs for 100 reads | CPU, µs |
+|---|---|---|---|---|---|
+| `cold-start` | 6,914, 6,849, 7,274 | 13, 32, 61 | 11,010, 10,813, 11,010 | 1.45, 1.40, 1.49 | 557, 571, 563 |
+| `steady` | 1.92, 2.14, 1.97 | 1.88, 2.13, 1.94 | 11, 17, 9 | 0.009, 0.020, 0.021 | 462, 468, 465 |
+| `spike` | 3.81, 4.03, 3.69 | 3.95, 4.22, 3.87 | 17, 24, 19 | 0.114, 0.115, 0.115 | 216, 219, 220 |
+| `kill` | 3.73, 3.57, 3.85 | 3.58, 3.39, 4.09 | 176, 206, 190 | 0.084, 0.073, 0.076 | 397, 385, 408 |
+| `return-after-kill` | 2.24, 2.25, 2.22 | 2.25, 2.22, 2.21 | 88, 102, 99 | 0.34, 0.34, 0.32 | 473, 477, 484 |
+
 `423436e` ran once, under the new generator and on the same records in its own format. In its cold start 7.7% of the reads failed. At the normal rate after that, 6.7% of
 the reads waited for the bucket and 55 requests failed, with a read p99 of 13.6 s, a write p99 of 22 ms and 11 GETs for 100 reads. Its backlog lengthened
 each phase, and the run reached its timeout before the spike had ended.
