@@ -53,6 +53,10 @@ func TestManifestLoadsOfTakeoversArePacedIfSaturatedOrUnneeded(t *testing.T) {
 		t.Errorf("the loads took %v on a saturated node and %v for shards without tables, expected over four times %v",
 			saturated, unneeded, unpaced)
 	}
+	if duration := measureManifestLoads(t, record.Checkpoint{}, true); duration <= 4*unpaced {
+		t.Errorf("a saturated node's loads for shards without tables took %v, expected over four times %v",
+			duration, unpaced)
+	}
 }
 
 func TestReplicaLoadsNoManifestBeforeFirstCheckpoint(t *testing.T) {
