@@ -4,7 +4,7 @@ Each check was made by a model that wrote none of the product. [Earlier checks](
 
 ## Sixty nodes, through an upgrade
 
-**The [third run](#run-m) found no violation.** The first two failed, chiefly because writes waited for over 15 s at the spike. None found a lost write outside the guarantees, or a wrong answer.
+**The [third](#run-m) and [fourth](#run-n) runs found no violation. The fourth followed the last fix.** The first two failed, chiefly because writes waited for over 15 s at the spike. None found a lost write outside the guarantees, or a wrong answer.
 
 ### Method
 
@@ -88,45 +88,58 @@ and the busiest parts ran on the fastest load machines, so not all of the gain i
 3. **Status reported `requests_failing` at the normal load**, for 1.8% of writes. Nearly all had an unknown outcome, probably from the checker's deliberately short timeouts.
 4. The only background calls that failed were due in or after the last 5 s before the final power cut.
 
+### Run N
+
+The same load, schedule, limits and procedure as M, on `25bdb16`. **All 18 audits passed.** No machine was replaced, and other tenants took up to 53% of a server's processor time.
+Pauses, kills and the bucket's faults came within 1 s of the schedule. Partitions were in force at most 4.2 s late, and healed at most 5.3 s late. Status showed nodes down in each.
+No log counts the rollbacks. Their number follows from the recorder, which starts one with each erasure and waits for it.
+
+1. **At the spike, the longest wait was 3.3 s for a write and 5.1 s for a read**, against 8.4 and 10.1 s in M. The 16 reads over 5 s went to one node, which lost 40% of its processor time to other tenants.
+   The machines differ between runs, so this does not show that the cause in M is gone.
+2. **Shards again kept moving after the cold start.** Status was ready after 21 s, but mostly not from 41 to 70 s. By the end of the audit, nodes had counted 2,578 recoveries beyond one for each shard, against 2,340 in M.
+3. **Status again reported `requests_failing` at the normal load**, for 1.8% of writes.
+4. One node of `423436e` took 12 s to stop for its upgrade, of which 11 s were the handover of its shards.
+5. As in M, the only background calls that failed were due in or after the last 5 s before the final power cut. Status showed no loss report before that cut.
+
 ### Results
 
-| Promise | K | L | M |
-|---|---|---|---|
-| P1, P4: background writes read back after the power cut; wrong | 52,909,195; 0 | 52,355,616; 0 | 52,848,942; 0 |
-| Those lost within the guarantee's limits, each under a report | 30,823 | 15,612 | 33,355 |
-| P1: flush within 5 s of a working bucket, for 6.85 million writes; highest p99 of an audit | Kept; 2.5 s | Kept; 2.5 s | Kept; 2.4 s |
-| P2, batches, conditions, retries: linearizable histories | All 99,250 | 99,109 of 99,110 | All 99,049 |
-| The same, for 4,096 sequential clients with 1.7 million writes through TypeScript | Kept | Kept | Kept |
-| P3: refused writes that appeared; last acknowledgement in the bucket's outage | 0; 4.2 s | 0; 4.3 s | 0; 4.1 s |
-| P3: definite replies of the isolated node, from 5 s after the partition's scheduled start | 0 of 341 | 0 of 283 | 0 of 265 |
-| P5 after deaths and partitions | Kept, except on the hottest shard and at the spike | Kept, except at the spike | Kept |
-| Changes that were the same live and in the replay | All 61.1 million | All 60.9 million | All 61.2 million |
-| Erasures confirmed in time; markers left | 143 of 144; 0 | 143 of 144; 0 | All 144, within 104 s; 0 |
-| Rollbacks | All 144 exact | All 144 exact | All 144 exact |
-| Failed writes in the upgrade of the first two racks; of the other four | 57,754; 0 | 34,735; 0 | 0; 0 |
-| Failed reads in the upgrade. The generators without a timing violation had none | 2.8 million | 1.8 million | 0 |
-| Crashes; peak memory of 7 GiB | 0; 4.5 GiB | 0; 4.8 GiB | 0; 4.9 GiB |
-| Cold start with empty disks, until all shards serve | 23 s | 81 s | 22 s |
-| A post in 20 ms: write median and p99 at the normal load | 12 and 38 ms | 12 and 70 ms | 12 and 41 ms |
-| The same at the spike | 37 ms and 19.7 s | 39 ms and over 20 s | 30 and 219 ms |
-| Failed reads at the normal load; read p99 of the generators without a timing violation | 9%; 30 ms | 4%; 43 ms | 0; 43 ms |
+| Promise | K | L | M | N |
+|---|---|---|---|---|
+| P1, P4: background writes read back after the power cut; wrong | 52,909,195; 0 | 52,355,616; 0 | 52,848,942; 0 | 52,854,710; 0 |
+| Those lost within the guarantee's limits, each under a report | 30,823 | 15,612 | 33,355 | 19,986 |
+| P1: flush within 5 s of a working bucket, for about 6.9 million writes; highest p99 of an audit | Kept; 2.5 s | Kept; 2.5 s | Kept; 2.4 s | Kept; 2.5 s |
+| P2, batches, conditions, retries: linearizable histories | All 99,250 | 99,109 of 99,110 | All 99,049 | All 99,089 |
+| The same, for 4,096 sequential clients with 1.7 million writes through TypeScript | Kept | Kept | Kept | Kept |
+| P3: refused writes that appeared; last acknowledgement in the bucket's outage | 0; 4.2 s | 0; 4.3 s | 0; 4.1 s | 0; 4.1 s |
+| P3: definite replies of the isolated node, from 5 s after the partition's scheduled start | 0 of 341 | 0 of 283 | 0 of 265 | 0 of 231 |
+| P5 after deaths and partitions | Kept, except on the hottest shard and at the spike | Kept, except at the spike | Kept | Kept |
+| Changes that were the same live and in the replay | All 61.1 million | All 60.9 million | All 61.2 million | All 61.3 million |
+| Erasures confirmed in time; markers left | 143 of 144; 0 | 143 of 144; 0 | All 144, within 104 s; 0 | All 144, within 102 s; 0 |
+| Rollbacks | All 144 exact | All 144 exact | All 144 exact | All 144 exact |
+| Failed writes in the upgrade of the first two racks; of the other four | 57,754; 0 | 34,735; 0 | 0; 0 | 0; 0 |
+| Failed reads in the upgrade. The generators without a timing violation had none | 2.8 million | 1.8 million | 0 | 0 |
+| Crashes; peak memory of 7 GiB | 0; 4.5 GiB | 0; 4.8 GiB | 0; 4.9 GiB | 0; 4.8 GiB |
+| Cold start with empty disks, until all shards serve | 23 s | 81 s | 22 s | 20 s |
+| A post in 20 ms: write median and p99 at the normal load | 12 and 38 ms | 12 and 70 ms | 12 and 41 ms | 10 and 39 ms |
+| The same at the spike | 37 ms and 19.7 s | 39 ms and over 20 s | 30 and 219 ms | 27 and 176 ms |
+| Failed reads at the normal load; read p99 of the generators without a timing violation | 9%; 30 ms | 4%; 43 ms | 0; 43 ms | 0; 42 ms |
 
 The first figure below is the longest time between two acknowledgements of any shard's sequential client, which is 2.2 to 2.6 s without a fault. The second is the longest wait of a background write,
 whose timeout is 20 s. Both leave out what the guarantees exempt.
 
-| Longest outage, s | K | L | M |
-|---|---|---|---|
-| Upgrade of the first two racks | 3.6; 21.0 | 4.7; 20.3 | 4.0; 1.3 |
-| Upgrade of the other four | 4.3; 3.1 | 4.7; 4.7 | 4.2; 1.1 |
-| The controller's death at the spike | 4.8; 20.4 | 3.7; 20.4 | 3.4; 3.1 |
-| PUTs of 2 s | 2.6; 2.6 | 2.6; 2.0 | 2.6; under 1 |
-| After the bucket's outage | 5.6; 20.0 | 5.5; 6.1 | 5.8; 6.0 |
-| Five deaths and a stale owner | 7.3; 20.1 | 6.8; 5.6 | 6.4; 7.7 |
-| A feed's power cut | 8.1; 20.0 | 8.9; 2.4 | 9.3; 1.6 |
-| Its return | 3.6; 20.0 | 3.5; 11.4 | 3.3; under 1 |
-| A minority and an isolated node | 8.9; 20.5 | 9.0; 13.9 | 8.9; 7.1 |
-| Two racks apart | 5.4; 17.1 | 6.7; 2.7 | 6.7; under 1 |
-| A one-way partition | 6.4; 5.6 | 6.3; 5.5 | 7.2; 5.6 |
+| Longest outage, s | K | L | M | N |
+|---|---|---|---|---|
+| Upgrade of the first two racks | 3.6; 21.0 | 4.7; 20.3 | 4.0; 1.3 | 4.4; 1.0 |
+| Upgrade of the other four | 4.3; 3.1 | 4.7; 4.7 | 4.2; 1.1 | 5.0; 1.1 |
+| The controller's death at the spike | 4.8; 20.4 | 3.7; 20.4 | 3.4; 3.1 | 5.9; 3.3 |
+| PUTs of 2 s | 2.6; 2.6 | 2.6; 2.0 | 2.6; under 1 | 2.5; under 1 |
+| After the bucket's outage | 5.6; 20.0 | 5.5; 6.1 | 5.8; 6.0 | 5.6; 5.5 |
+| Five deaths and a stale owner | 7.3; 20.1 | 6.8; 5.6 | 6.4; 7.7 | 6.5; 6.9 |
+| A feed's power cut | 8.1; 20.0 | 8.9; 2.4 | 9.3; 1.6 | 8.8; 1.6 |
+| Its return | 3.6; 20.0 | 3.5; 11.4 | 3.3; under 1 | 3.6; under 1 |
+| A minority and an isolated node | 8.9; 20.5 | 9.0; 13.9 | 8.9; 7.1 | 9.7; 5.4 |
+| Two racks apart | 5.4; 17.1 | 6.7; 2.7 | 6.7; under 1 | 6.7; 1.4 |
+| A one-way partition | 6.4; 5.6 | 6.3; 5.5 | 7.2; 5.6 | 8.9; 6.1 |
 
 These runs did not check values of 1 KB, 40 million accounts, the default checkpoint age and erasure delay, clients of `423436e`, a downgrade, backups, damage, clock jumps, declarations of death, `quorum`,
 the expiry of history, or a real S3. P4 shows only through its effects. No check bounds a read's wait. A power cut is SIGSTOP, SIGKILL and a deleted cache.
