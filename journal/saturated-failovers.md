@@ -22,7 +22,7 @@ The longest outages are in seconds.
 | Idle, with touched memory; four clusters at once | 14.4, 13.4, 9.4; 14.6, 13.0, 12.6 | 8.6, 7.4, 7.9, 6.3, 5.7, 6.4, 7.6, 5.0, 8.7 | 11.1, 10.1, 10.2, 8.7, 7.6, 8.4, 10.1, 8.1, 10.5 | 9 of 9 |
 | Busy, and it returns free memory to its host | | 11.8, 12.4, 13.7 | 13.6, 12.7, **15.3** | 2 of 3 |
 
-With 10,000 writes/s alone, after 35 s at 25,000, `25bdb16` had outages of 0.2, 21.2, 0.2, 14.2, 0.3, 23.7, 0.3, 22.5, 0.2, 17.8, 0.3, 24.1 s on the busy machine.
+With 10,000 writes/s alone, after 35 s at 25,000, `25bdb16` had outages of 21.2, 14.2, 23.7, 22.5, 17.8 and 24.1 s on the busy machine.
 
 The next table is from `324450e`, before the [last attempts](#last-attempts). Its first two batches ran five clusters at once, on a machine whose host withheld 21% and 14% of their processor time.
 
