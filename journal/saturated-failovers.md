@@ -3,7 +3,7 @@
 ## Problem
 
 Six nodes of 1 GiB with 4,096 shards share two cores, and each is killed and restarted once, 3 s apart. The only running node of a feed is a replica
-of every shard, and takes over up to 1,365 of them seconds after its start. **P5 now holds on an idle machine whose memory was touched. On a busy one with slow page faults, it still often fails.**
+of every shard, and takes over up to 1,365 of them seconds after its start. **The scenario passes on an idle machine whose memory was touched. On a busy one with slow page faults, P5 still often fails.**
 
 ```sh
 qshard-check run saturated-kills --nodes 6 --shards 4096 --memory-limit 1GiB --cache-limit 200MiB --rate 10000 --warm-up 30s
@@ -22,7 +22,8 @@ The longest outages are in seconds.
 | Idle, with touched memory; four clusters at once | 14.4, 13.4, 9.4; 14.6, 13.0, 12.6 | 8.6, 7.4, 7.9, 6.3, 5.7, 6.4, 7.6, 5.0, 8.7 | 11.1, 10.1, 10.2, 8.7, 7.6, 8.4, 10.1, 8.1, 10.5 | 9 of 9 |
 | Busy, and it returns free memory to its host | | 11.8, 12.4, 13.7 | 13.6, 12.7, **15.3** | 2 of 3 |
 
-With 10,000 writes/s alone, after 35 s at 25,000, `25bdb16` had outages of 21.2, 14.2, 23.7, 22.5, 17.8 and 24.1 s on the busy machine.
+With 10,000 writes/s alone, after 35 s at 25,000, `25bdb16` had outages of 21.2, 14.2, 23.7, 22.5, 17.8 and 24.1 s on the busy machine. One run side by side gave 18.6 s,
+against 14.2 for `324450e` and 27.7 for `092f793`. A fourth, instrumented cluster beside them finished every takeover within 9 s, so the rest is probably in the client.
 
 The next table is from `324450e`, before the [last attempts](#last-attempts). Its first two batches ran five clusters at once, on a machine whose host withheld 21% and 14% of their processor time.
 
