@@ -93,8 +93,10 @@ var commitMutations = []mutation{
 }
 
 var requestMutations = []mutation{
-	replace("shared-read-takes-earlier-reply", "dispatch/sharing.go",
-		"waiting.sequence <= call.attempt.lastSequence", "true"),
+	replace("shared_read_takes_earlier_reply", "dispatch/sharing.go",
+		"waiting.sequence <= call.attempt.lastSequence", "true").
+		withTest("dispatch", "TestSharedReadsAreNeverStaleAndFinishOnce").
+		withTest("dispatch", "TestSharedReadTakesNoEarlierNotFound"),
 	replace("read_without_confirmation", requestsFile,
 		"Index, o.selectRound(&call)", "Index, 0\ndefer o.releaseWaiters()"),
 	replace("read_reuses_earlier_round", requestsFile, "Index, o.selectRound(&call)",
