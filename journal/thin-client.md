@@ -101,6 +101,7 @@ These are the values to tune, without buffer sizes and batching.
 | Node | 10 | `saturationInterval`, `idleDivisor`, `creditInterval`, `overloadedPoolBytes`, `minWindowBytes`, `grantBytes`, `poolGrowthInterval`, `poolShrinkFactor`, `maxPressure`, `retainedRoutesCount` |
 
 With [the node's other 49](flow-control.md#the-constants-after), there are 80 instead of 120, which misses the aim of 60.
+That omits later bounds in other files, such as `FetchWindowCount` and `receiveTurnTimeout`.
 
 ## A retry budget that never refilled
 
