@@ -1,6 +1,5 @@
 SEED ?=
 SEED_COUNT ?= 200
-PREVIOUS_RELEASE ?= 423436e
 ARCH ?= $(shell go env GOARCH)
 # A package's version is that of the newest v* tag, or 0.0.0, followed by the commit's time and hash.
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
@@ -9,7 +8,7 @@ VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match '
 # Each parallel test may run a cluster. With one for each core, they stall a machine whose memory is slow to map.
 TEST_FLAGS ?= -parallel 8 -timeout 30m
 
-.PHONY: build test race test-upgrade lint sim bench deb ci
+.PHONY: build test race test-long test-upgrade lint sim bench deb ci
 
 # A static binary.
 build:
@@ -23,11 +22,13 @@ race:
 	GOFLAGS=-race go test $(TEST_FLAGS) ./client ./internal/testing/e2e
 	GOFLAGS=-race go test $(TEST_FLAGS) -short ./internal/bucket/s3store ./internal/storage/...
 
-# Upgrades a cluster of the previous release under load. It needs that commit in the git history.
+# The fault tests that need many cores or much time, with the rolling upgrades.
+test-long:
+	QSHARD_LONG_TESTS=1 go test $(TEST_FLAGS) -run '^TestLong' ./...
+
+# Upgrades a cluster of each earlier release under load. It needs their commits in the git history.
 test-upgrade:
-	rm -rf bin/previous && mkdir -p bin/previous
-	git archive $(PREVIOUS_RELEASE) | tar -x -C bin/previous
-	go test ./internal/testing/upgrade -count 1 -v -run TestRollingUpgrade -previous-source $(CURDIR)/bin/previous
+	QSHARD_LONG_TESTS=1 go test ./internal/testing/upgrade -count 1 -v -run TestLongRollingUpgrade
 
 lint: bin/golangci-lint
 	go vet ./...

@@ -37,8 +37,8 @@ type (
 // its successor or, failing that, of another node, which knows only its own state.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	cluster, err := administer[ClusterStatus](ctx, c, status.Request{Action: status.ActionStatus}, false)
-	if err == nil && cluster.ClusterVersion == 0 {
-		cluster.SetClusterVersion(clusterversion.V2)
+	if err == nil {
+		cluster.SetClusterVersion(max(clusterversion.Version(cluster.ClusterVersion), clusterversion.V2))
 	}
 	return cluster, err
 }

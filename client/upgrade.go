@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -15,14 +14,13 @@ type Finalization = status.Finalization
 // map shows it. No older release can start afterwards. While a process of an older one is not dead, it
 // returns ErrInvalidArgument with that process's name. Repeating it is harmless.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (Finalization, error) {
-	result, err := administer[Finalization](ctx, c, status.Request{Action: status.ActionFinalizeUpgrade}, true)
-	if errors.Is(err, ErrInvalidArgument) {
-		// An older controller says only that it does not know the action.
-		cluster, statusErr := c.GetStatus(ctx)
-		_, older := cluster.SplitByRelease()
-		if statusErr == nil && slices.Contains(older, cluster.ReportedBy) {
-			return result, status.NewFinalizationRefusal(older)
-		}
+	// An older controller does not know the action, or finalizes only its own version.
+	cluster, err := c.GetStatus(ctx)
+	if err != nil {
+		return Finalization{}, err
 	}
-	return result, err
+	if _, older := cluster.SplitByRelease(); slices.Contains(older, cluster.ReportedBy) {
+		return Finalization{}, status.NewFinalizationRefusal(older)
+	}
+	return administer[Finalization](ctx, c, status.Request{Action: status.ActionFinalizeUpgrade}, true)
 }

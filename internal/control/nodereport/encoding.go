@@ -15,10 +15,10 @@ var jsonOptions = json.JoinOptions(jsonv1.FormatDurationAsNano(true),
 // Encode returns the payload of a report frame, without the fields that version lacks.
 func Encode(report *Report, version clusterversion.Version) ([]byte, error) {
 	encoded, err := json.Marshal(report, jsonOptions)
-	if err != nil || version >= clusterversion.V3 {
+	if err != nil || version >= clusterversion.Newest {
 		return encoded, err
 	}
-	return restrictToVersion2(encoded)
+	return restrictToVersion(encoded, version)
 }
 
 // Decode is the inverse of Encode. The result does not refer to payload.

@@ -19,10 +19,12 @@ type Version uint8
 const (
 	// V2 is the version of the last release without rolling upgrades.
 	V2 Version = 2
-	// V3 is the version of this release.
+	// V3 is the version of the previous release.
 	V3 Version = 3
+	// V4 is the version of this release.
+	V4 Version = 4
 	// Newest is the highest version that this build supports. New clusters start with it.
-	Newest = V3
+	Newest = V4
 )
 
 const tagSeparator = "/cluster-v"

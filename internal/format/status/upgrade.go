@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
@@ -36,7 +37,7 @@ func (c *Cluster) SplitByRelease() (upgraded, older []string) {
 }
 
 // SetClusterVersion also appends the problem of an unfinished upgrade, which is the least urgent.
-// Clients call it for a controller of version 2, which reports neither.
+// Clients call it too, because an older controller does not know the newest version.
 func (c *Cluster) SetClusterVersion(version clusterversion.Version) {
 	c.ClusterVersion = int(version)
 	upgraded, older := c.SplitByRelease()
@@ -52,6 +53,7 @@ func (c *Cluster) SetClusterVersion(version clusterversion.Version) {
 	if len(older) > 0 {
 		problem.Action = fmt.Sprintf("Upgrade the other nodes one at a time, such as %s. %s", older[0], problem.Action)
 	}
-	c.Problems = append(c.Problems, problem)
+	isReminder := func(other Problem) bool { return other.Kind == KindUpgradeUnfinished }
+	c.Problems = append(slices.DeleteFunc(c.Problems, isReminder), problem)
 	c.Health = c.Problems[0].Severity
 }

@@ -13,17 +13,28 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// These restate what a node of cluster version 2 accepts, so that a change to an encoder cannot hide itself.
-const (
-	lastVersion2Frame wire.FrameType   = 46
-	lastVersion2Kind  record.EntryKind = 2
-
-	version2WriteFlags = 0b11
-	version2TableRoot  = "QTBL\x02"
-)
+// releasedFormats restates what a node of a released cluster version accepts, so that a change to an
+// encoder cannot hide itself.
+type releasedFormats struct {
+	lastFrame  wire.FrameType
+	lastKind   record.EntryKind
+	writeFlags byte
+	tableRoots []string
+	envelopes  []string
+}
 
 var version2Envelopes = []string{
 	"QMAP\x02", "QREG\x01", "QMAN\x02", "QSEL\x02", "QSEG\x02", "QBND\x02", "QRMN\x02", "QANS\x01",
+}
+
+var formatsByVersion = map[clusterversion.Version]*releasedFormats{
+	clusterversion.V2: {
+		lastFrame: 46, lastKind: 2, writeFlags: 0b11, tableRoots: []string{"QTBL\x02"}, envelopes: version2Envelopes,
+	},
+	clusterversion.V3: {
+		lastFrame: 47, lastKind: 2, writeFlags: 0b1011, tableRoots: []string{"QTBL\x02", "QTBL\x03"},
+		envelopes: append([]string{"QMAP\x03", "QMAN\x03"}, version2Envelopes...),
+	},
 }
 
 // scheduleFinalization lets an operator finalize a cluster of version 2, mostly during the faults.
@@ -44,38 +55,41 @@ func (c *Cluster) FinalizeUpgrade() {
 }
 
 func (k *checker) checkFrameVersion(frame *Frame) {
-	if k.current.ClusterVersion == clusterversion.V2 && !frame.From.usesCopiedBucket() && !isVersion2Frame(frame) {
-		k.failf("upgrade", "%v sent a frame of type %d that cluster version 2 does not allow", frame.From, frame.Type)
+	version := k.current.ClusterVersion
+	if f := formatsByVersion[version]; f != nil && !frame.From.usesCopiedBucket() && !f.allowsFrame(frame, version) {
+		k.failf("upgrade", "%v sent a frame of type %d that cluster version %d does not allow",
+			frame.From, frame.Type, version)
 	}
 }
 
-func isVersion2Frame(frame *Frame) bool {
+func (f *releasedFormats) allowsFrame(frame *Frame, version clusterversion.Version) bool {
 	if frame.Type == wire.FrameReport {
 		report, decodeErr := nodereport.Decode(frame.Payload)
-		restricted, encodeErr := nodereport.Encode(report, clusterversion.V2)
+		restricted, encodeErr := nodereport.Encode(report, version)
 		return decodeErr == nil && encodeErr == nil && bytes.Equal(restricted, frame.Payload)
 	}
-	return frame.Type <= lastVersion2Frame && !slices.ContainsFunc(frame.Fragment.Entries, isNewerEntry)
+	return frame.Type <= f.lastFrame && !slices.ContainsFunc(frame.Fragment.Entries, f.isNewerEntry)
 }
 
-func isNewerEntry(entry record.Entry) bool {
+func (f *releasedFormats) isNewerEntry(entry record.Entry) bool {
 	if entry.Kind() != record.EntryWrite {
-		return entry.Kind() > lastVersion2Kind
+		return entry.Kind() > f.lastKind
 	}
-	return entry.Write().Encoded[len(record.RequestID{})]&^version2WriteFlags != 0
+	return entry.Write().Encoded[len(record.RequestID{})]&^f.writeFlags != 0
 }
 
 func (k *checker) checkObjectVersion(request *BucketRequest) {
-	if k.current.ClusterVersion == clusterversion.V2 && !isVersion2Object(request.Key, request.Data) {
-		k.failf("upgrade", "%v stored %s in a format that cluster version 2 does not allow",
-			request.Process, request.Key)
+	version := k.current.ClusterVersion
+	if f := formatsByVersion[version]; f != nil && !f.allowsObject(request.Key, request.Data) {
+		k.failf("upgrade", "%v stored %s in a format that cluster version %d does not allow",
+			request.Process, request.Key, version)
 	}
 }
 
-func isVersion2Object(key string, data []byte) bool {
+func (f *releasedFormats) allowsObject(key string, data []byte) bool {
 	if _, isTable := table.ParseObjectKey(key); isTable {
-		return bytes.Contains(data, []byte(version2TableRoot))
+		return slices.ContainsFunc(f.tableRoots, func(root string) bool { return bytes.Contains(data, []byte(root)) })
 	}
 	hasEnvelope := func(envelope string) bool { return bytes.HasPrefix(data, []byte(envelope)) }
-	return slices.ContainsFunc(version2Envelopes, hasEnvelope)
+	return slices.ContainsFunc(f.envelopes, hasEnvelope)
 }

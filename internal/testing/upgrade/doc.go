@@ -1,4 +1,4 @@
-// Package upgrade checks that this release runs together with the previous one.
+// Package upgrade checks that this release runs together with earlier ones.
 //
 // TestPeerFramesMatchGolden compares the peer frames of each cluster version with a file in testdata. That of
 // version 2 was written by the same code in a checkout of that release. A released version's file never
@@ -6,5 +6,5 @@
 //
 //	go test ./internal/testing/upgrade -run TestPeerFramesMatchGolden -generate
 //
-// TestRollingUpgrade needs the previous release's source, which `make test-upgrade` takes from git.
+// TestLongRollingUpgrade takes the earlier releases' source from git. `make test-long` runs it.
 package upgrade

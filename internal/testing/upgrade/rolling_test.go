@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,9 +17,11 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/longtest"
 )
 
-var previousSource = flag.String("previous-source", "", "a writable checkout of the previous release")
+// releaseCommits has the releases from which a rolling upgrade is possible.
+var releaseCommits = map[clusterversion.Version]string{clusterversion.V2: "423436e", clusterversion.V3: "bfcf4f5"}
 
 const (
 	loadPackage = "internal/testing/upgrade/load"
@@ -50,13 +51,33 @@ type fixture struct {
 	t                 *testing.T
 	client            *client.Client
 	previous, current release
+	previousVersion   clusterversion.Version
 }
 
-func startFixture(t *testing.T) *fixture {
-	loadDirectory := filepath.Join(*previousSource, loadPackage)
+// extractCommit returns a directory with the source of commit, which the git history must have.
+func extractCommit(t *testing.T, commit string) string {
+	directory := t.TempDir()
+	archive := filepath.Join(t.TempDir(), "source.tar")
+	for _, command := range []*exec.Cmd{
+		exec.Command("git", "-C", "../../..", "archive", "--output", archive, commit),
+		exec.Command("tar", "-x", "-f", archive, "-C", directory),
+	} {
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", command, err, output)
+		}
+	}
+	return directory
+}
+
+func startFixture(t *testing.T, previousVersion clusterversion.Version) *fixture {
+	previousSource := extractCommit(t, releaseCommits[previousVersion])
+	loadDirectory := filepath.Join(previousSource, loadPackage)
 	requireSuccess(t, os.RemoveAll(loadDirectory))
 	requireSuccess(t, os.CopyFS(loadDirectory, os.DirFS("load")))
-	f := &fixture{t: t, previous: buildRelease(t, "old", *previousSource), current: buildRelease(t, "new", "../../..")}
+	f := &fixture{
+		t: t, previous: buildRelease(t, "old", previousSource), current: buildRelease(t, "new", "../../.."),
+		previousVersion: previousVersion,
+	}
 	f.Cluster = clustertest.Start(t, devcluster.Config{Binary: f.previous.binary, NodeArguments: nodeArguments})
 	var err error
 	f.client, err = client.New(client.Options{Endpoints: f.GetEndpoints()})
@@ -186,7 +207,7 @@ func (f *fixture) runCanary() {
 	for index := range canaryCount {
 		f.replaceNode(index, syscall.SIGTERM, f.current)
 	}
-	f.runStep(clusterversion.V2, canaryCount)
+	f.runStep(f.previousVersion, canaryCount)
 	f.runCommand(1, "not dead: n2", f.current.binary, "finalize-upgrade")
 	// The lowest incarnation tends to succeed the controller, so a canary draws a new one in each round.
 	for roundIndex := 0; f.findController() >= canaryCount; roundIndex++ {
@@ -196,11 +217,11 @@ func (f *fixture) runCanary() {
 		}
 	}
 	f.replaceNode(canaryCount, syscall.SIGKILL, f.previous)
-	f.runStep(clusterversion.V2, canaryCount)
-	f.runWhilePaused(1, func() { f.runStep(clusterversion.V2, canaryCount) })
+	f.runStep(f.previousVersion, canaryCount)
+	f.runWhilePaused(1, func() { f.runStep(f.previousVersion, canaryCount) })
 	f.replaceNode(0, syscall.SIGKILL, f.previous)
 	f.replaceNode(1, syscall.SIGTERM, f.previous)
-	f.runStep(clusterversion.V2, 0)
+	f.runStep(f.previousVersion, 0)
 }
 
 func (f *fixture) upgradeAllNodes() {
@@ -212,17 +233,24 @@ func (f *fixture) upgradeAllNodes() {
 		f.runCommand(1, "not dead: "+f.Nodes[last].ID, f.current.binary, "finalize-upgrade")
 	})
 	f.replaceNode(last, syscall.SIGTERM, f.current)
-	f.runStep(clusterversion.V2, len(f.Nodes))
+	f.runStep(f.previousVersion, len(f.Nodes))
 }
 
-func TestRollingUpgrade(t *testing.T) {
-	if *previousSource == "" {
-		t.Skip("-previous-source is not set; run `make test-upgrade`")
+func TestLongRollingUpgrade(t *testing.T) {
+	longtest.Require(t)
+	for version, commit := range releaseCommits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(t, version)
+		})
 	}
-	f := startFixture(t)
+}
+
+func runRollingUpgrade(t *testing.T, previousVersion clusterversion.Version) {
+	f := startFixture(t, previousVersion)
 	defer f.startLoad(f.previous)()
 	defer f.startLoad(f.current)()
-	f.runStep(clusterversion.V2, 0)
+	f.runStep(f.previousVersion, 0)
 	f.runCommand(1, "not dead: n0", f.current.binary, "finalize-upgrade")
 
 	f.runCanary()
@@ -239,7 +267,9 @@ func TestRollingUpgrade(t *testing.T) {
 	requireSuccess(t, f.Signal(0, syscall.SIGTERM))
 	requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), 0))
 	f.Nodes[0].Argv[0] = f.previous.binary
-	f.runCommand(1, "format version is 3, but this build reads version 2", f.Nodes[0].Argv...)
+	refusal := fmt.Sprintf("format version is %d, but this build reads version %d",
+		clusterversion.Newest, previousVersion)
+	f.runCommand(1, refusal, f.Nodes[0].Argv...)
 	f.replaceNode(0, syscall.SIGTERM, f.current)
 	f.replaceNode(1, syscall.SIGKILL, f.current)
 	f.runStep(clusterversion.Newest, len(f.Nodes))

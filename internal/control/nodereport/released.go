@@ -8,11 +8,13 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 // version2Members has the member names of each object in a report of cluster version 2. The key is the
-// field of Report that holds the object, or "" for the report itself. The lists never change, so a
-// field that is added to any of these types is sent only from version 3 on.
+// field of Report that holds the object, or "" for the report itself. The lists of a released version never
+// change, so a field that is added to any of these types is sent only with the newest version.
 var version2Members = map[string][]string{
 	"": strings.Fields(`Join Replaces MapController Reachable Suspected SlowFrom SlowTo Redirected IsBucketStalled
 		IsStopping IsStopped IsHandoffOverdue Drain DeclareDead AcknowledgedLosses Shards WarmShards RequestCounts Loads
@@ -28,8 +30,21 @@ var version2Members = map[string][]string{
 	"Recent":   strings.Fields(`WriteCount ReadCount FailedWriteCount FailedReadCount BufferFullCount`),
 }
 
-// restrictToVersion2 returns an encoded report without the members that version2Members lacks.
-func restrictToVersion2(encoded []byte) ([]byte, error) {
+// version3Members has the members that cluster version 3 added.
+var version3Members = map[string][]string{
+	"": strings.Fields(`Late GetLatency`),
+	"Figures": strings.Fields(`read_p99_ms local_read_ratio owned_warmth successor_warmth cache_bytes
+		cache_limit_bytes cache_needed_bytes cache_filling`),
+	"Recent": strings.Fields(`ReadAttemptCount ColdReadCount`),
+}
+
+func hasMember(version clusterversion.Version, field, name string) bool {
+	return slices.Contains(version2Members[field], name) ||
+		version >= clusterversion.V3 && slices.Contains(version3Members[field], name)
+}
+
+// restrictToVersion returns an encoded report without the members that a released version lacks.
+func restrictToVersion(encoded []byte, version clusterversion.Version) ([]byte, error) {
 	output := bytes.NewBuffer(make([]byte, 0, len(encoded)+1))
 	decoder, encoder := jsontext.NewDecoder(bytes.NewBuffer(encoded)), jsontext.NewEncoder(output)
 	field := ""
@@ -47,9 +62,9 @@ func restrictToVersion2(encoded []byte) ([]byte, error) {
 		switch isName := container == '{' && tokenCount%2 == 1; {
 		case isName && depth == 1:
 			field = token.String()
-			isKept = slices.Contains(version2Members[""], field)
+			isKept = hasMember(version, "", field)
 		case isName:
-			isKept = slices.Contains(version2Members[field], token.String())
+			isKept = hasMember(version, field, token.String())
 		}
 		if isKept {
 			err = encoder.WriteToken(token)
