@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"unicode/utf8"
@@ -15,7 +16,8 @@ import (
 
 const (
 	// maxLineBytes admits the largest value with every byte written as a six-byte escape.
-	maxLineBytes = 8 << 20
+	maxLineBytes   = 8 << 20
+	maxBufferBytes = maxLineBytes + len("\r\n")
 	// A block has at most blockBytes, or is one line. maxBlockLineCount bounds its parsed form.
 	blockBytes        = 128 << 10
 	maxBlockLineCount = 1024
@@ -23,7 +25,10 @@ const (
 	readAheadBlockCount = 4
 )
 
-var errBlankLine = errors.New("the line is blank")
+var (
+	errBlankLine = errors.New("the line is blank")
+	errLongLine  = fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes)
+)
 
 // block is consecutive lines, which one goroutine parses.
 type block struct {
@@ -43,10 +48,11 @@ type parsedLine struct {
 func readBlocks(ctx context.Context, input io.Reader, blocks chan<- *block, parsers *sync.WaitGroup) {
 	defer close(blocks)
 	scanner := bufio.NewScanner(DecodeText(input))
-	scanner.Buffer(make([]byte, blockBytes), maxLineBytes)
+	scanner.Buffer(make([]byte, blockBytes), maxBufferBytes)
+	var splitter blockSplitter
 	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
 		// After a read error, the partial last line must not be taken for a bad one.
-		return splitBlock(data, isAtEnd && scanner.Err() == nil)
+		return splitter.splitInput(data, isAtEnd && scanner.Err() == nil)
 	})
 	for hasMore := true; hasMore; {
 		b := &block{isParsed: make(chan struct{})}
@@ -76,8 +82,30 @@ func DecodeText(input io.Reader) io.Reader {
 	return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
 }
 
-// splitBlock is a bufio.SplitFunc. It takes the lines that have arrived, and never waits for more.
-func splitBlock(data []byte, isAtEnd bool) (sizeBytes int, text []byte, err error) {
+// blockSplitter truncates a line that fills the buffer, so that the lines after it can still be read.
+type blockSplitter struct {
+	// isSkipping is set from a truncation until the end of that line.
+	isSkipping bool
+}
+
+// splitInput is a bufio.SplitFunc.
+func (s *blockSplitter) splitInput(data []byte, isAtEnd bool) (consumedBytes int, text []byte, _ error) {
+	rest := data
+	if s.isSkipping {
+		var hasLineEnd bool
+		_, rest, hasLineEnd = bytes.Cut(data, []byte("\n"))
+		s.isSkipping = !hasLineEnd
+	}
+	text = findBlock(rest, isAtEnd)
+	if text == nil && len(rest) >= maxBufferBytes {
+		text, s.isSkipping = rest, true
+	}
+	return len(data) - len(rest) + len(text), text, nil
+}
+
+// findBlock returns the first lines that have arrived, or nil. It never waits for more.
+func findBlock(data []byte, isAtEnd bool) []byte {
+	sizeBytes := 0
 	for range maxBlockLineCount {
 		lineBytes := bytes.IndexByte(data[sizeBytes:], '\n') + 1
 		if lineBytes == 0 && isAtEnd {
@@ -89,9 +117,9 @@ func splitBlock(data []byte, isAtEnd bool) (sizeBytes int, text []byte, err erro
 		sizeBytes += lineBytes
 	}
 	if sizeBytes == 0 {
-		return 0, nil, nil
+		return nil
 	}
-	return sizeBytes, data[:sizeBytes], nil
+	return data[:sizeBytes]
 }
 
 func (b *block) parse(text []byte) {
@@ -99,7 +127,9 @@ func (b *block) parse(text []byte) {
 	b.lines = make([]parsedLine, 0, bytes.Count(text, []byte("\n"))+1)
 	for line := range bytes.Lines(text) {
 		parsed := parsedLine{err: errBlankLine}
-		if len(bytes.TrimSpace(line)) > 0 {
+		if len(bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))) > maxLineBytes {
+			parsed.err = errLongLine
+		} else if len(bytes.TrimSpace(line)) > 0 {
 			parsed.change, parsed.err = parseLine(bytes.TrimRight(line, "\r\n"))
 		}
 		b.lines = append(b.lines, parsed)

@@ -3,7 +3,6 @@
 package importer
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -26,6 +26,10 @@ const (
 	maxBackpressure    = 10 * time.Minute
 	defaultTimeout     = 20 * time.Second
 	defaultWriterCount = 256
+	// maxBurstDuration of Config.Rate is the most that one write, or one burst of writes, has.
+	maxBurstDuration = 200 * time.Millisecond
+	// No node accepts a write maxWriteDelay after it was sent, even if the sender's clock is ahead.
+	maxWriteDelay = record.RequestIDLifetime + record.MaxRequestIDLead
 )
 
 // Writer is the part of client.Client that an import uses. It should have FailFastWhenFull, so that
@@ -78,11 +82,16 @@ type IncompleteError struct {
 	// ResumeLine is the first line that is not known to be imported. Importing again from it
 	// gives the same records as an uninterrupted import.
 	ResumeLine int64
-	Cause      error
+	// Cause matches client.ErrOutcomeUnknown if any write may still apply, and so overwrite those of the next run.
+	Cause error
 }
 
 func (e *IncompleteError) Error() string {
-	return fmt.Sprintf("%v (the import is incomplete; resume from line %d)", e.Cause, e.ResumeLine)
+	wait := ""
+	if errors.Is(e.Cause, client.ErrOutcomeUnknown) {
+		wait = fmt.Sprintf("wait %.0f s, until no unanswered write can apply, and then ", maxWriteDelay.Seconds())
+	}
+	return fmt.Sprintf("%v (the import is incomplete; %sresume from line %d)", e.Cause, wait, e.ResumeLine)
 }
 func (e *IncompleteError) Unwrap() error { return e.Cause }
 
@@ -93,6 +102,8 @@ type Importer struct {
 	limiter *rate.Limiter
 	// lineNumber is the line being queued. All earlier lines are queued or counted.
 	lineNumber int64
+	// unknownOutcome is the error of a write that may still apply, or nil.
+	unknownOutcome atomic.Pointer[error]
 
 	putCount, deleteCount, accountDeletionCount, skipCount, keptCount, badCount atomic.Int64
 }
@@ -101,8 +112,9 @@ type Importer struct {
 func New(config Config) *Importer {
 	config.Concurrency = cmp.Or(config.Concurrency, defaultWriterCount)
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
-	limiter := rate.NewLimiter(cmp.Or(rate.Limit(config.Rate), rate.Inf), maxBatchLineCount)
-	return &Importer{config: config, queue: newQueue(), limiter: limiter}
+	limit := cmp.Or(rate.Limit(config.Rate), rate.Inf)
+	batchLineCount := int(max(min(float64(limit)*maxBurstDuration.Seconds(), maxBatchLineCount), 1))
+	return &Importer{config: config, queue: newQueue(batchLineCount), limiter: rate.NewLimiter(limit, batchLineCount)}
 }
 
 // GetCounts may be called during Run.
@@ -114,7 +126,8 @@ func (i *Importer) GetCounts() Counts {
 }
 
 // Run imports input and closes it. Closing must interrupt a blocked Read. Any error is an
-// *IncompleteError. If its cause is a bad line, exactly the lines before it are imported.
+// *IncompleteError. If its cause is a bad line, exactly the lines before it are imported. Whatever
+// stops the import, Run waits for the writes in flight, for up to Config.Timeout.
 func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
@@ -133,6 +146,9 @@ func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 	}
 	cancel(nil)
 	workers.Wait()
+	if unknown := i.unknownOutcome.Load(); unknown != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w; %w", err, *unknown)
+	}
 	if err != nil {
 		return &IncompleteError{ResumeLine: i.queue.findFirstPendingLine(i.lineNumber), Cause: err}
 	}
@@ -150,12 +166,7 @@ func (i *Importer) queueLines(ctx context.Context, blocks <-chan *block) error {
 			}
 			i.lineNumber++
 		}
-		if errors.Is(b.readErr, bufio.ErrTooLong) {
-			i.badCount.Add(1)
-			return &LineError{
-				Line: i.lineNumber, Cause: fmt.Errorf("the line is longer than the limit of %d bytes", maxLineBytes),
-			}
-		} else if b.readErr != nil {
+		if b.readErr != nil {
 			return b.readErr
 		}
 	}
@@ -189,7 +200,11 @@ func (i *Importer) writeBatches(ctx context.Context) error {
 	defer cancel()
 	for b := i.queue.take(ctx); b != nil; b = i.queue.take(ctx) {
 		if err := i.writeBatch(ctx, b); err != nil {
-			return fmt.Errorf("write account %q from line %d: %w", b.account, b.firstLine, err)
+			err = fmt.Errorf("write account %q from line %d: %w", b.account, b.firstLine, err)
+			if errors.Is(err, client.ErrOutcomeUnknown) {
+				i.unknownOutcome.Store(new(err))
+			}
+			return err
 		}
 		i.queue.complete(b)
 	}
@@ -221,14 +236,12 @@ func (i *Importer) writeBatch(ctx context.Context, b *batch) error {
 
 func (i *Importer) attemptWrite(ctx context.Context, b *batch) (client.BackfillResult, error) {
 	write := client.Write{Account: b.account, Operations: b.operations, DeleteAccount: b.isAccountDeletion}
+	// An abandoned write could apply after those of the next run, and would be missing from a backfill's state.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.config.Timeout)
+	defer cancel()
 	if i.config.Backfill != nil {
-		// A write that is abandoned would be missing from the state that lets another run continue.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.config.Timeout)
-		defer cancel()
 		return i.config.Backfill.Write(ctx, write)
 	}
-	ctx, cancel := context.WithTimeout(ctx, i.config.Timeout)
-	defer cancel()
 	_, err := i.config.Writer.Write(ctx, write)
 	return client.BackfillResult{}, err
 }

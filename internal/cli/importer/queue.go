@@ -68,15 +68,17 @@ func (b *batch) add(c change, memoryBytes int64) {
 	}
 }
 
-func (b *batch) hasRoom(memoryBytes int64) bool {
-	return !b.isTaken && !b.isAccountDeletion && b.lineCount < maxBatchLineCount &&
+func (b *batch) hasRoom(memoryBytes, maxLineCount int64) bool {
+	return !b.isTaken && !b.isAccountDeletion && b.lineCount < maxLineCount &&
 		b.memoryBytes+memoryBytes <= maxBatchBytes
 }
 
 // queue hands batches from one reader to many writers. Only an account's oldest batch is ever
 // ready or taken, which preserves the account's order.
 type queue struct {
-	capacity *semaphore.Weighted
+	// batchLineCount is the most lines in a batch.
+	batchLineCount int64
+	capacity       *semaphore.Weighted
 	// ready has room for as many batches as capacity admits, so sending never blocks.
 	ready chan *batch
 
@@ -85,11 +87,12 @@ type queue struct {
 	pending map[string][]*batch
 }
 
-func newQueue() *queue {
+func newQueue(batchLineCount int) *queue {
 	return &queue{
-		capacity: semaphore.NewWeighted(maxQueuedBytes),
-		ready:    make(chan *batch, maxQueuedBytes/changeOverheadBytes),
-		pending:  map[string][]*batch{},
+		batchLineCount: int64(batchLineCount),
+		capacity:       semaphore.NewWeighted(maxQueuedBytes),
+		ready:          make(chan *batch, maxQueuedBytes/changeOverheadBytes),
+		pending:        map[string][]*batch{},
 	}
 }
 
@@ -104,7 +107,7 @@ func (q *queue) push(ctx context.Context, c change, lineNumber int64) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batches := q.pending[c.account]
-	if len(batches) == 0 || c.isAccountDeletion || !batches[len(batches)-1].hasRoom(memoryBytes) {
+	if len(batches) == 0 || c.isAccountDeletion || !batches[len(batches)-1].hasRoom(memoryBytes, q.batchLineCount) {
 		batches = append(batches, &batch{account: c.account, firstLine: lineNumber})
 		q.pending[c.account] = batches
 		if len(batches) == 1 {
