@@ -3,19 +3,14 @@ package httpapi
 import (
 	"bytes"
 	"io"
-	"net/http"
 	"strings"
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-const (
-	// smallBodyBytes has a budget of its own, so large uploads never delay ordinary writes.
-	smallBodyBytes = 16 << 10
-	// maxDiscardedBytes bounds what is read of a refused request.
-	maxDiscardedBytes = 4 * maxBatchBodyBytes
-)
+// smallBodyBytes has a budget of its own, so large uploads never delay ordinary writes.
+const smallBodyBytes = 16 << 10
 
 // smallBodyPool has buffers with one spare byte, which tells a small body from a large one.
 var smallBodyPool = sync.Pool{New: func() any { return new([smallBodyBytes + 1]byte) }}
@@ -26,13 +21,16 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if declaredBytes > maxBytes {
 		return record.Errorf(record.CodeTooLarge, "the body has %d bytes, the limit is %d", declaredBytes, maxBytes)
 	}
+	if mayHaveIgnoredBody(x.request) {
+		return newInvalidArgumentError("a body in HTTP/1.0 needs Content-Length")
+	}
 	encoding := strings.Join(x.request.Header["Content-Encoding"], ", ")
 	if encoding != "" && !strings.EqualFold(encoding, "identity") {
 		return newInvalidArgumentError("Content-Encoding is %.64q, expected none", encoding)
 	}
 	small := smallBodyPool.Get().(*[smallBodyBytes + 1]byte)
 	defer smallBodyPool.Put(small)
-	head, err := fillBuffer(x.request.Body, small[:0])
+	head, err := fillBuffer(&x.upload, small[:0])
 	if err != nil {
 		return err
 	}
@@ -60,7 +58,7 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 		return err
 	}
 	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))
-	if _, err := body.ReadFrom(io.LimitReader(x.request.Body, maxBytes+1-int64(len(head)))); err != nil {
+	if _, err := body.ReadFrom(io.LimitReader(&x.upload, maxBytes+1-int64(len(head)))); err != nil {
 		return newBodyError(err)
 	}
 	if int64(body.Len()) > maxBytes {
@@ -159,21 +157,4 @@ func fillBuffer(body io.Reader, buffer []byte) ([]byte, error) {
 		}
 	}
 	return buffer, nil
-}
-
-func newBodyError(cause error) error { return newInvalidArgumentError("read the body: %v", cause) }
-
-// replyBeforeBody sends a refusal at once and then discards the rest of the request. Many clients
-// read the reply only after their upload, and closing the socket would give them a reset instead.
-func (x *exchange) replyBeforeBody(reply func()) {
-	if x.request.ContentLength == 0 || x.request.Header.Get("Expect") != "" {
-		reply()
-		return
-	}
-	controller := http.NewResponseController(x.writer)
-	// Each of these fails only on a connection that is lost already.
-	_ = controller.EnableFullDuplex()
-	reply()
-	_ = controller.Flush()
-	_, _ = io.CopyN(io.Discard, x.request.Body, maxDiscardedBytes)
 }

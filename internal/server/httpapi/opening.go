@@ -21,7 +21,7 @@ func RefuseUntilOpened(httpServer *http.Server) (open func()) {
 			waitWithinTimeout(r, starting.Done())
 		}
 		if starting.Err() == nil && r.URL.Path != "/healthz" {
-			s.replyWithError(&exchange{writer: w, request: r}, errStarting)
+			s.replyWithError(s.newExchange(w, r), errStarting)
 			return
 		}
 		s.ServeHTTP(w, r)

@@ -99,13 +99,22 @@ func appendMilliseconds(dst []byte, duration time.Duration) []byte {
 		byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10))
 }
 
-// send gives the client transferTimeout to take data, however long the request has run.
+// send gives the client transferTimeout to take each chunk of data, however long the request has run.
 func (x *exchange) send(data []byte) error {
-	if err := http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
-		return err
+	for {
+		if err := http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+			return err
+		}
+		// A full buffer of a chunkedReply is slightly over chunkBytes, and still takes one write.
+		if len(data) < 2*chunkBytes {
+			_, err := x.writer.Write(data)
+			return err
+		}
+		if _, err := x.writer.Write(data[:chunkBytes]); err != nil {
+			return err
+		}
+		data = data[chunkBytes:]
 	}
-	_, err := x.writer.Write(data)
-	return err
 }
 
 // replyWithJSON takes the results of a client call. Nil slices become empty arrays.
@@ -146,7 +155,8 @@ func (s *server) replyWithError(x *exchange, err error) {
 		status = x.errorStatus
 	}
 	delete(x.writer.Header(), "ETag")
-	x.replyBeforeBody(func() { x.reply(status, jsonType, append(jsonl.AppendError(nil, failure), '\n')) })
+	x.reply(status, jsonType, append(jsonl.AppendError(nil, failure), '\n'))
+	x.upload.discardRest()
 }
 
 // classifyError logs the errors that need an operator. An error of no known kind promises nothing.

@@ -125,7 +125,7 @@ func TestServerTimeoutsCutSlowClientsButNotLongExports(t *testing.T) {
 	// The timeouts of these two begin after that of the export, so it has passed when they end.
 	slowHead := e.open("GET /healthz HTTP/1.1\r\n")
 	slowBody := e.open(e.formatHead(http.MethodPut, recordPath, "Content-Length: 2") + "a")
-	e.receive(slowBody, http.MethodPut, recordPath).expectInvalid("timeout")
+	e.receive(slowBody, http.MethodPut, recordPath).expectError(http.StatusServiceUnavailable, "unavailable", "timeout")
 	if _, err := io.ReadAll(slowHead); err != nil {
 		t.Errorf("a connection with an incomplete head gave %v, expected that it is closed", err)
 	}

@@ -17,6 +17,8 @@ import (
 type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
+	// upload replaces request.Body.
+	upload upload
 	// These are the decoded variables of the path. The client validates them.
 	account, collection, key, node string
 	query                          url.Values
@@ -32,6 +34,10 @@ type exchange struct {
 	timing    client.TimingRecorder
 	// mayNeedBucket, unless nil, tells consumeBody from a prefix of the body whether the request reads records.
 	mayNeedBucket func(prefix []byte) bool
+}
+
+func (s *server) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
+	return &exchange{writer: w, request: r, upload: newUpload(w, r, s.httpServer.ReadTimeout), onRefusal: s.OnRefusal}
 }
 
 func (x *exchange) getContext() context.Context {

@@ -89,7 +89,7 @@ var (
 
 // ServeHTTP implements http.Handler.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	header := w.Header()
+	x, header := s.newExchange(w, r), w.Header()
 	header["X-Content-Type-Options"], header["Cross-Origin-Resource-Policy"] = noSniff, sameOrigin
 	// EscapedPath alone would re-encode the decoded path, and so lose %2F, if any other byte was
 	// sent unescaped.
@@ -102,7 +102,6 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	header["Cache-Control"] = noStore
-	x := &exchange{writer: w, request: r, onRefusal: s.OnRefusal}
 	if err := s.serveRoute(x, path); err != nil {
 		s.replyWithError(x, err)
 	}

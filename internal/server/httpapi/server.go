@@ -22,8 +22,8 @@ const (
 	maxRequestTimeout     = time.Minute
 
 	headerTimeout = 10 * time.Second
-	// transferTimeout is how long a client may take to send a request, or to receive a reply or
-	// one chunk of a streamed reply.
+	// transferTimeout is how long a client may take to send progressBytes of a body, or to receive one chunk of
+	// a reply.
 	transferTimeout = 30 * time.Second
 	refusalDelay    = time.Millisecond
 	idleTimeout     = 2 * time.Minute
@@ -53,6 +53,7 @@ type Config struct {
 type server struct {
 	Config
 	limits
+	httpServer      *http.Server
 	routes          []route
 	connectionCount atomic.Int64
 	// lifetime ends when the shutdown begins, which long polls must not delay.
@@ -71,7 +72,7 @@ func NewServer(config Config) *http.Server {
 	// With HTTP/2, one connection would carry many requests past connectionLimit.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	httpServer := &http.Server{
+	s.httpServer = &http.Server{
 		Handler:           s,
 		Protocols:         &protocols,
 		ReadHeaderTimeout: headerTimeout,
@@ -83,8 +84,8 @@ func NewServer(config Config) *http.Server {
 		ConnState:      s.limitConnections,
 		ErrorLog:       log.New(errorLogWriter{config.Logger}, "", 0),
 	}
-	httpServer.RegisterOnShutdown(endLifetime)
-	return httpServer
+	s.httpServer.RegisterOnShutdown(endLifetime)
+	return s.httpServer
 }
 
 func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
