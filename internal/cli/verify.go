@@ -91,7 +91,7 @@ func (c *bucketCheck) formatProgress() string {
 }
 
 func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
-	stored, mapErr := clustermap.Load(ctx, c.Client)
+	stored, mapErr := clustermap.LoadChecked(ctx, c.Client)
 	if errors.Is(mapErr, bucket.ErrNotFound) {
 		if report, err := c.buildBackupReport(ctx); !errors.Is(err, bucket.ErrNotFound) {
 			return report, err

@@ -45,6 +45,24 @@ func DeleteOlderCopies(ctx context.Context, client bucket.Client, m *Map) error 
 	return client.Delete(ctx, keys)
 }
 
+// LoadChecked is Load for a process that knows no version of the map. It returns data_corrupt if the copies
+// show that the map is old or foreign, as at the start of a node.
+func LoadChecked(ctx context.Context, client bucket.Client) (Stored, error) {
+	// The copies are listed first, so that an intact map is at least as new as each of them.
+	copies, err := client.List(ctx, CopyKeyPrefix)
+	if err != nil {
+		return Stored{}, err
+	}
+	stored, err := Load(ctx, client)
+	if err == nil {
+		err = checkCopies(stored.Map, copies)
+	}
+	if err != nil {
+		return Stored{}, err
+	}
+	return stored, nil
+}
+
 // checkCopies returns data_corrupt if copies has a newer version of m, or only other clusters.
 func checkCopies(m *Map, copies []bucket.ObjectInfo) (err error) {
 	hasOwnCopy := false

@@ -3,6 +3,7 @@ package logstream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -16,6 +17,8 @@ const (
 	verifyStreamCount = 64
 	verifyObjectCount = 64
 	verifyBufferBytes = 256 << 20
+	// A longer gap, such as all that was collected below a lost bound, is reported as one range.
+	maxNamedGapCount = 100
 )
 
 // Report is the result of Verify.
@@ -61,9 +64,16 @@ func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID
 	return report, err
 }
 
-// verify returns the result of reading each object, or that of opening the stream if that fails.
-func (s Stream) verify(ctx context.Context, onlyShard *record.ShardID, window *Window) (Summary, []error) {
+// verify returns the result of reading each object. The summary is empty if damage hides the stream's end.
+func (s *listedStream) verify(ctx context.Context, onlyShard *record.ShardID, window *Window) (Summary, []error) {
 	found, err := s.open(ctx, false)
+	if record.IsCorruption(err) {
+		isRepeated := func(other error) bool {
+			return record.IsCorruption(other) &&
+				record.ConvertError(other).ObjectKey == record.ConvertError(err).ObjectKey
+		}
+		return Summary{}, append([]error{err}, slices.DeleteFunc(s.verifyListed(ctx, onlyShard, window), isRepeated)...)
+	}
 	if err != nil {
 		return Summary{}, []error{err}
 	}
@@ -74,18 +84,84 @@ func (s Stream) verify(ctx context.Context, onlyShard *record.ShardID, window *W
 			parts = append(parts, part{sequence: sequence, sizeBytes: found.getSegmentBytes(sequence)})
 		}
 	}
-	for _, kept := range found.bound.relocatedLogs {
+	results := s.verifyParts(ctx, parts, found.bound, onlyShard, window)
+	return Summary{s.ID, found.extents, found.bound.floors}, results
+}
+
+// verifyListed is for a stream that cannot be opened. It reads the listed segments, and the absent slots that a
+// seal or a later segment proves to have been written.
+func (s *listedStream) verifyListed(ctx context.Context, onlyShard *record.ShardID, window *Window) (results []error) {
+	bound, _, err := s.readBound(ctx)
+	if err != nil && !record.IsCorruption(err) {
+		return []error{err}
+	}
+	bound.merge(lowerBound{relocatedLogs: listRelocatedLogs(s.objects)})
+	next, isNextKnown := bound.sequence, err == nil
+	writtenCount, err := s.countWrittenSlots(ctx)
+	if err != nil {
+		return []error{err}
+	}
+	var parts []part
+	for _, object := range s.objects {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if !isSlot || sequence < next {
+			continue
+		}
+		if end := min(sequence, writtenCount); isNextKnown && end > next+maxNamedGapCount {
+			results = append(results, record.NewCorruptionError(getSlotKey(s.ID, end-1),
+				fmt.Errorf("it is missing, as are all segments from %s on", getSlotKey(s.ID, next))))
+		} else if isNextKnown {
+			for _, absent := range listSequences(next, end) {
+				parts = append(parts, part{sequence: absent})
+			}
+		}
+		if !IsSeal(int(object.SizeBytes)) || sequence < writtenCount {
+			parts = append(parts, part{sequence: sequence, sizeBytes: object.SizeBytes})
+		} else {
+			results = append(results, s.readSeal(ctx, &layout{end: sequence}))
+		}
+		next, isNextKnown = sequence+1, true
+	}
+	return append(s.verifyParts(ctx, parts, bound, onlyShard, window), results...)
+}
+
+// countWrittenSlots returns the end of the prefix that the last seal or the last intact header proves.
+func (s *listedStream) countWrittenSlots(ctx context.Context) (writtenCount Sequence, _ error) {
+	hasHeader := false
+	for _, object := range slices.Backward(s.objects) {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if isSlot && IsSeal(int(object.SizeBytes)) {
+			return max(writtenCount, sequence), nil
+		}
+		if !isSlot || hasHeader {
+			continue
+		}
+		header, err := s.readHeader(ctx, sequence)
+		if err == nil {
+			writtenCount, hasHeader = header.FlushedCount, true
+		} else if !record.IsCorruption(err) {
+			return 0, err
+		}
+	}
+	return writtenCount, nil
+}
+
+// verifyParts returns the result of reading each of parts, and each relocated log of bound.
+func (s Stream) verifyParts(
+	ctx context.Context, parts []part, bound lowerBound, onlyShard *record.ShardID, window *Window,
+) []error {
+	for _, kept := range bound.relocatedLogs {
 		if onlyShard == nil || kept.shard == *onlyShard {
 			parts = append(parts, part{relocatedLog: &kept, sizeBytes: kept.sizeBytes})
 		}
 	}
 	results, request := make([]error, len(parts)), &Request{Window: window}
-	err = s.Client.Runtime.RunParallel(ctx, len(parts), verifyObjectCount, func(ctx context.Context, index int) error {
+	err := s.Client.Runtime.RunParallel(ctx, len(parts), verifyObjectCount, func(ctx context.Context, index int) error {
 		results[index] = s.runWindowed(ctx, request, parts[index].sizeBytes,
 			func(ctx context.Context, windowed Stream) error {
 				return windowed.readPart(ctx, &parts[index], func(ShardFragment, error) {})
 			})
 		return ctx.Err()
 	})
-	return Summary{s.ID, found.extents, found.bound.floors}, append(results, err)
+	return append(results, err)
 }

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+func TestVerifyNamesAMapThatIsOlderThanItsCopy(t *testing.T) {
+	var check bucketCheck
+	check.Client = bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
+	m := &clustermap.Map{ClusterID: "a", Version: 1, Shards: make([]clustermap.Shard, 2)}
+	_, err := clustermap.Swap(t.Context(), check.Client, m, "")
+	m.Version++
+	if err := errors.Join(err, clustermap.StoreCopy(t.Context(), check.Client, m)); err != nil {
+		t.Fatal(err)
+	}
+	report, err := check.buildReport(t.Context())
+	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], clustermap.GetCopyKey(m)) {
+		t.Errorf("the report is %+v, %v; expected one problem that names %s", report, err, clustermap.GetCopyKey(m))
+	}
+}
