@@ -41,7 +41,8 @@ type Result struct {
 // backupRun is the state of Backup.
 type backupRun struct {
 	*Transfer
-	catalog *catalog
+	invocationTime time.Time
+	catalog        *catalog
 	// kept has the earlier generations that remain after this one.
 	kept      []generation
 	next      generation
@@ -59,16 +60,21 @@ type backupRun struct {
 // After an error, the earlier generations are intact, and the next run reuses the copied objects. If some
 // shards of the source are damaged, it adds a generation of the others, and returns both it and an error.
 func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
-	startTime := time.Now()
-	current, err := clustermap.Load(ctx, t.source.WithMaxAttempts(firstAttemptCount))
+	invocationTime := time.Now()
+	current, err := clustermap.LoadChecked(ctx, t.source.WithMaxAttempts(firstAttemptCount))
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = fmt.Errorf("the source holds no cluster: it has no object %q", clustermap.Key)
 	}
 	if err != nil {
 		return Result{}, err
 	}
-	r := &backupRun{Transfer: t, keepCount: keepCount, warnings: map[string]string{}}
+	r := &backupRun{Transfer: t, invocationTime: invocationTime, keepCount: keepCount, warnings: map[string]string{}}
 	if err := r.claimCatalog(ctx, current.ClusterID); err != nil {
+		return Result{}, err
+	}
+	// The generation begins after the claim, so it has every write of those before it in the catalog.
+	startTime := time.Now()
+	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
@@ -149,7 +155,14 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err err
 		return fmt.Errorf("the destination holds a backup of cluster %s, but the source is cluster %s",
 			r.catalog.clusterID, clusterID)
 	}
-	r.catalog.runCount, r.catalog.nonce = r.catalog.runCount+1, rand.Uint64()
+	if count := len(r.catalog.generations); count > 0 {
+		// A start time in the future comes from a wrong clock, and must not block backups until then.
+		lastTime := r.catalog.generations[count-1].getStartTime()
+		if lastTime.After(r.invocationTime) && !lastTime.After(time.Now()) {
+			return errSuperseded
+		}
+	}
+	r.catalog.runCount, r.catalog.nonce = max(r.catalog.runCount, r.catalog.unlistedRun)+1, rand.Uint64()
 	if err := r.storeCatalog(ctx); err != nil {
 		return err
 	}
@@ -158,7 +171,7 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err err
 
 func (r *backupRun) storeCatalog(ctx context.Context) (err error) {
 	r.catalog.etag, err = r.destination.Swap(ctx, catalogKey, r.catalog.encode(), r.catalog.etag)
-	if _, isConflict := errors.AsType[*bucket.ConflictError](err); isConflict {
+	if isConflict(err) {
 		return errSuperseded
 	}
 	return err
@@ -175,7 +188,7 @@ func (r *backupRun) storeCatalogCopy(ctx context.Context) error {
 			return err
 		}
 		_, err = r.destination.Swap(ctx, catalogCopyKey, r.catalog.encode(), etag)
-		if _, isConflict := errors.AsType[*bucket.ConflictError](err); !isConflict {
+		if !isConflict(err) {
 			return err
 		}
 	}
@@ -200,22 +213,29 @@ func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) err
 		} else if err := r.runtime.Sleep(ctx, passDelay); err != nil {
 			return err
 		}
-		later, err := clustermap.Load(ctx, r.source)
-		if err == nil {
-			err = clustermap.CheckLineage(current, later.Map)
-		}
+		later, err := r.reloadMap(ctx, current)
 		if err != nil {
-			return fmt.Errorf("read the source's map again: %w", err)
+			return err
 		}
-		current = later.Map
+		current = later
 		if len(r.damage) == 0 {
 			break
 		}
 	}
-	for index := range current.Shards {
-		r.next.maxEpoch = max(r.next.maxEpoch, current.Shards[index].Current().Epoch)
-	}
+	r.next.maxEpoch = computeEpochBound(current, r.next.getStartTime())
 	return nil
+}
+
+// reloadMap fails if the source's map is older than known or than its own copies. Such a map omits streams.
+func (r *backupRun) reloadMap(ctx context.Context, known *clustermap.Map) (*clustermap.Map, error) {
+	later, err := clustermap.LoadChecked(ctx, r.source)
+	if err == nil {
+		err = clustermap.CheckLineage(known, later.Map)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the source's map again: %w", err)
+	}
+	return later.Map, nil
 }
 
 // groupPendingShards groups by owner, so that each stream is downloaded about once.

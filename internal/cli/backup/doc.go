@@ -20,13 +20,23 @@
 //   - shards/SHARD/inventory/RUN: QBIN. Payload: the run of the last full check varint, list<key bytes,
 //     size varint, ETag bytes> of the tables and log objects that are known to be intact.
 //
-// A generation is its run's number varint, its start in Unix milliseconds i64, the highest epoch u32,
+// A generation is its run's number varint, its start in Unix milliseconds i64, a bound on the epochs u32,
 // and a list<varint> with the run of each shard's snapshot. A run swaps the catalog when it begins and
 // when it ends. It then deletes the objects that no generation needs.
 //
-// restore first writes shards/restore (QRST: the source's cluster ID bytes, run varint, new ID u64),
-// which keeps nodes from starting and lets it resume. It copies the tables, writes the manifests with
-// the new ID, and makes the logs the cleanly sealed stream of a dead placeholder member. It writes the
-// map last, and then deletes the marker. The cluster drops the placeholder after its first
-// checkpoints.
+// restore first writes shards/restore (QRST: the source's cluster ID bytes, run varint, new ID u64, and
+// optionally the generation's digest bytes, is a takeover bool), which keeps nodes from starting and lets
+// it resume. It copies the tables, writes the manifests with the new ID, and makes the logs the cleanly
+// sealed stream of a dead placeholder member. It writes the map last, and then deletes the marker. The
+// cluster drops the placeholder after its first checkpoints.
+//
+// # Takeovers
+//
+// A restore that finds the marker of another generation takes over with a new ID. The other run may be
+// paused before any request, so no check of the marker can stop it. Instead, each of its requests is harmless:
+//
+//   - Its PUT of the map fails, because a takeover first stores a copy of its marker under that key.
+//   - Its PUT of a manifest fails or is replaced, because a takeover stores one for every shard.
+//   - It replaces no table of another restore.
+//   - It deletes only the streams of earlier IDs, which are never used again, unless it has written the map.
 package backup

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -33,13 +35,15 @@ type catalog struct {
 	// etag is that of the object at catalogKey. If that is missing or damaged, damage says so.
 	etag   string
 	damage error
+	// unlistedRun, unless 0, is a run that the copy does not know, because its release wrote no copy.
+	unlistedRun uint64
 }
 
 // generation is the result of one run of Backup.
 type generation struct {
 	runNumber   uint64
 	startTimeMs int64
-	// maxEpoch is the highest epoch of any shard when the run ended.
+	// maxEpoch is at least the highest epoch of any shard when the run ended. See computeEpochBound.
 	maxEpoch record.Epoch
 	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot, or 0 if it has none.
 	snapshotRuns []uint64
@@ -131,7 +135,7 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 		if copyErr == nil {
 			copied.damage = record.NewCorruptionError(catalogKey,
 				errors.New("it is missing or damaged, but has a copy"))
-			c, err = copied, nil
+			c, err = copied, copied.findUnlistedRun(ctx, client)
 		} else if !errors.Is(copyErr, bucket.ErrNotFound) {
 			err = copyErr
 		}
@@ -141,6 +145,18 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 	}
 	c.etag = etag
 	return c, nil
+}
+
+// findUnlistedRun sets c.unlistedRun from the keys of the snapshots.
+func (c *catalog) findUnlistedRun(ctx context.Context, client bucket.Client) error {
+	objects, err := client.List(ctx, "shards/")
+	for _, object := range objects {
+		_, suffix, _ := strings.Cut(object.Key, "/snapshots/")
+		if runNumber, err := strconv.ParseUint(suffix, 10, 64); err == nil && runNumber > c.runCount {
+			c.unlistedRun = max(c.unlistedRun, runNumber)
+		}
+	}
+	return err
 }
 
 // loadCatalogObject also returns the ETag of a damaged object.

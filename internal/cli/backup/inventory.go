@@ -19,6 +19,8 @@ type listing map[string]bucket.ObjectInfo
 
 func (l listing) has(key string) bool { return l[key].Key != "" }
 
+func (l listing) listKeys() []string { return slices.Sorted(maps.Keys(l)) }
+
 // inventory has the size and ETag with which each object of a shard was last known to be intact. It
 // only saves reads: a restore needs none, and without one a backup reads all that it reuses.
 type inventory struct {
@@ -32,7 +34,7 @@ func getInventoryPrefix(shard record.ShardID) string { return getShardPrefix(sha
 func (i *inventory) encode() []byte {
 	data := codec.AppendUvarint(inventoryFormat.Begin(nil), i.fullCheckRun)
 	data = codec.AppendUvarint(data, uint64(len(i.objects)))
-	for _, key := range slices.Sorted(maps.Keys(i.objects)) {
+	for _, key := range i.objects.listKeys() {
 		data = codec.AppendUvarint(codec.AppendBytes(data, key), uint64(i.objects[key].SizeBytes))
 		data = codec.AppendBytes(data, i.objects[key].ETag)
 	}

@@ -1,12 +1,11 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
-	"maps"
 	"math/rand/v2"
-	"slices"
-	"sync"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -23,53 +22,79 @@ var (
 	errRestoreSuperseded = errors.New("another restore to this destination has begun, and continues this one")
 )
 
-// marker lets an interrupted restore continue with the same new identity.
+// marker lets an interrupted restore continue with the same new identity. All runs with one founder write
+// the same objects.
 type marker struct {
 	sourceClusterID string
-	// runNumber is the generation's, or 0 while the objects of an abandoned one are being deleted.
-	runNumber uint64
-	founder   clustermap.Incarnation
+	runNumber       uint64
+	founder         clustermap.Incarnation
+	// digest identifies the generation. runNumber does not, because each backup numbers its runs from 1.
+	digest string
+	// isTakeover says that the restore of another generation has written to the destination, and may still run.
+	isTakeover bool
+}
+
+func (m *marker) encode() []byte {
+	data := codec.AppendUvarint(codec.AppendBytes(markerFormat.Begin(nil), m.sourceClusterID), m.runNumber)
+	data = codec.AppendBytes(codec.AppendUint64(data, uint64(m.founder)), m.digest)
+	return markerFormat.End(codec.AppendBool(data, m.isTakeover), 0)
+}
+
+func decodeMarker(d *codec.Decoder) marker {
+	m := marker{
+		sourceClusterID: d.ReadString(), runNumber: d.ReadUvarint(), founder: clustermap.Incarnation(d.ReadUint64()),
+	}
+	if d.Len() > 0 {
+		m.digest, m.isTakeover = d.ReadString(), d.ReadBool()
+	}
+	return m
+}
+
+// computeDigest hashes the start time and the snapshots of r.generation.
+func (r *restoreRun) computeDigest(ctx context.Context) (string, error) {
+	digests := make([]byte, len(r.generation.snapshotRuns)*sha256.Size)
+	err := r.visitSnapshots(ctx, func(_ context.Context, shard record.ShardID, s *snapshot) error {
+		digest := sha256.Sum256(s.encode())
+		copy(digests[int(shard)*sha256.Size:], digest[:])
+		return nil
+	})
+	digest := sha256.Sum256(codec.AppendUint64(digests, uint64(r.generation.startTimeMs)))
+	return string(digest[:]), err
 }
 
 // claimDestination sets r.marker, which is that of an unfinished restore of r.generation if there is one.
-func (r *restoreRun) claimDestination(ctx context.Context, sourceClusterID string) error {
-	object, err := r.destination.WithMaxAttempts(firstAttemptCount).Get(ctx, markerKey, bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		if err := r.checkEmptyDestination(ctx); err != nil {
-			return err
-		}
-		r.sourceClusterID = sourceClusterID
-		return r.storeMarker(ctx, r.generation.runNumber)
-	}
-	if err != nil {
+func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
+	if r.digest, err = r.computeDigest(ctx); err != nil {
 		return err
 	}
-	r.markerETag = object.ETag
-	r.marker, err = decodeObject(markerKey, object.Data, markerFormat, func(d *codec.Decoder) marker {
-		return marker{d.ReadString(), d.ReadUvarint(), clustermap.Incarnation(d.ReadUint64())}
-	})
+	var found marker
+	object, err := r.destination.WithMaxAttempts(firstAttemptCount).Get(ctx, markerKey, bucket.Range{})
+	hasMarker := err == nil
+	if hasMarker {
+		found, err = decodeObject(markerKey, object.Data, markerFormat, decodeMarker)
+	} else if errors.Is(err, bucket.ErrNotFound) {
+		err = r.checkEmptyDestination(ctx)
+	}
 	switch {
 	case err != nil:
 		return err
-	case r.sourceClusterID != sourceClusterID:
+	case hasMarker && found.sourceClusterID != r.sourceClusterID:
 		return errors.New(
 			"the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
-	case r.runNumber != r.generation.runNumber:
-		return r.changeGeneration(ctx)
+	case found.digest == r.digest:
+		r.marker, r.markerETag = found, object.ETag
+		return nil
 	}
-	return nil
-}
-
-// storeMarker chooses a new founder.
-func (r *restoreRun) storeMarker(ctx context.Context, runNumber uint64) (err error) {
-	r.runNumber, r.founder = runNumber, clustermap.Incarnation(rand.Uint64()|3)
-	data := codec.AppendUvarint(codec.AppendBytes(markerFormat.Begin(nil), r.sourceClusterID), runNumber)
-	data = markerFormat.End(codec.AppendUint64(data, uint64(r.founder)), 0)
-	r.markerETag, err = r.destination.Swap(ctx, markerKey, data, r.markerETag)
+	r.founder, r.isTakeover = clustermap.Incarnation(rand.Uint64()|3), hasMarker
+	r.markerETag, err = r.destination.Swap(ctx, markerKey, r.encode(), object.ETag)
+	if isConflict(err) {
+		return errRestoreSuperseded
+	}
 	return err
 }
 
-// checkMarker fails if another restore has replaced or deleted the marker.
+// checkMarker fails if another restore has replaced or deleted the marker. Otherwise, nothing that was
+// read or listed before the call belongs to a later founder.
 func (r *restoreRun) checkMarker(ctx context.Context) error {
 	object, err := r.destination.Get(ctx, markerKey, bucket.Range{})
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && object.ETag != r.markerETag {
@@ -78,39 +103,43 @@ func (r *restoreRun) checkMarker(ctx context.Context) error {
 	return err
 }
 
-// changeGeneration fences the unfinished restore of another generation, and deletes all that it wrote
-// but the tables that r.generation has too.
-func (r *restoreRun) changeGeneration(ctx context.Context) error {
-	if err := r.storeMarker(ctx, 0); err != nil {
-		return err
+// mapState describes the object at the map's key: a map, a fence, or with the zero value none.
+type mapState struct {
+	clusterID, etag string
+	isMap           bool
+}
+
+func (r *restoreRun) loadMapState(ctx context.Context) (mapState, error) {
+	object, err := r.destination.Get(ctx, clustermap.Key, bucket.Range{})
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return mapState{}, nil
+	case err != nil:
+		return mapState{}, err
+	case bytes.HasPrefix(object.Data, []byte(markerFormat.Magic)):
+		fence, err := decodeObject(clustermap.Key, object.Data, markerFormat, decodeMarker)
+		return mapState{clusterID: fence.founder.String(), etag: object.ETag}, err
 	}
-	garbage, err := r.listDestination(ctx, "")
+	stored, err := clustermap.NewStored(object)
 	if err != nil {
-		return err
+		return mapState{}, err
 	}
-	// Without a map after the listing, no listed object is a running cluster's.
-	_, err = r.destination.Get(ctx, clustermap.Key, bucket.Range{Length: 1})
-	if err == nil {
-		return errors.Join(errHoldsCluster, r.destination.Delete(ctx, []string{markerKey}))
-	}
-	if !errors.Is(err, bucket.ErrNotFound) {
-		return err
-	}
-	delete(garbage, markerKey)
-	var mutex sync.Mutex
-	err = r.visitSnapshots(ctx, func(_ context.Context, _ record.ShardID, s *snapshot) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, key := range s.listKeys() {
-			delete(garbage, key)
+	return mapState{clusterID: stored.ClusterID, etag: object.ETag, isMap: true}, nil
+}
+
+// fenceMap precedes any change to another restore's objects. That restore may be paused just before its PUT
+// of the map, which only another object at that key can fail. The fence is a copy of the marker.
+func (r *restoreRun) fenceMap(ctx context.Context) (mapState, error) {
+	for {
+		state, err := r.loadMapState(ctx)
+		if err != nil || state.isMap {
+			return state, err
 		}
-		return nil
-	})
-	if err != nil {
-		return err
+		if err := r.checkMarker(ctx); err != nil || !r.isTakeover || state.clusterID == r.founder.String() {
+			return state, err
+		}
+		if _, err := r.destination.Swap(ctx, clustermap.Key, r.encode(), state.etag); err != nil && !isConflict(err) {
+			return state, err
+		}
 	}
-	if err := r.destination.Delete(ctx, slices.Collect(maps.Keys(garbage))); err != nil {
-		return err
-	}
-	return r.storeMarker(ctx, r.generation.runNumber)
 }

@@ -1,11 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -16,9 +17,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-// minEpochSkip is the least by which chooseEpoch raises the epochs.
-const minEpochSkip = 1 << 20
-
 var errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' again")
 
 // restoreRun is the state of Restore. It builds what a cluster leaves after a clean stop, so that the
@@ -27,14 +25,17 @@ var errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' ag
 type restoreRun struct {
 	*Transfer
 	marker
-	markerETag string
-	generation *generation
-	shards     []restoredShard
+	// fenceETag is that of the object at the map's key, if there is one.
+	markerETag, fenceETag string
+	generation            *generation
+	shards                []restoredShard
 }
 
 type restoredShard struct {
 	checkpointEpoch record.Epoch
 	log             []logRange
+	// garbage has the tables that only the restore of another generation needed.
+	garbage []string
 }
 
 // Restore makes a new cluster in the destination from the backup in the source. It takes the last
@@ -52,7 +53,8 @@ func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, e
 	if err != nil {
 		return Result{}, err
 	}
-	if err := r.restoreGeneration(ctx, c.clusterID); err != nil {
+	r.sourceClusterID, r.runNumber = c.clusterID, r.generation.runNumber
+	if err := r.restoreGeneration(ctx); err != nil {
 		return Result{}, r.explainFailure(ctx, err)
 	}
 	result := c.describeGeneration(r.generation)
@@ -63,6 +65,12 @@ func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, e
 func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generation, error) {
 	if len(c.generations) == 0 {
 		return nil, errUnfinished
+	}
+	last := &c.generations[len(c.generations)-1]
+	if c.unlistedRun > 0 && (latestTime.IsZero() || latestTime.After(last.getStartTime())) {
+		return nil, fmt.Errorf("the object %q is missing or damaged, and %q lacks run %d, which an earlier release "+
+			"made; its last generation can be restored with --at %s",
+			catalogKey, catalogCopyKey, c.unlistedRun, formatTime(last.startTimeMs))
 	}
 	for _, g := range slices.Backward(c.generations) {
 		if !latestTime.IsZero() && g.getStartTime().After(latestTime) {
@@ -92,24 +100,52 @@ func (r *restoreRun) explainFailure(ctx context.Context, failure error) error {
 		"for a later generation, which reuses the copied tables", formatTime(r.generation.startTimeMs))
 }
 
-func (r *restoreRun) restoreGeneration(ctx context.Context, sourceClusterID string) error {
-	if err := r.claimDestination(ctx, sourceClusterID); err != nil {
-		return err
-	}
+func (r *restoreRun) restoreGeneration(ctx context.Context) error {
 	r.shards = make([]restoredShard, len(r.generation.snapshotRuns))
 	r.ShardCount.Store(int64(len(r.shards)))
-	existing, err := clustermap.Load(ctx, r.destination)
-	if errors.Is(err, bucket.ErrNotFound) {
-		existing, err = r.buildCluster(ctx)
+	if err := r.claimDestination(ctx); err != nil {
+		return err
+	}
+	state, err := r.fenceMap(ctx)
+	if err == nil && !state.isMap {
+		r.fenceETag = state.etag
+		state, err = r.resolveBuild(ctx, r.buildCluster(ctx))
 	}
 	if err != nil {
 		return err
 	}
-	if existing.ClusterID != r.founder.String() {
-		return errHoldsCluster
+	if state.clusterID != r.founder.String() {
+		return errors.Join(errHoldsCluster, r.destination.Delete(ctx, []string{markerKey}))
 	}
-	return r.destination.Delete(ctx, []string{markerKey})
+	// A DELETE has no condition, and until the map exists, a later restore may need any of these tables.
+	var garbage []string
+	for _, shard := range r.shards {
+		garbage = append(garbage, shard.garbage...)
+	}
+	return r.destination.Delete(ctx, append(garbage, markerKey))
 }
+
+// resolveBuild follows buildCluster. A run that is fenced deletes its stream, which no cluster would collect.
+func (r *restoreRun) resolveBuild(ctx context.Context, buildErr error) (mapState, error) {
+	if buildErr == nil {
+		return mapState{clusterID: r.founder.String(), isMap: true}, nil
+	}
+	// If another run has written the map, the listings may include tables of its running cluster.
+	clear(r.shards)
+	state, err := r.loadMapState(ctx)
+	switch {
+	case err != nil || state.clusterID == "":
+		return state, buildErr
+	case state.clusterID != r.founder.String():
+		stream, err := r.listDestination(ctx, r.getStreamPrefix())
+		return state, errors.Join(errRestoreSuperseded, err, r.destination.Delete(ctx, stream.listKeys()))
+	case state.isMap:
+		return state, nil
+	}
+	return state, buildErr
+}
+
+func (r *restoreRun) getStreamPrefix() string { return logstream.KeyPrefix + r.founder.String() + "/" }
 
 // visitSnapshots calls visit for all shards in parallel. One without a snapshot gets an empty one.
 func (r *restoreRun) visitSnapshots(
@@ -131,38 +167,63 @@ func (r *restoreRun) visitSnapshots(
 }
 
 // buildCluster writes the map last, because nodes can start as soon as it exists.
-func (r *restoreRun) buildCluster(ctx context.Context) (none clustermap.Stored, _ error) {
+func (r *restoreRun) buildCluster(ctx context.Context) error {
 	if err := r.visitSnapshots(ctx, r.restoreShard); err != nil {
-		return none, err
+		return err
 	}
 	if err := r.restoreLogs(ctx); err != nil {
-		return none, err
+		return err
 	}
-	epoch, err := chooseEpoch(r.generation, time.Now())
+	now := time.Now()
+	epoch, err := chooseEpoch(r.generation, now)
 	if err != nil {
-		return none, err
+		return err
 	}
 	if err := r.checkMarker(ctx); err != nil {
-		return none, err
+		return err
 	}
-	return clustermap.Swap(ctx, r.destination, r.buildMap(epoch), "")
+	_, err = r.destination.Swap(ctx, clustermap.Key, clustermap.Encode(r.buildMap(epoch, now)), r.fenceETag)
+	return err
 }
 
 func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *snapshot) error {
+	r.shards[shard] = restoredShard{checkpointEpoch: max(s.manifest.Checkpoint.Position.Epoch, 1), log: s.log}
+	if r.isTakeover && s.manifest.Sequence == 0 {
+		// An empty manifest replaces that of the other restore, or fails its late PUT.
+		s.manifest.Epoch, s.manifest.Sequence = 1, 1
+	}
 	if s.manifest.Sequence > 0 {
-		if err := r.restoreTables(ctx, s.manifest); err != nil {
+		err := r.restoreTables(ctx, s.manifest)
+		for isConflict(err) {
+			err = r.restoreTables(ctx, s.manifest)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	r.shards[shard] = restoredShard{max(s.manifest.Checkpoint.Position.Epoch, 1), s.log}
 	r.DoneShardCount.Add(1)
 	return nil
 }
 
+// restoreTables stores the tables of m, and then m.
 func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) error {
-	listed, err := r.listDestination(ctx, getShardPrefix(m.Shard))
+	listed, err := r.listUnfenced(ctx, getShardPrefix(m.Shard))
 	if err != nil {
 		return err
+	}
+	m.ClusterID = r.founder.String()
+	key, isStored := manifest.GetObjectKey(m.Shard), false
+	if listed.has(key) {
+		existing, err := manifest.Load(ctx, r.destination, m.Shard)
+		if err != nil {
+			return err
+		}
+		isStored = existing.ClusterID == m.ClusterID
+	}
+	if r.isTakeover && !isStored {
+		if err := r.checkLeftoverTables(ctx, m, listed); err != nil {
+			return err
+		}
 	}
 	intact := listing{}
 	for info := range m.AllTables() {
@@ -178,26 +239,48 @@ func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) er
 	if missingKey != "" {
 		return record.NewCorruptionError(missingKey, bucket.ErrNotFound)
 	}
-	m.ClusterID = r.founder.String()
-	key := manifest.GetObjectKey(m.Shard)
-	if listed.has(key) {
-		existing, err := manifest.Load(ctx, r.destination, m.Shard)
-		if err != nil || existing.ClusterID == m.ClusterID {
-			return err
-		}
-		// It is a late PUT of the restore of another generation, unless that has superseded this one.
-		if err := r.checkMarker(ctx); err != nil {
-			return err
-		}
+	if !isStored {
+		_, err = r.storeObject(ctx, key, m.Encode(), listed[key].ETag)
 	}
-	_, err = r.storeObject(ctx, key, m.Encode(), listed[key].ETag)
+	r.shards[m.Shard].garbage = slices.DeleteFunc(listed.listKeys(),
+		func(listedKey string) bool { return listedKey == key || intact.has(listedKey) })
 	return err
+}
+
+// checkLeftoverTables verifies the tables of m that another restore has left. Its backup may hold a discarded
+// history of the cluster, with other content under the same key. No fence covers the replacement of a table.
+func (r *restoreRun) checkLeftoverTables(ctx context.Context, m *manifest.Manifest, listed listing) error {
+	s := &snapshot{manifest: m}
+	objects := slices.DeleteFunc(s.listObjects(), func(object snapshotObject) bool { return !listed.has(object.key) })
+	damage, err := r.checkObjects(ctx, r.destination, s, objects)
+	if cause := cmp.Or(damage...); cause != nil {
+		return fmt.Errorf("another restore has left other content in the destination; empty it, "+
+			"or use another prefix: %s", record.ConvertError(cause).Message)
+	}
+	return err
+}
+
+// listUnfenced lists objects that this run may replace: none belongs to a later founder or a running cluster.
+func (r *restoreRun) listUnfenced(ctx context.Context, prefix string) (listing, error) {
+	listed, err := r.listDestination(ctx, prefix)
+	if err != nil || len(listed) == 0 {
+		return listed, err
+	}
+	if state, err := r.loadMapState(ctx); err != nil || state.etag != r.fenceETag {
+		return nil, cmp.Or(err, errRestoreSuperseded)
+	}
+	return listed, r.checkMarker(ctx)
 }
 
 // restoreLogs makes each log object one segment of the founder's stream.
 func (r *restoreRun) restoreLogs(ctx context.Context) error {
-	present, err := r.listDestination(ctx, logstream.KeyPrefix)
+	present, err := r.listUnfenced(ctx, logstream.KeyPrefix)
 	if err != nil {
+		return err
+	}
+	// The founders of the other streams are fenced, and no later restore has their IDs.
+	isOwn := func(key string) bool { return strings.HasPrefix(key, r.getStreamPrefix()) }
+	if err := r.destination.Delete(ctx, slices.DeleteFunc(present.listKeys(), isOwn)); err != nil {
 		return err
 	}
 	stream := logstream.Plan{ID: r.founder}
@@ -229,10 +312,10 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 
 // buildMap gives each shard a configuration for its checkpoint, which is the evidence that a manifest
 // exists, and one for epoch. A recovery reads streams only for a dead pair, so the founder has a follower.
-func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
+func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map {
 	m := &clustermap.Map{ClusterID: r.founder.String(), Version: 1, Shards: make([]clustermap.Shard, len(r.shards))}
 	// CreatedMs stays unknown, because the history reaches back before the restore.
-	m.ClusterVersion, m.EpochTimeMs = clusterversion.Newest, time.Now().UnixMilli()
+	m.ClusterVersion, m.EpochTimeMs = clusterversion.Newest, now.UnixMilli()
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{
@@ -248,16 +331,4 @@ func (r *restoreRun) buildMap(epoch record.Epoch) *clustermap.Map {
 		}}
 	}
 	return m
-}
-
-// chooseEpoch returns an epoch above those that the source has used since g, whatever the clock says.
-// It also follows the clock, so that it is above those of a cluster that an earlier restore made.
-func chooseEpoch(g *generation, now time.Time) (record.Epoch, error) {
-	epoch := int64(g.maxEpoch) + minEpochSkip + clustermap.CountEpochs(g.getStartTime(), now)
-	epoch = max(epoch, clustermap.CountEpochs(clustermap.EpochOrigin, now))
-	if epoch > math.MaxUint32-minEpochSkip {
-		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock",
-			epoch, math.MaxUint32-minEpochSkip)
-	}
-	return record.Epoch(epoch), nil
 }

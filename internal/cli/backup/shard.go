@@ -176,7 +176,11 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.canReusePrevious(m, tail.End()) {
+		hasSameHistory, err := c.compareHistory(ctx, m, tail)
+		if err != nil {
+			return nil, err
+		}
+		if hasSameHistory && c.canReusePrevious(m, tail.End()) {
 			return c.previous, nil
 		}
 		if err := c.checkReused(ctx, next); err != nil {
@@ -265,5 +269,5 @@ func (c *shardCopy) listGarbage(ctx context.Context, unused listing, nextRun uin
 			delete(unused, key)
 		}
 	}
-	return slices.Collect(maps.Keys(unused)), nil
+	return unused.listKeys(), nil
 }

@@ -61,7 +61,13 @@ func NewTransfer(source, destination bucket.Store) *Transfer {
 
 var errHoldsCluster = errors.New("the destination holds a cluster, expected an empty prefix")
 
-// checkEmptyDestination ignores what a node's check of the bucket leaves behind.
+func isConflict(err error) bool {
+	_, isFound := errors.AsType[*bucket.ConflictError](err)
+	return isFound
+}
+
+// checkEmptyDestination ignores what a node's check of the bucket leaves behind, and the empty objects with
+// which consoles and file system gateways mark a directory.
 func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 	// A cluster can have too many objects to list.
 	if _, err := t.destination.Get(ctx, clustermap.Key, bucket.Range{Length: 1}); err == nil {
@@ -69,7 +75,8 @@ func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 	}
 	objects, err := t.destination.WithMaxAttempts(firstAttemptCount).List(ctx, "")
 	index := slices.IndexFunc(objects, func(object bucket.ObjectInfo) bool {
-		return !strings.HasPrefix(object.Key, "probe/")
+		isDirectory := object.SizeBytes == 0 && (object.Key == "" || strings.HasSuffix(object.Key, "/"))
+		return !isDirectory && !strings.HasPrefix(object.Key, "probe/")
 	})
 	if index >= 0 {
 		return fmt.Errorf("the destination holds the object %s, expected an empty prefix", objects[index].Key)

@@ -73,7 +73,11 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 	}
 	r.GenerationCount = len(c.generations)
 	// A backup of the previous release has no copy.
-	_, _, copyErr := loadCatalogObject(ctx, t.source, catalogCopyKey)
+	copied, _, copyErr := loadCatalogObject(ctx, t.source, catalogCopyKey)
+	if lastRun := c.generations[len(c.generations)-1].runNumber; copyErr == nil && copied.runCount < lastRun {
+		copyErr = record.NewCorruptionError(catalogCopyKey,
+			fmt.Errorf("it lacks run %d, which an earlier release made; run 'qshard backup' again", lastRun))
+	}
 	for _, err := range []error{c.damage, copyErr} {
 		if record.IsCorruption(err) {
 			r.Problems = append(r.Problems, err)

@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+const day = 24 * time.Hour
+
+func restoreCluster(t *testing.T, copied bucket.Store) (bucket.Store, *clustermap.Map) {
+	t.Helper()
+	restored := memstore.New()
+	requireSuccess(t, restoreNewest(t.Context(), copied, restored))
+	stored, err := clustermap.Load(t.Context(), newClient(restored))
+	requireSuccess(t, err)
+	return restored, stored.Map
+}
+
+// newMovedCluster returns a cluster that has just been backed up and restored moveCount times in sequence.
+func newMovedCluster(t *testing.T, moveCount int) (cluster bucket.Store, m *clustermap.Map) {
+	time.Sleep(time.Until(clustermap.EpochOrigin.AddDate(1, 0, 0)))
+	cluster = newStoppedCluster(t, shardContent{})
+	for range moveCount {
+		cluster, m = restoreCluster(t, addGeneration(t, cluster, memstore.New()))
+	}
+	return cluster, m
+}
+
+func TestLaterRestoreOfAnyGenerationHasAHigherEpoch(t *testing.T) {
+	for moveCount := 1; moveCount <= 3; moveCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, source := newMovedCluster(t, moveCount)
+			var backups []bucket.Store
+			lastEpoch := source.GetMaxEpoch()
+			for _, delay := range []time.Duration{0, time.Minute, 5 * day, 2 * day, 30 * day} {
+				time.Sleep(delay)
+				source.Shards[0].Configs[1].Epoch += 100 // Failovers.
+				replaceObject(t, cluster, clustermap.Key, clustermap.Encode(source))
+				backups = append(backups, addGeneration(t, cluster, memstore.New()))
+				for _, copied := range []bucket.Store{backups[0], backups[len(backups)-1], backups[0]} {
+					time.Sleep(time.Second)
+					_, restored := restoreCluster(t, copied)
+					if restored.GetMaxEpoch() <= lastEpoch {
+						t.Fatalf("after %d moves, a restore has epoch %d, expected more than the last one's %d",
+							moveCount, restored.GetMaxEpoch(), lastEpoch)
+					}
+					lastEpoch = restored.GetMaxEpoch()
+				}
+			}
+		})
+	}
+}
+
+func TestRestoreExceedsAColdStartOfItsRestoredSource(t *testing.T) {
+	for moveCount := 1; moveCount <= 3; moveCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, source := newMovedCluster(t, moveCount)
+			time.Sleep(30 * day)
+			_, restored := restoreCluster(t, addGeneration(t, cluster, memstore.New()))
+			skippedCount := clustermap.CountEpochs(time.UnixMilli(source.EpochTimeMs), time.Now())
+			expected := int64(source.GetMaxEpoch()) + skippedCount + 1<<20
+			if int64(restored.GetMaxEpoch()) < expected {
+				t.Errorf("after %d moves, the restore has epoch %d, expected at least %d",
+					moveCount, restored.GetMaxEpoch(), expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+func TestEarlierBackupYieldsToOneThatHasFinishedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, copied := newStoppedCluster(t, shardContent{}), memstore.New()
+		runLater := sync.OnceFunc(func() {
+			time.Sleep(time.Minute)
+			addGeneration(t, cluster, copied)
+		})
+		_, err := NewTransfer(cluster, hookedStore{copied, func(string, string) { runLater() }}).Backup(t.Context(), 1)
+		if !errors.Is(err, errSuperseded) {
+			t.Errorf("the earlier run returned %v", err)
+		}
+	})
+}
+
+func TestBackupReadsTheMapAfterItsClaim(t *testing.T) {
+	source := &hookedStore{newEmptyCluster(t, "a"), func(string, string) {}}
+	written, copied, restored := newStoppedCluster(t, shardContent{}, shardContent{}), memstore.New(), memstore.New()
+	write := sync.OnceFunc(func() { source.Store = written })
+	addGeneration(t, source, hookedStore{copied, func(string, string) { write() }})
+	requireSuccess(t, restoreNewest(t.Context(), copied, restored))
+	expectRestored(t, written, restored)
+}
+
+func TestGenerationFromTheFutureBlocksNoBackup(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{})
+	copied := addGeneration(t, cluster, memstore.New())
+	// The clock of synctest begins in the year 2000.
+	synctest.Test(t, func(t *testing.T) { addGeneration(t, cluster, copied) })
+}
+
+func TestBackupRefusesAMapThatIsOlderThanItsCopy(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{})
+	stored, err := clustermap.Load(t.Context(), newClient(cluster))
+	requireSuccess(t, err)
+	stored.Version++
+	requireSuccess(t, clustermap.StoreCopy(t.Context(), newClient(cluster), stored.Map))
+	_, err = NewTransfer(cluster, memstore.New()).Backup(t.Context(), 1)
+	expectErrorText(t, err, "rolled back to version 1")
+}
+
+func TestBackupRefusesOtherContentUnderItsKeys(t *testing.T) {
+	original := newStoppedCluster(t, shardContent{1, "old", "old"})
+	for key, diverged := range map[string]shardContent{"tables/1-1": {1, "new", "old"}, "log/": {1, "old", "new"}} {
+		copied, restored := addGeneration(t, original, memstore.New()), memstore.New()
+		_, err := NewTransfer(newStoppedCluster(t, diverged), copied).Backup(t.Context(), 9)
+		expectErrorText(t, err, "other content than the backup for shards/0/"+key)
+		requireSuccess(t, restoreNewest(t.Context(), copied, restored))
+		expectRestored(t, original, restored)
+	}
+}
+
+func TestStaleCatalogCopyIsNotTakenForCurrent(t *testing.T) {
+	copied := addGeneration(t, newStoppedCluster(t, shardContent{1, "old", "old"}), memstore.New())
+	staleCopy := getObject(t, copied, catalogCopyKey)
+	addGeneration(t, newStoppedCluster(t, shardContent{2, "new", "new"}), copied)
+	replaceObject(t, copied, catalogCopyKey, staleCopy)
+	report, err := NewTransfer(copied, nil).Verify(t.Context(), nil)
+	requireSuccess(t, err)
+	expectErrorText(t, errors.Join(report.Problems...), "backup-copy: it lacks run 2")
+
+	requireSuccess(t, copied.Delete(t.Context(), []string{catalogKey}))
+	expectErrorText(t, restoreNewest(t.Context(), copied, memstore.New()), "lacks run 2")
+	c, err := loadCatalog(t.Context(), newClient(copied))
+	requireSuccess(t, err)
+	_, err = NewTransfer(copied, memstore.New()).Restore(t.Context(), c.generations[0].getStartTime())
+	requireSuccess(t, err)
+
+	newest, restored := newStoppedCluster(t, shardContent{3, "newest", "newest"}), memstore.New()
+	requireSuccess(t, restoreNewest(t.Context(), addGeneration(t, newest, copied), restored))
+	expectRestored(t, newest, restored)
+}
+
+func TestDirectoryMarkersLeaveADestinationEmpty(t *testing.T) {
+	for _, key := range []string{"", "shards/"} {
+		copied := addGeneration(t, newStoppedCluster(t, shardContent{}), newStore(t, key, nil))
+		requireSuccess(t, restoreNewest(t.Context(), copied, newStore(t, key, nil)))
+	}
+}
