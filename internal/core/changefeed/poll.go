@@ -162,8 +162,9 @@ func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses
 	section.Items = slices.Grow(section.Items, len(page.Entries))
 	for _, entry := range page.Entries {
 		if entry.Position().Index <= gapIndex && (p.IsPresent || entry.TimeUs() >= p.SinceUs) {
+			write := entry.Write()
 			section.Items = append(section.Items, change.Item{
-				Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: entry.Write().Encoded,
+				Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: write.EncodeAsChange(),
 			})
 		}
 	}

@@ -157,6 +157,16 @@ func (w *Write) Operations() iter.Seq2[int, Operation] {
 	}
 }
 
+// EncodeAsChange returns the write without IfUnchangedAfter, which consumers of cluster version 2 cannot decode.
+func (w *Write) EncodeAsChange() []byte {
+	if w.IfUnchangedAfter.IsZero() {
+		return w.Encoded
+	}
+	header := w.WriteHeader
+	header.IfUnchangedAfter = Position{}
+	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), w.operations...)
+}
+
 // Digest distinguishes different writes that share a request ID.
 func (w *Write) Digest() uint32 { return codec.Checksum(w.Encoded[len(w.ID):]) }
 
