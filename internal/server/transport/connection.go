@@ -157,6 +157,7 @@ func (c *Connection) read() (isFull bool) {
 	}
 	maxBytes := c.getReadBytes()
 	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
+	c.loop.detectStall()
 	inputBytes := len(buffer) - len(c.partial)
 	if c.isClient {
 		c.loop.clientInputBytes += inputBytes

@@ -23,6 +23,8 @@ const (
 	// much, so that replication and recoveries come before new requests when iterations are slow.
 	readBytes        = 256 << 10
 	maxPeerReadCount = 8
+	// maxClockLag bounds how far Now precedes the arrival of a frame that is being handled.
+	maxClockLag = 100 * time.Millisecond
 )
 
 // Loop is an event loop. It implements task.Executor. Unless noted, its methods and those of its
@@ -97,6 +99,14 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 
 // Now implements task.Executor.
 func (l *Loop) Now() time.Duration { return l.now }
+
+// detectStall must follow each read of a socket. A process that is paused within an iteration would otherwise
+// stamp and judge the frames that were sent meanwhile by the time at which the pause began.
+func (l *Loop) detectStall() {
+	if now := l.readClock(); now-l.now > maxClockLag {
+		l.now = now
+	}
+}
 
 // Spawn implements task.Executor.
 func (l *Loop) Spawn(work func(ctx context.Context) (completion func())) {
