@@ -13,7 +13,8 @@ import (
 const rangeStragglerTimeout = time.Second
 
 // CheckPastTime tells whether all shards have a state as of a time. It returns ErrCursorExpired for one that
-// precedes the retained history or the cluster's creation, and ErrInvalidArgument for one in the future.
+// precedes the retained history or the cluster's creation, and ErrInvalidArgument for one over 2 s in the future.
+// It waits for a time that is less far ahead.
 func (c *Client) CheckPastTime(ctx context.Context, at time.Time) error {
 	shards, err := c.resolveCursor(ctx, &ChangeOptions{})
 	if err != nil {
@@ -24,11 +25,15 @@ func (c *Client) CheckPastTime(ctx context.Context, at time.Time) error {
 
 // checkState is CheckPastTime for the shards of a cursor.
 func (c *Client) checkState(ctx context.Context, shards *change.Cursor, at time.Time) error {
-	hasExactStart := false
+	hasExactStart, leadUs := false, int64(0)
 	err := c.checkTime(ctx, shards, convertTime(at), func(common record.HistoryRange, atUs int64) *Error {
-		hasExactStart = common.CreationUs != 0 || common.CompleteAfterUs != 0
+		hasExactStart, leadUs = common.CreationUs != 0 || common.CompleteAfterUs != 0, atUs-common.NowUs
 		return common.CheckState(atUs)
 	})
+	if err == nil && leadUs > 0 {
+		// Owners delay reads themselves, but not the listing of the accounts that exist by that time.
+		sleep(ctx, time.Duration(leadUs)*time.Microsecond)
+	}
 	if err != nil || hasExactStart {
 		return err
 	}

@@ -7,6 +7,7 @@
 package core
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -63,6 +64,8 @@ type Config struct {
 	GetWallTimeMs func() int64
 	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
 	IsSaturated func() bool
+	// See replica.Config.
+	CheckPastTime func(context.Context, time.Time) error
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
 	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.
@@ -126,6 +129,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
 		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
+		CheckPastTime: config.CheckPastTime,
 	}, shardCount)
 	c.history = c.newHistory()
 	c.sessions = c.newSessions()

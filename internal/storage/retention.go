@@ -18,7 +18,7 @@ const (
 // getTimeUs returns the Unix time in microseconds. The node's own clock is the more precise, and the
 // cluster's keeps one wrong clock from pushing a shard's commit times into the future.
 func (e *Engine) getTimeUs() int64 {
-	clusterTimeUs := e.clockOffsetUs + e.executor.Now().Microseconds()
+	clusterTimeUs := e.getClusterTimeUs()
 	if e.config.GetWallTimeUs != nil {
 		timeUs := e.config.GetWallTimeUs()
 		if max(timeUs-clusterTimeUs, clusterTimeUs-timeUs) <= maxClockError.Microseconds() {
@@ -27,6 +27,21 @@ func (e *Engine) getTimeUs() int64 {
 	}
 	return clusterTimeUs
 }
+
+func (e *Engine) getClusterTimeUs() int64 { return e.clockOffsetUs + e.executor.Now().Microseconds() }
+
+// GetDelayUntilPast returns for how long this owner or a successor may still give a write a commit time up to
+// timeUs, which GetHistoryRange must admit. The delay is bounded even if the clocks were set back.
+func (s *Shard) GetDelayUntilPast(timeUs int64) time.Duration {
+	if timeUs < s.timeUs {
+		return 0
+	}
+	leadUs := min(timeUs-s.engine.getClusterTimeUs(), (record.MaxTimeLead + maxClockError).Microseconds())
+	return max(time.Duration(leadUs)*time.Microsecond+maxClockError, 0)
+}
+
+// AdvanceCommitTime gives all further writes of this owner a commit time after timeUs.
+func (s *Shard) AdvanceCommitTime(timeUs int64) { s.timeUs = max(s.timeUs, timeUs+1) }
 
 // noteUntimedWrites starts the retained history after writes of format version 1, which have no commit time.
 func (s *Shard) noteUntimedWrites() { s.changelog.SetMinStartTime(s.openTimeUs) }

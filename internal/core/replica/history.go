@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-
 	"github.com/wuhollow/qshard/internal/core/changefeed"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
@@ -72,29 +70,5 @@ func (h *Host) readHistoryRange(o *owner, call Call) {
 		retained := o.getHistoryRange()
 		retained.CompleteAfterUs = timeUs
 		h.confirmRead(o, call, o.beginRequest(nil, 0), record.AppendHistoryRange(nil, retained), failure)
-	})
-}
-
-// checkTime lets a read that has begun go on for as long as the shard has its history.
-func (o *owner) checkTime(query *record.Query) *record.Error {
-	switch {
-	case query.Kind == record.QueryChangedKeys:
-		return o.getHistoryRange().CheckRetention(query.AtUs)
-	case len(query.Collection) == 0:
-		return o.getHistoryRange().CheckState(query.AtUs)
-	}
-	return nil
-}
-
-func (h *Host) readPast(o *owner, call Call, query *record.Query) {
-	if failure := o.checkTime(query); failure != nil {
-		h.responder.fail(call, failure)
-		return
-	}
-	account, startedAt := bytes.Clone(query.Account), h.Executor.Now()
-	caller := reads.Caller{Connection: call.Client, CallID: call.ID}
-	o.store.ReadPast(query, caller, func(page []byte, failure *record.Error) {
-		wait := h.Executor.Now() - startedAt
-		h.confirmRead(o, call.addWait(wait, wait), o.beginRequest(account, record.HashAccount(account)), page, failure)
 	})
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"math"
 	"slices"
@@ -55,6 +56,8 @@ type Config struct {
 	Logger *slog.Logger
 	// IsSaturated, unless nil, reports whether the event loop has almost no idle time.
 	IsSaturated func() bool
+	// CheckPastTime, unless nil, asks all shards whether the cluster's history includes a time. It may block.
+	CheckPastTime func(context.Context, time.Time) error
 }
 
 // Stats are a Host's cumulative measurements.
@@ -100,10 +103,12 @@ type Host struct {
 	backfiller   backfiller
 	indexer      indexer
 	sweep        sweep
+	pastReads    pastReadQueues
 	recoveries   *recovery.Manager
 	answerWriter *recovery.AnswerWriter
 
-	clusterTimeMs int64
+	// clockOffsetMs is the cluster's Unix time at the executor's time 0.
+	clockOffsetMs int64
 	writeRefusal  *record.Error
 	needsReport   bool
 	entryBuffer   []record.Entry
@@ -225,7 +230,8 @@ func (h *Host) HandleConnected(link *peer.Link) {
 
 // Tick runs the timers that need no better resolution than the node's tick.
 func (h *Host) Tick(clusterTimeMs int64) {
-	h.clusterTimeMs = clusterTimeMs
+	h.clockOffsetMs = clusterTimeMs - h.Executor.Now().Milliseconds()
+	h.releaseEarlyReads()
 	h.finishSweep()
 	h.flusher.advanceDurable(math.MaxInt)
 	h.recoveries.Tick()

@@ -76,7 +76,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *evaluation.Lo
 		return
 	}
 	o.requestCount++
-	if failure := admission.CheckRequestID(write.ID, h.clusterTimeMs); failure != nil {
+	if failure := admission.CheckRequestID(write.ID, h.clockOffsetMs+h.Executor.Now().Milliseconds()); failure != nil {
 		h.responder.fail(call, failure)
 		return
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -31,7 +32,8 @@ const (
 	QueryRelease
 	// QueryDifference returns the keys of Account after the exclusive cursor (Collection, Key) whose state
 	// differs from that at AtUs. Row.Revision is that of the key's last put or delete, Row.Value is a
-	// Difference, and Page.Revision is the account's current revision.
+	// Difference, and Page.Revision is the account's current revision. With KeysOnly, a page that has taken
+	// much work ends early, possibly with a row without a value: that key is only the next cursor, and does not differ.
 	QueryDifference
 	// QueryErasure asks any node about the deletion of Account at the position Deletion. Its reply is no
 	// page, but one byte: an ErasureState.
@@ -80,7 +82,7 @@ type Query struct {
 	// Start and End, unless empty, restrict a QueryRecords to the keys in [Start, End), whatever its
 	// direction. They need not be valid keys.
 	Start, End []byte
-	// KeysOnly leaves the values of the rows empty.
+	// KeysOnly leaves the values of the rows empty, except in a QueryDifference.
 	KeysOnly bool
 	// IfNotRevision leaves the value of a row empty if it has this revision.
 	IfNotRevision Position
@@ -91,6 +93,14 @@ type Query struct {
 	CursorRevision Position
 	// Timeout is how long the caller waits for the reply. 0 selects the owner's default.
 	Timeout time.Duration
+}
+
+// Clone returns a copy of q that aliases no buffer.
+func (q *Query) Clone() Query {
+	clone := *q
+	clone.Account, clone.Collection, clone.Key = bytes.Clone(q.Account), bytes.Clone(q.Collection), bytes.Clone(q.Key)
+	clone.Start, clone.End = bytes.Clone(q.Start), bytes.Clone(q.End)
+	return clone
 }
 
 // AppendQuery appends the encoding of query.

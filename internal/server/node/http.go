@@ -39,6 +39,7 @@ func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) 
 	if err != nil {
 		return nil, nil, err
 	}
+	n.checkPastTime = gateway.CheckPastTime
 	server := httpapi.NewServer(httpapi.Config{
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger,
 		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,

@@ -47,6 +47,8 @@ type node struct {
 	guard     *security.Guard
 	store     *s3store.Store
 	threads   threadPinner
+	// checkPastTime is a method of the HTTP API's client.
+	checkPastTime func(context.Context, time.Time) error
 
 	loop    *transport.Loop
 	core    *core.Core
@@ -278,7 +280,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
-		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, Logger: config.Logger,
+		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err
 			n.loop.Stop()

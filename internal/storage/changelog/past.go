@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"bytes"
 	"cmp"
 	"sort"
 
@@ -28,10 +27,7 @@ type pastRead struct {
 // ReadPast answers a QueryExport, QueryDifference or QueryChangedKeys as of query.AtUs, and calls done later.
 // It holds nothing between pages, so another owner can continue an export.
 func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {
-	r := &pastRead{shard: s, query: *query}
-	r.query.Account, r.query.Collection, r.query.Key = bytes.Clone(query.Account),
-		bytes.Clone(query.Collection), bytes.Clone(query.Key)
-	r.query.End = bytes.Clone(query.End)
+	r := &pastRead{shard: s, query: query.Clone()}
 	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare}
 	r.task.Done = func(failure *record.Error) {
 		if failure != nil {

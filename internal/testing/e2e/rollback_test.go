@@ -82,6 +82,17 @@ func TestTimeBeforeCreationOrInFutureIsRefused(t *testing.T) {
 	f.runCommand("", "changes", "--since", formatTime(future)).expectFailureWithoutOutput("in the future")
 }
 
+// startRestoredCopy starts a second cluster from a new backup.
+func (f *fixture) startRestoredCopy() *fixture {
+	f.t.Helper()
+	const backupURL = "s3://qshard/backup"
+	f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL, "--to", backupURL).
+		expectSuccess()
+	f.runCommand("", "restore", "--from", backupURL,
+		"--from-endpoint", f.Bucket.URL, "--to", restoredURL).expectSuccess()
+	return f.startRestored(restoredURL)
+}
+
 // Like an upgraded cluster, a restored one has no creation time in its map.
 func TestTimeBeforeFirstWriteOfRestoredClusterIsRefused(t *testing.T) {
 	beforeCreation := time.Now().Add(-time.Minute)
@@ -90,12 +101,7 @@ func TestTimeBeforeFirstWriteOfRestoredClusterIsRefused(t *testing.T) {
 	afterFirstWrite := formatTime(f.findTimeOfLastWrite())
 	f.importLines(200, func(name string) string { return formatImportLine(name, "k", "v") })
 	f.waitUntilFlushed(201)
-	const backupURL = "s3://qshard/backup"
-	f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL, "--to", backupURL).
-		expectSuccess()
-	f.runCommand("", "restore", "--from", backupURL,
-		"--from-endpoint", f.Bucket.URL, "--to", restoredURL).expectSuccess()
-	restored := f.startRestored(restoredURL)
+	restored := f.startRestoredCopy()
 	restored.expectRefusedTime(beforeCreation, "cursor_expired")
 	// Most of these accounts' shards had no write by that time.
 	for index := range 5 {

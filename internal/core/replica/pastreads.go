@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/reads"
+)
+
+// maxQueuedPastReadCount bounds each of the pastReadQueues.
+const maxQueuedPastReadCount = 1024
+
+var errPastReadsFull = record.Errorf(record.CodeUnavailable, "too many reads of a past state wait for their time")
+
+// pastRead is a query with a time, from its arrival to its reply.
+type pastRead struct {
+	owner            *owner
+	call             Call
+	query            record.Query
+	arrivedAt, dueAt time.Duration
+}
+
+// pastReadQueues holds the first page of an export or a difference until its time is known to have a state.
+type pastReadQueues struct {
+	// early reads wait until no further write can commit by their time.
+	early []*pastRead
+	// unchecked reads wait for Config.CheckPastTime, which is running for the first.
+	unchecked []*pastRead
+	// checkedUs is the earliest time that CheckPastTime has accepted, or 0.
+	checkedUs int64
+}
+
+func (r *pastRead) getCaller() reads.Caller {
+	return reads.Caller{Connection: r.call.Client, CallID: r.call.ID}
+}
+
+// readPast lets a read that has begun go on for as long as the shard has its history.
+func (h *Host) readPast(o *owner, call Call, query *record.Query) {
+	r := &pastRead{owner: o, call: call, query: query.Clone(), arrivedAt: h.Executor.Now()}
+	var failure *record.Error
+	next := h.startPastRead
+	switch {
+	case query.Kind == record.QueryChangedKeys:
+		failure = o.getHistoryRange().CheckRetention(query.AtUs)
+	case len(query.Collection) == 0:
+		failure, next = o.getHistoryRange().CheckState(query.AtUs), h.waitUntilPast
+	}
+	if failure != nil {
+		h.responder.fail(call, failure)
+		return
+	}
+	next(r)
+}
+
+func (h *Host) waitUntilPast(r *pastRead) {
+	switch delay := r.owner.store.GetDelayUntilPast(r.query.AtUs); {
+	case delay == 0:
+		h.checkHistoryStart(r)
+	case len(h.pastReads.early) == maxQueuedPastReadCount:
+		h.responder.fail(r.call, errPastReadsFull)
+	default:
+		r.dueAt, h.pastReads.early = r.arrivedAt+delay, append(h.pastReads.early, r)
+	}
+}
+
+func (h *Host) releaseEarlyReads() {
+	h.pastReads.early = slices.DeleteFunc(h.pastReads.early, func(r *pastRead) bool {
+		isDue := h.Executor.Now() > r.dueAt
+		if isDue {
+			h.checkHistoryStart(r)
+		}
+		return isDue
+	})
+}
+
+// checkHistoryStart refuses a time before the first write of an upgraded or restored cluster, whose map has no
+// creation time. Unless it has dropped history, a shard cannot tell that from a time at which it was still empty.
+func (h *Host) checkHistoryStart(r *pastRead) {
+	queues := &h.pastReads
+	if h.current.CreatedMs != 0 || h.CheckPastTime == nil || queues.checkedUs != 0 && queues.checkedUs <= r.query.AtUs {
+		h.startFirstPastRead(r)
+		return
+	}
+	r.owner.store.ReadHistoryStart(r.getCaller(), func(startUs int64, failure *record.Error) {
+		switch {
+		case failure != nil:
+			h.responder.fail(r.call, failure)
+		case startUs != 0:
+			h.startFirstPastRead(r)
+		case len(queues.unchecked) == maxQueuedPastReadCount:
+			h.responder.fail(r.call, errPastReadsFull)
+		default:
+			queues.unchecked = append(queues.unchecked, r)
+			if len(queues.unchecked) == 1 {
+				h.startTimeCheck(r.query.AtUs)
+			}
+		}
+	})
+}
+
+func (h *Host) startTimeCheck(timeUs int64) {
+	h.Executor.Spawn(func(ctx context.Context) func() {
+		ctx, cancel := context.WithTimeout(ctx, record.MaxQueryTimeout)
+		defer cancel()
+		err := h.CheckPastTime(ctx, time.UnixMicro(timeUs))
+		return func() { h.finishTimeCheck(timeUs, err) }
+	})
+}
+
+func (h *Host) finishTimeCheck(timeUs int64, err error) {
+	queues := &h.pastReads
+	if err == nil && (queues.checkedUs == 0 || timeUs < queues.checkedUs) {
+		queues.checkedUs = timeUs
+	}
+	queues.unchecked = slices.DeleteFunc(queues.unchecked, func(r *pastRead) bool {
+		switch {
+		case err == nil && r.query.AtUs >= timeUs:
+			h.startFirstPastRead(r)
+		case r.query.AtUs != timeUs:
+			return false
+		case record.ConvertError(err).Code == record.CodeCursorExpired:
+			h.responder.fail(r.call, record.ConvertError(err))
+		default:
+			h.responder.fail(r.call,
+				record.Errorf(record.CodeUnavailable, "the start of the cluster's history is unknown: %v", err))
+		}
+		return true
+	})
+	if len(queues.unchecked) > 0 {
+		h.startTimeCheck(queues.unchecked[0].query.AtUs)
+	}
+}
+
+// startFirstPastRead keeps the state final even if the clocks are set back.
+func (h *Host) startFirstPastRead(r *pastRead) {
+	r.owner.store.AdvanceCommitTime(r.query.AtUs)
+	h.startPastRead(r)
+}
+
+func (h *Host) startPastRead(r *pastRead) {
+	o, account := r.owner, r.query.Account
+	startedAt := h.Executor.Now()
+	o.store.ReadPast(&r.query, r.getCaller(), func(page []byte, failure *record.Error) {
+		call := r.call.addWait(h.Executor.Now()-r.arrivedAt, h.Executor.Now()-startedAt)
+		h.confirmRead(o, call, o.beginRequest(account, record.HashAccount(account)), page, failure)
+	})
+}

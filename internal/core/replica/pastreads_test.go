@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// newTimedFixture returns an owner whose commit times start at testTimeMs, with one write to the account "a".
+func newTimedFixture(t *testing.T) *fixture {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.host.Engine.Tick(testTimeMs - record.RequestIDLifetime.Milliseconds())
+	f.commitPut(1)
+	return f
+}
+
+func (f *fixture) commitPut(valueBytes int) {
+	f.Helper()
+	f.sendWrite(f.encodeWrite("a", valueBytes))
+	f.acknowledge(2)
+	f.acknowledge(3)
+	f.expectReplies(record.CodeOK)
+}
+
+func (f *fixture) sendPastRead(kind record.QueryKind, timeMs int64) {
+	query := record.Query{Kind: kind, Account: []byte("a"), Limit: 10, AtUs: timeMs * 1000}
+	f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &query))
+	f.runTasksAfter(0)
+}
+
+func (f *fixture) runTasksAfter(duration time.Duration) {
+	f.advance(duration)
+	f.executor.RunTasks()
+	f.host.Advance(time.Hour)
+}
+
+func TestStateAtFutureTimeIncludesWritesUntilThen(t *testing.T) {
+	f := newTimedFixture(t)
+	f.sendPastRead(record.QueryExport, testTimeMs+1500)
+	f.runTasksAfter(time.Second)
+	f.commitPut(2)
+	f.runTasksAfter(1600 * time.Millisecond)
+	f.confirm(2)
+	frames := f.client.TakeFrames()
+	if len(frames) != 1 {
+		t.Fatalf("the export got %d replies, expected 1", len(frames))
+	}
+	reply, _ := wire.ParseReply(frames[0].Payload)
+	if page, err := record.ParsePage(reply.Body, nil); err != nil || len(page.Rows[0].Value) != 2 {
+		t.Errorf("the export gave %+v and the failure %v, expected the second value", page, reply.Failure)
+	}
+}
+
+func TestOwnerWithoutCreationTimeRefusesTimeBeforeFirstWrite(t *testing.T) {
+	f, checkCount := newTimedFixture(t), 0
+	f.runTasksAfter(2 * time.Second)
+	var checkErr error
+	f.host.CheckPastTime = func(context.Context, time.Time) error {
+		checkCount++
+		return checkErr
+	}
+	for _, kind := range []record.QueryKind{record.QueryDifference, record.QueryExport} {
+		for _, code := range []record.Code{record.CodeCursorExpired, record.CodeUnavailable} {
+			checkErr = record.Errorf(code, "scripted")
+			f.sendPastRead(kind, testTimeMs-2000)
+			f.expectReplies(code)
+		}
+	}
+	checkErr, checkCount = nil, 0
+	for _, timeMs := range []int64{testTimeMs - 1000, testTimeMs} {
+		f.sendPastRead(record.QueryDifference, timeMs)
+		f.confirm(2)
+		f.expectReplies(record.CodeOK)
+	}
+	if checkCount != 1 {
+		t.Errorf("an accepted time and a later one took %d checks, expected 1", checkCount)
+	}
+}
+
+func TestNewRequestIDIsAcceptedBeforeFirstTickAfterPause(t *testing.T) {
+	const pause = 2 * record.MaxRequestIDLead
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.executor.Time += pause
+	write, id := f.encodeWrite("a", 1), newRequestID(testTimeMs+pause.Milliseconds(), 1)
+	copy(write, id[:])
+	f.sendWrite(write)
+	f.expectReplies()
+	f.expectLogEnd(at(1, 1))
+}
