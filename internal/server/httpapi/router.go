@@ -112,6 +112,8 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	if err != nil {
 		return err
 	}
+	s.Guard.WatchRequest(x.request, route.permission, resetConnection)
+	defer s.Guard.UnwatchRequest(x.request)
 	if failure := s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
 		return failure
 	}

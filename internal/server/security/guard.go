@@ -22,6 +22,7 @@ type Guard struct {
 	// credentials holds nil exactly if directory is empty.
 	credentials    atomic.Pointer[credentials]
 	isLoopbackOnly bool
+	requests       openRequests
 }
 
 // credentials are the immutable result of reading the directory once.
@@ -76,6 +77,7 @@ func (g *Guard) Reload() error {
 	loaded, err := loadCredentials(g.directory)
 	if err == nil {
 		g.credentials.Store(loaded)
+		g.abortRevokedRequests()
 	}
 	return err
 }

@@ -1,0 +1,45 @@
+package security
+
+import (
+	"net/http"
+	"sync"
+)
+
+// openRequests are the HTTP requests that a reload authorizes again.
+type openRequests struct {
+	mutex   sync.Mutex
+	watches map[*http.Request]requestWatch
+}
+
+type requestWatch struct {
+	required Permission
+	abort    func(*http.Request)
+}
+
+// WatchRequest makes Reload call abort if r loses required, until UnwatchRequest returns. abort must not block.
+// The caller authorizes r afterwards, so that no reload can fall between the two.
+func (g *Guard) WatchRequest(r *http.Request, required Permission, abort func(*http.Request)) {
+	g.requests.mutex.Lock()
+	defer g.requests.mutex.Unlock()
+	if g.requests.watches == nil {
+		g.requests.watches = map[*http.Request]requestWatch{}
+	}
+	g.requests.watches[r] = requestWatch{required, abort}
+}
+
+// UnwatchRequest ends WatchRequest.
+func (g *Guard) UnwatchRequest(r *http.Request) {
+	g.requests.mutex.Lock()
+	defer g.requests.mutex.Unlock()
+	delete(g.requests.watches, r)
+}
+
+func (g *Guard) abortRevokedRequests() {
+	g.requests.mutex.Lock()
+	defer g.requests.mutex.Unlock()
+	for r, watch := range g.requests.watches {
+		if g.AuthorizeRequest(r, watch.required) != nil {
+			watch.abort(r)
+		}
+	}
+}
