@@ -88,7 +88,7 @@ func (s *server) readChanges(x *exchange) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.lifetime, cancel)()
-		page, err := s.Client.ReadChanges(ctx, options)
+		page, err := s.pollRepeatably(ctx, &options)
 		return page, measureChanges(page.Changes), err
 	})
 	defer s.releaseResult(reservedBytes)
@@ -106,6 +106,24 @@ func (s *server) readChanges(x *exchange) error {
 		page.Cursor, page.HasMore, page.StalledShardCount)
 	reply.finish()
 	return nil
+}
+
+// pollRepeatably first gives options a cursor if they start from now, since a repeat would otherwise start later.
+// It deducts its duration from options.Wait.
+func (s *server) pollRepeatably(ctx context.Context, options *client.ChangeOptions) (client.ChangePage, error) {
+	waitEnd := time.Now().Add(options.Wait)
+	deductWait := func() { options.Wait = max(time.Until(waitEnd), 0) }
+	defer deductWait()
+	if options.Cursor == "" && options.Since.IsZero() {
+		options.Wait = 0
+		page, err := s.Client.ReadChanges(ctx, *options)
+		deductWait()
+		if err != nil || options.Wait == 0 {
+			return page, err
+		}
+		options.Cursor = page.Cursor
+	}
+	return s.Client.ReadChanges(ctx, *options)
 }
 
 func measureChanges(changes []client.Change) (sizeBytes int) {
