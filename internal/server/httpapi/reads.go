@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -74,7 +78,7 @@ func (s *server) readMany(x *exchange) error {
 }
 
 // resultSource yields the results of reads in order. It runs as many at once as its share of the
-// read-ahead budget can hold, which is nearly always all of them.
+// read-ahead budget can hold, which is nearly always all of them. All batches share the request's timeout.
 type resultSource struct {
 	server   *server
 	exchange *exchange
@@ -83,6 +87,9 @@ type resultSource struct {
 	results []client.ReadResult
 	// takenCount results of the last batch were of use. Its other reads were wasted, so the next is sized by it.
 	takenCount int
+	// silentShards has the error of each shard that let a batch time out. Later batches do not wait for it again.
+	silentShards map[record.ShardID]error
+	shardCount   int
 	// results holds these shares of the read-ahead budget and of the result budget.
 	readAheadBytes atomic.Int64
 	resultBytes    int64
@@ -92,14 +99,95 @@ func (r *resultSource) takeResult() client.ReadResult {
 	if len(r.results) == 0 || errors.Is(r.results[0].Err, client.ErrNotReserved) {
 		r.release()
 		batch := r.reads[:min(len(r.reads), cmp.Or(2*r.takenCount, maxReadCount))]
-		r.results, r.takenCount = r.server.Client.ReadManyWithin(r.exchange.startTimeout(), batch, r.reserve), 0
+		endTime := time.Now().Add(r.exchange.timeout)
+		r.results, r.takenCount = r.readBatch(batch), 0
 		if errors.Is(r.results[0].Err, client.ErrNotReserved) {
+			r.exchange.timeout = time.Until(endTime)
 			r.results[0] = r.readAlone()
 		}
+		// The time in which the caller receives these results does not count.
+		r.exchange.timeout = time.Until(endTime)
 	}
 	result := r.results[0]
 	r.reads, r.results, r.takenCount = r.reads[1:], r.results[1:], r.takenCount+1
 	return result
+}
+
+// readBatch sends only the reads whose shard is not silent.
+func (r *resultSource) readBatch(batch []client.Read) []client.ReadResult {
+	isLast := len(batch) == len(r.reads)
+	if len(r.silentShards) == 0 {
+		return r.sendReads(batch, isLast)
+	}
+	results := make([]client.ReadResult, len(batch))
+	var sentReads []client.Read
+	var sentIndexes []int
+	for index, read := range batch {
+		results[index].Err = r.silentShards[r.selectShard(read.Account)]
+		if results[index].Err == nil {
+			sentReads, sentIndexes = append(sentReads, read), append(sentIndexes, index)
+		}
+	}
+	for index, result := range r.sendReads(sentReads, isLast) {
+		results[sentIndexes[index]] = result
+	}
+	return results
+}
+
+// causeContext lets a deadline that has been moved forward count as a timeout, not as a cancellation.
+type causeContext struct{ context.Context }
+
+func (c causeContext) Err() error { return context.Cause(c.Context) }
+
+// sendReads leaves half of the remaining timeout to later batches, once it is certain that one follows.
+func (r *resultSource) sendReads(reads []client.Read, isLast bool) []client.ReadResult {
+	ctx, cancel := context.WithCancelCause(r.exchange.startTimeout())
+	defer cancel(nil)
+	deadline, _ := ctx.Deadline()
+	timer := time.AfterFunc(math.MaxInt64, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	halveTimeout := sync.OnceFunc(func() { timer.Reset(time.Until(deadline) / 2) })
+	if !isLast {
+		halveTimeout()
+	}
+	results := r.server.Client.ReadManyWithin(causeContext{ctx}, reads, func(sizeBytes int) bool {
+		isReserved := r.reserve(sizeBytes)
+		if !isReserved {
+			halveTimeout()
+		}
+		return isReserved
+	})
+	if ctx.Err() != nil {
+		r.recordSilentShards(ctx, reads, results)
+	}
+	return results
+}
+
+// recordSilentShards takes the results of a batch that has timed out.
+func (r *resultSource) recordSilentShards(ctx context.Context, reads []client.Read, results []client.ReadResult) {
+	// Known routes need no wait.
+	routes, err := r.server.Client.GetRoutes(ctx)
+	if err != nil {
+		return
+	}
+	if r.silentShards == nil {
+		r.silentShards, r.shardCount = map[record.ShardID]error{}, len(routes.Owners)
+	}
+	for index := range results {
+		if err := results[index].Err; errors.Is(err, client.ErrUnavailable) {
+			r.silentShards[r.selectShard(reads[index].Account)] = err
+		}
+	}
+	// A shard that has answered another read only waits for the bucket.
+	for index := range results {
+		if err := results[index].Err; err == nil || errors.Is(err, client.ErrNotFound) {
+			delete(r.silentShards, r.selectShard(reads[index].Account))
+		}
+	}
+}
+
+func (r *resultSource) selectShard(account string) record.ShardID {
+	return record.SelectShard(record.HashAccount([]byte(account)), r.shardCount)
 }
 
 func (r *resultSource) reserve(sizeBytes int) bool {
