@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -8,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -106,9 +108,34 @@ func LoadClientTLS(caFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the CA certificate: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
+	authorities, err := parseAuthorities(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", caFile, err)
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authorities, ServerName: nodeName}, nil
+}
+
+// parseAuthorities refuses a damaged certificate, which AppendCertsFromPEM and pem.Decode would skip.
+func parseAuthorities(content []byte) (*x509.CertPool, error) {
+	authorities, count := x509.NewCertPool(), 0
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		count++
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("certificate %d: %w", count, err)
+		}
+		authorities.AddCert(certificate)
+	}
+	expectedCount := max(bytes.Count(content, []byte("-BEGIN CERTIFICATE-")),
+		bytes.Count(content, []byte("-END CERTIFICATE-")))
+	switch {
+	case count == 0:
+		return nil, errors.New("the file holds no PEM certificate")
+	case count < expectedCount:
+		return nil, fmt.Errorf("only %d of %d certificates are valid PEM", count, expectedCount)
+	}
+	return authorities, nil
 }
