@@ -83,6 +83,9 @@ func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permi
 		switch {
 		case len(body) > status.MaxRequestBytes || json.Unmarshal(body, &request) != nil:
 			return security.PermissionAdmin
+		case request.Action == status.ActionCountFailures &&
+			max(request.Failed.RefusedCount, request.Failed.UnknownOutcomeCount) > 0:
+			return security.PermissionWrite
 		case request.Action == status.ActionCountFailures, request.Action == status.ActionTop:
 			return security.PermissionRead
 		case !request.Action.IsReadOnly():
