@@ -81,7 +81,7 @@ func NewServer(config Config) *http.Server {
 		// This covers the mounted handlers. The API's replies renew the deadline when they are ready.
 		WriteTimeout:   transferTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
-		ConnContext:       addConnectionToContext,
+		ConnContext:    addConnectionToContext,
 		ConnState:      s.limitConnections,
 		ErrorLog:       log.New(errorLogWriter{config.Logger}, "", 0),
 	}
