@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/core/sessions"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -13,6 +14,9 @@ import (
 )
 
 const callIDBytes = 8
+
+var errNoTurn = record.NewRefusal(record.CodeBufferFull, record.CauseNode, 0,
+	"other clients' uploads hold this node's memory for large requests")
 
 // clientHandler authorizes the requests of one client connection.
 type clientHandler struct {
@@ -62,6 +66,12 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 		log.recordRequest(frameType, payload)
 	}
 	return h.node.core.HandleClientFrame(h.sender, frameType, payload)
+}
+
+// RefuseFrame implements transport.FrameRefuser.
+func (h *clientHandler) RefuseFrame(frameType wire.FrameType, head []byte, payloadBytes int) {
+	h.session.RecordFrame(frameType, payloadBytes)
+	h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(head), errNoTurn))
 }
 
 // HandleClose implements transport.Handler.

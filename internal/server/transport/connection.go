@@ -40,13 +40,18 @@ type Connection struct {
 	output       []byte
 	writtenBytes int
 	postponed    postponedReplies
-	// progressAt is when output was last written or a frame was last completed or begun.
-	progressAt time.Duration
-	events     uint32
+	events       uint32
 
-	// isQueued is set while the connection is in Loop.largeFrames, and isWaiting until turnAt.
-	isQueued, isWaiting bool
-	turnAt              time.Duration
+	// writtenAt and readAt are the last progress in each direction. recentInputBytes have arrived since readAt.
+	writtenAt, readAt time.Duration
+	recentInputBytes  int
+	// A progress notice is due at noticeAt, if input has arrived since the last one.
+	noticeAt    time.Duration
+	hasNewInput bool
+
+	largeFrame
+	// refusedBytes is the rest of a refused frame, which has yet to arrive.
+	refusedBytes int
 
 	isDirty, isCongested, isHolding, isClosed bool
 }
@@ -123,6 +128,7 @@ func (c *Connection) Close() {
 		return
 	}
 	c.isClosed, c.partial, c.output, c.writtenBytes, c.postponed = true, nil, nil, 0, postponedReplies{}
+	c.dequeueLargeFrame()
 	delete(c.loop.connections, int32(c.socket.fd))
 	// Closing alone leaves the registration in place while a duplicate of the descriptor exists.
 	_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, c.socket.fd, nil)
@@ -146,15 +152,14 @@ func (c *Connection) markDirty() {
 // read delivers the complete frames of one read. They are parsed in the loop's shared buffer,
 // which stays in the CPU's cache, unless a large frame is being collected. It reports whether more may be waiting.
 func (c *Connection) read() (isFull bool) {
-	if c.isClosed {
+	if c.isWaiting {
+		// epoll reports only the failure of a socket that is not polled for input.
+		c.fail(unix.ECONNRESET)
+	}
+	if c.isClosed || !c.prepareRead() {
 		return false
 	}
-	buffer, isShared := c.partial, len(c.partial) < readBytes/4
-	if isShared {
-		buffer = append(c.loop.readBuffer[:0], c.partial...)
-	} else if !c.isWaiting {
-		buffer = slices.Grow(buffer, c.getTurnBytes()-len(buffer))
-	}
+	buffer, isShared := c.getInputBuffer()
 	maxBytes := c.getReadBytes()
 	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
 	c.loop.detectStall()
@@ -165,10 +170,13 @@ func (c *Connection) read() (isFull bool) {
 	// TLS yields less than it has read.
 	isFull = inputBytes > maxBytes/2
 	c.loop.hasPartialTransfer = c.loop.hasPartialTransfer || isFull
-	rest, err := c.deliverFrames(buffer)
-	if len(c.partial) == 0 || len(rest) < len(buffer) {
-		c.progressAt = c.loop.now
+	wasInFrame, skippedBytes := c.isInFrame(), min(c.refusedBytes, len(buffer))
+	if !wasInFrame {
+		c.noticeAt = c.loop.now + noticeInterval
 	}
+	c.refusedBytes -= skippedBytes
+	rest, err := c.deliverFrames(buffer[skippedBytes:])
+	c.recordInput(inputBytes, !wasInFrame || len(rest) < len(buffer)-skippedBytes)
 	switch {
 	case err != nil || readErr != nil:
 		c.fail(errors.Join(err, readErr))
@@ -182,6 +190,21 @@ func (c *Connection) read() (isFull bool) {
 	c.queueLargeFrame(len(rest) < len(buffer))
 	c.trackHeldBytes()
 	return isFull
+}
+
+// getInputBuffer returns partial, with room for a read.
+func (c *Connection) getInputBuffer() (buffer []byte, isShared bool) {
+	if len(c.partial) < readBytes/4 {
+		return append(c.loop.readBuffer[:0], c.partial...), true
+	}
+	sizeBytes := c.turnBytes
+	if !c.isClient {
+		sizeBytes = c.getLastTurnBytes()
+	}
+	if cap(c.partial) < sizeBytes {
+		return append(make([]byte, 0, sizeBytes), c.partial...), false
+	}
+	return c.partial, false
 }
 
 func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
@@ -221,7 +244,7 @@ func (c *Connection) writeOutput() (canWriteMore bool) {
 		c.fail(err)
 		return false
 	}
-	c.writtenBytes, c.progressAt = c.writtenBytes+count, c.loop.now
+	c.writtenBytes, c.writtenAt = c.writtenBytes+count, c.loop.now
 	switch unwritten := c.output[c.writtenBytes:]; {
 	case len(unwritten) == 0:
 		c.loop.recycleBuffer(c.output)
@@ -244,6 +267,9 @@ func (c *Connection) updateEvents() {
 	}
 	if events == c.events {
 		return
+	}
+	if events&^c.events&unix.EPOLLIN != 0 {
+		c.readAt = c.loop.now
 	}
 	c.events = events
 	err := unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_MOD, c.socket.fd,

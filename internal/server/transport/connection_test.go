@@ -243,33 +243,3 @@ func TestLargeFramesBeyondTotalLimitTakeTurns(t *testing.T) {
 		}
 	})
 }
-
-func TestStalledLargeFrameLosesItsTurn(t *testing.T) {
-	f, frame := newFixture(t, 8<<20), generateFrames(4<<20)
-	stalled := f.connect(true, frame[:minReadBytes], echoFrame)
-	f.waitUntil("the first frame has its turn", func() bool {
-		return stalled.connection.isQueued && !stalled.connection.isWaiting
-	})
-	waiting := f.connect(true, frame[:minReadBytes], echoFrame)
-	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
-	f.loop.Call(func() { f.now += turnTimeout })
-	if cause := f.waitForClose(stalled); !errors.Is(cause, errSlowClient) {
-		t.Errorf("got %v, expected %v", cause, errSlowClient)
-	}
-	f.writeAsync(waiting, frame[minReadBytes:])
-	f.expectBytes(waiting, frame)
-}
-
-func TestFrameThatFitsPassesLargerOnesThatWait(t *testing.T) {
-	f, large, medium := newFixture(t, 12<<20), generateFrames(4<<20), generateFrames(1<<20)
-	stalled := f.connect(true, large[:minReadBytes], echoFrame)
-	f.waitUntil("the first frame has its turn", stalled.connection.hasTurn)
-	waiting := f.connect(true, large[:minReadBytes], echoFrame)
-	f.waitUntil("the second frame waits", func() bool { return waiting.connection.isWaiting })
-	passing := f.connect(true, nil, echoFrame)
-	f.writeAsync(passing, medium)
-	f.expectBytes(passing, medium)
-	if len(stalled.closed)+len(waiting.closed) > 0 {
-		t.Error("the frame got its turn only after a larger one had timed out")
-	}
-}

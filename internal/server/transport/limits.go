@@ -13,14 +13,14 @@ import (
 const (
 	// pauseBacklogBytes is the unread output at which a client's requests are no longer read.
 	pauseBacklogBytes = 4 << 20
-	// progressTimeout ends a client that reads none of its replies, or does not finish a frame.
+	// progressTimeout ends a client that reads none of its replies, or sends less than minReadBytes of a frame.
 	progressTimeout = 30 * time.Second
 
 	// minReadBytes is what a client may send in any iteration, and hold without a turn. The rest of a larger frame
 	// waits in the socket's buffer: reading all at once would exceed the clients' memory before any is complete.
 	minReadBytes = 16 << 10
-	// turnTimeout ends a client that does not finish its large frame while others wait.
-	turnTimeout = 5 * time.Second
+	// noticeInterval is the longest silence towards a client whose frame is still arriving.
+	noticeInterval = 500 * time.Millisecond
 )
 
 var errSlowClient = errors.New("the client does not read its replies or finish its request")
@@ -28,33 +28,31 @@ var errSlowClient = errors.New("the client does not read its replies or finish i
 // countHeldBytes returns the memory that waits for the other side.
 func (c *Connection) countHeldBytes() int { return cap(c.partial) + c.Backlog() }
 
+// isInFrame reports whether the input so far ends within a frame.
+func (c *Connection) isInFrame() bool { return c.partial != nil || c.refusedBytes > 0 }
+
+// recordInput follows each read. isAtBoundary says that a frame has begun or ended in it.
+func (c *Connection) recordInput(inputBytes int, isAtBoundary bool) {
+	c.recentInputBytes, c.hasNewInput = c.recentInputBytes+inputBytes, true
+	if isAtBoundary || c.recentInputBytes >= minReadBytes {
+		c.recentInputBytes, c.readAt = 0, c.loop.now
+	}
+}
+
+// sendProgressNotices shows the senders of long frames that the connection works, since their pings wait behind
+// those frames. Every client ignores map version 0.
+func (l *Loop) sendProgressNotices() {
+	for _, c := range l.holding {
+		if c.isInFrame() && (c.hasNewInput || c.isWaiting) && l.now >= c.noticeAt && c.Backlog() == 0 {
+			c.hasNewInput, c.noticeAt = false, l.now+noticeInterval
+			c.Commit(wire.AppendNumberFrame(c.Buffer(), wire.FrameMapVersion, 0))
+		}
+	}
+}
+
 func (c *Connection) trackHeldBytes() {
-	if c.isClient && !c.isHolding && (c.isCongested || c.partial != nil) {
+	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame()) {
 		c.isHolding, c.loop.holding = true, append(c.loop.holding, c)
-	}
-}
-
-// getPartialFrameBytes returns the whole size of the incomplete frame, or 0 if that is unknown.
-func (c *Connection) getPartialFrameBytes() int {
-	if len(c.partial) < wire.HeaderBytes {
-		return 0
-	}
-	// deliverFrames has accepted this header.
-	_, size, _ := wire.ParseHeader(c.partial, wire.MaxPayloadBytes)
-	return wire.HeaderBytes + size
-}
-
-// queueLargeFrame follows each read. hasDelivered says that the read has completed a frame.
-func (c *Connection) queueLargeFrame(hasDelivered bool) {
-	l := c.loop
-	if c.isQueued && hasDelivered {
-		c.isQueued, c.isWaiting = false, false
-		l.largeFrames = slices.DeleteFunc(l.largeFrames, func(other *Connection) bool { return other == c })
-	}
-	// A header alone holds no memory, and so takes no turn.
-	if c.isClient && !c.isQueued && len(c.partial) >= minReadBytes {
-		c.isQueued, c.isWaiting, l.largeFrames = true, true, append(l.largeFrames, c)
-		l.hasWaitingFrames = len(l.largeFrames) > 1
 	}
 }
 
@@ -80,48 +78,29 @@ func (l *Loop) countClients(events []unix.EpollEvent) (count int) {
 	return count
 }
 
-// getTurnBytes returns the size of the buffer that collects the incomplete frame and the excess of its last read.
-func (c *Connection) getTurnBytes() int { return c.getPartialFrameBytes() + readBytes }
-
-// admitLargeFrames gives turns to the frames that fit in half of the clients' memory, and at least to one.
-// A frame may pass larger ones, but not the oldest.
-func (l *Loop) admitLargeFrames() {
-	l.largeFrames = slices.DeleteFunc(l.largeFrames, func(c *Connection) bool { return c.isClosed })
-	usedBytes := 0
-	for _, c := range l.largeFrames {
-		if !c.isWaiting {
-			usedBytes += c.getTurnBytes()
-		}
+// measureStall returns for how long the client has made no progress in either direction. One does not excuse the
+// other, but input does not count while the loop does not read it.
+func (c *Connection) measureStall() (stall time.Duration) {
+	if c.isCongested {
+		stall = c.loop.now - c.writtenAt
 	}
-	l.hasWaitingFrames = false
-	for index, c := range l.largeFrames {
-		hasRoom := usedBytes == 0 || usedBytes+c.getTurnBytes() <= l.maxClientBacklogBytes/2
-		if c.isWaiting && hasRoom && (index == 0 || !l.largeFrames[0].isWaiting) {
-			c.isWaiting, c.turnAt = false, l.now
-			usedBytes += c.getTurnBytes()
-		}
-		l.hasWaitingFrames = l.hasWaitingFrames || c.isWaiting
+	if c.isInFrame() && c.events&unix.EPOLLIN != 0 && !c.isWaiting {
+		stall = max(stall, c.loop.now-c.readAt)
 	}
-}
-
-func (c *Connection) hasTurn() bool { return c.isQueued && !c.isWaiting }
-
-func (c *Connection) isOverdue() bool {
-	l := c.loop
-	return l.now-c.progressAt > progressTimeout || l.hasWaitingFrames && c.hasTurn() && l.now-c.turnAt > turnTimeout
+	return stall
 }
 
 // limitClients pauses the clients that have much to read or must wait for their turn. It ends those
-// that make no progress or, when all together hold too much, those that hold most.
+// that make no progress or, when all together hold too much, those that hold most, the stalled ones first.
 func (l *Loop) limitClients() {
 	l.admitLargeFrames()
 	l.holding = slices.DeleteFunc(l.holding, func(c *Connection) bool {
-		c.isHolding = !c.isClosed && c.countHeldBytes() > 0
+		c.isHolding = !c.isClosed && (c.isInFrame() || c.Backlog() > 0)
 		return !c.isHolding
 	})
 	totalBytes := 0
 	for _, c := range l.holding {
-		if c.isOverdue() {
+		if c.measureStall() > progressTimeout {
 			c.fail(errSlowClient)
 			continue
 		}
@@ -132,10 +111,12 @@ func (l *Loop) limitClients() {
 		return
 	}
 	slices.SortFunc(l.holding, func(a, b *Connection) int { return b.countHeldBytes() - a.countHeldBytes() })
-	for _, c := range l.holding {
-		if !c.isClosed && totalBytes > l.maxClientBacklogBytes {
-			totalBytes -= c.countHeldBytes()
-			c.fail(errSlowClient)
+	for _, minStall := range []time.Duration{turnTimeout, 0} {
+		for _, c := range l.holding {
+			if !c.isClosed && totalBytes > l.maxClientBacklogBytes && c.measureStall() >= minStall {
+				totalBytes -= c.countHeldBytes()
+				c.fail(errSlowClient)
+			}
 		}
 	}
 }

@@ -59,6 +59,7 @@ type Loop struct {
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
 	largeFrames      []*Connection
 	hasWaitingFrames bool
+	turnBytes        int
 	// The backlogged connections have filled their last read of this iteration.
 	backloggedPeers, backloggedClients []*Connection
 	// readyClientCount is the number of clients with an event in this iteration, which has read clientInputBytes.
@@ -242,6 +243,7 @@ func (l *Loop) runPosted() {
 }
 
 func (l *Loop) writeDirty() {
+	l.sendProgressNotices()
 	// A failed write runs a handler, which may add connections to the list.
 	for index := 0; index < len(l.dirty); index++ {
 		l.dirty[index].write()

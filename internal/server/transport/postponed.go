@@ -4,6 +4,7 @@ import "slices"
 
 // Replies may reach a client in any order. On a connection that is behind, the large ones wait apart, so that
 // acknowledgements pass all but two batches of maxUnsentBytes: the one in the kernel, and the one that refills it.
+// Small replies pass a batch only until they have had as many bytes as it has, so both kinds share a full link.
 const (
 	maxUnsentBytes  = 96 << 10
 	largeReplyBytes = 4 << 10
@@ -13,6 +14,8 @@ const (
 type postponedReplies struct {
 	batches   [][]byte
 	sizeBytes int
+	// passedBytes of other replies have passed the first batch.
+	passedBytes int
 }
 
 // maybePostpone takes the argument of Commit, and returns it without its new frames if they must wait.
@@ -20,6 +23,14 @@ func (c *Connection) maybePostpone(buffer []byte) []byte {
 	frames, p := buffer[len(c.output):], &c.postponed
 	isBehind := c.isCongested || len(c.output) >= maxUnsentBytes
 	if !c.isClient || !isBehind || len(frames) < largeReplyBytes {
+		if len(p.batches) > 0 {
+			p.passedBytes += len(frames)
+			if p.passedBytes >= len(p.batches[0]) {
+				batch := p.popBatch()
+				buffer = append(buffer, batch...)
+				c.loop.recycleBuffer(batch)
+			}
+		}
 		return buffer
 	}
 	if len(p.batches) == 0 || len(p.batches[len(p.batches)-1]) >= maxUnsentBytes {
@@ -43,7 +54,7 @@ func (l *Loop) takeBatchBuffer(sizeBytes int) []byte {
 func (p *postponedReplies) popBatch() (batch []byte) {
 	if len(p.batches) > 0 {
 		batch, p.batches[0] = p.batches[0], nil
-		p.batches, p.sizeBytes = p.batches[1:], p.sizeBytes-len(batch)
+		p.batches, p.sizeBytes, p.passedBytes = p.batches[1:], p.sizeBytes-len(batch), 0
 	}
 	return batch
 }

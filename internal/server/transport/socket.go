@@ -97,6 +97,12 @@ func (s *Socket) getMinRoundTrip() time.Duration {
 	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }
 
+// hasInput reports whether the kernel holds unread input of a detached socket.
+func (s *Socket) hasInput() bool {
+	count, err := unix.IoctlGetInt(s.fd, unix.SIOCINQ)
+	return err == nil && count > 0
+}
+
 // Close releases the socket in either state.
 func (s *Socket) Close() {
 	_ = s.tcp.Close()
