@@ -3,7 +3,7 @@ import type { Limits } from "./call.js";
 import { readChanges } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
-import type { QshardError } from "./errors.js";
+import { QshardError } from "./errors.js";
 import { createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { Rollback } from "./rollback.js";
@@ -18,6 +18,7 @@ import type {
   Conditions,
   ExportOptions,
   ListOptions,
+  Operation,
   Page,
   PageOptions,
   Read,
@@ -34,6 +35,22 @@ import type {
 const DEFAULT_FOLLOW_WAIT_MS = 1000;
 
 type WriteOptions = CallOptions & Pick<Write, "requestId" | "ifAccountRevision">;
+
+/** Refuses a condition that it cannot apply, since dropping one would make the write unconditional. */
+function mergeOptions(write: Write & Conditions, options: WriteOptions & Conditions): Write {
+  if (write.ifAbsent || options.ifAbsent || write.ifRevision !== undefined || options.ifRevision !== undefined) {
+    throw new QshardError("invalid_argument", "ifAbsent and ifRevision belong to an operation, not to a whole write");
+  }
+  const { account, operations, deleteAccount } = write;
+  const merged: Write = { account, operations, deleteAccount };
+  for (const name of ["ifAccountRevision", "requestId"] as const) {
+    merged[name] = write[name] === undefined ? options[name] : write[name];
+    if (options[name] !== undefined && options[name] !== merged[name]) {
+      throw new QshardError("invalid_argument", `${name} differs between the write and its options`);
+    }
+  }
+  return merged;
+}
 
 /**
  * A handle on one cluster, to be shared by a whole process. It connects at its first call.
@@ -54,9 +71,9 @@ export class Client {
     this.#dispatcher.close();
   }
 
-  /** Applies all operations, or none. */
-  async write(write: Write, options: CallOptions = {}): Promise<Revision> {
-    return await sendWrite(this.#dispatcher, write, this.#dispatcher.createLimits(options));
+  /** Applies all operations, or none. `ifAccountRevision` and `requestId` may be in either argument. */
+  async write(write: Write, options: WriteOptions = {}): Promise<Revision> {
+    return await sendWrite(this.#dispatcher, mergeOptions(write, options), this.#dispatcher.createLimits(options));
   }
 
   put(
@@ -66,21 +83,18 @@ export class Client {
     value: string | Uint8Array,
     options: WriteOptions & Conditions = {},
   ): Promise<Revision> {
-    const { ifAbsent, ifRevision, ifAccountRevision, requestId } = options;
-    const operations = [{ collection, key, value, ifAbsent, ifRevision }];
-    return this.write({ account, operations, ifAccountRevision, requestId }, options);
+    const { ifAbsent, ifRevision } = options;
+    return this.#applyOperation(account, { collection, key, value, ifAbsent, ifRevision }, options);
   }
 
   /** Succeeds if the record is absent. */
   delete(account: string, collection: string, key: string, options: WriteOptions & Conditions = {}): Promise<Revision> {
-    const { ifAbsent, ifRevision, ifAccountRevision, requestId } = options;
-    const operations = [{ collection, key, delete: true, ifAbsent, ifRevision } as const];
-    return this.write({ account, operations, ifAccountRevision, requestId }, options);
+    const { ifAbsent, ifRevision } = options;
+    return this.#applyOperation(account, { collection, key, delete: true, ifAbsent, ifRevision }, options);
   }
 
   deleteAccount(account: string, options: WriteOptions = {}): Promise<Revision> {
-    const { ifAccountRevision, requestId } = options;
-    return this.write({ account, deleteAccount: true, ifAccountRevision, requestId }, options);
+    return this.write({ account, deleteAccount: true }, options);
   }
 
   /** Rejects with `not_found` for an absent record. */
@@ -175,14 +189,19 @@ export class Client {
     return readChanges(this.#dispatcher, options);
   }
 
-  /** Iterates over pages without end. An idle stream gives an empty one after each `waitMs`, 1,000 by default. */
+  /**
+   * Iterates over pages without end. An idle stream gives an empty one after each `waitMs`, 1,000 by default. Only the
+   * first page can time out, so the iteration outlasts any outage.
+   */
   async *followChanges(options: ChangeOptions = {}): AsyncGenerator<ChangePage> {
     const waitMs = options.waitMs || DEFAULT_FOLLOW_WAIT_MS;
+    const limits = { deadline: Number.POSITIVE_INFINITY, signal: options.signal };
     // The first page comes at once, so that a new consumer can store its starting point.
     let page = await this.readChanges({ ...options, waitMs: 0 });
     for (;;) {
+      const { cursor } = page;
       yield page;
-      page = await this.readChanges({ ...options, cursor: page.cursor, waitMs });
+      page = await retryRead(this.#dispatcher, limits, () => this.readChanges({ ...options, cursor, waitMs }));
     }
   }
 
@@ -198,6 +217,12 @@ export class Client {
   async isErased(account: string, deletion: Revision, options: CallOptions = {}): Promise<boolean> {
     const limits = this.#dispatcher.createLimits(options);
     return retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits));
+  }
+
+  async #applyOperation(account: string, operation: Operation, options: WriteOptions): Promise<Revision> {
+    const { ifAccountRevision, requestId } = options;
+    const write = { account, operations: [operation], ifAccountRevision, requestId };
+    return await sendWrite(this.#dispatcher, write, this.#dispatcher.createLimits(options));
   }
 
   async #getRecord(

@@ -12,6 +12,8 @@ import type { ClientOptions } from "./types.js";
 
 const PROTOCOL_VERSION = 2;
 const MINOR_VERSION = 1;
+/** Every node's certificate has this name. It need not have the addresses that the nodes advertise. */
+const NODE_NAME = "node.qshard.internal";
 const HOST_AND_PORT = /^\[?([^\s/[\]]+?)\]?:(\d{1,5})$/;
 const CERTIFICATE_ERROR_CODE = /CERT|UNABLE_TO_VERIFY/;
 const WRONG_PROTOCOL = "the other side does not speak the qshard protocol, or only one side uses TLS";
@@ -54,7 +56,8 @@ export async function dial(endpoint: string, options: ClientOptions, signal: Abo
   signal.throwIfAborted();
   const [, host, port] = HOST_AND_PORT.exec(address) ?? [];
   const target = { host, port: Number(port) };
-  const socket = options.tls ? tls.connect({ ...options.tls, ...target }) : net.connect(target);
+  const servername = options.tls?.servername ?? NODE_NAME;
+  const socket = options.tls ? tls.connect({ ...options.tls, ...target, servername }) : net.connect(target);
   // An error between the handshake and the next listener must not end the process. A close event follows it.
   socket.setNoDelay().on("error", () => {});
   try {

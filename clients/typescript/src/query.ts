@@ -46,7 +46,7 @@ export interface RowPage {
   rows: StoredRecord[];
   revision: Revision;
   snapshot: bigint;
-  /** The last row, if more follow it. */
+  /** A copy of the last row, if more follow it. The application may modify `rows`. */
   continuation: StoredRecord | undefined;
 }
 
@@ -90,7 +90,7 @@ export function decodePage(body: Buffer): RowPage {
   }
   const revision = input.readRevision();
   const snapshot = input.readUint64();
-  return { rows, revision, snapshot, continuation: input.readBoolean() ? getLastRow(rows) : undefined };
+  return { rows, revision, snapshot, continuation: input.readBoolean() ? { ...getLastRow(rows) } : undefined };
 }
 
 export function getLastRow(rows: StoredRecord[]): StoredRecord {

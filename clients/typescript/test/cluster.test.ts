@@ -103,6 +103,41 @@ test("records, conditions and request IDs", async () => {
   });
 });
 
+test("a write takes its condition and request ID from either argument, and drops none", async () => {
+  const [account, requestId] = ["options", generateRequestId()];
+  const write = { account, operations: [{ collection: "c", key: "k", value: "old" }] };
+  const first = await client.write(write, { requestId });
+  const second = await client.put(account, "c", "k", "new");
+  assert.equal(await client.write(write, { requestId }), first);
+  await assert.rejects(client.write(write, { ifAccountRevision: first }), { code: "condition_failed" });
+  for (const call of [
+    () => client.write({ ...write, ifAccountRevision: second }, { ifAccountRevision: first }),
+    () => client.write(write, { ifAbsent: true } as object),
+    () => client.write({ ...write, ...{ ifRevision: first } }),
+    () => client.deleteAccount(account, { ifRevision: first } as object),
+  ]) {
+    await assert.rejects(call(), { code: "invalid_argument" }, String(call));
+  }
+  assert.equal(await client.getAccountRevision(account), second);
+});
+
+test("an export is whole although the application modifies its records", async () => {
+  await putAll("modified", listIndexes(1500).map(String), "v");
+  let recordCount = 0;
+  for await (const record of client.exportAccount("modified")) {
+    record.key = `renamed/${record.key}`;
+    recordCount++;
+  }
+  assert.equal(recordCount, 1500);
+});
+
+test("a node's certificate need not name its advertised address", async (context) => {
+  // This reaches the same port, but is none of the certificate's addresses.
+  const other = new Client({ ...options, endpoints: [firstNode.address.replace("127.0.0.1", "127.1")] });
+  context.after(() => other.close());
+  await other.put("certificate", "c", "k", "v");
+});
+
 test("bad input is refused, and nothing is written", async () => {
   for (const call of [
     () => client.put("bad", "c", "", "v"),
