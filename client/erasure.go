@@ -18,11 +18,25 @@ func (c *Client) IsErased(ctx context.Context, account string, deletion Revision
 		return false, err
 	}
 	query := record.Query{Kind: record.QueryErasure, Account: []byte(account), Deletion: position}
+	replacement := c.replacement.Load()
 	for {
 		isErased, err := c.askAllAboutErasure(ctx, &query)
-		if err == nil || !isTransient(record.ConvertError(err)) ||
-			errors.Is(err, ErrClosed) || !sleep(ctx, adminRetryDelay) {
+		if err == nil || errors.Is(err, ErrClosed) {
 			return isErased, err
+		}
+		failure, _ := errors.AsType[*Error](err)
+		switch mismatch := c.replacement.Load(); {
+		case failure == nil || !isTransient(failure):
+			return false, err
+		case mismatch != replacement:
+			return false, record.Errorf(record.CodeUnavailable, "%s", mismatch.Message)
+		case c.lifetime.Err() != nil:
+			return false, attachCause(failure, ErrClosed)
+		}
+		// A call to a chosen node does not make the dispatcher look for new routes, or for another cluster.
+		c.revalidateRoutes()
+		if !sleep(ctx, adminRetryDelay) {
+			return false, attachCause(failure, ctx.Err())
 		}
 	}
 }
@@ -44,7 +58,6 @@ func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (b
 		}
 	}
 	if state != record.ErasedByOwner {
-		c.revalidateRoutes()
 		return false, record.Errorf(record.CodeUnavailable,
 			"the account's shard is moving or recovering, or the members have changed")
 	}

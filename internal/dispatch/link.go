@@ -45,7 +45,7 @@ type Link struct {
 
 type slot struct {
 	call *Call
-	// dueAt is the call's deadline, or the end of its backoff if that is earlier.
+	// dueAt is the call's deadline, or the end of its backoff or maxSharingDelay if that is earlier.
 	dueAt time.Duration
 }
 
@@ -164,9 +164,12 @@ func (l *Link) maybeSweep() {
 	})
 	l.sweepAt = nextAt
 	for _, call := range dueCalls {
-		if call.Deadline <= d.now {
+		switch {
+		case call.Deadline <= d.now:
 			d.fail(call, l, errDeadline)
-		} else {
+		case call.state == sharing:
+			d.endSharingDelay(call)
+		default:
 			l.endBackoff(call)
 		}
 	}

@@ -83,11 +83,17 @@ func (l *Link) findPause(call *Call) *record.Error {
 func (l *Link) findRetries(call *Call) *lane {
 	for _, budget := range l.budgets {
 		retries := budget.calls.lanes[call.getLaneKey()]
-		if retries != nil && budget.cause != record.CauseBucket && budget.cause != record.CauseShard {
+		if retries != nil && budget.cause != record.CauseShard && !retries.getFirstCall().mayNeedBucket() {
 			return retries
 		}
 	}
 	return nil
+}
+
+// mayNeedBucket reports whether the bucket can explain the last refusal of a call. A failed GET gives no cause.
+func (call *Call) mayNeedBucket() bool {
+	return call.budget.cause == record.CauseBucket ||
+		call.budget.cause == record.CauseNone && !call.IsMutation && call.lastFailure.Code == record.CodeUnavailable
 }
 
 // admit takes over a new call, or fails it.

@@ -42,6 +42,8 @@ type lane struct {
 	list     *list.List
 	element  *list.Element
 	queuedAt time.Duration
+	// promotionSequence, in sharedReads, is the Dispatcher's lastSequence when a call of the lane last became a leader.
+	promotionSequence uint64
 }
 
 func (q *fairQueue) isEmpty() bool { return len(q.lanes) == 0 }

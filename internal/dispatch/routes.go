@@ -37,6 +37,15 @@ type routeSearch struct {
 
 func (d *Dispatcher) hasRoutes() bool { return len(d.routes.Owners) > 0 }
 
+// getKnownVersion returns the map version that new routes must exceed. Once no connection is as old as the routes,
+// the cluster may have started on an earlier copy of its bucket, with lower versions.
+func (d *Dispatcher) getKnownVersion() uint64 {
+	if slices.ContainsFunc(d.links, func(l *Link) bool { return l.isOlderThanRoutes }) {
+		return d.routes.MapVersion
+	}
+	return 0
+}
+
 func (d *Dispatcher) selectShard(call *Call) record.ShardID {
 	return record.SelectShard(call.ShardHash, len(d.routes.Owners))
 }
@@ -158,7 +167,7 @@ func (d *Dispatcher) encodeRouteRequest(call *Call) {
 		call.Frame = wire.AppendNumberFrame(nil, wire.FrameRoutes, 0)
 		return
 	}
-	frame := codec.AppendUint64(wire.BeginRequest(nil, wire.FrameSubscribe, 0), d.routes.MapVersion)
+	frame := codec.AppendUint64(wire.BeginRequest(nil, wire.FrameSubscribe, 0), d.getKnownVersion())
 	call.Frame, call.IsCancelable = wire.EndFrame(codec.AppendUint64(frame, d.routes.Digest), 0), true
 }
 
@@ -218,7 +227,9 @@ func (d *Dispatcher) handleRouteUpdate(l *Link, encoded []byte) (err error) {
 		d.handleAnnouncement(l, routes.MapVersion)
 	case err != nil:
 		return err
-	case routes.MapVersion > d.routes.MapVersion || !d.hasRoutes():
+	case d.hasRoutes() && routes.MapVersion == d.routes.MapVersion && routes.Digest == d.routes.Digest:
+		// A node whose version is below the one in a request echoes the client's routes, which confirms nothing.
+	case routes.MapVersion > d.getKnownVersion() || !d.hasRoutes():
 		d.adoptRoutes(routes)
 	}
 	return nil
@@ -226,6 +237,12 @@ func (d *Dispatcher) handleRouteUpdate(l *Link, encoded []byte) (err error) {
 
 // adoptRoutes moves every call whose owner has changed. A late reply from its old owner is ignored.
 func (d *Dispatcher) adoptRoutes(routes *wire.Routes) {
+	for _, l := range d.links {
+		l.isOlderThanRoutes = l.phase == connected
+		if routes.MapVersion < d.routes.MapVersion {
+			l.announcedVersion, d.search.expectedVersion = 0, 0
+		}
+	}
 	previousNodes := d.nodes
 	d.routes, d.nodes = routes, make([]*Link, len(routes.Nodes))
 	for index, node := range routes.Nodes {

@@ -2,12 +2,18 @@ package dispatch
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// With one leader, a read that finds it in flight would wait half a round trip on average.
-const maxLeaderCount = 2
+const (
+	// With one leader, a read that finds it in flight would wait half a round trip on average.
+	maxLeaderCount = 2
+	// Earlier leaders may wait for the bucket although a new read would not. So a read that none of them can answer
+	// becomes an additional one after maxSharingDelay.
+	maxSharingDelay = 250 * time.Millisecond
+)
 
 // sharedReads lets equal reads share a request, so that a popular page costs its node and the network at most
 // maxLeaderCount replies in each round trip. A leader is an ordinary call. A read that finds no free role as one
@@ -40,7 +46,17 @@ func (d *Dispatcher) admitRead(call *Call, link *Link) {
 	default:
 		s.waiting.attach(call)
 		s.waiting.setState(call, sharing)
+		s.waiting.setDueTime(call, min(d.now+maxSharingDelay, call.Deadline))
 		s.waiting.queue.push(call, call.identityHash, d.now)
+	}
+}
+
+// endSharingDelay makes a leader of a waiting read, unless one has been promoted since its submission.
+func (d *Dispatcher) endSharingDelay(call *Call) {
+	d.sharedReads.waiting.setDueTime(call, call.Deadline)
+	if call.sequence > call.lane.promotionSequence {
+		d.sharedReads.leaderCounts[call.identityHash]++
+		d.appointLeader(call)
 	}
 }
 
@@ -50,6 +66,10 @@ func (d *Dispatcher) replaceLeader(leader *Call) {
 	for waiting := s.waiting.queue.lanes[key]; waiting != nil && len(waiting.calls) > 0; {
 		call := waiting.getFirstCall()
 		if !leader.answers(call) {
+			if s.leaderCounts[key] > maxLeaderCount && call.sequence > waiting.promotionSequence {
+				// The role was an additional one, and every waiting read has endSharingDelay ahead.
+				break
+			}
 			d.promoteRead(waiting, leader)
 			return
 		}
@@ -77,6 +97,11 @@ func (d *Dispatcher) promoteRead(waiting *lane, previous *Call) {
 	if later := waiting.getLateCall(); !isOldestDue && bytes.Equal(later.Identity, call.Identity) {
 		call, later.isLateLeader = later, true
 	}
+	d.appointLeader(call)
+}
+
+func (d *Dispatcher) appointLeader(call *Call) {
+	call.lane.promotionSequence = d.lastSequence
 	d.sharedReads.waiting.detach(call)
 	call.isLeader = true
 	owner := d.findLink(call)

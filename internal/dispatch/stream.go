@@ -20,6 +20,8 @@ const (
 type stream struct {
 	// isLegacy marks minor version 0, which has no credits, subscriptions or pings.
 	isLegacy bool
+	// isOlderThanRoutes marks a connection that was open when the current routes were adopted.
+	isOlderThanRoutes bool
 	// creditLimit is the total cost up to which routed calls may be sent.
 	creditLimit int64
 	// isNodeOverloaded is what all grants since overloadedSince have said.

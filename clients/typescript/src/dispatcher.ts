@@ -1,5 +1,6 @@
 import { Call, type Limits, TIMEOUT } from "./call.js";
 import { EMPTY } from "./codec.js";
+import type { Connection } from "./connection.js";
 import { dial, type Session, validateEndpoints } from "./dial.js";
 import { type Failure, QshardError, requireInteger } from "./errors.js";
 import { FailureReporter } from "./failure-report.js";
@@ -22,8 +23,6 @@ export class Dispatcher implements LinkOwner {
   routes: Routes = NO_ROUTES;
   /** That of the first node. Nodes of any other cluster are refused. */
   clusterId = "";
-  /** Set from a handshake with another cluster until the next one with this cluster. */
-  otherClusterId: string | undefined;
   closeCause: Error | undefined;
 
   readonly #options: ClientOptions;
@@ -38,6 +37,10 @@ export class Dispatcher implements LinkOwner {
   readonly #sharedReads = new SharedReads((request) => this.submit(request));
   readonly #unroutedCalls = new Set<Call>();
   #unroutedCost = 0;
+  /** The connections that were open when the routes were adopted. */
+  #routeConnections = new WeakSet<Connection>();
+  /** An endpoint whose every dial since `detectedAt` has reached another cluster, while no link had a connection. */
+  #mismatch: { endpoint: string; clusterId: string; detectedAt: number } | undefined;
   /** Runs while any call is pending. */
   #timer: NodeJS.Timeout | undefined;
   /** A lower bound of all calls' deadline and retryAt. */
@@ -49,6 +52,25 @@ export class Dispatcher implements LinkOwner {
     this.#options = { ...options, token: options.token?.trim() };
     this.#maxPendingBytes = requireInteger("maxPendingBytes", maxPendingBytes, 1, Number.MAX_SAFE_INTEGER);
     this.#addLinks(options.endpoints);
+  }
+
+  /**
+   * The cluster that an endpoint answers for, once a dial of every other node has failed. The first alone is
+   * transient: any process may take the address of a node that has left.
+   */
+  get otherClusterId(): string | undefined {
+    const mismatch = this.#mismatch;
+    const isReplaced = mismatch && this.listLinks().every((link) => link.hasFailedSince(mismatch.detectedAt));
+    return isReplaced ? mismatch.clusterId : undefined;
+  }
+
+  /**
+   * The map version that new routes must exceed. Once no connection is as old as the routes, the cluster may have
+   * started on an earlier copy of its bucket, with lower versions.
+   */
+  get knownMapVersion(): number {
+    const isCurrent = this.listLinks().some(({ connection }) => connection && this.#routeConnections.has(connection));
+    return isCurrent ? this.routes.mapVersion : 0;
   }
 
   createLimits({ signal, timeoutMs = this.#options.timeoutMs ?? DEFAULT_TIMEOUT_MS }: CallOptions): Limits {
@@ -108,13 +130,19 @@ export class Dispatcher implements LinkOwner {
   }
 
   async dial(endpoint: string, signal: AbortSignal): Promise<Session> {
-    const session = await dial(endpoint, this.#options, signal);
+    const session = await dial(endpoint, this.#options, signal).catch((error: unknown) => {
+      if (this.#mismatch?.endpoint === endpoint) {
+        this.#mismatch = undefined;
+      }
+      throw error;
+    });
     this.clusterId ||= session.clusterId;
-    this.otherClusterId = session.clusterId === this.clusterId ? undefined : session.clusterId;
-    if (this.otherClusterId !== undefined) {
+    if (session.clusterId !== this.clusterId) {
       session.socket.destroy();
+      this.#recordMismatch(endpoint, session.clusterId);
       throw new Error(`the node belongs to cluster ${session.clusterId}, expected ${this.clusterId}`);
     }
+    this.#mismatch = undefined;
     return session;
   }
 
@@ -149,10 +177,13 @@ export class Dispatcher implements LinkOwner {
 
   /** Moves every call whose owner has changed, in order and with no backoff. */
   adoptRoutes(routes: Routes): void {
-    if (routes.mapVersion <= this.routes.mapVersion) {
+    // A node whose version is below the one in a request echoes the client's routes, which confirms nothing.
+    const isEcho = routes.mapVersion === this.routes.mapVersion && routes.digest === this.routes.digest;
+    if (isEcho || routes.mapVersion <= this.knownMapVersion) {
       return;
     }
     this.routes = routes;
+    this.#routeConnections = new WeakSet(this.listLinks().flatMap((link) => link.connection ?? []));
     this.#addLinks(routes.nodes);
     for (const call of this.#calls) {
       const link = this.#resolveLink(call);
@@ -166,6 +197,18 @@ export class Dispatcher implements LinkOwner {
     for (const link of this.#links.values()) {
       if (!routes.nodes.includes(link.endpoint) && !this.#options.endpoints.includes(link.endpoint)) {
         this.#retireLink(link);
+      }
+    }
+  }
+
+  #recordMismatch(endpoint: string, clusterId: string): void {
+    const links = this.listLinks();
+    // A node without a map has no cluster ID.
+    const isRelevant = clusterId && this.#options.endpoints.includes(endpoint);
+    if (isRelevant && !this.#mismatch && !links.some((link) => link.connection)) {
+      this.#mismatch = { endpoint, clusterId, detectedAt: performance.now() };
+      for (const link of links) {
+        link.dialNode();
       }
     }
   }
@@ -270,6 +313,7 @@ export class Dispatcher implements LinkOwner {
     if (now >= this.#sweepAt) {
       this.#sweepCalls(now);
     }
+    this.#sharedReads.advance(now);
     for (const link of this.#links.values()) {
       link.advance(now);
     }

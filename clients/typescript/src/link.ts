@@ -75,6 +75,18 @@ export class Link implements ConnectionListener {
     return hasJustFailed || now - this.#silentSince >= maxSilenceMs;
   }
 
+  hasFailedSince(time: number): boolean {
+    return this.#failedAt >= time;
+  }
+
+  /** Ignores the backoff after a failure. */
+  dialNode(): void {
+    if (!this.connection && !this.#dialing) {
+      this.#dialing = new AbortController();
+      void this.#connect(this.#dialing);
+    }
+  }
+
   /** A shard's only write and only read get extra room, so that the backlog of others cannot starve it. */
   hasRoom(call: Call, maxPendingCost: number): boolean {
     return this.#pendingCost < (this.#pendingCounts.get(getCountKey(call)) ? 1 : 2) * maxPendingCost;
@@ -285,9 +297,8 @@ export class Link implements ConnectionListener {
   }
 
   #maybeDial(): void {
-    if (!this.connection && !this.#dialing && performance.now() >= this.#dialAt) {
-      this.#dialing = new AbortController();
-      void this.#connect(this.#dialing);
+    if (!this.connection && performance.now() >= this.#dialAt) {
+      this.dialNode();
     }
   }
 

@@ -3,6 +3,8 @@ import type { QshardError } from "./errors.js";
 
 /** With one request, a read that finds it in flight would wait half a round trip on average. */
 const MAX_REQUEST_COUNT = 2;
+/** Earlier requests may wait for the bucket although a new one would not, so a batch waits for them only this long. */
+const MAX_WAIT_MS = 250;
 
 /** Equal reads that one request answers. It is created after all of them, and lasts while any is pending. */
 export interface ReadBatch {
@@ -13,7 +15,7 @@ export interface ReadBatch {
 /** The pending calls with one identity. */
 interface Group {
   requests: Call[];
-  /** Its request is created when one of the others ends. */
+  /** Its request is created when one of the others ends, or after MAX_WAIT_MS. */
   nextBatch: ReadBatch | undefined;
 }
 
@@ -24,14 +26,16 @@ interface Group {
 export class SharedReads {
   waitingCost = 0;
   readonly #groups = new Map<string | undefined, Group>();
+  /** The groups that have a nextBatch, with the time when it is due, in that order. */
+  readonly #dueTimes = new Map<Group, number>();
   readonly #submit: (request: Call) => Promise<Buffer>;
 
   constructor(submit: (request: Call) => Promise<Buffer>) {
     this.#submit = submit;
   }
 
-  mustWait({ identity }: Call): boolean {
-    return this.#groups.get(identity)?.requests.length === MAX_REQUEST_COUNT;
+  mustWait({ identity, isShared }: Call): boolean {
+    return !isShared && (this.#groups.get(identity)?.requests.length ?? 0) >= MAX_REQUEST_COUNT;
   }
 
   /** Takes a call with an identity, and sets its batch if it must wait. */
@@ -40,7 +44,10 @@ export class SharedReads {
     if (!group) {
       this.#groups.set(call.identity, { requests: [call], nextBatch: undefined });
     } else if (this.mustWait(call)) {
-      group.nextBatch ??= { reads: new Set() };
+      if (!group.nextBatch) {
+        group.nextBatch = { reads: new Set() };
+        this.#dueTimes.set(group, performance.now() + MAX_WAIT_MS);
+      }
       call.batch = group.nextBatch;
       call.batch.reads.add(call);
       this.waitingCost += call.cost;
@@ -59,6 +66,15 @@ export class SharedReads {
     }
   }
 
+  advance(now: number): void {
+    for (const [group, dueTime] of this.#dueTimes) {
+      if (now < dueTime) {
+        return;
+      }
+      this.#startNextBatch(group);
+    }
+  }
+
   /** Returns the request that a call waits for, which is usually the call itself. */
   findRequest(call: Call): Call {
     return (call.batch && (call.batch.request ?? this.#groups.get(call.identity)?.requests[0])) ?? call;
@@ -73,14 +89,22 @@ export class SharedReads {
   }
 
   #replaceRequest(finished: Call, group: Group): void {
-    const batch = group.nextBatch;
     group.requests.splice(group.requests.indexOf(finished), 1);
-    group.nextBatch = undefined;
     if (group.requests.length === 0) {
       this.#groups.delete(finished.identity);
     }
-    if (batch && batch.reads.size > 0) {
-      void this.#runBatch(batch, finished);
+    if (group.requests.length < MAX_REQUEST_COUNT) {
+      this.#startNextBatch(group);
+    }
+  }
+
+  #startNextBatch(group: Group): void {
+    const batch = group.nextBatch;
+    const [firstRead] = batch?.reads ?? [];
+    group.nextBatch = undefined;
+    this.#dueTimes.delete(group);
+    if (batch && firstRead) {
+      void this.#runBatch(batch, firstRead);
     }
   }
 

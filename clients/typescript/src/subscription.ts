@@ -103,8 +103,8 @@ export class RouteSubscription {
   }
 
   async #askNode(link: Link, now: number): Promise<void> {
-    const { mapVersion, digest } = this.#dispatcher.routes;
-    const body = new Encoder().addUint64(BigInt(mapVersion)).addUint64(digest).getBytes();
+    const { knownMapVersion, routes } = this.#dispatcher;
+    const body = new Encoder().addUint64(BigInt(knownMapVersion)).addUint64(routes.digest).getBytes();
     const call = new Call({ type: FrameType.subscribe, body }, link, { deadline: now + SILENCE_TIMEOUT_MS });
     call.legacyMessage = { type: FrameType.routes, body: EMPTY };
     this.#announcement = undefined;

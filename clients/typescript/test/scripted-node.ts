@@ -88,14 +88,20 @@ export class ScriptedNode {
     return this.requests.shift() as Request;
   }
 
+  closeConnections(): void {
+    for (const socket of this.#sockets) {
+      socket.destroy();
+    }
+  }
+
   grantCredit(limit: number): void {
     this.#creditLimit = limit;
     this.#broadcast(FrameType.credit, encodeNumber(limit));
   }
 
   /** The first of the nodes owns all shards. */
-  publishRoutes(nodes: ScriptedNode[]): void {
-    this.#mapVersion++;
+  publishRoutes(nodes: ScriptedNode[], mapVersion = this.#mapVersion + 1): void {
+    this.#mapVersion = mapVersion;
     const output = new Encoder().addUint64(BigInt(this.#mapVersion));
     if (this.minorVersion > 0) {
       output.addUint64(BigInt(this.#mapVersion)).addUint64(0n);

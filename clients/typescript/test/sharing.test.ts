@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connectToOwner, encodeRecord, startFixture } from "./fixture.js";
+import { connectToOwner, encodeRecord, ignoreResult, startFixture } from "./fixture.js";
 import { Code } from "./scripted-node.js";
-import { listIndexes, waitUntil } from "./support.js";
+import { listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
 
 test("equal reads share only a request that is sent after them, and get values of their own", async (context) => {
   const { client, owner } = await startFixture(context);
@@ -88,4 +88,17 @@ test("shared reads are never stale, whatever the order of replies and cancellati
   };
   await Promise.all(listIndexes(100).map(runReader));
   assert(requestCount < version / 2, `${version} reads made ${requestCount} requests`);
+});
+
+test("a read does not wait for two equal ones that the node holds", async (context) => {
+  const { client, owner } = await startFixture(context);
+  await connectToOwner(client, owner);
+  for (const _ of listIndexes(2)) {
+    ignoreResult(client.get("alice", "c", "k", { timeoutMs: 2 * TIMEOUT_MS }));
+    await owner.receiveRequest();
+  }
+  owner.onRequest = (request) => request.reply(encodeRecord("new"));
+  for (const _ of listIndexes(2)) {
+    assert.equal(String((await client.get("alice", "c", "k")).value), "new");
+  }
 });

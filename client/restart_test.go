@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+func TestClientAdoptsLowerMapVersionAfterRestartOfAllNodes(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		earlier := cluster.AssignShards(1)
+		cluster.Announce(cluster.AssignShards(0))
+		loadRoutes(t, c, "alice", cluster.Nodes[0])
+		for _, node := range cluster.Nodes {
+			node.Stop()
+			node.Adopt(earlier)
+		}
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) { request.Refuse(record.CodeNotOwner) })
+		for _, node := range cluster.Nodes {
+			node.Restart()
+		}
+		loadRoutes(t, c, "alice", cluster.Nodes[1])
+	})
+}
+
+func TestIsErasedEndsWithItsContextOrItsCluster(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		account := findAccount(0)
+		checkErasure := func(ctx context.Context) error {
+			_, err := c.IsErased(ctx, account, client.Revision(scriptedRevision.String()))
+			return err
+		}
+		canceled := startCall(t, checkErasure)
+		cluster.Nodes[0].Receive().Refuse(record.CodeUnavailable)
+		synctest.Wait()
+		canceled.cancel()
+		canceled.expect(client.ErrUnavailable, context.Canceled)
+
+		restartAs(cluster, "other")
+		if message := startCall(t, checkErasure).expect(client.ErrUnavailable); !strings.Contains(message, `"other"`) {
+			t.Errorf("error %q does not name the other cluster", message)
+		}
+	})
+}
