@@ -41,6 +41,9 @@ func TestStateAtFutureTimeIncludesWritesUntilThen(t *testing.T) {
 	f := newTimedFixture(t)
 	f.sendPastRead(record.QueryExport, testTimeMs+1500)
 	f.runTasksAfter(time.Second)
+	if f.takeLast(2, wire.FrameConfirm) != nil {
+		t.Fatal("the owner has read the state 500 ms before its time")
+	}
 	f.commitPut(2)
 	f.runTasksAfter(1600 * time.Millisecond)
 	f.confirm(2)

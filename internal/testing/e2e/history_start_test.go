@@ -53,13 +53,14 @@ func TestOwnerOfRestoredShardRefusesTimeBeforeFirstWrite(t *testing.T) {
 	f.waitUntilFlushed(1)
 	restored := f.startRestoredCopy()
 	clustertest.WaitUntil(t, func() error {
-		for _, node := range restored.Nodes {
-			if code := sendRawQuery(t, node.Address, &query); code == record.CodeCursorExpired {
-				return nil
-			} else if code != record.CodeNotOwner && code != record.CodeUnavailable {
-				t.Fatalf("the owner answered %v, expected cursor_expired", code)
-			}
+		owner := restored.Nodes[restored.FindNode(restored.getPlacement("alice").Owner)]
+		code := sendRawQuery(t, owner.Address, &query)
+		if code == record.CodeNotOwner || code == record.CodeUnavailable {
+			return errors.New("the owner is not serving")
 		}
-		return errors.New("no owner has answered")
+		if code != record.CodeCursorExpired {
+			t.Errorf("the owner answered %v, expected cursor_expired", code)
+		}
+		return nil
 	})
 }
