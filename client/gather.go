@@ -110,6 +110,10 @@ func (g *gathering) gatherFromOwners(ctx context.Context, table *routeTable) (is
 	silenceTicks := time.Tick(loadWait)
 	for !g.isPageDue() {
 		g.startFetches(ctx, results)
+		if slices.ContainsFunc(g.sources, func(s *changeSource) bool { return s.node == nil }) {
+			// No call waits for these shards, so the dispatcher would stop looking for their owners.
+			g.client.revalidateRoutes()
+		}
 		select {
 		case result := <-results:
 			if err := g.applyResult(result); err != nil {

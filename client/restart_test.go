@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
@@ -45,5 +47,28 @@ func TestIsErasedEndsWithItsContextOrItsCluster(t *testing.T) {
 		if message := startCall(t, checkErasure).expect(client.ErrUnavailable); !strings.Contains(message, `"other"`) {
 			t.Errorf("error %q does not name the other cluster", message)
 		}
+	})
+}
+
+func TestConsumerWithoutOwnersOutlastsRestartOfAllNodes(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[1].SetHandler(serveChanges)
+		_, err := c.readPage(1, 0)
+		expectError(t, err)
+		cluster.Announce(cluster.AssignShards(wire.NoNode))
+		time.Sleep(time.Second)
+		pending := startCall(t, func(context.Context) error {
+			_, err := c.readPage(1, time.Second)
+			return err
+		})
+		for _, node := range cluster.Nodes {
+			node.Stop()
+		}
+		time.Sleep(10 * time.Second)
+		cluster.Announce(cluster.AssignShards(0, 1))
+		for _, node := range cluster.Nodes {
+			node.Restart()
+		}
+		pending.expect()
 	})
 }
