@@ -19,6 +19,8 @@ It is relative to the map, so it also holds after `restore`, whose epochs can be
 A map of version 2 has no such field. There the epoch is at least twice the seconds since 2026, as in `restore`. That covers the copy that
 an operator takes before an upgrade.
 
+[That formula overtook earlier copies](bucket-copy-epochs-go-back.md), and has been replaced.
+
 A wrong clock costs only this protection, for copies from before it. It never affects the running cluster's answers.
 
 ## What went wrong

@@ -28,21 +28,33 @@ func (u *update) getMinEpoch(shard *clustermap.Shard) record.Epoch {
 	return u.coldStartEpoch
 }
 
-// chooseColdStartEpoch refuses a jump over half of the unused epochs, so that no wrong clock exhausts them.
+// chooseColdStartEpoch takes the epoch from the clock, which all histories of a bucket share. The epochs that
+// this history has used must not add to it, since a start on an earlier copy knows nothing of them.
+// It refuses a jump over half of the unused epochs, so that no wrong clock exhausts them.
 func (u *update) chooseColdStartEpoch() {
-	m, now := u.next, time.UnixMilli(u.clusterTimeMs)
-	nextEpoch := int64(m.GetMaxEpoch()) + 1
-	skippedCount := max(clustermap.CountEpochs(clustermap.EpochOrigin, now)-nextEpoch, 0)
+	m, epoch := u.next, getClockEpoch(u.clusterTimeMs)
+	minEpoch := int64(m.GetMaxEpoch()) + 1
 	if m.ClusterVersion >= clusterversion.V3 {
 		// One more epoch is the generation, which even a start without elapsed time needs.
-		skippedCount = clustermap.CountEpochs(time.UnixMilli(m.EpochTimeMs), now) + 1
+		epoch, minEpoch = epoch+getEpochLead(m), minEpoch+1
 		m.EpochTimeMs = u.clusterTimeMs
 	}
-	if skippedCount > (math.MaxUint32-nextEpoch)/2 {
-		skippedCount, u.isClockImplausible = 0, true
+	u.isClockImplausible = epoch-minEpoch > (math.MaxUint32-minEpoch)/2
+	if u.isClockImplausible || epoch < minEpoch {
+		epoch = minEpoch
 	}
-	u.coldStartEpoch = record.Epoch(nextEpoch + skippedCount)
+	u.coldStartEpoch = record.Epoch(epoch)
 	m.RecordEpochSkip(u.coldStartEpoch)
+}
+
+func getClockEpoch(timeMs int64) int64 {
+	return clustermap.CountEpochs(clustermap.EpochOrigin, time.UnixMilli(timeMs))
+}
+
+// getEpochLead returns by how much the epochs of m were ahead of the clock at m.EpochTimeMs, as after a
+// restore or a wrong clock. That time is the last cold start's, if there was one.
+func getEpochLead(m *clustermap.Map) int64 {
+	return max(int64(cmp.Or(m.GetMinNewEpoch(), m.GetMaxEpoch()))-getClockEpoch(m.EpochTimeMs), 0)
 }
 
 // maybeStartEpochTime sets Map.EpochTimeMs in a cluster that is new, restored or just finalized.

@@ -18,11 +18,12 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		expectedEpoch  record.Epoch
 		expectedTimeMs int64
 	}{
-		"cold start":       {func(*update) {}, 9 + 120, nowMs},
+		"cold start":       {func(*update) {}, 7200, nowMs},
 		"running follower": {func(u *update) { u.recentReports = nodereport.Set{{Sender: 3}} }, 2, nowMs - 60_000},
-		"restored cluster": {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 9 + 10, nowMs},
+		"new cluster":      {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 7200, nowMs},
+		"restored cluster": {func(u *update) { u.next.Shards[1].Configs[0].Epoch = 1 << 21 }, 1<<21 + 120, nowMs},
 		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 9, nowMs - yearMs},
-		"implausible jump": {func(u *update) { u.next.EpochTimeMs -= 40 * yearMs }, 8, nowMs},
+		"implausible jump": {func(u *update) { u.clusterTimeMs += 40 * yearMs }, 9, nowMs + 40*yearMs},
 		"version 2": {
 			func(u *update) { u.next.ClusterVersion, u.next.EpochTimeMs = clusterversion.V2, 0 }, 7200, 0,
 		},
@@ -43,7 +44,8 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 }
 
 func TestRunningShardAvoidsEpochsThatAnotherHasSkipped(t *testing.T) {
-	u := &update{clusterTimeMs: 60_000, recentReports: nodereport.Set{{Sender: 4}}, next: &clustermap.Map{
+	nowMs := clustermap.EpochOrigin.Add(time.Minute).UnixMilli()
+	u := &update{clusterTimeMs: nowMs, recentReports: nodereport.Set{{Sender: 4}}, next: &clustermap.Map{
 		ClusterVersion: clusterversion.V3,
 		Shards:         []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{4, 5, 6})},
 	}}
@@ -52,6 +54,31 @@ func TestRunningShardAvoidsEpochsThatAnotherHasSkipped(t *testing.T) {
 		u.beginEpoch(shard, clustermap.Config{Replicas: processes{4, 5, 7}})
 		if epoch := shard.Current().Epoch; u.next.IsDiscarded(epoch) || !u.next.IsDiscarded(2) {
 			t.Errorf("shard %d has epoch %d, and the skips are %v", index, epoch, u.next.EpochSkips)
+		}
+	}
+}
+
+func TestColdStartOnEarlierCopyExceedsDiscardedEpochs(t *testing.T) {
+	copiedAt := clustermap.EpochOrigin.Add(time.Hour)
+	startCluster := func(m *clustermap.Map, elapsed time.Duration) record.Epoch {
+		u := &update{clusterTimeMs: copiedAt.Add(elapsed).UnixMilli(), next: m}
+		u.beginEpoch(&m.Shards[0], clustermap.Config{Replicas: processes{4, 5, 6}})
+		return m.GetMaxEpoch()
+	}
+	// The second is that of a restored cluster.
+	for _, copiedEpoch := range []record.Epoch{1, 1 << 21} {
+		copied := &clustermap.Map{
+			ClusterVersion: clusterversion.V3, EpochTimeMs: copiedAt.UnixMilli(),
+			Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: copiedEpoch}}}},
+		}
+		discarded := copied.Clone()
+		startCluster(discarded, time.Second)
+		discarded.Shards[0].Current().Epoch += 50
+		discardedEpoch := startCluster(discarded, time.Minute)
+		epoch := startCluster(copied, time.Minute+time.Second)
+		if epoch <= discardedEpoch || !copied.IsDiscarded(discarded.FindGeneration(discardedEpoch)) {
+			t.Errorf("the copy of epoch %d starts with epoch %d and the skips %v, expected it to skip epoch %d",
+				copiedEpoch, epoch, copied.EpochSkips, discardedEpoch)
 		}
 	}
 }
