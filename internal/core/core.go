@@ -96,6 +96,8 @@ type Core struct {
 	monitor    monitor
 	shutdown   shutdown
 
+	// leaseStart is nil until the first read of the map. See checkLease.
+	leaseStart        *clockReading
 	nextTickAt        time.Duration
 	pendingAdminCount int
 	// shardListings starts each pending list of all shards. The first is running.
@@ -219,9 +221,14 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 		}
 		c.controller.HandleReport(from, report)
 		return nil
+	case wire.FrameAppendReply, wire.FrameHedgeReply, wire.FrameConfirmReply:
+		// Every result waits for one of these that follows its request. An owner asks again for those that it lacks.
+		if c.checkLease() != nil {
+			return nil
+		}
 	default:
-		return c.host.HandleFrame(link, frameType, payload)
 	}
+	return c.host.HandleFrame(link, frameType, payload)
 }
 
 // HandleClientFrame processes a request that the driver has authorized. After an error the driver
@@ -236,6 +243,8 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameWrite, wire.FrameQuery:
 		if isErasureQuery(frameType, body) {
 			c.handleErasureQuery(call, body)
+		} else if failure := c.checkLease(); failure != nil && c.succession.isOwner {
+			client.Commit(wire.AppendErrorReply(client.Buffer(), call.ID, failure))
 		} else {
 			c.host.HandleRequest(call, body)
 		}

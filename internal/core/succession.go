@@ -29,23 +29,26 @@ type succession struct {
 	neighbors map[clustermap.Incarnation]bool
 	// incoming lists the shards that this process does not own, but is the next owner or the target owner of.
 	incoming []record.ShardID
+	// isOwner says that this process owns a shard.
+	isOwner bool
 	// order lists the members in the order in which they would become the controller.
 	order []*clustermap.Member
 	// target is the first process in order that is reachable, which may be this one.
 	target clustermap.Incarnation
 
-	isPolling  bool
-	nextPollAt time.Duration
+	isPolling, hasPollFailed bool
+	nextPollAt               time.Duration
 }
 
 // updateSuccession recomputes the succession for a new map.
 func (c *Core) updateSuccession() {
 	m, s := c.current.Map, &c.succession
-	s.neighbors, s.incoming = map[clustermap.Incarnation]bool{}, nil
+	s.neighbors, s.incoming, s.isOwner = map[clustermap.Incarnation]bool{}, nil, false
 	node := m.Target.FindNode(c.config.Identity.ID)
 	for index := range m.Shards {
 		shard := &m.Shards[index]
 		owner := shard.Current().Owner()
+		s.isOwner = s.isOwner || owner == c.self
 		if shard.Current().NextOwner == c.self ||
 			owner != c.self && node != clustermap.NoNode && m.Target.Shards[index].Owner == node {
 			s.incoming = append(s.incoming, record.ShardID(index))
@@ -155,10 +158,11 @@ func (c *Core) isPredecessor(member *clustermap.Member) bool {
 
 // maybePollMap reads the map from the bucket on the controller, and on any other node while peers
 // may be unable to deliver it. A node that can be declared dead for silence never relies on a peer to
-// learn that it is down.
+// learn that it is down, and renews its lease with each read.
 func (c *Core) maybePollMap() {
 	s, now := &c.succession, c.config.Executor.Now()
-	if s.isPolling || now < s.nextPollAt {
+	needsLease := c.checkLease() != nil && c.current.GetState(c.self) == clustermap.Up
+	if s.isPolling || now < s.nextPollAt && (!needsLease || s.hasPollFailed) {
 		return
 	}
 	interval := pollInterval
@@ -173,16 +177,22 @@ func (c *Core) maybePollMap() {
 		interval = controllerPollInterval
 	}
 	s.isPolling = true
+	readStart := c.readClocks()
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
 		return func() {
-			s.isPolling, s.nextPollAt = false, c.config.Executor.Now()+c.config.Executor.Jitter(interval)
+			s.isPolling, s.hasPollFailed = false, err != nil
+			if s.hasPollFailed {
+				interval = pollInterval
+			}
+			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
 			if err != nil {
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)
 				return
 			}
 			c.controller.RecordBucketAccess()
 			c.adoptMap(stored)
+			c.maybeRenewLease(readStart)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -23,23 +24,28 @@ var registrationFormat = codec.Format{Magic: "QREG", Version: 1}
 
 func getRegistrationKey(process Incarnation) string { return RegistrationKeyPrefix + process.String() }
 
-// encodeRegistration gives each renewal its own content, and so its own ETag. Nothing decodes it.
-func encodeRegistration(renewalCount uint64) []byte {
-	return registrationFormat.End(codec.AppendUint64(registrationFormat.Begin(nil), renewalCount), 0)
+// encodeRegistration gives each renewal its own content, and so its own ETag.
+func encodeRegistration(renewalCount uint64, leaseDuration time.Duration) []byte {
+	data := codec.AppendUint64(registrationFormat.Begin(nil), renewalCount)
+	if leaseDuration > 0 {
+		data = codec.AppendUint64(data, uint64(leaseDuration))
+	}
+	return registrationFormat.End(data, 0)
 }
 
 func register(ctx context.Context, client bucket.Client, self Incarnation) error {
-	return client.Create(ctx, getRegistrationKey(self), encodeRegistration(0))
+	return client.Create(ctx, getRegistrationKey(self), encodeRegistration(0, 0))
 }
 
 // RenewRegistration changes the ETag of the registration of self, and returns it. renewalCount must
 // rise with each call. An outdated expectedETag costs two more requests.
 func RenewRegistration(
-	ctx context.Context, client bucket.Client, self Incarnation, renewalCount uint64, expectedETag string,
+	ctx context.Context, client bucket.Client, self Incarnation,
+	renewalCount uint64, leaseDuration time.Duration, expectedETag string,
 ) (string, error) {
 	for {
 		etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap),
-			getRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
+			getRegistrationKey(self), encodeRegistration(renewalCount, leaseDuration), expectedETag)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		if !isConflict {
 			return etag, err
@@ -48,19 +54,34 @@ func RenewRegistration(
 	}
 }
 
-// ReadRegistrationETag returns "" if the bucket lacks the registration of process.
-func ReadRegistrationETag(ctx context.Context, client bucket.Client, process Incarnation) (string, error) {
+// Registration is one version of a process's registration.
+type Registration struct {
+	// ETag is "" if the bucket lacks the registration.
+	ETag string
+	// LeaseDuration, unless 0, is for how long the process serves after it has last read a map that shows it as up.
+	LeaseDuration time.Duration
+}
+
+// ReadRegistration returns the registration of process. A damaged one promises no lease.
+func ReadRegistration(ctx context.Context, client bucket.Client, process Incarnation) (Registration, error) {
 	object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityMap), getRegistrationKey(process), bucket.Range{})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return "", nil
+		return Registration{}, nil
 	}
-	return object.ETag, err
+	registration := Registration{ETag: object.ETag}
+	if payload, err := registrationFormat.Open(object.Data); err == nil {
+		d := codec.NewDecoder(payload)
+		if _, leaseDuration := d.ReadUint64(), d.ReadUint64(); !d.Failed() {
+			registration.LeaseDuration = time.Duration(leaseDuration)
+		}
+	}
+	return registration, err
 }
 
 // CheckRegistration returns ErrUnregistered if the bucket lacks the registration of process.
 func CheckRegistration(ctx context.Context, client bucket.Client, process Incarnation) error {
-	etag, err := ReadRegistrationETag(ctx, client, process)
-	if err == nil && etag == "" {
+	registration, err := ReadRegistration(ctx, client, process)
+	if err == nil && registration.ETag == "" {
 		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, getRegistrationKey(process))
 	}
 	return err

@@ -38,9 +38,9 @@ type Config struct {
 	// of it. See journal/failover-time.md.
 	SilenceTimeout time.Duration
 	// DeclareDeadAfter, unless 0, declares a node dead once it has reached neither the controller nor
-	// the bucket for that long, and for at least MinDeclareDeadAfter. It trades P1 and P2 for
-	// availability on the shards that wait, because the node may only be paused. Turn it on only
-	// where silence proves death. See journal/automatic-declaration.md.
+	// the bucket for that long, and for at least MinDeclareDeadAfter. It is also this process's lease. It trades the
+	// unflushed writes of paused replicas, and reads in a bucket outage, for availability on the shards
+	// that wait. See journal/automatic-declaration.md.
 	DeclareDeadAfter time.Duration
 	// TrimInterval and GetExpiry apply to the log streams of absent members. See logstream.WriterConfig.
 	TrimInterval time.Duration
@@ -112,9 +112,10 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	c.failoverCount += countFailovers(c.current.Map, current.Map)
 	c.target.recordDepartures(now, current.Map)
+	previous := c.current.Map
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.forgetStreams()
-	c.updateRegistrations()
+	c.updateRegistrations(previous)
 	c.endPending()
 }
 

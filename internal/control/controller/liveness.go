@@ -36,20 +36,34 @@ type liveness struct {
 
 // registration is a version of a member's registration.
 type registration struct {
+	clustermap.Registration
 	isReading bool
-	etag      string
-	// readCount reads have found etag. The first ended at firstReadAt, and the last began at lastReadAt.
+	// readCount reads have found this version. The first ended at firstReadAt, and the last began at lastReadAt.
 	readCount               int
 	firstReadAt, lastReadAt time.Duration
 }
 
-// getBucketSilence implements membership.View.GetBucketSilence.
-func (c *Controller) getBucketSilence(member clustermap.Incarnation) time.Duration {
-	found := c.liveness.registrations[member]
-	if found == nil || found.readCount < 2 {
+// getSilence returns for how long r, which may be nil, has not been renewed.
+func (r *registration) getSilence() time.Duration {
+	if r == nil || r.readCount < 2 {
 		return 0
 	}
-	return min(time.Duration(found.readCount-1)*renewalInterval, found.lastReadAt-found.firstReadAt)
+	return min(time.Duration(r.readCount-1)*renewalInterval, r.lastReadAt-r.firstReadAt)
+}
+
+// GetLeaseDuration returns clustermap.Registration.LeaseDuration of this process.
+func (c *Controller) GetLeaseDuration() time.Duration { return c.config.DeclareDeadAfter }
+
+// getBucketSilence implements membership.View.GetBucketSilence. Silence counts only once the member's own
+// lease has expired. A member without a lease might serve on, so its node must also have a newer process.
+func (c *Controller) getBucketSilence(member clustermap.Incarnation) time.Duration {
+	found := c.liveness.registrations[member]
+	silence := found.getSilence()
+	if silence == 0 || silence < found.LeaseDuration ||
+		found.LeaseDuration == 0 && c.current.IsNewest(c.current.GetMemberIndex(member)) {
+		return 0
+	}
+	return silence
 }
 
 // isWatchingRegistration reports whether this process may come to declare member dead.
@@ -57,9 +71,12 @@ func (c *Controller) isWatchingRegistration(member clustermap.Incarnation) bool 
 	return c.config.DeclareDeadAfter > 0 && c.IsActing() && c.current.GetState(member) == clustermap.Down
 }
 
-// updateRegistrations follows a new map.
-func (c *Controller) updateRegistrations() {
+// updateRegistrations follows the map after previous.
+func (c *Controller) updateRegistrations(previous *clustermap.Map) {
 	registrations := c.liveness.registrations
+	if c.current.Version > previous.Version+1 {
+		clear(registrations) // A member may have been up, and renewed its lease, in a map between.
+	}
 	maps.DeleteFunc(registrations, func(member clustermap.Incarnation, _ *registration) bool {
 		return !c.isWatchingRegistration(member)
 	})
@@ -71,10 +88,12 @@ func (c *Controller) updateRegistrations() {
 	}
 }
 
-// maybeRenewRegistration does not depend on Config.DeclareDeadAfter, which may differ on the controller.
+// maybeRenewRegistration also runs without Config.DeclareDeadAfter, which may differ on the controller.
+// The first renewal announces the lease.
 func (c *Controller) maybeRenewRegistration() {
 	l, now := &c.liveness, c.executor.Now()
 	isNeeded := len(l.registrations) > 0 || c.current.GetState(c.config.Self) == clustermap.Down ||
+		c.GetLeaseDuration() > 0 && l.etag == "" ||
 		c.current.FindMember(c.config.Self) == nil && now-c.startedAt >= joinerRenewalDelay
 	if l.isRenewing || now < l.nextRenewalAt || !isNeeded {
 		return
@@ -83,8 +102,8 @@ func (c *Controller) maybeRenewRegistration() {
 	l.renewalCount++
 	renewalCount, expectedETag := l.renewalCount, l.etag
 	c.executor.Spawn(func(ctx context.Context) func() {
-		etag, err := clustermap.RenewRegistration(ctx,
-			c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.config.Self, renewalCount, expectedETag)
+		etag, err := clustermap.RenewRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount),
+			c.config.Self, renewalCount, c.GetLeaseDuration(), expectedETag)
 		return func() {
 			l.isRenewing = false
 			if err != nil {
@@ -106,14 +125,14 @@ func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
 	}
 	known.isReading = true
 	c.executor.Spawn(func(ctx context.Context) func() {
-		etag, err := clustermap.ReadRegistrationETag(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), member)
+		found, err := clustermap.ReadRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), member)
 		return func() {
 			known.isReading = false
 			switch {
 			case err != nil:
 				c.config.Logger.Warn("reading a registration failed", "incarnation", member, "error", err)
-			case known.readCount == 0 || etag != known.etag:
-				*known = registration{etag: etag, readCount: 1, firstReadAt: c.executor.Now()}
+			case known.readCount == 0 || found != known.Registration:
+				*known = registration{Registration: found, readCount: 1, firstReadAt: c.executor.Now()}
 			default:
 				known.readCount, known.lastReadAt = known.readCount+1, startedAt
 			}

@@ -83,7 +83,7 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	s := k.shards[call.shard]
 	newest, end := s.findReplicatedEnd(p)
 	if arrived.startedEpoch > newest {
-		if !k.isDead(p) {
+		if !k.isDead(p) || !p.isDeclared {
 			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived",
 				p, s.id, newest, arrived.startedEpoch)
 		}

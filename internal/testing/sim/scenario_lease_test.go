@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+func TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult(t *testing.T) {
+	t.Parallel()
+	for name, isPaused := range map[string]bool{"paused": true, "cut off": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newDeclarationSettings(), func(s *scenario) {
+				replicas := []*Process{s.owner, s.first, s.second}
+				s.isolate(replicas...)
+				s.matchRequests(Drop, func(request *BucketRequest) bool {
+					return slices.Contains(replicas, request.Process)
+				})
+				for _, p := range replicas {
+					if isPaused {
+						p.Pause()
+					}
+				}
+				s.waitForEpochStart(2)
+				s.put("initial", "replaced")
+				for _, p := range replicas {
+					p.Resume()
+				}
+				s.requireNoResult(s.Send(s.owner, s.newGet("initial")), s.Send(s.owner, s.newPut("key", "lost")))
+			})
+		})
+	}
+}
+
+func TestScenarioProcessWithoutLeaseIsNotDeclaredDead(t *testing.T) {
+	runScenario(t, newDeclarationSettings(), func(s *scenario) {
+		timeout := s.Settings.DeclareDeadAfter
+		s.Settings.DeclareDeadAfter = 0
+		p := s.spares[0].Node.Restart()
+		s.Settings.DeclareDeadAfter = timeout
+		s.RequireReady()
+		p.Pause()
+		s.RunFor(declarationPeriod)
+		s.require(s.GetMap().GetState(p.Incarnation) == clustermap.Down, "%v to be down", p)
+	})
+}
