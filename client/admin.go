@@ -62,17 +62,27 @@ func (c *Client) GetPlacement(ctx context.Context, account string) (ShardStatus,
 	return administer[ShardStatus](ctx, c, status.Request{Action: status.ActionPlacement, Shard: int(shard)}, false)
 }
 
-// Drain starts to move all replicas off a node. It is complete when GetStatus shows the node as drained.
+// ErrDeclarationDropped is the cause of an error of DeclareDead if the process returned first.
+var ErrDeclarationDropped = errors.New("the declaration was dropped")
+
+// Drain starts to move all replicas off a node, and waits until the cluster map has the drain. It is
+// complete when GetStatus shows the node as drained. After ErrOutcomeUnknown, call it again.
 func (c *Client) Drain(ctx context.Context, node string) (Impact, error) {
 	return administer[Impact](ctx, c, status.Request{Action: status.ActionDrain, Node: node}, true)
 }
 
-// DeclareDead declares that a node's process has ended. A false declaration can lose acknowledged
-// writes. With dryRun it only reports the impact.
+// DeclareDead declares that a node's process has ended, and waits until the cluster map shows it. A false
+// declaration can lose acknowledged writes. After ErrOutcomeUnknown it may still take effect. With dryRun it
+// only reports the impact.
 func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Impact, error) {
-	return administer[Impact](ctx, c, status.Request{
+	declaration, err := administer[status.Declaration](ctx, c, status.Request{
 		Action: status.ActionDeclareDead, Node: node, DryRun: dryRun,
 	}, !dryRun)
+	if declaration.IsDropped {
+		err = attachCause(record.Errorf(record.CodeInvalidArgument, "node %s has returned, and is left up", node),
+			ErrDeclarationDropped)
+	}
+	return declaration.Impact, err
 }
 
 // AcknowledgeLosses records that an operator has dealt with the loss reports up to the time through,
@@ -123,7 +133,7 @@ func administer[Report any](
 				return report, newMalformedReplyError(err)
 			}
 			return report, nil
-		case !isTransient(failure) || c.replacement.Load() != replacement:
+		case hedged.isRefused || !isTransient(failure) || c.replacement.Load() != replacement:
 			return report, failure
 		case c.lifetime.Err() != nil:
 			return report, attachCause(failure, ErrClosed)
@@ -158,10 +168,13 @@ type hedgedRequest struct {
 	hedgeDelay time.Duration
 	// unknownOutcome is the failure of an attempt that may have been applied, or nil.
 	unknownOutcome *Error
+	// isRefused says that an attempt got a lasting refusal, so that no further one is made.
+	isRefused bool
 }
 
 // askNodes returns the first success or lasting refusal. It moves on to the next node when one fails
-// or hedgeDelay passes, without giving up on the earlier ones.
+// or hedgeDelay passes, without giving up on the earlier ones. The refusal of a mutation waits for
+// those, since one of them may apply it.
 func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*link) (body []byte, failure *Error) {
 	type answer struct {
 		body    []byte
@@ -188,20 +201,32 @@ func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*l
 			if result.failure != nil && result.failure.Code == record.CodeOutcomeUnknown {
 				hedged.unknownOutcome = result.failure
 			}
-			if !isSettled {
+			if !isSettled && (result.failure == nil || !hedged.isRefused) {
 				body, failure = result.body, result.failure
+				hedged.isRefused = failure != nil && !isTransient(failure)
 			}
-			isSettled = isSettled || failure == nil || !isTransient(failure) || ctx.Err() != nil
-			if isSettled {
+			isSettled = isSettled || failure == nil || hedged.isRefused && !hedged.isMutation || ctx.Err() != nil
+			if isSettled || hedged.isRefused {
 				nodes = nil
+			}
+			if isSettled {
 				cancel()
 			}
 		}
 	}
-	if failure != nil && hedged.unknownOutcome != nil {
-		failure = hedged.unknownOutcome
+	return body, hedged.explainFailure(failure)
+}
+
+// explainFailure returns the outcome of all attempts, of which the last had failure.
+func (h *hedgedRequest) explainFailure(failure *Error) *Error {
+	switch {
+	case failure == nil || h.unknownOutcome == nil:
+		return failure
+	case h.isRefused:
+		return record.Errorf(record.CodeOutcomeUnknown, "%s; an earlier attempt may have been applied: %s",
+			failure.Message, h.unknownOutcome.Message)
 	}
-	return body, failure
+	return h.unknownOutcome
 }
 
 func newPinnedCall(frameType wire.FrameType, payload []byte, isMutation bool) *call {

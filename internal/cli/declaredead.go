@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,7 +35,13 @@ func (c *DeclareDeadCommand) Run(ctx context.Context, streams *Streams) error {
 		func(ctx context.Context, cluster *client.Client) (client.Impact, error) {
 			return cluster.DeclareDead(ctx, c.Node, c.DryRun)
 		})
-	if err != nil {
+	switch {
+	case errors.Is(err, client.ErrDeclarationDropped):
+		return c.printReport(streams.Output, status.Declaration{Impact: impact, IsDropped: true},
+			escapeText(c.Node)+" has returned, so the declaration is dropped and leaves it up.")
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return explainPendingDeclaration(err)
+	case err != nil:
 		return err
 	}
 	outcome, err := c.awaitOutcome(ctx)
@@ -44,7 +51,7 @@ func (c *DeclareDeadCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.printReport(streams.Output, impact, escapeText(outcome)+"\n"+formatRisk(impact))
 }
 
-// awaitOutcome waits until the controller has applied the declaration, which a node only forwards.
+// awaitOutcome waits until status shows the declaration. A node of an earlier release confirms it sooner.
 func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 	if c.DryRun {
 		return fmt.Sprintf("Dry run: %s can be declared dead. Nothing has changed.", c.Node), nil
@@ -58,10 +65,14 @@ func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 		}
 	})
 	if err != nil {
-		return "", fmt.Errorf("the declaration was sent, "+
-			"and is not in the cluster map yet but may still take effect; see 'qshard status': %w", err)
+		return "", explainPendingDeclaration(err)
 	}
 	return outcome, nil
+}
+
+func explainPendingDeclaration(cause error) error {
+	return fmt.Errorf("the declaration was sent, "+
+		"and is not in the cluster map yet but may still take effect; see 'qshard status': %w", cause)
 }
 
 // describeDeclaration returns "" while report shows a silent process of the node with this ID.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 		func(ctx context.Context, cluster *client.Client) (client.Impact, error) {
 			return cluster.Drain(ctx, c.Node)
 		})
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("the drain is not in the cluster map, and may never be; repeat the command: %w", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -38,16 +42,19 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	stopProgress := newProgressLine(streams.Error).start(func() string {
 		return fmt.Sprintf("draining %s: %d of %d replicas remain", name, replicaCount.Load(), impact.ShardCount)
 	})
-	wasRunning := false
+	wasRunning, wasDraining := false, false
 	node, err := c.waitForNode(ctx, c.Node, c.WaitTimeout, func(node status.Node) bool {
 		replicaCount.Store(int64(node.ReplicaCount))
-		isRunning := node.State == status.NodeUp ||
+		wasDraining = wasDraining || node.State == status.NodeDraining
+		isRunning := node.State == status.NodeUp && !wasDraining ||
 			node.State == status.NodeUnknown || node.State == status.NodeDraining
 		wasRunning = wasRunning || isRunning
 		return isRunning
 	})
 	stopProgress()
 	switch {
+	case node.State == status.NodeUp:
+		return fmt.Errorf("%s is not draining, as after a restart; repeat the command", c.Node)
 	case err != nil:
 		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
 	case node.State == status.NodeDrained:

@@ -20,18 +20,9 @@ const (
 	// operatorRequestLifetime keeps a declaration that could not be applied from surprising anyone later.
 	operatorRequestLifetime = 30 * time.Second
 	maxPendingAdminCount    = 256
-	// minRemainingNodeCount is the fewest nodes that a drain must leave, for three replicas.
-	minRemainingNodeCount = 3
 )
 
-// operatorRequest travels to the controller in this node's reports until the map shows its effect.
-type operatorRequest struct {
-	action    status.Action
-	member    clustermap.Incarnation
-	expiresAt time.Duration
-}
-
-// lossAcknowledgement travels like an operatorRequest.
+// lossAcknowledgement travels to the controller in this node's reports until the map shows its effect.
 type lossAcknowledgement struct {
 	losses    []nodereport.LossID
 	expiresAt time.Duration
@@ -42,7 +33,11 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	var request status.Request
 	describe, failure := c.acceptAdmin(body, &request)
 	if failure != nil {
-		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
+		sendAdminReply(call, nil, failure)
+		return
+	}
+	if request.Action == status.ActionDrain || request.Action == status.ActionDeclareDead {
+		c.handleOperatorRequest(call, request)
 		return
 	}
 	c.pendingAdminCount++
@@ -77,13 +72,17 @@ func (c *Core) replyToAdmin(call replica.Call, describe func(health.View) any, d
 		return func() {
 			c.pendingAdminCount--
 			done()
-			if failure != nil {
-				call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
-				return
-			}
-			call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, encoded))
+			sendAdminReply(call, encoded, failure)
 		}
 	})
+}
+
+func sendAdminReply(call replica.Call, encoded []byte, failure *record.Error) {
+	if failure != nil {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
+		return
+	}
+	call.Client.Commit(wire.AppendReply(call.Client.Buffer(), call.ID, encoded))
 }
 
 // encodeAdminReply refuses a reply that exceeds a frame, after which a client would close the
@@ -135,8 +134,7 @@ func (c *Core) acceptAdmin(
 		}
 		return func(health.View) any { return top }, nil
 	case status.ActionDrain, status.ActionDeclareDead:
-		members, failure := c.acceptOperatorRequest(*request)
-		return func(view health.View) any { return view.GetImpact(members) }, failure
+		return nil, nil // See handleOperatorRequest.
 	case status.ActionAcknowledgeLosses:
 		acknowledgement := c.acknowledgeLosses(request.Through)
 		return func(health.View) any { return acknowledgement }, nil
@@ -148,94 +146,6 @@ func (c *Core) acceptAdmin(
 		return func(health.View) any { return struct{}{} }, nil
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)
-}
-
-func (c *Core) acceptOperatorRequest(request status.Request) ([]*clustermap.Member, *record.Error) {
-	newest := c.current.FindNode(request.Node)
-	if newest == nil {
-		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", request.Node)
-	}
-	members := []*clustermap.Member{newest}
-	var failure *record.Error
-	if request.Action == status.ActionDrain {
-		failure = c.checkDrain(newest)
-	} else {
-		members, failure = c.listDeclarable(newest)
-	}
-	if failure != nil || request.DryRun {
-		return members, failure
-	}
-	for _, member := range members {
-		c.reporter.requests = slices.DeleteFunc(c.reporter.requests, func(earlier operatorRequest) bool {
-			return earlier.action == request.Action && earlier.member == member.Incarnation
-		})
-		c.reporter.requests = append(c.reporter.requests, operatorRequest{
-			request.Action, member.Incarnation, c.config.Executor.Now() + operatorRequestLifetime,
-		})
-	}
-	c.reporter.needsReport = true
-	return members, nil
-}
-
-func (c *Core) countOtherAvailable(excluded clustermap.Incarnation) (count int) {
-	for index := range c.current.Members {
-		if member := &c.current.Members[index]; member.IsAvailable() && member.Incarnation != excluded {
-			count++
-		}
-	}
-	return count
-}
-
-func (c *Core) checkDrain(member *clustermap.Member) *record.Error {
-	if count := c.countOtherAvailable(member.Incarnation); member.IsAvailable() && count < minRemainingNodeCount {
-		return record.Errorf(record.CodeInvalidArgument, "draining %s would leave %d nodes, and three replicas need %d",
-			member.ID, count, minRemainingNodeCount)
-	}
-	return nil
-}
-
-// listDeclarable returns the incarnations that a declaration of newest's node applies to: all that
-// are silent. There are several if the node has restarted elsewhere without proof of its death.
-func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.Member, failure *record.Error) {
-	reports := c.controller.ListReports()
-	for index := range c.current.Members {
-		member := &c.current.Members[index]
-		id := member.Incarnation
-		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self ||
-			reports.Find(id) != nil || c.peers.IsRecentlyHeard(id) {
-			continue
-		}
-		if member.State == clustermap.Down || len(members) == 0 && c.peers.Get(id).IsSuspected() {
-			members = append(members, member)
-		}
-	}
-	switch {
-	case len(members) > 0:
-		return members, nil
-	case newest.State == clustermap.Dead:
-		return []*clustermap.Member{newest}, nil
-	}
-	return nil, record.Errorf(record.CodeInvalidArgument,
-		"node %s is visibly alive; stop its process first, or use drain", newest.ID)
-}
-
-func (c *Core) listOperatorRequests() (drain, declareDead []clustermap.Incarnation) {
-	c.reporter.requests = slices.DeleteFunc(c.reporter.requests, func(request operatorRequest) bool {
-		member := c.current.FindMember(request.member)
-		switch {
-		case member == nil || c.config.Executor.Now() > request.expiresAt:
-			return true
-		case request.action == status.ActionDrain && !member.IsDecommissioned:
-			drain = append(drain, request.member)
-		case request.action == status.ActionDeclareDead &&
-			member.State != clustermap.Dead && !c.peers.IsRecentlyHeard(request.member):
-			declareDead = append(declareDead, request.member)
-		default:
-			return true
-		}
-		return false
-	})
-	return drain, declareDead
 }
 
 // acknowledgeLosses names each report, so that a loss which is recorded meanwhile is not hidden.

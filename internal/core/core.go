@@ -309,6 +309,7 @@ func (c *Core) tick() {
 	c.stream.Tick()
 	c.history.Tick()
 	c.controller.Tick()
+	c.updateOperatorRequests()
 	c.maybePollMap()
 	c.tickShutdown()
 }

@@ -21,7 +21,7 @@ type reporter struct {
 	lastSentAt                   time.Duration
 	lastShardCount               int
 	lastTarget                   clustermap.Incarnation
-	requests                     []operatorRequest
+	requests                     []*operatorRequest
 	latencies                    recentLatencies
 }
 

@@ -78,7 +78,7 @@ func (c *Core) tickShutdown() {
 // isCleanedUp reports whether the process would leave nothing that outlives an erasure: a PUT that is applied
 // after its exit, or the cache of a drained node. A shard that waits for the seal comes first.
 func (c *Core) isCleanedUp() bool {
-	isSealAwaited := c.current.IsNeeded(c.self) && c.countOtherAvailable(c.self) >= minHandoffNodeCount
+	isSealAwaited := c.current.IsNeeded(c.self) && c.current.CountOtherAvailable(c.self) >= minHandoffNodeCount
 	return isSealAwaited || !c.guard.HasJobPut() && !c.engine.IsPurgingCache()
 }
 
@@ -91,7 +91,7 @@ func (c *Core) isHandoffOverdue() bool {
 // isDrained reports whether the handoff is complete, or has nowhere to go.
 func (c *Core) isDrained() bool {
 	member := c.current.FindMember(c.self)
-	if member == nil || c.countOtherAvailable(c.self) < minHandoffNodeCount {
+	if member == nil || c.current.CountOtherAvailable(c.self) < minHandoffNodeCount {
 		return true
 	}
 	return (member.IsDraining || member.State == clustermap.Down) &&

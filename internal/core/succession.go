@@ -38,6 +38,8 @@ type succession struct {
 
 	isPolling, hasPollFailed bool
 	nextPollAt               time.Duration
+	// mapReadAt is when the last successful poll began.
+	mapReadAt time.Duration
 }
 
 // updateSuccession recomputes the succession for a new map.
@@ -166,7 +168,7 @@ func (c *Core) maybePollMap() {
 		return
 	}
 	interval := pollInterval
-	if c.isAdmitted && s.target == c.current.Controller &&
+	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() &&
 		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
@@ -192,6 +194,7 @@ func (c *Core) maybePollMap() {
 			}
 			c.controller.RecordBucketAccess()
 			c.adoptMap(stored)
+			s.mapReadAt = readStart.monotonic
 			c.maybeRenewLease(readStart)
 		}
 	})

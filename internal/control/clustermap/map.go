@@ -272,6 +272,16 @@ func (m *Map) GetState(incarnation Incarnation) MemberState {
 	return Dead
 }
 
+// CountOtherAvailable counts the members, other than excluded, that may be given shards.
+func (m *Map) CountOtherAvailable(excluded Incarnation) (count int) {
+	for index := range m.Members {
+		if member := &m.Members[index]; member.IsAvailable() && member.Incarnation != excluded {
+			count++
+		}
+	}
+	return count
+}
+
 // GetNodeIDs returns the node IDs of the incarnations that are in the map.
 func (m *Map) GetNodeIDs(incarnations ...Incarnation) []string {
 	ids := make([]string, 0, len(incarnations))

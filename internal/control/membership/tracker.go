@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	restartQuarantine = 5 * time.Second
 	// evictionQuarantine is long because an idle member's links always look fast.
 	evictionQuarantine = 20 * time.Second
+	// minRemainingNodeCount is the fewest nodes that a drain must leave, for three replicas.
+	minRemainingNodeCount = 3
 )
 
 // Timer measures for how long a condition has held. The zero value is one that does not hold.
@@ -208,18 +211,28 @@ func (d *decider) evictSuspected() {
 	}
 }
 
+// CheckDrain refuses a drain of member that would leave m too few nodes.
+func CheckDrain(m *clustermap.Map, member *clustermap.Member) *record.Error {
+	if count := m.CountOtherAvailable(member.Incarnation); member.IsAvailable() && count < minRemainingNodeCount {
+		return record.Errorf(record.CodeInvalidArgument, "draining %s would leave %d nodes, and three replicas need %d",
+			member.ID, count, minRemainingNodeCount)
+	}
+	return nil
+}
+
 func (d *decider) applyRequests() {
 	for _, report := range d.Supporters {
 		for _, replaced := range report.Replaces {
 			d.setState(replaced, clustermap.Dead, "a new process holds its node ID and endpoint")
 		}
 		for _, declared := range report.DeclareDead {
-			if !d.isUp(declared) && d.Supporters.Find(declared) == nil {
+			// The stored map must show it as down, so that the update which marks it up again fences this one.
+			if d.Map.GetState(declared) == clustermap.Down && d.Supporters.Find(declared) == nil {
 				d.setState(declared, clustermap.Dead, "an operator declared it dead")
 			}
 		}
 		for _, drained := range report.Drain {
-			if member := d.next.FindMember(drained); member != nil {
+			if member := d.next.FindMember(drained); member != nil && CheckDrain(d.next, member) == nil {
 				member.IsDraining, member.IsDecommissioned = true, true
 			}
 		}
@@ -316,7 +329,7 @@ func (d *decider) admitJoiners() {
 }
 
 // listUncollected leaves out the dead members that nothing refers to. A node's last incarnation
-// stays, so that status shows it, until the node is drained.
+// stays, so that status shows it, until the node is drained and its earlier ones have left.
 func (d *decider) listUncollected() []clustermap.Member {
 	kept := d.next.Members[:0]
 	for index, member := range d.next.Members {
@@ -324,7 +337,8 @@ func (d *decider) listUncollected() []clustermap.Member {
 			member.IsCollected = member.IsCollected ||
 				d.GetStream(member.Incarnation) == StreamState{IsSealed: true, IsCollected: true}
 		}
-		if !member.IsCollected || d.next.IsNewest(index) && !member.IsDecommissioned {
+		hasEarlier := len(kept) > 0 && kept[len(kept)-1].ID == member.ID
+		if !member.IsCollected || d.next.IsNewest(index) && (!member.IsDecommissioned || hasEarlier) {
 			kept = append(kept, member)
 		}
 	}

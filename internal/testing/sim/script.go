@@ -99,17 +99,20 @@ func (c *Cluster) SendAdmin(p *Process, request status.Request) *Call {
 	body, _ := json.Marshal(request)
 	call := newCall(wire.FrameAdmin)
 	call.payload = append(call.payload, body...)
-	call = c.Send(p, call)
-	if request.Action == status.ActionDeclareDead {
-		// The request names a node, so it may apply to any process that the node has until the reply.
-		markDeclared := func() {
-			for _, other := range c.processes {
-				other.isDeclared = other.isDeclared || other.Node.ID == request.Node
-			}
+	// A declaration names a node, so it may apply to any process that the node has when it arrives.
+	markDeclared := func() {
+		for _, other := range c.processes {
+			other.isDeclared = other.isDeclared ||
+				request.Action == status.ActionDeclareDead && other.Node.ID == request.Node
 		}
-		markDeclared()
-		call.onDone = markDeclared
 	}
+	markDeclared()
+	p.post(c.drawNetworkDelay(), func() {
+		markDeclared()
+		if a := (&attempt{call: call, process: p, onReply: call.finish}); p.Core != nil {
+			a.arrive(a)
+		}
+	})
 	return call
 }
 

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+func (s *scenario) askController(action status.Action, n *Node) *Call {
+	return s.SendAdmin(s.GetController(), status.Request{Action: action, Node: n.ID})
+}
+
+func (s *scenario) listNonControllers() []*Node {
+	return s.listOtherNodes([]*Node{s.GetController().Node})
+}
+
+// The PUTs of the declaration fail, and are applied after the node has returned: before or after the reply.
+func TestScenarioReplyToDeclarationIsFinal(t *testing.T) {
+	t.Parallel()
+	for name, isDropped := range map[string]bool{"applied": false, "dropped": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+				p := s.listNonControllers()[0].Process
+				p.Pause()
+				s.RunFor(FailoverDeadline)
+				late := s.matchRequests(ApplyLate, isMapPut)
+				call := s.askController(status.ActionDeclareDead, p.Node)
+				s.RunFor(time.Second)
+				p.Resume()
+				s.RunFor(3 * time.Second)
+				s.require(late.hasMatched() && !call.IsDone, "no reply while the map lacks the declaration")
+				if !isDropped {
+					late.Release()
+					s.RunFor(time.Millisecond)
+				}
+				late.Remove()
+				var reply status.Declaration
+				s.require(json.Unmarshal(s.Wait(call).Body, &reply) == nil, "a reply, but got %v", call.Failure)
+				late.Release()
+				s.RunFor(FailoverDeadline)
+				s.require(reply.IsDropped == isDropped && s.checker.isDead(p) != isDropped,
+					"the reply %+v to match the state %v", reply, s.GetMap().GetState(p.Incarnation))
+			})
+		})
+	}
+}
+
+func TestScenarioExpiredRequestsAreNeitherConfirmedNorApplied(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		drained, declared := s.listNonControllers()[0], s.listNonControllers()[1]
+		declared.Process.Pause()
+		s.RunFor(FailoverDeadline)
+		frozen := s.freezeMap()
+		drain, declaration := s.askController(status.ActionDrain, drained),
+			s.askController(status.ActionDeclareDead, declared)
+		s.RunFor(declarationPeriod)
+		s.requireCode(drain, record.CodeOutcomeUnknown)
+		s.requireCode(declaration, record.CodeOutcomeUnknown)
+		frozen.Remove()
+		s.RunFor(FailoverDeadline)
+		s.require(!s.checker.isDead(declared.Process) && !s.GetMap().FindNode(drained.ID).IsDraining, "no effect")
+		s.require(s.Wait(s.askController(status.ActionDrain, drained)).IsOK() &&
+			s.GetMap().FindNode(drained.ID).IsDecommissioned, "the map to have a drain that is confirmed")
+	})
+}
+
+func TestScenarioConcurrentDrainsLeaveThreeNodes(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		first, second := s.askController(status.ActionDrain, s.Nodes[0]), s.askController(status.ActionDrain, s.Nodes[1])
+		s.RunFor(FailoverDeadline)
+		s.require(first.IsDone && second.IsDone && first.IsOK() != second.IsOK(),
+			"one refusal, but got %v and %v", first.Failure, second.Failure)
+		s.require(len(s.GetFollowers(0)) == 2, "two followers")
+	})
+}
+
+func TestScenarioNodeDrainedAfterCrashLeavesMap(t *testing.T) {
+	runScenario(t, NewSettings(7), func(s *scenario) {
+		p := s.owner.Node.Restart()
+		s.waitUntil("its admission", func() bool {
+			return p.Core != nil && p.Core.GetMap().GetState(p.Incarnation) == clustermap.Up
+		})
+		s.Wait(s.askController(status.ActionDrain, p.Node))
+		s.RunFor(settleTime)
+		p.Stop()
+		s.require(s.pollUntil(quietTimeout, func() bool { return s.GetMap().FindNode(p.Node.ID) == nil }),
+			"the map to forget %v", p.Node)
+	})
+}
