@@ -450,7 +450,7 @@ paths:
       operationId: drainNode
       tags: [cluster]
       summary: Start to move all replicas off a node
-      description: The drain is complete when /v1/status shows the node as `drained`.
+      description: With 200, the cluster map has the drain. It is complete when /v1/status shows the node as `drained`.
       parameters:
         - $ref: "#/components/parameters/Node"
         - $ref: "#/components/parameters/Timeout"
@@ -462,7 +462,9 @@ paths:
       operationId: declareNodeDead
       tags: [cluster]
       summary: Declare that a node's process has ended
-      description: A false declaration can lose acknowledged writes. A node that is visibly alive is refused.
+      description: >-
+        A false declaration can lose acknowledged writes. With 200, the cluster map shows the process as dead. A node
+        that is visibly alive, or returns first, is refused.
       parameters:
         - $ref: "#/components/parameters/Node"
         - name: dry_run

@@ -34,3 +34,4 @@ Four of the five scripts fail with every seed on the earlier code. The fifth sho
 ## What remains
 
 A process that is paused, or cut off from both its peers and the bucket, cannot be told from a dead one.
+A [lease](paused-replicas-declared-dead.md) keeps it from serving afterwards.

@@ -29,7 +29,11 @@ func TestAdminRequests(t *testing.T) {
 	} {
 		f := newFixture(t)
 		err := f.sendRequest(wire.FrameAdmin, []byte(body))
-		f.advance(0)
+		// A drain needs an update of the map, and that needs supporters.
+		for process := clustermap.Incarnation(2); process <= processCount; process++ {
+			err = errors.Join(err, f.core.HandlePeerFrame(process, wire.FrameReport, []byte("{}")))
+		}
+		f.advance(4 * tickInterval)
 		if actual := f.takeCodes(); err != nil || !slices.Equal(actual, []record.Code{expected}) {
 			t.Errorf("%.50s: got %v, %v; expected %v", body, actual, err, expected)
 		}

@@ -287,3 +287,20 @@ func TestUnstoredEvictionDoesNotCountTowardDeath(t *testing.T) {
 		t.Errorf("member 3 is %v, expected %v", state, clustermap.Down)
 	}
 }
+
+func TestDrainedNodeLeavesMapWithItsEarlierProcesses(t *testing.T) {
+	f := newFixture(t, 4)
+	f.restartNode("n04")
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		report.Drain, report.IsStopped = processes{5}, sender == 5
+	}
+	for _, collected := range []processes{{5}, {4, 5}} {
+		f.GetStream = func(member clustermap.Incarnation) StreamState {
+			return StreamState{IsSealed: true, IsCollected: slices.Contains(collected, member)}
+		}
+		f.expectEviction()
+	}
+	if member := f.Map.FindNode("n04"); member != nil {
+		t.Errorf("the map keeps %+v", member)
+	}
+}

@@ -16,10 +16,10 @@ const (
 	// ActionTop returns the Top of the node itself, with Request.Limit.
 	ActionTop Action = "top"
 	// ActionDrain asks that Request.Node be relieved of all shards until it restarts, and returns
-	// an Impact. Any node accepts it. It is complete when the node's state is NodeDrained.
+	// an Impact once the map has the drain. Any node accepts it. It is complete when the node's state is NodeDrained.
 	ActionDrain Action = "drain"
-	// ActionDeclareDead declares that the process of Request.Node has ended, and returns an Impact.
-	// Any node accepts it. A node that is visibly alive is refused with invalid_argument.
+	// ActionDeclareDead declares that the process of Request.Node has ended, and returns a Declaration
+	// once the map shows the outcome. Any node accepts it. A node that is visibly alive is refused with invalid_argument.
 	ActionDeclareDead Action = "declare-dead"
 	// ActionAcknowledgeLosses acknowledges the loss reports up to Request.Through, and returns an
 	// Acknowledgement. Any node accepts it. It is complete when status shows them as acknowledged.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
@@ -70,24 +69,11 @@ func TestScenarioExpiredRequestsAreNeitherConfirmedNorApplied(t *testing.T) {
 
 func TestScenarioConcurrentDrainsLeaveThreeNodes(t *testing.T) {
 	runScenario(t, NewSettings(4), func(s *scenario) {
-		first, second := s.askController(status.ActionDrain, s.Nodes[0]), s.askController(status.ActionDrain, s.Nodes[1])
+		first := s.askController(status.ActionDrain, s.Nodes[0])
+		second := s.askController(status.ActionDrain, s.Nodes[1])
 		s.RunFor(FailoverDeadline)
 		s.require(first.IsDone && second.IsDone && first.IsOK() != second.IsOK(),
 			"one refusal, but got %v and %v", first.Failure, second.Failure)
 		s.require(len(s.GetFollowers(0)) == 2, "two followers")
-	})
-}
-
-func TestScenarioNodeDrainedAfterCrashLeavesMap(t *testing.T) {
-	runScenario(t, NewSettings(7), func(s *scenario) {
-		p := s.owner.Node.Restart()
-		s.waitUntil("its admission", func() bool {
-			return p.Core != nil && p.Core.GetMap().GetState(p.Incarnation) == clustermap.Up
-		})
-		s.Wait(s.askController(status.ActionDrain, p.Node))
-		s.RunFor(settleTime)
-		p.Stop()
-		s.require(s.pollUntil(quietTimeout, func() bool { return s.GetMap().FindNode(p.Node.ID) == nil }),
-			"the map to forget %v", p.Node)
 	})
 }
