@@ -17,13 +17,22 @@ import (
 const (
 	handshakeTimeout = 3 * time.Second
 	// Clients may take only part of the connections, so that peers can always get in.
-	maxClientCount    = 8000
-	maxAdmissionCount = 9000
-	acceptRetryDelay  = 50 * time.Millisecond
+	maxClientCount, reservedHandshakeCount = 8000, 1000
+	// These parts of the memory limit permit one idle client, which holds up to 8 KiB, and one handshake in
+	// progress. They lower the counts above only below 250 MiB.
+	memoryPerClientBytes, memoryPerHandshakeBytes = 32 << 10, 256 << 10
+
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
+func (n *node) getClientLimit() int64 {
+	return min(n.budget.totalBytes/memoryPerClientBytes, maxClientCount)
+}
+
 func (n *node) accept(listener *net.TCPListener) {
-	serverTLS := n.guard.ServerTLS()
+	serverTLS, maxAdmissionCount := n.guard.ServerTLS(), n.getClientLimit()+reservedHandshakeCount
+	// Further connections wait in the listener's queue.
+	handshakes := make(chan struct{}, n.budget.totalBytes/memoryPerHandshakeBytes)
 	for {
 		connection, err := listener.AcceptTCP()
 		switch {
@@ -36,8 +45,10 @@ func (n *node) accept(listener *net.TCPListener) {
 			n.config.Logger.Warn("refusing a connection", "limit", maxAdmissionCount)
 			_ = connection.Close()
 		default:
+			handshakes <- struct{}{}
 			n.admissionCount.Add(1)
 			n.goroutines.Go(func() {
+				defer func() { <-handshakes }()
 				defer n.admissionCount.Add(-1)
 				socket := transport.NewSocket(connection, serverTLS, tls.Server)
 				err := errors.Join(connection.SetDeadline(time.Now().Add(handshakeTimeout)), n.welcome(socket))
@@ -138,9 +149,9 @@ func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Er
 		failure = record.Errorf(record.CodeInvalidArgument,
 			"the dialer belongs to cluster %.32q, but node %s belongs to cluster %q",
 			hello.ClusterID, n.identity.ID, n.clusterID)
-	case !isPeer && n.admissionCount.Load() > maxClientCount:
+	case !isPeer && n.admissionCount.Load() > n.getClientLimit():
 		failure = record.Errorf(record.CodeUnavailable, "node %s has %d client connections",
-			n.identity.ID, maxClientCount)
+			n.identity.ID, n.getClientLimit())
 	}
 	return failure
 }

@@ -161,7 +161,7 @@ func (c *Connection) read() (isFull bool) {
 	}
 	buffer, isShared := c.getInputBuffer()
 	maxBytes := c.getReadBytes()
-	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer)
+	buffer, readErr := c.socket.read(buffer, maxBytes, &c.loop.cipherBuffer, c.loop.recordBuffer)
 	c.loop.detectStall()
 	inputBytes := len(buffer) - len(c.partial)
 	if c.isClient {

@@ -26,10 +26,14 @@ const (
 var errSlowClient = errors.New("the client does not read its replies or finish its request")
 
 // countHeldBytes returns the memory that waits for the other side.
-func (c *Connection) countHeldBytes() int { return cap(c.partial) + c.Backlog() }
+func (c *Connection) countHeldBytes() int {
+	return cap(c.partial) + c.socket.tlsInput.countUnread() + c.Backlog()
+}
 
 // isInFrame reports whether the input so far ends within a frame.
-func (c *Connection) isInFrame() bool { return c.partial != nil || c.refusedBytes > 0 }
+func (c *Connection) isInFrame() bool {
+	return c.partial != nil || c.refusedBytes > 0 || c.socket.tlsInput.countUnread() > 0
+}
 
 // recordInput follows each read. isAtBoundary says that a frame has begun or ended in it.
 func (c *Connection) recordInput(inputBytes int, isAtBoundary bool) {

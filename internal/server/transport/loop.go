@@ -56,6 +56,7 @@ type Loop struct {
 	maxClientBacklogBytes int
 	readBuffer            []byte
 	cipherBuffer          []byte
+	recordBuffer          []byte
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
 	largeFrames      []*Connection
 	hasWaitingFrames bool
@@ -80,7 +81,8 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	l := &Loop{
 		epollFD: epollFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
 		maxClientBacklogBytes: maxClientBacklogBytes, readBuffer: make([]byte, 0, 2*readBytes),
-		readClock: func() time.Duration { return time.Since(startedAt) },
+		recordBuffer: make([]byte, 0, tlsInputBytes),
+		readClock:    func() time.Duration { return time.Since(startedAt) },
 	}
 	if err := l.posted.open(); err != nil {
 		return nil, errors.Join(err, unix.Close(epollFD))

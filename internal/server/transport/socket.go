@@ -18,10 +18,11 @@ import (
 type Socket struct {
 	io.ReadWriter
 	tcp *net.TCPConn
-	// secure and cipher are nil without TLS.
-	secure *tls.Conn
-	cipher *cipherStream
-	fd     int
+	// secure, cipher and tlsInput are nil without TLS.
+	secure   *tls.Conn
+	tlsInput *tlsInput
+	cipher   *cipherStream
+	fd       int
 }
 
 // cipherStream is what a tls.Conn reads and writes: the connection at first, and memory once detached.
@@ -58,7 +59,7 @@ func NewSocket(connection *net.TCPConn, config *tls.Config, wrap func(net.Conn, 
 	if config != nil {
 		s.cipher = &cipherStream{Conn: connection}
 		s.secure = wrap(s.cipher, config)
-		s.ReadWriter = s.secure
+		s.ReadWriter, s.tlsInput = s.secure, findTLSInput(s.secure)
 	}
 	return s
 }
@@ -136,14 +137,16 @@ func (s *Socket) receive(dst []byte, maxBytes int) ([]byte, error) {
 	return dst[:len(dst)+count], err
 }
 
-// read appends the plaintext that one system call yields. scratch holds ciphertext meanwhile.
-func (s *Socket) read(dst []byte, maxBytes int, scratch *[]byte) ([]byte, error) {
+// read appends the plaintext that one system call yields. scratch and records hold ciphertext meanwhile.
+func (s *Socket) read(dst []byte, maxBytes int, scratch *[]byte, records []byte) ([]byte, error) {
 	if s.secure == nil {
 		return s.receive(dst, maxBytes)
 	}
 	var receiveErr error
 	*scratch, receiveErr = s.receive((*scratch)[:0], maxBytes)
 	s.cipher.input = *scratch
+	s.tlsInput.borrowBuffer(records)
+	defer s.tlsInput.releaseBuffer()
 	for {
 		dst = slices.Grow(dst, readBytes/8)
 		count, err := s.secure.Read(dst[len(dst):cap(dst)])
