@@ -103,7 +103,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	})
 	e.changelog = changelog.NewNode(changelog.Config{
 		Executor: executor, NewSource: e.newBackgroundSource, GetTimeUs: e.getTimeUs,
-		MaxIntervalBytes: limitBytes / 4, MaxTailBytes: limitBytes / 8,
+		MaxIntervalBytes: limitBytes / 4, MaxTailBytes: limitBytes / 8, CountExcessBytes: e.CountExcessBufferBytes,
 	})
 	e.pipelines = pipeline.Resources{
 		Executor: executor, Client: e.client, NewSource: e.newBackgroundSource,

@@ -76,11 +76,14 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 }
 
 func (s *Shard) maybeExpireHistory() {
-	intervals, retention := s.manifest.History.Intervals, s.engine.config.HistoryRetention
-	if len(intervals) == 0 || s.commits.isRunning || len(s.commits.queue) > 0 {
+	history, retentionUs := &s.manifest.History, s.engine.config.HistoryRetention.Microseconds()
+	if s.commits.isRunning || len(s.commits.queue) > 0 {
 		return
 	}
-	if intervals[0].EndTimeUs < s.engine.getTimeUs()-(retention+retention/expiryDelayDivisor).Microseconds() {
+	// The next owner would choose a later start after untimed writes.
+	hasUnstoredStart := history.StartTimeUs != s.changelog.GetStartTimeUs(s.manifest)
+	if hasUnstoredStart || len(history.Intervals) > 0 &&
+		history.Intervals[0].EndTimeUs < s.engine.getTimeUs()-retentionUs-retentionUs/expiryDelayDivisor {
 		s.enqueueEmptyCommit(func() {})
 	}
 }

@@ -1,9 +1,8 @@
 // Package changefeed serves the change stream of the shards that one node owns.
 //
 // A request is a poll that passes through three queues. It is runnable until its turn to read its
-// shards. If it found items it is confirming, until the followers of those shards have confirmed
-// their owner, as for any read: a stale owner would not know that an account has been deleted since.
-// If it found none it is waiting, and becomes runnable again at each tick until its wait is over.
+// shards. If it found no item it is waiting, and becomes runnable again at each tick. With items, or once
+// its wait is over, it is confirming, until the followers of its shards have confirmed their owner, as for any read.
 //
 // All polls share one rate of work, so that consumers cannot take the event loop from writes.
 package changefeed
@@ -33,8 +32,8 @@ const (
 	// maxBacklogBytes of unread replies get a connection refusals instead of further items.
 	maxBacklogBytes = 4 << 20
 
-	// A reply with items leaves out the shards that are unconfirmed after stragglerTimeout if another one is
-	// confirmed, and after confirmationTimeout in any case.
+	// A reply with items leaves out the shards that are unconfirmed after stragglerTimeout if one with items
+	// is confirmed, and after confirmationTimeout in any case.
 	stragglerTimeout    = 50 * time.Millisecond
 	confirmationTimeout = time.Second
 )
@@ -158,12 +157,13 @@ func (f *Feed) run(p *poll, now time.Duration) (workBytes int) {
 	}
 	workBytes, isUrgent := p.readShards(&f.config)
 	switch {
-	case len(p.confirmations) > 0:
-		p.readAt, f.confirming = now, append(f.confirming, p)
-	case isUrgent || now >= p.deadline:
-		f.reply(p)
-	default:
+	case !isUrgent && now < p.deadline:
 		f.waiting = append(f.waiting, p)
+	case len(p.confirmations) > 0:
+		p.requestConfirmations()
+		p.readAt, f.confirming = now, append(f.confirming, p)
+	default:
+		f.reply(p)
 	}
 	return workBytes
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
-var errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
-	"the cursor is not from this shard's history, as after the bucket was replaced by an earlier copy")
+var (
+	errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
+		"the cursor is not from this shard's history, as after the bucket was replaced by an earlier copy")
+	errAwaitingFlush = record.Errorf(record.CodeUnavailable, "the shard's next changes wait for a flush")
+	errUnconfirmed   = record.Errorf(record.CodeUnavailable, "the shard's followers have not confirmed its owner")
+)
 
 // poll is one request, from its arrival to its reply.
 type poll struct {
@@ -22,16 +26,21 @@ type poll struct {
 	callID   uint64
 	deadline time.Duration
 
-	// sections is the result of the last readShards, at readAt. Each one with items or a commit index needs a
-	// confirmation.
+	// sections is the result of the last readShards, at readAt.
 	sections      []change.Section
 	confirmations []confirmation
 	readAt        time.Duration
-	hasConfirmed  bool
+	// hasConfirmed is set once an urgent section is confirmed.
+	hasConfirmed bool
 }
 
+// confirmation is what a result of one shard needs. A stale owner would not know of later writes, nor that an
+// account has been deleted since.
 type confirmation struct {
+	shard record.ShardID
+	// sectionIndex is negative for a shard that is caught up at the position of the request.
 	sectionIndex int
+	isUrgent     bool
 	source       Source
 	round        uint64
 }
@@ -42,10 +51,11 @@ func (p *poll) refuse(failure *record.Error) {
 	p.client.Commit(wire.AppendErrorReply(p.client.Buffer(), p.callID, failure))
 }
 
-// readShards reports whether the consumer should hear of the result even if it has no item.
+// readShards reports whether the consumer should hear of the result before its wait is over.
 func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
-	p.sections = p.sections[:0]
-	room, current := changelog.Query{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes}, config.GetMap()
+	p.sections, p.confirmations = p.sections[:0], p.confirmations[:0]
+	room := changelog.Query{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes, Demand: new(changelog.Demand)}
+	current := config.GetMap()
 	for _, position := range p.Positions {
 		if room.MaxCount <= 0 || room.MaxBytes <= 0 {
 			p.sections = append(p.sections, change.Section{End: position, State: change.HasMore})
@@ -63,18 +73,29 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 			room.MaxBytes -= len(item.Write)
 			workBytes += overheadBytes + len(item.Write)
 		}
-		// A stale owner's commit index can be below writes that were acknowledged before the request.
-		if len(section.Items) > 0 || p.IsOpening() && section.End != position || section.Failure == errDiscardedCursor {
-			p.confirmations = append(p.confirmations,
-				confirmation{len(p.sections), source, source.RequestConfirmation()})
-		}
-		if section.End != position || section.State != change.CaughtUp {
-			p.sections = append(p.sections, section)
-			isUrgent = isUrgent || section.State == change.HasMore ||
-				section.State == change.Failed && section.Failure.Code == record.CodeCursorExpired
-		}
+		isUrgent = p.addSection(&section, source, position) || isUrgent
 	}
+	room.Demand.Submit()
 	return workBytes, isUrgent || p.IsOpening()
+}
+
+func (p *poll) addSection(section *change.Section, source Source, requested change.Position) (isUrgent bool) {
+	isUrgent = len(section.Items) > 0 || section.State == change.HasMore ||
+		section.State == change.Failed && section.Failure.Code == record.CodeCursorExpired
+	needed := confirmation{shard: requested.Shard, sectionIndex: -1, isUrgent: isUrgent, source: source}
+	if section.End != requested || section.State != change.CaughtUp {
+		needed.sectionIndex, p.sections = len(p.sections), append(p.sections, *section)
+	}
+	if section.State != change.Failed || section.Failure == errDiscardedCursor {
+		p.confirmations = append(p.confirmations, needed)
+	}
+	return isUrgent
+}
+
+func (p *poll) requestConfirmations() {
+	for index := range p.confirmations {
+		p.confirmations[index].round = p.confirmations[index].source.RequestConfirmation()
+	}
 }
 
 // findLossReports returns the shard's reports that the consumer has not had.
@@ -149,6 +170,10 @@ func (p *poll) readShard(
 		section.State = change.Loading
 	default:
 		p.fillSection(&section, &page, losses)
+		// A failed section moves no cursor, so the consumer first gets what precedes the stall.
+		if page.IsStalled && section.End == position {
+			section.State, section.Failure = change.Failed, errAwaitingFlush
+		}
 	}
 	return section
 }
@@ -177,29 +202,29 @@ func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses
 		section.Items = append(section.Items, change.Item{
 			Revision: loss.LastPosition, TimeUs: loss.TimeMs * 1000, LossEpoch: loss.Epoch,
 		})
-	} else if page.HasMore {
+	} else if page.HasMore || page.IsStalled {
 		section.State = change.HasMore
 	}
 }
 
 // maybeSettle reports whether the reply may be sent, and then fails the sections that are unconfirmed.
 func (p *poll) maybeSettle(now time.Duration) bool {
-	pendingCount := len(p.confirmations)
 	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool {
-		return c.source.IsConfirmed(c.round)
+		isConfirmed := c.source.IsConfirmed(c.round)
+		p.hasConfirmed = p.hasConfirmed || isConfirmed && c.isUrgent
+		return isConfirmed
 	})
-	p.hasConfirmed = p.hasConfirmed || len(p.confirmations) < pendingCount
 	delay := now - p.readAt
 	if len(p.confirmations) > 0 && delay < confirmationTimeout &&
 		(delay < stragglerTimeout || !p.hasConfirmed || p.IsOpening()) {
 		return false
 	}
 	for _, c := range p.confirmations {
-		shard := p.sections[c.sectionIndex].End.Shard
-		p.sections[c.sectionIndex] = change.Section{
-			End: change.Position{Shard: shard}, State: change.Failed,
-			Failure: record.Errorf(record.CodeUnavailable, "the followers of shard %d have not confirmed its owner",
-				shard),
+		failed := change.Section{End: change.Position{Shard: c.shard}, State: change.Failed, Failure: errUnconfirmed}
+		if c.sectionIndex < 0 {
+			p.sections = append(p.sections, failed)
+		} else {
+			p.sections[c.sectionIndex] = failed
 		}
 	}
 	return true

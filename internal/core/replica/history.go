@@ -11,6 +11,7 @@ import (
 var (
 	errNotOwner   = record.Errorf(record.CodeNotOwner, "the node does not own the shard")
 	errNotServing = record.Errorf(record.CodeUnavailable, "the shard is recovering")
+	errNoFollower = record.Errorf(record.CodeUnavailable, "the shard has fewer than two reachable replicas")
 )
 
 // changeSource is an owner as the change stream sees it.
@@ -25,6 +26,8 @@ func (h *Host) FindChangeSource(id record.ShardID) (changefeed.Source, *record.E
 		return nil, s.recovery.GetRefusal()
 	case s.recovery != nil || !s.owner.isIndexed() || s.owner.commitIndex < s.owner.startIndex:
 		return nil, errNotServing
+	case !s.owner.hasReachableFollower():
+		return nil, errNoFollower
 	default:
 		return changeSource{s.owner}, nil
 	}
@@ -33,7 +36,10 @@ func (h *Host) FindChangeSource(id record.ShardID) (changefeed.Source, *record.E
 func (s changeSource) GetCommitPosition() record.Position { return s.log.GetPosition(s.commitIndex) }
 
 func (s changeSource) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
-	return s.store.ReadChanges(query)
+	page, failure := s.store.ReadChanges(query)
+	// The previous owner may have flushed more than this one knows to be durable.
+	page.IsStalled = page.IsStalled || !page.HasMore && page.EndIndex < s.inheritedIndex
+	return page, failure
 }
 
 func (s changeSource) RequestConfirmation() uint64 { return s.requestConfirmation() }

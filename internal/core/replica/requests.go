@@ -60,13 +60,17 @@ func (h *Host) findOwner(call Call, id record.ShardID, payload []byte) *owner {
 		h.responder.fail(call, s.recovery.GetRefusal())
 	case s.recovery != nil || !s.owner.isIndexed():
 		h.queue.awaitRecovery(s, call, payload)
-	case !s.owner.recipients[0].isReachable() && !s.owner.recipients[1].isReachable():
+	case !s.owner.hasReachableFollower():
 		message := fmt.Sprintf("shard %d has fewer than two reachable replicas", id)
 		h.responder.fail(call, record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0, message))
 	default:
 		return s.owner
 	}
 	return nil
+}
+
+func (o *owner) hasReachableFollower() bool {
+	return o.recipients[0].isReachable() || o.recipients[1].isReachable()
 }
 
 func (h *Host) handleWrite(call Call, write *record.Write, lookup *evaluation.Lookup) {

@@ -27,6 +27,8 @@ type Query struct {
 	SinceUs    int64
 	// A page ends once it has reached either limit.
 	MaxCount, MaxBytes int
+	// Demand, unless nil, is shared by the queries of one request.
+	Demand *Demand
 }
 
 // Page is the result of ReadChanges.
@@ -38,6 +40,8 @@ type Page struct {
 	// HasMore says that the next page would make progress at once. IsLoading says that this one
 	// needs data from the bucket, so the same query must be repeated later.
 	HasMore, IsLoading bool
+	// IsStalled says that writes in the bucket may follow EndIndex, but must wait for a flush.
+	IsStalled bool
 }
 
 // tail is the last entries of a memtable that a checkpoint has retired.
@@ -116,10 +120,9 @@ func (s *Shard) readStoredChanges(state *reads.State, query Query) (Page, *recor
 		return s.selectChanges(query, nil, state.CoveredIndex), nil
 	}
 	loaded := s.requestInterval(&retained.Intervals[number])
-	if loaded == nil || loaded.isLoading {
-		return Page{IsLoading: true}, nil
-	} else if loaded.failure != nil {
-		return Page{}, loaded.failure
+	query.Demand.addInterval(loaded)
+	if loaded.state != intervalLoaded {
+		return Page{IsLoading: loaded.failure == nil}, loaded.failure
 	}
 	offset := sort.Search(len(loaded.entries), func(offset int) bool {
 		return loaded.entries[offset].Position().Index > query.AfterIndex &&
@@ -153,7 +156,7 @@ func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint
 			page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
 		case deletionIndex > state.Durable.Index:
 			// The deletion hides the write already, but may yet be lost.
-			return Page{Entries: page.Entries, EndIndex: index - 1}
+			return Page{Entries: page.Entries, EndIndex: index - 1, IsStalled: true}
 		}
 	}
 	return page

@@ -15,80 +15,74 @@ import (
 )
 
 const (
-	maxIntervalLoadCount = 32
-	// An interval is assumed to grow by at least minExpansionFactor when it is decompressed. A load that
-	// finds more in the metadata ends, and the next request reserves enough.
-	minExpansionFactor = 4
-	// intervalTimeout after its last use, an interval is dropped although no consumer has finished it.
-	intervalTimeout = 10 * time.Second
+	// An interval is assumed to grow by expansionFactor when it is decompressed. A load that finds more in
+	// the metadata ends, and waits for enough memory.
+	expansionFactor = 4
 	// failureLifetime is how long a failed load is reported before it is repeated.
 	failureLifetime = time.Second
 )
 
-// loadedInterval is the writes of one interval of a shard's history, for consumers that catch up. One
-// that a consumer is within is never evicted, so any number of consumers and shards make progress.
+type intervalState uint8
+
+const (
+	intervalQueued intervalState = iota
+	intervalLoading
+	intervalLoaded
+	intervalFailed
+)
+
+// loadedInterval is the writes of one interval of a shard's history, for consumers that catch up.
 type loadedInterval struct {
-	shard     *Shard
-	interval  manifest.Interval
-	entries   []record.Entry
-	failure   *record.Error
-	sizeBytes int64
-	expiresAt time.Duration
+	shard    *Shard
+	interval manifest.Interval
+	state    intervalState
+	entries  []record.Entry
+	failure  *record.Error
+	// sizeBytes is an estimate until the load ends.
+	sizeBytes        int64
+	queuedAt, usedAt time.Duration
+	// keptUntil ends the time in which no other consumer can displace the result of the load.
+	keptUntil time.Duration
 	// isConsumed is true if the last page reached the interval's end.
-	isLoading, isConsumed bool
+	isConsumed, isExpedited bool
 }
 
-// Tick drops the intervals that no consumer uses.
-func (n *Node) Tick(now time.Duration) {
-	n.intervals = slices.DeleteFunc(n.intervals, func(loaded *loadedInterval) bool {
-		return !loaded.isLoading && (now >= loaded.expiresAt || loaded.shard.store.GetState().Failure != nil)
-	})
+// matches also compares the tables, which an erasure replaces.
+func (l *loadedInterval) matches(interval *manifest.Interval) bool {
+	return l.interval.EndIndex == interval.EndIndex &&
+		slices.EqualFunc(l.interval.Runs, interval.Runs, manifest.Run.Equal)
 }
 
-// requestInterval returns interval as loaded or loading, or nil if the node has no room for it now.
+// requestInterval queues the load of interval, unless the node has done so already.
 func (s *Shard) requestInterval(interval *manifest.Interval) *loadedInterval {
-	n := s.node
-	var usedBytes, consumedBytes int64
-	loadCount := 0
-	for _, loaded := range n.intervals {
-		// An erasure replaces the tables of an interval.
-		if loaded.shard == s && loaded.interval.EndIndex == interval.EndIndex &&
-			slices.EqualFunc(loaded.interval.Runs, interval.Runs, manifest.Run.Equal) {
-			if loaded.failure == nil {
-				loaded.expiresAt = n.config.Executor.Now() + intervalTimeout
-			}
+	n, now := s.node, s.node.config.Executor.Now()
+	for _, loaded := range s.intervals {
+		if loaded.matches(interval) {
+			loaded.usedAt = now
 			return loaded
 		}
-		usedBytes += loaded.sizeBytes
-		if loaded.isLoading {
-			loadCount++
-		} else if loaded.isConsumed {
-			consumedBytes += loaded.sizeBytes
-		}
 	}
-	sizeBytes := max(s.expansionFactor, minExpansionFactor) * slices.Concat(interval.Runs...).SizeBytes()
-	limitBytes := n.config.MaxIntervalBytes
-	if loadCount == maxIntervalLoadCount ||
-		usedBytes > consumedBytes && usedBytes-consumedBytes+sizeBytes > limitBytes {
-		return nil
+	queued := &loadedInterval{
+		shard: s, interval: *interval, sizeBytes: expansionFactor * slices.Concat(interval.Runs...).SizeBytes(),
+		queuedAt: now, usedAt: now,
 	}
-	n.intervals = slices.DeleteFunc(n.intervals, func(loaded *loadedInterval) bool {
-		isEvicted := loaded.isConsumed && usedBytes+sizeBytes > limitBytes
-		if isEvicted {
-			usedBytes -= loaded.sizeBytes
-		}
-		return isEvicted
-	})
-	loaded := &loadedInterval{shard: s, interval: *interval, sizeBytes: sizeBytes, isLoading: true}
-	n.intervals = append(n.intervals, loaded)
-	loaded.startLoad()
-	return loaded
+	s.intervals, n.queue = append(s.intervals, queued), append(n.queue, queued)
+	return queued
+}
+
+// detach makes the next request load the interval again. The caller removes it from the Node.
+func (l *loadedInterval) detach() { l.shard.intervals = removeInterval(l.shard.intervals, l) }
+
+func removeInterval(intervals []*loadedInterval, removed *loadedInterval) []*loadedInterval {
+	return slices.DeleteFunc(intervals, func(other *loadedInterval) bool { return other == removed })
 }
 
 // startLoad also reads, once for each ownership, the deletions that precede its first entry.
 func (l *loadedInterval) startLoad() {
 	s, n := l.shard, l.shard.node
 	m, needsDeletions := s.store.GetState().Manifest, !s.hasStoredDeletions
+	startedAt := n.config.Executor.Now()
+	l.state = intervalLoading
 	n.config.Executor.Spawn(func(ctx context.Context) func() {
 		source := n.config.NewSource(ctx, bucket.PriorityCompaction)
 		entries, err := history.ReadWrites(source, &l.interval, l.sizeBytes)
@@ -108,33 +102,37 @@ func (l *loadedInterval) startLoad() {
 				s.hasStoredDeletions = true
 			}
 			l.entries, l.sizeBytes = entries, sizeBytes
-			l.endLoad(err)
+			l.endLoad(err, n.config.Executor.Now()-startedAt)
 		}
 	})
 }
 
-func (l *loadedInterval) endLoad(err error) {
-	s := l.shard
+func (l *loadedInterval) endLoad(err error, loadDuration time.Duration) {
+	s, n := l.shard, l.shard.node
 	tooLarge, isTooLarge := errors.AsType[*history.TooLargeError](err)
 	missing, isMissing := errors.AsType[*reader.MissingTableError](err)
 	switch {
 	case err == nil:
-		l.isLoading, l.expiresAt = false, s.node.config.Executor.Now()+intervalTimeout
+		l.state, l.usedAt = intervalLoaded, n.config.Executor.Now()
+		l.keptUntil = l.usedAt + max(loadDuration, minResidency)
 	case isTooLarge:
-		s.expansionFactor = tooLarge.DecodedBytes/slices.Concat(l.interval.Runs...).SizeBytes() + 1
-		l.abandonLoad(nil)
+		l.state, l.sizeBytes = intervalQueued, tooLarge.DecodedBytes
+		n.intervals, n.queue = removeInterval(n.intervals, l), slices.Insert(n.queue, 0, l)
 	case isMissing && s.store.GetState().Failure == nil:
 		s.store.ResolveMissingTable(missing.ID, l.abandonLoad)
 	default:
 		l.abandonLoad(s.store.DescribeFailure(err))
 	}
+	n.startLoads()
 }
 
 // abandonLoad reports failure to consumers. If that is nil, the next request loads the interval again.
 func (l *loadedInterval) abandonLoad(failure *record.Error) {
 	n := l.shard.node
-	l.isLoading, l.failure, l.expiresAt = false, failure, n.config.Executor.Now()+failureLifetime
+	l.state, l.failure, l.keptUntil = intervalFailed, failure, n.config.Executor.Now()+failureLifetime
+	l.entries, l.sizeBytes = nil, 0
 	if failure == nil {
-		n.intervals = slices.DeleteFunc(n.intervals, func(other *loadedInterval) bool { return other == l })
+		n.intervals = removeInterval(n.intervals, l)
+		l.detach()
 	}
 }

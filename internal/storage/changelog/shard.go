@@ -3,6 +3,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -24,15 +25,18 @@ type Config struct {
 	NewSource func(context.Context, bucket.Priority) *reader.Source
 	// GetTimeUs returns the commit time that a write would get now.
 	GetTimeUs func() int64
+	// CountExcessBytes returns the memory that the buffers of the engine take from writes.
+	CountExcessBytes func() int64
 	// MaxIntervalBytes and MaxTailBytes bound the loaded intervals and the tails of all shards.
 	MaxIntervalBytes, MaxTailBytes int64
 }
 
 // Node holds what the change streams of all shards share. Its methods, and those of Shard, belong to the event loop.
 type Node struct {
-	config    Config
-	intervals []*loadedInterval
-	tailBytes int64
+	config Config
+	// intervals have memory, and those in queue wait for it.
+	intervals, queue []*loadedInterval
+	tailBytes        int64
 }
 
 // NewNode returns a Node without shards.
@@ -61,14 +65,14 @@ type Shard struct {
 	store Store
 	reads *reads.Shard
 
-	// minStartTimeUs is a lower bound on History.StartTimeUs that the manifest may not have yet.
+	// minStartTimeUs is the History.StartTimeUs of a manifest that has none. A stored one follows all untimed writes.
 	minStartTimeUs int64
 	resolved       resolvedTime
 	// timeWaiters has, for each time that a read is resolving, the other reads that wait for it.
 	timeWaiters map[int64][]*reads.Task
 
-	// expansionFactor is the highest that a loaded interval has needed, or 0.
-	expansionFactor int64
+	// intervals is the shard's part of Node.intervals and Node.queue.
+	intervals []*loadedInterval
 	// tails is in log order.
 	tails          []tail
 	keepsTailUntil time.Duration
@@ -87,12 +91,12 @@ func (n *Node) NewShard(id record.ShardID, store Store, current *reads.Shard) *S
 // Close frees the tails.
 func (s *Shard) Close() { s.Tick(math.MaxInt64) }
 
-// SetMinStartTime excludes the writes through timeUs from the retained history.
+// SetMinStartTime excludes the writes through timeUs from a history that has no stored start.
 func (s *Shard) SetMinStartTime(timeUs int64) { s.minStartTimeUs = timeUs }
 
 // GetStartTimeUs returns a time after which m retains every write.
 func (s *Shard) GetStartTimeUs(m *manifest.Manifest) int64 {
-	return max(m.History.StartTimeUs, s.minStartTimeUs)
+	return cmp.Or(m.History.StartTimeUs, s.minStartTimeUs)
 }
 
 // ReadStartTime calls done later with HistoryRange.CompleteAfterUs.

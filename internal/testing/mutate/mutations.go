@@ -118,7 +118,7 @@ var requestMutations = []mutation{
 		andReplace("storage/evaluation/requests.go", "key.TimeMs() < m.HorizonMs", "false"),
 	replace("appended_write_reported_as_refused",
 		"core/replica/responder.go", "record.CodeOutcomeUnknown", "record.CodeUnavailable"),
-	disable("append_without_reachable_follower", requestsFile, "!s.owner.recipients[0].isReachable()"),
+	disable("append_without_reachable_follower", requestsFile, "!s.owner.hasReachableFollower()"),
 	replace("no_buffer_limit", requestsFile, "h.Limits.BufferBytes - h.flusher.unflushedBytes", "int64(1)<<50"),
 	disable("no_unflushed_age_limit", requestsFile, "h.flusher.isBucketSlow()"),
 }

@@ -14,5 +14,5 @@ var changeMutations = []mutation{
 		"page.EndIndex, page.HasMore = index-1, true", "page.EndIndex, page.HasMore = index, true"),
 	disable("ignore-stored-deletions", "storage/changelog/intervals.go", "!s.hasStoredDeletions"),
 	replace("omit-loss-change", pollFile, "return all[first:end]", "return nil"),
-	disable("emit-unconfirmed-changes", pollFile, "len(section.Items) > 0"),
+	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
 }

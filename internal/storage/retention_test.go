@@ -1,0 +1,46 @@
+package storage_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+func TestLongestRetentionRewritesNoManifest(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: math.MaxInt64})
+	f.write("alice", newPut("1", nil))
+	f.checkpoint()
+	f.advance(5 * time.Minute)
+	putCount := f.bucket.putCount
+	f.advance(10 * time.Second)
+	if f.bucket.putCount != putCount {
+		t.Errorf("the idle shard made %d PUTs in 10 s", f.bucket.putCount-putCount)
+	}
+}
+
+func TestTakeoverKeepsHistoryAfterUntimedWrites(t *testing.T) {
+	for _, isCheckpointed := range []bool{false, true} {
+		f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+		f.log = []record.Entry{record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite,
+			f.newWrite("alice", newPut("1", nil)).Encoded)}
+		f.takeOver()
+		f.advance(time.Second)
+		f.write("alice", newPut("2", nil))
+		query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 10, AtUs: f.log[2].TimeUs()}
+		if isCheckpointed {
+			f.checkpoint()
+		}
+		f.advance(time.Second)
+		// The next owner has not heard of any checkpoint, so it applies the untimed write too.
+		f.owner.isDead = true
+		f.open(f.startNode(), record.Checkpoint{})
+		f.advance(time.Second)
+		if rows, failure := f.readPast(query); failure != nil || len(rows) != 2 {
+			t.Errorf("with isCheckpointed=%t the export gave %d rows and the failure %v, expected 2 rows",
+				isCheckpointed, len(rows), failure)
+		}
+	}
+}
