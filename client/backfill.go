@@ -182,10 +182,6 @@ func (b *Backfill) apply(ctx context.Context, write Write) error {
 	if err != nil {
 		return err
 	}
-	if write.DeleteAccount {
-		// A node knows only the log index of a deletion.
-		position.Epoch = 0
-	}
 	if err := b.own.add(b.selectShard(write.Account), position); err != nil {
 		return record.Errorf(record.CodeOutcomeUnknown, "the write is missing from the state of the backfill: %v", err)
 	}
@@ -258,13 +254,15 @@ func (b *Backfill) readChangePage(
 	if err != nil {
 		return reached, false, err
 	}
+	isAccountDeleted, err := b.hasForeignDeletion(ctx, account, &page)
+	if err != nil {
+		return reached, false, err
+	}
 	shard := b.selectShard(account)
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
 	changes.logEnd = cmp.Or(changes.logEnd, page.Revision)
-	if page.Snapshot != 0 && !b.own.contains(shard, record.Position{Index: page.Snapshot}) {
-		changes.isAccountDeleted = true
-	}
+	changes.isAccountDeleted = changes.isAccountDeleted || isAccountDeleted
 	for _, row := range page.Rows {
 		reached = RecordName{string(row.Collection), string(row.Key)}
 		if !b.own.contains(shard, row.Revision) {
@@ -272,4 +270,37 @@ func (b *Backfill) readChangePage(
 		}
 	}
 	return reached, page.HasMore, nil
+}
+
+// hasForeignDeletion reports whether a page of changed keys names an account deletion by another writer. It has only
+// the log index, which a loss reuses. So after a change of epoch, the change stream must tell the whole revision.
+func (b *Backfill) hasForeignDeletion(ctx context.Context, account string, page *record.Page) (bool, error) {
+	shard, index := b.selectShard(account), page.Snapshot
+	current := record.Position{Epoch: page.Revision.Epoch, Index: index}
+	if index == 0 || b.own.contains(shard, current) {
+		return false, nil
+	}
+	epochs := b.own.listEpochs(shard, index)
+	if len(epochs) == 0 {
+		return true, nil
+	}
+	start, err := b.client.readPresent(ctx, []byte(account))
+	if err != nil {
+		return false, err
+	}
+	start.NextIndex = index
+	deletion, err := b.client.findChange(ctx, []byte(account), start, func(Change) bool { return true })
+	if err != nil {
+		return false, err
+	}
+	isOwn := slices.ContainsFunc(epochs, func(epoch record.Epoch) bool {
+		// A state of cluster version 3 has deletions under epoch 0, which is unambiguous only without a loss.
+		return epoch == 0 && start.LossEpoch == 0 ||
+			deletion.Revision == Revision(record.Position{Epoch: epoch, Index: index}.String())
+	})
+	if isOwn {
+		// No other write can have this position, since the log of its epoch has the deletion at that index.
+		b.own.addAlias(shard, current)
+	}
+	return !isOwn, nil
 }

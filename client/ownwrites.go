@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -24,7 +25,9 @@ const (
 type ownWrites struct {
 	mutex   sync.RWMutex
 	bitmaps map[logBlock]*[blockIndexCount / 8]byte
-	state   io.Writer
+	// epochs has those of each shard's bitmaps.
+	epochs map[record.ShardID][]record.Epoch
+	state  io.Writer
 }
 
 type logBlock struct {
@@ -40,7 +43,10 @@ func findBit(shard record.ShardID, position record.Position) (block logBlock, of
 
 // loadOwnWrites continues state, which may be empty or nil.
 func loadOwnWrites(state io.ReadWriter, clusterHash uint64, sinceUs int64) (*ownWrites, error) {
-	own := &ownWrites{bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, state: io.Discard}
+	own := &ownWrites{
+		bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, epochs: map[record.ShardID][]record.Epoch{},
+		state: io.Discard,
+	}
 	if state == nil {
 		return own, nil
 	}
@@ -82,6 +88,9 @@ func (o *ownWrites) setBit(shard record.ShardID, position record.Position) {
 	block, offset, mask := findBit(shard, position)
 	if o.bitmaps[block] == nil {
 		o.bitmaps[block] = new([blockIndexCount / 8]byte)
+		if !slices.Contains(o.epochs[shard], position.Epoch) {
+			o.epochs[shard] = append(o.epochs[shard], position.Epoch)
+		}
 	}
 	o.bitmaps[block][offset] |= mask
 }
@@ -100,4 +109,21 @@ func (o *ownWrites) contains(shard record.ShardID, position record.Position) boo
 	block, offset, mask := findBit(shard, position)
 	bitmap := o.bitmaps[block]
 	return bitmap != nil && bitmap[offset]&mask != 0
+}
+
+// addAlias adds a position that stands for one of the writes, and leaves it out of the state.
+func (o *ownWrites) addAlias(shard record.ShardID, position record.Position) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.setBit(shard, position)
+}
+
+// listEpochs returns the epochs of the writes that have a log index.
+func (o *ownWrites) listEpochs(shard record.ShardID, index uint64) []record.Epoch {
+	o.mutex.RLock()
+	epochs := slices.Clone(o.epochs[shard])
+	o.mutex.RUnlock()
+	return slices.DeleteFunc(epochs, func(epoch record.Epoch) bool {
+		return !o.contains(shard, record.Position{Epoch: epoch, Index: index})
+	})
 }
