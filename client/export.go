@@ -29,6 +29,9 @@ type Snapshot struct {
 	query record.Query
 	// page has the rows that have arrived and were not yet yielded.
 	page record.Page
+	// next reads the page after that one, or is nil. It outlives an iteration, because the owner frees
+	// the snapshot soon after its last page.
+	next *prefetch[record.Page]
 }
 
 // Export iterates over all records of an account at one revision, ordered by collection and key.
@@ -94,50 +97,73 @@ func (s *Snapshot) setPage(page record.Page) {
 }
 
 // Records iterates over the records that earlier iterations have not reached, ordered by collection
-// and key. It reads one page ahead, and holds no page after the caller stops it. If the owner loses
+// and key. It reads one page ahead, and keeps both pages when the caller stops it. If the owner loses
 // the snapshot and the account has changed since, or if the shard reports a loss during the export of a
 // past time, the iteration ends with ErrUnavailable, and the records so far are incomplete.
 func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for s.page.HasMore {
-			next := s.query
-			if rows := s.page.Rows; len(rows) > 0 {
-				next.Collection, next.Key = rows[len(rows)-1].Collection, rows[len(rows)-1].Key
-			}
-			prefetch := startPrefetch(ctx, func(ctx context.Context) (record.Page, error) {
-				return s.readPage(ctx, &next)
-			})
-			if !s.yieldRows(yield) {
-				prefetch.abandon()
+		for {
+			s.maybeReadAhead(ctx)
+			if !s.yieldRows(yield) || !s.page.HasMore {
 				return
 			}
-			page, err := prefetch.wait()
+			page, err := s.waitForPage(ctx)
 			if err != nil {
 				yield(Record{}, err)
 				return
 			}
 			s.setPage(page)
 		}
-		s.yieldRows(yield)
 	}
 }
 
-// yieldRows empties the page. The rows that the caller declines will be read again.
+// DropPages frees the pages that a stopped iteration has kept. The next one reads them again, which near the end
+// of the snapshot fails with ErrUnavailable if the account has changed.
+func (s *Snapshot) DropPages() {
+	if s.next != nil {
+		s.next.abandon()
+	}
+	s.next, s.page.Rows, s.page.HasMore = nil, nil, s.page.HasMore || len(s.page.Rows) > 0
+}
+
+func (s *Snapshot) maybeReadAhead(ctx context.Context) {
+	if s.next != nil || !s.page.HasMore {
+		return
+	}
+	query := s.query
+	if rows := s.page.Rows; len(rows) > 0 {
+		query.Collection, query.Key = rows[len(rows)-1].Collection, rows[len(rows)-1].Key
+	}
+	s.next = startPrefetch(context.WithoutCancel(ctx), func(ctx context.Context) (record.Page, error) {
+		return s.readPage(ctx, &query)
+	})
+}
+
+func (s *Snapshot) waitForPage(ctx context.Context) (record.Page, error) {
+	s.maybeReadAhead(ctx)
+	next := s.next
+	s.next = nil
+	defer context.AfterFunc(ctx, next.cancel)()
+	page, err := next.wait()
+	if interrupted, ok := errors.AsType[*interruptedError](err); ok && ctx.Err() != nil {
+		err = attachCause(interrupted.failure, ctx.Err())
+	}
+	return page, err
+}
+
+// yieldRows removes rows from the page until it is empty or the caller stops.
 func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) {
-	rows := s.page.Rows
-	s.page.Rows = nil
-	for index, row := range rows {
-		isContinued := yield(Record{
+	for isContinued = true; isContinued && len(s.page.Rows) > 0; {
+		row := &s.page.Rows[0]
+		s.page.Rows, s.query.Collection, s.query.Key = s.page.Rows[1:], row.Collection, row.Key
+		isContinued = yield(Record{
 			Collection: string(row.Collection), Key: string(row.Key), Revision: Revision(row.Revision.String()),
 			Value: row.Value,
 		}, nil)
-		if isLast := index == len(rows)-1; isLast || !isContinued {
-			s.query.Collection, s.query.Key = bytes.Clone(row.Collection), bytes.Clone(row.Key)
-			s.page.HasMore = s.page.HasMore || !isLast
-			return isContinued
-		}
 	}
-	return true
+	// The cursor must not keep the page's buffer alive.
+	s.query.Collection, s.query.Key = bytes.Clone(s.query.Collection), bytes.Clone(s.query.Key)
+	return isContinued
 }
 
 // readPage reads a later page. A revision determines an account's content, so a new snapshot with
@@ -162,7 +188,14 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 // checkLossEpoch fails if a loss may have changed the past between two pages.
 func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
 	present, err := s.client.readPresent(ctx, account)
-	if err == nil && present.LossEpoch != s.start.LossEpoch {
+	if err != nil || present.LossEpoch == s.start.LossEpoch {
+		return err
+	}
+	// A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy.
+	start := s.start
+	start.NextIndex = max(start.NextIndex, present.NextIndex)
+	found, err := s.client.findChange(ctx, account, start, func(c Change) bool { return c.Kind == ChangeLoss })
+	if found.Kind == ChangeLoss || errors.Is(err, ErrCursorExpired) || present.LossEpoch < start.LossEpoch {
 		return record.Errorf(record.CodeUnavailable,
 			"the account's shard has reported a loss in epoch %d, so the export must start again", present.LossEpoch)
 	}
@@ -171,6 +204,7 @@ func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
 
 // Close lets the owner free a snapshot that was not read to its end. It does not wait.
 func (s *Snapshot) Close() {
+	s.DropPages()
 	// The owner holds nothing for a past time.
 	if s.query.Snapshot == 0 || s.query.AtUs != 0 {
 		return

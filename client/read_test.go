@@ -186,6 +186,7 @@ func TestPastExportIsNeverTornByLoss(t *testing.T) {
 			replyWithSection(owner.Receive(), change.Section{
 				End: change.Position{Shard: 1, NextIndex: 9, LossEpoch: finalLossEpoch},
 			})
+			owner.SetHandler(serveLossEpoch(finalLossEpoch, true))
 			pending.expect(expected...)
 		})
 	}

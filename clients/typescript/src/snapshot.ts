@@ -1,10 +1,12 @@
 import type { Limits } from "./call.js";
 import { readPresent } from "./changes.js";
 import { ZERO_REVISION } from "./codec.js";
+import { createCursor, type ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { hasCode, QshardError } from "./errors.js";
+import { Gathering } from "./gathering.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind, type RowPage } from "./query.js";
-import { readPage } from "./requests.js";
+import { RETRY_DELAY_MS, readPage } from "./requests.js";
 import type { ExportOptions, Snapshot, StoredRecord } from "./types.js";
 
 const RELEASE_TIMEOUT_MS = 1000;
@@ -13,10 +15,8 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
   const atUs = options.at === undefined ? 0 : convertTime("at", options.at);
   const query: Query = { kind: QueryKind.export, account, limit: MAX_PAGE_LIMIT, atUs };
   // The owner holds nothing for a past time, so a loss can change that past between two pages.
-  const readLossEpoch = async (limits: Limits): Promise<number> =>
-    atUs && (await readPresent(dispatcher, account, limits)).lossEpoch;
   const firstLimits = dispatcher.createLimits(options);
-  const lossEpoch = await readLossEpoch(firstLimits);
+  const start = atUs ? await readPresent(dispatcher, account, firstLimits) : undefined;
   let page = await readPage(dispatcher, query, firstLimits);
   const { revision } = page;
 
@@ -27,7 +27,10 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
         const limits = dispatcher.createLimits(options);
         const { collection, key } = page.continuation;
         page = await readLaterPage(dispatcher, { ...query, collection, key, snapshot: page.snapshot }, limits);
-        if (atUs ? !page.continuation && (await readLossEpoch(limits)) !== lossEpoch : page.revision !== revision) {
+        const isTorn = start
+          ? !page.continuation && (await hasLossSince(dispatcher, account, start, limits))
+          : page.revision !== revision;
+        if (isTorn) {
           throw createLostError();
         }
         yield* page.rows;
@@ -53,6 +56,31 @@ async function readLaterPage(dispatcher: Dispatcher, query: Query, limits: Limit
     }
     throw hasCode(error, "not_found", "request_expired") ? createLostError() : error;
   }
+}
+
+/** A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy. */
+async function hasLossSince(
+  dispatcher: Dispatcher,
+  account: string,
+  start: ShardPosition,
+  limits: Limits,
+): Promise<boolean> {
+  const present = await readPresent(dispatcher, account, limits);
+  const position = { ...start, nextIndex: Math.max(start.nextIndex, present.nextIndex) };
+  const shardCount = dispatcher.routes.owners.length;
+  const cursor = createCursor(shardCount, start.shard, shardCount, Date.now() * 1000);
+  cursor.positions.set(start.shard, position);
+  try {
+    while (position.lossEpoch < present.lossEpoch) {
+      const { changes } = await new Gathering(dispatcher, cursor, limits, 1, RETRY_DELAY_MS).gatherPage();
+      if (changes.some(({ kind }) => kind === "loss")) {
+        return true;
+      }
+    }
+  } catch (error) {
+    throw hasCode(error, "cursor_expired") ? createLostError() : error;
+  }
+  return present.lossEpoch < start.lossEpoch;
 }
 
 function createLostError(): QshardError {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// stallDelay is how long an export whose client is not reading may keep the last free slot.
+	// stallDelay is how long an export whose client is not reading may keep a slot that another waits for.
 	stallDelay = 100 * time.Millisecond
 	// stallTimeout ends such an export if no memory is left for its chunk to wait in.
 	stallTimeout = 2 * time.Second
@@ -20,7 +20,7 @@ const (
 var errNoExportSlot = errors.New("no export slot is free")
 
 // export is the reply to one export request. Once it is longer than a chunk it holds pages, and so
-// needs a slot. A client that stops reading loses the pages and the slot, and later resumes.
+// needs a slot. A client that stops reading loses both to a waiting export, and later resumes.
 type export struct {
 	chunkedReply
 	server  *server
@@ -67,6 +67,7 @@ func (e *export) sendSnapshot(at time.Time) error {
 			return err
 		}
 		if err == nil {
+			snapshot.DropPages()
 			err = e.waitForSlot()
 		}
 		if err != nil {
@@ -110,8 +111,8 @@ func (e *export) sendUnlessStalled() bool {
 		case <-ticker.C:
 		}
 		switch {
-		case s.exportSlots.TryAcquire(1):
-			s.exportSlots.Release(1)
+		case s.exportSlots.TryAcquire(0):
+			// No other export waits for a slot.
 		case s.readAheadBudget.TryAcquire(sizeBytes):
 			e.stalledSend, e.stalledBytes = sent, sizeBytes
 			return false

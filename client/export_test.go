@@ -1,0 +1,77 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+// serveLossEpoch answers for an idle shard whose loss epoch has risen, by a loss report or else by a cold start.
+func serveLossEpoch(lossEpoch record.Epoch, hasReport bool) func(*wiretest.Request) {
+	return func(request *wiretest.Request) {
+		parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+		start := parsed.Positions[0]
+		section := change.Section{End: change.Position{Shard: start.Shard, NextIndex: 9, LossEpoch: lossEpoch}}
+		if hasReport && !parsed.IsOpening() && start.LossEpoch < lossEpoch {
+			section.Items = []change.Item{{Revision: record.Position{Epoch: 1, Index: 8}, LossEpoch: lossEpoch}}
+		}
+		replyWithSection(request, section)
+	}
+}
+
+func newExportPage(hasMore bool, keys ...string) record.Page {
+	page := record.Page{Revision: scriptedRevision, Snapshot: 9, HasMore: hasMore}
+	for _, key := range keys {
+		page.Rows = append(page.Rows, record.Row{Collection: []byte("posts"), Key: []byte(key)})
+	}
+	return page
+}
+
+// startStepwiseExport takes each record in an iteration of its own, and appends its key to keys.
+func startStepwiseExport(t *testing.T, c *client.Client, at time.Time, keys *string) *pendingCall {
+	return startCall(t, func(ctx context.Context) error {
+		snapshot, err := c.OpenSnapshot(ctx, findAccount(1), at)
+		for hasMore := true; hasMore && err == nil; time.Sleep(time.Second) {
+			hasMore = false
+			for stored, readErr := range client.WithElementTimeout(ctx, time.Minute, snapshot.Records) {
+				*keys, hasMore, err = *keys+stored.Key, true, readErr
+				break
+			}
+		}
+		return err
+	})
+}
+
+func TestResumedSnapshotReadsEachPageOnce(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		keys, owner := "", cluster.Nodes[0]
+		pending := startStepwiseExport(t, c, time.Time{}, &keys)
+		owner.Receive().ReplyWithPage(newExportPage(true, "1", "2"))
+		last := owner.Receive()
+		owner.SetHandler(refuseWith(record.CodeRequestExpired))
+		synctest.Wait()
+		last.ReplyWithPage(newExportPage(false, "3", "4"))
+		pending.expect()
+		if keys != "1234" {
+			t.Errorf("the exported keys are %q, expected 1234", keys)
+		}
+	})
+}
+
+func TestPastExportOutlastsCleanColdStart(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		pending, owner := startStepwiseExport(t, c, time.Unix(1, 0), new(string)), cluster.Nodes[0]
+		serveLossEpoch(2, false)(owner.Receive())
+		owner.Receive().ReplyWithPage(newExportPage(true, "1"))
+		last := owner.Receive()
+		owner.SetHandler(serveLossEpoch(3, false))
+		last.ReplyWithPage(newExportPage(false, "2"))
+		pending.expect()
+	})
+}
