@@ -135,6 +135,20 @@ func (c *Client) prepare(k *call, deadline time.Time) {
 	k.Deadline = min(deadline.Sub(c.origin), dispatch.Never)
 }
 
+// waitUntil reports whether a synchronous call finishes by endTime. It leaves the result to waitForResult.
+func (k *call) waitUntil(endTime time.Time) (isFinished bool) {
+	if len(k.finished) > 0 {
+		return true
+	}
+	select {
+	case <-k.finished:
+		k.finished <- struct{}{}
+		return true
+	case <-time.After(time.Until(endTime)):
+		return false
+	}
+}
+
 // waitForResult is the second half of execute.
 func (c *Client) waitForResult(ctx context.Context, k *call) ([]byte, error) {
 	defer k.release()

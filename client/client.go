@@ -47,6 +47,7 @@ type Options struct {
 	// FailFastWhenFull returns ErrBufferFull at once if the owner refuses a call as overload, or has been
 	// granting less credit than the calls need. Otherwise such calls wait, and newer ones may pass them.
 	// Bursts and later pages of an export always wait. So do the calls of a failover, unless its nodes are overloaded.
+	// The reads of one account in a ReadMany wait if its owner has served any of them.
 	FailFastWhenFull bool
 	// MaxPendingBytes bounds the memory of the asynchronous calls that wait for one node, and separately
 	// of those that it has refused. Each counts as 1 KiB more than its size. A call beyond it fails at once.

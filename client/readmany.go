@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -13,6 +14,8 @@ const (
 	// return readWindowBytes at the mean size so far.
 	firstReadWindowSize = 128
 	readWindowBytes     = 8 << 20
+	// A pending read leaves the window after maxWindowTime, so that a shard that does not answer holds up no other.
+	maxWindowTime = 100 * time.Millisecond
 )
 
 // Read is a Get if it has a Key, and otherwise a List.
@@ -39,30 +42,114 @@ func (c *Client) ReadMany(ctx context.Context, reads []Read) []ReadResult {
 // to reserve, which must not block. If that returns false, the result is dropped, no further read
 // is sent, and all of these fail with ErrNotReserved. reserve is not called after the return.
 func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(sizeBytes int) bool) []ReadResult {
-	results, calls := make([]ReadResult, len(reads)), make([]*call, len(reads))
-	sentCount, windowSize, receivedBytes, isFull := 0, firstReadWindowSize, 0, false
-	for index := range reads {
-		for ; sentCount < min(index+windowSize, len(reads)); sentCount++ {
-			if isFull {
-				results[sentCount].Err = newDroppedReplyError()
-			} else {
-				calls[sentCount], results[sentCount].Err = reads[sentCount].newCall(getDeadline(ctx))
-				if calls[sentCount] != nil {
-					calls[sentCount].reserve = reserve
-					c.submit(ctx, calls[sentCount])
-				}
+	b := &readBatch{client: c, reads: reads, results: make([]ReadResult, len(reads)), windowSize: firstReadWindowSize}
+	if reserve != nil {
+		b.reserve = func(sizeBytes int) bool {
+			isReserved := reserve(sizeBytes)
+			if !isReserved {
+				b.isFull.Store(true)
 			}
+			return isReserved
 		}
-		if calls[index] == nil {
-			continue
-		}
-		body, err := c.waitForResult(ctx, calls[index])
-		results[index], receivedBytes = reads[index].decodeResult(body, err), receivedBytes+len(body)
-		isFull = isFull || errors.Is(err, ErrNotReserved)
-		// The window at most quadruples in a round trip, since the first results may be unusually small.
-		windowSize = min(windowSize+3, max(readWindowBytes*(index+1)/max(receivedBytes, 1), 2))
 	}
-	return results
+	for index := range reads {
+		b.sendRead(ctx, index, false)
+	}
+	for b.drainWindow(ctx, 0); b.maybeRepeatRefused(ctx) || len(b.overdue) > 0; b.drainWindow(ctx, 0) {
+		for _, pending := range b.overdue {
+			b.finishRead(ctx, pending)
+		}
+		b.overdue = nil
+	}
+	return b.results
+}
+
+// readBatch is the state of one ReadManyWithin.
+type readBatch struct {
+	client  *Client
+	reads   []Read
+	results []ReadResult
+	// reserve runs on the Client's goroutines, and sets isFull.
+	reserve func(sizeBytes int) bool
+	isFull  atomic.Bool
+
+	// window and overdue have the pending reads, oldest first.
+	window, overdue           []pendingRead
+	windowSize, receivedBytes int
+	// answeredIndexes has the reads that their owner has served, and refusedIndexes those that have failed fast.
+	answeredIndexes, refusedIndexes []int
+}
+
+type pendingRead struct {
+	index  int
+	call   *call
+	sentAt time.Time
+}
+
+// sendRead first waits for room in the window.
+func (b *readBatch) sendRead(ctx context.Context, index int, isRepeat bool) {
+	b.drainWindow(ctx, b.windowSize-1)
+	if b.isFull.Load() {
+		b.results[index].Err = newDroppedReplyError()
+		return
+	}
+	k, err := b.reads[index].newCall(getDeadline(ctx))
+	if err != nil {
+		b.results[index].Err = err
+		return
+	}
+	k.reserve, k.isStep = b.reserve, isRepeat
+	b.client.submit(ctx, k)
+	b.window = append(b.window, pendingRead{index, k, time.Now()})
+}
+
+// drainWindow waits until at most maxCount reads are in the window.
+func (b *readBatch) drainWindow(ctx context.Context, maxCount int) {
+	for ; len(b.window) > maxCount; b.window = b.window[1:] {
+		if oldest := b.window[0]; oldest.call.waitUntil(oldest.sentAt.Add(maxWindowTime)) {
+			b.finishRead(ctx, oldest)
+		} else {
+			b.overdue = append(b.overdue, oldest)
+		}
+	}
+}
+
+func (b *readBatch) finishRead(ctx context.Context, pending pendingRead) {
+	isFailFast := pending.call.IsFailFast
+	body, err := b.client.waitForResult(ctx, pending.call)
+	b.results[pending.index] = b.reads[pending.index].decodeResult(body, err)
+	if isFailFast && errors.Is(err, ErrBufferFull) && !errors.Is(err, ErrNotReserved) {
+		b.refusedIndexes = append(b.refusedIndexes, pending.index)
+	}
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return
+	}
+	b.answeredIndexes, b.receivedBytes = append(b.answeredIndexes, pending.index), b.receivedBytes+len(body)
+	// The window at most quadruples in a round trip, since the first results may be unusually small.
+	b.windowSize = min(b.windowSize+3, max(readWindowBytes*len(b.answeredIndexes)/max(b.receivedBytes, 1), 2))
+}
+
+// maybeRepeatRefused sends the refused reads of each account that has had an answer, and lets them wait. The batch
+// itself may have exceeded that account's share of an idle node.
+func (b *readBatch) maybeRepeatRefused(ctx context.Context) (isRepeated bool) {
+	if len(b.refusedIndexes) == 0 || ctx.Err() != nil {
+		return false
+	}
+	hasAnswer := map[string]bool{}
+	for _, index := range b.answeredIndexes {
+		hasAnswer[b.reads[index].Account] = true
+	}
+	indexes := b.refusedIndexes
+	b.refusedIndexes = nil
+	for _, index := range indexes {
+		if hasAnswer[b.reads[index].Account] {
+			b.sendRead(ctx, index, true)
+			isRepeated = true
+		} else {
+			b.refusedIndexes = append(b.refusedIndexes, index)
+		}
+	}
+	return isRepeated
 }
 
 func (r *Read) newCall(deadline time.Time) (*call, error) {
