@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log"
@@ -24,6 +25,11 @@ const (
 
 // TimelinePost is a post by someone whom a user follows.
 type TimelinePost struct{ Author, Text string }
+
+// hashName stands for a user's name where that may be too long: in a key, or after a prefix.
+func hashName(user string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(user))) }
+
+func getDerivedAccount(user string) string { return derivedAccountPrefix + hashName(user) }
 
 // UpdateTimelines applies the changes since its last run, or since firstTime in the first. A service
 // would run it on FollowChanges instead, which never ends.
@@ -58,7 +64,7 @@ func (s Store) applyChange(ctx context.Context, change *client.Change) (err erro
 		log.Printf("shard %d may have lost writes after revision %s", change.Shard, change.Revision)
 	}
 	if change.Kind == client.ChangeAccountDeleted && !strings.HasPrefix(change.Account, derivedAccountPrefix) {
-		_, err = s.client.DeleteAccount(ctx, derivedAccountPrefix+change.Account)
+		_, err = s.client.DeleteAccount(ctx, getDerivedAccount(change.Account))
 	}
 	for _, operation := range change.Operations {
 		switch operation.Collection {
@@ -79,7 +85,7 @@ func newTimelineEntry(author, postKey string, isDeleted bool) client.Operation {
 }
 
 func (s Store) fanOutPost(ctx context.Context, author, postKey string, isDeleted bool) error {
-	for follower, err := range s.client.Records(ctx, derivedAccountPrefix+author,
+	for follower, err := range s.client.Records(ctx, getDerivedAccount(author),
 		followerCollection, client.ListOptions{KeysOnly: true}) {
 		if err == nil {
 			err = s.write(ctx, derivedAccountPrefix+follower.Key, newTimelineEntry(author, postKey, isDeleted))
@@ -94,8 +100,8 @@ func (s Store) fanOutPost(ctx context.Context, author, postKey string, isDeleted
 // addFollower also copies the author's newest posts. The stream orders only each account's own changes,
 // so a post can arrive before an earlier follow by someone else.
 func (s Store) addFollower(ctx context.Context, author, follower string, isDeleted bool) error {
-	if err := s.write(ctx, derivedAccountPrefix+author, client.Operation{
-		Collection: followerCollection, Key: follower, Delete: isDeleted,
+	if err := s.write(ctx, getDerivedAccount(author), client.Operation{
+		Collection: followerCollection, Key: hashName(follower), Delete: isDeleted,
 	}); err != nil || isDeleted {
 		return err
 	}
@@ -107,12 +113,12 @@ func (s Store) addFollower(ctx context.Context, author, follower string, isDelet
 	for _, post := range posts {
 		entries = append(entries, newTimelineEntry(author, post.Key, false))
 	}
-	return s.write(ctx, derivedAccountPrefix+follower, entries...)
+	return s.write(ctx, getDerivedAccount(follower), entries...)
 }
 
 // ReadTimeline returns up to limit posts, newest first, in two round trips.
 func (s Store) ReadTimeline(ctx context.Context, user string, limit int) (posts []TimelinePost, _ error) {
-	page, err := s.client.List(ctx, derivedAccountPrefix+user,
+	page, err := s.client.List(ctx, getDerivedAccount(user),
 		timelineCollection, client.ListOptions{Limit: limit, Reverse: true})
 	var reads []client.Read
 	for _, entry := range page.Records {

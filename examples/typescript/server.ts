@@ -11,10 +11,18 @@ export function createBackend(store: Store): Server {
     try {
       response.end(JSON.stringify((await routeRequest(store, request, controller.signal)) ?? {}));
     } catch (error) {
-      response.statusCode = hasCode(error, "invalid_argument", "too_large") || error instanceof URIError ? 400 : 503;
+      response.statusCode = selectStatusCode(error);
       response.end(JSON.stringify({ error: String(error) }));
     }
   });
+}
+
+/** A caller may repeat a request after 503. After 504 that could save a post twice. */
+function selectStatusCode(error: unknown): number {
+  if (hasCode(error, "outcome_unknown")) {
+    return 504;
+  }
+  return hasCode(error, "invalid_argument", "too_large") || error instanceof URIError ? 400 : 503;
 }
 
 async function routeRequest(store: Store, request: IncomingMessage, signal: AbortSignal): Promise<unknown> {
