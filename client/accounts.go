@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"iter"
 	"sync"
 
@@ -35,6 +36,13 @@ type AccountPage struct {
 // ListAccounts returns up to limit accounts (100 for zero, at most 1,000) after cursor. A listing
 // returns exactly once each account that exists throughout it.
 func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (AccountPage, error) {
+	return c.listAccounts(ctx, limit, cursor, nil)
+}
+
+// listAccounts passes the rest of a corrupt shard if onCorrupt is not nil, and gives it the error.
+func (c *Client) listAccounts(
+	ctx context.Context, limit int, cursor string, onCorrupt func(error),
+) (AccountPage, error) {
 	after, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || cursor != "" && record.ValidateAccount(after) != nil {
 		return AccountPage{}, record.Errorf(record.CodeInvalidArgument,
@@ -52,7 +60,7 @@ func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (Ac
 		query.Shard = table.selectShard(record.HashAccount(after))
 	}
 	// One account beyond the page tells whether it is the last.
-	accounts, err := c.collectAccounts(ctx, query, query.Limit+1, len(table.owners))
+	accounts, err := c.collectAccounts(ctx, query, query.Limit+1, len(table.owners), onCorrupt)
 	if err != nil || len(accounts) <= query.Limit {
 		return AccountPage{Accounts: accounts}, err
 	}
@@ -62,17 +70,32 @@ func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (Ac
 	}, nil
 }
 
-// Accounts iterates over all accounts. An error ends the iteration.
+// Accounts iterates over all accounts. An error ends the iteration. ErrDataCorrupt comes only after the accounts of
+// all intact shards.
 func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
-	return iteratePages(ctx, "", func(ctx context.Context, cursor string) (cursorPage[Account], error) {
-		page, err := c.ListAccounts(ctx, record.MaxPageLimit, cursor)
-		return cursorPage[Account]{page.Accounts, page.Cursor}, err
-	})
+	return func(yield func(Account, error) bool) {
+		var corruption error
+		fetchPage := func(ctx context.Context, cursor string) (cursorPage[Account], error) {
+			page, err := c.listAccounts(ctx, record.MaxPageLimit, cursor, func(err error) { corruption = err })
+			return cursorPage[Account]{page.Accounts, page.Cursor}, err
+		}
+		for account, err := range iteratePages(ctx, "", fetchPage) {
+			if !yield(account, err) || err != nil {
+				return
+			}
+		}
+		if corruption != nil {
+			yield(Account{}, record.Errorf(record.CodeDataCorrupt,
+				"only the accounts of corrupt shards are missing: %s", record.ConvertError(corruption).Message))
+		}
+	}
 }
 
 // collectAccounts reads from the position of next until it has at least count accounts or has passed
 // the last shard.
-func (c *Client) collectAccounts(ctx context.Context, next record.Query, count, shardCount int) ([]Account, error) {
+func (c *Client) collectAccounts(
+	ctx context.Context, next record.Query, count, shardCount int, onCorrupt func(error),
+) ([]Account, error) {
 	var accounts []Account
 	for width := 1; int(next.Shard) < shardCount; {
 		missingCount := count - len(accounts)
@@ -80,7 +103,9 @@ func (c *Client) collectAccounts(ctx context.Context, next record.Query, count, 
 		window := c.queryWindow(ctx, next, min(width, shardCount-int(next.Shard)))
 		width = min(width*windowGrowthFactor, maxWindowShardCount)
 		for _, result := range window {
-			if result.err != nil {
+			if onCorrupt != nil && errors.Is(result.err, ErrDataCorrupt) {
+				onCorrupt(result.err)
+			} else if result.err != nil {
 				return nil, result.err
 			}
 			for _, row := range result.page.Rows {

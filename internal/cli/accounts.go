@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
+
+const byteOrderMark = "\ufeff"
 
 // AccountsCommand prints the names of the accounts, in the format that --accounts reads.
 type AccountsCommand struct {
@@ -19,15 +22,19 @@ type AccountsCommand struct {
 
 // Run implements the command.
 func (c *AccountsCommand) Run(ctx context.Context, streams *Streams) error {
-	isEscaped := isTerminal(streams.Output)
+	isEscaped, lineCount := isTerminal(streams.Output), 0
 	return printElements(ctx, &c.ClientFlags, streams.Output, int(c.Limit),
 		(*client.Client).Accounts, func(line []byte, account client.Account) []byte {
+			lineCount++
 			switch {
 			case c.JSON:
 				return fmt.Appendf(jsonl.AppendString(append(line, `{"account":`...), account.Name),
 					`,"revision":%q}`+"\n", account.Revision)
 			case isEscaped:
 				return fmt.Appendln(line, escapeText(account.Name))
+			case lineCount == 1 && strings.HasPrefix(account.Name, byteOrderMark):
+				// A reader removes one from the start of a file.
+				return fmt.Appendln(line, byteOrderMark+account.Name)
 			default:
 				return append(append(line, account.Name...), '\n')
 			}
@@ -44,11 +51,15 @@ type AccountSelection struct {
 func readAccountFile(ctx context.Context, streams *Streams, path string) (iter.Seq2[string, error], error) {
 	var names []string
 	isListed := map[string]bool{}
-	err := readLines(ctx, streams, path, func(name string) error {
+	err := readAllLines(ctx, streams, path, func(name string) error {
+		err := record.ValidateAccount([]byte(name))
+		if err != nil && isBlank(name) {
+			return nil
+		}
 		if !isListed[name] {
 			names, isListed[name] = append(names, name), true
 		}
-		return record.ValidateAccount([]byte(name))
+		return err
 	})
 	return func(yield func(string, error) bool) {
 		for _, name := range names {

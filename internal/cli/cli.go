@@ -94,7 +94,10 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 		fmt.Fprintf(streams.Error, "Run '%s --help' for usage.\n", getCommandPath(command))
 		return exitUsage
 	}
-	if flags, ok := command.Selected().Target.Addr().Interface().(interface{ isTimed() bool }); ok && flags.isTimed() {
+	target := command.Selected().Target.Addr().Interface()
+	streams = limitOutputStalls(ctx, streams, target)
+	command.Bind(streams)
+	if flags, ok := target.(interface{ isTimed() bool }); ok && flags.isTimed() {
 		var recorder client.TimingRecorder
 		command.BindTo(client.WithTimingRecorder(ctx, &recorder), (*context.Context)(nil))
 		defer func() {

@@ -61,6 +61,11 @@ func (c *ExportCommand) exportSelection(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	names, progress, absentCount := listAccountNames(ctx, job.Client, c.Timeout), newProgressLine(streams.Error), 0
+	corruptCount := 0
+	job.OnCorrupt = func(account string, err error) {
+		corruptCount++
+		progress.printAbove(fmt.Sprintf("qshard: account %q is incomplete: %s", account, escapeText(err.Error())))
+	}
 	if !c.All {
 		names, err = readAccountFile(ctx, streams, c.Accounts)
 		if err != nil {
@@ -78,6 +83,9 @@ func (c *ExportCommand) exportSelection(
 		})()
 	}
 	err = job.ExportAccounts(ctx, names, output)
+	if corruptCount > 0 {
+		return errors.Join(err, fmt.Errorf("accounts that are incomplete because of data_corrupt: %d", corruptCount))
+	}
 	if err == nil && absentCount > 0 {
 		return fmt.Errorf("listed accounts that were not found: %d", absentCount)
 	}

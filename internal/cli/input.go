@@ -14,28 +14,55 @@ import (
 // standardInputName stands for standard input where a file name or a value is expected.
 const standardInputName = "-"
 
-// openStandardInput returns a reader whose Read is interrupted by Close or by the end of ctx, which
-// a read of a terminal or an inherited pipe is not. The copying goroutine ends with the input.
-func openStandardInput(ctx context.Context, streams *Streams) io.ReadCloser {
+// openInterruptible returns a reader of what copyInput writes. Its Read is interrupted by Close or by the end of ctx,
+// which a read of a terminal or a pipe is not. The copying goroutine ends with the input.
+func openInterruptible(ctx context.Context, copyInput func(io.Writer) (int64, error)) io.ReadCloser {
 	reader, writer := io.Pipe()
 	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
 	go func() {
 		defer stop()
-		_, err := io.Copy(writer, streams.Input)
+		_, err := copyInput(writer)
 		writer.CloseWithError(err)
 	}()
 	return reader
+}
+
+func openStandardInput(ctx context.Context, streams *Streams) io.ReadCloser {
+	return openInterruptible(ctx, func(output io.Writer) (int64, error) { return io.Copy(output, streams.Input) })
 }
 
 func openInput(ctx context.Context, streams *Streams, path string) (io.ReadCloser, error) {
 	if path == standardInputName {
 		return openStandardInput(ctx, streams), nil
 	}
-	return os.Open(path)
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+		return os.Open(path)
+	}
+	// Opening a named pipe also blocks, until it has a writer.
+	return openInterruptible(ctx, func(output io.Writer) (int64, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		return io.Copy(output, file)
+	}), nil
 }
+
+func isBlank(line string) bool { return strings.TrimSpace(line) == "" }
 
 // readLines passes each line that is not blank to consume, without its line ending.
 func readLines(ctx context.Context, streams *Streams, path string, consume func(line string) error) error {
+	return readAllLines(ctx, streams, path, func(line string) error {
+		if isBlank(line) {
+			return nil
+		}
+		return consume(line)
+	})
+}
+
+// readAllLines is readLines with the blank lines.
+func readAllLines(ctx context.Context, streams *Streams, path string, consume func(line string) error) error {
 	input, err := openInput(ctx, streams, path)
 	if err != nil {
 		return err
@@ -43,10 +70,8 @@ func readLines(ctx context.Context, streams *Streams, path string, consume func(
 	defer input.Close()
 	scanner, lineNumber := bufio.NewScanner(importer.DecodeText(input)), 1
 	for ; scanner.Scan(); lineNumber++ {
-		if line := scanner.Text(); strings.TrimSpace(line) != "" {
-			if err := consume(line); err != nil {
-				return fmt.Errorf("%s: line %d: %w", path, lineNumber, err)
-			}
+		if err := consume(scanner.Text()); err != nil {
+			return fmt.Errorf("%s: line %d: %w", path, lineNumber, err)
 		}
 	}
 	if err := scanner.Err(); err != nil {

@@ -1,9 +1,9 @@
 import { isUtf8 } from "node:buffer";
 import type { Limits } from "./call.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { QshardError, requireInteger } from "./errors.js";
+import { hasCode, QshardError, requireInteger } from "./errors.js";
 import { selectShard } from "./hash.js";
-import { DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
+import { DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, QueryKind, type RowPage } from "./query.js";
 import { readPage } from "./requests.js";
 import type { Account, AccountPage, CallOptions, PageOptions } from "./types.js";
 
@@ -12,15 +12,21 @@ import type { Account, AccountPage, CallOptions, PageOptions } from "./types.js"
 const WINDOW_GROWTH_FACTOR = 8;
 const MAX_WINDOW_SHARD_COUNT = 512;
 
-export async function listAccounts(dispatcher: Dispatcher, options: PageOptions & CallOptions): Promise<AccountPage> {
+/** With `onCorrupt`, it passes the rest of a corrupt shard. */
+export async function listAccounts(
+  dispatcher: Dispatcher,
+  options: PageOptions & CallOptions,
+  onCorrupt?: (error: QshardError) => void,
+): Promise<AccountPage> {
   const limit = requireInteger("limit", options.limit ?? DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
   const { cursor = "" } = options;
   const after = Buffer.from(cursor, "base64url");
   if (after.toString("base64url") !== cursor || !isUtf8(after)) {
     throw new QshardError("invalid_argument", "the cursor does not come from a list of accounts");
   }
+  const limits = dispatcher.createLimits(options);
   // One account beyond the page tells whether it is the last.
-  const accounts = await collectAccounts(dispatcher, after.toString(), limit + 1, dispatcher.createLimits(options));
+  const accounts = await collectAccounts(dispatcher, after.toString(), limit + 1, limits, onCorrupt);
   const last = accounts.length > limit ? accounts[limit - 1] : undefined;
   return { accounts: accounts.slice(0, limit), cursor: last && Buffer.from(last.name).toString("base64url") };
 }
@@ -30,7 +36,15 @@ async function collectAccounts(
   after: string,
   count: number,
   limits: Limits,
+  onCorrupt?: (error: QshardError) => void,
 ): Promise<Account[]> {
+  const handleFailure = (error: unknown): Pick<RowPage, "rows" | "continuation"> => {
+    if (!onCorrupt || !hasCode(error, "data_corrupt")) {
+      throw error;
+    }
+    onCorrupt(error);
+    return { rows: [], continuation: undefined };
+  };
   const shardCount = (await dispatcher.waitForRoutes(limits)).owners.length;
   const accounts: Account[] = [];
   let next = { shard: after ? selectShard(after, shardCount) : 0, account: after };
@@ -40,7 +54,7 @@ async function collectAccounts(
       readPage(dispatcher, { ...query, shard: next.shard + offset, account: offset === 0 ? next.account : "" }, limits),
     );
     width = Math.min(width * WINDOW_GROWTH_FACTOR, MAX_WINDOW_SHARD_COUNT);
-    for (const { rows, continuation } of await Promise.all(reads)) {
+    for (const { rows, continuation } of await Promise.all(reads.map((read) => read.catch(handleFailure)))) {
       accounts.push(...rows.map(({ key, revision }) => ({ name: key, revision })));
       if (continuation) {
         next.account = continuation.key;

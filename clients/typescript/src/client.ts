@@ -164,14 +164,20 @@ export class Client {
     return listAccounts(this.#dispatcher, options);
   }
 
-  /** Yields exactly once each account that exists throughout the iteration. */
+  /** Yields exactly once each account that exists throughout the iteration. `data_corrupt` comes only at the end. */
   async *iterateAccounts(options: PageOptions & CallOptions = {}): AsyncGenerator<Account> {
     let { cursor } = options;
+    let corruption: QshardError | undefined;
     do {
-      const page = await this.listAccounts({ limit: MAX_PAGE_LIMIT, ...options, cursor });
+      const page = await listAccounts(this.#dispatcher, { limit: MAX_PAGE_LIMIT, ...options, cursor }, (error) => {
+        corruption = error;
+      });
       yield* page.accounts;
       cursor = page.cursor;
     } while (cursor !== undefined);
+    if (corruption) {
+      throw corruption;
+    }
   }
 
   /** Rejects with `not_found` for an account that did not exist at the time, or was deleted since. */

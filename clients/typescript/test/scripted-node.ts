@@ -13,6 +13,7 @@ export const Code = {
   unavailable: 8,
   outcomeUnknown: 9,
   requestExpired: 10,
+  dataCorrupt: 11,
   notOwner: 12,
 } as const;
 

@@ -39,6 +39,8 @@ type Exporter struct {
 	Concurrency int
 	// OnAbsent, unless nil, is told of each account that ExportAccounts does not find.
 	OnAbsent func(account string)
+	// OnCorrupt, unless nil, is told of each account with a damaged object, and ExportAccounts continues after it.
+	OnCorrupt func(account string, err error)
 
 	accountCount, readAheadBytes atomic.Int64
 }
@@ -100,7 +102,8 @@ func (r *readAhead) discardLines() {
 	r.lines = bytes.Buffer{}
 }
 
-// ExportAccounts writes the accounts that exist, and stops at the first that fails.
+// ExportAccounts writes the accounts that exist, and stops at the first that fails. After an error of accounts, it
+// still writes those that came before.
 func (e *Exporter) ExportAccounts(ctx context.Context, accounts iter.Seq2[string, error], output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
@@ -108,9 +111,11 @@ func (e *Exporter) ExportAccounts(ctx context.Context, accounts iter.Seq2[string
 	defer cancel()
 	var window []*readAhead
 	windowSize := min(firstWindowSize, e.Concurrency)
+	var listErr error
 	for account, err := range accounts {
 		if err != nil {
-			return fmt.Errorf("list the accounts: %w", err)
+			listErr = fmt.Errorf("list the accounts: %w", err)
+			break
 		}
 		next := &readAhead{exporter: e, account: account, finished: make(chan struct{})}
 		readers.Go(func() { next.run(ctx) })
@@ -130,7 +135,7 @@ func (e *Exporter) ExportAccounts(ctx context.Context, accounts iter.Seq2[string
 			return err
 		}
 	}
-	return nil
+	return listErr
 }
 
 func (e *Exporter) writeInTurn(ctx context.Context, next *readAhead, output io.Writer) error {
@@ -145,6 +150,8 @@ func (e *Exporter) writeInTurn(ctx context.Context, next *readAhead, output io.W
 	switch {
 	case err == nil:
 		e.accountCount.Add(1)
+	case errors.Is(err, client.ErrDataCorrupt) && e.OnCorrupt != nil:
+		e.OnCorrupt(next.account, err)
 	case !errors.Is(err, client.ErrNotFound):
 		return fmt.Errorf("account %q is incomplete, and the later ones are missing: %w", next.account, err)
 	case e.OnAbsent != nil:

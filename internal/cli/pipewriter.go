@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// defaultStallTimeout is how long an interrupted command waits for a reader that takes none of its output.
+const defaultStallTimeout = time.Second
+
+// pipeWriter is a pipe or socket whose Write fails if it stalls after the command was interrupted. Output that its
+// reader still takes, such as the line from which to resume, is written as usual.
+type pipeWriter struct {
+	*os.File
+	interrupted  <-chan struct{}
+	stallTimeout time.Duration
+
+	// mutex serializes writes. stallErr fails all later ones, since the stalled one may still complete.
+	mutex    sync.Mutex
+	stallErr error
+}
+
+// limitOutputStalls returns streams whose outputs cannot keep command from ending after ctx.
+func limitOutputStalls(ctx context.Context, streams *Streams, command any) *Streams {
+	stallTimeout := defaultStallTimeout
+	switch command := command.(type) {
+	case *NodeCommand:
+		// It runs for long after a signal, and a slow collector must not cost it those logs.
+		return streams
+	case *ChangesCommand:
+		if command.CursorFile.path != "" {
+			// The next run would repeat a page that is printed in part.
+			stallTimeout = command.Timeout
+		}
+	}
+	wrapOutput := func(output io.Writer) io.Writer {
+		if file, ok := output.(*os.File); ok {
+			if info, err := file.Stat(); err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 {
+				return &pipeWriter{File: file, interrupted: ctx.Done(), stallTimeout: stallTimeout}
+			}
+		}
+		return output
+	}
+	return &Streams{Input: streams.Input, Output: wrapOutput(streams.Output), Error: wrapOutput(streams.Error)}
+}
+
+// Write implements io.Writer.
+func (w *pipeWriter) Write(data []byte) (writtenBytes int, _ error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for part := range slices.Chunk(data, outputBufferBytes) {
+		if err := w.writePart(part); err != nil {
+			return writtenBytes, err
+		}
+		writtenBytes += len(part)
+	}
+	return writtenBytes, nil
+}
+
+// WriteString hides that of the file, which io.WriteString would use.
+func (w *pipeWriter) WriteString(text string) (int, error) { return w.Write([]byte(text)) }
+
+func (w *pipeWriter) writePart(part []byte) error {
+	if w.stallErr != nil {
+		return w.stallErr
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := w.File.Write(part)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-w.interrupted:
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(w.stallTimeout):
+		w.stallErr = fmt.Errorf("interrupted, and the reader of %s has stalled for %v", w.Name(), w.stallTimeout)
+		return w.stallErr
+	}
+}
