@@ -71,7 +71,8 @@ func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*B
 
 // Write applies the operations whose record no one else has put or deleted since the time, unless someone else
 // has deleted the account since. The write must have no ID and no condition. Once the time has left the
-// history, Write gives ErrCursorExpired.
+// history, Write gives ErrCursorExpired. An account deletion that must keep records takes several writes, so after any
+// error it may be applied in part. Repeating it completes it.
 func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResult, err error) {
 	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool {
 		return o.IfAbsent || o.IfRevision != ""
